@@ -1,0 +1,33 @@
+//! The seam between storage, which keeps opaque values, and Postgres, which gives them meaning.
+
+use bytes::Bytes;
+
+use crate::{Key, KeyRange, Lsn, Result};
+
+/// One version of a key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Value {
+    /// The whole value.
+    Image(Bytes),
+    /// A record to replay on the version before it.
+    Delta(Bytes),
+    /// A record to replay on nothing: it needs no earlier version.
+    Seed(Bytes),
+}
+
+/// One effect of a log record.
+///
+/// A record writes a key at most once, and its erasures take effect before its writes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Change {
+    Write(Key, Value),
+    /// Makes every key of the range absent, including those inherited from ancestors.
+    Erase(KeyRange),
+}
+
+/// Turns a chain of versions into a value. It is pure, and fails rather than panics on bad input.
+pub trait Replay: Send + Sync + 'static {
+    /// Applies `records`, oldest first, to `base`. There is no base if the first record is a
+    /// [`Value::Seed`], or if the key was absent before it.
+    fn replay(&self, key: Key, base: Option<Bytes>, records: &[(Lsn, Bytes)]) -> Result<Bytes>;
+}

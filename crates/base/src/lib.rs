@@ -1,0 +1,28 @@
+//! The vocabulary that every part of Silt shares: ids, positions, keys, lineages and errors.
+//!
+//! Nothing here does I/O or knows about Postgres.
+
+mod change;
+mod error;
+mod id;
+mod key;
+mod lineage;
+mod lsn;
+mod membership;
+pub mod metrics;
+pub mod planted;
+mod size;
+
+pub use change::{Change, Replay, Value};
+pub use error::{Context, Error, ErrorKind, Result};
+pub use id::{ComputeId, Generation, ImageId, Incarnation, NodeName, TenantId, Term, TimelineId};
+pub use key::{Key, KeyRange, Shard};
+pub use lineage::{Lineage, Retention, TimelineSpec};
+pub use lsn::Lsn;
+pub use membership::{Member, Membership};
+pub use size::parse_size;
+
+/// CRC-32C, the one checksum of Silt's stored formats and of Postgres's.
+pub fn checksum(bytes: &[u8]) -> u32 {
+    crc_fast::crc32_iscsi(bytes)
+}

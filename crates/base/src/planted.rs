@@ -1,0 +1,40 @@
+//! Deliberate bugs, which show that a test can fail.
+//!
+//! Without the `planted-bugs` feature [`is_on`] is the constant `false`, so a release build holds
+//! neither the switches nor the code behind them.
+
+/// Whether the bug called `name` is planted.
+#[cfg(not(feature = "planted-bugs"))]
+#[inline(always)]
+pub const fn is_on(_name: &str) -> bool {
+    false
+}
+
+#[cfg(feature = "planted-bugs")]
+pub use switches::{is_on, with};
+
+#[cfg(feature = "planted-bugs")]
+mod switches {
+    use std::cell::Cell;
+    use std::sync::LazyLock;
+
+    static IN_PROCESS: LazyLock<String> =
+        LazyLock::new(|| std::env::var("SILT_PLANTED_BUG").unwrap_or_default());
+
+    thread_local! {
+        static IN_THREAD: Cell<&'static str> = const { Cell::new("") };
+    }
+
+    /// Whether the bug called `name` is planted, by [`with`] or by `SILT_PLANTED_BUG`.
+    pub fn is_on(name: &str) -> bool {
+        IN_THREAD.get() == name || *IN_PROCESS == name
+    }
+
+    /// Runs `body` with one bug planted on this thread.
+    pub fn with<T>(name: &'static str, body: impl FnOnce() -> T) -> T {
+        let before = IN_THREAD.replace(name);
+        let result = body();
+        IN_THREAD.set(before);
+        result
+    }
+}
