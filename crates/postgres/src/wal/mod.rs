@@ -1,0 +1,3 @@
+//! Postgres's write-ahead log.
+
+pub mod record;
