@@ -1,0 +1,230 @@
+//! One method for each operation of the API.
+
+use reqwest::{Method, RequestBuilder};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use silt_base::{Lsn, Result};
+
+use super::{Client, LONG_ATTEMPT_TIMEOUT};
+use crate::types::*;
+
+fn nothing(request: RequestBuilder) -> RequestBuilder {
+    request
+}
+
+fn patiently(request: RequestBuilder) -> RequestBuilder {
+    request.timeout(LONG_ATTEMPT_TIMEOUT)
+}
+
+fn json(body: &impl Serialize) -> impl Fn(RequestBuilder) -> RequestBuilder {
+    move |request| request.json(body)
+}
+
+fn query(query: &impl Serialize) -> impl Fn(RequestBuilder) -> RequestBuilder {
+    move |request| request.query(query)
+}
+
+/// Nodes and tokens.
+impl Client {
+    pub async fn nodes(&self) -> Result<Vec<Node>> {
+        self.call(Method::GET, &["nodes"], nothing).await.map(|reply: Nodes| reply.nodes)
+    }
+
+    /// Starts to empty a node. It is empty once [`Client::nodes`] shows it as drained.
+    pub async fn drain_node(&self, node: &str) -> Result<Node> {
+        self.call(Method::POST, &["nodes", node, "drain"], nothing).await
+    }
+
+    /// Lets a draining or drained node take work again.
+    pub async fn resume_node(&self, node: &str) -> Result<Node> {
+        self.call(Method::POST, &["nodes", node, "resume"], nothing).await
+    }
+
+    /// Forgets a node that is switched off and holds nothing.
+    pub async fn remove_node(&self, node: &str) -> Result<()> {
+        self.delete(&["nodes", node]).await
+    }
+
+    pub async fn create_token(&self, request: &CreateToken) -> Result<Token> {
+        self.call(Method::POST, &["tokens"], json(request)).await
+    }
+
+    pub async fn tokens(&self) -> Result<Vec<Token>> {
+        self.every_page(&["tokens"], "").await
+    }
+
+    pub async fn revoke_token(&self, id: &str) -> Result<()> {
+        self.delete(&["tokens", id]).await
+    }
+}
+
+/// Tenants.
+impl Client {
+    pub async fn create_tenant(&self, request: &CreateTenant) -> Result<Tenant> {
+        self.call(Method::POST, &["tenants"], json(request)).await
+    }
+
+    pub async fn tenant(&self, tenant: &str) -> Result<Tenant> {
+        self.call(Method::GET, &["tenants", tenant], nothing).await
+    }
+
+    pub async fn list_tenants(&self, page: &ListQuery) -> Result<List<Tenant>> {
+        self.call(Method::GET, &["tenants"], query(page)).await
+    }
+
+    /// Every tenant whose name starts with `prefix`.
+    pub async fn all_tenants(&self, prefix: &str) -> Result<Vec<Tenant>> {
+        self.every_page(&["tenants"], prefix).await
+    }
+
+    pub async fn update_tenant(&self, tenant: &str, request: &UpdateTenant) -> Result<Tenant> {
+        self.call(Method::PATCH, &["tenants", tenant], json(request)).await
+    }
+
+    /// Removes the name at once. The space returns in the background.
+    pub async fn delete_tenant(&self, tenant: &str) -> Result<()> {
+        self.delete(&["tenants", tenant]).await
+    }
+
+    pub async fn storage(&self, tenant: &str) -> Result<Storage> {
+        self.call(Method::GET, &["tenants", tenant, "storage"], patiently).await
+    }
+
+    pub async fn scrub(&self, tenant: &str) -> Result<Scrub> {
+        self.call(Method::POST, &["tenants", tenant, "scrub"], patiently).await
+    }
+}
+
+/// Branches.
+impl Client {
+    pub async fn create_branch(&self, tenant: &str, request: &CreateBranch) -> Result<Branch> {
+        self.call(Method::POST, &["tenants", tenant, "branches"], json(request)).await
+    }
+
+    pub async fn branch(&self, tenant: &str, branch: &str) -> Result<Branch> {
+        self.call(Method::GET, &["tenants", tenant, "branches", branch], nothing).await
+    }
+
+    pub async fn list_branches(&self, tenant: &str, page: &ListQuery) -> Result<List<Branch>> {
+        self.call(Method::GET, &["tenants", tenant, "branches"], query(page)).await
+    }
+
+    /// Every branch of the tenant whose name starts with `prefix`.
+    pub async fn all_branches(&self, tenant: &str, prefix: &str) -> Result<Vec<Branch>> {
+        self.every_page(&["tenants", tenant, "branches"], prefix).await
+    }
+
+    pub async fn update_branch(
+        &self,
+        tenant: &str,
+        branch: &str,
+        request: &UpdateBranch,
+    ) -> Result<Branch> {
+        self.call(Method::PATCH, &["tenants", tenant, "branches", branch], json(request)).await
+    }
+
+    pub async fn delete_branch(&self, tenant: &str, branch: &str) -> Result<()> {
+        self.delete(&["tenants", tenant, "branches", branch]).await
+    }
+
+    /// Replaces the branch by a new fork of its parent's head.
+    pub async fn reset_branch(&self, tenant: &str, branch: &str) -> Result<Branch> {
+        self.call(Method::POST, &["tenants", tenant, "branches", branch, "reset"], nothing).await
+    }
+
+    pub async fn restore_branch(
+        &self,
+        tenant: &str,
+        branch: &str,
+        request: &RestoreBranch,
+    ) -> Result<Restored> {
+        let path = ["tenants", tenant, "branches", branch, "restore"];
+        self.call(Method::POST, &path, json(request)).await
+    }
+
+    pub async fn url(&self, tenant: &str, branch: &str, which: UrlQuery) -> Result<BranchUrl> {
+        self.call(Method::GET, &["tenants", tenant, "branches", branch, "url"], query(&which)).await
+    }
+
+    /// The last saved position.
+    pub async fn lsn(&self, tenant: &str, branch: &str) -> Result<Lsn> {
+        self.resolve(tenant, branch, None).await
+    }
+
+    /// The position that a fork at `at` would have.
+    pub async fn resolve(&self, tenant: &str, branch: &str, at: Option<At>) -> Result<Lsn> {
+        let path = ["tenants", tenant, "branches", branch, "lsn"];
+        let position: Position = self.call(Method::GET, &path, query(&AtQuery { at })).await?;
+        Ok(position.lsn)
+    }
+}
+
+/// Computes and stored pages.
+impl Client {
+    /// The branch's writer. Fails with `NotFound` while the branch is asleep.
+    pub async fn compute(&self, tenant: &str, branch: &str) -> Result<Compute> {
+        self.call(Method::GET, &["tenants", tenant, "branches", branch, "compute"], nothing).await
+    }
+
+    pub async fn start_compute(
+        &self,
+        tenant: &str,
+        branch: &str,
+        request: StartCompute,
+    ) -> Result<Compute> {
+        let path = ["tenants", tenant, "branches", branch, "compute", "start"];
+        self.call(Method::POST, &path, json(&request)).await
+    }
+
+    pub async fn stop_compute(
+        &self,
+        tenant: &str,
+        branch: &str,
+        request: StopCompute,
+    ) -> Result<()> {
+        let path = ["tenants", tenant, "branches", branch, "compute", "stop"];
+        self.call(Method::POST, &path, json(&request)).await.map(|Done {}| ())
+    }
+
+    pub async fn page(
+        &self,
+        tenant: &str,
+        branch: &str,
+        key: &str,
+        at: Option<At>,
+    ) -> Result<Page> {
+        let path = ["tenants", tenant, "branches", branch, "pages", key];
+        self.call(Method::GET, &path, query(&AtQuery { at })).await
+    }
+
+    /// Returns once every shard has uploaded the branch up to its head.
+    pub async fn upload(&self, tenant: &str, branch: &str) -> Result<Uploaded> {
+        self.call(Method::POST, &["tenants", tenant, "branches", branch, "upload"], patiently).await
+    }
+
+    /// Returns once the branch and its ancestors keep only what someone can still read.
+    pub async fn cleanup(&self, tenant: &str, branch: &str) -> Result<Cleaned> {
+        let path = ["tenants", tenant, "branches", branch, "cleanup"];
+        self.call(Method::POST, &path, patiently).await
+    }
+}
+
+impl Client {
+    async fn delete(&self, path: &[&str]) -> Result<()> {
+        self.call(Method::DELETE, path, nothing).await.map(|Done {}| ())
+    }
+
+    async fn every_page<T: DeserializeOwned>(&self, path: &[&str], prefix: &str) -> Result<Vec<T>> {
+        let limit = Some(ListQuery::LIMIT_MAX);
+        let mut page = ListQuery { prefix: Some(prefix.to_owned()), after: None, limit };
+        let mut items = Vec::new();
+        loop {
+            let list: List<T> = self.call(Method::GET, path, query(&page)).await?;
+            items.extend(list.items);
+            page.after = list.next;
+            if page.after.is_none() {
+                return Ok(items);
+            }
+        }
+    }
+}

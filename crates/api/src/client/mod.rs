@@ -1,0 +1,165 @@
+//! Sends requests to whichever controller answers, and repeats those that may be repeated.
+
+mod calls;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use reqwest::{Certificate, Method, RequestBuilder, Response, Url};
+use serde::de::DeserializeOwned;
+use silt_base::{Context, Error, Result};
+
+use crate::{Failure, IDEMPOTENCY_KEY};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const PAUSE_MIN: Duration = Duration::from_millis(20);
+const PAUSE_MAX: Duration = Duration::from_secs(1);
+/// Longer than a controller takes to give up on any request but the long-running ones.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(45);
+/// For work that grows with the data, such as an upload or a scrub.
+const LONG_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+
+/// Where the controllers are, and how to be let in.
+#[derive(Clone)]
+pub struct ClientOptions {
+    /// One URL for each controller, such as `http://127.0.0.1:7400`.
+    pub urls: Vec<String>,
+    pub token: Option<String>,
+    /// A PEM file with the authority that signed the controllers' certificates.
+    pub ca_file: Option<PathBuf>,
+    /// How long to go on repeating a request that fails with a retryable error.
+    pub retry_for: Duration,
+}
+
+impl ClientOptions {
+    /// `urls` is separated by commas, as in `SILT_URL`.
+    pub fn new(urls: &str) -> Self {
+        let urls = urls.split(',').map(|url| url.trim().to_owned()).collect();
+        Self { urls, token: None, ca_file: None, retry_for: Duration::from_secs(10) }
+    }
+}
+
+/// A client of the HTTP API. Clones share their connections.
+#[derive(Clone)]
+pub struct Client {
+    http: reqwest::Client,
+    urls: Arc<[Url]>,
+    /// Counts up from the controller to try first.
+    preferred: Arc<AtomicUsize>,
+    token: Option<Arc<str>>,
+    retry_for: Duration,
+}
+
+impl Client {
+    pub fn new(options: ClientOptions) -> Result<Self> {
+        let urls: Arc<[Url]> =
+            options.urls.iter().map(|url| parse_url(url)).collect::<Result<_>>()?;
+        if urls.is_empty() {
+            return Err(Error::invalid("give the URL of at least one controller"));
+        }
+        let mut http = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT);
+        if let Some(path) = &options.ca_file {
+            let pem = std::fs::read(path).context(format_args!("read {}", path.display()))?;
+            http = http.tls_certs_only(Certificate::from_pem_bundle(&pem).map_err(Error::invalid)?);
+        } else if urls.iter().all(|url| url.scheme() == "http") {
+            // Loading the system's authorities takes longer than a fork.
+            http = http.tls_certs_only([]);
+        }
+        Ok(Self {
+            http: http.build().map_err(Error::invalid)?,
+            urls,
+            preferred: Arc::default(),
+            token: options.token.map(Arc::from),
+            retry_for: options.retry_for,
+        })
+    }
+
+    /// The same client with another patience. Zero tries each controller once.
+    pub fn retrying_for(&self, retry_for: Duration) -> Self {
+        Self { retry_for, ..self.clone() }
+    }
+
+    /// The same client with other credentials.
+    pub fn with_token(&self, token: Option<&str>) -> Self {
+        Self { token: token.map(Arc::from), ..self.clone() }
+    }
+
+    async fn call<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &[&str],
+        fill: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<T> {
+        let key = (method != Method::GET).then(|| format!("{:032x}", rand::random::<u128>()));
+        let began = Instant::now();
+        let mut pause = PAUSE_MIN;
+        let mut attempts = 0;
+        loop {
+            let turn = self.preferred.load(Ordering::Relaxed);
+            let mut request = self.request(turn, method.clone(), path).timeout(ATTEMPT_TIMEOUT);
+            if let Some(key) = &key {
+                request = request.header(IDEMPOTENCY_KEY, key);
+            }
+            let error = match read_reply(fill(request)).await {
+                Err(error) if error.is_retryable() => error,
+                outcome => return outcome,
+            };
+            self.preferred.fetch_max(turn + 1, Ordering::Relaxed);
+            attempts += 1;
+            if attempts % self.urls.len() == 0 {
+                if began.elapsed() + pause > self.retry_for {
+                    return Err(error);
+                }
+                tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
+                pause = PAUSE_MAX.min(pause * 2);
+            }
+        }
+    }
+
+    fn request(&self, turn: usize, method: Method, path: &[&str]) -> RequestBuilder {
+        let mut url = self.urls[turn % self.urls.len()].clone();
+        url.path_segments_mut().expect("an HTTP URL").pop_if_empty().push("v1").extend(path);
+        let request = self.http.request(method, url);
+        match &self.token {
+            Some(token) => request.bearer_auth(token),
+            None => request,
+        }
+    }
+}
+
+fn parse_url(text: &str) -> Result<Url> {
+    Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https")).ok_or_else(|| {
+        Error::invalid(format_args!("{text:?} is not a URL like http://127.0.0.1:7400"))
+    })
+}
+
+async fn read_reply<T: DeserializeOwned>(request: RequestBuilder) -> Result<T> {
+    let body = send(request).await?.bytes().await.map_err(unreachable)?;
+    serde_json::from_slice(&body)
+        .map_err(|error| Error::internal(format_args!("the controller's reply is odd: {error}")))
+}
+
+/// Sends one request, and turns a reply that is not a success into its error.
+async fn send(request: RequestBuilder) -> Result<Response> {
+    let response = request.send().await.map_err(unreachable)?;
+    let status = response.status();
+    if status.is_success() {
+        return Ok(response);
+    }
+    Err(match response.json::<Failure>().await {
+        Ok(failure) => failure.into(),
+        Err(_) if status.is_server_error() => Error::unavailable(status),
+        Err(_) => Error::invalid(format_args!("{status}: is this URL a Silt controller?")),
+    })
+}
+
+fn unreachable(error: reqwest::Error) -> Error {
+    let address = error.url().map_or("", Url::authority);
+    let mut cause: &dyn std::error::Error = &error;
+    while let Some(deeper) = cause.source() {
+        cause = deeper;
+    }
+    Error::unavailable(format_args!("cannot reach the controller at {address}: {cause}"))
+}

@@ -1,0 +1,16 @@
+//! The HTTP API of Silt's controllers: its JSON types, and a typed [`Client`].
+//!
+//! A controller serves the OpenAPI document that is generated from these types at `/openapi.json`.
+
+mod client;
+mod types;
+
+pub use client::{Client, ClientOptions};
+pub use types::*;
+
+/// The header that makes a request safe to repeat. For an hour, a repeat of a request that took
+/// effect gets the first reply again and changes nothing.
+pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
+
+/// The name of a tenant's first branch.
+pub const FIRST_BRANCH: &str = "main";

@@ -1,0 +1,108 @@
+//! Branches, their positions and their URLs.
+
+use serde::{Deserialize, Serialize};
+use silt_base::{Lsn, TimelineId};
+use utoipa::{IntoParams, ToSchema};
+
+use super::{At, Timestamp};
+
+/// A name for one line of a tenant's history.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Branch {
+    pub tenant: String,
+    pub name: String,
+    /// The history that the name points at. Reset and restore change it.
+    #[schema(value_type = String)]
+    pub timeline: TimelineId,
+    /// The branch that it was forked from, which may since have been deleted.
+    pub parent: Option<String>,
+    /// Where its own history begins.
+    #[schema(value_type = String)]
+    pub forked_at: Lsn,
+    pub created_at: Timestamp,
+    /// When it will be deleted.
+    pub expires_at: Option<Timestamp>,
+    /// Its Postgres URL, password included. Lists leave it out.
+    pub url: Option<String>,
+}
+
+/// Forks a branch.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateBranch {
+    #[schema(pattern = "^[A-Za-z0-9_-][A-Za-z0-9_.-]{0,127}$")]
+    pub name: String,
+    /// The parent: `main` unless given.
+    pub from: Option<String>,
+    /// Unless given, the parent's head, with every commit acknowledged before this request.
+    pub at: Option<At>,
+    /// Deletes the branch after this long.
+    pub ttl_seconds: Option<u64>,
+}
+
+impl CreateBranch {
+    /// A fork of `from` at its head.
+    pub fn fork(name: impl Into<String>, from: impl Into<String>) -> Self {
+        Self { name: name.into(), from: Some(from.into()), ..Self::default() }
+    }
+}
+
+/// Changes the settings that are given.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct UpdateBranch {
+    /// Deletes the branch this long from now.
+    pub ttl_seconds: Option<u64>,
+}
+
+/// Takes a branch back to a moment of its own past. Its URL stays.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RestoreBranch {
+    pub at: At,
+    /// The name of a new branch that keeps the present state. One is made up unless given.
+    pub keep_as: Option<String>,
+}
+
+/// The two branches that a restore leaves.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Restored {
+    pub branch: Branch,
+    /// The state before the restore.
+    pub kept: Branch,
+}
+
+/// Which of a branch's URLs to return.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct UrlQuery {
+    /// A read-only view of this moment.
+    pub at: Option<At>,
+    /// Connects as a superuser. For operators only.
+    #[serde(default)]
+    pub admin: bool,
+}
+
+/// A Postgres URL that works as it is.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct BranchUrl {
+    pub url: String,
+    /// The position that a read-only URL shows.
+    #[schema(value_type = Option<String>)]
+    pub position: Option<Lsn>,
+}
+
+/// Which moment of a branch is meant.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct AtQuery {
+    /// The head unless given.
+    pub at: Option<At>,
+}
+
+/// A saved position, at the end of a record.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Position {
+    #[schema(value_type = String, example = "0/16B3748")]
+    pub lsn: Lsn,
+}

@@ -1,0 +1,61 @@
+//! The cluster's processes.
+
+use serde::{Deserialize, Serialize};
+use silt_base::NodeName;
+use utoipa::ToSchema;
+
+/// Declares an enum whose variants are single words, the same in JSON and on a terminal.
+macro_rules! words {
+    ($(#[$doc:meta])* $name:ident { $($(#[$about:meta])* $variant:ident,)* }) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+        #[serde(rename_all = "lowercase")]
+        pub enum $name {
+            $($(#[$about])* $variant,)*
+        }
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                formatter.pad(&format!("{self:?}").to_lowercase())
+            }
+        }
+    };
+}
+
+words!(
+    /// What a node does.
+    NodeRole { Controller, Acceptor, Pageserver, Compute, Gateway, }
+);
+
+words!(
+    /// How a node is doing.
+    NodeState {
+        /// It sends heartbeats and takes work.
+        Up,
+        /// It is handing its work to others.
+        Draining,
+        /// It holds nothing, and can be switched off.
+        Drained,
+        /// Its heartbeats have stopped.
+        Down,
+    }
+);
+
+/// One process of the cluster.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Node {
+    #[schema(value_type = String)]
+    pub name: NodeName,
+    pub role: NodeRole,
+    pub state: NodeState,
+    pub zone: Option<String>,
+    pub address: String,
+    /// The figures of its last heartbeat, such as `disk_bytes` or `computes`.
+    pub load: std::collections::BTreeMap<String, u64>,
+}
+
+/// Every node that has joined the cluster.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Nodes {
+    pub nodes: Vec<Node>,
+}

@@ -1,0 +1,30 @@
+//! Credentials for this API.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::Timestamp;
+
+/// A bearer token.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Token {
+    /// Names the token in lists and when it is revoked.
+    pub id: String,
+    /// The one tenant that it reaches. An operator's token has none, and reaches everything.
+    pub tenant: Option<String>,
+    pub note: String,
+    pub created_at: Timestamp,
+    /// What to send as `Authorization: Bearer`. It is shown only when the token is made.
+    pub secret: Option<String>,
+}
+
+/// Makes a token.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct CreateToken {
+    /// Leave it out for an operator's token.
+    pub tenant: Option<String>,
+    /// What the token is for.
+    #[schema(max_length = 200)]
+    pub note: String,
+}
