@@ -1,0 +1,368 @@
+//! One acceptor's rules for one timeline.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use silt_base::{Generation, Lsn, Member, Membership, Term, planted};
+
+use crate::{
+    Action, Fate, Intent, Outcome, RUN_BYTES_MAX, Reply, Request, Room, Status, TermHistory,
+    WRITER_SILENCE,
+};
+
+/// All that an acceptor keeps of one timeline, apart from the log's bytes. The default is a
+/// timeline that it has not heard of.
+///
+/// The state changes only through [`Acceptor::apply`], so replaying the journal rebuilds it. It
+/// runs ahead of the disk; that is safe because replies wait for the disk.
+///
+/// Invariants:
+/// - `start <= trimmed <= commit <= end`, and `history.term() <= promised`.
+/// - The log is a prefix of the log of the writer that made `history`.
+/// - `promised`, `fate` and the membership's generation only grow.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Acceptor {
+    membership: Arc<Membership>,
+    fate: Fate,
+    promised: Term,
+    history: TermHistory,
+    start: Lsn,
+    trimmed: Lsn,
+    commit: Lsn,
+    end: Lsn,
+}
+
+/// One change of an [`Acceptor`], as the journal keeps it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Record {
+    Configure {
+        start: Lsn,
+        membership: Arc<Membership>,
+    },
+    /// The acceptor is no longer a member. It keeps the membership, to redirect clients.
+    Leave,
+    Promise {
+        term: Term,
+    },
+    /// Cuts the log at `end` and changes its history, in one atomic step.
+    Adopt {
+        history: TermHistory,
+        end: Lsn,
+        sealed: bool,
+    },
+    /// The only record with a payload: [`Step::bytes`].
+    Append {
+        start: Lsn,
+        end: Lsn,
+        commit: Lsn,
+    },
+    Commit {
+        position: Lsn,
+    },
+    /// Drops the log below `position`, which may lie beyond its end.
+    Skip {
+        position: Lsn,
+    },
+    Trim {
+        position: Lsn,
+    },
+    Delete,
+}
+
+impl Record {
+    /// Whether replies must wait for this record. Losing any other only loses a hint.
+    pub fn needs_sync(&self) -> bool {
+        match self {
+            Self::Commit { .. } | Self::Trim { .. } => false,
+            Self::Append { .. } => !planted::is_on("acknowledge-before-flush"),
+            _ => true,
+        }
+    }
+}
+
+/// What the server knows and the timeline's state does not.
+#[derive(Clone, Copy, Debug)]
+pub struct Surroundings {
+    pub me: Member,
+    /// The time since a [`Step::heard_writer`] of this timeline, or else since the server started.
+    pub silence: Duration,
+    pub room: Room,
+}
+
+/// What the server must do about one request.
+#[derive(Debug, Default)]
+pub struct Step {
+    /// To be journalled in order. They have been applied already.
+    pub records: Vec<Record>,
+    /// The payload of the [`Record::Append`] among them, if there is one.
+    pub bytes: Bytes,
+    /// May leave only when each of the timeline's records that [needs a
+    /// sync](Record::needs_sync), from this step or an earlier one, is durable.
+    pub reply: Option<Reply>,
+    /// Log to put into the reply as [`Outcome::Fetched`], as it is now, before any later record
+    /// cuts it. The server may stop early, at the end of any append.
+    pub fetch: Option<Range<Lsn>>,
+    pub heard_writer: bool,
+}
+
+impl Default for Acceptor {
+    fn default() -> Self {
+        let nobody = Membership { generation: Generation(0), members: vec![], successors: None };
+        Self {
+            membership: Arc::new(nobody),
+            fate: Fate::Open,
+            promised: Term(0),
+            history: TermHistory::default(),
+            start: Lsn::ZERO,
+            trimmed: Lsn::ZERO,
+            commit: Lsn::ZERO,
+            end: Lsn::ZERO,
+        }
+    }
+}
+
+impl Acceptor {
+    /// Whether nothing has been recorded, so that there is nothing to keep.
+    pub fn is_blank(&self) -> bool {
+        self.membership.members.is_empty()
+    }
+
+    pub fn membership(&self) -> &Arc<Membership> {
+        &self.membership
+    }
+
+    pub fn fate(&self) -> Fate {
+        self.fate
+    }
+
+    /// Where the timeline's log begins.
+    pub fn start(&self) -> Lsn {
+        self.start
+    }
+
+    /// The bytes that the server must hold. After each record it drops all others.
+    pub fn held(&self) -> Range<Lsn> {
+        self.trimmed..self.end
+    }
+
+    /// The bytes that readers may be given, whether or not they are durable here yet.
+    pub fn committed(&self) -> Range<Lsn> {
+        self.trimmed..self.commit
+    }
+
+    pub fn status(&self, surroundings: &Surroundings) -> Status {
+        Status {
+            membership: self.membership.clone(),
+            fate: self.fate,
+            promised: self.promised,
+            history: self.history.clone(),
+            trimmed: self.trimmed,
+            commit: self.commit,
+            end: self.end,
+            silence: surroundings.silence,
+            room: surroundings.room,
+        }
+    }
+
+    /// Replays one record of the journal.
+    pub fn apply(&mut self, record: &Record) {
+        match *record {
+            Record::Configure { start, ref membership } => {
+                if self.is_blank() {
+                    self.start = start;
+                    self.discard_log();
+                }
+                self.membership = membership.clone();
+            }
+            Record::Leave => self.discard_log(),
+            Record::Promise { term } => self.promised = term,
+            Record::Adopt { ref history, end, sealed } => {
+                (self.promised, self.history, self.end) = (history.term(), history.clone(), end);
+                self.fate = if sealed { Fate::Sealed } else { self.fate };
+            }
+            Record::Append { end, commit, .. } => (self.end, self.commit) = (end, commit),
+            Record::Commit { position } => self.commit = position,
+            Record::Skip { position } => {
+                (self.trimmed, self.commit, self.end) = (position, position, position);
+            }
+            Record::Trim { position } => self.trimmed = position,
+            Record::Delete => {
+                self.fate = Fate::Deleted;
+                self.discard_log();
+            }
+        }
+    }
+
+    fn discard_log(&mut self) {
+        self.history = TermHistory::default();
+        (self.trimmed, self.commit, self.end) = (self.start, self.start, self.start);
+    }
+
+    /// Drops committed log below `position`, a record's end up to which the log is safe in object
+    /// storage. Returns the record to journal, already applied.
+    pub fn trim(&mut self, position: Lsn) -> Option<Record> {
+        let position = position.min(self.commit);
+        let record = (position > self.trimmed).then_some(Record::Trim { position })?;
+        self.apply(&record);
+        Some(record)
+    }
+
+    pub fn handle(&mut self, request: Request, surroundings: &Surroundings) -> Step {
+        let Request { id, to, start, from_writer, .. } = request;
+        let wants_reply = !matches!(request.action, Action::Commit { .. });
+        let mut turn = Turn { state: self, surroundings, from_writer, step: Step::default() };
+        let outcome = turn.take(request);
+        let mut step = turn.step;
+        step.reply = wants_reply.then(|| {
+            let mut status = self.status(surroundings);
+            if self.is_blank() {
+                (status.trimmed, status.commit, status.end) = (start, start, start);
+            }
+            Reply { id, from: to, sequence: 0, outcome, status }
+        });
+        step
+    }
+}
+
+/// The handling of one request.
+struct Turn<'a> {
+    state: &'a mut Acceptor,
+    surroundings: &'a Surroundings,
+    from_writer: bool,
+    step: Step,
+}
+
+impl Turn<'_> {
+    fn record(&mut self, record: Record) {
+        self.state.apply(&record);
+        self.step.records.push(record);
+    }
+
+    fn take(&mut self, request: Request) -> Outcome {
+        if request.to != self.surroundings.me && !planted::is_on("empty-disk-votes") {
+            return Outcome::Stranger;
+        }
+        if request.action == Action::Poll {
+            return Outcome::Done;
+        }
+        let current = self.configure(&request);
+        match request.action {
+            _ if self.state.is_blank() => Outcome::Refused,
+            Action::Delete => self.delete(),
+            _ if !current || self.state.fate == Fate::Deleted => Outcome::Refused,
+            Action::Poll | Action::Configure => Outcome::Done,
+            Action::Vote { term, intent } => self.vote(term, intent),
+            Action::Adopt { history, sealed } => self.adopt(history, sealed),
+            Action::Append { term, start, bytes, commit } => {
+                self.append(term, start, bytes, commit)
+            }
+            Action::Commit { term, position } => self.commit(term, position),
+            Action::Fetch { term, from } => self.fetch(term, from),
+            Action::Skip { term, to } => self.skip(term, to),
+        }
+    }
+
+    /// Takes a newer membership. Returns whether the client's is current and includes us.
+    fn configure(&mut self, request: &Request) -> bool {
+        let Request { to, start, ref membership, .. } = *request;
+        let included = membership.everyone().any(|member| member == to);
+        let newer = membership.generation > self.state.membership.generation;
+        if (newer || self.state.is_blank()) && !membership.members.is_empty() {
+            self.record(Record::Configure { start, membership: membership.clone() });
+            if !included {
+                self.record(Record::Leave);
+            }
+        }
+        included && membership.generation == self.state.membership.generation
+    }
+
+    fn delete(&mut self) -> Outcome {
+        if self.state.fate != Fate::Deleted {
+            self.record(Record::Delete);
+        }
+        Outcome::Done
+    }
+
+    fn vote(&mut self, term: Term, intent: Intent) -> Outcome {
+        let open = self.state.fate == Fate::Open;
+        let welcome = match intent {
+            Intent::Write => open,
+            Intent::Continue { after } => open && self.state.history.term() <= after,
+            Intent::Settle => self.surroundings.silence >= WRITER_SILENCE,
+            Intent::Seal => true,
+        };
+        if !welcome || term <= self.state.promised {
+            return Outcome::Refused;
+        }
+        self.record(Record::Promise { term });
+        self.step.heard_writer = self.from_writer;
+        Outcome::Voted
+    }
+
+    fn adopt(&mut self, history: TermHistory, sealed: bool) -> Outcome {
+        let state = &*self.state;
+        if !history.is_well_formed() || history.term() < state.promised {
+            return Outcome::Refused;
+        }
+        let end = state.history.common_end(state.end, &history).unwrap_or(state.commit);
+        // No elected writer lacks committed log, so only a faulty client can ask for this.
+        if end < state.commit {
+            return Outcome::Refused;
+        }
+        if history != state.history || (sealed && state.fate == Fate::Open) {
+            self.record(Record::Adopt { history, end, sealed });
+        }
+        self.step.heard_writer = self.from_writer;
+        Outcome::Done
+    }
+
+    fn follows(&self, term: Term) -> bool {
+        term > Term(0) && self.state.promised == term && self.state.history.term() == term
+    }
+
+    fn append(&mut self, term: Term, start: Lsn, bytes: Bytes, commit: Lsn) -> Outcome {
+        if !self.follows(term) || bytes.len() > RUN_BYTES_MAX {
+            return Outcome::Refused;
+        }
+        self.step.heard_writer = self.from_writer;
+        let (held, end) = (self.state.end, start + bytes.len() as u64);
+        if start > held || end <= held || self.surroundings.room == Room::Full {
+            self.commit(term, commit);
+            return if end <= held { Outcome::Done } else { Outcome::Refused };
+        }
+        // A peer may have delivered the first part already.
+        self.step.bytes = bytes.slice(held.since(start) as usize..);
+        let commit = commit.clamp(self.state.commit, end);
+        self.record(Record::Append { start: held, end, commit });
+        Outcome::Done
+    }
+
+    fn commit(&mut self, term: Term, position: Lsn) -> Outcome {
+        let position = position.min(self.state.end);
+        if term <= self.state.history.term() && position > self.state.commit {
+            self.record(Record::Commit { position });
+        }
+        Outcome::Done
+    }
+
+    fn fetch(&mut self, term: Term, from: Lsn) -> Outcome {
+        if self.state.history.term() != term || !self.state.held().contains(&from) {
+            return Outcome::Refused;
+        }
+        self.step.fetch = Some(from..self.state.end);
+        Outcome::Done
+    }
+
+    fn skip(&mut self, term: Term, to: Lsn) -> Outcome {
+        if !self.follows(term) {
+            return Outcome::Refused;
+        }
+        if to > self.state.end {
+            self.record(Record::Skip { position: to });
+        }
+        Outcome::Done
+    }
+}

@@ -1,0 +1,117 @@
+//! Which writer produced which stretch of a log.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use silt_base::{Lsn, Term};
+
+/// How advanced a log is. The greater of two reaches holds all that is committed in the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Reach {
+    /// The last term that starts at or before `end`.
+    pub term: Term,
+    pub end: Lsn,
+}
+
+/// Each term with the position at which it starts. Terms ascend strictly, and starts never fall.
+///
+/// The list may reach beyond a log's end, because an acceptor stores its writer's whole history
+/// before it has the bytes. It may also begin after the log does, because [`Self::continued`]
+/// forgets terms that are wholly committed.
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TermHistory(Vec<(Term, Lsn)>);
+
+impl TermHistory {
+    /// The term of the writer that made this history, or zero if there has been none.
+    pub fn term(&self) -> Term {
+        self.0.last().map_or(Term(0), |&(term, _)| term)
+    }
+
+    /// Where [`Self::term`] starts.
+    pub fn term_start(&self) -> Lsn {
+        self.0.last().map_or(Lsn::ZERO, |&(_, start)| start)
+    }
+
+    /// The reach of a log that follows this history as far as `end`.
+    pub fn reach(&self, end: Lsn) -> Reach {
+        let last = self.0.iter().rfind(|&&(_, start)| start <= end);
+        Reach { term: last.map_or(Term(0), |&(term, _)| term), end }
+    }
+
+    /// A reach that all forgotten terms lie below.
+    pub(crate) fn forgotten(&self) -> Option<Reach> {
+        self.0.first().map(|&(term, end)| Reach { term, end })
+    }
+
+    /// The history of a writer that wins `term` and continues this log from `end`.
+    ///
+    /// Terms before the one that wrote the last byte below `commit` are forgotten, which keeps
+    /// the list short however many writers come and go. A quorum holds that byte, so an acceptor
+    /// that shares no later term holds nothing that is needed.
+    #[must_use]
+    pub fn continued(&self, term: Term, end: Lsn, commit: Lsn) -> Self {
+        let first = self.0.iter().rposition(|&(_, start)| start < commit).unwrap_or(0);
+        let kept = self.0[first..].iter().filter(|&&(_, start)| start <= end);
+        Self(kept.copied().chain([(term, end)]).collect())
+    }
+
+    /// How far a log that follows this history to `end` agrees with the log of `writer`, or
+    /// `None` if they share no term.
+    pub fn common_end(&self, end: Lsn, writer: &Self) -> Option<Lsn> {
+        let mut terms = self.0.iter().rev();
+        terms.find_map(|&(term, _)| Some(writer.end_of(term)?.min(self.end_of(term)?).min(end)))
+    }
+
+    fn end_of(&self, term: Term) -> Option<Lsn> {
+        let index = self.0.iter().position(|&(listed, _)| listed == term)?;
+        Some(self.0.get(index + 1).map_or(Lsn::MAX, |&(_, start)| start))
+    }
+
+    /// Whether a writer could have made this history. Checked on what arrives from the network.
+    pub(crate) fn is_well_formed(&self) -> bool {
+        self.term() > Term(0) && self.0.is_sorted_by(|a, b| a.0 < b.0 && a.1 <= b.1)
+    }
+}
+
+impl fmt::Debug for TermHistory {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let entries = self.0.iter().map(|(term, start)| format!("{term}@{}", start.0));
+        write!(formatter, "[{}]", entries.collect::<Vec<_>>().join(" "))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn history(entries: &[(u64, u64)]) -> TermHistory {
+        TermHistory(entries.iter().map(|&(term, start)| (Term(term), Lsn(start))).collect())
+    }
+
+    #[test]
+    fn a_term_counts_once_the_log_reaches_its_start() {
+        let history = history(&[(1, 10), (3, 20), (4, 20), (6, 30)]);
+        let terms = [9, 10, 19, 20, 29, 30].map(|end| history.reach(Lsn(end)).term.0);
+        assert_eq!(terms, [0, 1, 1, 4, 4, 6]);
+    }
+
+    #[test]
+    fn logs_agree_until_either_leaves_their_last_shared_term() {
+        let mine = history(&[(1, 10), (2, 20)]);
+        let common = |end, writer| mine.common_end(Lsn(end), &history(writer)).map(|end| end.0);
+        assert_eq!(common(40, &[(1, 10), (3, 30)]), Some(20));
+        assert_eq!(common(40, &[(1, 10), (3, 15)]), Some(15));
+        assert_eq!(common(12, &[(1, 10), (3, 15)]), Some(12));
+        assert_eq!(common(40, &[(2, 20), (3, 50)]), Some(40));
+        assert_eq!(common(40, &[(3, 30), (4, 50)]), None);
+    }
+
+    #[test]
+    fn a_new_writer_drops_terms_beyond_the_end_and_forgets_committed_ones() {
+        let old = history(&[(1, 10), (2, 20), (3, 30), (4, 50)]);
+        let continued = |commit| old.continued(Term(5), Lsn(40), Lsn(commit));
+        assert_eq!(continued(10), history(&[(1, 10), (2, 20), (3, 30), (5, 40)]));
+        assert_eq!(continued(30), history(&[(2, 20), (3, 30), (5, 40)]));
+        assert_eq!(continued(31), history(&[(3, 30), (5, 40)]));
+    }
+}

@@ -1,0 +1,24 @@
+//! The rules of the replicated log, as state machines without I/O.
+//!
+//! Messages and time enter as arguments; messages, journal records and deadlines leave as values.
+//! The servers, the simulation and the model checker all drive this same code.
+//! `docs/internals/log.md` explains why the rules are safe.
+
+mod acceptor;
+mod history;
+mod message;
+mod rollback;
+
+pub use acceptor::{Acceptor, Record, Step, Surroundings};
+pub use history::{Reach, TermHistory};
+pub use message::{Action, Fate, Intent, Outcome, Reply, Request, Room, Status};
+pub use rollback::{Boot, Mark, Marks};
+
+/// The longest run that an acceptor takes.
+pub const RUN_BYTES_MAX: usize = 64 << 20;
+
+/// How much log one reply carries, unless a single run is longer.
+pub const BATCH_BYTES: usize = 4 << 20;
+
+/// A writer that no acceptor has heard for this long counts as gone, and its log may be settled.
+pub const WRITER_SILENCE: std::time::Duration = std::time::Duration::from_secs(3);

@@ -1,0 +1,145 @@
+//! What clients ask of an acceptor about one timeline, and what it answers.
+//!
+//! Every message may be lost, repeated, delayed or reordered. Each request carries the membership
+//! and each reply the acceptor's whole [`Status`], so there is no session to get out of step.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use silt_base::{Lsn, Member, Membership, Term};
+
+use crate::{Mark, Reach, TermHistory};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// Echoed in the reply. One client's ids ascend, so a reply shows that it is recent.
+    pub id: u64,
+    pub to: Member,
+    /// Where the timeline's log begins, for an acceptor that has not heard of it yet.
+    pub start: Lsn,
+    /// The newest that the client knows. An acceptor takes a newer one and refuses an older one.
+    pub membership: Arc<Membership>,
+    /// How far the client has seen each member's journal go.
+    pub marks: Vec<Mark>,
+    /// Whether the client is a writer, as opposed to someone who reads or repairs its log.
+    pub from_writer: bool,
+    pub action: Action,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Action {
+    /// Asks for the status and changes nothing, not even the membership.
+    Poll,
+    /// Only delivers the membership.
+    Configure,
+    /// Asks for a promise to refuse all lower terms. Each term is granted at most once.
+    Vote { term: Term, intent: Intent },
+    /// Follows the writer of `history`, cutting off whatever differs from its log.
+    Adopt { history: TermHistory, sealed: bool },
+    /// Adds log of the adopted writer, in whole runs. Without bytes it is a heartbeat.
+    Append { term: Term, start: Lsn, bytes: Bytes, commit: Lsn },
+    /// Tells that the log of `term`, and so of every later term, is committed up to `position`.
+    /// It has no reply.
+    Commit { term: Term, position: Lsn },
+    /// Asks for the log of `term` from a position on, committed or not, to pass on to a laggard.
+    Fetch { term: Term, from: Lsn },
+    /// Moves a laggard to a position of the log of `term` that its peer has already trimmed to.
+    Skip { term: Term, to: Lsn },
+    /// Discards the log and leaves a tombstone.
+    Delete,
+}
+
+/// Why a term is wanted, which decides who may be deposed for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Intent {
+    /// To write. Deposes anyone.
+    Write,
+    /// To go on writing. Refused once a writer later than `after` has been adopted.
+    Continue { after: Term },
+    /// To decide where the log ends. Refused while a writer is heard.
+    Settle,
+    /// To end the log for good. Deposes anyone.
+    Seal,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reply {
+    pub id: u64,
+    /// The member that the request was addressed to.
+    pub from: Member,
+    /// How far the acceptor's journal is durable. The server sets it as the reply leaves.
+    pub sequence: u64,
+    pub outcome: Outcome,
+    /// The state after the request. All but `commit` and `trimmed` is durable.
+    pub status: Status,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Outcome {
+    Done,
+    /// The term in the status was promised to this request.
+    Voted,
+    /// The log that a fetch asked for. It ends at a run's end.
+    Fetched {
+        start: Lsn,
+        bytes: Bytes,
+    },
+    /// The status says why.
+    Refused,
+    /// The node's disk is not the incarnation that was addressed. The status means nothing.
+    Stranger,
+}
+
+/// One acceptor's view of one timeline. `trimmed <= commit <= end`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Status {
+    /// Has no members if the acceptor has not heard of the timeline.
+    pub membership: Arc<Membership>,
+    pub fate: Fate,
+    /// The highest term promised, which is never below the history's.
+    pub promised: Term,
+    pub history: TermHistory,
+    pub trimmed: Lsn,
+    pub commit: Lsn,
+    pub end: Lsn,
+    /// How long ago a writer was last heard.
+    pub silence: Duration,
+    pub room: Room,
+}
+
+impl Status {
+    pub fn reach(&self) -> Reach {
+        self.history.reach(self.end)
+    }
+
+    /// Whether the acceptor takes log from the writer of `term`.
+    pub fn follows(&self, term: Term) -> bool {
+        self.promised == term && self.history.term() == term
+    }
+}
+
+/// A timeline only ever moves down this list.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub enum Fate {
+    #[default]
+    Open,
+    /// No writer is elected again, but the log can be read, settled and moved.
+    Sealed,
+    Deleted,
+}
+
+/// How much more log an acceptor's disk takes from this timeline. Less room sorts first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Room {
+    /// New log is refused.
+    Full,
+    /// The writer should keep to this rate.
+    Low {
+        bytes_per_second: u64,
+    },
+    Plenty,
+}
