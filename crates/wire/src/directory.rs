@@ -1,0 +1,107 @@
+//! Where the other nodes are.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+use silt_base::{Error, NodeName, Result};
+
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    clap::ValueEnum,
+)]
+#[serde(rename_all = "lowercase")]
+#[value(rename_all = "lowercase")]
+pub enum Role {
+    Acceptor,
+    PageServer,
+    Controller,
+    /// A compute host.
+    Compute,
+    Gateway,
+}
+
+impl Role {
+    pub const ALL: [Self; 5] =
+        [Self::Acceptor, Self::PageServer, Self::Controller, Self::Compute, Self::Gateway];
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Acceptor => "acceptor",
+            Self::PageServer => "pageserver",
+            Self::Controller => "controller",
+            Self::Compute => "compute",
+            Self::Gateway => "gateway",
+        }
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(self.as_str())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeEntry {
+    pub role: Role,
+    /// `host:port`.
+    pub address: String,
+}
+
+/// Each node's address, as controllers last told it. Clones share one table.
+///
+/// A copy is kept on disk so that a node that restarts finds its peers with no controller up. It is
+/// only a hint: a node refuses a connection that was meant for another name.
+#[derive(Clone, Default)]
+pub struct Directory {
+    entries: Arc<RwLock<BTreeMap<NodeName, NodeEntry>>>,
+    file: Option<Arc<PathBuf>>,
+}
+
+impl Directory {
+    pub(crate) fn stored_in(file: PathBuf) -> Self {
+        let stored = std::fs::read_to_string(&file).ok();
+        let entries = stored.and_then(|text| toml::from_str(&text).ok()).unwrap_or_default();
+        Self { entries: Arc::new(RwLock::new(entries)), file: Some(Arc::new(file)) }
+    }
+
+    pub fn address_of(&self, node: NodeName) -> Result<String> {
+        let address = self.entries.read().get(&node).map(|entry| entry.address.clone());
+        address.ok_or_else(|| Error::unavailable(format_args!("{node} has no known address")))
+    }
+
+    pub fn nodes_of(&self, role: Role) -> Vec<NodeName> {
+        let entries = self.entries.read();
+        entries.iter().filter(|(_, entry)| entry.role == role).map(|(name, _)| *name).collect()
+    }
+
+    /// Adds or updates entries, keeping the rest.
+    pub fn learn(&self, news: impl IntoIterator<Item = (NodeName, NodeEntry)>) {
+        let mut entries = self.entries.write();
+        let mut changed = false;
+        for (name, entry) in news {
+            changed |= entries.insert(name, entry.clone()) != Some(entry);
+        }
+        if let (true, Some(file), Ok(text)) = (changed, &self.file, toml::to_string(&*entries)) {
+            drop(entries);
+            let draft = file.with_extension("new");
+            let saved = std::fs::write(&draft, text).and_then(|()| std::fs::rename(draft, &**file));
+            if let Err(error) = saved {
+                tracing::warn!(%error, "cannot store the list of nodes");
+            }
+        }
+    }
+}

@@ -1,0 +1,17 @@
+//! How Silt's nodes talk to each other.
+//!
+//! - [`transport`] carries bytes, ordered messages and calls over TCP or TLS.
+//! - [`security`] says who is at the other end.
+//! - [`protocol`] lists what each role can be asked.
+//! - [`Node`] ties them together for one process: its port, its peers and its heartbeat.
+
+mod directory;
+mod node;
+pub mod protocol;
+pub mod security;
+pub mod transport;
+
+pub use directory::{Directory, NodeEntry, Role};
+pub use node::{Node, NodeOptions, accept_patiently};
+pub use security::{Access, Principal, Secrets, Token};
+pub use transport::{Dialer, Incoming, Protocol, Receiver, Sender, Stream, channel};

@@ -1,0 +1,287 @@
+//! What every role has: a name, a directory, a port, credentials and a heartbeat.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use silt_base::{Context, Error, NodeName, Result};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::{Semaphore, watch};
+use tokio_util::sync::CancellationToken;
+
+use crate::protocol::control::{self, Heartbeat, NodeStatus};
+use crate::transport::{Greeter, Peer};
+use crate::{Dialer, Directory, Incoming, Role, Secrets};
+
+/// Connections that have not shown credentials yet. Past this, new ones wait in the backlog.
+const STRANGERS_MAX: usize = 4096;
+const BACKLOG: u32 = 4096;
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct NodeOptions {
+    /// This node's name, unique in the cluster
+    #[arg(long, env = "SILT_NODE_NAME")]
+    pub name: NodeName,
+    /// The directory for this node's files
+    #[arg(long, env = "SILT_NODE_DIR")]
+    pub dir: PathBuf,
+    /// Where to listen for other nodes
+    #[arg(long, env = "SILT_LISTEN", default_value = "127.0.0.1:0")]
+    pub listen: SocketAddr,
+    /// The host name or address by which others reach this machine [default: that of --listen]
+    #[arg(long, env = "SILT_ADVERTISE")]
+    pub advertise: Option<String>,
+    /// The failure zone; a timeline's acceptors are placed in different ones
+    #[arg(long, env = "SILT_ZONE")]
+    pub zone: Option<String>,
+    /// Every controller's --listen, as host:port
+    #[arg(long, env = "SILT_CONTROLLERS", value_delimiter = ',')]
+    pub controllers: Vec<String>,
+    /// Object storage: a directory, or s3://bucket/prefix with the AWS_* variables
+    #[arg(long, env = "SILT_OBJECT_STORE")]
+    pub object_store: Option<String>,
+    /// Do without TLS, which confines every port to loopback
+    #[arg(long, env = "SILT_PLAINTEXT")]
+    pub plaintext: bool,
+}
+
+impl NodeOptions {
+    /// A node alone on a free loopback port.
+    pub fn on_loopback(name: NodeName, dir: PathBuf) -> Self {
+        Self {
+            name,
+            dir,
+            listen: SocketAddr::from(([127, 0, 0, 1], 0)),
+            advertise: None,
+            zone: None,
+            controllers: Vec::new(),
+            object_store: None,
+            plaintext: true,
+        }
+    }
+}
+
+/// One running node. Clones share it.
+#[derive(Clone)]
+pub struct Node(Arc<Inner>);
+
+struct Inner {
+    options: NodeOptions,
+    address: String,
+    /// Tells this run of the process from earlier ones.
+    boot: u128,
+    greeter: Greeter,
+    listener: Mutex<Option<TcpListener>>,
+    dialer: Dialer,
+    control: control::Client,
+    status: Mutex<NodeStatus>,
+    is_serving: watch::Sender<bool>,
+    stopping: CancellationToken,
+}
+
+impl Node {
+    /// Binds the node's port and starts its heartbeats. Must be called inside the runtime.
+    pub fn start(role: Role, options: NodeOptions, secrets: Secrets) -> Result<Self> {
+        std::fs::create_dir_all(&options.dir).context(options.dir.display())?;
+        let listener = bind(options.listen, &options)?;
+        let directory = Directory::stored_in(options.dir.join("nodes.toml"));
+        let dialer = Dialer::new(directory, &secrets, !options.plaintext)?;
+        let controllers = options.controllers.iter().cloned().map(Peer::At).collect();
+        let tls = (!options.plaintext).then(|| secrets.tls_server()).transpose()?;
+        let node = Self(Arc::new(Inner {
+            address: advertised(listener.local_addr()?, &options)?,
+            boot: silt_base::Incarnation::generate().0,
+            greeter: Greeter { name: options.name, role, secrets, tls: tls.map(Into::into) },
+            listener: Mutex::new(Some(listener)),
+            control: control::Client(dialer.caller_of_any(controllers, control::PROTOCOL)),
+            dialer,
+            status: Mutex::default(),
+            is_serving: watch::Sender::new(false),
+            stopping: CancellationToken::new(),
+            options,
+        }));
+        for index in 0..node.options().controllers.len() {
+            let stopping = node.stopping().clone();
+            tokio::spawn(stopping.run_until_cancelled_owned(node.clone().send_heartbeats(index)));
+        }
+        Ok(node)
+    }
+
+    pub fn name(&self) -> NodeName {
+        self.0.options.name
+    }
+
+    pub fn role(&self) -> Role {
+        self.0.greeter.role
+    }
+
+    pub fn boot(&self) -> u128 {
+        self.0.boot
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.0.options.dir
+    }
+
+    pub fn options(&self) -> &NodeOptions {
+        &self.0.options
+    }
+
+    /// The `host:port` at which other nodes reach this one.
+    pub fn address(&self) -> &str {
+        &self.0.address
+    }
+
+    pub fn secrets(&self) -> &Secrets {
+        &self.0.greeter.secrets
+    }
+
+    /// The TLS settings for this node's ports, unless it runs in plain text.
+    pub fn tls(&self) -> Option<&tokio_rustls::TlsAcceptor> {
+        self.0.greeter.tls.as_ref()
+    }
+
+    /// Dials with this node's own credentials.
+    pub fn dialer(&self) -> &Dialer {
+        &self.0.dialer
+    }
+
+    /// Calls whichever controller answers.
+    pub fn control(&self) -> &control::Client {
+        &self.0.control
+    }
+
+    pub fn object_store(&self) -> Result<&str> {
+        let location = self.0.options.object_store.as_deref();
+        location.ok_or_else(|| Error::invalid(format!("a {} needs --object-store", self.role())))
+    }
+
+    /// Changes what heartbeats say of this node.
+    pub fn update_status(&self, change: impl FnOnce(&mut NodeStatus)) {
+        change(&mut self.0.status.lock());
+    }
+
+    pub fn is_serving(&self) -> bool {
+        *self.0.is_serving.borrow()
+    }
+
+    /// Cancelled when the node is asked to stop.
+    pub fn stopping(&self) -> &CancellationToken {
+        &self.0.stopping
+    }
+
+    /// Binds a further port, for users. Returns it with the `host:port` at which they reach it.
+    pub fn bind_public(&self, address: SocketAddr) -> Result<(TcpListener, String)> {
+        let listener = bind(address, self.options())?;
+        let advertised = advertised(listener.local_addr()?, self.options())?;
+        Ok((listener, advertised))
+    }
+
+    /// Announces that the node is serving, and runs `handle` for each authenticated connection, on
+    /// a task of its own, until the node stops.
+    pub async fn serve<Handle, Done>(&self, handle: Handle) -> Result<()>
+    where
+        Handle: Fn(Incoming) -> Done + Send + Sync + 'static,
+        Done: Future<Output = ()> + Send,
+    {
+        let listener = self.0.listener.lock().take();
+        let listener = listener.ok_or_else(|| Error::internal("the node is already serving"))?;
+        let (handle, strangers) = (Arc::new(handle), Arc::new(Semaphore::new(STRANGERS_MAX)));
+        self.0.is_serving.send_replace(true);
+        let accept = async {
+            while let Ok(stranger) = strangers.clone().acquire_owned().await {
+                let socket = accept_patiently(&listener).await;
+                let (node, handle) = (self.clone(), handle.clone());
+                tokio::spawn(self.stopping().clone().run_until_cancelled_owned(async move {
+                    let greeted = node.0.greeter.accept(socket).await;
+                    drop(stranger);
+                    match greeted {
+                        Ok(incoming) => handle(incoming).await,
+                        Err(error) => tracing::debug!(%error, "refused a connection"),
+                    }
+                }));
+            }
+        };
+        self.stopping().run_until_cancelled(accept).await;
+        Ok(())
+    }
+
+    /// Every controller hears every node, so that each can judge liveness without the catalog.
+    async fn send_heartbeats(self, index: usize) {
+        let peer = Peer::At(self.options().controllers[index].clone());
+        let caller = self.dialer().caller_of_any(vec![peer], control::PROTOCOL);
+        let controller = control::Client(caller).with_timeout(HEARTBEAT_TIMEOUT);
+        let mut serving = self.0.is_serving.subscribe();
+        let mut known_directory = None;
+        loop {
+            let heartbeat = self.heartbeat(*serving.borrow_and_update());
+            let pause = match controller.heartbeat(heartbeat, known_directory).await {
+                Ok(news) => {
+                    if let Some(news) = news {
+                        known_directory = Some(news.digest);
+                        self.dialer().directory().learn(news.nodes);
+                    }
+                    Heartbeat::INTERVAL
+                }
+                Err(error) => {
+                    tracing::debug!(%error, "a controller missed a heartbeat");
+                    // Spare other calls the wait for a controller that is frozen.
+                    if self.control().0.preferred() == index {
+                        self.control().0.prefer((index + 1) % self.options().controllers.len());
+                    }
+                    RETRY_PAUSE
+                }
+            };
+            let _ = tokio::time::timeout(pause, serving.changed()).await;
+        }
+    }
+
+    fn heartbeat(&self, is_serving: bool) -> Heartbeat {
+        Heartbeat {
+            name: self.name(),
+            role: self.role(),
+            address: self.0.address.clone(),
+            zone: self.options().zone.clone(),
+            boot: self.boot(),
+            is_serving,
+            status: self.0.status.lock().clone(),
+        }
+    }
+}
+
+/// Accepts a connection, waiting out passing failures such as a lack of file descriptors.
+pub async fn accept_patiently(listener: &TcpListener) -> tokio::net::TcpStream {
+    loop {
+        match listener.accept().await {
+            Ok((socket, _)) => return socket,
+            Err(error) => tracing::warn!(%error, "cannot accept a connection"),
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+}
+
+fn bind(address: SocketAddr, options: &NodeOptions) -> Result<TcpListener> {
+    if options.plaintext && !address.ip().is_loopback() {
+        return Err(Error::invalid(format_args!(
+            "refusing to listen on {address} without TLS: drop --plaintext, or use loopback"
+        )));
+    }
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    let listener = socket.bind(address).and_then(|()| socket.listen(BACKLOG));
+    listener.context(format_args!("listen on {address}"))
+}
+
+fn advertised(bound: SocketAddr, options: &NodeOptions) -> Result<String> {
+    match &options.advertise {
+        Some(host) => Ok(format!("{host}:{}", bound.port())),
+        None if bound.ip().is_unspecified() => Err(Error::invalid(format_args!(
+            "others cannot reach {bound}: name this machine with --advertise"
+        ))),
+        None => Ok(bound.to_string()),
+    }
+}

@@ -1,0 +1,66 @@
+//! What a compute host can be asked.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use silt_base::{ComputeId, Lineage, Lsn, NodeName, Result};
+
+use super::pages::Routes;
+use crate::transport::{read_message, write_message};
+use crate::{Access, Dialer, Protocol, Role, Stream, Token};
+
+/// All that a host needs to run a compute without asking a controller again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ComputeSpec {
+    pub id: ComputeId,
+    /// `tenant/branch`, for people.
+    pub label: String,
+    /// A writer's timeline has a membership.
+    pub lineage: Arc<Lineage>,
+    pub access: Access,
+    pub routes: Routes,
+    /// The compute's own credentials, for acceptors and page servers.
+    pub token: Token,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ComputeInfo {
+    /// The postmaster's process id.
+    pub pid: u32,
+    /// The directory that holds every local file of this compute.
+    pub dir: PathBuf,
+    pub started_at: Lsn,
+    pub floor: Lsn,
+    pub scratch_bytes: u64,
+    /// Pages read from page servers.
+    pub pages_fetched: u64,
+    /// Those of them that this compute had written, and had dropped from its scratch.
+    pub pages_refetched: u64,
+}
+
+crate::service! {
+    Protocol { role: Role::Compute, number: 0 };
+
+    /// Returns once Postgres accepts connections. Asking again with the same id starts no other.
+    fn start(spec: ComputeSpec) -> ComputeInfo;
+
+    /// Returns once the compute is gone, which it may already be.
+    fn stop(id: ComputeId, kill: bool) -> ();
+
+    /// Fails with `NotFound` if the compute is not running.
+    fn inspect(id: ComputeId) -> ComputeInfo;
+}
+
+/// A gateway's connection to one Postgres backend.
+///
+/// The gateway sends a [`ComputeId`] and the host answers with a `Result<()>`, which is `NotFound`
+/// if that compute is over. From then on the stream carries Postgres's own protocol.
+pub const SESSION: Protocol = Protocol { role: Role::Compute, number: 1 };
+
+pub async fn open_session(dialer: &Dialer, host: NodeName, compute: ComputeId) -> Result<Stream> {
+    let mut stream = dialer.dial(host, SESSION).await?;
+    write_message(&mut stream, &compute).await?;
+    read_message::<Result<()>>(&mut stream).await??;
+    Ok(stream)
+}

@@ -1,0 +1,197 @@
+//! What nodes ask of a controller. Every call is idempotent, so any controller may be asked again.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use silt_base::{
+    ComputeId, Error, Generation, Incarnation, Lsn, Member, Membership, NodeName, Result, Shard,
+    TenantId, TimelineId,
+};
+
+use super::pages::Routes;
+use crate::{NodeEntry, Protocol, Role};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub name: NodeName,
+    pub role: Role,
+    pub address: String,
+    pub zone: Option<String>,
+    /// Differs for each run of the process.
+    pub boot: u128,
+    /// False while the node is starting.
+    pub is_serving: bool,
+    pub status: NodeStatus,
+}
+
+impl Heartbeat {
+    pub const INTERVAL: Duration = Duration::from_millis(500);
+}
+
+/// The part of a heartbeat that the role fills in.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// An acceptor's disk, once it may vote with it.
+    pub incarnation: Option<Incarnation>,
+    /// Where users reach a gateway or a controller, as `host:port`.
+    pub public_address: Option<String>,
+    /// How much the node carries, in its role's own unit: computes, or timelines in memory.
+    pub load: u64,
+    /// The most that it will carry, if there is a limit.
+    pub capacity: Option<u64>,
+    /// Figures for operators, such as `disk_bytes` or `ingest_lag_bytes`.
+    pub figures: BTreeMap<String, u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DirectoryNews {
+    /// Changes whenever `nodes` does.
+    pub digest: u32,
+    pub nodes: Vec<(NodeName, NodeEntry)>,
+}
+
+/// How far one life of an acceptor's disk has come. It only grows, unless the disk is rolled back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DiskMark {
+    pub boots: u64,
+    pub sequence: u64,
+}
+
+/// An acceptor's account of one timeline that needs attention.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogReport {
+    pub tenant: TenantId,
+    pub timeline: TimelineId,
+    pub trimmed: Lsn,
+    pub committed: Lsn,
+    pub flushed: Lsn,
+    /// The log is old or large enough that page servers should upload it.
+    pub wants_upload: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LogAdvice {
+    /// Every shard has confirmed an upload up to `uploaded`, so the log before it may go.
+    Keep { uploaded: Lsn, membership: Membership },
+    /// Nobody can read the timeline any more.
+    Discard,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ComputeReport {
+    pub id: ComputeId,
+    /// The compute will never read below this again. Zero while it is starting.
+    pub floor: Lsn,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ComputeAdvice {
+    Continue {
+        routes: Routes,
+    },
+    /// The catalog no longer knows this compute, so its lease has ended.
+    Stop,
+}
+
+/// The user name in a Silt URL: `role.tenant.branch`, then `~position` if it is read-only.
+///
+/// The branch rides in the user name because every driver passes that on unchanged, and because
+/// it then survives `\connect` to another database.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Login {
+    pub role: String,
+    pub tenant: String,
+    pub branch: String,
+    pub at: Option<Lsn>,
+}
+
+impl Login {
+    /// Owns the tenant's database, and is no superuser.
+    pub const OWNER_ROLE: &str = "app";
+    /// The superuser, for operators.
+    pub const ADMIN_ROLE: &str = "admin";
+}
+
+impl fmt::Display for Login {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}.{}.{}", self.role, self.tenant, self.branch)?;
+        self.at.map_or(Ok(()), |at| write!(formatter, "~{:016X}", at.0))
+    }
+}
+
+impl FromStr for Login {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let parsed = || {
+            let (names, at) = match text.split_once('~') {
+                Some((names, at)) => (names, Some(Lsn(u64::from_str_radix(at, 16).ok()?))),
+                None => (text, None),
+            };
+            let mut names = names.splitn(3, '.').map(str::to_owned);
+            Some(Self { role: names.next()?, tenant: names.next()?, branch: names.next()?, at })
+        };
+        parsed().ok_or_else(|| {
+            Error::invalid("the user name must be role.tenant.branch, as `silt url` prints it")
+        })
+    }
+}
+
+/// What a gateway checks a login against.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Password(pub String);
+
+/// Where a running compute is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    pub host: NodeName,
+    pub compute: ComputeId,
+}
+
+crate::service! {
+    Protocol { role: Role::Controller, number: 0 };
+
+    /// From every node. Returns the list of nodes unless its digest is `known_directory`.
+    fn heartbeat(heartbeat: Heartbeat, known_directory: Option<u32>) -> Option<DirectoryNews>;
+
+    /// From an acceptor. Raises the catalog's mark for `member`, and returns the mark before.
+    fn mark_disk(member: Member, mark: DiskMark) -> DiskMark;
+
+    /// From an acceptor. Returns advice for each report, in order.
+    fn report_logs(member: Member, reports: Vec<LogReport>) -> Vec<LogAdvice>;
+
+    /// From a node that finds a timeline's membership stale.
+    fn membership(tenant: TenantId, timeline: TimelineId) -> Option<Membership>;
+
+    /// From a page server: a new generation, or `Superseded` if the shard is another's.
+    fn claim_shard(node: NodeName, tenant: TenantId, shard: Shard) -> Generation;
+
+    /// From a page server that has uploaded a manifest reaching `uploaded`. Fails with `Superseded`
+    /// unless `generation` is still the newest, and with `NotFound` if the timeline is gone.
+    fn confirm_upload(
+        tenant: TenantId,
+        shard: Shard,
+        generation: Generation,
+        timeline: TimelineId,
+        uploaded: Lsn,
+    ) -> ();
+
+    /// From a compute host: all that it runs, and those that ended since its last report. Returns
+    /// advice for each that runs, in order.
+    fn report_computes(
+        host: NodeName,
+        boot: u128,
+        running: Vec<ComputeReport>,
+        ended: Vec<ComputeId>,
+    ) -> Vec<ComputeAdvice>;
+
+    /// From a gateway: the admin password for the admin role, and the branch's own for any other.
+    fn password(login: Login) -> Password;
+
+    /// From a gateway: the compute for `login`, started if need be. Fails with `Denied` unless
+    /// `proven` is still the password. `failed` is a compute that the gateway could not reach.
+    fn wake(login: Login, proven: Password, failed: Option<ComputeId>) -> Placement;
+}

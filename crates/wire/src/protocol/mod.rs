@@ -1,0 +1,5 @@
+//! What each role can be asked, one file for each.
+
+pub mod compute;
+pub mod control;
+pub mod pages;

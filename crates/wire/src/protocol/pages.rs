@@ -1,0 +1,83 @@
+//! What a page server can be asked.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use silt_base::{Key, KeyRange, Lineage, Lsn, NodeName, Retention, TenantId, TimelineId};
+
+use crate::{Protocol, Role};
+
+/// For each shard of a tenant, the page servers to ask, in order. The first is its owner.
+pub type Routes = Vec<Vec<NodeName>>;
+
+/// Which shard of which timeline a call is about.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Subject {
+    /// Given by controllers. A compute gives none, and means the lineage in its credentials.
+    pub lineage: Option<Arc<Lineage>>,
+    pub shard: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    pub key: Key,
+    /// `None` if the key is absent.
+    pub value: Option<Bytes>,
+    /// The position of the record that last changed it.
+    pub version: Lsn,
+    pub records_replayed: u32,
+    pub layers_visited: u32,
+}
+
+/// Names the request that it answers, so that the client can check.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pages {
+    pub timeline: TimelineId,
+    pub at: Lsn,
+    pub pages: Vec<Page>,
+}
+
+/// A point in a timeline's history, as a user names it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Moment {
+    Position(Lsn),
+    Time(SystemTime),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScrubReport {
+    pub objects: u64,
+    pub bytes: u64,
+    pub problems: Vec<String>,
+}
+
+crate::service! {
+    Protocol { role: Role::PageServer, number: 0 };
+
+    /// The values of `keys` at `at`, in order. Waits for ingest, or fails; never stale.
+    fn read(subject: Subject, at: Lsn, keys: Vec<Key>) -> Pages;
+
+    /// The first `limit` keys of `range` that this shard holds and that exist at `at`.
+    fn scan(subject: Subject, at: Lsn, range: KeyRange, limit: u32) -> Pages;
+
+    /// Ingests towards `wanted` for at most `patience`, and says how far ingest has come.
+    fn ingest(subject: Subject, wanted: Lsn, patience: Duration) -> Lsn;
+
+    /// The end of the last whole record at or before `moment`, and at or before `head`, which
+    /// must be saved. It may lie in an ancestor. Asked of shard zero.
+    fn resolve(subject: Subject, moment: Moment, head: Lsn) -> Lsn;
+
+    /// Has the owner ingest and upload at least up to `through`. Returns the confirmed position.
+    fn upload(subject: Subject, through: Lsn) -> Lsn;
+
+    /// Has the owner drop the versions that `retention` does not keep, and any orphaned objects.
+    fn clean(subject: Subject, retention: Retention) -> ();
+
+    /// Checks that every object of this timeline and shard exists and is intact.
+    fn scrub(subject: Subject) -> ScrubReport;
+
+    /// Drops a timeline, or a whole tenant, from memory and from the caches.
+    fn forget(tenant: TenantId, timeline: Option<TimelineId>) -> ();
+}

@@ -1,0 +1,10 @@
+//! Who may talk to whom.
+//!
+//! A client proves who it is with a [`Token`] that only controllers can sign. A server proves its
+//! role with a TLS certificate from the cluster's own authority.
+
+mod secrets;
+mod token;
+
+pub use secrets::{ClusterSecrets, Secrets};
+pub use token::{Access, Principal, Token};

@@ -1,0 +1,181 @@
+//! The keys and certificates of a cluster, one file for each role.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::Arc;
+
+use aws_lc_rs::hmac;
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair as _};
+use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use serde::{Deserialize, Serialize};
+use silt_base::{Context, Error, Result};
+use tokio_rustls::rustls::crypto::{self, CryptoProvider};
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
+
+use super::{Principal, Token};
+use crate::Role;
+
+/// What one role needs. Only a controller's holds the key that signs tokens.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Secrets {
+    authority: String,
+    certificate: String,
+    private_key: String,
+    token: Token,
+    verifying_key: String,
+    signing_seed: Option<String>,
+}
+
+impl Secrets {
+    /// Reads `role`'s file from a directory that [`ClusterSecrets::store`] wrote.
+    pub fn load(directory: &Path, role: Role) -> Result<Self> {
+        let file = directory.join(format!("{role}.toml"));
+        let text = std::fs::read_to_string(&file)
+            .context(format_args!("read {} (`silt secrets init` makes it)", file.display()))?;
+        // The parser's own message would quote the secrets.
+        toml::from_str(&text).map_err(|_| Error::invalid(format!("{} is damaged", file.display())))
+    }
+
+    /// This role's own credentials.
+    pub fn token(&self) -> &Token {
+        &self.token
+    }
+
+    pub fn verify(&self, token: &Token) -> Result<Principal> {
+        token.verify(&BASE64.decode(&self.verifying_key).map_err(Error::invalid)?)
+    }
+
+    /// Makes credentials. Only controllers can.
+    pub fn sign(&self, principal: &Principal) -> Result<Token> {
+        let key = Ed25519KeyPair::from_seed_unchecked(&self.seed()?).map_err(Error::invalid)?;
+        Ok(Token::sign(principal, &key))
+    }
+
+    /// A secret that every controller derives alike from `purpose`, so it need not be stored.
+    pub fn derive(&self, purpose: &[u8]) -> Result<[u8; 32]> {
+        let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.seed()?), purpose);
+        tag.as_ref().try_into().map_err(Error::internal)
+    }
+
+    fn seed(&self) -> Result<Vec<u8>> {
+        let seed = self.signing_seed.as_ref();
+        let seed = seed.ok_or_else(|| Error::denied("only controllers hold the signing key"))?;
+        BASE64.decode(seed).map_err(Error::invalid)
+    }
+
+    pub fn tls_server(&self) -> Result<Arc<ServerConfig>> {
+        let key = PrivateKeyDer::from_pem_slice(self.private_key.as_bytes());
+        let config = ServerConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()
+            .map_err(Error::internal)?
+            .with_no_client_auth()
+            .with_single_cert(vec![certificate(&self.certificate)?], key.map_err(Error::invalid)?);
+        Ok(Arc::new(config.map_err(Error::invalid)?))
+    }
+
+    pub fn tls_client(&self) -> Result<Arc<ClientConfig>> {
+        let mut roots = RootCertStore::empty();
+        roots.add(certificate(&self.authority)?).map_err(Error::invalid)?;
+        let config = ClientConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()
+            .map_err(Error::internal)?;
+        Ok(Arc::new(config.with_root_certificates(roots).with_no_client_auth()))
+    }
+
+    /// The name in `role`'s certificate, so that a node of one role cannot pose as another.
+    pub(crate) fn server_name(role: Role) -> ServerName<'static> {
+        ServerName::try_from(format!("{role}.silt")).expect("roles are DNS labels")
+    }
+}
+
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(crypto::aws_lc_rs::default_provider())
+}
+
+fn certificate(pem: &str) -> Result<CertificateDer<'static>> {
+    CertificateDer::from_pem_slice(pem.as_bytes()).map_err(Error::invalid)
+}
+
+/// Every role's secrets, freshly made. The authority's key is forgotten at once.
+pub struct ClusterSecrets {
+    roles: BTreeMap<Role, Secrets>,
+    operator_token: Token,
+}
+
+impl ClusterSecrets {
+    /// The authority's certificate, for clients of the gateway and of the HTTP API.
+    pub const AUTHORITY_FILE: &str = "authority.pem";
+    /// The first operator's API token.
+    pub const OPERATOR_TOKEN_FILE: &str = "operator.token";
+
+    /// `public_names` are the host names and addresses by which users reach gateways and
+    /// controllers.
+    pub fn generate(public_names: &[String]) -> Result<Self> {
+        let mut seed = [0; 32];
+        aws_lc_rs::rand::fill(&mut seed).map_err(Error::internal)?;
+        let signer = Ed25519KeyPair::from_seed_unchecked(&seed).map_err(Error::internal)?;
+        let authority = new_authority().map_err(Error::internal)?;
+
+        let mut roles = BTreeMap::new();
+        for role in Role::ALL {
+            let mut names = vec![Secrets::server_name(role).to_str().into_owned()];
+            if matches!(role, Role::Controller | Role::Gateway) {
+                names.extend_from_slice(public_names);
+            }
+            let key = KeyPair::generate().map_err(Error::internal)?;
+            let certificate = CertificateParams::new(names)
+                .and_then(|params| params.signed_by(&key, &authority))
+                .map_err(Error::invalid)?;
+            let secrets = Secrets {
+                authority: authority.pem(),
+                certificate: certificate.pem(),
+                private_key: key.serialize_pem(),
+                token: Token::sign(&Principal::Node(role), &signer),
+                verifying_key: BASE64.encode(signer.public_key()),
+                signing_seed: (role == Role::Controller).then(|| BASE64.encode(seed)),
+            };
+            roles.insert(role, secrets);
+        }
+        let operator_token = Token::sign(&Principal::Api { id: 0, tenant: None }, &signer);
+        Ok(Self { roles, operator_token })
+    }
+
+    pub fn of(&self, role: Role) -> Secrets {
+        self.roles[&role].clone()
+    }
+
+    /// Writes all of them to a new directory that only this user can read, or none of them.
+    pub fn store(&self, directory: &Path) -> Result<()> {
+        if directory.exists() {
+            return Err(Error::conflict(format_args!("{} already exists", directory.display())));
+        }
+        let draft = directory.with_extension("new");
+        std::fs::DirBuilder::new().recursive(true).mode(0o700).create(&draft)?;
+        let write = |name: &str, text: &str| {
+            let mut options = std::fs::File::options();
+            let options = options.write(true).create(true).truncate(true).mode(0o600);
+            let mut file = options.open(draft.join(name))?;
+            file.write_all(text.as_bytes()).and_then(|()| file.sync_all())
+        };
+        for (role, secrets) in &self.roles {
+            write(&format!("{role}.toml"), &toml::to_string(secrets).map_err(Error::internal)?)?;
+        }
+        write(Self::AUTHORITY_FILE, &self.roles[&Role::Controller].authority)?;
+        write(Self::OPERATOR_TOKEN_FILE, self.operator_token.reveal())?;
+        std::fs::File::open(&draft)?.sync_all()?;
+        std::fs::rename(&draft, directory)?;
+        Ok(std::fs::File::open(directory.join(".."))?.sync_all()?)
+    }
+}
+
+fn new_authority() -> Result<CertifiedIssuer<'static, KeyPair>, rcgen::Error> {
+    let mut params = CertificateParams::default();
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.distinguished_name.push(DnType::CommonName, "Silt cluster authority");
+    CertifiedIssuer::self_signed(params, KeyPair::generate()?)
+}

@@ -1,0 +1,200 @@
+//! Opening a connection: TLS, then a greeting that names the protocol and carries a token.
+
+use std::collections::HashMap;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use silt_base::{Context, Error, NodeName, Result};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_util::either::Either;
+
+use super::calls::Caller;
+use super::{connection_failed, read_message, write_message};
+use crate::{Directory, Principal, Role, Secrets, Token};
+
+/// Raised with every change to a message that an older node would misread.
+const VERSION: u32 = 1;
+const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
+const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
+/// A connection whose peer acknowledges nothing for this long is closed, so that a healed
+/// partition is not followed by minutes of retransmission back-off.
+const SILENCE_MAX: Duration = Duration::from_secs(10);
+
+pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+
+/// What a connection is for. One port serves all the protocols of a role.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Protocol {
+    /// The role that serves it.
+    pub role: Role,
+    /// Tells apart the protocols of that role.
+    pub number: u8,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Greeting {
+    version: u32,
+    protocol: Protocol,
+    /// Whom the client believes it has reached, since an address can pass to another node.
+    expected: Option<NodeName>,
+    token: Token,
+}
+
+/// Whom to dial.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Peer {
+    Named(NodeName),
+    At(String),
+}
+
+impl fmt::Display for Peer {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Named(name) => name.fmt(formatter),
+            Self::At(address) => address.fmt(formatter),
+        }
+    }
+}
+
+/// Opens connections under one set of credentials. Clones share their connections for calls.
+#[derive(Clone)]
+pub struct Dialer {
+    identity: Identity,
+    /// At most one entry for each protocol of each node.
+    callers: Arc<Mutex<HashMap<(NodeName, Protocol), Caller>>>,
+}
+
+#[derive(Clone)]
+pub(super) struct Identity {
+    directory: Directory,
+    tls: Option<TlsConnector>,
+    token: Token,
+}
+
+impl Dialer {
+    pub fn new(directory: Directory, secrets: &Secrets, use_tls: bool) -> Result<Self> {
+        let tls = use_tls.then(|| secrets.tls_client()).transpose()?.map(TlsConnector::from);
+        let identity = Identity { directory, tls, token: secrets.token().clone() };
+        Ok(Self { identity, callers: Arc::default() })
+    }
+
+    /// A dialer with other credentials, and so with connections of its own.
+    pub fn with_token(&self, token: Token) -> Self {
+        Self { identity: Identity { token, ..self.identity.clone() }, callers: Arc::default() }
+    }
+
+    pub fn directory(&self) -> &Directory {
+        &self.identity.directory
+    }
+
+    pub async fn dial(&self, node: NodeName, protocol: Protocol) -> Result<Stream> {
+        self.identity.dial(&Peer::Named(node), protocol).await
+    }
+
+    /// The shared connection for calls to `node`, opened on first use.
+    pub fn caller(&self, node: NodeName, protocol: Protocol) -> Caller {
+        let open = || self.caller_of_any(vec![Peer::Named(node)], protocol);
+        self.callers.lock().entry((node, protocol)).or_insert_with(open).clone()
+    }
+
+    pub(crate) fn caller_of_any(&self, peers: Vec<Peer>, protocol: Protocol) -> Caller {
+        Caller::new(self.identity.clone(), peers, protocol)
+    }
+}
+
+impl Identity {
+    pub async fn dial(&self, peer: &Peer, protocol: Protocol) -> Result<Stream> {
+        let (address, expected) = match peer {
+            Peer::Named(name) => (self.directory.address_of(*name)?, Some(*name)),
+            Peer::At(address) => (address.clone(), None),
+        };
+        let greeting = Greeting { version: VERSION, protocol, expected, token: self.token.clone() };
+        let opened = timeout(DIAL_TIMEOUT, self.open(&address, greeting)).await;
+        opened.unwrap_or_else(|_| Err(connection_failed("no answer"))).context(peer)
+    }
+
+    async fn open(&self, address: &str, greeting: Greeting) -> Result<Stream> {
+        let socket = TcpStream::connect(address).await.map_err(connection_failed)?;
+        tune(&socket).map_err(connection_failed)?;
+        let mut stream = match &self.tls {
+            None => Either::Left(socket),
+            Some(tls) => {
+                let secured = tls.connect(Secrets::server_name(greeting.protocol.role), socket);
+                Either::Right(Box::new(secured.await.map_err(connection_failed)?.into()))
+            }
+        };
+        write_message(&mut stream, &greeting).await?;
+        read_message::<Result<()>>(&mut stream).await??;
+        Ok(stream)
+    }
+}
+
+fn tune(socket: &TcpStream) -> std::io::Result<()> {
+    socket.set_nodelay(true)?;
+    let socket = SockRef::from(socket);
+    let probes = TcpKeepalive::new().with_time(SILENCE_MAX).with_interval(SILENCE_MAX / 5);
+    socket.set_tcp_keepalive(&probes)?;
+    socket.set_tcp_user_timeout(Some(SILENCE_MAX))
+}
+
+/// A connection from a node or compute of this cluster. What it may do is up to its handler.
+pub struct Incoming {
+    pub protocol: Protocol,
+    pub principal: Principal,
+    pub stream: Stream,
+}
+
+/// The server's side of the handshake.
+pub(crate) struct Greeter {
+    pub name: NodeName,
+    pub role: Role,
+    pub secrets: Secrets,
+    pub tls: Option<TlsAcceptor>,
+}
+
+impl Greeter {
+    pub async fn accept(&self, socket: TcpStream) -> Result<Incoming> {
+        let greeted = timeout(GREETING_TIMEOUT, self.greet(socket)).await;
+        greeted.unwrap_or_else(|_| Err(connection_failed("the greeting took too long")))
+    }
+
+    async fn greet(&self, socket: TcpStream) -> Result<Incoming> {
+        tune(&socket).map_err(connection_failed)?;
+        let mut stream = match &self.tls {
+            None => Either::Left(socket),
+            Some(tls) => {
+                Either::Right(Box::new(tls.accept(socket).await.map_err(connection_failed)?.into()))
+            }
+        };
+        let admitted = read_message(&mut stream).await.and_then(|greeting| self.admit(&greeting));
+        write_message(&mut stream, &admitted.as_ref().map(drop)).await?;
+        admitted.map(|(protocol, principal)| Incoming { protocol, principal, stream })
+    }
+
+    fn admit(&self, greeting: &Greeting) -> Result<(Protocol, Principal)> {
+        if greeting.version != VERSION {
+            return Err(Error::invalid(format_args!(
+                "this node speaks version {VERSION} of the protocol, not {}",
+                greeting.version
+            )));
+        }
+        let principal = self.secrets.verify(&greeting.token)?;
+        if matches!(principal, Principal::Api { .. }) {
+            return Err(Error::denied("API tokens are only for the HTTP API"));
+        }
+        if greeting.protocol.role != self.role || greeting.expected.is_some_and(|n| n != self.name)
+        {
+            return Err(Error::unavailable(format_args!(
+                "its address now belongs to {}",
+                self.name
+            )));
+        }
+        Ok((greeting.protocol, principal))
+    }
+}

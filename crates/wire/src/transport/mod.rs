@@ -1,0 +1,19 @@
+//! Three layers, each built on the one before.
+//!
+//! 1. A [`Stream`] of bytes, opened by a [`Dialer`] and accepted as an [`Incoming`].
+//! 2. A [`channel`] of ordered, checksummed messages.
+//! 3. Calls with replies, declared with [`service!`](crate::service).
+
+pub mod calls;
+mod frame;
+mod handshake;
+mod messages;
+
+pub use frame::{read_message, write_message};
+pub use handshake::{Dialer, Incoming, Protocol, Stream};
+pub(crate) use handshake::{Greeter, Peer};
+pub use messages::{Receiver, Sender, channel};
+
+fn connection_failed(error: impl std::fmt::Display) -> silt_base::Error {
+    silt_base::Error::unavailable(format_args!("connection failed: {error}"))
+}
