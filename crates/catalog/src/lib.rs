@@ -1,0 +1,102 @@
+//! An ordered key-value store with compare-and-swap transactions, in one file or on etcd.
+//!
+//! Every read and every commit is linearizable, and a commit is durable before anyone can see it.
+//! The rows and their meaning belong to the controller.
+
+mod embedded;
+mod etcd;
+mod transaction;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use silt_base::{Error, Result};
+
+pub use etcd::{EtcdOptions, EtcdTls};
+pub use transaction::Transaction;
+
+/// The most keys that one transaction may read, and the most that it may write: etcd's default.
+pub const TRANSACTION_KEYS_MAX: usize = 128;
+/// The most bytes that one transaction may write, with room to spare under etcd's default.
+pub const TRANSACTION_BYTES_MAX: usize = 1 << 20;
+
+/// Numbers the commits. A key that is deleted and put again never repeats a revision.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Revision(u64);
+
+/// A key, its value, and the commit that wrote it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    pub key: String,
+    pub value: Vec<u8>,
+    pub revision: Revision,
+}
+
+/// Writes that take effect together, and only if each checked key is still as it was read.
+#[derive(Debug, Default)]
+struct Commit {
+    /// No revision means that the key was absent.
+    checks: Vec<(String, Option<Revision>)>,
+    /// No value deletes the key. No key appears twice.
+    writes: Vec<(String, Option<Vec<u8>>)>,
+}
+
+/// A handle on the store. Clones share it.
+#[derive(Clone)]
+pub struct Catalog(Arc<Backend>);
+
+enum Backend {
+    Embedded(embedded::Embedded),
+    Etcd(Box<etcd::Etcd>),
+}
+
+impl Catalog {
+    /// Opens or creates the file at `path`. Only one process can have it open.
+    pub fn embedded(path: &Path) -> Result<Self> {
+        Ok(Self(Arc::new(Backend::Embedded(embedded::Embedded::open(path)?))))
+    }
+
+    /// Uses an etcd cluster, which need not be up yet.
+    pub async fn etcd(options: EtcdOptions) -> Result<Self> {
+        Ok(Self(Arc::new(Backend::Etcd(Box::new(etcd::Etcd::connect(options).await?)))))
+    }
+
+    pub async fn get(&self, key: &str) -> Result<Option<Entry>> {
+        match &*self.0 {
+            Backend::Embedded(store) => store.get(key),
+            Backend::Etcd(store) => store.get(key).await,
+        }
+    }
+
+    /// Up to `limit` entries, in order, whose keys start with `prefix` and sort after `after`.
+    /// One call sees one moment.
+    pub async fn range(&self, prefix: &str, after: &str, limit: usize) -> Result<Vec<Entry>> {
+        let start = if after < prefix { prefix.to_owned() } else { format!("{after}\0") };
+        if limit == 0 || !start.starts_with(prefix) {
+            return Ok(Vec::new());
+        }
+        match &*self.0 {
+            Backend::Embedded(store) => store.range(prefix, &start, limit),
+            Backend::Etcd(store) => store.range(prefix, &start, limit).await,
+        }
+    }
+
+    pub fn begin(&self) -> Transaction {
+        Transaction::new(self.clone())
+    }
+
+    async fn commit(&self, commit: Commit) -> Result<bool> {
+        let size = |(key, value): &(String, Option<Vec<u8>>)| {
+            key.len() + value.as_ref().map_or(0, Vec::len)
+        };
+        if commit.checks.len().max(commit.writes.len()) > TRANSACTION_KEYS_MAX
+            || commit.writes.iter().map(size).sum::<usize>() > TRANSACTION_BYTES_MAX
+        {
+            return Err(Error::invalid("the change is too large for one catalog transaction"));
+        }
+        match &*self.0 {
+            Backend::Embedded(store) => store.commit(commit).await,
+            Backend::Etcd(store) => store.commit(commit).await,
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! Optimistic transactions: read, decide, and commit if nothing that was read has changed.
+
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+use silt_base::Result;
+
+use crate::{Catalog, Commit, Entry, Revision};
+
+/// Collects reads and writes. Two transactions that only read the same key do not conflict.
+///
+/// Its reads may come from different moments; only a successful commit shows that they all held at
+/// once. Methods take `&self` so that reads can run side by side.
+pub struct Transaction {
+    catalog: Catalog,
+    reads: Mutex<BTreeMap<String, Option<Entry>>>,
+    writes: Mutex<BTreeMap<String, Option<Vec<u8>>>>,
+}
+
+impl Transaction {
+    pub(crate) fn new(catalog: Catalog) -> Self {
+        Self { catalog, reads: Mutex::default(), writes: Mutex::default() }
+    }
+
+    /// The key's value as this transaction has written it, or else as it first read it.
+    pub async fn get(&self, key: &str) -> Result<Option<Vec<u8>>> {
+        if let Some(written) = self.writes.lock().get(key) {
+            return Ok(written.clone());
+        }
+        let known = self.reads.lock().contains_key(key);
+        let fetched = if known { None } else { self.catalog.get(key).await? };
+        let mut reads = self.reads.lock();
+        let entry = reads.entry(key.to_owned()).or_insert(fetched);
+        Ok(entry.as_ref().map(|entry| entry.value.clone()))
+    }
+
+    pub fn put(&self, key: String, value: Vec<u8>) {
+        self.writes.lock().insert(key, Some(value));
+    }
+
+    pub fn delete(&self, key: String) {
+        self.writes.lock().insert(key, None);
+    }
+
+    pub fn has_writes(&self) -> bool {
+        !self.writes.lock().is_empty()
+    }
+
+    /// Applies the writes and returns true, or returns false because a key that was read has
+    /// changed. After an `Unavailable` error, the writes may or may not have been applied.
+    pub async fn commit(&self) -> Result<bool> {
+        let revision = |entry: Option<Entry>| -> Option<Revision> { Some(entry?.revision) };
+        let reads = std::mem::take(&mut *self.reads.lock());
+        let writes = std::mem::take(&mut *self.writes.lock());
+        let checks = reads.into_iter().map(|(key, entry)| (key, revision(entry))).collect();
+        self.catalog.commit(Commit { checks, writes: writes.into_iter().collect() }).await
+    }
+}

@@ -1,0 +1,208 @@
+//! What the controller relies on, checked on both stores.
+
+use std::net::TcpListener;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use futures::future::join_all;
+use silt_base::ErrorKind;
+use silt_catalog::{Catalog, EtcdOptions, TRANSACTION_KEYS_MAX};
+use tempfile::TempDir;
+
+/// A store that a test can stop and open again.
+struct Store {
+    directory: TempDir,
+    etcd: Option<Etcd>,
+}
+
+struct Etcd {
+    client_url: String,
+    peer_url: String,
+    process: Option<Child>,
+}
+
+impl Etcd {
+    fn kill(&mut self) {
+        if let Some(mut process) = self.process.take() {
+            process.kill().unwrap();
+            process.wait().unwrap();
+        }
+    }
+}
+
+impl Drop for Etcd {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
+/// A URL on a loopback address of its own, where no other test can take the port.
+fn unused_url() -> String {
+    let [_, high, middle, low] = std::process::id().to_be_bytes();
+    let listener = TcpListener::bind(format!("127.{}.{middle}.{low}:0", high + 1)).unwrap();
+    format!("http://{}", listener.local_addr().unwrap())
+}
+
+impl Store {
+    fn embedded() -> Self {
+        Self { directory: TempDir::new().unwrap(), etcd: None }
+    }
+
+    fn etcd() -> Self {
+        let etcd = Etcd { client_url: unused_url(), peer_url: unused_url(), process: None };
+        Self { etcd: Some(etcd), ..Self::embedded() }
+    }
+
+    async fn open(&mut self) -> Catalog {
+        let path = self.directory.path().join("catalog");
+        let Some(etcd) = &mut self.etcd else { return Catalog::embedded(&path).unwrap() };
+        etcd.kill();
+        let process = Command::new("etcd")
+            .args(["--data-dir", path.to_str().unwrap()])
+            .args(["--listen-client-urls", &etcd.client_url])
+            .args(["--advertise-client-urls", &etcd.client_url])
+            .args(["--listen-peer-urls", &etcd.peer_url])
+            .stderr(Stdio::null())
+            .spawn();
+        etcd.process = Some(process.expect("etcd is installed"));
+        // Nothing listens at the first endpoint, so every test also shows a failover.
+        let endpoints = vec![unused_url(), etcd.client_url.clone()];
+        let options = EtcdOptions { endpoints, namespace: "test/".into(), tls: None };
+        let catalog = Catalog::etcd(options).await.unwrap();
+        for _ in 0..600 {
+            if catalog.get("ready").await.is_ok() {
+                return catalog;
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        panic!("etcd did not start");
+    }
+}
+
+async fn put(catalog: &Catalog, key: &str, value: &str) {
+    let transaction = catalog.begin();
+    transaction.put(key.into(), value.into());
+    assert!(transaction.commit().await.unwrap());
+}
+
+async fn keys(catalog: &Catalog, prefix: &str, after: &str, limit: usize) -> Vec<String> {
+    catalog.range(prefix, after, limit).await.unwrap().into_iter().map(|entry| entry.key).collect()
+}
+
+async fn ranges_are_ordered_paged_and_bounded(mut store: Store) {
+    let catalog = store.open().await;
+    for key in ["a", "b/2", "b/1", "b/é", "b/10", "b0", "c"] {
+        put(&catalog, key, "").await;
+    }
+    assert_eq!(keys(&catalog, "b/", "", 9).await, ["b/1", "b/10", "b/2", "b/é"]);
+    assert_eq!(keys(&catalog, "b/", "b/1", 2).await, ["b/10", "b/2"]);
+    assert_eq!(keys(&catalog, "b/1", "", 9).await, ["b/1", "b/10"]);
+    assert_eq!(keys(&catalog, "b/1", "b/1", 9).await, ["b/10"]);
+    assert!(keys(&catalog, "b/", "b0", 9).await.is_empty());
+    assert!(keys(&catalog, "b/", "", 0).await.is_empty());
+}
+
+async fn a_changed_read_refuses_every_write(mut store: Store) {
+    let catalog = store.open().await;
+    put(&catalog, "present", "1").await;
+    for key in ["present", "absent"] {
+        let transaction = catalog.begin();
+        let first = transaction.get(key).await.unwrap();
+        put(&catalog, key, "1").await;
+        assert_eq!(transaction.get(key).await.unwrap(), first);
+        transaction.put("effect".into(), Vec::new());
+        assert!(!transaction.commit().await.unwrap(), "{key}");
+        assert_eq!(catalog.get("effect").await.unwrap(), None);
+    }
+}
+
+async fn transactions_that_share_only_reads_all_commit(mut store: Store) {
+    let catalog = store.open().await;
+    put(&catalog, "parent", "").await;
+    let fork = async |number| {
+        let transaction = catalog.begin();
+        transaction.get("parent").await.unwrap();
+        transaction.put(format!("child/{number}"), Vec::new());
+        transaction.commit().await.unwrap()
+    };
+    assert_eq!(join_all((0..100).map(fork)).await, [true; 100]);
+}
+
+async fn racing_increments_lose_nothing(mut store: Store) {
+    let catalog = store.open().await;
+    let increment = async |_| loop {
+        let transaction = catalog.begin();
+        let count = transaction.get("count").await.unwrap().map_or(0, |value| value[0]);
+        transaction.put("count".into(), vec![count + 1]);
+        if transaction.commit().await.unwrap() {
+            break;
+        }
+    };
+    join_all((0..20).map(increment)).await;
+    assert_eq!(catalog.get("count").await.unwrap().unwrap().value, [20]);
+}
+
+async fn commits_and_revisions_outlive_a_restart(mut store: Store) {
+    let catalog = store.open().await;
+    put(&catalog, "kept", "value").await;
+    put(&catalog, "dropped", "").await;
+    let old = catalog.get("dropped").await.unwrap().unwrap().revision;
+    let transaction = catalog.begin();
+    transaction.delete("dropped".into());
+    assert!(transaction.commit().await.unwrap());
+    drop((transaction, catalog));
+
+    let catalog = store.open().await;
+    assert_eq!(catalog.get("kept").await.unwrap().unwrap().value, b"value");
+    assert_eq!(catalog.get("dropped").await.unwrap(), None);
+    put(&catalog, "dropped", "").await;
+    assert!(catalog.get("dropped").await.unwrap().unwrap().revision > old);
+}
+
+async fn the_limit_on_keys_is_exact(mut store: Store) {
+    let catalog = store.open().await;
+    let write = async |count| {
+        let transaction = catalog.begin();
+        for number in 0..count {
+            transaction.get(&format!("{number}")).await.unwrap();
+            transaction.put(format!("{number}"), Vec::new());
+        }
+        transaction.commit().await.map_err(|error| error.kind())
+    };
+    assert_eq!(write(TRANSACTION_KEYS_MAX).await, Ok(true));
+    assert_eq!(write(TRANSACTION_KEYS_MAX + 1).await, Err(ErrorKind::Invalid));
+}
+
+macro_rules! on_both_stores {
+    ($($test:ident),*) => {$(
+        mod $test {
+            #[tokio::test]
+            async fn embedded() {
+                super::$test(super::Store::embedded()).await;
+            }
+
+            #[tokio::test]
+            async fn etcd() {
+                super::$test(super::Store::etcd()).await;
+            }
+        }
+    )*};
+}
+
+on_both_stores!(
+    ranges_are_ordered_paged_and_bounded,
+    a_changed_read_refuses_every_write,
+    transactions_that_share_only_reads_all_commit,
+    racing_increments_lose_nothing,
+    commits_and_revisions_outlive_a_restart,
+    the_limit_on_keys_is_exact
+);
+
+#[tokio::test]
+async fn without_etcd_every_call_fails_retryably() {
+    let mut store = Store::etcd();
+    let catalog = store.open().await;
+    store.etcd.as_mut().unwrap().kill();
+    assert!(catalog.get("key").await.unwrap_err().is_retryable());
+    assert!(catalog.begin().commit().await.unwrap_err().is_retryable());
+}
