@@ -9,6 +9,10 @@ use silt_base::{Key, KeyRange, Lineage, Lsn, NodeName, Retention, TenantId, Time
 
 use crate::{Protocol, Role};
 
+/// The most keys that one call may ask for.
+pub const KEYS_PER_READ_MAX: usize = 256;
+pub const KEYS_PER_SCAN_MAX: usize = 1024;
+
 /// For each shard of a tenant, the page servers to ask, in order. The first is its owner.
 pub type Routes = Vec<Vec<NodeName>>;
 
@@ -46,6 +50,16 @@ pub enum Moment {
     Time(SystemTime),
 }
 
+impl Moment {
+    /// The latest position that it can mean on a timeline whose log is saved up to `head`.
+    pub fn bound(self, head: Lsn) -> Lsn {
+        match self {
+            Self::Position(position) => position.min(head),
+            Self::Time(_) => head,
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScrubReport {
     pub objects: u64,
@@ -63,6 +77,7 @@ crate::service! {
     fn scan(subject: Subject, at: Lsn, range: KeyRange, limit: u32) -> Pages;
 
     /// Ingests towards `wanted` for at most `patience`, and says how far ingest has come.
+    /// That is a position of an ancestor while one of them is behind.
     fn ingest(subject: Subject, wanted: Lsn, patience: Duration) -> Lsn;
 
     /// The end of the last whole record at or before `moment`, and at or before `head`, which
@@ -80,4 +95,7 @@ crate::service! {
 
     /// Drops a timeline, or a whole tenant, from memory and from the caches.
     fn forget(tenant: TenantId, timeline: Option<TimelineId>) -> ();
+
+    /// Shows that the server is running.
+    fn ping() -> ();
 }

@@ -1,0 +1,144 @@
+//! Requests about a whole timeline, split by shard.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use silt_base::{Error, Key, KeyRange, Lineage, Lsn, Result, Shard, TimelineId};
+use silt_wire::protocol::pages::{KEYS_PER_READ_MAX, KEYS_PER_SCAN_MAX, Subject};
+
+use crate::failover::ShardRoute;
+use crate::request::{Ingest, Read, Resolve, Scan};
+use crate::{Moment, Page, Routes, Servers};
+
+/// Long enough for every server of a shard to restart, because a read that fails fails a query.
+const DEFAULT_DEADLINE: Duration = Duration::from_secs(120);
+const BATCHES_IN_FLIGHT_MAX: usize = 16;
+
+/// Reads one timeline. Clones share their routes.
+#[derive(Clone)]
+pub struct PageClient {
+    timeline: TimelineId,
+    shards: Arc<[Arc<ShardRoute>]>,
+    deadline: Duration,
+}
+
+impl PageClient {
+    /// For `servers` that dial with a compute's credentials, which hold the lineage already.
+    pub fn for_compute(servers: Servers, lineage: Arc<Lineage>, routes: Routes) -> Self {
+        Self::new(&servers, &lineage, None, routes)
+    }
+
+    /// For `servers` that dial with a controller's credentials.
+    pub fn for_node(servers: Servers, lineage: Arc<Lineage>, routes: Routes) -> Self {
+        Self::new(&servers, &lineage, Some(&lineage), routes)
+    }
+
+    fn new(servers: &Servers, of: &Lineage, sent: Option<&Arc<Lineage>>, routes: Routes) -> Self {
+        let shards = (0..of.shard_count.max(1)).map(|shard| {
+            Arc::new(ShardRoute::new(servers.clone(), Subject { lineage: sent.cloned(), shard }))
+        });
+        let client =
+            Self { timeline: of.timeline.id, shards: shards.collect(), deadline: DEFAULT_DEADLINE };
+        client.set_routes(routes);
+        client
+    }
+
+    /// The same client with another limit on how long it tries to get each reply.
+    #[must_use]
+    pub fn with_deadline(&self, deadline: Duration) -> Self {
+        Self { deadline, ..self.clone() }
+    }
+
+    /// Takes effect at once, also for requests that are waiting. A shard for which `routes` names
+    /// no server keeps those that it had.
+    pub fn set_routes(&self, routes: Routes) {
+        for (shard, order) in self.shards.iter().zip(routes) {
+            if !order.is_empty() {
+                shard.set_order(order);
+            }
+        }
+    }
+
+    pub async fn get(&self, key: Key, at: Lsn) -> Result<Page> {
+        let page = self.read_batch(vec![key], at).await?.pop();
+        page.ok_or_else(|| Error::internal("an empty reply passed its check"))
+    }
+
+    /// The pages of `keys` as of `at`, in the order of `keys`.
+    pub async fn read(&self, keys: &[Key], at: Lsn) -> Result<Vec<Page>> {
+        let mut places: Vec<usize> = (0..keys.len()).collect();
+        places.sort_by_key(|&place| self.shard_of(keys[place]));
+        let batches: Vec<Vec<Key>> = places
+            .chunk_by(|&one, &next| self.shard_of(keys[one]) == self.shard_of(keys[next]))
+            .flat_map(|of_one_shard| of_one_shard.chunks(KEYS_PER_READ_MAX))
+            .map(|batch| batch.iter().map(|&place| keys[place]).collect())
+            .collect();
+        let replies = stream::iter(batches).map(|batch| self.read_batch(batch, at));
+        let pages: Vec<Page> = replies.buffered(BATCHES_IN_FLIGHT_MAX).try_concat().await?;
+
+        let mut placed: Vec<(usize, Page)> = places.into_iter().zip(pages).collect();
+        placed.sort_by_key(|(place, _)| *place);
+        Ok(placed.into_iter().map(|(_, page)| page).collect())
+    }
+
+    /// The first `limit` keys of `range` that exist at `at`, ascending, with their values.
+    pub async fn scan(&self, range: KeyRange, at: Lsn, limit: usize) -> Result<Vec<(Key, Bytes)>> {
+        let is_striped = range.start().kind == Key::STRIPED;
+        let shards = if is_striped { &self.shards[..] } else { &self.shards[..1] };
+        let scans = shards.iter().map(|shard| self.scan_shard(shard, range.clone(), at, limit));
+        let mut found = try_join_all(scans).await?.concat();
+        found.sort_by_key(|(key, _)| *key);
+        found.truncate(limit);
+        Ok(found)
+    }
+
+    /// Has every shard ingest towards `wanted` for at most `patience`, and returns the position up
+    /// to which all can be read without a wait. After a failover it may be lower than before.
+    pub async fn ingest(&self, wanted: Lsn, patience: Duration) -> Result<Lsn> {
+        let ask = |shard| ShardRoute::call(shard, Ingest { wanted, patience }, self.deadline);
+        let positions = try_join_all(self.shards.iter().map(ask).collect::<Vec<_>>()).await?;
+        Ok(positions.into_iter().min().unwrap_or_default())
+    }
+
+    /// The end of the last whole record at or before both `moment` and `head`, a saved position.
+    pub async fn resolve(&self, moment: Moment, head: Lsn) -> Result<Lsn> {
+        self.shards[0].call(Resolve { moment, head }, self.deadline).await
+    }
+
+    fn shard_of(&self, key: Key) -> usize {
+        Shard::of(key, self.shards.len() as u8).number.into()
+    }
+
+    /// `keys` is not empty, and all belong to one shard.
+    async fn read_batch(&self, keys: Vec<Key>, at: Lsn) -> Result<Vec<Page>> {
+        let shard = &self.shards[self.shard_of(keys[0])];
+        shard.call(Read { timeline: self.timeline, at, keys }, self.deadline).await
+    }
+
+    async fn scan_shard(
+        &self,
+        shard: &Arc<ShardRoute>,
+        range: KeyRange,
+        at: Lsn,
+        limit: usize,
+    ) -> Result<Vec<(Key, Bytes)>> {
+        let mut found: Vec<(Key, Bytes)> = Vec::new();
+        while found.len() < limit {
+            // Each part begins with the last key of the part before.
+            let first = found.pop().map_or(*range.start(), |(key, _)| key);
+            let asked = (limit - found.len()).min(KEYS_PER_SCAN_MAX);
+            let range = first..=*range.end();
+            let scan = Scan { timeline: self.timeline, at, range, limit: asked as u32 };
+            let pages = shard.call(scan, self.deadline).await?;
+            let is_last = pages.len() < asked;
+            found.extend(pages.into_iter().filter_map(|page| Some((page.key, page.value?))));
+            if is_last {
+                break;
+            }
+        }
+        Ok(found)
+    }
+}

@@ -1,0 +1,200 @@
+//! Gets one shard's answer from whichever of its servers can give it.
+//!
+//! A request goes to one server. The next is asked as well when that one fails, is silent or makes
+//! no progress, but not while it is seen to be ingesting towards the position: another server would
+//! only repeat that work. No server that was asked is given up on, and the first answer wins.
+
+use std::collections::HashMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use silt_base::{Context, Error, ErrorKind, Lsn, NodeName, Result};
+use silt_wire::protocol::pages::Subject;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Servers;
+use crate::request::Request;
+
+/// How often a server that owes an answer is asked how far it has ingested.
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// A server that takes longer to answer a probe is silent.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(750);
+/// A server that answers probes, but neither the request nor with any progress, is slow after this.
+const STALL_MAX: Duration = Duration::from_millis(1500);
+const RETRY_PAUSE_MIN: Duration = Duration::from_millis(5);
+const RETRY_PAUSE_MAX: Duration = Duration::from_millis(500);
+/// How often the owner is tried while another server answers in its place.
+const RETURN_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The way to one shard of one timeline.
+pub(crate) struct ShardRoute {
+    servers: Servers,
+    subject: Subject,
+    /// The owner first.
+    order: watch::Sender<Vec<NodeName>>,
+    detour: Mutex<Option<Detour>>,
+}
+
+/// A server that is asked first because the owner let a request down.
+struct Detour {
+    server: NodeName,
+    next_return: Instant,
+}
+
+/// The last error of each server that has failed a request.
+type Failures = HashMap<NodeName, Error>;
+
+impl ShardRoute {
+    pub fn new(servers: Servers, subject: Subject) -> Self {
+        Self { servers, subject, order: watch::Sender::default(), detour: Mutex::default() }
+    }
+
+    /// Requests that are waiting start again with the new servers.
+    pub fn set_order(&self, order: Vec<NodeName>) {
+        if *self.order.borrow() != order {
+            *self.detour.lock() = None;
+            self.order.send_replace(order);
+        }
+    }
+
+    pub async fn call<R: Request>(
+        self: &Arc<Self>,
+        request: R,
+        limit: Duration,
+    ) -> Result<R::Reply> {
+        let mut failures = Failures::new();
+        let mut order = self.order.subscribe();
+        let answered = timeout(limit + request.patience(), async {
+            loop {
+                let candidates = self.candidates(order.borrow_and_update().clone());
+                tokio::select! {
+                    biased;
+                    answer = self.ask_in_turn(&candidates, &request, &mut failures) => break answer,
+                    _ = order.changed() => failures.clear(),
+                }
+            }
+        });
+        let Ok(answer) = answered.await else {
+            let cause = failures.into_values().next().map(|error| format!(": {error}"));
+            let (shard, cause) = (self.subject.shard, cause.unwrap_or_default());
+            return Err(Error::unavailable(format_args!(
+                "no page server of shard {shard} answered within {limit:?}{cause}"
+            )));
+        };
+        let (server, reply) = answer?;
+        self.note_answer(server, request);
+        Ok(reply)
+    }
+
+    fn candidates(&self, mut order: Vec<NodeName>) -> Vec<NodeName> {
+        let detour = self.detour.lock().as_ref().map(|detour| detour.server);
+        order.sort_by_key(|&server| (self.servers.is_silent(server), Some(server) != detour));
+        order
+    }
+
+    async fn ask_in_turn<R: Request>(
+        &self,
+        candidates: &[NodeName],
+        request: &R,
+        failures: &mut Failures,
+    ) -> Result<(NodeName, R::Reply)> {
+        let mut attempts = FuturesUnordered::new();
+        for (index, &newest) in candidates.iter().enumerate() {
+            let has_successor = index + 1 < candidates.len();
+            attempts.push(self.attempt(newest, request, Duration::ZERO));
+            let mut stalled = pin!(self.until_stalled(newest, request));
+            loop {
+                let (server, paused, answer) = tokio::select! {
+                    biased;
+                    Some(ended) = attempts.next() => ended,
+                    () = &mut stalled, if has_successor => break,
+                };
+                match answer {
+                    Ok(reply) => return Ok((server, reply)),
+                    Err(error) => note_failure(failures, server, error, candidates.len())?,
+                }
+                let pause = (paused * 2).clamp(RETRY_PAUSE_MIN, RETRY_PAUSE_MAX);
+                attempts.push(self.attempt(server, request, pause));
+                if server == newest && has_successor {
+                    break;
+                }
+            }
+        }
+        // There are no candidates, until the routes change.
+        std::future::pending().await
+    }
+
+    async fn attempt<R: Request>(
+        &self,
+        server: NodeName,
+        request: &R,
+        pause: Duration,
+    ) -> (NodeName, Duration, Result<R::Reply>) {
+        if !pause.is_zero() {
+            sleep(pause).await;
+        }
+        let answer = request.send(&self.servers.client(server), self.subject.clone()).await;
+        (server, pause, answer.context(server))
+    }
+
+    /// Returns when `server` is silent or has stopped making progress.
+    async fn until_stalled(&self, server: NodeName, request: &impl Request) {
+        let mut progress = (Lsn::ZERO, Instant::now() + request.patience());
+        while progress.1.elapsed() < STALL_MAX {
+            sleep(PROBE_INTERVAL).await;
+            let client = self.servers.client(server);
+            let probe = client.ingest(self.subject.clone(), request.needs(), Duration::ZERO);
+            match timeout(PROBE_TIMEOUT, probe).await {
+                Err(_) => return self.servers.note_silence(server),
+                Ok(Ok(ingested)) if progress.0 < ingested && ingested < request.needs() => {
+                    progress = (ingested, progress.1.max(Instant::now()));
+                }
+                Ok(_) => {}
+            }
+        }
+    }
+
+    /// Keeps to a server that answered in the owner's place, and now and then sends the owner a
+    /// copy of a request. So no reader pays for finding out whether the owner is back.
+    fn note_answer(self: &Arc<Self>, server: NodeName, request: impl Request) {
+        let owner = self.order.borrow().first().copied().filter(|&owner| owner != server);
+        let mut detour = self.detour.lock();
+        let Some(owner) = owner else { return *detour = None };
+        let next_return = Instant::now() + RETURN_INTERVAL;
+        let detour = detour.get_or_insert(Detour { server, next_return });
+        detour.server = server;
+        if detour.next_return > Instant::now() {
+            return;
+        }
+        detour.next_return = next_return;
+        let route = Arc::clone(self);
+        tokio::spawn(async move {
+            let client =
+                route.servers.client(owner).with_timeout(PROBE_TIMEOUT + request.patience());
+            let answer = request.send(&client, route.subject.clone()).await;
+            if answer.is_ok_and(|reply| request.is_caught_up(&reply)) {
+                *route.detour.lock() = None;
+            }
+        });
+    }
+}
+
+/// Records `error`, or fails if no server can be expected to do better.
+fn note_failure(failures: &mut Failures, server: NodeName, error: Error, all: usize) -> Result<()> {
+    let may_be_local = matches!(error.kind(), ErrorKind::Damaged | ErrorKind::Internal);
+    if !error.is_retryable() && !may_be_local {
+        return Err(error);
+    }
+    failures.insert(server, error);
+    if failures.len() < all {
+        return Ok(());
+    }
+    let damage = failures.values().find(|error| error.kind() == ErrorKind::Damaged);
+    let all_broken = failures.values().all(|error| !error.is_retryable());
+    damage.or(all_broken.then(|| &failures[&server])).cloned().map_or(Ok(()), Err)
+}

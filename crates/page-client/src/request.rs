@@ -1,0 +1,123 @@
+//! The calls that any page server can answer, each with the check of its reply.
+
+use std::time::Duration;
+
+use silt_base::{Error, Key, KeyRange, Lsn, Result, TimelineId};
+use silt_wire::protocol::pages::{Client, Moment, Page, Pages, Subject};
+
+pub(crate) trait Request: Clone + Send + Sync + 'static {
+    type Reply: Send;
+
+    /// How far a server must ingest before it can answer.
+    fn needs(&self) -> Lsn;
+
+    /// How long a healthy server may take on purpose.
+    fn patience(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    /// Whether `reply` shows that its server has ingested what the request needs.
+    fn is_caught_up(&self, _reply: &Self::Reply) -> bool {
+        true
+    }
+
+    fn send(&self, to: &Client, about: Subject)
+    -> impl Future<Output = Result<Self::Reply>> + Send;
+}
+
+#[derive(Clone)]
+pub(crate) struct Read {
+    pub timeline: TimelineId,
+    pub at: Lsn,
+    pub keys: Vec<Key>,
+}
+
+impl Request for Read {
+    type Reply = Vec<Page>;
+
+    fn needs(&self) -> Lsn {
+        self.at
+    }
+
+    async fn send(&self, to: &Client, about: Subject) -> Result<Vec<Page>> {
+        let reply = to.read(about, self.at, self.keys.clone()).await?;
+        let has_the_keys = reply.pages.iter().map(|page| &page.key).eq(&self.keys);
+        accept(reply, self.timeline, self.at, has_the_keys)
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Scan {
+    pub timeline: TimelineId,
+    pub at: Lsn,
+    pub range: KeyRange,
+    pub limit: u32,
+}
+
+impl Request for Scan {
+    type Reply = Vec<Page>;
+
+    fn needs(&self) -> Lsn {
+        self.at
+    }
+
+    async fn send(&self, to: &Client, about: Subject) -> Result<Vec<Page>> {
+        let reply = to.scan(about, self.at, self.range.clone(), self.limit).await?;
+        let has_the_keys = reply.pages.len() <= self.limit as usize
+            && reply.pages.is_sorted_by(|before, after| before.key < after.key)
+            && reply.pages.iter().all(|page| self.range.contains(&page.key));
+        accept(reply, self.timeline, self.at, has_the_keys)
+    }
+}
+
+fn accept(reply: Pages, timeline: TimelineId, at: Lsn, has_the_keys: bool) -> Result<Vec<Page>> {
+    let is_of_that_moment = reply.pages.iter().all(|page| page.version <= at);
+    if has_the_keys && is_of_that_moment && (reply.timeline, reply.at) == (timeline, at) {
+        return Ok(reply.pages);
+    }
+    Err(Error::internal(format_args!("the reply does not answer the read of {timeline} at {at}")))
+}
+
+#[derive(Clone)]
+pub(crate) struct Ingest {
+    pub wanted: Lsn,
+    pub patience: Duration,
+}
+
+impl Request for Ingest {
+    type Reply = Lsn;
+
+    fn needs(&self) -> Lsn {
+        self.wanted
+    }
+
+    fn patience(&self) -> Duration {
+        self.patience
+    }
+
+    fn is_caught_up(&self, ingested: &Lsn) -> bool {
+        *ingested >= self.wanted
+    }
+
+    async fn send(&self, to: &Client, about: Subject) -> Result<Lsn> {
+        to.ingest(about, self.wanted, self.patience).await
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Resolve {
+    pub moment: Moment,
+    pub head: Lsn,
+}
+
+impl Request for Resolve {
+    type Reply = Lsn;
+
+    fn needs(&self) -> Lsn {
+        self.moment.bound(self.head)
+    }
+
+    async fn send(&self, to: &Client, about: Subject) -> Result<Lsn> {
+        to.resolve(about, self.moment, self.head).await
+    }
+}

@@ -1,0 +1,64 @@
+//! Connections to page servers, and which of them have fallen silent.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use silt_base::NodeName;
+use silt_wire::Dialer;
+use silt_wire::protocol::pages;
+
+const PING_INTERVAL: Duration = Duration::from_millis(500);
+/// A server that stays silent this long is forgotten, as it may have left the cluster.
+const SILENCE_REMEMBERED: Duration = Duration::from_secs(600);
+
+/// One connection to each page server that has been asked something. Clones share them.
+#[derive(Clone)]
+pub struct Servers {
+    dialer: Dialer,
+    clients: Arc<Mutex<HashMap<NodeName, pages::Client>>>,
+    /// Each has a task that pings it, and removes it when it answers.
+    silent: Arc<Mutex<HashSet<NodeName>>>,
+}
+
+impl Servers {
+    pub fn new(dialer: Dialer) -> Self {
+        Self { dialer, clients: Arc::default(), silent: Arc::default() }
+    }
+
+    /// Connections with other credentials. Silences are shared, so that a new compute does not
+    /// have to find out for itself that a server is frozen.
+    #[must_use]
+    pub fn with_dialer(&self, dialer: Dialer) -> Self {
+        Self { dialer, clients: Arc::default(), silent: Arc::clone(&self.silent) }
+    }
+
+    /// Calls one server, without failover.
+    pub fn client(&self, server: NodeName) -> pages::Client {
+        let mut clients = self.clients.lock();
+        clients.entry(server).or_insert_with(|| pages::Client::new(&self.dialer, server)).clone()
+    }
+
+    pub(crate) fn is_silent(&self, server: NodeName) -> bool {
+        self.silent.lock().contains(&server)
+    }
+
+    pub(crate) fn note_silence(&self, server: NodeName) {
+        if !self.silent.lock().insert(server) {
+            return;
+        }
+        tracing::warn!(%server, "a page server is silent");
+        let client = self.client(server).with_timeout(PING_INTERVAL);
+        let silent = Arc::clone(&self.silent);
+        tokio::spawn(async move {
+            let answered = async {
+                while client.ping().await.is_err() {
+                    tokio::time::sleep(PING_INTERVAL).await;
+                }
+            };
+            let _ = tokio::time::timeout(SILENCE_REMEMBERED, answered).await;
+            silent.lock().remove(&server);
+        });
+    }
+}
