@@ -1,0 +1,24 @@
+//! The application that the benchmarks run: a code-review platform, and a model of its data.
+//!
+//! A [`Dataset`] is loaded into a tenant. A [`Primary`] then commits to it, and its [`History`]
+//! can say what the database held at any [`Moment`]. A [`Script`] is a migration and a test suite
+//! in which every statement comes with the answer that a [`Model`] expects.
+
+mod dataset;
+mod history;
+mod migrations;
+mod model;
+mod primary;
+mod prose;
+mod script;
+mod suite;
+
+pub use dataset::Dataset;
+pub use history::{History, Moment, Window};
+pub use migrations::MigrationClass;
+pub use model::Model;
+pub use primary::{Primary, Traffic};
+pub use script::{Outcome, Script};
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,201 @@
+//! The application's tests. Each is one transaction that reads or changes a few rows.
+
+use rand::Rng;
+
+use super::Dataset;
+use super::dataset::LABELS;
+use super::script::{Statement, count_and_sum, rows};
+
+const PAGE_SIZE: usize = 20;
+/// Each script numbers its comments within a block of this many ids, above all earlier ones.
+const COMMENT_IDS_PER_SCRIPT: usize = 1_000_000_000;
+
+type Test = Vec<Statement>;
+
+/// `count` tests. The last one writes, so a run always ends with a commit that must be saved.
+pub(super) fn generate(
+    dataset: &Dataset,
+    version: usize,
+    count: usize,
+    random: &mut impl Rng,
+) -> Vec<Test> {
+    let test = |number: usize| {
+        // Half go where the primary is busiest, and half to any row.
+        let id = match random.random() {
+            true => dataset.busy_pull_requests.choose(random),
+            false => random.random_range(0..dataset.pull_requests.len()),
+        };
+        let comment_id = (version + 1) * COMMENT_IDS_PER_SCRIPT + number;
+        match if number + 1 == count { 0 } else { random.random_range(0..10) } {
+            0 | 1 => add_comment(dataset, id, comment_id, random),
+            2 => push(id),
+            3 => merge(id),
+            4..=6 => view_pull_request(id),
+            7 => view_repository(dataset.repositories.choose(random)),
+            8 => search_label(random.random_range(0..LABELS)),
+            _ => search_file(dataset.files.choose(random)),
+        }
+    };
+    (0..count).map(test).collect()
+}
+
+fn view_pull_request(id: usize) -> Test {
+    let header = Statement::new(
+        format!(
+            "select title, body, login, revision from pull_requests p
+             join users u on u.id = p.author_id where p.id = {id}"
+        ),
+        move |model| {
+            let row = model.pull_request(id);
+            format!("{}|{}|user{}|{}", row.title, row.body, row.author, model.revisions[id])
+        },
+    );
+    let checks = Statement::new(
+        format!(
+            "select count(*), coalesce(sum(id), 0) from check_runs where pull_request_id = {id}"
+        ),
+        move |model| {
+            let own = model.check_runs.iter().filter(|(_, pull_request)| *pull_request == id);
+            count_and_sum(own.map(|(check, _)| *check as u64))
+        },
+    );
+    vec![header, discussion(id), checks]
+}
+
+fn discussion(id: usize) -> Statement {
+    Statement::new(
+        format!(
+            "select c.id, login, anchor->>'line', body from comments c
+             join users u on u.id = c.author_id where pull_request_id = {id} order by c.id"
+        ),
+        move |model| {
+            let own = model.comments().filter(|(_, comment)| comment.pull_request == id);
+            rows(own.map(|(id, row)| format!("{id}|user{}|{}|{}", row.author, row.line, row.body)))
+        },
+    )
+}
+
+fn view_repository(id: usize) -> Test {
+    let activity = Statement::new(
+        format!("select activity from repositories where id = {id}"),
+        move |model| model.activity[id].to_string(),
+    );
+    let newest_open = Statement::new(
+        format!(
+            "select id, title, revision from pull_requests
+             where repository_id = {id} and is_open order by id desc limit {PAGE_SIZE}"
+        ),
+        move |model| {
+            let newest = model.pull_requests().rev();
+            let open =
+                newest.filter(|(number, row)| row.repository == id && model.is_open(*number));
+            let page = open.take(PAGE_SIZE);
+            rows(page.map(|(id, row)| format!("{id}|{}|{}", row.title, model.revisions[id])))
+        },
+    );
+    vec![activity, newest_open]
+}
+
+fn search_label(label: usize) -> Test {
+    vec![Statement::new(
+        format!(
+            "select count(*), coalesce(sum(revision), 0) from pull_requests
+             where labels @> '{{label{label}}}'"
+        ),
+        move |model| {
+            let labelled = model.pull_requests().filter(|(_, row)| row.labels.contains(&label));
+            count_and_sum(labelled.map(|(id, _)| model.revisions[id]))
+        },
+    )]
+}
+
+fn search_file(file: usize) -> Test {
+    vec![Statement::new(
+        format!(
+            r#"select id, anchor from comments where anchor @> '{{"path": "src/{file}.rs"}}'
+               order by id"#
+        ),
+        move |model| {
+            let about = model.comments().filter(|(_, comment)| comment.file == file);
+            rows(about.map(|(id, comment)| format!("{id}|{}", comment.anchor())))
+        },
+    )]
+}
+
+fn add_comment(dataset: &Dataset, id: usize, comment_id: usize, random: &mut impl Rng) -> Test {
+    let comment = dataset.comment(id, random);
+    let values = format!("{id}, {}, '{}', '{}'", comment.author, comment.body, comment.anchor());
+    let insert = Statement::new(
+        format!("insert into comments values ({comment_id}, {values})"),
+        move |model| {
+            model.new_comments.push((comment_id, comment.clone()));
+            String::new()
+        },
+    );
+    vec![insert, discussion(id)]
+}
+
+fn push(id: usize) -> Test {
+    let revise = Statement::new(
+        format!(
+            "update pull_requests set revision = revision + 1 where id = {id} returning revision"
+        ),
+        move |model| {
+            model.revisions[id] += 1;
+            model.revisions[id].to_string()
+        },
+    );
+    let cancel_checks = Statement::new(
+        format!("delete from check_runs where pull_request_id = {id}"),
+        move |model| {
+            model.check_runs.retain(|(_, pull_request)| *pull_request != id);
+            String::new()
+        },
+    );
+    vec![revise, cancel_checks]
+}
+
+fn merge(id: usize) -> Test {
+    let close = Statement::new(
+        format!(
+            "update pull_requests set is_open = false where id = {id} and is_open returning id"
+        ),
+        move |model| {
+            let was_open = model.is_open(id);
+            model.closed.insert(id);
+            if was_open { id.to_string() } else { String::new() }
+        },
+    );
+    let count_activity = Statement::new(
+        format!(
+            "update repositories set activity = activity + 1
+             where id = (select repository_id from pull_requests where id = {id})
+             returning activity"
+        ),
+        move |model| {
+            let repository = model.pull_request(id).repository;
+            model.activity[repository] += 1;
+            model.activity[repository].to_string()
+        },
+    );
+    vec![close, count_activity]
+}
+
+/// Sums over every row that a primary changes. One page from another moment upsets them.
+pub(super) fn audit() -> Vec<Statement> {
+    fn weighted(counters: &[u64]) -> String {
+        count_and_sum(counters.iter().zip(1..).map(|(counter, weight)| counter * weight))
+    }
+    vec![
+        Statement::new("select count(*), sum(revision * (id + 1)) from pull_requests", |model| {
+            weighted(&model.revisions)
+        }),
+        Statement::new("select count(*), sum(activity * (id + 1)) from repositories", |model| {
+            weighted(&model.activity)
+        }),
+        Statement::new(
+            "select count(*), coalesce(sum(id + pull_request_id), 0) from check_runs",
+            |model| count_and_sum(model.check_runs.iter().map(|(id, of)| (id + of) as u64)),
+        ),
+    ]
+}

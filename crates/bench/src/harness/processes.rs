@@ -1,0 +1,42 @@
+//! What the processes of a local cluster consume, read from `/proc`.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+/// Linux reports processor time in hundredths of a second on every architecture.
+const TICK: Duration = Duration::from_millis(10);
+
+struct Usage {
+    parent: u32,
+    /// The process's own time and that of the children it has reaped.
+    ticks: u32,
+}
+
+/// The processor time used so far by `roots` and all their descendants, living or reaped.
+pub fn processor_time(roots: &[u32]) -> Duration {
+    let entries = std::fs::read_dir("/proc").into_iter().flatten().flatten();
+    let ids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    let all: HashMap<u32, Usage> = ids.filter_map(|id| Some((id, usage(id)?))).collect();
+    let descends = |id: u32| {
+        let mut line = std::iter::successors(Some(id), |id| Some(all.get(id)?.parent));
+        line.any(|ancestor| roots.contains(&ancestor))
+    };
+    all.iter().filter(|(id, _)| descends(**id)).map(|(_, usage)| TICK * usage.ticks).sum()
+}
+
+/// The most memory that the process has held at once, in bytes.
+pub fn peak_memory(process: u32) -> Option<u64> {
+    let status = std::fs::read_to_string(format!("/proc/{process}/status")).ok()?;
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+    Some(line.split_whitespace().next()?.parse::<u64>().ok()? * 1024)
+}
+
+fn usage(process: u32) -> Option<Usage> {
+    // Positions in proc_pid_stat(5), counted from the field after the command's name.
+    const PARENT: usize = 1;
+    const TIMES: std::ops::Range<usize> = 11..15;
+    let stat = std::fs::read_to_string(format!("/proc/{process}/stat")).ok()?;
+    let fields: Vec<&str> = stat.rsplit_once(')')?.1.split_whitespace().collect();
+    let ticks = fields.get(TIMES)?.iter().filter_map(|field| field.parse::<u32>().ok()).sum();
+    Some(Usage { parent: fields.get(PARENT)?.parse().ok()?, ticks })
+}

@@ -1,0 +1,69 @@
+//! A connection to Postgres whose answers are plain text, ready to compare with a model's.
+
+use bytes::Bytes;
+use futures::SinkExt;
+use silt_base::{Error, Result};
+use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
+
+pub struct Session {
+    client: Client,
+}
+
+impl Session {
+    pub async fn connect(url: &str) -> Result<Self> {
+        let (client, connection) = tokio_postgres::connect(url, NoTls).await.map_err(sql_error)?;
+        tokio::spawn(connection);
+        Ok(Self { client })
+    }
+
+    /// For prepared and pipelined statements. Map their errors with [`sql_error`].
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Runs `sql`, and returns its rows as `psql -At` would print them.
+    pub async fn text(&self, sql: &str) -> Result<String> {
+        let messages = self.client.simple_query(sql).await;
+        let messages = messages.map_err(|error| sql_error(error).context(abbreviated(sql)))?;
+        let rows = messages.iter().filter_map(|message| {
+            let SimpleQueryMessage::Row(row) = message else { return None };
+            let fields = (0..row.len()).map(|column| row.get(column).unwrap_or_default());
+            Some(fields.collect::<Vec<_>>().join("|"))
+        });
+        Ok(rows.collect::<Vec<_>>().join("\n"))
+    }
+
+    /// Runs a query whose answer is one whole number.
+    pub async fn number(&self, sql: &str) -> Result<u64> {
+        let text = self.text(sql).await?;
+        text.parse().map_err(|_| Error::internal(format_args!("{sql} answered {text:?}")))
+    }
+
+    /// Fills `table` from lines in `COPY`'s text format, which lack their line ends.
+    pub async fn copy(&self, table: &str, mut lines: impl Iterator<Item = String>) -> Result<()> {
+        const LINES_PER_MESSAGE: usize = 1000;
+        let sink = self.client.copy_in(&format!("copy {table} from stdin")).await;
+        let mut sink = std::pin::pin!(sink.map_err(sql_error)?);
+        loop {
+            let chunk: String =
+                lines.by_ref().take(LINES_PER_MESSAGE).map(|line| line + "\n").collect();
+            if chunk.is_empty() {
+                return sink.finish().await.map(drop).map_err(sql_error);
+            }
+            sink.send(Bytes::from(chunk)).await.map_err(sql_error)?;
+        }
+    }
+}
+
+pub fn sql_error(error: tokio_postgres::Error) -> Error {
+    match std::error::Error::source(&error) {
+        Some(cause) => Error::unavailable(format_args!("{error}: {cause}")),
+        None => Error::unavailable(error),
+    }
+}
+
+/// The start of `text` on one line, for messages.
+pub fn abbreviated(text: &str) -> String {
+    const WORDS_MAX: usize = 30;
+    text.split_whitespace().take(WORDS_MAX).collect::<Vec<_>>().join(" ")
+}
