@@ -28,6 +28,13 @@ const SILENCE_MAX: Duration = Duration::from_secs(10);
 
 pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
+fn socket_of(stream: &Stream) -> &TcpStream {
+    match stream {
+        Either::Left(plain) => plain,
+        Either::Right(encrypted) => encrypted.get_ref().0,
+    }
+}
+
 /// What a connection is for. One port serves all the protocols of a role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Protocol {
@@ -121,7 +128,8 @@ impl Identity {
 
     async fn open(&self, address: &str, greeting: Greeting) -> Result<Stream> {
         let socket = TcpStream::connect(address).await.map_err(connection_failed)?;
-        tune(&socket).map_err(connection_failed)?;
+        keep_alive(&socket).map_err(connection_failed)?;
+        limit_silence(&socket, greeting.protocol).map_err(connection_failed)?;
         let mut stream = match &self.tls {
             None => Either::Left(socket),
             Some(tls) => {
@@ -135,12 +143,18 @@ impl Identity {
     }
 }
 
-fn tune(socket: &TcpStream) -> std::io::Result<()> {
+/// Sends small writes at once, and notices a peer that has vanished.
+pub fn keep_alive(socket: &TcpStream) -> std::io::Result<()> {
     socket.set_nodelay(true)?;
-    let socket = SockRef::from(socket);
     let probes = TcpKeepalive::new().with_time(SILENCE_MAX).with_interval(SILENCE_MAX / 5);
-    socket.set_tcp_keepalive(&probes)?;
-    socket.set_tcp_user_timeout(Some(SILENCE_MAX))
+    SockRef::from(socket).set_tcp_keepalive(&probes)
+}
+
+/// Bounds the wait for a peer to take what was sent. A relayed session has no such bound, since a
+/// busy backend or a slow client may rightly leave its input unread for hours.
+fn limit_silence(socket: &TcpStream, protocol: Protocol) -> std::io::Result<()> {
+    let limit = (protocol != crate::protocol::compute::SESSION).then_some(SILENCE_MAX);
+    SockRef::from(socket).set_tcp_user_timeout(limit)
 }
 
 /// A connection from a node or compute of this cluster. What it may do is up to its handler.
@@ -165,7 +179,7 @@ impl Greeter {
     }
 
     async fn greet(&self, socket: TcpStream) -> Result<Incoming> {
-        tune(&socket).map_err(connection_failed)?;
+        keep_alive(&socket).map_err(connection_failed)?;
         let mut stream = match &self.tls {
             None => Either::Left(socket),
             Some(tls) => {
@@ -174,7 +188,9 @@ impl Greeter {
         };
         let admitted = read_message(&mut stream).await.and_then(|greeting| self.admit(&greeting));
         write_message(&mut stream, &admitted.as_ref().map(drop)).await?;
-        admitted.map(|(protocol, principal)| Incoming { protocol, principal, stream })
+        let (protocol, principal) = admitted?;
+        limit_silence(socket_of(&stream), protocol).map_err(connection_failed)?;
+        Ok(Incoming { protocol, principal, stream })
     }
 
     fn admit(&self, greeting: &Greeting) -> Result<(Protocol, Principal)> {

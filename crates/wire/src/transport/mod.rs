@@ -10,7 +10,7 @@ mod handshake;
 mod messages;
 
 pub use frame::{read_message, write_message};
-pub use handshake::{Dialer, Incoming, Protocol, Stream};
+pub use handshake::{Dialer, Incoming, Protocol, Stream, keep_alive};
 pub(crate) use handshake::{Greeter, Peer};
 pub use messages::{Receiver, Sender, channel};
 

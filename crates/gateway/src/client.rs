@@ -1,0 +1,177 @@
+//! One client's connection, from its first byte to its last.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use silt_base::{Error, Result};
+use silt_wire::Stream;
+use silt_wire::protocol::control::{Login, Placement};
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{timeout, timeout_at};
+use tokio_util::either::Either;
+
+use crate::backend::{self, Greeting};
+use crate::messages::{self, CancelKey, Message, Opening, SaslStep, Startup, malformed, send, tag};
+use crate::routing::Credential;
+use crate::{Gateway, METRICS, scram};
+
+/// A client has this long to prove its password.
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
+const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
+const RELAY_BUFFER_BYTES: usize = 32 << 10;
+
+pub async fn serve(gateway: Arc<Gateway>, socket: TcpStream, stranger: OwnedSemaphorePermit) {
+    let deadline = tokio::time::Instant::now() + LOGIN_TIMEOUT;
+    let Ok(Ok((mut client, opening))) = timeout_at(deadline, secure(&gateway, socket)).await else {
+        return;
+    };
+    let session = async {
+        let mut startup = match opening? {
+            Opening::Startup(startup) => startup,
+            Opening::Cancel(key) => return cancel(&gateway, key).await,
+            Opening::Tls | Opening::Gss => return Err(malformed()),
+        };
+        let proof = timeout_at(deadline, authenticate(&gateway, &mut client, &mut startup)).await;
+        let credential = proof.map_err(|_| Error::denied("the login took too long"))??;
+        drop(stranger);
+        run_session(&gateway, &mut client, &credential, &startup).await
+    };
+    if let Err(error) = session.await {
+        METRICS.refusals.inc();
+        tracing::debug!(%error, "refused a client");
+        let _ =
+            timeout(FAREWELL_TIMEOUT, send(&mut client, &Message::refusal(&error).encode())).await;
+    }
+}
+
+/// Answers the client's requests for encryption, and reads the packet that follows them.
+async fn secure(gateway: &Gateway, mut socket: TcpStream) -> Result<(Stream, Result<Opening>)> {
+    silt_wire::transport::keep_alive(&socket)?;
+    let mut opening = Opening::read(&mut socket).await;
+    if opening == Ok(Opening::Gss) {
+        send(&mut socket, b"N").await?;
+        opening = Opening::read(&mut socket).await;
+    }
+    let mut client = match (&opening, gateway.node.tls()) {
+        (Ok(Opening::Tls), Some(tls)) => {
+            send(&mut socket, b"S").await?;
+            Either::Right(Box::new(tls.accept(socket).await?.into()))
+        }
+        (Ok(Opening::Tls), None) => {
+            send(&mut socket, b"N").await?;
+            Either::Left(socket)
+        }
+        (Ok(Opening::Startup(_)), Some(_)) => {
+            let refusal = Error::denied("this gateway needs TLS: use sslmode=require or stricter");
+            return Ok((Either::Left(socket), Err(refusal)));
+        }
+        _ => return Ok((Either::Left(socket), opening)),
+    };
+    let opening = Opening::read(&mut client).await;
+    Ok((client, opening))
+}
+
+/// Runs SCRAM, and rewrites `startup` for the backend.
+async fn authenticate(
+    gateway: &Gateway,
+    client: &mut Stream,
+    startup: &mut Startup,
+) -> Result<Credential> {
+    let login: Login = startup.get("user").unwrap_or_default().parse()?;
+    startup.set("user", &login.role);
+    if let Some(fallback) = startup.negotiate() {
+        send(client, &fallback.encode()).await?;
+    }
+    // The password is fetched and salted while the client does its own salting.
+    let (proof, credential) =
+        tokio::join!(challenge(gateway, client), gateway.router.credential(&login));
+    let (exchange, proof) = proof?;
+    let proven = credential?.and_then(|credential| {
+        exchange.finish(&proof, &credential.salted).map(|outcome| (credential, outcome))
+    });
+    // A stranger does not learn which branches exist.
+    let (credential, outcome) = proven.ok_or_else(|| {
+        let Login { tenant, branch, .. } = &login;
+        Error::denied(format_args!(
+            "password authentication failed for {tenant}/{branch}, or there is no such branch"
+        ))
+    })?;
+    send(client, &Message::sasl(SaslStep::Outcome, &outcome).encode()).await?;
+    Ok(credential)
+}
+
+async fn challenge(gateway: &Gateway, client: &mut Stream) -> Result<(scram::Exchange, String)> {
+    let offer = format!("{}\0\0", scram::MECHANISM);
+    let choice = ask(client, Message::sasl(SaslStep::Offer, &offer)).await?;
+    // The mechanism's name ends in a zero, and a length precedes the client's first message.
+    let first = choice.body.strip_prefix(scram::MECHANISM.as_bytes());
+    let first = first.and_then(|rest| str::from_utf8(rest.get(1 + size_of::<u32>()..)?).ok());
+    let exchange = scram::Exchange::begin(
+        first.ok_or_else(malformed)?,
+        gateway.router.salt(),
+        &scram::new_nonce(),
+    )?;
+    let proof = ask(client, Message::sasl(SaslStep::Challenge, exchange.challenge())).await?;
+    Ok((exchange, String::from_utf8_lossy(&proof.body).into_owned()))
+}
+
+async fn ask(client: &mut Stream, question: Message) -> Result<Message> {
+    send(client, &question.encode()).await?;
+    let answer = Message::read(client).await?;
+    if answer.tag == tag::PASSWORD { Ok(answer) } else { Err(malformed()) }
+}
+
+async fn run_session(
+    gateway: &Gateway,
+    client: &mut Stream,
+    credential: &Credential,
+    startup: &Startup,
+) -> Result<()> {
+    let _slot = (gateway.sessions.try_acquire())
+        .map_err(|_| Error::busy("this gateway has too many sessions: retry later"))?;
+    let began = Instant::now();
+    let (placement, mut backend, greeting) = start_backend(gateway, credential, startup).await?;
+    METRICS.attach_seconds.observe(began.elapsed().as_secs_f64());
+    let _key = greeting.cancel_key.map(|key| gateway.cancel_keys.register(key, placement));
+    send(client, &greeting.bytes).await?;
+
+    count_session(gateway, 1);
+    let size = RELAY_BUFFER_BYTES;
+    // Either side may hang up at any byte, so there is no place left for an error message.
+    let _ = tokio::io::copy_bidirectional_with_sizes(client, &mut backend, size, size).await;
+    count_session(gateway, -1);
+    Ok(())
+}
+
+fn count_session(gateway: &Gateway, change: i64) {
+    METRICS.sessions.inc_by(change);
+    gateway.node.update_status(|status| status.load = status.load.saturating_add_signed(change));
+}
+
+async fn start_backend(
+    gateway: &Gateway,
+    credential: &Credential,
+    startup: &Startup,
+) -> Result<(Placement, Stream, Greeting)> {
+    let (placement, mut backend) = gateway.router.attach(credential).await?;
+    let role = startup.get("user").unwrap_or_default();
+    if ![Login::OWNER_ROLE, Login::ADMIN_ROLE].contains(&role) {
+        let database = startup.get("database").unwrap_or(role);
+        backend::refuse_superuser(backend, role, database).await?;
+        backend = gateway.router.open(placement).await?;
+    }
+    let greeting = backend::start(&mut backend, startup).await?;
+    Ok((placement, backend, greeting))
+}
+
+/// As with Postgres, the client learns nothing, but the connection stays until the request is done.
+async fn cancel(gateway: &Gateway, key: CancelKey) -> Result<()> {
+    if let Some(placement) = gateway.cancel_keys.find(key) {
+        let mut backend = gateway.router.open(placement).await?;
+        send(&mut backend, &messages::encode_cancel(key)).await?;
+        let _ = timeout(LOGIN_TIMEOUT, backend.read_u8()).await;
+    }
+    Ok(())
+}

@@ -1,0 +1,84 @@
+//! The gateway: one stable Postgres URL for each branch.
+//!
+//! It reads the branch from the user name, checks the password, has a controller wake the compute,
+//! and from then on only copies bytes.
+
+mod backend;
+mod cancel;
+mod client;
+mod messages;
+mod routing;
+mod scram;
+
+use std::net::SocketAddr;
+use std::sync::{Arc, LazyLock};
+
+use silt_base::Result;
+use silt_base::metrics::{self, Counter, Gauge, Histogram};
+use silt_wire::{Node, accept_patiently};
+use tokio::sync::Semaphore;
+
+use cancel::CancelKeys;
+use routing::Router;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// Where to listen for Postgres clients
+    #[arg(long, env = "SILT_POSTGRES_LISTEN", default_value = "127.0.0.1:5432")]
+    pub postgres_listen: SocketAddr,
+    /// The most client sessions at once; more are told to retry later
+    #[arg(long, env = "SILT_SESSIONS_MAX", default_value_t = 20_000)]
+    pub sessions_max: usize,
+}
+
+/// Clients that have not proven a password yet. They cannot use up the sessions of those that have.
+const STRANGERS_MAX: usize = 4096;
+
+struct Gateway {
+    node: Node,
+    router: Router,
+    cancel_keys: CancelKeys,
+    sessions: Semaphore,
+}
+
+struct Metrics {
+    sessions: Gauge,
+    refusals: Counter,
+    attach_seconds: Histogram,
+}
+
+static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
+    sessions: metrics::register("gateway_sessions", "Open client sessions", Gauge::default()),
+    refusals: metrics::register("gateway_refusals", "Clients turned away", Counter::default()),
+    attach_seconds: metrics::register(
+        "gateway_attach_seconds",
+        "From a proven password to a ready session, any start of a compute included",
+        metrics::latency_histogram(),
+    ),
+});
+
+pub async fn run(node: Node, options: Options) -> Result<()> {
+    let (listener, address) = node.bind_public(options.postgres_listen)?;
+    node.update_status(|status| {
+        status.public_address = Some(address);
+        status.capacity = Some(options.sessions_max as u64);
+    });
+    let gateway = Arc::new(Gateway {
+        router: Router::new(node.clone()),
+        cancel_keys: CancelKeys::default(),
+        sessions: Semaphore::new(options.sessions_max),
+        node: node.clone(),
+    });
+    let strangers = Arc::new(Semaphore::new(STRANGERS_MAX));
+    let accept_clients = async {
+        while let Ok(stranger) = strangers.clone().acquire_owned().await {
+            let socket = accept_patiently(&listener).await;
+            tokio::spawn(client::serve(gateway.clone(), socket, stranger));
+        }
+    };
+    // Other nodes ask nothing of a gateway.
+    tokio::select! {
+        stopped = node.serve(|_| async {}) => stopped,
+        () = accept_clients => Ok(()),
+    }
+}
