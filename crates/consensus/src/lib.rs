@@ -5,11 +5,14 @@
 //! `docs/internals/log.md` explains why the rules are safe.
 
 mod acceptor;
+mod client;
 mod history;
 mod message;
+pub mod quorum;
 mod rollback;
 
 pub use acceptor::{Acceptor, Record, Step, Surroundings};
+pub use client::{Client, Conclusion, Errand, Goal, Proposer};
 pub use history::{Reach, TermHistory};
 pub use message::{Action, Fate, Intent, Outcome, Reply, Request, Room, Status};
 pub use rollback::{Boot, Mark, Marks};

@@ -118,6 +118,11 @@ impl Status {
     pub fn follows(&self, term: Term) -> bool {
         self.promised == term && self.history.term() == term
     }
+
+    /// Whether it follows `term`, and holds its log up to the term's start and to `position`.
+    pub fn is_level(&self, term: Term, position: Lsn) -> bool {
+        self.follows(term) && self.end >= position.max(self.history.term_start())
+    }
 }
 
 /// A timeline only ever moves down this list.

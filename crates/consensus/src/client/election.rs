@@ -1,0 +1,69 @@
+//! One campaign for one term.
+
+use std::collections::BTreeSet;
+
+use silt_base::{Member, Term};
+
+use super::peers::Peers;
+use crate::quorum::{self, Mandate, Statuses};
+use crate::{Action, Intent, Outcome, Reply};
+
+/// Must be dropped when the membership changes.
+#[derive(Debug)]
+pub(super) struct Election {
+    term: Term,
+    intent: Intent,
+    first_id: u64,
+    votes: Statuses,
+    /// Those that had promised this term or a higher one already.
+    taken: BTreeSet<Member>,
+}
+
+impl Election {
+    /// Asks for a term above `used` and above every promise heard of.
+    pub fn start(peers: &mut Peers, intent: Intent, used: Term) -> Self {
+        let election = Self {
+            term: peers.highest_promise().max(used).next(),
+            intent,
+            first_id: peers.next_id(),
+            votes: Statuses::new(),
+            taken: BTreeSet::new(),
+        };
+        election.canvass(peers);
+        election
+    }
+
+    pub fn term(&self) -> Term {
+        self.term
+    }
+
+    /// Asks those that have not voted.
+    pub fn canvass(&self, peers: &mut Peers) {
+        for member in peers.everyone() {
+            if !self.votes.contains_key(&member) {
+                peers.send(member, Action::Vote { term: self.term, intent: self.intent });
+            }
+        }
+    }
+
+    /// Counts an answer, and returns the mandate if the election is won.
+    pub fn count(&mut self, peers: &Peers, reply: &Reply) -> Option<Mandate> {
+        if reply.id < self.first_id || reply.status.promised < self.term {
+            return None;
+        }
+        if reply.outcome != Outcome::Voted {
+            self.taken.insert(reply.from);
+            return None;
+        }
+        self.votes.insert(reply.from, reply.status.clone());
+        quorum::mandate(peers.membership(), self.term, &self.votes)
+    }
+
+    /// Whether a quorum has answered without electing us. The rest may never answer.
+    pub fn is_lost(&self, peers: &Peers) -> bool {
+        let answered = |member: &Member| {
+            self.votes.contains_key(member) || self.taken.contains(member)
+        };
+        peers.membership().is_quorum(answered)
+    }
+}

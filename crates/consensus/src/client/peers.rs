@@ -1,0 +1,137 @@
+//! What a client knows of a timeline's acceptors, and the requests on their way out.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use silt_base::{Lsn, Member, Membership, Term};
+
+use crate::quorum::Statuses;
+use crate::{Action, Fate, Mark, Marks, Outcome, Reply, Request};
+
+/// Invariant: `statuses` answer requests made under `membership`, and name no newer one. Counting
+/// across memberships could complete a quorum with an answer that a hand-over has made obsolete.
+#[derive(Debug)]
+pub(super) struct Peers {
+    start: Lsn,
+    from_writer: bool,
+    membership: Arc<Membership>,
+    /// The first request made under `membership`.
+    first_id: u64,
+    next_id: u64,
+    statuses: Statuses,
+    /// The request that each status answers.
+    answered: BTreeMap<Member, u64>,
+    marks: Marks,
+    outbox: Vec<Request>,
+}
+
+/// What a reply turned out to be.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum News {
+    /// An answer to a request made under the present membership.
+    Answer,
+    /// A newer membership. All statuses have been forgotten.
+    Membership,
+    Nothing,
+}
+
+impl Peers {
+    pub fn new(start: Lsn, membership: Arc<Membership>, from_writer: bool) -> Self {
+        Self {
+            start,
+            from_writer,
+            membership,
+            first_id: 1,
+            next_id: 1,
+            statuses: Statuses::new(),
+            answered: BTreeMap::new(),
+            marks: Marks::default(),
+            outbox: Vec::new(),
+        }
+    }
+
+    pub fn membership(&self) -> &Arc<Membership> {
+        &self.membership
+    }
+
+    pub fn everyone(&self) -> Vec<Member> {
+        self.membership.everyone().collect()
+    }
+
+    /// The latest status of each member that has answered.
+    pub fn statuses(&self) -> &Statuses {
+        &self.statuses
+    }
+
+    /// The latest request that `member` has answered.
+    pub fn answered(&self, member: &Member) -> Option<u64> {
+        self.answered.get(member).copied()
+    }
+
+    pub fn has_heard_quorum(&self) -> bool {
+        self.membership.is_quorum(|member| self.statuses.contains_key(member))
+    }
+
+    pub fn has_heard_everyone(&self) -> bool {
+        self.membership.everyone().all(|member| self.statuses.contains_key(&member))
+    }
+
+    pub fn highest_promise(&self) -> Term {
+        self.statuses.values().map(|status| status.promised).max().unwrap_or_default()
+    }
+
+    pub fn highest_adopted(&self) -> Term {
+        self.statuses.values().map(|status| status.history.term()).max().unwrap_or_default()
+    }
+
+    pub fn fate(&self) -> Fate {
+        self.statuses.values().map(|status| status.fate).max().unwrap_or_default()
+    }
+
+    pub fn next_id(&self) -> u64 {
+        self.next_id
+    }
+
+    /// Queues a request and returns its id.
+    pub fn send(&mut self, to: Member, action: Action) -> u64 {
+        let id = self.next_id;
+        self.next_id += 1;
+        let marks = self.membership.everyone().filter_map(|member| self.marks.of(member)).collect();
+        let (start, from_writer) = (self.start, self.from_writer);
+        let membership = self.membership.clone();
+        self.outbox.push(Request { id, to, start, membership, marks, from_writer, action });
+        id
+    }
+
+    pub fn take_requests(&mut self) -> Vec<Request> {
+        std::mem::take(&mut self.outbox)
+    }
+
+    pub fn receive(&mut self, reply: &Reply) -> News {
+        if reply.outcome == Outcome::Stranger {
+            return News::Nothing;
+        }
+        self.marks.note(Mark { member: reply.from, sequence: reply.sequence });
+        if reply.status.membership.generation > self.membership.generation {
+            self.membership = reply.status.membership.clone();
+            self.first_id = self.next_id;
+            self.statuses.clear();
+            self.answered.clear();
+            return News::Membership;
+        }
+        if reply.id < self.first_id {
+            return News::Nothing;
+        }
+        if self.answered(&reply.from) < Some(reply.id) {
+            self.answered.insert(reply.from, reply.id);
+            self.statuses.insert(reply.from, reply.status.clone());
+        }
+        News::Answer
+    }
+
+    /// Stops counting on a member that has gone silent, until it answers again.
+    pub fn forget(&mut self, member: &Member) {
+        self.statuses.remove(member);
+        self.answered.remove(member);
+    }
+}

@@ -1,0 +1,306 @@
+//! The elected writer of a timeline.
+
+mod stream;
+mod tail;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use silt_base::{Error, Lsn, Member, Membership, Result, Term};
+
+use self::stream::{Source, Stream};
+use self::tail::Tail;
+use super::Client;
+use super::election::Election;
+use super::peers::{News, Peers};
+use crate::quorum::{self, quorum_value};
+use crate::{Fate, Intent, RUN_BYTES_MAX, Reply, Request, Room, TermHistory, WRITER_SILENCE};
+
+const HEARTBEAT: Duration = Duration::from_millis(250);
+/// A new saved position waits this long for an append to ride on before it is sent by itself.
+const ANNOUNCE_DELAY: Duration = Duration::from_millis(1);
+/// How long a rival that holds a higher promise is given to take over, before we outbid it.
+const RIVAL_GRACE: Duration = Duration::from_millis(500);
+/// Saved log that is kept for laggards. One that is further behind is caught up from its peers.
+const LAGGARD_BYTES: u64 = 16 << 20;
+
+const _: () = assert!(4 * HEARTBEAT.as_millis() < WRITER_SILENCE.as_millis());
+
+/// Invariants: `saved` only grows and is committed; the tail holds at least all after `saved`; a
+/// failure is final.
+#[derive(Debug)]
+pub struct Proposer {
+    peers: Peers,
+    source: Source,
+    streams: BTreeMap<Member, Stream>,
+    laggard_bytes: u64,
+    patience: Duration,
+    heartbeat_at: Duration,
+    announce_at: Option<Duration>,
+    /// A quorum has confirmed the term in answer to this request or later ones.
+    confirmed: u64,
+    /// The oldest round of heartbeats that is not confirmed: its first request, and when it left.
+    round: Option<(u64, Duration)>,
+    /// When the last confirmed round left. No other writer had been elected by then.
+    lease_from: Duration,
+    progress_at: Duration,
+    campaign_at: Option<Duration>,
+    election: Option<Election>,
+    failure: Option<Error>,
+}
+
+impl Proposer {
+    pub(super) fn new(peers: Peers, history: TermHistory, patience: Duration, now: Duration) -> Self {
+        let end = history.term_start();
+        let mut proposer = Self {
+            peers,
+            source: Source { history, tail: Tail::new(end), saved: end },
+            streams: BTreeMap::new(),
+            laggard_bytes: LAGGARD_BYTES,
+            patience,
+            heartbeat_at: now + HEARTBEAT,
+            announce_at: None,
+            confirmed: 0,
+            round: None,
+            lease_from: now,
+            progress_at: now,
+            campaign_at: None,
+            election: None,
+            failure: None,
+        };
+        proposer.open_streams();
+        proposer
+    }
+
+    /// Changes how much saved log is kept for laggards.
+    pub fn set_laggard_bytes(&mut self, bytes: u64) {
+        self.laggard_bytes = bytes;
+    }
+
+    pub fn term(&self) -> Term {
+        self.source.history.term()
+    }
+
+    pub fn membership(&self) -> &Arc<Membership> {
+        self.peers.membership()
+    }
+
+    pub fn saved(&self) -> Lsn {
+        self.source.saved
+    }
+
+    pub fn end(&self) -> Lsn {
+        self.source.tail.end()
+    }
+
+    /// Why the writer has stopped. Log after [`Self::saved`] may then be saved or not.
+    pub fn failure(&self) -> Option<&Error> {
+        self.failure.as_ref()
+    }
+
+    /// The room that a quorum of acceptors has.
+    pub fn room(&self) -> Room {
+        let room = |member: &Member| Some(self.peers.statuses().get(member)?.room);
+        quorum_value(self.membership(), room).unwrap_or(Room::Plenty)
+    }
+
+    /// Whether a live acceptor needs a [`Goal::CatchUp`](crate::Goal) before it can be fed again.
+    pub fn has_stranded_acceptor(&self, now: Duration) -> bool {
+        let lately = now.saturating_sub(2 * HEARTBEAT);
+        self.streams.values().any(|stream| stream.is_stranded(&self.source, lately))
+    }
+
+    /// Sends a run and returns the log's new end. The caller bounds how much is unsaved.
+    pub fn append(&mut self, run: Bytes, now: Duration) -> Result<Lsn> {
+        if let Some(failure) = &self.failure {
+            return Err(failure.clone());
+        }
+        if run.len() > RUN_BYTES_MAX {
+            return Err(Error::invalid(format_args!(
+                "a run of {} bytes of log is longer than the limit of {RUN_BYTES_MAX}",
+                run.len()
+            )));
+        }
+        if self.saved() == self.end() {
+            self.progress_at = now;
+        }
+        if !run.is_empty() {
+            self.source.tail.push(run);
+            self.each_stream(Stream::pump);
+        }
+        Ok(self.end())
+    }
+
+    /// Asks every acceptor now. The answers are in once [`Self::confirmed`] reaches the result.
+    pub fn probe(&mut self) -> u64 {
+        let first = self.peers.next_id();
+        if self.failure.is_none() {
+            self.each_stream(Stream::heartbeat);
+        }
+        first
+    }
+
+    /// The latest probe for which a quorum has confirmed that no other writer was elected.
+    pub fn confirmed(&self) -> u64 {
+        self.confirmed
+    }
+
+    /// Stops for good, and tells the acceptors that are left how far the log is saved.
+    pub fn stop(&mut self, reason: Error) {
+        if self.failure.is_none() {
+            self.each_stream(Stream::announce);
+            self.failure = Some(reason);
+        }
+    }
+
+    fn each_stream(&mut self, act: impl Fn(&mut Stream, &mut Peers, &Source)) {
+        for stream in self.streams.values_mut() {
+            act(stream, &mut self.peers, &self.source);
+        }
+    }
+
+    fn open_streams(&mut self) {
+        let everyone = self.peers.everyone();
+        let open = |member| (member, Stream::open(member, &mut self.peers, &self.source));
+        self.streams = everyone.into_iter().map(open).collect();
+        self.probe();
+    }
+
+    fn obstacle(&self) -> Option<Error> {
+        // Our own new term can reach acceptors only through us, so a later one is a rival's.
+        let rival = self.peers.highest_adopted();
+        match self.peers.fate() {
+            Fate::Deleted => Some(Error::not_found("the timeline has been deleted")),
+            Fate::Sealed => Some(Error::superseded("the timeline has been sealed")),
+            Fate::Open => (rival > self.term()).then(|| {
+                Error::superseded(format_args!("another writer has taken over, in term {rival}"))
+            }),
+        }
+    }
+
+    fn take_answer(&mut self, reply: &Reply, now: Duration) {
+        if let Some(obstacle) = self.obstacle() {
+            return self.stop(obstacle);
+        }
+        if let Some(stream) = self.streams.get_mut(&reply.from) {
+            let before = stream.acknowledged();
+            stream.receive(&mut self.peers, &self.source, reply, now);
+            // A commit may be waiting for this laggard, which is worth more patience.
+            if before < stream.acknowledged() && stream.acknowledged() <= self.source.saved {
+                self.progress_at = now;
+            }
+        }
+        self.advance_saved(now);
+        self.advance_confirmed();
+        self.defend_term(reply, now);
+    }
+
+    fn advance_saved(&mut self, now: Duration) {
+        let committed = quorum::committed_in(self.membership(), self.term(), self.peers.statuses());
+        if let Some(committed) = committed.filter(|&committed| committed > self.saved()) {
+            (self.source.saved, self.progress_at) = (committed, now);
+            self.announce_at.get_or_insert(now + ANNOUNCE_DELAY);
+        }
+        let needed = self.streams.values().map(Stream::acknowledged).fold(self.saved(), Lsn::min);
+        self.source.tail.release(needed.max(Lsn(self.saved().0.saturating_sub(self.laggard_bytes))));
+    }
+
+    fn advance_confirmed(&mut self) {
+        let confirmed = quorum_value(self.membership(), |member| {
+            let follows = self.peers.statuses().get(member)?.follows(self.term());
+            self.peers.answered(member).filter(|_| follows)
+        });
+        self.confirmed = self.confirmed.max(confirmed.unwrap_or_default());
+        if let Some((_, sent_at)) = self.round.take_if(|(first, _)| *first <= self.confirmed) {
+            self.lease_from = sent_at;
+        }
+    }
+
+    /// A candidate that gave up leaves acceptors that refuse us although nobody has taken over.
+    /// Winning a higher term gets them back, and the log carries on unbroken.
+    fn defend_term(&mut self, reply: &Reply, now: Duration) {
+        let Some(election) = &mut self.election else {
+            if reply.status.promised > self.term() {
+                self.campaign_at.get_or_insert(now + RIVAL_GRACE);
+            }
+            return;
+        };
+        if election.count(&self.peers, reply).is_some() {
+            // Every voter's log is of our term or older, so ours is the most advanced.
+            let (end, saved) = (self.source.tail.end(), self.source.saved);
+            self.source.history = self.source.history.continued(election.term(), end, saved);
+            (self.election, self.campaign_at) = (None, None);
+            self.open_streams();
+        } else if election.is_lost(&self.peers) {
+            self.campaign_at.get_or_insert(now + RIVAL_GRACE);
+        }
+    }
+
+    fn exhaustion(&self, now: Duration) -> Option<Error> {
+        let stalled = self.saved() < self.end() && now >= self.progress_at + self.patience;
+        let unconfirmed = now >= self.lease_from + self.patience;
+        let (patience, saved) = (self.patience, self.saved());
+        if stalled && !unconfirmed && self.room() == Room::Full {
+            return Some(Error::busy(format_args!(
+                "the acceptors take no more log until page servers or object storage catch up; \
+                 the last position known to be saved is {saved}"
+            )));
+        }
+        (stalled || unconfirmed).then(|| {
+            Error::unavailable(format_args!(
+                "no majority of acceptors for {patience:?}; \
+                 the last position known to be saved is {saved}"
+            ))
+        })
+    }
+}
+
+impl Client for Proposer {
+    fn receive(&mut self, reply: Reply, now: Duration) {
+        if self.failure.is_some() {
+            return;
+        }
+        match self.peers.receive(&reply) {
+            News::Answer => self.take_answer(&reply, now),
+            // The term stays valid: a hand-over carries every promise to the successors.
+            News::Membership => {
+                self.election = None;
+                self.open_streams();
+            }
+            News::Nothing => {}
+        }
+    }
+
+    fn tick(&mut self, now: Duration) {
+        if let Some(exhaustion) = self.exhaustion(now) {
+            self.stop(exhaustion);
+        }
+        if self.failure.is_some() {
+            return;
+        }
+        if self.announce_at.take_if(|at| *at <= now).is_some() {
+            self.each_stream(Stream::announce);
+        }
+        if self.campaign_at.take_if(|at| *at <= now).is_some() {
+            let (intent, used) = (Intent::Continue { after: self.term() }, self.term());
+            self.election = Some(Election::start(&mut self.peers, intent, used));
+        } else if now >= self.heartbeat_at {
+            self.heartbeat_at = now + HEARTBEAT;
+            let first = self.probe();
+            self.round.get_or_insert((first, now));
+            if let Some(election) = &self.election {
+                election.canvass(&mut self.peers);
+            }
+        }
+    }
+
+    fn wake_at(&self) -> Duration {
+        self.announce_at.into_iter().chain(self.campaign_at).fold(self.heartbeat_at, Duration::min)
+    }
+
+    fn take_requests(&mut self) -> Vec<Request> {
+        self.peers.take_requests()
+    }
+}

@@ -1,0 +1,59 @@
+//! The end of the log, which the writer keeps in memory until acceptors have it.
+
+use std::collections::VecDeque;
+
+use bytes::{Bytes, BytesMut};
+use silt_base::Lsn;
+
+/// Small runs that an acceptor has missed are sent again in messages of about this size.
+const MESSAGE_BYTES: usize = 1 << 20;
+
+#[derive(Debug)]
+pub(super) struct Tail {
+    /// Each run with its start, without gaps.
+    runs: VecDeque<(Lsn, Bytes)>,
+    end: Lsn,
+}
+
+impl Tail {
+    pub fn new(end: Lsn) -> Self {
+        Self { runs: VecDeque::new(), end }
+    }
+
+    pub fn start(&self) -> Lsn {
+        self.runs.front().map_or(self.end, |&(start, _)| start)
+    }
+
+    pub fn end(&self) -> Lsn {
+        self.end
+    }
+
+    pub fn push(&mut self, run: Bytes) {
+        let start = self.end;
+        self.end += run.len() as u64;
+        self.runs.push_back((start, run));
+    }
+
+    /// Drops the runs that end at or before `position`.
+    pub fn release(&mut self, position: Lsn) {
+        while self.runs.pop_front_if(|(start, run)| *start + run.len() as u64 <= position).is_some() {}
+    }
+
+    /// One message's worth of log from `position` to the end of a run, if any is here.
+    pub fn read(&self, position: Lsn) -> Option<Bytes> {
+        let index = self.runs.partition_point(|&(start, _)| start <= position).checked_sub(1)?;
+        let (start, run) = self.runs.get(index).filter(|_| position < self.end)?;
+        let first = run.slice(position.since(*start) as usize..);
+        if index + 1 == self.runs.len() || first.len() >= MESSAGE_BYTES {
+            return Some(first);
+        }
+        let mut joined = BytesMut::from(&first[..]);
+        for (_, run) in self.runs.range(index + 1..) {
+            if joined.len() + run.len() > MESSAGE_BYTES {
+                break;
+            }
+            joined.extend_from_slice(run);
+        }
+        Some(joined.freeze())
+    }
+}
