@@ -221,7 +221,7 @@ impl Acceptor {
             if self.is_blank() {
                 (status.trimmed, status.commit, status.end) = (start, start, start);
             }
-            Reply { id, from: to, sequence: 0, outcome, status }
+            Reply { id, from: to, sequence: 0, proof: 0, outcome, status }
         });
         step
     }

@@ -71,6 +71,8 @@ pub struct Reply {
     pub from: Member,
     /// How far the acceptor's journal is durable. The server sets it as the reply leaves.
     pub sequence: u64,
+    /// The [`Mark::proof`] of `sequence`.
+    pub proof: u64,
     pub outcome: Outcome,
     /// The state after the request. All but `commit` and `trimmed` is durable.
     pub status: Status,

@@ -14,24 +14,28 @@ use silt_base::Member;
 pub struct Mark {
     pub member: Member,
     pub sequence: u64,
+    /// Made and checked by the member alone, so that no client can forge a mark against it.
+    pub proof: u64,
 }
 
 /// The highest mark seen of each member.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Marks(BTreeMap<Member, u64>);
+pub struct Marks(BTreeMap<Member, Mark>);
 
 impl Marks {
     pub fn note(&mut self, mark: Mark) {
-        let highest = self.0.entry(mark.member).or_default();
-        *highest = mark.sequence.max(*highest);
+        let highest = self.0.entry(mark.member).or_insert(mark);
+        if mark.sequence > highest.sequence {
+            *highest = mark;
+        }
     }
 
     pub fn of(&self, member: Member) -> Option<Mark> {
-        self.0.get(&member).map(|&sequence| Mark { member, sequence })
+        self.0.get(&member).copied()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Mark> {
-        self.0.iter().map(|(&member, &sequence)| Mark { member, sequence })
+        self.0.values().copied()
     }
 }
 
@@ -74,13 +78,13 @@ mod tests {
     fn new_records_do_not_hide_a_rollback() {
         let member = Member { node: "a".parse().unwrap(), incarnation: Incarnation(1) };
         let boot = Boot::new(member, 10, 1000);
-        let exposed = |sequence| boot.is_exposed_by(Mark { member, sequence }, 1005);
+        let exposed = |sequence| boot.is_exposed_by(Mark { member, sequence, proof: 0 }, 1005);
         assert_eq!(
             [10, 11, 999, 1000, 1005, 1006].map(exposed),
             [false, true, true, false, false, true]
         );
 
         let earlier_life = Member { incarnation: Incarnation(0), ..member };
-        assert!(!boot.is_exposed_by(Mark { member: earlier_life, sequence: 11 }, 1005));
+        assert!(!boot.is_exposed_by(Mark { member: earlier_life, sequence: 11, proof: 0 }, 1005));
     }
 }

@@ -61,9 +61,8 @@ impl Election {
 
     /// Whether a quorum has answered without electing us. The rest may never answer.
     pub fn is_lost(&self, peers: &Peers) -> bool {
-        let answered = |member: &Member| {
-            self.votes.contains_key(member) || self.taken.contains(member)
-        };
+        let answered =
+            |member: &Member| self.votes.contains_key(member) || self.taken.contains(member);
         peers.membership().is_quorum(answered)
     }
 }

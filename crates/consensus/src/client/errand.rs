@@ -159,7 +159,8 @@ impl Errand {
             self.horizon = self.horizon.max(reply.status.end);
         }
         let peers = &self.peers;
-        if let Some(won) = self.election.as_mut().and_then(|election| election.count(peers, reply)) {
+        if let Some(won) = self.election.as_mut().and_then(|election| election.count(peers, reply))
+        {
             self.won = Some(Mandate { sealed: won.sealed || self.goal == Goal::Seal, ..won });
             self.election = None;
         }
@@ -312,7 +313,9 @@ impl Errand {
                 return (committed >= history.term_start()).then_some(history.term_start());
             }
             Goal::Head => self.is_head_proven(),
-            Goal::HandOver => at_rest && quorum::is_handed_over(membership, self.ceiling?, statuses),
+            Goal::HandOver => {
+                at_rest && quorum::is_handed_over(membership, self.ceiling?, statuses)
+            }
             Goal::CatchUp => at_rest && self.election.is_none() && !self.wants_campaign(now),
             Goal::Delete => membership.is_quorum(|member| {
                 statuses.get(member).is_some_and(|status| status.fate == Fate::Deleted)
@@ -328,7 +331,9 @@ impl Errand {
             _ => format!("the last position known to be saved is {}", self.saved.position),
         };
         if !self.peers.has_heard_quorum() {
-            Error::unavailable(format_args!("no majority of acceptors ({heard} of {all} answer); {known}"))
+            Error::unavailable(format_args!(
+                "no majority of acceptors ({heard} of {all} answer); {known}"
+            ))
         } else if self.awaits_room() {
             Error::busy(format_args!("the acceptors' disks are full; {known}"))
         } else {

@@ -111,7 +111,7 @@ impl Peers {
         if reply.outcome == Outcome::Stranger {
             return News::Nothing;
         }
-        self.marks.note(Mark { member: reply.from, sequence: reply.sequence });
+        self.marks.note(Mark { member: reply.from, sequence: reply.sequence, proof: reply.proof });
         if reply.status.membership.generation > self.membership.generation {
             self.membership = reply.status.membership.clone();
             self.first_id = self.next_id;

@@ -41,7 +41,13 @@ impl Repair {
 
     /// Starts a step for each member that lacks the newest history, or its log up to `horizon`.
     /// `won` is a history that acceptors may not have yet.
-    pub fn advance(&mut self, peers: &mut Peers, won: Option<&Mandate>, horizon: Lsn, now: Duration) {
+    pub fn advance(
+        &mut self,
+        peers: &mut Peers,
+        won: Option<&Mandate>,
+        horizon: Lsn,
+        now: Duration,
+    ) {
         for (_, overdue) in self.steps.extract_if(.., |_, step| step.until <= now) {
             if let Some((silent, _)) = overdue.request {
                 peers.forget(&silent);
@@ -83,7 +89,14 @@ impl Repair {
         }
     }
 
-    fn take_step(&mut self, peers: &mut Peers, laggard: Member, to: Member, action: Action, now: Duration) {
+    fn take_step(
+        &mut self,
+        peers: &mut Peers,
+        laggard: Member,
+        to: Member,
+        action: Action,
+        now: Duration,
+    ) {
         let request = Some((to, peers.send(to, action)));
         self.steps.insert(laggard, Pending { request, until: now + STEP_TIMEOUT });
     }
@@ -98,7 +111,12 @@ fn newest_mandate(peers: &Peers, won: Option<&Mandate>) -> Option<Mandate> {
     known.max_by_key(|mandate| (mandate.history.term(), mandate.sealed))
 }
 
-fn next_step(peers: &Peers, laggard: Member, newest: &Mandate, horizon: Lsn) -> Option<(Member, Action)> {
+fn next_step(
+    peers: &Peers,
+    laggard: Member,
+    newest: &Mandate,
+    horizon: Lsn,
+) -> Option<(Member, Action)> {
     let term = newest.history.term();
     let status = peers.statuses().get(&laggard).filter(|status| status.promised <= term)?;
     if !status.follows(term) {
@@ -111,7 +129,8 @@ fn next_step(peers: &Peers, laggard: Member, newest: &Mandate, horizon: Lsn) -> 
     let ahead = |peer: &Status| peer.history.term() == term && peer.end > status.end;
     let sources = peers.statuses().iter().filter(|(_, peer)| ahead(peer));
     // What any peer has trimmed is safe in object storage, so the least is copied from the last.
-    let (&source, peer) = sources.max_by_key(|(_, peer)| (peer.trimmed.max(status.end), peer.end))?;
+    let (&source, peer) =
+        sources.max_by_key(|(_, peer)| (peer.trimmed.max(status.end), peer.end))?;
     if peer.trimmed > status.end {
         return Some((laggard, Action::Skip { term, to: peer.trimmed }));
     }

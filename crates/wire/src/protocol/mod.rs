@@ -2,4 +2,5 @@
 
 pub mod compute;
 pub mod control;
+pub mod log;
 pub mod pages;

@@ -52,7 +52,12 @@ pub struct Proposer {
 }
 
 impl Proposer {
-    pub(super) fn new(peers: Peers, history: TermHistory, patience: Duration, now: Duration) -> Self {
+    pub(super) fn new(
+        peers: Peers,
+        history: TermHistory,
+        patience: Duration,
+        now: Duration,
+    ) -> Self {
         let end = history.term_start();
         let mut proposer = Self {
             peers,
@@ -204,7 +209,9 @@ impl Proposer {
             self.announce_at.get_or_insert(now + ANNOUNCE_DELAY);
         }
         let needed = self.streams.values().map(Stream::acknowledged).fold(self.saved(), Lsn::min);
-        self.source.tail.release(needed.max(Lsn(self.saved().0.saturating_sub(self.laggard_bytes))));
+        self.source
+            .tail
+            .release(needed.max(Lsn(self.saved().0.saturating_sub(self.laggard_bytes))));
     }
 
     fn advance_confirmed(&mut self) {

@@ -90,7 +90,8 @@ impl Stream {
 
     pub fn pump(&mut self, peers: &mut Peers, source: &Source) {
         for _ in 0..BURST {
-            let has_room = |sent: &Lsn| !self.is_full && sent.since(self.acknowledged) < WINDOW_BYTES;
+            let has_room =
+                |sent: &Lsn| !self.is_full && sent.since(self.acknowledged) < WINDOW_BYTES;
             let Some(sent) = self.sent.filter(has_room) else { return };
             let Some(bytes) = source.tail.read(sent) else { return };
             self.send_log(peers, source, sent, bytes);

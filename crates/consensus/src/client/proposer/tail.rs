@@ -36,7 +36,9 @@ impl Tail {
 
     /// Drops the runs that end at or before `position`.
     pub fn release(&mut self, position: Lsn) {
-        while self.runs.pop_front_if(|(start, run)| *start + run.len() as u64 <= position).is_some() {}
+        while self.runs.pop_front_if(|(start, run)| *start + run.len() as u64 <= position).is_some()
+        {
+        }
     }
 
     /// One message's worth of log from `position` to the end of a run, if any is here.

@@ -1,0 +1,174 @@
+//! Committed log that acceptors have moved to object storage because page servers were behind.
+//!
+//! An object is named `<start>-<end>` in hexadecimal, and both are records' ends. Committed log is
+//! the same whoever holds it, so several acceptors may upload overlapping objects.
+//!
+//! | Bytes | Field (little-endian) |
+//! |---|---|
+//! | 8 | `SILT-LOG` |
+//! | 4 | format version |
+//! | 4 | CRC-32C of the log |
+//! | 16 | timeline |
+//! | 8, 8 | start, end |
+//! | the rest | the log |
+
+use std::ops::Range;
+
+use bytes::{BufMut, Bytes};
+use futures::TryStreamExt;
+use object_store::path::Path;
+use object_store::{ObjectStoreExt, PutPayload};
+use silt_base::{Context, Error, ErrorKind, Lsn, Result, TenantId, TimelineId, checksum};
+use silt_objects::{Objects, classify, timeline_prefix};
+
+const MAGIC: &[u8; 8] = b"SILT-LOG";
+const VERSION: u32 = 1;
+const HEADER_BYTES: usize = 48;
+
+/// Uploads committed log from `start` to a record's end.
+pub async fn put(
+    objects: &Objects,
+    tenant: TenantId,
+    timeline: TimelineId,
+    start: Lsn,
+    bytes: Bytes,
+) -> Result<()> {
+    let range = start..start + bytes.len() as u64;
+    let payload = PutPayload::from_iter([header(timeline, &range, &bytes), bytes]);
+    objects.put(&path(tenant, timeline, &range), payload).await.map(drop).map_err(classify)
+}
+
+/// How far the archive reaches without a gap from `from`.
+pub async fn reach(
+    objects: &Objects,
+    tenant: TenantId,
+    timeline: TimelineId,
+    from: Lsn,
+) -> Result<Lsn> {
+    let extend = |reached: Lsn, range: Range<Lsn>| match range.contains(&reached) {
+        true => range.end,
+        false => reached,
+    };
+    Ok(list(objects, tenant, timeline).await?.into_iter().fold(from, extend))
+}
+
+/// Deletes the objects that end at or before `position`.
+pub async fn discard_before(
+    objects: &Objects,
+    tenant: TenantId,
+    timeline: TimelineId,
+    position: Lsn,
+) -> Result<()> {
+    for range in list(objects, tenant, timeline).await? {
+        if range.end <= position {
+            match objects.delete(&path(tenant, timeline, &range)).await.map_err(classify) {
+                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+                _ => {}
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The stretches of log in the archive, by ascending start.
+pub(crate) async fn list(
+    objects: &Objects,
+    tenant: TenantId,
+    timeline: TimelineId,
+) -> Result<Vec<Range<Lsn>>> {
+    let listing = objects.list(Some(&prefix(tenant, timeline)));
+    let ranges = listing.try_filter_map(|object| async move { Ok(range_of(&object.location)) });
+    let mut ranges: Vec<_> = ranges.try_collect().await.map_err(classify)?;
+    ranges.sort_unstable_by_key(|range| range.start);
+    Ok(ranges)
+}
+
+/// The log in one listed object.
+pub(crate) async fn get(
+    objects: &Objects,
+    tenant: TenantId,
+    timeline: TimelineId,
+    range: &Range<Lsn>,
+) -> Result<Bytes> {
+    let path = path(tenant, timeline, range);
+    let object = objects.get(&path).await.map_err(classify)?.bytes().await.map_err(classify)?;
+    decode(timeline, range, object).context(path)
+}
+
+fn decode(timeline: TimelineId, range: &Range<Lsn>, mut object: Bytes) -> Result<Bytes> {
+    let version = object.strip_prefix(MAGIC).and_then(<[u8]>::first_chunk).copied();
+    if let Some(version) = version.map(u32::from_le_bytes).filter(|&version| version != VERSION) {
+        return Err(Error::damaged(format_args!("archived log has the unknown format {version}")));
+    }
+    let log = object.split_off(HEADER_BYTES.min(object.len()));
+    if object != header(timeline, range, &log) || log.len() as u64 != range.end.since(range.start) {
+        return Err(Error::damaged("archived log is damaged"));
+    }
+    Ok(log)
+}
+
+fn header(timeline: TimelineId, range: &Range<Lsn>, log: &[u8]) -> Bytes {
+    let mut header = MAGIC.to_vec();
+    header.put_u32_le(VERSION);
+    header.put_u32_le(checksum(log));
+    header.put_u128_le(timeline.0);
+    header.put_u64_le(range.start.0);
+    header.put_u64_le(range.end.0);
+    header.into()
+}
+
+fn prefix(tenant: TenantId, timeline: TimelineId) -> Path {
+    timeline_prefix(tenant, timeline).join("log")
+}
+
+fn path(tenant: TenantId, timeline: TimelineId, range: &Range<Lsn>) -> Path {
+    prefix(tenant, timeline).join(format!("{:016X}-{:016X}", range.start.0, range.end.0))
+}
+
+fn range_of(path: &Path) -> Option<Range<Lsn>> {
+    let position = |digits| u64::from_str_radix(digits, 16).ok().map(Lsn);
+    let (start, end) = path.filename()?.split_once('-')?;
+    Some(position(start)?..position(end)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use object_store::memory::InMemory;
+
+    use super::*;
+
+    const TENANT: TenantId = TenantId(1);
+    const TIMELINE: TimelineId = TimelineId(2);
+
+    #[tokio::test]
+    async fn overlaps_join_and_gaps_do_not() {
+        let objects: Objects = Arc::new(InMemory::new());
+        for (start, length) in [(10, 10), (15, 10), (16, 2), (30, 5)] {
+            put(&objects, TENANT, TIMELINE, Lsn(start), vec![7; length].into()).await.unwrap();
+        }
+        let reach = async |from| reach(&objects, TENANT, TIMELINE, Lsn(from)).await.unwrap().0;
+        assert_eq!([reach(5).await, reach(12).await, reach(30).await], [5, 25, 35]);
+
+        discard_before(&objects, TENANT, TIMELINE, Lsn(24)).await.unwrap();
+        let left = list(&objects, TENANT, TIMELINE).await.unwrap();
+        assert_eq!(left, [Lsn(15)..Lsn(25), Lsn(30)..Lsn(35)]);
+    }
+
+    #[test]
+    fn any_changed_or_missing_byte_is_noticed() {
+        let (range, log) = (Lsn(10)..Lsn(15), b"hello");
+        let object = [&header(TIMELINE, &range, log)[..], log].concat();
+        assert_eq!(decode(TIMELINE, &range, object.clone().into()).unwrap(), log[..]);
+        assert!(decode(TimelineId(3), &range, object.clone().into()).is_err());
+        for index in 0..object.len() {
+            let mut changed = object.clone();
+            changed[index] ^= 1;
+            for bad in [changed, object[..index].to_vec()] {
+                let error = decode(TIMELINE, &range, bad.into()).unwrap_err();
+                assert_eq!(error.kind(), ErrorKind::Damaged);
+            }
+        }
+    }
+}

@@ -1,0 +1,30 @@
+//! Writes, reads, settles and moves a timeline's log.
+//!
+//! The decisions are all in `silt-consensus`. This crate adds sockets, timers and object storage.
+
+pub mod archive;
+mod log;
+mod reader;
+mod writer;
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+pub use log::{Acceptors, Log};
+pub use reader::Reader;
+use tokio::time::Instant;
+pub use writer::{Writer, WriterOptions};
+
+/// How long operations go on without a majority, unless they are told otherwise.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+
+/// The time, as the state machines count it.
+fn now() -> Duration {
+    ORIGIN.elapsed()
+}
+
+fn instant(time: Duration) -> Instant {
+    *ORIGIN + time
+}

@@ -1,0 +1,241 @@
+//! A handle on one timeline's log, and the operations that run to an end.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
+use silt_base::{
+    Context, Error, ErrorKind, Lsn, Member, Membership, NodeName, Result, TenantId, TimelineId,
+    TimelineSpec,
+};
+use silt_consensus::{Action, Client, Conclusion, Errand, Fate, Goal, Outcome, Reply, Request};
+use silt_objects::Objects;
+use silt_wire::Dialer;
+use silt_wire::protocol::log::{self as protocol, Envelope};
+use tokio::sync::mpsc;
+
+use crate::{PATIENCE, Reader, Writer, WriterOptions, instant, now};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a silent acceptor is awaited when nothing depends on its answer.
+const COURTESY_TIMEOUT: Duration = Duration::from_secs(1);
+const QUEUED_REPLIES_MAX: usize = 16;
+
+/// Connections to acceptors, shared by all timelines and by clones.
+#[derive(Clone)]
+pub struct Acceptors {
+    dialer: Dialer,
+}
+
+impl Acceptors {
+    pub fn new(dialer: &Dialer) -> Self {
+        Self { dialer: dialer.clone() }
+    }
+
+    pub fn log(&self, tenant: TenantId, timeline: &TimelineSpec) -> Log {
+        Log {
+            dialer: self.dialer.clone(),
+            tenant,
+            timeline: timeline.id,
+            start: timeline.start,
+            membership: Arc::new(Mutex::new(timeline.membership.clone().map(Arc::new))),
+            patience: PATIENCE,
+        }
+    }
+}
+
+/// One timeline's log. Without a membership it is empty.
+///
+/// Clones share the membership, which follows what acceptors say. Once the timeline is deleted,
+/// operations fail with `NotFound`.
+#[derive(Clone)]
+pub struct Log {
+    pub(crate) dialer: Dialer,
+    pub(crate) tenant: TenantId,
+    pub(crate) timeline: TimelineId,
+    start: Lsn,
+    membership: Arc<Mutex<Option<Arc<Membership>>>>,
+    patience: Duration,
+}
+
+impl Log {
+    /// Changes how long an operation goes on without progress.
+    #[must_use]
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Self { patience, ..self }
+    }
+
+    pub fn membership(&self) -> Option<Arc<Membership>> {
+        self.membership.lock().clone()
+    }
+
+    /// Takes `membership` if it is newer than the one known, and says whether it was.
+    pub fn learn(&self, membership: &Arc<Membership>) -> bool {
+        let mut known = self.membership.lock();
+        let is_newer = !membership.members.is_empty()
+            && known.as_ref().is_none_or(|known| known.generation < membership.generation);
+        if is_newer {
+            *known = Some(membership.clone());
+        }
+        is_newer
+    }
+
+    /// A committed position that includes every commit acknowledged before the call. It never
+    /// deposes a live writer. With no majority it fails, naming the last position known saved.
+    pub async fn head(&self) -> Result<Lsn> {
+        Ok(self.achieve(Goal::Head).await?.position)
+    }
+
+    /// Fences every writer for good and returns the final end. The log stays readable.
+    pub async fn seal(&self) -> Result<Lsn> {
+        Ok(self.achieve(Goal::Seal).await?.position)
+    }
+
+    /// Fences every writer for good and discards the log, on a majority at least.
+    pub async fn delete(&self) -> Result<()> {
+        self.achieve(Goal::Delete).await.map(drop)
+    }
+
+    /// Brings the members that answer level with each other, and says whether that was all of
+    /// them. It never deposes a live writer.
+    pub async fn catch_up(&self) -> Result<bool> {
+        Ok(self.achieve(Goal::CatchUp).await?.is_unanimous)
+    }
+
+    /// The middle step of a membership change. The caller has stored a joint membership, which
+    /// this handle has; afterwards it may store the successors alone, and [`Self::announce`] that.
+    ///
+    /// An interrupted change is redone from whatever the catalog holds. Storing the old members
+    /// alone instead abandons it, at any time.
+    pub async fn hand_over(&self) -> Result<()> {
+        self.achieve(Goal::HandOver).await.map(drop)
+    }
+
+    /// Delivers the membership to those that answer, so that `former` members drop their log.
+    pub async fn announce(&self, former: &[Member]) -> Result<()> {
+        let Some(membership) = self.membership() else { return Ok(()) };
+        let mut everyone: Vec<Member> = membership.everyone().chain(former.to_vec()).collect();
+        everyone.sort_unstable();
+        everyone.dedup();
+        self.ask_each(everyone, &membership, Action::Configure).count().await;
+        Ok(())
+    }
+
+    /// The highest position that any acceptor knows to be saved. It needs no majority, so it may
+    /// be behind the head. Returns as soon as it reaches `wanted`.
+    pub async fn last_known_saved(&self, wanted: Lsn) -> Result<Lsn> {
+        let Some(mut membership) = self.membership().filter(|_| wanted > self.start) else {
+            return Ok(self.start);
+        };
+        let mut saved = None;
+        loop {
+            let mut replies =
+                self.ask_each(membership.everyone().collect(), &membership, Action::Poll);
+            while let Some(reply) = replies.next().await {
+                let Some(Reply { status, .. }) = reply else { continue };
+                if status.fate == Fate::Deleted {
+                    return Err(Error::not_found("the timeline has been deleted"));
+                }
+                if status.commit >= wanted {
+                    return Ok(status.commit);
+                }
+                saved = saved.max(Some(status.commit));
+                self.learn(&status.membership);
+            }
+            match self.membership().filter(|newest| newest.generation > membership.generation) {
+                Some(newer) => membership = newer,
+                None => return saved.ok_or_else(|| Error::unavailable("no acceptor answers")),
+            }
+        }
+    }
+
+    /// Deposes any writer and becomes the next. Returns the log's end, which is committed.
+    pub async fn elect(&self, options: WriterOptions) -> Result<(Writer, Lsn)> {
+        Writer::elect(self, options).await.context("elect a writer")
+    }
+
+    /// Follows the committed log from `from`, which is a record's end.
+    pub fn reader(&self, from: Lsn, objects: Objects) -> Reader {
+        Reader::new(self.clone(), from, objects)
+    }
+
+    pub(crate) fn client(&self, node: NodeName, timeout: Duration) -> protocol::Client {
+        protocol::Client::new(&self.dialer, node).with_timeout(timeout)
+    }
+
+    pub(crate) fn envelope(&self, request: Request) -> Envelope {
+        Envelope { tenant: self.tenant, timeline: self.timeline, request }
+    }
+
+    fn ask_each(
+        &self,
+        members: Vec<Member>,
+        membership: &Arc<Membership>,
+        action: Action,
+    ) -> FuturesUnordered<impl Future<Output = Option<Reply>> + use<>> {
+        let ask = |to: Member| {
+            let envelope = self.envelope(Request {
+                id: 0,
+                to,
+                start: self.start,
+                membership: membership.clone(),
+                marks: Vec::new(),
+                from_writer: false,
+                action: action.clone(),
+            });
+            let client = self.client(to.node, COURTESY_TIMEOUT);
+            async move {
+                let reply = client.step(envelope).await.ok()?;
+                reply.filter(|reply| reply.outcome != Outcome::Stranger)
+            }
+        };
+        members.into_iter().map(ask).collect()
+    }
+
+    async fn achieve(&self, goal: Goal) -> Result<Conclusion> {
+        match self.membership() {
+            Some(membership) => Ok(self.run(goal, membership).await?.0),
+            None => Ok(Conclusion { position: self.start, is_unanimous: true }),
+        }
+    }
+
+    pub(crate) async fn run(
+        &self,
+        goal: Goal,
+        membership: Arc<Membership>,
+    ) -> Result<(Conclusion, Errand)> {
+        let mut errand =
+            Errand::new(goal, self.start, membership, self.patience, rand::random(), now());
+        let (replies, mut inbox) = mpsc::channel(QUEUED_REPLIES_MAX);
+        loop {
+            for request in errand.take_requests() {
+                self.send(request, replies.clone());
+            }
+            if let Some(result) = errand.result() {
+                self.learn(errand.membership());
+                return Ok((result.clone()?, errand));
+            }
+            match tokio::time::timeout_at(instant(errand.wake_at()), inbox.recv()).await {
+                Ok(Some(reply)) => errand.receive(reply?, now()),
+                _ => errand.tick(now()),
+            }
+        }
+    }
+
+    /// Calls on a task of its own, so that the slowest acceptor gets the request even if the
+    /// errand is over by then. Only a failure that no retry would mend is passed on.
+    fn send(&self, request: Request, replies: mpsc::Sender<Result<Reply>>) {
+        let client = self.client(request.to.node, CALL_TIMEOUT);
+        let envelope = self.envelope(request);
+        tokio::spawn(async move {
+            match client.step(envelope).await.transpose() {
+                Some(Err(error)) if error.kind() != ErrorKind::Denied => {
+                    tracing::debug!(%error, "an acceptor did not answer");
+                }
+                Some(answer) => drop(replies.send(answer).await),
+                None => {}
+            }
+        });
+    }
+}

@@ -1,0 +1,200 @@
+//! Follows a timeline's committed log, from whichever acceptor or archive has it.
+
+use std::ops::Range;
+use std::pin::pin;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::{FuturesUnordered, StreamExt};
+use silt_base::{Error, ErrorKind, Lsn, NodeName, Result};
+use silt_objects::Objects;
+use silt_wire::protocol::log::Excerpt;
+use tokio::time::{Instant, sleep, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{Log, archive};
+
+/// How long acceptors hold a read for which there is no log yet.
+const LONG_POLL: Duration = Duration::from_millis(500);
+/// What a slow acceptor is allowed beyond that.
+const SLOW_READ: Duration = Duration::from_secs(5);
+/// How long one acceptor is asked alone: when somebody waits for the log, and when nobody does.
+const URGENT_HEDGE: Duration = Duration::from_millis(40);
+const IDLE_HEDGE: Duration = Duration::from_millis(150);
+
+pub struct Reader {
+    log: Log,
+    objects: Objects,
+    position: Lsn,
+    known_commit: Lsn,
+    /// The acceptor that delivered last.
+    favourite: Option<NodeName>,
+    /// What the archive held when it was last listed.
+    archived: Vec<Range<Lsn>>,
+    proof: Option<AbortOnDropHandle<Result<Lsn>>>,
+}
+
+/// What came of asking the acceptors once.
+enum Found {
+    Log(Bytes),
+    Trimmed(Lsn),
+    NothingNew,
+    NoAnswer(Error),
+}
+
+impl Reader {
+    pub(crate) fn new(log: Log, position: Lsn, objects: Objects) -> Self {
+        let (known_commit, archived) = (Lsn::ZERO, Vec::new());
+        Self { log, objects, position, known_commit, favourite: None, archived, proof: None }
+    }
+
+    pub fn position(&self) -> Lsn {
+        self.position
+    }
+
+    /// Moves to any record's end.
+    pub fn seek(&mut self, position: Lsn) {
+        self.position = position;
+    }
+
+    /// The highest position heard to be committed.
+    pub fn known_commit(&self) -> Lsn {
+        self.known_commit.max(self.position)
+    }
+
+    /// Committed log from [`Self::position`] to a record's end, where the position then is. It is
+    /// empty if half a second brings nothing new. Cancelling the call loses nothing.
+    ///
+    /// `wanted` is a position that somebody waits for, or zero. If no acceptor knows that it is
+    /// committed, as when the writer died before saying so, the reader has that proven.
+    ///
+    /// `NotKept` means that the log has been trimmed, so a newer manifest has it.
+    pub async fn read(&mut self, wanted: Lsn) -> Result<Bytes> {
+        let bytes = match self.read_listed().await {
+            Ok(Some(bytes)) => bytes,
+            _ => self.read_afresh(wanted).await?,
+        };
+        self.position += bytes.len() as u64;
+        Ok(bytes)
+    }
+
+    async fn read_afresh(&mut self, wanted: Lsn) -> Result<Bytes> {
+        match self.ask_acceptors(wanted).await? {
+            Found::Log(bytes) => Ok(bytes),
+            Found::NothingNew => Ok(Bytes::new()),
+            Found::NoAnswer(error) => self.read_archive().await.ok().flatten().ok_or(error),
+            Found::Trimmed(trimmed) => self.read_archive().await?.ok_or_else(|| {
+                Error::not_kept(format_args!("the log before {trimmed} has been trimmed"))
+            }),
+        }
+    }
+
+    async fn read_archive(&mut self) -> Result<Option<Bytes>> {
+        self.archived = archive::list(&self.objects, self.log.tenant, self.log.timeline).await?;
+        self.read_listed().await
+    }
+
+    /// Tries each listed object that holds the position. Overlapping ones cover for a bad one.
+    async fn read_listed(&mut self) -> Result<Option<Bytes>> {
+        let (Log { tenant, timeline, .. }, position) = (&self.log, self.position);
+        let mut failure = None;
+        for range in self.archived.iter().rev().filter(|range| range.contains(&position)) {
+            match archive::get(&self.objects, *tenant, *timeline, range).await {
+                Ok(log) => return Ok(Some(log.slice(position.since(range.start) as usize..))),
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                Err(error) => failure = Some(error),
+            }
+        }
+        self.archived.clear();
+        failure.map_or(Ok(None), Err)
+    }
+
+    /// Asks the favourite, then all the others too unless it delivers promptly.
+    async fn ask_acceptors(&mut self, wanted: Lsn) -> Result<Found> {
+        let mut reserve = self.acceptors();
+        let Some(favourite) = reserve.pop() else {
+            sleep(LONG_POLL).await;
+            return Ok(Found::NothingNew);
+        };
+        let is_urgent = wanted > self.position;
+        let until = Instant::now() + LONG_POLL;
+        let mut hedge = pin!(sleep(if is_urgent { URGENT_HEDGE } else { IDLE_HEDGE }));
+        let mut asked = FuturesUnordered::from_iter([self.ask(favourite, until)]);
+        let mut found = Found::NoAnswer(Error::unavailable("no acceptor answers"));
+        let mut has_hedged = false;
+        loop {
+            let has_answer = matches!(found, Found::NothingNew);
+            tokio::select! {
+                Some((node, answer)) = asked.next() => match self.judge(node, answer)? {
+                    decided @ (Found::Log(_) | Found::Trimmed(_)) => return Ok(decided),
+                    Found::NoAnswer(_) if has_answer => {}
+                    undecided => found = undecided,
+                },
+                () = &mut hedge, if !has_hedged => {
+                    has_hedged = true;
+                    if is_urgent {
+                        self.have_commit_proven();
+                    }
+                }
+                () = sleep_until(until + IDLE_HEDGE), if has_answer => return Ok(found),
+            }
+            asked.extend(reserve.drain(..).map(|node| self.ask(node, until)));
+            if asked.is_empty() {
+                return Ok(found);
+            }
+        }
+    }
+
+    /// Every member's node, the favourite last.
+    fn acceptors(&self) -> Vec<NodeName> {
+        let membership = self.log.membership();
+        let members = membership.iter().flat_map(|membership| membership.everyone());
+        let mut nodes: Vec<NodeName> = members.map(|member| member.node).collect();
+        nodes.sort_unstable();
+        nodes.dedup();
+        // Timelines start with different acceptors, which spreads the reading.
+        let spread = self.log.timeline.0 % nodes.len().max(1) as u128;
+        nodes.rotate_left(spread as usize);
+        nodes.sort_by_key(|&node| Some(node) == self.favourite);
+        nodes
+    }
+
+    fn ask(
+        &self,
+        node: NodeName,
+        until: Instant,
+    ) -> impl Future<Output = (NodeName, Result<Excerpt>)> + use<> {
+        let client = self.log.client(node, LONG_POLL + SLOW_READ);
+        let (tenant, timeline, from) = (self.log.tenant, self.log.timeline, self.position);
+        async move { (node, client.read(tenant, timeline, from, until - Instant::now()).await) }
+    }
+
+    fn judge(&mut self, node: NodeName, answer: Result<Excerpt>) -> Result<Found> {
+        let excerpt = match answer {
+            Ok(excerpt) => excerpt,
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Denied) => {
+                return Err(error);
+            }
+            Err(error) => return Ok(Found::NoAnswer(error)),
+        };
+        self.known_commit = self.known_commit.max(excerpt.commit);
+        self.log.learn(&excerpt.membership);
+        Ok(if !excerpt.bytes.is_empty() {
+            self.favourite = Some(node);
+            Found::Log(excerpt.bytes)
+        } else if excerpt.trimmed > self.position {
+            Found::Trimmed(excerpt.trimmed)
+        } else {
+            Found::NothingNew
+        })
+    }
+
+    /// Finding the head tells the acceptors what it proves, which ends our long polls.
+    fn have_commit_proven(&mut self) {
+        if self.proof.as_ref().is_none_or(AbortOnDropHandle::is_finished) {
+            let log = self.log.clone();
+            self.proof =
+                Some(AbortOnDropHandle::new(tokio::spawn(async move { log.head().await })));
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! The writer's own connection to each acceptor.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use silt_base::{Error, Membership, NodeName, Result};
+use silt_consensus::{Reply, Request};
+use silt_wire::protocol::log::{Envelope, WRITER_PROTOCOL};
+use silt_wire::{Receiver, Sender, channel};
+use tokio::runtime::Handle;
+use tokio::sync::SetOnce;
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::shared::Shared;
+use crate::Log;
+
+const REDIAL_PAUSE: Duration = Duration::from_millis(100);
+/// Heartbeats are answered several times a second, so a connection this quiet is dialled again.
+const SILENCE_MAX: Duration = Duration::from_secs(3);
+
+/// A request for an acceptor that is not connected is dropped. The proposer sends it again.
+pub(super) struct Links {
+    log: Log,
+    runtime: Handle,
+    /// Who gets the replies, once the election is won.
+    writer: Arc<SetOnce<Weak<Shared>>>,
+    open: HashMap<NodeName, Link>,
+}
+
+struct Link {
+    sender: Arc<Mutex<Option<Sender<Envelope>>>>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Links {
+    pub fn open(log: &Log, membership: &Membership) -> Self {
+        let (log, runtime) = (log.clone(), Handle::current());
+        let mut links = Self { log, runtime, writer: Arc::default(), open: HashMap::new() };
+        for member in membership.everyone() {
+            links.link(member.node);
+        }
+        links
+    }
+
+    pub fn deliver_to(&mut self, writer: &Arc<Shared>) {
+        let _ = self.writer.set(Arc::downgrade(writer));
+    }
+
+    pub fn send(&mut self, request: Request) {
+        // Former members' connections would otherwise be dialled for ever.
+        if self.open.len() > request.membership.everyone().count() {
+            self.open
+                .retain(|&node, _| request.membership.everyone().any(|member| member.node == node));
+        }
+        let envelope = self.log.envelope(request);
+        if let Some(sender) = &*self.link(envelope.request.to.node).sender.lock() {
+            let _ = sender.send(&envelope);
+        }
+    }
+
+    /// Ends every connection, after what has been sent.
+    pub fn close(&mut self) {
+        self.open.clear();
+    }
+
+    fn link(&mut self, node: NodeName) -> &Link {
+        self.open.entry(node).or_insert_with(|| {
+            let sender = Arc::default();
+            let (log, writer) = (self.log.clone(), self.writer.clone());
+            let connection = Connection { log, node, writer, sender: Arc::clone(&sender) };
+            Link {
+                sender,
+                _task: AbortOnDropHandle::new(self.runtime.spawn(connection.keep_open())),
+            }
+        })
+    }
+}
+
+struct Connection {
+    log: Log,
+    node: NodeName,
+    writer: Arc<SetOnce<Weak<Shared>>>,
+    sender: Arc<Mutex<Option<Sender<Envelope>>>>,
+}
+
+impl Connection {
+    async fn keep_open(self) {
+        loop {
+            if let Err(error) = self.connect_and_listen().await {
+                tracing::debug!(node = %self.node, %error, "lost an acceptor");
+            }
+            if let Some(broken) = self.sender.lock().take() {
+                broken.close();
+            }
+            sleep(REDIAL_PAUSE).await;
+        }
+    }
+
+    async fn connect_and_listen(&self) -> Result<()> {
+        let stream = self.log.dialer.dial(self.node, WRITER_PROTOCOL).await?;
+        let (sender, mut replies): (_, Receiver<Reply>) = channel(stream);
+        *self.sender.lock() = Some(sender.clone());
+        let has_missed_requests = self.writer.initialized();
+        let Some(writer) = self.writer.wait().await.upgrade() else { return Ok(()) };
+        if has_missed_requests {
+            writer.probe();
+        }
+        loop {
+            let queued = sender.queued_bytes();
+            match timeout(SILENCE_MAX, replies.receive()).await {
+                Ok(reply) => writer.receive(reply?),
+                // A long run is still on its way over a slow network.
+                Err(_) if sender.queued_bytes() < queued => {}
+                Err(_) => return Err(Error::unavailable("it has gone silent")),
+            }
+        }
+    }
+}

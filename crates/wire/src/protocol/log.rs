@@ -1,0 +1,49 @@
+//! What an acceptor can be asked. The rules behind the messages are in `silt-consensus`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use silt_base::{Lsn, Member, Membership, TenantId, TimelineId};
+use silt_consensus::Mark;
+
+use crate::{Protocol, Role};
+
+/// A writer's own [`channel`](crate::channel): [`Envelope`]s out, [`silt_consensus::Reply`]s
+/// back. Requests are handled in order, and a commit never queues behind another client's.
+pub const WRITER_PROTOCOL: Protocol = Protocol { role: Role::Acceptor, number: 1 };
+
+/// A request, with the timeline that it is about.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Envelope {
+    pub tenant: TenantId,
+    pub timeline: TimelineId,
+    pub request: silt_consensus::Request,
+}
+
+/// Committed log, and what else the acceptor could give.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Excerpt {
+    /// From the position asked for to a record's end. Empty if it is not in `trimmed..commit`.
+    pub bytes: Bytes,
+    /// Log before this is in object storage: as layers, or else as archived log.
+    pub trimmed: Lsn,
+    pub commit: Lsn,
+    /// Has no members if the acceptor has not heard of the timeline.
+    pub membership: Arc<Membership>,
+}
+
+crate::service! {
+    Protocol { role: Role::Acceptor, number: 0 };
+
+    /// One request outside a writer's channel. Some actions have no reply.
+    fn step(envelope: Envelope) -> Option<silt_consensus::Reply>;
+
+    /// About [`silt_consensus::BATCH_BYTES`] of committed log. If none after `from` is known to be
+    /// committed, waits for some for at most `patience`. `NotFound` if the timeline was deleted.
+    fn read(tenant: TenantId, timeline: TimelineId, from: Lsn, patience: Duration) -> Excerpt;
+
+    /// From a starting acceptor: the highest of its marks that clients have shown to this one.
+    fn mark_of(member: Member) -> Option<Mark>;
+}
