@@ -169,6 +169,10 @@ impl Node {
         *self.0.is_serving.borrow()
     }
 
+    pub async fn until_serving(&self) {
+        let _ = self.0.is_serving.subscribe().wait_for(|&is_serving| is_serving).await;
+    }
+
     /// Cancelled when the node is asked to stop.
     pub fn stopping(&self) -> &CancellationToken {
         &self.0.stopping

@@ -1,0 +1,175 @@
+//! `silt branch`.
+
+use std::collections::{BTreeMap, HashSet};
+
+use serde_json::json;
+use silt_api::{At, Branch, CreateBranch, FIRST_BRANCH, RestoreBranch, UpdateBranch};
+use silt_base::{Error, Result};
+
+use super::names::{BranchAt, BranchPath, seconds};
+use crate::context::Context;
+use crate::output::{cell, table, time};
+
+/// Deeper branches are drawn at this depth, so that a long chain still fits a terminal.
+const DRAWN_DEPTH_MAX: usize = 16;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Fork a branch, at its head or at a past moment
+    #[command(after_help = "Example: silt branch create shop/pr-7 --from main --ttl 2h")]
+    Create {
+        #[command(flatten)]
+        new: BranchAt,
+        /// The branch to fork
+        #[arg(long, value_name = "BRANCH", default_value = FIRST_BRANCH)]
+        from: String,
+        /// Delete the fork after this long
+        #[arg(long, value_name = "DURATION", value_parser = seconds)]
+        ttl: Option<u64>,
+    },
+    /// Show a tenant's branches as a tree
+    List { tenant: String },
+    /// Delete a branch; its children keep all that they read
+    Delete {
+        #[arg(value_name = "TENANT/BRANCH")]
+        path: BranchPath,
+        /// Succeed also if there is no such branch
+        #[arg(long)]
+        if_exists: bool,
+        /// Wait for standard input to close first
+        #[arg(long, hide = true)]
+        after_input: bool,
+    },
+    /// Replace a branch by a new fork of its parent's head, under the same URL
+    Reset {
+        #[arg(value_name = "TENANT/BRANCH")]
+        path: BranchPath,
+    },
+    /// Take a branch back to a moment of its own past, keeping its present under another name
+    Restore {
+        #[arg(value_name = "TENANT/BRANCH")]
+        path: BranchPath,
+        /// A position like 0/16B3748, or a time like 2027-01-04T10:00:00Z
+        #[arg(long, visible_alias = "to", value_name = "LSN|TIME")]
+        at: At,
+        /// The name for the present state [default: made from the branch's name]
+        #[arg(long, value_name = "BRANCH")]
+        keep_as: Option<String>,
+    },
+    /// Set or remove the time after which a branch is deleted
+    Expire {
+        #[arg(value_name = "TENANT/BRANCH")]
+        path: BranchPath,
+        /// How long from now [default: never]
+        #[arg(long, value_name = "DURATION", value_parser = seconds)]
+        ttl: Option<u64>,
+    },
+    /// Move all of a branch's log into object storage now
+    Upload {
+        #[arg(value_name = "TENANT/BRANCH")]
+        path: BranchPath,
+    },
+    /// Drop the history of a branch that nobody can read any more, now
+    Cleanup {
+        #[arg(value_name = "TENANT/BRANCH")]
+        path: BranchPath,
+    },
+}
+
+impl Command {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let (client, output) = (context.client()?, context.output);
+        match self {
+            Self::Create { new: BranchAt { path, at }, from, ttl } => {
+                let from = within(&path.tenant, &from)?;
+                let request =
+                    CreateBranch { at, ttl_seconds: ttl, ..CreateBranch::fork(&path.branch, from) };
+                let branch = client.create_branch(&path.tenant, &request).await?;
+                output.show(
+                    &branch,
+                    format_args!("Created {path} from {from} at {}.", branch.forked_at),
+                )
+            }
+            Self::List { tenant } => {
+                let branches = client.all_branches(&tenant, "").await?;
+                output.show(&json!({ "branches": branches }), tree(&branches))
+            }
+            Self::Delete { path, if_exists, after_input } => {
+                if after_input {
+                    tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await?;
+                }
+                match client.delete_branch(&path.tenant, &path.branch).await {
+                    Err(error) if if_exists && error.kind() == silt_base::ErrorKind::NotFound => {
+                        output.done(format_args!("There is no {path}."))
+                    }
+                    deleted => deleted.and_then(|()| output.done(format_args!("Deleted {path}."))),
+                }
+            }
+            Self::Reset { path } => {
+                let branch = client.reset_branch(&path.tenant, &path.branch).await?;
+                output.show(&branch, format_args!("Reset {path} to {}.", branch.forked_at))
+            }
+            Self::Restore { path, at, keep_as } => {
+                let request = RestoreBranch { at, keep_as };
+                let restored = client.restore_branch(&path.tenant, &path.branch, &request).await?;
+                let (position, kept) = (restored.branch.forked_at, &restored.kept.name);
+                let text = format!("Restored {path} to {position}. Its old state is {kept}.");
+                output.show(&restored, text)
+            }
+            Self::Expire { path, ttl } => {
+                let request = UpdateBranch { ttl_seconds: ttl };
+                let branch = client.update_branch(&path.tenant, &path.branch, &request).await?;
+                let when = branch.expires_at.map_or("never".to_owned(), time);
+                output.show(&branch, format_args!("{path} expires: {when}."))
+            }
+            Self::Upload { path } => {
+                let uploaded = client.upload(&path.tenant, &path.branch).await?;
+                output.show(&uploaded, format_args!("Uploaded {path} up to {}.", uploaded.lsn))
+            }
+            Self::Cleanup { path } => {
+                let kept = client.cleanup(&path.tenant, &path.branch).await?;
+                let (horizon, points) = (kept.horizon, kept.points);
+                let text =
+                    format!("{path} keeps all from {horizon} on, and {points} earlier points.");
+                output.show(&kept, text)
+            }
+        }
+    }
+}
+
+/// Reads `branch` or `tenant/branch`.
+fn within<'a>(tenant: &str, name: &'a str) -> Result<&'a str> {
+    match name.split_once('/') {
+        None => Ok(name),
+        Some((named, branch)) if named == tenant => Ok(branch),
+        Some(_) => Err(Error::invalid("a branch can only fork from its own tenant")),
+    }
+}
+
+/// Each branch under its parent. One whose parent is gone stands at the top.
+fn tree(branches: &[Branch]) -> String {
+    let names: HashSet<_> = branches.iter().map(|branch| branch.name.as_str()).collect();
+    let mut children = BTreeMap::<_, Vec<_>>::new();
+    for branch in branches {
+        let parent = branch.parent.as_deref().filter(|parent| names.contains(parent));
+        children.entry(parent).or_default().push(branch);
+    }
+    let mut rows = Vec::new();
+    // Names are reused, so parents can form a cycle that no top branch leads to.
+    while let Some((_, tops)) = children.pop_first() {
+        let mut pending: Vec<_> = tops.into_iter().rev().map(|branch| (branch, 0)).collect();
+        while let Some((branch, depth)) = pending.pop() {
+            let indent = "  ".repeat(DRAWN_DEPTH_MAX.min(depth).saturating_sub(1));
+            let twig = if depth == 0 { "" } else { "└ " };
+            rows.push([
+                format!("{indent}{twig}{}", branch.name),
+                branch.forked_at.to_string(),
+                time(branch.created_at),
+                cell(branch.expires_at.map(time)),
+            ]);
+            let own = children.remove(&Some(&branch.name)).unwrap_or_default();
+            pending.extend(own.into_iter().rev().map(|child| (child, depth + 1)));
+        }
+    }
+    table(["NAME", "FORKED AT", "CREATED", "EXPIRES"], rows)
+}

@@ -1,0 +1,158 @@
+//! `silt up`, `silt down` and `silt status`.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use serde::Serialize;
+use serde_json::json;
+use silt_api::Client;
+use silt_base::{NodeName, Result};
+
+use crate::context::Context;
+use crate::local::{LocalCluster, LocalNode, Shape};
+use crate::output::{cell, table};
+use crate::serve::stop_request;
+
+const WATCH_INTERVAL: Duration = Duration::from_millis(200);
+/// `silt status` is what one runs when a controller is stuck, so it does not wait long for one.
+const STATUS_PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "SILT_* variables set the nodes' options (see `silt serve ROLE --help`), and \
+                        are remembered in cluster.toml."
+)]
+pub struct Up {
+    /// Return once the cluster serves, and leave it running
+    #[arg(long, short)]
+    detach: bool,
+    #[command(flatten)]
+    shape: Shape,
+}
+
+impl Up {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let stop_request = stop_request()?;
+        let cluster = LocalCluster::prepare(&context.local_dir, &self.shape)?;
+        let is_down = || cluster.nodes().iter().all(|node| cluster.process_of(node).is_none());
+        let was_down = is_down();
+        let serve = async {
+            cluster.start(cluster.nodes()).await?;
+            self.announce(context, &cluster)?;
+            while !self.detach && !is_down() {
+                tokio::time::sleep(WATCH_INTERVAL).await;
+            }
+            Ok(())
+        };
+        let outcome = tokio::select! {
+            outcome = serve => outcome,
+            () = stop_request => return cluster.stop().await,
+        };
+        if outcome.is_err() && was_down {
+            cluster.stop().await?;
+        }
+        outcome
+    }
+
+    fn announce(&self, context: &Context, cluster: &LocalCluster) -> Result<()> {
+        let (dir, url, token_file) = (&context.local_dir, cluster.url(), cluster.token_file());
+        let how_to_stop = if self.detach { "`silt down`" } else { "Ctrl-C" };
+        let text = format!(
+            "Silt is up in {}. Stop it with {how_to_stop}.\n  API and console  {url}\n  \
+             Operator's token {}",
+            dir.display(),
+            token_file.display()
+        );
+        context.output.show(&json!({ "dir": dir, "url": url, "token_file": token_file }), text)
+    }
+}
+
+pub async fn down(context: &Context) -> Result<()> {
+    if LocalCluster::exists_in(&context.local_dir) {
+        context.local()?.stop().await?;
+    }
+    context.output.done("Silt is down.")
+}
+
+/// What a controller says of a node, what this machine knows of it, or both.
+#[derive(Serialize)]
+struct NodeStatus {
+    name: NodeName,
+    role: String,
+    state: String,
+    zone: Option<String>,
+    address: Option<String>,
+    pid: Option<i32>,
+    dir: Option<PathBuf>,
+    log: Option<PathBuf>,
+    load: BTreeMap<String, u64>,
+}
+
+impl NodeStatus {
+    fn listed(node: silt_api::Node) -> Self {
+        let (role, state) = (node.role.to_string(), node.state.to_string());
+        let silt_api::Node { name, zone, address, load, .. } = node;
+        Self {
+            name,
+            role,
+            state,
+            zone,
+            address: Some(address),
+            pid: None,
+            dir: None,
+            log: None,
+            load,
+        }
+    }
+
+    fn local(cluster: &LocalCluster, node: &LocalNode, listed: Option<Self>) -> Self {
+        let process = cluster.process_of(node);
+        let state = match (process, &listed) {
+            (None, _) => "stopped",
+            (Some(process), _) if !process.is_serving => "starting",
+            (Some(_), Some(listed)) => &listed.state,
+            (Some(_), None) => "up",
+        };
+        let state = state.to_owned();
+        let (zone, address, load) =
+            listed.map(|node| (node.zone, node.address, node.load)).unwrap_or_default();
+        Self {
+            name: node.name,
+            role: node.role.to_string(),
+            state,
+            zone,
+            address,
+            pid: process.map(|process| process.pid.as_raw()),
+            dir: Some(cluster.dir_of(node)),
+            log: Some(cluster.log_file(node)),
+            load,
+        }
+    }
+}
+
+pub async fn status(context: &Context) -> Result<()> {
+    let (url, nodes) = if context.is_remote() {
+        (None, context.client()?.nodes().await?.into_iter().map(NodeStatus::listed).collect())
+    } else {
+        let cluster = context.local()?;
+        (Some(cluster.url()), local_status(&cluster, context.client().ok()).await)
+    };
+    let rows = nodes.iter().map(|node: &NodeStatus| {
+        let (name, role, state) = (node.name.to_string(), node.role.clone(), node.state.clone());
+        [name, role, state, cell(node.zone.as_ref()), cell(node.address.as_ref()), cell(node.pid)]
+    });
+    let text = table(["NAME", "ROLE", "STATE", "ZONE", "ADDRESS", "PID"], rows);
+    context.output.show(&json!({ "url": url, "nodes": nodes }), text)
+}
+
+async fn local_status(cluster: &LocalCluster, client: Option<Client>) -> Vec<NodeStatus> {
+    let ask = async { client?.retrying_for(Duration::ZERO).nodes().await.ok() };
+    let listed = tokio::time::timeout(STATUS_PATIENCE, ask).await.ok().flatten();
+    let mut listed: BTreeMap<_, _> =
+        listed.into_iter().flatten().map(|node| (node.name, NodeStatus::listed(node))).collect();
+    let local = |node| NodeStatus::local(cluster, node, listed.remove(&node.name));
+    let mut nodes: Vec<_> = cluster.nodes().iter().map(local).collect();
+    nodes.extend(listed.into_values());
+    nodes
+}

@@ -1,0 +1,79 @@
+//! `silt url`, `silt psql` and `silt lsn`.
+
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+use silt_api::{BranchUrl, UrlQuery};
+use silt_base::{Error, Result};
+
+use super::names::BranchAt;
+use crate::context::Context;
+
+#[derive(clap::Args)]
+#[command(after_help = "With --at the URL is read-only, and always shows that moment.")]
+pub struct Url {
+    #[command(flatten)]
+    branch: BranchAt,
+    /// As the superuser; for operators
+    #[arg(long)]
+    admin: bool,
+}
+
+impl Url {
+    async fn fetch(&self, context: &Context) -> Result<BranchUrl> {
+        let BranchAt { path, at } = &self.branch;
+        let which = UrlQuery { at: *at, admin: self.admin };
+        context.client()?.url(&path.tenant, &path.branch, which).await
+    }
+
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let url = self.fetch(context).await?;
+        context.output.show(&url, &url.url)
+    }
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "Example: silt psql shop/main -- -c 'select count(*) from orders'")]
+pub struct Psql {
+    #[command(flatten)]
+    url: Url,
+    /// Passed on to psql
+    #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+    arguments: Vec<String>,
+}
+
+impl Psql {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let url = self.url.fetch(context).await?.url;
+        let failure = postgres_client("psql", &url).args(self.arguments).exec();
+        Err(Error::internal(format_args!("run psql: {failure}")))
+    }
+}
+
+/// A libpq program aimed at `url`, with the password kept out of the process list.
+pub fn postgres_client(program: &str, url: &str) -> Command {
+    let mut command = Command::new(program);
+    let split = || {
+        let (credentials, place) = url.split_once('@')?;
+        let (user, password) = credentials.rsplit_once(':')?;
+        Some((format!("{user}@{place}"), password))
+    };
+    let (url, password) = split().unwrap_or((url.to_owned(), ""));
+    command.env("PGPASSWORD", password).arg("--dbname").arg(url);
+    command
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "With --at it prints the position that a fork at that moment would have.")]
+pub struct Position {
+    #[command(flatten)]
+    branch: BranchAt,
+}
+
+impl Position {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let BranchAt { path, at } = self.branch;
+        let lsn = context.client()?.resolve(&path.tenant, &path.branch, at).await?;
+        context.output.show(&silt_api::Position { lsn }, lsn)
+    }
+}

@@ -1,0 +1,98 @@
+//! The command line, one file for each group of commands.
+
+mod branch;
+mod cluster;
+mod compute;
+mod connect;
+mod names;
+mod node;
+mod run;
+mod security;
+mod storage;
+mod tenant;
+
+use std::process::ExitCode;
+
+use clap::CommandFactory;
+use silt_base::Result;
+
+use crate::context::Context;
+use crate::serve::Serve;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start a whole cluster on this machine
+    Up(cluster::Up),
+    /// Stop the local cluster, keeping its data
+    Down,
+    /// Show every node
+    Status,
+    /// Start, stop, drain or remove one node
+    #[command(subcommand)]
+    Node(node::Command),
+    /// Manage databases
+    #[command(subcommand)]
+    Tenant(tenant::Command),
+    /// Fork, list, rewind and delete branches
+    #[command(subcommand)]
+    Branch(branch::Command),
+    /// Print a branch's Postgres URL
+    Url(connect::Url),
+    /// Open psql on a branch
+    Psql(connect::Psql),
+    /// Print a branch's last saved position
+    Lsn(connect::Position),
+    /// Run a command against a fork of its own, then delete the fork
+    Run(run::Run),
+    /// Show, start or stop a branch's Postgres server
+    #[command(subcommand)]
+    Compute(compute::Command),
+    /// Look at stored pages
+    #[command(subcommand)]
+    Page(storage::Page),
+    /// Check that all that any branch can reach exists and is intact
+    Scrub(storage::Scrub),
+    /// Make, list and revoke tokens for the API
+    #[command(subcommand)]
+    Token(security::Token),
+    /// Set up TLS and authentication for a cluster
+    #[command(subcommand)]
+    Secrets(security::Secrets),
+    /// Run one node of a cluster
+    #[command(subcommand)]
+    Serve(Box<Serve>),
+    /// Print a shell's completion script
+    Completions { shell: clap_complete::Shell },
+}
+
+impl Command {
+    pub fn needs_many_threads(&self) -> bool {
+        matches!(self, Self::Serve(_))
+    }
+
+    pub async fn run(self, context: &Context) -> Result<ExitCode> {
+        match self {
+            Self::Up(up) => up.run(context).await?,
+            Self::Down => cluster::down(context).await?,
+            Self::Status => cluster::status(context).await?,
+            Self::Node(command) => command.run(context).await?,
+            Self::Tenant(command) => command.run(context).await?,
+            Self::Branch(command) => command.run(context).await?,
+            Self::Url(url) => url.run(context).await?,
+            Self::Psql(psql) => psql.run(context).await?,
+            Self::Lsn(position) => position.run(context).await?,
+            Self::Run(run) => return run.run(context).await,
+            Self::Compute(command) => command.run(context).await?,
+            Self::Page(command) => command.run(context).await?,
+            Self::Scrub(scrub) => scrub.run(context).await?,
+            Self::Token(command) => command.run(context).await?,
+            Self::Secrets(command) => command.run(context)?,
+            Self::Serve(role) => role.run().await?,
+            Self::Completions { shell } => {
+                let mut command = crate::Arguments::command();
+                clap_complete::generate(shell, &mut command, "silt", &mut std::io::stdout());
+            }
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}

@@ -1,0 +1,74 @@
+//! `silt node`.
+
+use std::time::Duration;
+
+use silt_api::NodeState;
+use silt_base::{Error, NodeName, Result};
+
+use crate::context::Context;
+
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start a node of the local cluster, and return once it serves
+    Start { name: NodeName },
+    /// Stop a node of the local cluster; it stays stopped until started
+    Stop {
+        name: NodeName,
+        /// Kill it, as a crash would
+        #[arg(long)]
+        kill: bool,
+    },
+    /// Move all of a node's work to others, and return once it is empty
+    Drain {
+        name: NodeName,
+        /// Return at once; `silt status` shows the node as drained when it is empty
+        #[arg(long)]
+        no_wait: bool,
+    },
+    /// Let a drained node take work again
+    Resume { name: NodeName },
+    /// Forget a node that is switched off and holds nothing
+    Remove { name: NodeName },
+}
+
+impl Command {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        match self {
+            Self::Start { name } => {
+                let cluster = context.local()?;
+                cluster.start(std::slice::from_ref(cluster.node(name)?)).await?;
+                context.output.done(format_args!("{name} is up."))
+            }
+            Self::Stop { name, kill } => {
+                let cluster = context.local()?;
+                cluster.stop_process(cluster.node(name)?, kill).await?;
+                context.output.done(format_args!("{name} is stopped."))
+            }
+            Self::Drain { name, no_wait } => drain(context, name, no_wait).await,
+            Self::Resume { name } => {
+                let node = context.client()?.resume_node(name.as_str()).await?;
+                context.output.show(&node, format_args!("{name} is {}.", node.state))
+            }
+            Self::Remove { name } => {
+                context.client()?.remove_node(name.as_str()).await?;
+                context.output.done(format_args!("Removed {name}."))
+            }
+        }
+    }
+}
+
+async fn drain(context: &Context, name: NodeName, no_wait: bool) -> Result<()> {
+    let client = context.client()?;
+    let mut node = client.drain_node(name.as_str()).await?;
+    if !no_wait && node.state == NodeState::Draining {
+        eprintln!("Waiting for {name} to empty. It goes on draining if this is interrupted.");
+    }
+    while !no_wait && node.state == NodeState::Draining {
+        tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+        let listed = client.nodes().await?.into_iter().find(|node| node.name == name);
+        node = listed.ok_or_else(|| Error::not_found(format_args!("{name} was removed")))?;
+    }
+    context.output.show(&node, format_args!("{name} is {}.", node.state))
+}

@@ -1,0 +1,105 @@
+//! `silt run`: one pull-request run.
+//!
+//! The fork goes however this process ends. Normally it is deleted here. If this process is killed,
+//! a small watcher that it started deletes it. If the machine dies, the fork's time to live does.
+
+use std::os::unix::process::ExitStatusExt;
+use std::process::{ExitCode, ExitStatus, Stdio};
+use std::time::Duration;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use silt_api::{Client, CreateBranch, UpdateBranch};
+use silt_base::{Context as _, Error, ErrorKind, Result};
+use tokio::process::{Child, Command};
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::names::{BranchAt, BranchPath};
+use crate::context::Context;
+
+/// Long enough that an outage of the controllers does not cost a running command its fork.
+const TIME_TO_LIVE: Duration = Duration::from_secs(3600);
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(300);
+/// A shell reports death by a signal as this plus the signal's number.
+const SIGNAL_EXIT_BASE: i32 = 128;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "The command gets the fork's URL in DATABASE_URL and its name in SILT_BRANCH.\n\
+                        Example: silt run shop/main -- sh -c './migrate && pytest'"
+)]
+pub struct Run {
+    #[command(flatten)]
+    parent: BranchAt,
+    #[arg(last = true, required = true)]
+    command: Vec<String>,
+}
+
+impl Run {
+    pub async fn run(self, context: &Context) -> Result<ExitCode> {
+        let client = context.client()?;
+        let BranchAt { path: parent, at } = self.parent;
+        let branch = format!("run-{:016x}", rand::random::<u64>());
+        let request = CreateBranch {
+            at,
+            ttl_seconds: Some(TIME_TO_LIVE.as_secs()),
+            ..CreateBranch::fork(&branch, parent.branch)
+        };
+        let fork = BranchPath { tenant: parent.tenant, branch };
+        let mut watcher = delete_when_this_process_ends(&fork)?;
+        let url = client.create_branch(&fork.tenant, &request).await?.url;
+        let url = url.ok_or_else(|| Error::unavailable("the cluster has no gateway"))?;
+
+        let mut command = Command::new(&self.command[0]);
+        command
+            .args(&self.command[1..])
+            .env("DATABASE_URL", url)
+            .env("SILT_BRANCH", fork.to_string());
+        let status = supervise(command, &client, &fork).await.context(&self.command[0]);
+
+        match client.delete_branch(&fork.tenant, &fork.branch).await {
+            Err(error) if error.kind() != ErrorKind::NotFound => {
+                eprintln!("warning: {fork} is left to expire: {error}");
+            }
+            _ => watcher.kill().await?,
+        }
+        let status = status?;
+        let code = status.code().or(status.signal().map(|signal| SIGNAL_EXIT_BASE + signal));
+        Ok(code.map_or(ExitCode::FAILURE, |code| ExitCode::from(code as u8)))
+    }
+}
+
+fn delete_when_this_process_ends(fork: &BranchPath) -> Result<Child> {
+    let mut watcher = Command::new(std::env::current_exe()?);
+    watcher.args(["branch", "delete", "--if-exists", "--after-input", "--", &fork.to_string()]);
+    watcher.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0);
+    Ok(watcher.spawn()?)
+}
+
+/// Runs the command to its end, passing on signals and keeping the fork alive.
+async fn supervise(mut command: Command, client: &Client, fork: &BranchPath) -> Result<ExitStatus> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut child = command.spawn()?;
+    let renew = async {
+        let renewal = UpdateBranch { ttl_seconds: Some(TIME_TO_LIVE.as_secs()) };
+        loop {
+            tokio::time::sleep(RENEWAL_INTERVAL).await;
+            if let Err(error) = client.update_branch(&fork.tenant, &fork.branch, &renewal).await {
+                eprintln!("warning: cannot renew {fork}: {error}");
+            }
+        }
+    };
+    tokio::pin!(renew);
+    loop {
+        let received = tokio::select! {
+            status = child.wait() => return Ok(status?),
+            _ = interrupt.recv() => Signal::SIGINT,
+            _ = terminate.recv() => Signal::SIGTERM,
+            () = &mut renew => continue,
+        };
+        if let Some(pid) = child.id() {
+            kill(Pid::from_raw(pid as i32), received).map_err(Error::internal)?;
+        }
+    }
+}

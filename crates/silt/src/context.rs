@@ -1,0 +1,46 @@
+//! What every command starts from: a cluster to talk to, and a way to print.
+
+use std::env;
+use std::path::PathBuf;
+
+use silt_api::{Client, ClientOptions};
+use silt_base::Result;
+
+use crate::local::LocalCluster;
+use crate::output::Output;
+
+pub struct Context {
+    pub output: Output,
+    /// Where the local cluster lives, whether or not there is one.
+    pub local_dir: PathBuf,
+    remote_url: Option<String>,
+}
+
+impl Context {
+    pub fn from_environment(output: Output) -> Result<Self> {
+        let local_dir = std::path::absolute(variable("SILT_DIR").as_deref().unwrap_or(".silt"))?;
+        Ok(Self { output, local_dir, remote_url: variable("SILT_URL") })
+    }
+
+    pub fn is_remote(&self) -> bool {
+        self.remote_url.is_some()
+    }
+
+    pub fn local(&self) -> Result<LocalCluster> {
+        LocalCluster::open(&self.local_dir)
+    }
+
+    pub fn client(&self) -> Result<Client> {
+        let mut options = match &self.remote_url {
+            Some(url) => ClientOptions::new(url),
+            None => self.local()?.client_options()?,
+        };
+        options.token = variable("SILT_TOKEN").or(options.token);
+        options.ca_file = variable("SILT_CA_FILE").map(PathBuf::from).or(options.ca_file);
+        Client::new(options)
+    }
+}
+
+fn variable(name: &str) -> Option<String> {
+    env::var(name).ok().filter(|value| !value.is_empty())
+}

@@ -1,0 +1,161 @@
+//! A whole cluster on this machine, each node a process of its own.
+//!
+//! Nothing supervises the nodes: one that stops stays stopped until it is started.
+//!
+//! | In `SILT_DIR` | Holds |
+//! |---|---|
+//! | `cluster.toml` | the nodes, their ports, and the settings that `silt up` was given |
+//! | `secrets/` | keys, certificates and the operator's token |
+//! | `objects/` | object storage |
+//! | `<node>/` | that node's disk |
+//! | `logs/`, `run/` | each node's log and pid file, which outlive its disk |
+
+mod plan;
+mod process;
+
+use std::fs::{self, File};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use silt_api::{Client, ClientOptions, NodeState};
+use silt_base::{Context, Error, NodeName, Result};
+use silt_wire::Role;
+use silt_wire::security::ClusterSecrets;
+
+use plan::Plan;
+pub use plan::{LocalNode, Shape};
+
+const PLAN_FILE: &str = "cluster.toml";
+const JOIN_PATIENCE: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+pub struct LocalCluster {
+    dir: PathBuf,
+    plan: Plan,
+}
+
+impl LocalCluster {
+    pub fn exists_in(dir: &Path) -> bool {
+        dir.join(PLAN_FILE).exists()
+    }
+
+    pub fn open(dir: &Path) -> Result<Self> {
+        if !Self::exists_in(dir) {
+            return Err(Error::not_found(format_args!(
+                "there is no cluster in {}: run `silt up`, or set SILT_DIR or SILT_URL",
+                dir.display()
+            )));
+        }
+        let file = dir.join(PLAN_FILE);
+        let text = fs::read_to_string(&file).context(file.display())?;
+        let plan = toml::from_str(&text).map_err(Error::invalid).context(file.display())?;
+        Ok(Self { dir: dir.to_owned(), plan })
+    }
+
+    /// Opens the cluster in `dir`, making it or growing it to `shape` as needed.
+    pub fn prepare(dir: &Path, shape: &Shape) -> Result<Self> {
+        for folder in ["logs", "run"] {
+            fs::create_dir_all(dir.join(folder)).context(dir.display())?;
+        }
+        let one_at_a_time = File::open(dir)?;
+        one_at_a_time.lock()?;
+        let plan = if Self::exists_in(dir) { Self::open(dir)?.plan } else { Plan::new(shape) };
+        let cluster = Self { dir: dir.to_owned(), plan: plan.grown_to(shape)? };
+        if !cluster.secrets_dir().exists() {
+            let names = [cluster.plan.address.to_string(), "localhost".to_owned()];
+            ClusterSecrets::generate(&names)?.store(&cluster.secrets_dir())?;
+        }
+        cluster.store_plan()?;
+        Ok(cluster)
+    }
+
+    fn store_plan(&self) -> Result<()> {
+        let draft = self.dir.join(PLAN_FILE).with_extension("new");
+        // The settings can hold credentials for object storage.
+        let file =
+            File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+        fs::write(&draft, toml::to_string(&self.plan).map_err(Error::internal)?)?;
+        file.sync_all()?;
+        Ok(fs::rename(draft, self.dir.join(PLAN_FILE))?)
+    }
+
+    pub fn nodes(&self) -> &[LocalNode] {
+        &self.plan.nodes
+    }
+
+    pub fn node(&self, name: NodeName) -> Result<&LocalNode> {
+        self.nodes().iter().find(|node| node.name == name).ok_or_else(|| {
+            Error::not_found(format_args!("there is no local node {name}: see `silt status`"))
+        })
+    }
+
+    pub fn dir_of(&self, node: &LocalNode) -> PathBuf {
+        self.dir.join(node.name.as_str())
+    }
+
+    fn secrets_dir(&self) -> PathBuf {
+        self.dir.join("secrets")
+    }
+
+    /// The controllers' URLs, as `SILT_URL` takes them.
+    pub fn url(&self) -> String {
+        let scheme = if self.plan.tls { "https" } else { "http" };
+        let urls = (self.plan.nodes_of(Role::Controller))
+            .map(|node| format!("{scheme}://{}", self.plan.socket(node.public_port)));
+        urls.collect::<Vec<_>>().join(",")
+    }
+
+    pub fn token_file(&self) -> PathBuf {
+        self.secrets_dir().join(ClusterSecrets::OPERATOR_TOKEN_FILE)
+    }
+
+    pub fn client_options(&self) -> Result<ClientOptions> {
+        if !self.nodes().iter().any(|node| self.process_of(node).is_some()) {
+            let dir = self.dir.display();
+            return Err(Error::unavailable(format!("the cluster in {dir} is down: run `silt up`")));
+        }
+        let mut options = ClientOptions::new(&self.url());
+        let token = fs::read_to_string(self.token_file()).context(self.token_file().display())?;
+        options.token = Some(token);
+        options.ca_file =
+            self.plan.tls.then(|| self.secrets_dir().join(ClusterSecrets::AUTHORITY_FILE));
+        Ok(options)
+    }
+
+    /// Starts those of `nodes` that are not running, and returns once all of them serve.
+    pub async fn start(&self, nodes: &[LocalNode]) -> Result<()> {
+        try_join_all(nodes.iter().map(|node| self.start_process(node))).await?;
+        let is_up = |node: &LocalNode| self.process_of(node).is_some();
+        if !self.plan.nodes_of(Role::Controller).any(is_up) {
+            return Ok(());
+        }
+        let joined = tokio::time::timeout(JOIN_PATIENCE, self.until_joined(nodes)).await;
+        joined.map_err(|_| Error::unavailable("the nodes run, but no controller lists them all"))?
+    }
+
+    async fn until_joined(&self, nodes: &[LocalNode]) -> Result<()> {
+        let client = Client::new(self.client_options()?)?;
+        loop {
+            let listed = client.nodes().await.unwrap_or_default();
+            let has_joined = |node: &LocalNode| {
+                listed.iter().any(|entry| entry.name == node.name && entry.state != NodeState::Down)
+            };
+            if nodes.iter().all(has_joined) {
+                return Ok(());
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Stops every node, computes first, so that they can still save their last writes.
+    pub async fn stop(&self) -> Result<()> {
+        let is_front = |node: &&LocalNode| matches!(node.role, Role::Gateway | Role::Compute);
+        let (front, storage): (Vec<_>, Vec<_>) = self.nodes().iter().partition(is_front);
+        for group in [front, storage] {
+            try_join_all(group.into_iter().map(|node| self.stop_process(node, false))).await?;
+        }
+        Ok(())
+    }
+}

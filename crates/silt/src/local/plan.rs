@@ -1,0 +1,117 @@
+//! The nodes of a local cluster and their ports, which stay the same so that URLs do.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use silt_base::{Error, NodeName, Result};
+use silt_wire::Role;
+
+/// Below the ports that the kernel gives to outgoing connections, one of which could otherwise take
+/// a stopped node's port.
+const PORTS: Range<u16> = 10_000..32_000;
+const PORT_ATTEMPTS_MAX: usize = 1000;
+/// These say which cluster a command talks to. They are no settings of its nodes.
+const CLIENT_VARIABLES: [&str; 4] = ["SILT_DIR", "SILT_URL", "SILT_TOKEN", "SILT_CA_FILE"];
+
+/// What `silt up` is asked for. A cluster that exists can grow, but keeps its address and its TLS.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Shape {
+    /// How many acceptors to run
+    #[arg(long, value_name = "COUNT", default_value_t = 3)]
+    acceptors: usize,
+    /// How many page servers to run
+    #[arg(long, value_name = "COUNT", default_value_t = 2)]
+    pageservers: usize,
+    /// How many controllers to run; more than one needs etcd, named in SILT_CATALOG
+    #[arg(long, value_name = "COUNT", default_value_t = 1)]
+    controllers: usize,
+    /// How many compute hosts to run
+    #[arg(long, value_name = "COUNT", default_value_t = 1)]
+    compute_hosts: usize,
+    /// The address that a new cluster listens on; beyond loopback it needs --tls
+    #[arg(long, default_value_t = Ipv4Addr::LOCALHOST.into())]
+    address: IpAddr,
+    /// Have a new cluster use TLS on every port
+    #[arg(long)]
+    tls: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct LocalNode {
+    pub name: NodeName,
+    pub role: Role,
+    /// For other nodes.
+    pub port: u16,
+    /// For users, of a controller or a gateway.
+    pub public_port: u16,
+    /// For metrics and health checks.
+    pub monitor_port: u16,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Plan {
+    pub address: IpAddr,
+    pub tls: bool,
+    /// The variables that `silt up` was given, so that `silt node start` gives them too.
+    pub settings: BTreeMap<String, String>,
+    pub nodes: Vec<LocalNode>,
+}
+
+impl Plan {
+    pub fn new(shape: &Shape) -> Self {
+        Self {
+            address: shape.address,
+            tls: shape.tls,
+            settings: BTreeMap::new(),
+            nodes: Vec::new(),
+        }
+    }
+
+    pub fn grown_to(mut self, shape: &Shape) -> Result<Self> {
+        let wanted = [
+            (Role::Controller, shape.controllers),
+            (Role::Acceptor, shape.acceptors),
+            (Role::PageServer, shape.pageservers),
+            (Role::Compute, shape.compute_hosts),
+            (Role::Gateway, 1),
+        ];
+        for (role, count) in wanted {
+            for number in self.nodes_of(role).count() + 1..=count {
+                let port = self.three_free_ports()?;
+                let name = format!("{role}-{number}").parse()?;
+                let (public_port, monitor_port) = (port + 1, port + 2);
+                self.nodes.push(LocalNode { name, role, port, public_port, monitor_port });
+            }
+        }
+        self.settings.extend(settings_in_environment());
+        Ok(self)
+    }
+
+    pub fn nodes_of(&self, role: Role) -> impl Iterator<Item = &LocalNode> {
+        self.nodes.iter().filter(move |node| node.role == role)
+    }
+
+    pub fn socket(&self, port: u16) -> SocketAddr {
+        SocketAddr::new(self.address, port)
+    }
+
+    /// The first of three neighbouring ports that neither this cluster nor another program uses.
+    fn three_free_ports(&self) -> Result<u16> {
+        let is_free = |&first: &u16| {
+            self.nodes.iter().all(|node| node.port.abs_diff(first) >= 3)
+                && (first..first + 3).all(|port| TcpListener::bind(self.socket(port)).is_ok())
+        };
+        let mut candidates = (0..PORT_ATTEMPTS_MAX).map(|_| rand::random_range(PORTS));
+        let none = || Error::invalid(format_args!("cannot listen on {}", self.address));
+        candidates.find(is_free).ok_or_else(none)
+    }
+}
+
+fn settings_in_environment() -> impl Iterator<Item = (String, String)> {
+    std::env::vars_os()
+        .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()))
+        .filter(|(name, _)| name.starts_with("SILT_") || name.starts_with("AWS_"))
+        .filter(|(name, _)| !CLIENT_VARIABLES.contains(&name.as_str()))
+}

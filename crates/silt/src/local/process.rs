@@ -1,0 +1,119 @@
+//! Starts and stops the process of one local node.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use nix::sys::signal::{Signal, kill};
+use silt_base::{Context, Error, Result};
+use silt_wire::Role;
+use tokio::process::Command;
+use tokio::time::sleep;
+
+use super::{LocalCluster, LocalNode, POLL_INTERVAL};
+use crate::serve::{PidFile, Process};
+
+const START_PATIENCE: Duration = Duration::from_secs(60);
+/// After this long a node that was asked to stop is killed, which loses nothing that was saved.
+const STOP_PATIENCE: Duration = Duration::from_secs(15);
+const KILL_PATIENCE: Duration = Duration::from_secs(60);
+const LOG_LINES_QUOTED: usize = 5;
+
+impl LocalCluster {
+    pub fn process_of(&self, node: &LocalNode) -> Option<Process> {
+        PidFile::holder(&self.pid_file(node))
+    }
+
+    pub fn log_file(&self, node: &LocalNode) -> PathBuf {
+        self.dir.join("logs").join(format!("{}.log", node.name))
+    }
+
+    fn pid_file(&self, node: &LocalNode) -> PathBuf {
+        self.dir.join("run").join(format!("{}.pid", node.name))
+    }
+
+    pub(super) async fn start_process(&self, node: &LocalNode) -> Result<()> {
+        let waiter = match self.process_of(node) {
+            Some(_) => None,
+            None => {
+                let mut child = self.command(node)?.spawn().context(node.name)?;
+                // Waiting also keeps a foreground `silt up` from collecting zombies.
+                Some(tokio::spawn(async move { child.wait().await }))
+            }
+        };
+        let deadline = Instant::now() + START_PATIENCE;
+        loop {
+            match self.process_of(node) {
+                Some(process) if process.is_serving => return Ok(()),
+                None if waiter.as_ref().is_none_or(|waiter| waiter.is_finished()) => {
+                    return Err(self.failure(node, "stopped while starting"));
+                }
+                _ if Instant::now() > deadline => {
+                    return Err(self.failure(node, "runs, but does not serve yet"));
+                }
+                _ => sleep(POLL_INTERVAL).await,
+            }
+        }
+    }
+
+    fn command(&self, node: &LocalNode) -> Result<Command> {
+        let plan = &self.plan;
+        let controllers =
+            plan.nodes_of(Role::Controller).map(|node| plan.socket(node.port).to_string());
+        let log = File::options().append(true).create(true).open(self.log_file(node))?;
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["serve", node.role.as_str(), "--name", node.name.as_str()]);
+        command.arg("--dir").arg(self.dir_of(node));
+        command.arg("--secrets").arg(self.secrets_dir());
+        command.arg("--pid-file").arg(self.pid_file(node));
+        command.env("SILT_OBJECT_STORE", self.dir.join("objects"));
+        // A variable that is set now wins over the one that `silt up` was given.
+        for (name, remembered) in &plan.settings {
+            command.env(name, std::env::var(name).as_ref().unwrap_or(remembered));
+        }
+        command
+            .env_remove("SILT_TOKEN")
+            .env("SILT_PLAINTEXT", (!plan.tls).to_string())
+            .env("SILT_CONTROLLERS", controllers.collect::<Vec<_>>().join(","))
+            .env("SILT_LISTEN", plan.socket(node.port).to_string())
+            .env("SILT_HTTP_LISTEN", plan.socket(node.public_port).to_string())
+            .env("SILT_POSTGRES_LISTEN", plan.socket(node.public_port).to_string())
+            .env("SILT_MONITOR_LISTEN", plan.socket(node.monitor_port).to_string())
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            // Out of reach of the terminal's Ctrl-C, so that nodes stop in order.
+            .process_group(0);
+        Ok(command)
+    }
+
+    fn failure(&self, node: &LocalNode, what: &str) -> Error {
+        let file = self.log_file(node);
+        let log = fs::read_to_string(&file).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        let tail = lines[lines.len().saturating_sub(LOG_LINES_QUOTED)..].join("\n  ");
+        Error::unavailable(format!("{} {what}. {} ends with:\n  {tail}", node.name, file.display()))
+    }
+
+    /// Returns once the node's process is gone.
+    pub async fn stop_process(&self, node: &LocalNode, at_once: bool) -> Result<()> {
+        let gentle = (&[Signal::SIGTERM, Signal::SIGCONT][..], STOP_PATIENCE);
+        let forceful = (&[Signal::SIGKILL][..], KILL_PATIENCE);
+        for (signals, patience) in [gentle, forceful].into_iter().skip(usize::from(at_once)) {
+            let Some(process) = self.process_of(node) else { return Ok(()) };
+            for &signal in signals {
+                // It may have just ended by itself.
+                let _ = kill(process.pid, signal);
+            }
+            let deadline = Instant::now() + patience;
+            while Instant::now() < deadline {
+                if process.has_ended() {
+                    return Ok(());
+                }
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+        Err(Error::internal(format_args!("{} does not stop, even when killed", node.name)))
+    }
+}

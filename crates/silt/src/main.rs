@@ -1,0 +1,64 @@
+//! The `silt` binary: every role of a cluster, and the command line that drives one.
+
+mod commands;
+mod context;
+mod local;
+mod output;
+mod serve;
+
+use std::process::ExitCode;
+
+use clap::{CommandFactory, FromArgMatches, Parser};
+use silt_base::Result;
+
+use commands::Command;
+use context::Context;
+use output::Output;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const EXAMPLES: &str = "\
+Examples:
+  silt up --detach                          start a cluster on this machine
+  silt tenant create shop                   make a database, with the branch shop/main
+  silt branch create shop/pr-7 --from main  fork it
+  psql \"$(silt url shop/pr-7)\"              connect to the fork
+  silt run shop/main -- pytest              run tests on a fork of their own
+
+A command finds its cluster from SILT_URL and SILT_TOKEN (and SILT_CA_FILE for TLS), or else uses
+the one that `silt up` runs in SILT_DIR (default .silt).";
+
+/// Stateless Postgres with instant branches
+#[derive(Parser)]
+#[command(name = "silt", version, after_help = EXAMPLES)]
+struct Arguments {
+    /// Print JSON for programs instead of text for people
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+fn main() -> ExitCode {
+    let arguments = match serve::with_defaults_from_file(Arguments::command()) {
+        Ok(command) => Arguments::from_arg_matches(&command.get_matches()),
+        Err(error) => return Output::Text.failure(error),
+    };
+    let Arguments { json, command } = arguments.unwrap_or_else(|error| error.exit());
+    let output = if json { Output::Json } else { Output::Text };
+    run(command, output).unwrap_or_else(|error| output.failure(error))
+}
+
+fn run(command: Command, output: Output) -> Result<ExitCode> {
+    // Starting a thread for each core would take longer than most commands.
+    let mut runtime = if command.needs_many_threads() {
+        tokio::runtime::Builder::new_multi_thread()
+    } else {
+        tokio::runtime::Builder::new_current_thread()
+    };
+    let runtime = runtime.enable_all().build()?;
+    let outcome = runtime.block_on(command.run(&Context::from_environment(output)?));
+    runtime.shutdown_background();
+    outcome
+}

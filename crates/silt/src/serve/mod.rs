@@ -1,0 +1,106 @@
+//! `silt serve ROLE`: runs one node in this process until it is told to stop.
+
+mod config_file;
+mod pid_file;
+
+use std::path::PathBuf;
+
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use silt_base::{Context, Error, Result};
+use silt_wire::{Node, NodeOptions, Role, Secrets};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+pub use config_file::with_defaults_from_file;
+pub use pid_file::{PidFile, Process};
+
+#[derive(clap::Subcommand)]
+pub enum Serve {
+    /// Give each branch a Postgres URL
+    Gateway(Settings<silt_gateway::Options>),
+}
+
+#[derive(clap::Args)]
+pub struct Settings<RoleOptions: clap::Args> {
+    #[command(flatten, next_help_heading = "This role")]
+    role: RoleOptions,
+    #[command(flatten, next_help_heading = "Every role")]
+    node: NodeOptions,
+    /// The directory that `silt secrets init` made; only this role's file is needed
+    #[arg(long, env = "SILT_SECRETS")]
+    secrets: PathBuf,
+    /// A TOML file of these options, by their names; flags and variables win over it
+    #[arg(long, env = "SILT_CONFIG")]
+    config: Option<PathBuf>,
+    /// The file that is locked while the node runs [default: node.pid in --dir]
+    #[arg(long)]
+    pid_file: Option<PathBuf>,
+    /// What to log, such as `info` or `warn,silt_compute=debug`
+    #[arg(long, env = "SILT_LOG", default_value = "info")]
+    log: String,
+    /// Log one JSON object to a line
+    #[arg(long, env = "SILT_LOG_JSON")]
+    log_json: bool,
+}
+
+impl Serve {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Self::Gateway(settings) => settings.run(Role::Gateway, silt_gateway::run).await,
+        }
+    }
+}
+
+impl<RoleOptions: clap::Args> Settings<RoleOptions> {
+    async fn run(
+        self,
+        role: Role,
+        run: impl AsyncFnOnce(Node, RoleOptions) -> Result<()>,
+    ) -> Result<()> {
+        start_logging(&self.log, self.log_json)?;
+        let (_, files_max) = getrlimit(Resource::RLIMIT_NOFILE).map_err(Error::internal)?;
+        setrlimit(Resource::RLIMIT_NOFILE, files_max, files_max).map_err(Error::internal)?;
+        std::fs::create_dir_all(&self.node.dir).context(self.node.dir.display())?;
+        let pid_file = PidFile::hold(&self.pid_file.unwrap_or(self.node.dir.join("node.pid")))?;
+        let stop_request = stop_request()?;
+
+        let node = Node::start(role, self.node, Secrets::load(&self.secrets, role)?)?;
+        tracing::info!(name = %node.name(), address = node.address(), "starting");
+        let stopping = node.stopping().clone();
+        tokio::spawn(async move {
+            stop_request.await;
+            tracing::info!("stopping");
+            stopping.cancel();
+        });
+        let announce = async {
+            node.until_serving().await;
+            tracing::info!("serving");
+            pid_file.mark_serving()?;
+            std::future::pending().await
+        };
+        tokio::select! {
+            stopped = run(node.clone(), self.role) => stopped,
+            failed = announce => failed,
+        }
+    }
+}
+
+fn start_logging(filter: &str, as_json: bool) -> Result<()> {
+    let logs = tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::try_new(filter).map_err(Error::invalid)?)
+        .with_ansi(false)
+        .with_writer(std::io::stderr);
+    if as_json { logs.json().try_init() } else { logs.try_init() }.map_err(Error::internal)
+}
+
+/// Completes on Ctrl-C or SIGTERM, which from this call on no longer end the process.
+pub fn stop_request() -> Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}

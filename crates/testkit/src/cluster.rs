@@ -1,0 +1,197 @@
+//! A local cluster that lives as long as one test.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Stdio};
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use serde_json::Value;
+use silt_api::{Client, ClientOptions};
+use silt_base::Lsn;
+use tempfile::TempDir;
+use tokio::process::Command;
+
+use crate::{Outcome, Session, postgres_program, run};
+
+const LOG_LINES_SHOWN: usize = 25;
+
+/// Sets up a [`Cluster`].
+#[derive(Default)]
+pub struct Builder {
+    settings: BTreeMap<String, String>,
+    arguments: String,
+}
+
+impl Builder {
+    /// Sets one of the nodes' options by its variable, such as `SILT_SCRATCH_LIMIT`.
+    pub fn setting(mut self, name: &str, value: impl ToString) -> Self {
+        self.settings.insert(name.to_owned(), value.to_string());
+        self
+    }
+
+    /// Adds to the arguments of `silt up`, as in `--acceptors 4`.
+    pub fn arguments(mut self, arguments: &str) -> Self {
+        self.arguments = format!("{} {arguments}", self.arguments);
+        self
+    }
+
+    pub async fn start(self) -> Cluster {
+        let dir = tempfile::Builder::new().prefix("silt-test-").tempdir().unwrap();
+        // Stops the cluster when its input closes, which happens even if the test is killed.
+        let janitor = std::process::Command::new("sh")
+            .args(["-c", r#"read _; "$0" down"#])
+            .arg(Cluster::binary())
+            .env("SILT_DIR", dir.path())
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .process_group(0)
+            .spawn()
+            .unwrap();
+        let cluster = Cluster { dir, janitor };
+
+        // On a loopback address of its own, no other test can take a stopped node's port.
+        let [first, second, third] = [(); 3].map(|()| rand::random_range(1..255));
+        let up = format!("up --detach --address 127.{first}.{second}.{third} {}", self.arguments);
+        run(cluster.command(&up).envs(self.settings)).await.success();
+        cluster
+    }
+}
+
+/// Three acceptors, two page servers, a controller, a compute host and a gateway. Dropping it stops
+/// them and deletes their files, which a failed test keeps if `KEEP_FAILED_CLUSTERS` is set.
+pub struct Cluster {
+    dir: TempDir,
+    janitor: Child,
+}
+
+impl Cluster {
+    pub fn builder() -> Builder {
+        Builder::default()
+    }
+
+    pub async fn start() -> Self {
+        Self::builder().start().await
+    }
+
+    /// The `silt` that was built with the running test.
+    pub fn binary() -> PathBuf {
+        let test = std::env::current_exe().unwrap();
+        test.parent().and_then(Path::parent).unwrap().join("silt")
+    }
+
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    /// `silt` with the words of `line`, aimed at this cluster.
+    pub fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(Self::binary());
+        command.args(line.split_whitespace()).env("SILT_DIR", self.dir());
+        command.env_remove("SILT_URL").env_remove("SILT_TOKEN");
+        command
+    }
+
+    pub async fn try_silt(&self, line: &str) -> Outcome {
+        run(&mut self.command(line)).await
+    }
+
+    /// What `silt` prints for a command that must succeed.
+    pub async fn silt(&self, line: &str) -> String {
+        let outcome = self.try_silt(line).await;
+        assert_eq!(outcome.code, Some(0), "silt {line}: {}", outcome.stderr);
+        outcome.success()
+    }
+
+    pub async fn json(&self, line: &str) -> Value {
+        serde_json::from_str(&self.silt(&format!("--json {line}")).await).unwrap()
+    }
+
+    /// A client of the HTTP API with the operator's token.
+    pub async fn api(&self) -> Client {
+        let mut options = ClientOptions::new(self.json("status").await["url"].as_str().unwrap());
+        options.token =
+            Some(fs::read_to_string(self.dir().join("secrets/operator.token")).unwrap());
+        options.ca_file = Some(self.dir().join("secrets/authority.pem"));
+        Client::new(options).unwrap()
+    }
+
+    /// `branch` is what `silt url` takes: `shop/main`, `shop/main --admin`, `shop/main --at 0/10`.
+    pub async fn url(&self, branch: &str) -> String {
+        self.silt(&format!("url {branch}")).await
+    }
+
+    pub async fn connect(&self, branch: &str) -> Session {
+        Session::connect(&self.url(branch).await).await
+    }
+
+    /// Makes a tenant, and connects to its first branch.
+    pub async fn create_tenant(&self, name: &str) -> Session {
+        self.silt(&format!("tenant create {name}")).await;
+        self.connect(&format!("{name}/main")).await
+    }
+
+    pub async fn lsn(&self, branch: &str) -> Lsn {
+        self.silt(&format!("lsn {branch}")).await.parse().unwrap()
+    }
+
+    /// Checks every table and index of a branch's database.
+    pub async fn amcheck(&self, branch: &str) {
+        let url = self.url(&format!("{branch} --admin")).await;
+        let checks = ["--install-missing", "--heapallindexed", "--parent-check", &url];
+        assert_eq!(run(postgres_program("pg_amcheck").args(checks)).await.success(), "");
+    }
+
+    pub fn dir_of(&self, node: &str) -> PathBuf {
+        self.dir().join(node)
+    }
+
+    pub fn log_of(&self, node: &str) -> String {
+        fs::read_to_string(self.dir().join(format!("logs/{node}.log"))).unwrap_or_default()
+    }
+
+    pub async fn kill_node(&self, node: &str) {
+        self.silt(&format!("node stop {node} --kill")).await;
+    }
+
+    pub async fn start_node(&self, node: &str) {
+        self.silt(&format!("node start {node}")).await;
+    }
+
+    pub fn pause_node(&self, node: &str) {
+        kill(self.pid_of(node), Signal::SIGSTOP).unwrap();
+    }
+
+    pub fn resume_node(&self, node: &str) {
+        kill(self.pid_of(node), Signal::SIGCONT).unwrap();
+    }
+
+    /// The process of a node that is running.
+    pub fn pid_of(&self, node: &str) -> Pid {
+        let text = fs::read_to_string(self.dir().join(format!("run/{node}.pid"))).unwrap();
+        Pid::from_raw(text.lines().next().unwrap().parse().unwrap())
+    }
+
+    fn show_logs(&self) {
+        for file in fs::read_dir(self.dir().join("logs")).into_iter().flatten().flatten() {
+            let log = fs::read_to_string(file.path()).unwrap_or_default();
+            let lines: Vec<_> = log.lines().collect();
+            let tail = &lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..];
+            eprintln!("--- {}\n{}", file.path().display(), tail.join("\n"));
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.show_logs();
+            self.dir.disable_cleanup(std::env::var_os("KEEP_FAILED_CLUSTERS").is_some());
+        }
+        // Waiting closes the janitor's input first.
+        let _ = self.janitor.wait();
+    }
+}

@@ -1,0 +1,34 @@
+//! What end-to-end tests share: a real cluster, driven through the `silt` binary and the HTTP API,
+//! and real Postgres clients.
+//!
+//! Everything here panics on failure, unless its name starts with `try_`.
+
+mod cluster;
+mod program;
+mod session;
+
+use std::time::{Duration, Instant};
+
+pub use cluster::{Builder, Cluster};
+pub use program::{Outcome, postgres_program, run};
+pub use session::Session;
+
+/// Far longer than anything should take, since no test asserts a speed.
+pub const PATIENCE: Duration = Duration::from_secs(120);
+
+/// Polls `check` until it gives a value.
+pub async fn eventually<T>(what: &str, mut check: impl AsyncFnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(value) = check().await {
+            return value;
+        }
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// Polls `holds` until it does.
+pub async fn until(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    eventually(what, async || holds().await.then_some(())).await
+}

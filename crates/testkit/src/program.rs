@@ -1,0 +1,49 @@
+//! Runs other programs.
+
+use std::path::PathBuf;
+use std::process::Stdio;
+
+use tokio::process::Command;
+
+/// How a program ended, and what it printed.
+#[derive(Debug)]
+pub struct Outcome {
+    /// `None` if a signal ended it.
+    pub code: Option<i32>,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+impl Outcome {
+    /// The output of a program that must have succeeded.
+    #[track_caller]
+    pub fn success(self) -> String {
+        assert_eq!(self.code, Some(0), "{}\n{}", self.stdout, self.stderr);
+        self.stdout.trim_end().to_owned()
+    }
+
+    /// The complaint of a program that must have failed.
+    #[track_caller]
+    pub fn failure(self) -> String {
+        assert_ne!(self.code, Some(0), "it should have failed:\n{}", self.stdout);
+        self.stderr
+    }
+}
+
+pub async fn run(command: &mut Command) -> Outcome {
+    let output = command.stdin(Stdio::null()).kill_on_drop(true).output().await;
+    let output = output.unwrap_or_else(|error| panic!("run {command:?}: {error}"));
+    let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
+    Outcome {
+        code: output.status.code(),
+        stdout: text(&output.stdout),
+        stderr: text(&output.stderr),
+    }
+}
+
+/// One of Postgres's own programs, such as `pgbench` or `pg_amcheck`.
+pub fn postgres_program(name: &str) -> Command {
+    let directory = std::env::var_os("SILT_POSTGRES_BIN");
+    let directory = directory.map_or("/usr/lib/postgresql/15/bin".into(), PathBuf::from);
+    Command::new(directory.join(name))
+}
