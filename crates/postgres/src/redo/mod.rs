@@ -1,30 +1,103 @@
-//! Replay of the records that change relation pages.
+//! Replay of the records that change relation pages, in two steps.
+//!
+//! At ingest, a [`Translator`] turns a record into one *delta* for each page that it changes: a
+//! short list of edits, which say all that replay needs to know of the record and its other pages.
+//! At a read, [`replay`] applies a chain of deltas to one page.
+//!
+//! So a record is parsed once, a malformed one is refused before it is stored, and replay never
+//! needs a second page. Each access method has a module that translates its records. Those whose
+//! edits depend on what the page holds also define edits of their own.
+
+mod brin;
+mod btree;
+mod delta;
+mod edit;
+mod generic;
+mod gin;
+mod gist;
+mod hash;
+mod heap;
+mod index_tuple;
+mod sequence;
+mod slots;
+mod spgist;
+mod translation;
+pub mod visibility;
 
 use bytes::Bytes;
 use silt_base::{Error, Lsn, Result, Value};
 
+use self::delta::Deltas;
+use self::translation::Translation;
 use crate::PageId;
-use crate::wal::record::Record;
+use crate::page::Page;
+use crate::wal::record::{Manager, Record};
+
+const XLOG_HINT_IMAGES: u8 = 0xA0;
+const XLOG_IMAGES: u8 = 0xB0;
 
 /// Turns records into deltas. It keeps only buffers from one record to the next.
 #[derive(Default)]
-pub struct Translator {}
+pub struct Translator {
+    deltas: Deltas,
+    decompressed: Vec<u8>,
+}
 
 impl Translator {
     /// What `record` does to relation pages: one value for each page. Values are made as the
-    /// iterator is consumed, so merely checking a record allocates nothing.
-    pub fn translate(&mut self, record: &Record) -> Result<impl Iterator<Item = (PageId, Value)>> {
-        if record.blocks.is_empty() {
-            return Ok(std::iter::empty());
-        }
-        Err(Error::invalid(format_args!("{:?} records cannot be replayed", record.manager)))
+    /// iterator is consumed, so merely checking a record costs no allocation for them.
+    pub fn translate<'a>(
+        &'a mut self,
+        record: &Record,
+    ) -> Result<impl Iterator<Item = (PageId, Value)> + use<'a>> {
+        self.deltas.clear();
+        let mut translation = Translation::new(record, &mut self.deltas, &mut self.decompressed);
+        dispatch(&mut translation).and_then(|()| translation.finish()).map_err(|error| {
+            let Record { manager, operation, .. } = record;
+            error.context(format_args!("a {manager:?} record of type {operation:#04x}"))
+        })?;
+        Ok(self.deltas.values())
     }
+}
+
+fn dispatch(translation: &mut Translation) -> Result<()> {
+    let record = translation.record;
+    match (record.manager, record.operation) {
+        (Manager::Heap, _) => heap::translate_heap(translation),
+        (Manager::Heap2, _) => heap::translate_heap2(translation),
+        (Manager::Btree, _) => btree::translate(translation),
+        (Manager::Hash, _) => hash::translate(translation),
+        (Manager::Gin, _) => gin::translate(translation),
+        (Manager::Gist, _) => gist::translate(translation),
+        (Manager::SpGist, _) => spgist::translate(translation),
+        (Manager::Brin, _) => brin::translate(translation),
+        (Manager::Sequence, _) => sequence::translate(translation),
+        (Manager::Generic, _) => generic::translate(translation),
+        (Manager::Xlog, XLOG_IMAGES) => {
+            record.blocks.iter().try_for_each(|block| translation.require_image(block.id))
+        }
+        // These have no image if full-page writes are off, and then change nothing.
+        (Manager::Xlog, XLOG_HINT_IMAGES) => Ok(()),
+        _ if record.blocks.is_empty() => Ok(()),
+        _ => Err(Error::damaged("it names a page, and its type changes none")),
+    }
+}
+
+fn unknown_type() -> Result<()> {
+    Err(Error::damaged("there is no such type"))
 }
 
 /// Applies `deltas`, oldest first, to a page. An absent page is all zeros.
 pub fn replay(base: Option<&[u8]>, deltas: &[(Lsn, Bytes)]) -> Result<Bytes> {
-    match (base, deltas) {
-        (Some(base), []) => Ok(Bytes::copy_from_slice(base)),
-        _ => Err(Error::invalid("unknown delta")),
+    let mut page = base.map_or(Ok(Page::ZEROED), Page::from_bytes)?;
+    for (position, delta) in deltas {
+        apply(&mut page, *position, delta)?;
     }
+    Ok(Bytes::from_owner(page))
+}
+
+/// Applies the delta of the record that ends at `position`. If it fails, discard the page.
+pub fn apply(page: &mut Page, position: Lsn, delta: &[u8]) -> Result<()> {
+    delta::for_each_edit(delta, |edit| edit.apply(page, position))
+        .map_err(|error| error.context(format_args!("replaying the record at {position}")))
 }

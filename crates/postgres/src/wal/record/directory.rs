@@ -1,14 +1,13 @@
 //! The entries between a record's header and its payload, which say what the payload holds.
 
+use arrayvec::ArrayVec;
 use silt_base::{Error, Result};
-use smallvec::SmallVec;
 
 use super::image::ImageEntry;
-use super::{Block, Record};
+use super::{BLOCKS_MAX, Block, Record};
 use crate::reader::Reader;
 use crate::{Fork, PageId};
 
-const BLOCK_ID_MAX: u8 = 32;
 const TAG_TOP_XID: u8 = 252;
 const TAG_ORIGIN: u8 = 253;
 const TAG_MAIN_LONG: u8 = 254;
@@ -23,7 +22,7 @@ const SAME_RELATION: u8 = 0x80;
 /// Fills in `record` from `body`, which is all that follows the header.
 pub(super) fn find_parts<'a>(body: &'a [u8], record: &mut Record<'a>) -> Result<()> {
     let mut reader = Reader::new(body);
-    let mut entries = SmallVec::<[BlockEntry; 4]>::new();
+    let mut entries = ArrayVec::<BlockEntry, BLOCKS_MAX>::new();
     let mut blocks_bytes = 0;
     let mut main_bytes = 0;
     // The directory has no length of its own: it ends where what it describes fills the rest.
@@ -60,7 +59,7 @@ struct BlockEntry {
 
 impl BlockEntry {
     fn read(id: u8, before: Option<&Self>, reader: &mut Reader) -> Result<Self> {
-        if id > BLOCK_ID_MAX || before.is_some_and(|before| before.id >= id) {
+        if usize::from(id) >= BLOCKS_MAX || before.is_some_and(|before| before.id >= id) {
             return Err(Error::damaged(format_args!("block id {id} is out of range or order")));
         }
         let flags = reader.u8()?;

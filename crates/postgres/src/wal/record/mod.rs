@@ -8,8 +8,8 @@ mod image;
 mod manager;
 mod pglz;
 
+use arrayvec::ArrayVec;
 use silt_base::{Error, Lsn, Result};
-use smallvec::SmallVec;
 
 pub use self::image::{Compression, Image};
 pub use self::manager::Manager;
@@ -20,6 +20,8 @@ use crate::reader::Reader;
 pub const HEADER_BYTES: usize = 24;
 /// The longest record that Postgres can read back.
 pub const RECORD_BYTES_MAX: usize = 1020 << 20;
+/// Block ids are below this.
+const BLOCKS_MAX: usize = 33;
 /// The checksum is the header's last field.
 const CHECKSUM_AT: usize = 20;
 /// The rest of the header's `info` holds flags that replay has no use for.
@@ -94,7 +96,7 @@ pub struct Record<'a> {
     pub origin: u16,
     /// The transaction above `xid`, where the record names it, or zero.
     pub top_xid: u32,
-    pub blocks: SmallVec<[Block<'a>; 4]>,
+    pub blocks: ArrayVec<Block<'a>, BLOCKS_MAX>,
     pub main: &'a [u8],
 }
 
@@ -117,7 +119,7 @@ impl<'a> Record<'a> {
             operation: header.info & OPERATION_MASK,
             origin: 0,
             top_xid: 0,
-            blocks: SmallVec::new(),
+            blocks: ArrayVec::new(),
             main: &[],
         };
         directory::find_parts(&bytes[HEADER_BYTES..], &mut record)
