@@ -1,0 +1,97 @@
+//! What a Postgres client can and cannot do through a branch's URL.
+
+use futures::{SinkExt, StreamExt, TryStreamExt};
+use silt_testkit::{Cluster, Session, postgres_program, run, until};
+use tokio_postgres::{AsyncMessage, NoTls};
+
+async fn refusal(url: &str) -> String {
+    Session::try_connect(url).await.err().unwrap_or_else(|| panic!("{url} was let in"))
+}
+
+#[tokio::test]
+async fn a_password_opens_one_branch_and_no_superuser() {
+    let cluster = Cluster::start().await;
+    let owner = cluster.create_tenant("shop").await;
+    cluster.silt("tenant create rival").await;
+    cluster.silt("branch create shop/fork").await;
+    let url = cluster.url("shop/main").await;
+    for other in ["app.shop.fork", "app.rival.main", "admin.shop.main", "app.shop.absent"] {
+        let refusal = refusal(&url.replace("app.shop.main", other)).await;
+        assert!(refusal.contains("password authentication failed"), "{refusal}");
+    }
+    assert!(refusal(&url.replace("app.shop.main", "app")).await.contains("role.tenant.branch"));
+
+    assert_eq!(owner.value("show is_superuser").await, "off");
+    for allowed in
+        ["create database second", "create role reader login", "create extension pgcrypto"]
+    {
+        owner.execute(allowed).await;
+    }
+    let reader = Session::connect(&url.replace("app.shop", "reader.shop")).await;
+    assert_eq!(reader.value("select current_user").await, "reader");
+
+    let admin = cluster.connect("shop/main --admin").await;
+    admin.execute("create role root login superuser; alter database app set role = app").await;
+    assert!(refusal(&url.replace("app.shop", "root.shop")).await.contains("superuser"));
+}
+
+#[tokio::test]
+async fn cancel_copy_and_listen_pass_through() {
+    let cluster = Cluster::start().await;
+    let session = cluster.create_tenant("shop").await;
+    let url = cluster.url("shop/main").await;
+
+    let sleeper = Session::connect(&url).await;
+    let cancel = async {
+        let sleeping = "select count(*) from pg_stat_activity where wait_event = 'PgSleep'";
+        until("the query runs", async || session.number(sleeping).await == 1).await;
+        sleeper.client.cancel_token().cancel_query(NoTls).await.unwrap();
+    };
+    let (slept, ()) = tokio::join!(sleeper.try_rows("select pg_sleep(600)"), cancel);
+    assert!(slept.unwrap_err().contains("canceling statement"));
+
+    session.execute("create table lines (line text)").await;
+    let text: String = (0..200_000).map(|number| format!("line {number}\n")).collect();
+    let mut input = std::pin::pin!(session.client.copy_in("copy lines from stdin").await.unwrap());
+    input.send(std::io::Cursor::new(text.clone())).await.unwrap();
+    assert_eq!(input.finish().await.unwrap(), 200_000);
+    let output = session.client.copy_out("copy lines to stdout").await.unwrap();
+    assert!(output.try_collect::<Vec<_>>().await.unwrap().concat() == text.as_bytes());
+
+    let (listener, mut connection) = tokio_postgres::connect(&url, NoTls).await.unwrap();
+    let heard = tokio::spawn(async move {
+        futures::stream::poll_fn(|context| connection.poll_message(context)).next().await
+    });
+    listener.batch_execute("listen news").await.unwrap();
+    session.execute("notify news, 'merged'").await;
+    let Some(Ok(AsyncMessage::Notification(news))) = heard.await.unwrap() else {
+        panic!("no news")
+    };
+    assert_eq!(news.payload(), "merged");
+}
+
+#[tokio::test]
+async fn a_running_compute_is_reachable_without_a_controller() {
+    let cluster = Cluster::start().await;
+    cluster.create_tenant("shop").await.execute("create table notes (note text)").await;
+    let url = cluster.url("shop/main").await;
+    cluster.kill_node("controller-1").await;
+    let session = Session::connect(&url).await;
+    assert_eq!(session.value("insert into notes values ('saved') returning note").await, "saved");
+}
+
+#[tokio::test]
+async fn a_cluster_with_tls_takes_no_plain_text() {
+    let cluster = Cluster::builder().arguments("--tls").start().await;
+    cluster.silt("tenant create shop").await;
+    let url = cluster.url("shop/main").await;
+    let bare = url.split('?').next().unwrap();
+    assert!(refusal(bare).await.contains("needs TLS"));
+
+    let authority = cluster.dir().join("secrets/authority.pem");
+    let verified = format!("{bare}?sslmode=verify-full&sslrootcert={}", authority.display());
+    for url in [url.as_str(), &verified] {
+        let write = "create temp table t (n int); insert into t values (7) returning n";
+        assert_eq!(run(postgres_program("psql").args(["-qAtc", write, url])).await.success(), "7");
+    }
+}

@@ -1,0 +1,110 @@
+//! `silt up`, `silt down` and `silt run`, as scripts use them.
+
+use std::fs;
+use std::path::Path;
+use std::process::Stdio;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use silt_testkit::{Cluster, Session, run, until};
+
+/// The command lines of the processes, and the mounts, that mention `dir`.
+fn traces_of(dir: &Path) -> Vec<String> {
+    let commands =
+        fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.path().join("cmdline"));
+    let texts =
+        commands.chain(["/proc/mounts".into()]).filter_map(|file| fs::read_to_string(file).ok());
+    let is_janitor = |text: &String| text.starts_with("sh\0");
+    texts.filter(|text| text.contains(dir.to_str().unwrap()) && !is_janitor(text)).collect()
+}
+
+async fn branch_count(cluster: &Cluster) -> usize {
+    cluster.json("branch list shop").await["branches"].as_array().unwrap().len()
+}
+
+#[tokio::test]
+async fn down_and_up_lose_nothing_and_leave_nothing() {
+    let (cluster, neighbour) = tokio::join!(Cluster::start(), Cluster::start());
+    let next_door = neighbour.create_tenant("shop").await;
+    cluster
+        .create_tenant("shop")
+        .await
+        .execute("create table notes as select 'main' as note")
+        .await;
+    cluster.silt("branch create shop/fork --from main").await;
+    let url = cluster.url("shop/fork").await;
+    Session::connect(&url).await.execute("update notes set note = 'fork'").await;
+
+    let status = cluster.json("status").await;
+    let nodes = status["nodes"].as_array().unwrap();
+    assert_eq!(nodes.len(), 8);
+    for node in nodes {
+        assert_eq!(node["state"], "up", "{node}");
+        assert!(node["pid"].is_number() && Path::new(node["dir"].as_str().unwrap()).is_dir());
+    }
+    let postmaster = cluster.api().await.compute("shop", "fork").await.unwrap().pid;
+
+    cluster.silt("down").await;
+    assert_eq!(traces_of(cluster.dir()), [""; 0]);
+    assert!(fs::read(format!("/proc/{postmaster}/cmdline")).unwrap_or_default().is_empty());
+    assert!(cluster.try_silt("lsn shop/main").await.failure().contains("silt up"));
+    assert_eq!(next_door.value("select to_regclass('notes')").await, "");
+
+    cluster.silt("up --detach").await;
+    assert_eq!(Session::connect(&url).await.value("select note from notes").await, "fork");
+    assert_eq!(cluster.connect("shop/main").await.value("select note from notes").await, "main");
+}
+
+#[tokio::test]
+async fn run_gives_a_command_a_fork_and_passes_on_its_exit_code() {
+    let cluster = Cluster::start().await;
+    let session = cluster.create_tenant("shop").await;
+    session.execute("create table notes as select 'main' as note").await;
+
+    let script = r#"psql -qAt "$DATABASE_URL" -c 'delete from notes returning note'; exit 7"#;
+    let outcome = run(cluster.command("run shop/main -- sh -c").arg(script)).await;
+    assert_eq!((outcome.code, outcome.stdout.as_str()), (Some(7), "main\n"), "{outcome:?}");
+    assert!(
+        cluster.try_silt("run shop/main -- no-such-program").await.failure().contains("no-such")
+    );
+    assert_eq!(session.value("select note from notes").await, "main");
+    assert_eq!(branch_count(&cluster).await, 1);
+}
+
+#[tokio::test]
+async fn run_removes_its_fork_even_when_killed() {
+    let cluster = Cluster::start().await;
+    cluster.silt("tenant create shop").await;
+    for signal in [Signal::SIGINT, Signal::SIGTERM, Signal::SIGKILL] {
+        let mut command = cluster.command("run shop/main -- cat");
+        let mut running = command.stdin(Stdio::piped()).spawn().unwrap();
+        let _input = running.stdin.take();
+        until("the fork exists", async || branch_count(&cluster).await == 2).await;
+        kill(Pid::from_raw(running.id().unwrap() as i32), signal).unwrap();
+        assert!(!running.wait().await.unwrap().success());
+        until("the fork is gone", async || branch_count(&cluster).await == 1).await;
+    }
+}
+
+#[tokio::test]
+async fn mistakes_get_clear_errors() {
+    let cluster = Cluster::start().await;
+    cluster.silt("tenant create shop").await;
+    for (line, complaint) in [
+        ("tenant create shop", "shop"),
+        ("tenant create Shop!", "not a tenant name"),
+        ("url shop", "shop/main"),
+        ("url shop/absent", "absent"),
+        ("branch create shop/new --from absent", "absent"),
+        ("branch create shop/new --from other/main", "own tenant"),
+        ("branch create shop/new --at soon", "neither a position"),
+        ("page get shop/main nonsense", "nonsense"),
+        ("node stop absent", "no local node"),
+    ] {
+        let refusal = cluster.try_silt(line).await.failure();
+        assert!(refusal.contains(complaint), "silt {line}: {refusal}");
+    }
+    let refusal = cluster.try_silt("--json lsn absent/main").await.failure();
+    let refusal: serde_json::Value = serde_json::from_str(&refusal).unwrap();
+    assert_eq!((&refusal["code"], &refusal["retry"]), (&"not_found".into(), &false.into()));
+}

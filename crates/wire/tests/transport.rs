@@ -1,0 +1,145 @@
+//! Connections between real nodes, in plain text and over TLS.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use silt_base::{Error, ErrorKind, NodeName, Result};
+use silt_wire::security::ClusterSecrets;
+use silt_wire::{
+    Dialer, Directory, Node, NodeEntry, NodeOptions, Principal, Protocol, Role, Token,
+};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+mod echo {
+    use super::*;
+
+    silt_wire::service! {
+        Protocol { role: Role::Acceptor, number: 0 };
+
+        fn echo(bytes: Bytes, delay: Duration) -> Bytes;
+        fn refuse() -> ();
+    }
+}
+
+struct Echo;
+
+impl echo::Service for Echo {
+    async fn echo(&self, _: &Principal, bytes: Bytes, delay: Duration) -> Result<Bytes> {
+        tokio::time::sleep(delay).await;
+        Ok(bytes)
+    }
+
+    async fn refuse(&self, _: &Principal) -> Result<()> {
+        Err(Error::not_kept("too old"))
+    }
+}
+
+struct Fixture {
+    secrets: ClusterSecrets,
+    server: Node,
+    use_tls: bool,
+    _dir: TempDir,
+}
+
+impl Fixture {
+    fn start(role: Role, use_tls: bool) -> Self {
+        let (secrets, dir) = (ClusterSecrets::generate(&[]).unwrap(), TempDir::new().unwrap());
+        let mut options = NodeOptions::on_loopback("server".parse().unwrap(), dir.path().into());
+        options.plaintext = !use_tls;
+        let server = Node::start(Role::Acceptor, options, secrets.of(role)).unwrap();
+        let node = server.clone();
+        tokio::spawn(
+            async move { node.serve(|incoming| echo::serve(incoming, Arc::new(Echo))).await },
+        );
+        Self { secrets, server, use_tls, _dir: dir }
+    }
+
+    /// A dialer that believes `name` to be at the server's address.
+    fn dialer(&self, name: NodeName) -> Dialer {
+        let directory = Directory::default();
+        let address = self.server.address().to_owned();
+        directory.learn([(name, NodeEntry { role: Role::Acceptor, address })]);
+        Dialer::new(directory, &self.secrets.of(Role::Gateway), self.use_tls).unwrap()
+    }
+
+    fn client(&self) -> echo::Client {
+        echo::Client::new(&self.dialer(self.server.name()), self.server.name())
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replies_find_their_calls_in_any_order_and_size() {
+    for use_tls in [false, true] {
+        let fixture = Fixture::start(Role::Acceptor, use_tls);
+        let client = fixture.client();
+        let calls = (0..200_u8).map(|number| {
+            let client = client.clone();
+            let size = if number % 20 == 0 { 6 << 20 } else { usize::from(number) };
+            let bytes = Bytes::from(vec![number; size]);
+            let delay = Duration::from_millis(u64::from(200 - number));
+            tokio::spawn(async move { client.echo(bytes.clone(), delay).await.unwrap() == bytes })
+        });
+        for call in calls.collect::<Vec<_>>() {
+            assert!(call.await.unwrap());
+        }
+        assert_eq!(client.refuse().await, Err(Error::not_kept("too old")));
+    }
+}
+
+#[tokio::test]
+async fn a_late_reply_is_not_taken_for_the_next_call() {
+    let fixture = Fixture::start(Role::Acceptor, false);
+    let (client, pause) = (fixture.client(), Duration::from_millis(300));
+    let late = client.with_timeout(pause / 3).echo("late".into(), pause).await;
+    assert_eq!(late.unwrap_err().kind(), ErrorKind::Unavailable);
+    assert_eq!(client.echo("next".into(), pause * 2).await.unwrap(), "next");
+}
+
+#[tokio::test]
+async fn only_this_clusters_nodes_are_let_in() {
+    let fixture = Fixture::start(Role::Acceptor, true);
+    let name = fixture.server.name();
+    let foreign = ClusterSecrets::generate(&[]).unwrap().of(Role::Gateway).token().clone();
+    let user = fixture.secrets.of(Role::Controller).sign(&Principal::Api { id: 1, tenant: None });
+    for token in [Token::from_text(""), foreign, user.unwrap()] {
+        let client = echo::Client::new(&fixture.dialer(name).with_token(token), name);
+        assert_eq!(client.refuse().await.unwrap_err().kind(), ErrorKind::Denied);
+    }
+    assert!(fixture.secrets.of(Role::Compute).sign(&Principal::Node(Role::Controller)).is_err());
+}
+
+#[tokio::test]
+async fn a_node_cannot_pose_as_another() {
+    let impostor = Fixture::start(Role::Compute, true);
+    let refusal = impostor.client().refuse().await.unwrap_err();
+    assert!(refusal.to_string().contains("certificate"), "{refusal}");
+
+    let (fixture, former) = (Fixture::start(Role::Acceptor, false), "former".parse().unwrap());
+    let refusal = echo::Client::new(&fixture.dialer(former), former).refuse().await.unwrap_err();
+    assert!(refusal.to_string().contains("now belongs to server"), "{refusal}");
+}
+
+#[tokio::test]
+async fn garbage_and_silence_are_cut_off_and_harm_nothing() {
+    let fixture = Fixture::start(Role::Acceptor, false);
+    for garbage in
+        [&b"GET / HTTP/1.1\r\n\r\n"[..], &[0xFF; 8], &[4, 0, 0, 0, 0, 0, 0, 0, 1, 2, 3, 4], &[1]]
+    {
+        let mut socket = tokio::net::TcpStream::connect(fixture.server.address()).await.unwrap();
+        socket.write_all(garbage).await.unwrap();
+        let _ = socket.read_to_end(&mut Vec::new()).await;
+    }
+    assert_eq!(fixture.client().echo("ok".into(), Duration::ZERO).await.unwrap(), "ok");
+}
+
+#[tokio::test]
+async fn plain_text_stays_on_loopback() {
+    let dir = TempDir::new().unwrap();
+    let mut options = NodeOptions::on_loopback("open".parse().unwrap(), dir.path().into());
+    options.listen = "0.0.0.0:0".parse().unwrap();
+    let secrets = ClusterSecrets::generate(&[]).unwrap().of(Role::Acceptor);
+    let refusal = Node::start(Role::Acceptor, options, secrets).err().unwrap();
+    assert!(refusal.to_string().contains("without TLS"), "{refusal}");
+}

@@ -1,0 +1,56 @@
+#!/usr/bin/env bash
+# Installs what building, running and testing Silt need on Debian. Does nothing if all is there.
+set -euo pipefail
+
+PACKAGES=(
+  build-essential ca-certificates curl pkg-config protobuf-compiler # the build
+  fuse3 postgresql-15 postgresql-client-15                          # a cluster
+  bison dpkg-dev flex                                               # Postgres's own test suites
+  etcd-server procps                                                # other tests
+)
+RUST_VERSION=1.95
+
+as_root() { if [ "$(id -u)" = 0 ]; then "$@"; else sudo "$@"; fi; }
+
+install_packages() {
+  local missing=()
+  for package in "${PACKAGES[@]}"; do
+    dpkg-query --show --showformat='${Status}' "$package" 2>/dev/null | grep -q 'ok installed' ||
+      missing+=("$package")
+  done
+  [ ${#missing[@]} -gt 0 ] || return 0
+  as_root apt-get update
+  as_root env DEBIAN_FRONTEND=noninteractive apt-get install --yes --no-install-recommends "${missing[@]}"
+}
+
+has_recent_rust() {
+  local found
+  found=$(rustc --version 2>/dev/null | cut -d' ' -f2) || return 1
+  printf '%s\n' "$RUST_VERSION" "$found" | sort --version-sort --check=quiet
+}
+
+install_rust() {
+  export PATH="$HOME/.cargo/bin:$PATH"
+  if ! has_recent_rust; then
+    command -v rustup >/dev/null ||
+      curl --proto '=https' -sSf https://sh.rustup.rs | sh -s -- -y --default-toolchain none
+    rustup toolchain install "$RUST_VERSION" --profile default
+    rustup override set "$RUST_VERSION"
+  fi
+  [ "${1:-}" != --tests ] || cargo nextest --version >/dev/null 2>&1 ||
+    cargo install --locked cargo-nextest --version 0.9.143
+}
+
+# Debian's udev rules open /dev/fuse to all, but containers and small VMs often run without udev.
+allow_fuse() {
+  [ -e /dev/fuse ] || as_root modprobe fuse
+  if [ ! -w /dev/fuse ]; then
+    echo "Opening /dev/fuse to ordinary users, as Debian normally does."
+    as_root chmod a+rw /dev/fuse
+  fi
+}
+
+cd "$(dirname "$0")/.."
+install_packages
+install_rust "$@"
+allow_fuse
