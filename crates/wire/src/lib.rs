@@ -3,9 +3,11 @@
 //! - [`transport`] carries bytes, ordered messages and calls over TCP or TLS.
 //! - [`security`] says who is at the other end.
 //! - [`protocol`] lists what each role can be asked.
+//! - [`http`] serves users and monitoring systems.
 //! - [`Node`] ties them together for one process: its port, its peers and its heartbeat.
 
 mod directory;
+pub mod http;
 mod node;
 pub mod protocol;
 pub mod security;

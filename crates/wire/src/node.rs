@@ -160,6 +160,10 @@ impl Node {
         location.ok_or_else(|| Error::invalid(format!("a {} needs --object-store", self.role())))
     }
 
+    pub fn status(&self) -> NodeStatus {
+        self.0.status.lock().clone()
+    }
+
     /// Changes what heartbeats say of this node.
     pub fn update_status(&self, change: impl FnOnce(&mut NodeStatus)) {
         change(&mut self.0.status.lock());
@@ -252,7 +256,7 @@ impl Node {
             zone: self.options().zone.clone(),
             boot: self.boot(),
             is_serving,
-            status: self.0.status.lock().clone(),
+            status: self.status(),
         }
     }
 }

@@ -86,6 +86,7 @@ struct NodeStatus {
     pid: Option<i32>,
     dir: Option<PathBuf>,
     log: Option<PathBuf>,
+    monitor_url: Option<String>,
     load: BTreeMap<String, u64>,
 }
 
@@ -102,6 +103,7 @@ impl NodeStatus {
             pid: None,
             dir: None,
             log: None,
+            monitor_url: None,
             load,
         }
     }
@@ -126,6 +128,7 @@ impl NodeStatus {
             pid: process.map(|process| process.pid.as_raw()),
             dir: Some(cluster.dir_of(node)),
             log: Some(cluster.log_file(node)),
+            monitor_url: Some(cluster.url_of(node.monitor_port)),
             load,
         }
     }

@@ -101,10 +101,13 @@ impl LocalCluster {
 
     /// The controllers' URLs, as `SILT_URL` takes them.
     pub fn url(&self) -> String {
-        let scheme = if self.plan.tls { "https" } else { "http" };
-        let urls = (self.plan.nodes_of(Role::Controller))
-            .map(|node| format!("{scheme}://{}", self.plan.socket(node.public_port)));
+        let urls = self.plan.nodes_of(Role::Controller).map(|node| self.url_of(node.public_port));
         urls.collect::<Vec<_>>().join(",")
+    }
+
+    pub fn url_of(&self, port: u16) -> String {
+        let scheme = if self.plan.tls { "https" } else { "http" };
+        format!("{scheme}://{}", self.plan.socket(port))
     }
 
     pub fn token_file(&self) -> PathBuf {

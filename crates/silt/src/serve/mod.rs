@@ -1,8 +1,10 @@
 //! `silt serve ROLE`: runs one node in this process until it is told to stop.
 
 mod config_file;
+mod monitor;
 mod pid_file;
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
@@ -32,6 +34,9 @@ pub struct Settings<RoleOptions: clap::Args> {
     /// A TOML file of these options, by their names; flags and variables win over it
     #[arg(long, env = "SILT_CONFIG")]
     config: Option<PathBuf>,
+    /// Where to serve /health and /metrics
+    #[arg(long, env = "SILT_MONITOR_LISTEN")]
+    monitor_listen: Option<SocketAddr>,
     /// The file that is locked while the node runs [default: node.pid in --dir]
     #[arg(long)]
     pid_file: Option<PathBuf>,
@@ -66,6 +71,7 @@ impl<RoleOptions: clap::Args> Settings<RoleOptions> {
 
         let node = Node::start(role, self.node, Secrets::load(&self.secrets, role)?)?;
         tracing::info!(name = %node.name(), address = node.address(), "starting");
+        self.monitor_listen.map(|address| monitor::start(&node, address)).transpose()?;
         let stopping = node.stopping().clone();
         tokio::spawn(async move {
             stop_request.await;

@@ -20,6 +20,8 @@ use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
 use super::{Principal, Token};
 use crate::Role;
 
+const FIRST_OPERATOR: Principal = Principal::Api { id: 0, tenant: None };
+
 /// What one role needs. Only a controller's holds the key that signs tokens.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Secrets {
@@ -104,7 +106,6 @@ fn certificate(pem: &str) -> Result<CertificateDer<'static>> {
 /// Every role's secrets, freshly made. The authority's key is forgotten at once.
 pub struct ClusterSecrets {
     roles: BTreeMap<Role, Secrets>,
-    operator_token: Token,
 }
 
 impl ClusterSecrets {
@@ -112,6 +113,8 @@ impl ClusterSecrets {
     pub const AUTHORITY_FILE: &str = "authority.pem";
     /// The first operator's API token.
     pub const OPERATOR_TOKEN_FILE: &str = "operator.token";
+    /// The bearer token for every node's `/metrics`.
+    pub const MONITOR_TOKEN_FILE: &str = "monitor.token";
 
     /// `public_names` are the host names and addresses by which users reach gateways and
     /// controllers.
@@ -123,7 +126,9 @@ impl ClusterSecrets {
 
         let mut roles = BTreeMap::new();
         for role in Role::ALL {
-            let mut names = vec![Secrets::server_name(role).to_str().into_owned()];
+            // Every role also answers to one common name, for monitoring.
+            let mut names =
+                vec![Secrets::server_name(role).to_str().into_owned(), "node.silt".to_owned()];
             if matches!(role, Role::Controller | Role::Gateway) {
                 names.extend_from_slice(public_names);
             }
@@ -141,8 +146,7 @@ impl ClusterSecrets {
             };
             roles.insert(role, secrets);
         }
-        let operator_token = Token::sign(&Principal::Api { id: 0, tenant: None }, &signer);
-        Ok(Self { roles, operator_token })
+        Ok(Self { roles })
     }
 
     pub fn of(&self, role: Role) -> Secrets {
@@ -165,8 +169,10 @@ impl ClusterSecrets {
         for (role, secrets) in &self.roles {
             write(&format!("{role}.toml"), &toml::to_string(secrets).map_err(Error::internal)?)?;
         }
-        write(Self::AUTHORITY_FILE, &self.roles[&Role::Controller].authority)?;
-        write(Self::OPERATOR_TOKEN_FILE, self.operator_token.reveal())?;
+        let controller = &self.roles[&Role::Controller];
+        write(Self::AUTHORITY_FILE, &controller.authority)?;
+        write(Self::OPERATOR_TOKEN_FILE, controller.sign(&FIRST_OPERATOR)?.reveal())?;
+        write(Self::MONITOR_TOKEN_FILE, controller.sign(&Principal::Monitor)?.reveal())?;
         std::fs::File::open(&draft)?.sync_all()?;
         std::fs::rename(&draft, directory)?;
         Ok(std::fs::File::open(directory.join(".."))?.sync_all()?)

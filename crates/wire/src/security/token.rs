@@ -36,6 +36,8 @@ pub enum Principal {
         id: u128,
         tenant: Option<TenantId>,
     },
+    /// Reads metrics, and nothing else.
+    Monitor,
 }
 
 impl Principal {

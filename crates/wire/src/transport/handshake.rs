@@ -201,8 +201,8 @@ impl Greeter {
             )));
         }
         let principal = self.secrets.verify(&greeting.token)?;
-        if matches!(principal, Principal::Api { .. }) {
-            return Err(Error::denied("API tokens are only for the HTTP API"));
+        if !matches!(principal, Principal::Node(_) | Principal::Compute { .. }) {
+            return Err(Error::denied("this port is only for the cluster's own nodes"));
         }
         if greeting.protocol.role != self.role || greeting.expected.is_some_and(|n| n != self.name)
         {
