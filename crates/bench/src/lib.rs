@@ -1,4 +1,37 @@
 //! Benchmarks that drive a running cluster as its users do, and check every answer.
+//!
+//! Each benchmark is a module with its `Options` and a `run` that returns a [`Report`]. They share
+//! the [`harness`], and the [`application`] whose data and traffic they use.
 
 pub mod application;
 pub mod harness;
+mod pr_run;
+
+use silt_base::Result;
+
+pub use crate::harness::{Cluster, LocalNode, Report};
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Benchmark {
+    /// Fork, connect, migrate, test and drop, while primaries commit
+    PrRun(pr_run::Options),
+}
+
+impl Benchmark {
+    /// Deletes the tenants that it made, however it ends.
+    pub async fn run(self, cluster: &Cluster) -> Result<Report> {
+        let measure = async {
+            match self {
+                Self::PrRun(options) => pr_run::run(cluster, options).await,
+            }
+        };
+        let report = tokio::select! {
+            report = measure => report,
+            _ = tokio::signal::ctrl_c() => Err(silt_base::Error::unavailable("interrupted")),
+        };
+        if let Err(error) = cluster.delete_tenants().await {
+            harness::progress(format_args!("some tenants are left behind: {error}"));
+        }
+        report
+    }
+}

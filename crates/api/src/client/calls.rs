@@ -90,6 +90,11 @@ impl Client {
         self.call(Method::GET, &["tenants", tenant, "storage"], patiently).await
     }
 
+    /// Has every page server drop the tenant from its memory and caches. Nothing is lost.
+    pub async fn evict(&self, tenant: &str) -> Result<()> {
+        self.call(Method::POST, &["tenants", tenant, "evict"], nothing).await.map(|Done {}| ())
+    }
+
     pub async fn scrub(&self, tenant: &str) -> Result<Scrub> {
         self.call(Method::POST, &["tenants", tenant, "scrub"], patiently).await
     }

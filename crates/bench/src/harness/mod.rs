@@ -1,13 +1,26 @@
 //! What every benchmark needs: a cluster, a stock Postgres, statistics and a report.
 
+mod cluster;
 mod processes;
 mod report;
 mod session;
 mod statistics;
 mod stock;
 
-pub use processes::{peak_memory, processor_time};
+pub use cluster::{Branch, Cluster, LocalNode};
 pub use report::Report;
 pub use session::{Session, abbreviated, sql_error};
 pub use statistics::{Samples, Zipf, exponential, milliseconds};
 pub use stock::{StockOptions, StockPostgres};
+
+/// Tells the person who is waiting what is going on. Standard output is for the report alone.
+pub fn progress(doing: impl std::fmt::Display) {
+    eprintln!("{doing}");
+}
+
+/// The given seed, or a new one, which is printed so that the run can be repeated.
+pub fn choose_seed(given: Option<u64>) -> u64 {
+    let seed = given.unwrap_or_else(|| rand::random::<u32>().into());
+    progress(format_args!("seed {seed}"));
+    seed
+}

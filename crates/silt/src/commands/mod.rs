@@ -1,5 +1,6 @@
 //! The command line, one file for each group of commands.
 
+mod bench;
 mod branch;
 mod cluster;
 mod compute;
@@ -52,6 +53,9 @@ pub enum Command {
     Page(storage::Page),
     /// Check that all that any branch can reach exists and is intact
     Scrub(storage::Scrub),
+    /// Measure the cluster, checking every answer
+    #[command(subcommand)]
+    Bench(silt_bench::Benchmark),
     /// Make, list and revoke tokens for the API
     #[command(subcommand)]
     Token(security::Token),
@@ -67,7 +71,7 @@ pub enum Command {
 
 impl Command {
     pub fn needs_many_threads(&self) -> bool {
-        matches!(self, Self::Serve(_))
+        matches!(self, Self::Serve(_) | Self::Bench(_))
     }
 
     pub async fn run(self, context: &Context) -> Result<ExitCode> {
@@ -85,6 +89,7 @@ impl Command {
             Self::Compute(command) => command.run(context).await?,
             Self::Page(command) => command.run(context).await?,
             Self::Scrub(scrub) => scrub.run(context).await?,
+            Self::Bench(benchmark) => bench::run(benchmark, context).await?,
             Self::Token(command) => command.run(context).await?,
             Self::Secrets(command) => command.run(context)?,
             Self::Serve(role) => role.run().await?,

@@ -1,0 +1,101 @@
+//! The cluster under test, reached through its HTTP API and its gateway like any user's.
+
+use std::time::Duration;
+
+use silt_api::{
+    At, Client, CreateBranch, CreateTenant, FIRST_BRANCH, NodeRole, StopCompute, UrlQuery,
+};
+use silt_base::{Context, Error, Lsn, Result};
+
+use super::{Session, processes};
+
+/// A node that runs on this machine, so that what it consumes can be measured.
+#[derive(Clone, Copy, Debug)]
+pub struct LocalNode {
+    /// As `silt status` names it.
+    pub role: &'static str,
+    pub process: u32,
+}
+
+#[derive(Clone)]
+pub struct Cluster {
+    pub api: Client,
+    /// Empty for a remote cluster.
+    local_nodes: Vec<LocalNode>,
+    /// Begins the name of every tenant of this run, and of no other.
+    prefix: String,
+}
+
+impl Cluster {
+    pub fn new(api: Client, local_nodes: Vec<LocalNode>) -> Self {
+        Self { api, local_nodes, prefix: format!("bench-{:08x}-", rand::random::<u32>()) }
+    }
+
+    /// Makes a tenant whose name ends in that of `request`, and returns its first branch.
+    pub async fn create_tenant(&self, request: CreateTenant) -> Result<Branch> {
+        let request = CreateTenant { name: format!("{}{}", self.prefix, request.name), ..request };
+        let tenant = self.api.create_tenant(&request).await.context("create a tenant")?.name;
+        let url = self.api.url(&tenant, FIRST_BRANCH, UrlQuery::default()).await?.url;
+        Ok(Branch { api: self.api.clone(), tenant, name: FIRST_BRANCH.to_owned(), url })
+    }
+
+    pub(crate) async fn delete_tenants(&self) -> Result<()> {
+        for tenant in self.api.all_tenants(&self.prefix).await? {
+            self.api.delete_tenant(&tenant.name).await?;
+        }
+        Ok(())
+    }
+
+    /// The processor time that a local cluster has used so far, Postgres's included.
+    pub fn processor_time(&self) -> Option<Duration> {
+        let nodes: Vec<u32> = self.local_nodes.iter().map(|node| node.process).collect();
+        (!nodes.is_empty()).then(|| processes::processor_time(&nodes))
+    }
+
+    /// The most bytes of memory that any local node of `role` has held since it started.
+    pub fn peak_memory(&self, role: NodeRole) -> Option<u64> {
+        let nodes = self.local_nodes.iter().filter(|node| node.role == role.to_string());
+        nodes.filter_map(|node| processes::peak_memory(node.process)).max()
+    }
+}
+
+#[derive(Clone)]
+pub struct Branch {
+    api: Client,
+    pub tenant: String,
+    pub name: String,
+    pub url: String,
+}
+
+impl Branch {
+    /// Forks at a past position, or else at the head.
+    pub async fn fork(&self, name: impl Into<String>, at: Option<Lsn>) -> Result<Self> {
+        let request =
+            CreateBranch { at: at.map(At::Position), ..CreateBranch::fork(name, &self.name) };
+        let fork = self.api.create_branch(&self.tenant, &request).await.context("fork")?;
+        let url = fork.url.ok_or_else(|| Error::internal("a new branch came without its URL"))?;
+        Ok(Self { api: self.api.clone(), tenant: fork.tenant, name: fork.name, url })
+    }
+
+    pub async fn connect(&self) -> Result<Session> {
+        Session::connect(&self.url).await.context("connect")
+    }
+
+    /// The last saved position.
+    pub async fn head(&self) -> Result<Lsn> {
+        self.api.lsn(&self.tenant, &self.name).await
+    }
+
+    pub async fn stop_compute(&self) -> Result<()> {
+        self.api.stop_compute(&self.tenant, &self.name, StopCompute::default()).await
+    }
+
+    /// Returns once all that is saved is in object storage.
+    pub async fn upload(&self) -> Result<()> {
+        self.api.upload(&self.tenant, &self.name).await.map(drop).context("upload")
+    }
+
+    pub async fn delete(&self) -> Result<()> {
+        self.api.delete_branch(&self.tenant, &self.name).await.context("drop")
+    }
+}

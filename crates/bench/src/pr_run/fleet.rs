@@ -1,0 +1,196 @@
+//! The tenants that runs fork, and their primaries.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use silt_api::CreateTenant;
+use silt_base::{Context, Lsn, Result};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::plan::{Kind, Plan, PlannedRun, PlannedTenant};
+use super::run::{Run, Source};
+use crate::application::{History, Model, Moment, Primary, Window};
+use crate::harness::{Branch, Cluster};
+
+const SET_UPS_AT_ONCE: usize = 4;
+const MARK_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct Tenant {
+    pub planned: Arc<PlannedTenant>,
+    pub main: Branch,
+    pub history: Arc<History>,
+    /// Past positions of `main`, each with the time at which it was the head.
+    pub marks: Mutex<Vec<(Lsn, Window)>>,
+}
+
+impl Tenant {
+    async fn load(cluster: &Cluster, name: String, planned: &Arc<PlannedTenant>) -> Result<Self> {
+        let main = cluster.create_tenant(CreateTenant::named(name)).await?;
+        planned.dataset.load(&main.connect().await?).await.context("load a tenant")?;
+        let first_mark = Window::around(main.head()).await?;
+        let marks = Mutex::new(vec![first_mark]);
+        Ok(Self { planned: Arc::clone(planned), main, history: Arc::default(), marks })
+    }
+
+    /// What a fork of `moment` holds after the first `depth` scripts of the stack.
+    pub fn model(&self, moment: Moment, depth: usize) -> Model<'_> {
+        let mut model = Model::at(&self.planned.dataset, &self.history, moment);
+        self.planned.stack[..depth].iter().for_each(|script| script.apply(&mut model));
+        model
+    }
+
+    /// Forks `parent`, runs the stack's script number `depth` there, and stops the compute.
+    async fn grow(&self, parent: &Branch, name: String, depth: usize) -> Result<(Branch, Moment)> {
+        let (branch, window) = Window::around(parent.fork(name, None)).await?;
+        let script = &self.planned.stack[depth];
+        let outcome = script.run(&branch.connect().await?).await?;
+        if depth == 0 {
+            self.history.check(outcome.moment, window)?;
+        }
+        script.check(&outcome, self.model(outcome.moment, depth))?;
+        branch.stop_compute().await?;
+        Ok((branch, outcome.moment))
+    }
+
+    async fn grow_stack(&self) -> Result<Vec<(Branch, Moment)>> {
+        let mut stack: Vec<(Branch, Moment)> = Vec::new();
+        for depth in 0..self.planned.stack.len() {
+            let parent = stack.last().map_or(&self.main, |(branch, _)| branch);
+            stack.push(self.grow(parent, format!("stack-{depth}"), depth).await?);
+        }
+        Ok(stack)
+    }
+
+    async fn keep_marking(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(MARK_INTERVAL).await;
+            if let Ok(mark) = Window::around(self.main.head()).await {
+                self.marks.lock().push(mark);
+            }
+        }
+    }
+}
+
+/// What the busiest primary and the cluster did during one part of the benchmark.
+pub struct Phase {
+    pub duration: Duration,
+    pub records: f64,
+    pub commits: Vec<Duration>,
+    pub processor_time: Option<Duration>,
+}
+
+impl Phase {
+    pub fn join(self, other: Self) -> Self {
+        Self {
+            duration: self.duration + other.duration,
+            records: self.records + other.records,
+            commits: [self.commits, other.commits].concat(),
+            processor_time: self.processor_time.zip(other.processor_time).map(|(a, b)| a + b),
+        }
+    }
+}
+
+pub struct Fleet {
+    cluster: Cluster,
+    tenants: Vec<Arc<Tenant>>,
+    /// The busiest first.
+    primaries: Vec<Primary>,
+    markers: Vec<AbortOnDropHandle<()>>,
+}
+
+impl Fleet {
+    pub async fn set_up(cluster: &Cluster, plan: &Plan) -> Result<Self> {
+        let loads = plan.tenants.iter().enumerate().map(async |(rank, planned)| {
+            Tenant::load(cluster, rank.to_string(), planned).await.map(Arc::new)
+        });
+        let tenants: Vec<_> = stream::iter(loads).buffered(SET_UPS_AT_ONCE).try_collect().await?;
+        let primaries = tenants.iter().map(|tenant| {
+            let PlannedTenant { dataset, records_per_second, primary_seed, .. } = &*tenant.planned;
+            let (dataset, history) = (Arc::clone(dataset), Arc::clone(&tenant.history));
+            Primary::start(&tenant.main.url, dataset, history, *records_per_second, *primary_seed)
+        });
+        let primaries = try_join_all(primaries).await?;
+        let mark = |tenant| AbortOnDropHandle::new(tokio::spawn(Tenant::keep_marking(tenant)));
+        let markers = tenants.iter().cloned().map(mark).collect();
+        Ok(Self { cluster: cluster.clone(), tenants, primaries, markers })
+    }
+
+    /// Makes the branch or the tenant that each run starts from.
+    pub async fn prepare(&self, plan: &Plan) -> Result<Vec<Arc<Run>>> {
+        let stacks = stream::iter(&self.tenants).map(|tenant| tenant.grow_stack());
+        let stacks: Vec<_> = stacks.buffered(SET_UPS_AT_ONCE).try_collect().await?;
+        let runs = plan.runs.iter().map(|run| self.prepare_one(run, &stacks[run.tenant]));
+        let mut runs: Vec<Arc<Run>> =
+            stream::iter(runs).buffer_unordered(SET_UPS_AT_ONCE).try_collect().await?;
+        runs.sort_by_key(|run| run.planned.number);
+        Ok(runs)
+    }
+
+    async fn prepare_one(
+        &self,
+        planned: &Arc<PlannedRun>,
+        stack: &[(Branch, Moment)],
+    ) -> Result<Arc<Run>> {
+        let mut tenant = Arc::clone(&self.tenants[planned.tenant]);
+        let source = match planned.kind {
+            Kind::Head => Source::Head,
+            Kind::Past => Source::Past,
+            Kind::ForkOfFork => {
+                let (parent, moment) = stack[planned.depth - 1].clone();
+                Source::ForkOf(parent, moment)
+            }
+            Kind::IdleBranch => {
+                let name = format!("idle-{}", planned.number);
+                let (branch, moment) = tenant.grow(&tenant.main, name, 0).await?;
+                Source::Existing(branch, moment)
+            }
+            Kind::ColdTenant => {
+                let name = format!("cold-{}", planned.number);
+                tenant = Arc::new(Tenant::load(&self.cluster, name, &tenant.planned).await?);
+                tenant.main.stop_compute().await?;
+                tenant.main.upload().await?;
+                self.cluster.api.evict(&tenant.main.tenant).await?;
+                Source::Head
+            }
+        };
+        Ok(Arc::new(Run { planned: Arc::clone(planned), tenant, source }))
+    }
+
+    /// Runs `work`, and says what went on meanwhile.
+    pub async fn measure<T>(&mut self, work: impl Future<Output = T>) -> Result<(Phase, T)> {
+        let busiest = &mut self.primaries[0];
+        busiest.measure().await?;
+        let (started, used_before) = (Instant::now(), self.cluster.processor_time());
+        let outcome = work.await;
+        let (duration, used_after) = (started.elapsed(), self.cluster.processor_time());
+        let traffic = busiest.measure().await?;
+        let phase = Phase {
+            duration,
+            records: traffic.records_per_second * duration.as_secs_f64(),
+            commits: traffic.commits,
+            processor_time: used_after.zip(used_before).map(|(a, b)| a.saturating_sub(b)),
+        };
+        Ok((phase, outcome))
+    }
+
+    pub async fn stop_primaries(&mut self) -> Result<()> {
+        self.markers.clear();
+        try_join_all(self.primaries.drain(..).map(Primary::stop)).await.map(drop)
+    }
+
+    /// The bytes in object storage, with all history and branches, over the size of the databases.
+    pub async fn stored_bytes_per_live_byte(&self) -> Result<f64> {
+        let (mut stored, mut live) = (0, 0);
+        for Tenant { main, .. } in self.tenants.iter().map(Arc::as_ref) {
+            let size = "select pg_database_size(current_database())";
+            live += main.connect().await?.number(size).await?;
+            main.stop_compute().await?;
+            main.upload().await?;
+            stored += self.cluster.api.storage(&main.tenant).await?.bytes;
+        }
+        Ok(stored as f64 / live as f64)
+    }
+}

@@ -1,0 +1,97 @@
+//! One pull-request run.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use silt_base::{Error, Result};
+
+use super::fleet::Tenant;
+use super::plan::PlannedRun;
+use crate::application::{Moment, Outcome, Window};
+use crate::harness::Branch;
+
+const TIME_LIMIT: Duration = Duration::from_secs(180);
+
+pub struct Run {
+    pub planned: Arc<PlannedRun>,
+    pub tenant: Arc<Tenant>,
+    pub source: Source,
+}
+
+/// Where the run's branch comes from. A prepared branch comes with the moment that it showed.
+pub enum Source {
+    Head,
+    Past,
+    ForkOf(Branch, Moment),
+    Existing(Branch, Moment),
+}
+
+/// Which moment of the primary the branch must show.
+enum Expected {
+    Within(Window),
+    Exactly(Moment),
+}
+
+pub struct Finished {
+    pub wait: Duration,
+    /// From when the run was due.
+    pub fork_time: Duration,
+    pub connect_time: Duration,
+    pub drop_time: Duration,
+    pub outcome: Outcome,
+    expected: Expected,
+}
+
+impl Run {
+    pub async fn execute(&self, due: Instant) -> Result<Finished> {
+        let steps = async {
+            let (branch, expected) = self.fork().await?;
+            let forked = Instant::now();
+            let session = branch.connect().await?;
+            let connect_time = forked.elapsed();
+            let outcome = self.planned.script.run(&session).await?;
+            drop(session);
+            let dropping = Instant::now();
+            branch.delete().await?;
+            let (wait, fork_time, drop_time) =
+                (outcome.finished - due, forked - due, dropping.elapsed());
+            Ok(Finished { wait, fork_time, connect_time, drop_time, outcome, expected })
+        };
+        let late = |_| Error::unavailable(format_args!("it did not end within {TIME_LIMIT:?}"));
+        tokio::time::timeout(TIME_LIMIT, steps).await.map_err(late)?
+    }
+
+    async fn fork(&self) -> Result<(Branch, Expected)> {
+        let (main, name) = (&self.tenant.main, format!("pr-{}", self.planned.number));
+        Ok(match &self.source {
+            Source::Head => {
+                let (branch, window) = Window::around(main.fork(name, None)).await?;
+                (branch, Expected::Within(window))
+            }
+            Source::Past => {
+                let (position, window) = {
+                    let marks = self.tenant.marks.lock();
+                    marks[(self.planned.age * marks.len() as f64) as usize]
+                };
+                (main.fork(name, Some(position)).await?, Expected::Within(window))
+            }
+            Source::ForkOf(parent, moment) => {
+                (parent.fork(name, None).await?, Expected::Exactly(*moment))
+            }
+            Source::Existing(branch, moment) => (branch.clone(), Expected::Exactly(*moment)),
+        })
+    }
+
+    /// Checks that the branch showed the right moment, and that every answer was of that moment.
+    pub fn check(&self, finished: &Finished) -> Result<()> {
+        let shown = finished.outcome.moment;
+        match finished.expected {
+            Expected::Within(window) => self.tenant.history.check(shown, window)?,
+            Expected::Exactly(moment) if moment == shown => {}
+            Expected::Exactly(moment) => {
+                return Err(Error::damaged(format_args!("it shows {shown:?}, not {moment:?}")));
+            }
+        }
+        self.planned.script.check(&finished.outcome, self.tenant.model(shown, self.planned.depth))
+    }
+}
