@@ -3,10 +3,27 @@
 //! The log is written by a tenant's own Postgres, so it is untrusted: whatever is wrong with it
 //! comes back as an error, never as a panic.
 
+mod binaries;
+pub mod directory;
+mod free_space;
+pub mod history;
+pub mod image;
+mod ingest;
+pub mod key;
 pub mod page;
 mod reader;
 pub mod redo;
 mod relation;
+mod replayer;
+mod state;
+mod status;
+mod store;
 pub mod wal;
 
+pub use binaries::{Account, Binaries};
+pub use ingest::{Ingest, Step};
 pub use relation::{Fork, PageId, RelationFile};
+pub use replayer::Replayer;
+pub use store::Store;
+
+pub const MAJOR_VERSION: u32 = 15;

@@ -72,6 +72,12 @@ impl<'a> Reader<'a> {
         self.array().map(u64::from_le_bytes)
     }
 
+    /// A count of four bytes, and then that many items of `N` bytes.
+    pub fn counted<const N: usize>(&mut self) -> Result<&'a [[u8; N]]> {
+        let count = self.u32()? as usize;
+        Ok(self.take(count * N)?.as_chunks().0)
+    }
+
     #[inline]
     pub fn relation_file(&mut self) -> Result<RelationFile> {
         Ok(RelationFile { tablespace: self.u32()?, database: self.u32()?, number: self.u32()? })

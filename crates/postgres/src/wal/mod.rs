@@ -1,3 +1,14 @@
-//! Postgres's write-ahead log.
+//! Postgres's write-ahead log: from bytes, to records, to what they mean.
 
+pub(crate) mod checkpoint;
+pub(crate) mod effect;
+pub(crate) mod frame;
+mod intake;
+pub(crate) mod layout;
+pub(crate) mod operation;
+mod prepares;
 pub mod record;
+mod waiting;
+
+pub use self::intake::{Intake, Run};
+pub use self::layout::{Boundary, SEGMENT_BYTES, segment_name, segment_start};

@@ -1,0 +1,175 @@
+//! Makes up a clean shutdown at a snapshot's position, so that Postgres starts without replay.
+//!
+//! Transactions that were in flight there have no outcome and are not running, which is how
+//! Postgres recognises those that a crash aborted. Prepared ones have their files.
+
+use std::collections::BTreeSet;
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use silt_base::{Key, Lsn};
+
+use super::{Snapshot, control, path, settings};
+use crate::MAJOR_VERSION;
+use crate::key::{self, Database};
+use crate::status::Area;
+use crate::wal::checkpoint::Checkpoint;
+use crate::wal::layout::{self, Boundary, LOG_PAGE_BYTES, SEGMENT_BYTES};
+
+/// Postgres expects these, and storage keeps nothing in them.
+const PLAIN_DIRECTORIES: [&str; 14] = [
+    "base",
+    "pg_dynshmem",
+    "pg_logical/mappings",
+    "pg_logical/snapshots",
+    "pg_notify",
+    "pg_replslot",
+    "pg_serial",
+    "pg_snapshots",
+    "pg_stat",
+    "pg_stat_tmp",
+    "pg_subtrans",
+    "pg_wal/archive_status",
+    path::TABLESPACES,
+    path::PREPARED,
+];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    Write,
+    /// As a standby, which writes no log.
+    Read,
+}
+
+/// A data directory, less its paged files and its configuration files.
+#[derive(Clone, Debug)]
+pub struct Boot {
+    /// The shutdown checkpoint. A writer appends it to the log at the snapshot's position.
+    pub run: Bytes,
+    /// Where the log goes on after `run`.
+    pub boundary: Boundary,
+    /// Relative paths, each after its parent.
+    pub directories: Vec<String>,
+    pub files: Vec<SmallFile>,
+    /// For Postgres's command line.
+    pub settings: Vec<(&'static str, String)>,
+}
+
+/// A file that is zeros but for a few pieces.
+#[derive(Clone, Debug)]
+pub struct SmallFile {
+    pub path: String,
+    pub length: u64,
+    /// By offset, ascending and apart.
+    pub pieces: Vec<(u64, Bytes)>,
+}
+
+impl SmallFile {
+    pub(super) fn new(path: impl Into<String>, bytes: impl Into<Bytes>) -> Self {
+        let bytes = bytes.into();
+        Self { path: path.into(), length: bytes.len() as u64, pieces: vec![(0, bytes)] }
+    }
+}
+
+impl Snapshot {
+    pub fn boot(&self, access: Access, now: SystemTime) -> Boot {
+        let after = self.position();
+        let start = layout::skip_header(after);
+        let checkpoint = Checkpoint::new(start, self.next_xid, self.counters, now);
+        let record = checkpoint.shutdown_record(self.last_record.last_start);
+        let run = Bytes::from(layout::lay_out(&record, after, self.control.system_identifier));
+
+        let mut files = self.stored_files();
+        files.extend(self.segments(&run));
+        let mut control = self.control;
+        if access == Access::Read {
+            files.push(SmallFile::new("standby.signal", Bytes::new()));
+            // A standby refuses to run with lower limits than its primary had.
+            control.parameters.limits = Default::default();
+        }
+        let control = SmallFile::new(path::CONTROL_FILE, control::encode(&control, &checkpoint));
+        files.push(SmallFile { length: control::FILE_BYTES, ..control });
+
+        let pinned = settings::PINNED.map(|(name, value)| (name, value.to_owned()));
+        Boot {
+            boundary: Boundary { last_start: start, end: after + run.len() as u64 },
+            run,
+            directories: self.directories(),
+            files,
+            settings: pinned.into_iter().chain(self.implied_settings()).collect(),
+        }
+    }
+
+    /// The settings without which Postgres would not start from this state, or would lose some.
+    pub(super) fn implied_settings(&self) -> Vec<(&'static str, String)> {
+        let prepared = self.keys(key::PREPARED).count().max(settings::PREPARED_TRANSACTIONS_MIN);
+        let mut settings = vec![("max_prepared_transactions", prepared.to_string())];
+        if self.control.parameters.tracks_commit_times {
+            settings.push(("track_commit_timestamp", "on".into()));
+        }
+        if self.keys(key::TABLESPACE).next().is_some() {
+            settings.push(("allow_in_place_tablespaces", "on".into()));
+        }
+        settings
+    }
+
+    fn keys(&self, kind: u8) -> impl Iterator<Item = &(Key, Bytes)> {
+        self.skeleton.iter().filter(move |(key, _)| key.kind == kind)
+    }
+
+    fn directories(&self) -> Vec<String> {
+        let fixed = PLAIN_DIRECTORIES.into_iter().chain(Area::ALL.map(Area::directory));
+        let leaves = fixed
+            .map(String::from)
+            .chain(self.keys(key::TABLESPACE).map(|(key, _)| path::tablespace_path(key.object)))
+            .chain(self.keys(key::DATABASE).map(|(key, _)| Database::of_key(*key).path()));
+        let mut all = BTreeSet::new();
+        for leaf in leaves {
+            all.extend(leaf.match_indices('/').map(|(end, _)| leaf[..end].to_owned()));
+            all.insert(leaf);
+        }
+        all.into_iter().collect()
+    }
+
+    fn stored_files(&self) -> Vec<SmallFile> {
+        let version = Bytes::from(format!("{MAJOR_VERSION}\n"));
+        let mut files = vec![SmallFile::new(path::VERSION_FILE, version.clone())];
+        // A directory without a map is one where a database has only some of its relations.
+        for (key, map) in self.keys(key::DATABASE).filter(|(_, map)| !map.is_empty()) {
+            let database = Database::of_key(*key);
+            let inside = |name| format!("{}/{name}", database.path());
+            files.push(SmallFile::new(inside(path::RELATION_MAP_FILE), map.clone()));
+            if database != Database::GLOBAL {
+                files.push(SmallFile::new(inside(path::VERSION_FILE), version.clone()));
+            }
+        }
+        files.extend(self.keys(key::PREPARED).map(|(key, state)| {
+            SmallFile::new(format!("{}/{:08X}", path::PREPARED, key.object), state.clone())
+        }));
+        files
+    }
+
+    /// The one or two segments that `run` lies in. Of the log before it, Postgres reads only the
+    /// headers of the segment and of the page.
+    fn segments(&self, run: &Bytes) -> Vec<SmallFile> {
+        let after = self.position();
+        let base = layout::round_down(after, SEGMENT_BYTES);
+        let header = |page: Lsn| {
+            (page.since(base), layout::page_header(page, 0, self.control.system_identifier).into())
+        };
+        let pages = BTreeSet::from([base, layout::round_down(after, LOG_PAGE_BYTES)]);
+        let mut pieces: Vec<_> =
+            pages.into_iter().filter(|page| *page < after).map(header).collect();
+
+        let next = base + SEGMENT_BYTES;
+        let mut spill = run.clone();
+        pieces.push((after.since(base), spill.split_to(run.len().min(next.since(after) as usize))));
+        let segment = |start, pieces| SmallFile {
+            path: format!("pg_wal/{}", layout::segment_name(start)),
+            length: SEGMENT_BYTES,
+            pieces,
+        };
+        let second = (!spill.is_empty()).then(|| segment(next, vec![(0, spill)]));
+        std::iter::once(segment(base, pieces)).chain(second).collect()
+    }
+}

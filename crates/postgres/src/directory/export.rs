@@ -1,0 +1,162 @@
+//! A whole data directory as a tar archive, which plain Postgres starts from.
+
+use std::collections::VecDeque;
+use std::time::SystemTime;
+
+use bytes::{Bytes, BytesMut};
+use silt_base::{Error, Lsn, Result};
+
+use super::{Access, PagedFile, SmallFile, Snapshot};
+use crate::Store;
+use crate::page::PAGE_BYTES;
+
+const TAR_BLOCK_BYTES: u64 = 512;
+/// An archive ends with two blocks of zeros.
+const TAR_END_BYTES: u64 = 2 * TAR_BLOCK_BYTES;
+/// The pages of one chunk are all asked for at once.
+const CHUNK_BYTES: u64 = 256 * PAGE_BYTES as u64;
+/// What `initdb` allows by default: anyone on the same machine.
+const HOST_RULES: &str = "local all all trust\nhost all all localhost trust\n";
+
+/// An archive that is being read out. It holds the names of all files, and one chunk of data.
+pub struct Export {
+    position: Lsn,
+    length: u64,
+    /// `pg_control` is last, so that Postgres does not start from half an archive.
+    parts: VecDeque<Part>,
+}
+
+enum Part {
+    Bytes(Bytes),
+    Zeros(u64),
+    /// A file's pages from an offset on.
+    Pages(PagedFile, u64),
+}
+
+impl Export {
+    pub async fn begin(store: &impl Store, at: Lsn, now: SystemTime) -> Result<Self> {
+        let snapshot = Snapshot::read(store, at).await?;
+        let boot = snapshot.boot(Access::Write, now);
+        let time = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+        let mut export = Self { position: at, length: 0, parts: VecDeque::new() };
+
+        for directory in &boot.directories {
+            export.push(header(directory, None, time)?);
+            for file in snapshot.list(store, at, directory).await? {
+                export.push(header(
+                    &format!("{directory}/{}", file.name),
+                    Some(file.length),
+                    time,
+                )?);
+                export.push(Part::Pages(file, 0));
+            }
+        }
+        let settings = snapshot.implied_settings().into_iter();
+        let settings: String =
+            settings.map(|(name, value)| format!("{name} = {value}\n")).collect();
+        let configuration = [
+            SmallFile::new("postgresql.conf", settings),
+            SmallFile::new("pg_hba.conf", HOST_RULES),
+            SmallFile::new("pg_ident.conf", ""),
+        ];
+        for file in configuration.into_iter().chain(boot.files) {
+            export.push_small(file, time)?;
+        }
+        export.push(Part::Zeros(TAR_END_BYTES));
+        Ok(export)
+    }
+
+    /// The length of the whole archive, in bytes.
+    pub fn length(&self) -> u64 {
+        self.length
+    }
+
+    /// The next bytes of the archive, or `None` at its end. An error ends the export.
+    pub async fn next(&mut self, store: &impl Store) -> Result<Option<Bytes>> {
+        let Some(part) = self.parts.pop_front() else { return Ok(None) };
+        let (chunk, rest) = match part {
+            Part::Bytes(bytes) => (bytes, None),
+            Part::Zeros(length) => {
+                let taken = length.min(CHUNK_BYTES);
+                (vec![0; taken as usize].into(), Some(Part::Zeros(length - taken)))
+            }
+            Part::Pages(file, start) => {
+                let end = file.length.min(start + CHUNK_BYTES);
+                (self.read_pages(store, &file, start, end).await?, Some(Part::Pages(file, end)))
+            }
+        };
+        if let Some(rest) = rest.filter(|rest| rest.length() > 0) {
+            self.parts.push_front(rest);
+        }
+        Ok(Some(chunk))
+    }
+
+    async fn read_pages(
+        &self,
+        store: &impl Store,
+        file: &PagedFile,
+        start: u64,
+        end: u64,
+    ) -> Result<Bytes> {
+        let keys = (start..end).step_by(PAGE_BYTES).map(|offset| file.key_at(offset));
+        let pages = futures::future::try_join_all(keys.map(|key| store.get(key, self.position)));
+        let mut chunk = BytesMut::zeroed((end - start) as usize);
+        for (target, page) in chunk.chunks_mut(PAGE_BYTES).zip(pages.await?) {
+            match page {
+                Some(page) if page.len() == PAGE_BYTES => target.copy_from_slice(&page),
+                Some(_) => {
+                    return Err(Error::damaged(format_args!("{} has a short page", file.name)));
+                }
+                None => {}
+            }
+        }
+        Ok(chunk.freeze())
+    }
+
+    fn push_small(&mut self, file: SmallFile, time: u64) -> Result<()> {
+        self.push(header(&file.path, Some(file.length), time)?);
+        let mut written = 0;
+        for (offset, bytes) in file.pieces {
+            self.push(Part::Zeros(offset - written));
+            written = offset + bytes.len() as u64;
+            self.push(Part::Bytes(bytes));
+        }
+        self.push(Part::Zeros(file.length.next_multiple_of(TAR_BLOCK_BYTES) - written));
+        Ok(())
+    }
+
+    fn push(&mut self, part: Part) {
+        if part.length() > 0 {
+            self.length += part.length();
+            self.parts.push_back(part);
+        }
+    }
+}
+
+impl Part {
+    fn length(&self) -> u64 {
+        match self {
+            Self::Bytes(bytes) => bytes.len() as u64,
+            Self::Zeros(length) => *length,
+            Self::Pages(file, start) => file.length - start,
+        }
+    }
+}
+
+/// Introduces a file of `length` bytes, or else a directory.
+fn header(path: &str, length: Option<u64>, time: u64) -> Result<Part> {
+    let (kind, mode) = match length {
+        Some(_) => (tar::EntryType::Regular, 0o600),
+        None => (tar::EntryType::Directory, 0o700),
+    };
+    let mut header = tar::Header::new_ustar();
+    header.set_path(path)?;
+    header.set_entry_type(kind);
+    header.set_mode(mode);
+    header.set_size(length.unwrap_or(0));
+    header.set_uid(0);
+    header.set_gid(0);
+    header.set_mtime(time);
+    header.set_cksum();
+    Ok(Part::Bytes(Bytes::copy_from_slice(header.as_bytes())))
+}

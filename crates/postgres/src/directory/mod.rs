@@ -1,0 +1,13 @@
+//! Presents the keys at one position as the data directory of a Postgres that shut down there.
+
+mod boot;
+pub(crate) mod control;
+mod export;
+pub(crate) mod path;
+pub(crate) mod settings;
+mod snapshot;
+
+pub use self::boot::{Access, Boot, SmallFile};
+pub use self::export::Export;
+pub use self::path::RelationPath;
+pub use self::snapshot::{PagedFile, Snapshot};

@@ -1,0 +1,114 @@
+//! The names of files in a data directory.
+
+use crate::key::Database;
+use crate::page::PAGE_BYTES;
+use crate::{Fork, PageId, RelationFile};
+
+/// A fork is cut into files of one gigabyte.
+pub const FILE_BLOCKS: u32 = 131_072;
+pub const CONTROL_FILE: &str = "global/pg_control";
+pub const VERSION_FILE: &str = "PG_VERSION";
+pub const RELATION_MAP_FILE: &str = "pg_filenode.map";
+pub const TABLESPACES: &str = "pg_tblspc";
+pub const PREPARED: &str = "pg_twophase";
+/// Every tablespace has one directory, named for the major version and the catalog's.
+pub const TABLESPACE_VERSION: &str = "PG_15_202209061";
+
+const DEFAULT_TABLESPACE: u32 = 1663;
+
+impl Database {
+    /// The catalogs that all databases share.
+    pub const GLOBAL: Self = Self { tablespace: 1664, id: 0 };
+
+    pub fn path(self) -> String {
+        match self {
+            Self::GLOBAL => "global".into(),
+            Self { tablespace: DEFAULT_TABLESPACE, id } => format!("base/{id}"),
+            Self { tablespace, id } => format!("{}/{id}", tablespace_path(tablespace)),
+        }
+    }
+
+    pub fn of_path(path: &str) -> Option<Self> {
+        let (tablespace, id) = match *path.split('/').collect::<Vec<_>>() {
+            ["global"] => return Some(Self::GLOBAL),
+            ["base", id] => (DEFAULT_TABLESPACE, id),
+            [TABLESPACES, tablespace, TABLESPACE_VERSION, id] => (number(tablespace)?, id),
+            _ => return None,
+        };
+        Some(Self { tablespace, id: number(id)? })
+    }
+}
+
+pub fn tablespace_path(tablespace: u32) -> String {
+    format!("{TABLESPACES}/{tablespace}/{TABLESPACE_VERSION}")
+}
+
+pub fn status_segment_name(segment: u32) -> String {
+    format!("{segment:04X}")
+}
+
+pub fn status_segment(name: &str) -> Option<u32> {
+    u32::from_str_radix(name, 16).ok().filter(|segment| status_segment_name(*segment) == name)
+}
+
+/// A number as Postgres writes it, so that no two names mean the same file.
+fn number(text: &str) -> Option<u32> {
+    text.parse().ok().filter(|_| !text.starts_with(['0', '+']))
+}
+
+/// One file of a relation that is not temporary.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RelationPath {
+    pub relation: RelationFile,
+    pub fork: Fork,
+    pub segment: u32,
+}
+
+impl RelationPath {
+    /// Reads a path such as `base/5/16384_vm` or `base/5/16384.2`.
+    pub fn parse(path: &str) -> Option<Self> {
+        let (directory, name) = path.rsplit_once('/')?;
+        let (stem, segment) = match name.split_once('.') {
+            Some((stem, segment)) => (stem, number(segment)?),
+            None => (name, 0),
+        };
+        let (digits, suffix) = stem.split_at(stem.find('_').unwrap_or(stem.len()));
+        let fork = Fork::ALL.into_iter().find(|fork| fork.suffix() == suffix)?;
+        let relation = Database::of_path(directory)?.relation(number(digits)?);
+        (segment <= u32::MAX / FILE_BLOCKS).then_some(Self { relation, fork, segment })
+    }
+
+    /// The file's name within its directory.
+    pub fn name(self) -> String {
+        let stem = format!("{}{}", self.relation.number, self.fork.suffix());
+        if self.segment == 0 { stem } else { format!("{stem}.{}", self.segment) }
+    }
+
+    /// The page that holds the file's byte at `offset`.
+    pub fn page_at(self, offset: u64) -> PageId {
+        let block = u64::from(self.segment) * u64::from(FILE_BLOCKS) + offset / PAGE_BYTES as u64;
+        self.relation.page(self.fork, block.try_into().unwrap_or(u32::MAX))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn paths_survive_the_round_trip() {
+        for path in ["global/1262", "base/5/16384_vm", "pg_tblspc/7/PG_15_202209061/5/9_fsm.12"] {
+            let file = RelationPath::parse(path).unwrap();
+            assert_eq!(format!("{}/{}", file.relation.directory().path(), file.name()), path);
+        }
+        let third = RelationPath::parse("base/5/9.2").unwrap();
+        assert_eq!(third.page_at(8192).block, 2 * FILE_BLOCKS + 1);
+    }
+
+    #[test]
+    fn other_files_are_not_relations() {
+        for path in ["base/5/t3_99", "base/5/9.0", "base/5/09", "base/5/9_x", "base/pgsql_tmp/9"] {
+            assert_eq!(RelationPath::parse(path), None, "{path}");
+        }
+    }
+}

@@ -1,0 +1,26 @@
+//! The settings that a compute's Postgres must run with.
+
+/// Only the command line outranks `ALTER SYSTEM`, and no session can change any of these.
+pub const PINNED: [(&str, &str); 12] = [
+    // Below this, bulk loads skip the log.
+    ("wal_level", "replica"),
+    // The write itself is the flush, and no page is ever torn.
+    ("fsync", "off"),
+    ("full_page_writes", "off"),
+    ("wal_log_hints", "off"),
+    // Every write to a segment must be log.
+    ("wal_init_zero", "off"),
+    ("wal_recycle", "off"),
+    // Recovery from local files would bring back commits that were never saved.
+    ("restart_after_crash", "off"),
+    ("archive_mode", "off"),
+    ("synchronous_standby_names", ""),
+    // Every branch of a subscriber would consume the publisher's one slot.
+    ("max_logical_replication_workers", "0"),
+    // A read-only compute is a standby that has no primary.
+    ("hot_standby", "on"),
+    ("primary_conninfo", ""),
+];
+
+/// Postgres does not start with fewer slots than it has prepared transactions.
+pub const PREPARED_TRANSACTIONS_MIN: usize = 100;

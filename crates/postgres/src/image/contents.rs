@@ -1,0 +1,200 @@
+//! Finds what of a cleanly stopped data directory belongs in storage, and under which keys.
+
+use std::collections::{BTreeMap, HashSet};
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use silt_base::{Context, Error, Key, Lsn, Result};
+
+use crate::directory::control::ControlFile;
+use crate::directory::path::{self, FILE_BLOCKS, RelationPath};
+use crate::key::{self, Database};
+use crate::page::PAGE_BYTES;
+use crate::state::{CommitTime, Item, LastRecord};
+use crate::status::{Area, SEGMENT_PAGES};
+use crate::wal::layout::{self, Boundary, LOG_PAGE_BYTES, SEGMENT_BYTES};
+use crate::{Fork, RelationFile};
+
+/// Where a page's header says that its special space, which only indexes have, begins.
+const SPECIAL_OFFSET_AT: u64 = 16;
+
+pub enum Source {
+    Value(Bytes),
+    /// The values of consecutive keys.
+    File {
+        path: PathBuf,
+        pages: u32,
+    },
+}
+
+impl Source {
+    pub fn length(&self) -> u64 {
+        match self {
+            Self::Value(value) => value.len() as u64,
+            Self::File { pages, .. } => u64::from(*pages) * PAGE_BYTES as u64,
+        }
+    }
+}
+
+pub struct Contents {
+    root: PathBuf,
+    pub position: Lsn,
+    /// By first key, ascending.
+    pub sources: Vec<(Key, Source)>,
+}
+
+impl Contents {
+    pub fn survey(root: &Path) -> Result<Self> {
+        let file = ControlFile::decode(&fs::read(root.join(path::CONTROL_FILE))?)?;
+        if !file.is_shut_down {
+            return Err(Error::invalid("Postgres has not shut it down cleanly"));
+        }
+        // The source's log is left behind, whatever its timeline and its segments' size. The new
+        // one begins with a segment, safely after the checkpoint.
+        let last_start = file.checkpoint.redo;
+        let position = layout::round_up(last_start + LOG_PAGE_BYTES, SEGMENT_BYTES);
+        let mut contents = Self { root: root.into(), position, sources: Vec::new() };
+
+        let mut counters = file.checkpoint.counters;
+        counters.oldest_member = contents.oldest_member(counters.next_member)?;
+        for area in Area::ALL {
+            let present = counters.segments(area, file.checkpoint.next_xid);
+            for segment in present.into_iter().flat_map(|present| present.iter()) {
+                contents.add_status(area, segment)?;
+            }
+        }
+        let stopped = SystemTime::UNIX_EPOCH + Duration::from_secs(file.checkpoint.time);
+        contents.add_item(&file.control);
+        contents.add_item(&counters);
+        contents.add_item(&file.checkpoint.next_xid);
+        contents.add_item(&CommitTime::of(stopped));
+        contents.add_item(&LastRecord::from(Boundary { last_start, end: position }));
+        contents.add_prepared()?;
+        contents.add_databases()?;
+        contents.sources.sort_unstable_by_key(|(key, _)| *key);
+        Ok(contents)
+    }
+
+    fn add(&mut self, key: Key, value: impl Into<Bytes>) {
+        self.sources.push((key, Source::Value(value.into())));
+    }
+
+    fn add_item<T: Item>(&mut self, item: &T) {
+        self.add(T::KEY, item.encode());
+    }
+
+    fn names(&self, directory: &str) -> Result<Vec<String>> {
+        let entries = fs::read_dir(self.root.join(directory)).context(directory)?;
+        entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    /// The start of the file of members that lies furthest behind the next member.
+    fn oldest_member(&self, next_member: u32) -> Result<u32> {
+        let names = self.names(Area::MultiMembers.directory())?;
+        let starts = names.iter().filter_map(|name| {
+            path::status_segment(name)?.checked_mul(Area::MultiMembers.entries_per_segment())
+        });
+        Ok(starts.max_by_key(|start| next_member.wrapping_sub(*start)).unwrap_or(next_member))
+    }
+
+    fn add_status(&mut self, area: Area, segment: u32) -> Result<()> {
+        let path = self.root.join(area.directory()).join(path::status_segment_name(segment));
+        if path.try_exists()? {
+            let pages = count_pages(&path, SEGMENT_PAGES)?;
+            self.sources.push((area.key(segment * SEGMENT_PAGES), Source::File { path, pages }));
+        }
+        Ok(())
+    }
+
+    fn add_prepared(&mut self) -> Result<()> {
+        for name in self.names(path::PREPARED)? {
+            if let Ok(xid) = u32::from_str_radix(&name, 16) {
+                self.add(key::prepared(xid), fs::read(self.root.join(path::PREPARED).join(name))?);
+            }
+        }
+        Ok(())
+    }
+
+    fn add_databases(&mut self) -> Result<()> {
+        let mut parents = vec!["base".to_owned()];
+        for id in self.names(path::TABLESPACES)?.iter().filter_map(|name| name.parse().ok()) {
+            self.add(key::tablespace(id), Bytes::new());
+            parents.push(path::tablespace_path(id));
+        }
+        self.add_database(Database::GLOBAL)?;
+        for parent in parents {
+            for name in self.names(&parent)? {
+                if let Some(database) = Database::of_path(&format!("{parent}/{name}")) {
+                    self.add_database(database)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn add_database(&mut self, database: Database) -> Result<()> {
+        let directory = database.path();
+        let map = self.root.join(&directory).join(path::RELATION_MAP_FILE);
+        self.add(database.key(), if map.try_exists()? { fs::read(map)? } else { Vec::new() });
+
+        let names = self.names(&directory)?;
+        let parse = |name| RelationPath::parse(&format!("{directory}/{name}"));
+        let files: Vec<_> = names.iter().filter_map(parse).collect();
+        let unlogged: HashSet<_> =
+            files.iter().filter(|file| file.fork == Fork::Init).map(|file| file.relation).collect();
+        let mut sizes = BTreeMap::new();
+        for file in files {
+            let is_kept = match file.fork {
+                Fork::Init => true,
+                _ if unlogged.contains(&file.relation) => false,
+                // Ingest could not keep such a map true, and a vacuum rebuilds it.
+                Fork::FreeSpace => !self.is_index(file.relation),
+                _ => true,
+            };
+            if is_kept {
+                let end = self.add_relation_file(file)?;
+                let size = sizes.entry(file.relation.size_key(file.fork)).or_insert(0);
+                *size = end.max(*size);
+            }
+        }
+        for (key, blocks) in sizes {
+            self.add(key, blocks.to_le_bytes().to_vec());
+        }
+        Ok(())
+    }
+
+    /// Returns the length that the file gives its fork. Truncation leaves empty files behind.
+    fn add_relation_file(&mut self, file: RelationPath) -> Result<u32> {
+        let (path, first) = (self.path_of(file), file.page_at(0));
+        let pages = count_pages(&path, FILE_BLOCKS.min(u32::MAX - first.block))?;
+        if pages == 0 {
+            return Ok(0);
+        }
+        self.sources.push((first.key(), Source::File { path, pages }));
+        Ok(first.block + pages)
+    }
+
+    fn path_of(&self, file: RelationPath) -> PathBuf {
+        self.root.join(file.relation.directory().path()).join(file.name())
+    }
+
+    fn is_index(&self, relation: RelationFile) -> bool {
+        let main = self.path_of(RelationPath { relation, fork: Fork::Main, segment: 0 });
+        let mut special = [0; 2];
+        fs::File::open(main).is_ok_and(|file| {
+            file.read_exact_at(&mut special, SPECIAL_OFFSET_AT).is_ok()
+                && (1..PAGE_BYTES).contains(&u16::from_le_bytes(special).into())
+        })
+    }
+}
+
+/// Like Postgres, this ignores the part of a page that a crash can leave at a file's end.
+fn count_pages(path: &Path, limit: u32) -> Result<u32> {
+    let pages = fs::metadata(path).context(path.display())?.len() / PAGE_BYTES as u64;
+    u32::try_from(pages).ok().filter(|pages| *pages <= limit).ok_or_else(|| {
+        Error::invalid(format_args!("{} is longer than Postgres makes it", path.display()))
+    })
+}

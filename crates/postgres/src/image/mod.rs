@@ -1,0 +1,103 @@
+//! Turns a data directory into the image that a tenant's first timeline forks from.
+
+mod contents;
+mod workshop;
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use bytes::Bytes;
+use silt_base::{Context, Key, Lsn, Result};
+
+use self::contents::{Contents, Source};
+use self::workshop::Workshop;
+use crate::page::PAGE_BYTES;
+
+/// Owns [`APP_DATABASE`], and may create databases and roles.
+pub const APP_ROLE: &str = "app";
+pub const ADMIN_ROLE: &str = "admin";
+pub const APP_DATABASE: &str = "app";
+
+/// The keys and values of a data directory, in key order. Reading it blocks.
+///
+/// It holds the names of all files in memory, and one page.
+pub struct DirectoryImage {
+    position: Lsn,
+    bytes: u64,
+    sources: std::vec::IntoIter<(Key, Source)>,
+    reading: Option<OpenFile>,
+    /// Keeps a directory of our own making until it has been read.
+    _workshop: Option<Workshop>,
+}
+
+struct OpenFile {
+    file: File,
+    first: Key,
+    pages: std::ops::Range<u32>,
+}
+
+impl DirectoryImage {
+    /// Reads a directory that Postgres has shut down cleanly, as it is.
+    pub fn open(directory: &Path) -> Result<Self> {
+        let contents = Contents::survey(directory)
+            .context(format_args!("reading the data directory {}", directory.display()))?;
+        Ok(Self {
+            position: contents.position,
+            bytes: contents.sources.iter().map(|(_, source)| source.length()).sum(),
+            sources: contents.sources.into_iter(),
+            reading: None,
+            _workshop: None,
+        })
+    }
+
+    /// A new cluster with Silt's roles and database, made in a temporary directory.
+    pub fn initdb() -> Result<Self> {
+        let workshop = Workshop::new(&std::env::temp_dir())?;
+        workshop.initdb()?;
+        Self::of_workshop(workshop)
+    }
+
+    fn of_workshop(workshop: Workshop) -> Result<Self> {
+        let image = Self::open(&workshop.data())?;
+        Ok(Self { _workshop: Some(workshop), ..image })
+    }
+
+    /// Where the log of a timeline that forks from this image begins.
+    pub fn position(&self) -> Lsn {
+        self.position
+    }
+
+    /// The length of all values together.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    fn read_next(&mut self) -> Result<Option<(Key, Bytes)>> {
+        loop {
+            if let Some(OpenFile { file, first, pages }) = &mut self.reading
+                && let Some(index) = pages.next()
+            {
+                let mut page = vec![0; PAGE_BYTES];
+                file.read_exact_at(&mut page, u64::from(index) * PAGE_BYTES as u64)?;
+                return Ok(Some((Key { block: first.block + index, ..*first }, page.into())));
+            }
+            match self.sources.next() {
+                None => return Ok(None),
+                Some((key, Source::Value(value))) => return Ok(Some((key, value))),
+                Some((first, Source::File { path, pages })) => {
+                    let file = File::open(&path).context(path.display())?;
+                    self.reading = Some(OpenFile { file, first, pages: 0..pages });
+                }
+            }
+        }
+    }
+}
+
+impl Iterator for DirectoryImage {
+    type Item = Result<(Key, Bytes)>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.read_next().transpose()
+    }
+}

@@ -1,0 +1,23 @@
+-- Gives a cluster the two roles of Silt's URLs, and keeps `app` from becoming a superuser.
+SET search_path = pg_catalog;
+
+DO $$
+BEGIN
+    IF to_regrole('admin') IS NULL THEN CREATE ROLE admin; END IF;
+    IF to_regrole('app') IS NULL THEN CREATE ROLE app; END IF;
+END $$;
+
+ALTER ROLE admin SUPERUSER LOGIN CONNECTION LIMIT -1 VALID UNTIL 'infinity';
+
+ALTER ROLE app NOSUPERUSER NOREPLICATION INHERIT LOGIN CREATEDB CREATEROLE
+    CONNECTION LIMIT -1 VALID UNTIL 'infinity';
+
+-- In PostgreSQL 15, CREATEROLE may grant any role that is not a superuser, even these three,
+-- which reach the host's files and programs.
+UPDATE pg_authid SET rolsuper = true
+WHERE rolname IN ('pg_execute_server_program', 'pg_read_server_files', 'pg_write_server_files');
+
+-- For the same reason, no ordinary role may be a way to a superuser.
+DELETE FROM pg_auth_members
+WHERE roleid IN (SELECT oid FROM pg_authid WHERE rolsuper)
+  AND member IN (SELECT oid FROM pg_authid WHERE NOT rolsuper);

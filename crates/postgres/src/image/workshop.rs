@@ -1,0 +1,92 @@
+//! A private data directory, and Postgres in single-user mode to work on it.
+
+use std::fs;
+use std::io::{Seek, Write};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use silt_base::{Context, Error, Result};
+use tempfile::TempDir;
+
+use super::{ADMIN_ROLE, APP_DATABASE};
+use crate::Binaries;
+use crate::directory::settings;
+
+const ROLES: &str = include_str!("roles.sql");
+const CREATE_DATABASE: &str = "CREATE DATABASE app OWNER app TEMPLATE template0;\n\n";
+/// Frozen pages need no transaction status and no hint bits, so reading them dirties nothing.
+const SETTLE: &str = "VACUUM (FREEZE, ANALYZE);\n\n";
+
+/// Deleted when it is dropped.
+pub struct Workshop {
+    pub binaries: Binaries,
+    root: TempDir,
+}
+
+impl Workshop {
+    pub fn new(parent: &Path) -> Result<Self> {
+        let binaries = Binaries::find()?;
+        let root = tempfile::Builder::new().prefix("silt-image-").tempdir_in(parent);
+        let root = root.context(format_args!("making a directory in {}", parent.display()))?;
+        binaries.account().take(root.path())?;
+        Ok(Self { binaries, root })
+    }
+
+    pub fn data(&self) -> PathBuf {
+        self.root.path().join("data")
+    }
+
+    pub fn initdb(&self) -> Result<()> {
+        let mut initdb = self.binaries.command("initdb");
+        initdb.args(["--no-sync", "--auth=trust", "--encoding=UTF8", "--locale=C.UTF-8"]);
+        run(initdb.args(["--username", ADMIN_ROLE, "--pgdata"]).arg(self.data()))?;
+        self.configure(settings::PREPARED_TRANSACTIONS_MIN, false)?;
+        self.execute("postgres", &[ROLES, CREATE_DATABASE, SETTLE].join("\n"))?;
+        self.execute("template1", SETTLE)?;
+        self.execute(APP_DATABASE, SETTLE)?;
+        Ok(())
+    }
+
+    /// Replaces the directory's configuration by a compute's. The image then records the same
+    /// parameters as a compute has, and the first start need not log a change.
+    pub fn configure(&self, prepared_transactions: usize, tracks_commit_times: bool) -> Result<()> {
+        let pinned = settings::PINNED.map(|(name, value)| format!("{name} = '{value}'\n")).concat();
+        let configuration = format!(
+            "{pinned}max_prepared_transactions = {prepared_transactions}\n\
+             track_commit_timestamp = {tracks_commit_times}\n\
+             allow_in_place_tablespaces = on\nexit_on_error = on\nlog_checkpoints = off\n\
+             log_line_prefix = ''\nlog_min_error_statement = panic\nlog_error_verbosity = default\n"
+        );
+        for (name, text) in [("postgresql.conf", &*configuration), ("postgresql.auto.conf", "")] {
+            let path = self.data().join(name);
+            fs::write(&path, text)?;
+            self.binaries.account().take(&path)?;
+        }
+        Ok(())
+    }
+
+    /// Runs commands, each ended by a semicolon and an empty line, as the first superuser.
+    /// Postgres recovers first if it must, and shuts down cleanly afterwards.
+    pub fn execute(&self, database: &str, script: &str) -> Result<String> {
+        let mut input = tempfile::tempfile_in(self.root.path())?;
+        input.write_all(script.as_bytes())?;
+        input.rewind()?;
+        let mut postgres = self.binaries.command("postgres");
+        postgres.args(["--single", "-j", "-c", "default_transaction_read_only=off", "-D"]);
+        run(postgres.arg(self.data()).arg("--").arg(database).stdin(input))
+    }
+}
+
+/// Returns what the command printed, or its last words if it fails.
+pub fn run(command: &mut Command) -> Result<String> {
+    const LINES_SHOWN: usize = 6;
+    let program = Path::new(command.get_program()).file_name().unwrap_or_default().to_owned();
+    let output = command.output().context(format_args!("running {}", program.display()))?;
+    if output.status.success() {
+        return Ok(String::from_utf8_lossy(&output.stdout).into_owned());
+    }
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    let lines: Vec<_> = complaint.lines().collect();
+    let last = lines[lines.len().saturating_sub(LINES_SHOWN)..].join("\n");
+    Err(Error::invalid(format_args!("{} failed ({}): {last}", program.display(), output.status)))
+}

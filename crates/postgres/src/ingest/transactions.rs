@@ -1,0 +1,167 @@
+//! Follows transaction status and the counters, as crash recovery would.
+
+use silt_base::{Result, Value, checksum};
+
+use super::{Before, Output};
+use crate::state::{
+    self, CommitTime, CommitTimeSpan, Control, Counters, NextXid, Parameters, follows,
+};
+use crate::status::{Area, Outcome, Patches};
+use crate::wal::checkpoint::Checkpoint;
+use crate::wal::effect::{Effect, Ending, TransactionEffect};
+use crate::{Store, key};
+
+#[derive(Clone, Copy)]
+pub struct Transactions {
+    control: Control,
+    counters: Counters,
+    next_xid: NextXid,
+    commit_time: CommitTime,
+}
+
+impl Transactions {
+    pub async fn read(&Before { store, at }: &Before<'_, impl Store>) -> Result<Self> {
+        let (control, counters, next_xid, commit_time) = futures::try_join!(
+            state::read(store, at),
+            state::read(store, at),
+            state::read(store, at),
+            state::read(store, at)
+        )?;
+        Ok(Self { control, counters, next_xid, commit_time })
+    }
+
+    /// Applies one record, written by transaction `xid`.
+    pub fn apply(&mut self, xid: u32, effect: &Effect, output: &mut Output) {
+        let next_xid = self.next_xid;
+        self.next_xid.pass(xid);
+        if let Effect::Transactions(effect) = effect {
+            let old = *self;
+            self.apply_effect(effect, output);
+            if self.control != old.control {
+                output.item(&self.control);
+            }
+            if self.counters != old.counters {
+                output.item(&self.counters);
+            }
+            if self.commit_time != old.commit_time {
+                output.item(&self.commit_time);
+            }
+        }
+        if self.next_xid != next_xid {
+            output.item(&self.next_xid);
+        }
+    }
+
+    fn apply_effect(&mut self, effect: &TransactionEffect, output: &mut Output) {
+        match *effect {
+            TransactionEffect::End(ref ending) => self.end(ending, output),
+            TransactionEffect::Prepare { xid, subtransactions, state } => {
+                self.next_xid.pass(xid);
+                for xid in subtransactions {
+                    self.next_xid.pass(u32::from_le_bytes(*xid));
+                }
+                let file = [state, &checksum(state).to_le_bytes()].concat();
+                output.write(key::prepared(xid), Value::Image(file.into()));
+            }
+            TransactionEffect::CreateMulti { multi, first_member, members } => {
+                self.create_multi(multi, first_member, members, output);
+            }
+            TransactionEffect::ZeroPage(area, page) => output.push(area.zero(page)),
+            TransactionEffect::TruncateOutcomes { oldest, database } => {
+                self.next_xid.reach(oldest);
+                self.counters.advance_oldest_xid(oldest, database);
+                self.truncate(Area::Outcomes, output);
+            }
+            TransactionEffect::TruncateCommitTimes { oldest } => {
+                self.next_xid.reach(oldest);
+                if let Some(span) = &mut self.counters.commit_times
+                    && follows(oldest, span.oldest)
+                {
+                    span.oldest = oldest;
+                }
+                self.truncate(Area::CommitTimes, output);
+            }
+            TransactionEffect::TruncateMultis { oldest, database, oldest_member } => {
+                if follows(oldest, self.counters.next_multi) {
+                    self.counters.advance_multi(oldest, oldest_member);
+                }
+                self.counters.advance_oldest_multi(oldest, database);
+                self.counters.oldest_member = oldest_member;
+                self.truncate(Area::MultiOffsets, output);
+                self.truncate(Area::MultiMembers, output);
+            }
+            TransactionEffect::Checkpoint { ref body, is_shutdown } => {
+                self.checkpoint(body, is_shutdown);
+            }
+            TransactionEffect::NextOid(oid) => self.counters.next_oid = oid,
+            TransactionEffect::Parameters(parameters) => self.set_parameters(parameters, output),
+        }
+    }
+
+    fn end(&mut self, ending: &Ending, output: &mut Output) {
+        let committed = ending.outcome == Outcome::Committed;
+        let mut patches = Patches::default();
+        for xid in ending.xids() {
+            self.next_xid.pass(xid);
+            patches.set_outcome(xid, ending.outcome);
+            if committed && let Some(span) = &mut self.counters.commit_times {
+                patches.set_commit_time(xid, ending.origin_time, ending.origin);
+                if follows(xid, span.newest) {
+                    span.newest = xid;
+                }
+            }
+        }
+        patches.into_changes().for_each(|change| output.push(change));
+        if committed {
+            self.commit_time = self.commit_time.max(CommitTime(ending.time));
+        }
+        if ending.was_prepared {
+            output.erase(key::prepared(ending.xid)..=key::prepared(ending.xid));
+        }
+    }
+
+    /// A multixact's members end where the next one's begin, and the next may never be logged. So
+    /// this sets both offsets. Zero is neither a multixact nor an offset, and is skipped.
+    fn create_multi(&mut self, multi: u32, first: u32, members: &[[u8; 8]], output: &mut Output) {
+        let (next_multi, end) = (multi.wrapping_add(1), first.wrapping_add(members.len() as u32));
+        let mut patches = Patches::default();
+        patches.set_offset(multi, first);
+        patches.set_offset(next_multi.max(1), end.max(1));
+        for (index, &[a, b, c, d, mode, ..]) in (0..).zip(members) {
+            let xid = u32::from_le_bytes([a, b, c, d]);
+            self.next_xid.pass(xid);
+            patches.set_member(first.wrapping_add(index), xid, mode);
+        }
+        patches.into_changes().for_each(|change| output.push(change));
+        self.counters.advance_multi(next_multi, end);
+    }
+
+    /// An online checkpoint's counters were read long before it was logged, so they never lower
+    /// ours. Its next OID is ignored, because an OID does not show whether it is the later one.
+    fn checkpoint(&mut self, checkpoint: &Checkpoint, is_shutdown: bool) {
+        let logged = &checkpoint.counters;
+        self.next_xid = self.next_xid.max(checkpoint.next_xid);
+        self.counters.advance_multi(logged.next_multi, logged.next_member);
+        self.counters.advance_oldest_xid(logged.oldest_xid, logged.oldest_xid_database);
+        self.counters.advance_oldest_multi(logged.oldest_multi, logged.oldest_multi_database);
+        if is_shutdown {
+            self.counters.next_oid = logged.next_oid;
+        }
+    }
+
+    fn set_parameters(&mut self, parameters: Parameters, output: &mut Output) {
+        self.control.parameters = parameters;
+        let next = self.next_xid.xid();
+        if parameters.tracks_commit_times {
+            self.counters.commit_times.get_or_insert(CommitTimeSpan { oldest: next, newest: next });
+        } else if self.counters.commit_times.take().is_some() {
+            output.erase(Area::CommitTimes.range());
+        }
+    }
+
+    fn truncate(&self, area: Area, output: &mut Output) {
+        if let Some(kept) = self.counters.segments(area, self.next_xid) {
+            kept.erase_rest().for_each(|change| output.push(change));
+        }
+    }
+}

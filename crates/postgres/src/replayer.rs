@@ -1,0 +1,23 @@
+//! Sends each key's deltas to the code that wrote them.
+
+use bytes::Bytes;
+use silt_base::{Error, Key, Lsn, Replay, Result};
+
+use crate::{free_space, key, redo, status};
+
+/// Replays the deltas of every key that [`crate::Ingest`] writes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Replayer;
+
+impl Replay for Replayer {
+    fn replay(&self, key: Key, base: Option<Bytes>, records: &[(Lsn, Bytes)]) -> Result<Bytes> {
+        let value = match (key.kind, base) {
+            (_, Some(base)) if records.is_empty() => Ok(base),
+            (Key::STRIPED, base) => redo::replay(base.as_deref(), records),
+            (key::FREE_SPACE, base) => free_space::replay(base.as_deref(), records),
+            (key::STATUS, base) => status::replay(base.as_deref(), records),
+            _ => Err(Error::damaged("this kind of key has no deltas")),
+        };
+        value.map_err(|error| error.context(format_args!("replaying {}", key::describe(key))))
+    }
+}

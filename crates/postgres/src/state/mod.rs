@@ -1,0 +1,123 @@
+//! The few values that take the place of `pg_control` and of crash recovery.
+//!
+//! Each has a version at every position where it changes, so Postgres can start anywhere without
+//! the log. They are split by how often they change.
+
+mod counters;
+
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use silt_base::{Error, Key, Lsn, Result};
+
+pub use self::counters::{CommitTimeSpan, Counters, NextXid, follows};
+use crate::wal::Boundary;
+use crate::{Store, key};
+
+/// The version of all that this crate stores: keys, values and deltas.
+const FORMAT: u8 = 1;
+
+/// A value with a key of its own, which every timeline has at every position.
+pub trait Item: Serialize + DeserializeOwned {
+    const KEY: Key;
+
+    fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("plain data can be encoded").into()
+    }
+}
+
+pub async fn read<T: Item>(store: &impl Store, at: Lsn) -> Result<T> {
+    let damaged = |how: &str| Error::damaged(format_args!("{} {how} at {at}", T::KEY));
+    let bytes = store.get(T::KEY, at).await?.ok_or_else(|| damaged("is missing"))?;
+    if T::KEY == Control::KEY && bytes.first() != Some(&FORMAT) {
+        return Err(damaged("is in a format that this version of Silt does not know"));
+    }
+    postcard::from_bytes(&bytes).map_err(|_| damaged("is malformed"))
+}
+
+macro_rules! items {
+    ($($number:literal => $item:ty),*) => {$(
+        impl Item for $item {
+            const KEY: Key = Key { kind: key::STATE, object: $number, ..Key::MIN };
+        }
+    )*};
+}
+
+items!(0 => Control, 1 => Counters, 2 => NextXid, 3 => CommitTime, 4 => LastRecord);
+
+/// What `pg_control` says of the cluster, apart from its last checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Control {
+    /// The first byte of the stored value.
+    format: u8,
+    pub system_identifier: u64,
+    pub authentication_nonce: [u8; 32],
+    pub parameters: Parameters,
+}
+
+impl Control {
+    pub fn new(system_identifier: u64, nonce: [u8; 32], parameters: Parameters) -> Self {
+        Self { format: FORMAT, system_identifier, authentication_nonce: nonce, parameters }
+    }
+}
+
+/// The settings whose changes Postgres logs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parameters {
+    /// The most connections, workers, senders, prepared transactions and locks.
+    pub limits: [u32; 5],
+    pub wal_level: u32,
+    pub logs_hints: bool,
+    pub tracks_commit_times: bool,
+}
+
+impl Parameters {
+    /// The lowest `wal_level` at which every change is logged.
+    pub const REPLICA: u32 = 1;
+}
+
+/// The latest time in any commit record so far, in microseconds since 2000. It never decreases,
+/// though commits reach the log slightly out of order and clocks are set back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CommitTime(pub i64);
+
+impl CommitTime {
+    const EPOCH_SINCE_UNIX: Duration = Duration::from_secs(946_684_800);
+
+    pub fn of(time: SystemTime) -> Self {
+        let since = time.duration_since(SystemTime::UNIX_EPOCH + Self::EPOCH_SINCE_UNIX);
+        Self(since.map_or(i64::MIN, |since| since.as_micros().try_into().unwrap_or(i64::MAX)))
+    }
+
+    pub fn to_system_time(self) -> SystemTime {
+        let since = Duration::from_micros(self.0.try_into().unwrap_or(0));
+        SystemTime::UNIX_EPOCH + Self::EPOCH_SINCE_UNIX + since
+    }
+}
+
+/// A [`Boundary`] in about seven bytes, as it is written for every record.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LastRecord {
+    end: u64,
+    length: u64,
+}
+
+impl From<Boundary> for LastRecord {
+    fn from(boundary: Boundary) -> Self {
+        Self { end: boundary.end.0, length: boundary.end.since(boundary.last_start) }
+    }
+}
+
+impl From<LastRecord> for Boundary {
+    fn from(record: LastRecord) -> Self {
+        Self { last_start: Lsn(record.end.saturating_sub(record.length)), end: Lsn(record.end) }
+    }
+}
+
+/// The length of a fork in blocks, as it is stored.
+pub fn decode_size(bytes: &[u8]) -> Result<u32> {
+    let bytes = bytes.try_into().map_err(|_| Error::damaged("a relation's size is malformed"))?;
+    Ok(u32::from_le_bytes(bytes))
+}

@@ -1,0 +1,103 @@
+//! The body of a checkpoint, which both a log record and `pg_control` carry.
+
+use std::time::SystemTime;
+
+use bytes::BufMut;
+use silt_base::{Lsn, Result};
+
+use super::layout::POSTGRES_TIMELINE;
+use super::operation::xlog;
+use super::record::{self, HEADER_BYTES, Manager};
+use crate::reader::Reader;
+use crate::state::{CommitTimeSpan, Counters, NextXid};
+
+/// Introduces the main data of a record, whose length follows in one byte.
+const SHORT_MAIN_DATA: u8 = 255;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Checkpoint {
+    /// Where recovery would begin: for a shutdown checkpoint, at its own record.
+    pub redo: Lsn,
+    pub timeline: u32,
+    pub next_xid: NextXid,
+    /// Their `oldest_member` is not encoded, and is decoded as the next member.
+    pub counters: Counters,
+    /// In seconds since 1970.
+    pub time: u64,
+}
+
+impl Checkpoint {
+    pub fn new(redo: Lsn, next_xid: NextXid, counters: Counters, now: SystemTime) -> Self {
+        let time = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+        Self { redo, timeline: POSTGRES_TIMELINE, next_xid, counters, time }
+    }
+
+    pub fn read(reader: &mut Reader) -> Result<Self> {
+        let (redo, timeline) = (Lsn(reader.u64()?), reader.u32()?);
+        // The previous timeline, and whether full pages are written.
+        let next_xid = NextXid(reader.skip(12)?.u64()?);
+        let (next_oid, next_multi, next_member) = (reader.u32()?, reader.u32()?, reader.u32()?);
+        let (oldest_xid, oldest_xid_database) = (reader.u32()?, reader.u32()?);
+        let (oldest_multi, oldest_multi_database) = (reader.u32()?, reader.u32()?);
+        let time = reader.skip(4)?.u64()?;
+        let span = CommitTimeSpan { oldest: reader.u32()?, newest: reader.u32()? };
+        // The oldest running transaction.
+        reader.skip(8)?;
+        let counters = Counters {
+            next_oid,
+            next_multi,
+            next_member,
+            oldest_xid,
+            oldest_xid_database,
+            oldest_multi,
+            oldest_multi_database,
+            oldest_member: next_member,
+            commit_times: (span.oldest != 0).then_some(span),
+        };
+        Ok(Self { redo, timeline, next_xid, counters, time })
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let counters = &self.counters;
+        let span = counters.commit_times.unwrap_or(CommitTimeSpan { oldest: 0, newest: 0 });
+        let mut body = Vec::new();
+        body.put_u64_le(self.redo.0);
+        body.put_u32_le(self.timeline);
+        body.put_u32_le(self.timeline);
+        body.put_bytes(0, 8);
+        body.put_u64_le(self.next_xid.0);
+        for counter in [
+            counters.next_oid,
+            counters.next_multi,
+            counters.next_member,
+            counters.oldest_xid,
+            counters.oldest_xid_database,
+            counters.oldest_multi,
+            counters.oldest_multi_database,
+        ] {
+            body.put_u32_le(counter);
+        }
+        body.put_bytes(0, 4);
+        body.put_u64_le(self.time);
+        body.put_u32_le(span.oldest);
+        body.put_u32_le(span.newest);
+        body.put_bytes(0, 8);
+        body
+    }
+
+    /// The record of a clean shutdown, to follow the record that begins at `last_start`.
+    pub fn shutdown_record(&self, last_start: Lsn) -> Vec<u8> {
+        let body = self.encode();
+        let parts = [&[SHORT_MAIN_DATA, body.len() as u8], &body[..]].concat();
+        let mut record = Vec::new();
+        record.put_u32_le((HEADER_BYTES + parts.len()) as u32);
+        record.put_u32_le(0);
+        record.put_u64_le(last_start.0);
+        record.put_slice(&[xlog::SHUTDOWN_CHECKPOINT, Manager::Xlog as u8]);
+        record.resize(HEADER_BYTES, 0);
+        record.extend(parts);
+        let checksum = record::checksum(&record).to_le_bytes();
+        record[HEADER_BYTES - checksum.len()..HEADER_BYTES].copy_from_slice(&checksum);
+        record
+    }
+}

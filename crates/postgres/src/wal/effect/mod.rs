@@ -1,0 +1,54 @@
+//! What a record does besides changing relation pages.
+//!
+//! Decoding needs no state, so a compute runs it before it acknowledges a record. Whatever decodes
+//! can be ingested: applying an [`Effect`] fails only if storage does.
+
+mod files;
+mod transactions;
+mod vacancy;
+
+use silt_base::{Error, Result};
+
+pub use self::files::{FileEffect, Truncation};
+pub use self::transactions::{Ending, TransactionEffect};
+pub use self::vacancy::Vacancy;
+use super::record::{Manager, Record};
+
+#[derive(Debug)]
+pub enum Effect<'a> {
+    None,
+    Files(FileEffect<'a>),
+    Transactions(TransactionEffect<'a>),
+    FreeSpace(Vacancy),
+}
+
+impl<'a> Effect<'a> {
+    pub fn decode(record: &Record<'a>) -> Result<Self> {
+        use Manager::*;
+        let effect = match record.manager {
+            Heap | Heap2 | Btree => {
+                return Ok(Vacancy::decode(record)?.map_or(Self::None, Self::FreeSpace));
+            }
+            Hash | Gin | Gist | SpGist | Brin | Sequence | Generic => Self::None,
+            // These serve standbys and logical replication, whose state Silt does not keep.
+            Standby | ReplicationOrigin | LogicalMessage => Self::None,
+            Storage | Database | Tablespace | RelationMap => {
+                Self::Files(FileEffect::decode(record)?)
+            }
+            Xlog | Transaction | Clog | CommitTimestamp | MultiXact => {
+                TransactionEffect::decode(record)?.map_or(Self::None, Self::Transactions)
+            }
+        };
+        if !matches!(effect, Self::None) && !record.blocks.is_empty() {
+            return Err(Error::damaged(format_args!("a {:?} record names pages", record.manager)));
+        }
+        Ok(effect)
+    }
+}
+
+fn unknown(record: &Record) -> Error {
+    Error::invalid(format_args!(
+        "storage does not accept {:?} records of kind {:#04x}",
+        record.manager, record.operation
+    ))
+}

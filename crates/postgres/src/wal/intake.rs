@@ -1,0 +1,122 @@
+//! Turns Postgres's writes to its segments into runs of whole records that storage can take.
+//!
+//! Postgres writes whole pages. It writes the last one again as it fills, while other backends are
+//! still copying records into it, so a flaw there is only a record that is not finished yet.
+
+use bytes::{Buf, Bytes, BytesMut};
+use silt_base::{Context, Error, Lsn, Result};
+
+use super::effect::{Effect, TransactionEffect};
+use super::frame::Framer;
+use super::layout::{self, Boundary, LOG_PAGE_BYTES, SEGMENT_BYTES};
+use super::prepares::Prepares;
+use super::record::Record;
+use super::waiting;
+use crate::redo::Translator;
+
+/// A stretch of log, of at most 64 MiB, that begins and ends at a record's end.
+#[derive(Clone, Debug)]
+pub struct Run {
+    pub start: Lsn,
+    pub bytes: Bytes,
+    /// Whether Postgres's write may return only after a majority has flushed this run.
+    pub must_wait: bool,
+}
+
+impl Run {
+    pub fn end(&self) -> Lsn {
+        self.start + self.bytes.len() as u64
+    }
+}
+
+/// The log of one running Postgres.
+pub struct Intake {
+    accepted: Boundary,
+    /// The latest that Postgres has written from `accepted.end` on.
+    tail: BytesMut,
+    framer: Framer,
+    translator: Translator,
+    prepares: Prepares,
+}
+
+impl Intake {
+    pub fn new(after: Boundary) -> Self {
+        let (framer, translator, prepares) = Default::default();
+        Self { accepted: after, tail: BytesMut::new(), framer, translator, prepares }
+    }
+
+    /// The end of the last run.
+    pub fn end(&self) -> Lsn {
+        self.accepted.end
+    }
+
+    /// Takes one write to one segment, and returns the records that it completes.
+    ///
+    /// An error means that the write must fail and this Postgres be discarded.
+    pub fn write(&mut self, position: Lsn, bytes: &[u8]) -> Result<Option<Run>> {
+        self.absorb(position, bytes)?;
+        let last_byte = Lsn((position + bytes.len() as u64).0.saturating_sub(1));
+        let settled = layout::round_down(last_byte, LOG_PAGE_BYTES);
+
+        let (start, mut boundary, mut must_wait) = (self.accepted.end, self.accepted, false);
+        loop {
+            let log = &self.tail[boundary.end.since(start) as usize..];
+            let frame = match self.framer.frame(log, boundary.end, Some(boundary.last_start)) {
+                Ok(Some(frame)) => frame,
+                Err(flaw) if flaw.reach <= settled => return Err(flaw.error),
+                Ok(None) | Err(_) => break,
+            };
+            let Boundary { last_start, end } = frame.boundary;
+            let (record, effect) = check(frame.record, &mut self.translator)
+                .context(format_args!("refusing the log record at {last_start}"))?;
+            must_wait |= waiting::must_wait(&record);
+            match effect {
+                Effect::Transactions(TransactionEffect::Prepare { xid, .. }) => {
+                    let raw = &log[..end.since(boundary.end) as usize];
+                    self.prepares.keep(xid, boundary.end, raw)?;
+                }
+                Effect::Transactions(TransactionEffect::End(ending)) if ending.was_prepared => {
+                    self.prepares.end(ending.xid);
+                }
+                _ => {}
+            }
+            boundary = frame.boundary;
+        }
+
+        self.accepted = boundary;
+        // A copy, so that a short run does not hold on to the pages around it.
+        let bytes = Bytes::copy_from_slice(&self.tail[..boundary.end.since(start) as usize]);
+        self.tail.advance(bytes.len());
+        Ok((!bytes.is_empty()).then_some(Run { start, bytes, must_wait }))
+    }
+
+    /// Answers a read of a segment by the running Postgres. It finds page headers and the records
+    /// of its prepared transactions, which is all that it looks for, and otherwise zeros.
+    pub fn read(&self, position: Lsn, buffer: &mut [u8]) {
+        self.prepares.read(position, buffer);
+    }
+
+    fn absorb(&mut self, position: Lsn, bytes: &[u8]) -> Result<()> {
+        let offset = position.since(self.accepted.end) as usize;
+        if offset > self.tail.len() || bytes.len() as u64 > SEGMENT_BYTES {
+            return Err(Error::invalid(format_args!(
+                "a write of {} bytes at {position} does not continue the log from {}",
+                bytes.len(),
+                self.accepted.end
+            )));
+        }
+        let new = bytes.get(self.accepted.end.since(position) as usize..).unwrap_or_default();
+        let (again, more) = new.split_at(new.len().min(self.tail.len() - offset));
+        self.tail[offset..][..again.len()].copy_from_slice(again);
+        self.tail.extend_from_slice(more);
+        Ok(())
+    }
+}
+
+/// Does all of ingest's decoding, so that no acknowledged record can fail there.
+fn check<'a>(bytes: &'a [u8], translator: &mut Translator) -> Result<(Record<'a>, Effect<'a>)> {
+    let record = Record::decode_intact(bytes)?;
+    let effect = Effect::decode(&record)?;
+    drop(translator.translate(&record)?);
+    Ok((record, effect))
+}
