@@ -196,10 +196,24 @@ impl Node {
         Handle: Fn(Incoming) -> Done + Send + Sync + 'static,
         Done: Future<Output = ()> + Send,
     {
+        self.announce_serving(true);
+        self.accept(handle).await
+    }
+
+    /// Tells controllers at once whether the node is serving.
+    pub fn announce_serving(&self, is_serving: bool) {
+        self.0.is_serving.send_replace(is_serving);
+    }
+
+    /// [`Self::serve`] without the announcement, for a role that must talk to peers to get ready.
+    pub async fn accept<Handle, Done>(&self, handle: Handle) -> Result<()>
+    where
+        Handle: Fn(Incoming) -> Done + Send + Sync + 'static,
+        Done: Future<Output = ()> + Send,
+    {
         let listener = self.0.listener.lock().take();
         let listener = listener.ok_or_else(|| Error::internal("the node is already serving"))?;
         let (handle, strangers) = (Arc::new(handle), Arc::new(Semaphore::new(STRANGERS_MAX)));
-        self.0.is_serving.send_replace(true);
         let accept = async {
             while let Ok(stranger) = strangers.clone().acquire_owned().await {
                 let socket = accept_patiently(&listener).await;

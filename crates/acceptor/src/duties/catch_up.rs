@@ -1,0 +1,59 @@
+//! Levels the members of timelines that have no writer to do it.
+//!
+//! Those who hold log start the work, because a member that was down may never have heard of the
+//! timeline.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use futures::{StreamExt, stream};
+use silt_base::{Generation, Lsn, Result, TimelineSpec};
+use silt_consensus::{Reach, WRITER_SILENCE};
+use silt_log_client::Acceptors;
+use tokio::time::sleep;
+
+use super::Duties;
+use crate::store::{Holding, LogId};
+
+const TICK: Duration = Duration::from_secs(1);
+/// Each member waits this much longer than the one before, so that they seldom copy the same log.
+const STAGGER: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_secs(2);
+const TIMELINES_AT_ONCE: usize = 16;
+
+/// What a timeline looked like when its members were found level.
+type Sighting = (Generation, Reach, Lsn);
+
+fn sighting(Holding { status, .. }: &Holding) -> Sighting {
+    (status.membership.generation, status.reach(), status.commit)
+}
+
+impl Duties {
+    pub(super) async fn catch_up_laggards(&self) -> Result<()> {
+        let acceptors = Acceptors::new(self.node.dialer());
+        let mut level: HashMap<LogId, Sighting> = HashMap::new();
+        loop {
+            sleep(TICK).await;
+            let (before, mut doubtful) = (std::mem::take(&mut level), Vec::new());
+            for holding in self.engine.store.holdings(Instant::now()) {
+                let quiet_after = WRITER_SILENCE + STAGGER * self.rank(&holding.status.membership);
+                if before.get(&holding.id) == Some(&sighting(&holding)) {
+                    level.insert(holding.id, sighting(&holding));
+                } else if holding.bytes() > 0 && holding.status.silence >= quiet_after {
+                    doubtful.push(holding);
+                }
+            }
+            let attempts = stream::iter(doubtful).map(|holding| catch_up(&acceptors, holding));
+            let results: Vec<_> = attempts.buffer_unordered(TIMELINES_AT_ONCE).collect().await;
+            level.extend(results.into_iter().flatten());
+        }
+    }
+}
+
+async fn catch_up(acceptors: &Acceptors, holding: Holding) -> Option<(LogId, Sighting)> {
+    let Holding { id, start, ref status, .. } = holding;
+    let timeline = TimelineSpec { id: id.timeline, start, membership: Some((*status.membership).clone()) };
+    let result = acceptors.log(id.tenant, &timeline).with_patience(PATIENCE).catch_up().await;
+    let is_level = result.inspect_err(|error| tracing::debug!(%error, %id.timeline, "cannot catch up"));
+    is_level.ok()?.then(|| (id, sighting(&holding)))
+}

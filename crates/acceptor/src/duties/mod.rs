@@ -1,0 +1,50 @@
+//! What an acceptor does unasked. Each duty looks only at timelines that hold log.
+
+mod catch_up;
+mod marks;
+mod offload;
+mod repair;
+mod reports;
+
+use std::sync::Arc;
+
+use silt_base::{Member, Membership, Result};
+use silt_objects::Objects;
+use silt_wire::Node;
+
+use crate::Options;
+use crate::engine::Engine;
+
+pub struct Duties {
+    node: Node,
+    options: Options,
+    engine: Arc<Engine>,
+    objects: Objects,
+}
+
+impl Duties {
+    pub fn new(node: &Node, options: &Options, engine: &Arc<Engine>) -> Result<Self> {
+        let objects = silt_objects::open(node.object_store()?)?;
+        Ok(Self { node: node.clone(), options: options.clone(), engine: engine.clone(), objects })
+    }
+
+    /// Returns only with a reason to give up the disk.
+    pub async fn run(&self) -> Result<()> {
+        tokio::select! {
+            result = self.report_marks() => result,
+            result = self.repair_damage() => result,
+            never = self.report_logs() => never,
+            never = self.offload_when_cramped() => never,
+            never = self.catch_up_laggards() => never,
+        }
+    }
+
+    fn me(&self) -> Member {
+        self.engine.store.member()
+    }
+
+    /// Our place among a timeline's members. Work that any of them can do is started in this order.
+    fn rank(&self, membership: &Membership) -> u32 {
+        membership.everyone().position(|member| member == self.me()).unwrap_or(0) as u32
+    }
+}

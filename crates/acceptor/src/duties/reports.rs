@@ -1,0 +1,117 @@
+//! Tells a controller which timelines hold log here, and acts on its advice.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use silt_base::{Lsn, Membership, Result};
+use silt_consensus::{Action, Request};
+use silt_wire::protocol::control::{LogAdvice, LogReport};
+use tokio::time::sleep;
+
+use super::Duties;
+use crate::metrics::METRICS;
+use crate::store::{Holding, LogId, Task};
+
+const TICK: Duration = Duration::from_millis(250);
+/// How often a timeline is reported: while it is large, while it is old, and otherwise. The last
+/// finds the deletions and membership changes that happened while we were away.
+const LARGE_INTERVAL: Duration = TICK;
+const OLD_INTERVAL: Duration = Duration::from_secs(1);
+const QUIET_INTERVAL: Duration = Duration::from_secs(15);
+const REPORTS_PER_CALL: usize = 1000;
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Past this share of the disk limit, every timeline that holds more than most counts as large.
+const FILLING_PERCENT: u64 = 25;
+
+impl Duties {
+    pub(super) async fn report_logs(&self) -> Result<()> {
+        let mut last_reported: HashMap<LogId, Instant> = HashMap::new();
+        loop {
+            sleep(TICK).await;
+            let now = Instant::now();
+            let holdings = self.engine.store.holdings(now);
+            let log_bytes = holdings.iter().map(Holding::bytes).sum();
+            self.publish_figures(log_bytes);
+            let large = self.large_bytes(log_bytes / holdings.len().max(1) as u64);
+
+            let (before, mut due) = (std::mem::take(&mut last_reported), Vec::new());
+            for holding in holdings {
+                let (interval, wants_upload) = self.urgency(&holding, large);
+                let last = before.get(&holding.id).copied().unwrap_or(now);
+                let is_due = now >= last + interval;
+                last_reported.insert(holding.id, if is_due { now } else { last });
+                due.extend(is_due.then_some((holding, wants_upload)));
+            }
+            for batch in due.chunks(REPORTS_PER_CALL) {
+                if let Err(error) = self.report(batch).await {
+                    tracing::debug!(%error, "cannot report logs");
+                    break;
+                }
+            }
+        }
+    }
+
+    fn large_bytes(&self, average: u64) -> u64 {
+        let is_filling = self.engine.store.space().percent_used() >= FILLING_PERCENT;
+        self.options.log_upload_size.min(if is_filling { average } else { u64::MAX })
+    }
+
+    /// How often to report a timeline, and whether to ask for its upload.
+    fn urgency(&self, holding: &Holding, large: u64) -> (Duration, bool) {
+        if holding.bytes() >= large.max(1) {
+            (LARGE_INTERVAL, true)
+        } else if holding.age >= self.options.log_upload_age || holding.offloaded > Lsn::ZERO {
+            (OLD_INTERVAL, true)
+        } else {
+            (QUIET_INTERVAL, false)
+        }
+    }
+
+    async fn report(&self, batch: &[(Holding, bool)]) -> Result<()> {
+        let report = |&(Holding { id, ref status, .. }, wants_upload): &(Holding, bool)| LogReport {
+            tenant: id.tenant,
+            timeline: id.timeline,
+            trimmed: status.trimmed,
+            committed: status.commit,
+            flushed: status.end,
+            wants_upload,
+        };
+        let control = self.node.control().with_timeout(CALL_TIMEOUT);
+        let advice = control.report_logs(self.me(), batch.iter().map(report).collect()).await?;
+        let tasks = batch.iter().zip(advice).flat_map(|((holding, _), advice)| {
+            self.tasks_for(holding, advice).into_iter().flatten().map(|task| (holding.id, task))
+        });
+        self.engine.perform(tasks.collect()).await
+    }
+
+    fn tasks_for(&self, holding: &Holding, advice: LogAdvice) -> [Option<Task>; 3] {
+        let Holding { start, ref status, offloaded, .. } = *holding;
+        let request = |membership: Arc<Membership>, action| {
+            let (to, marks) = (self.me(), Vec::new());
+            Task::Request(Request { id: 0, to, start, membership, marks, from_writer: false, action })
+        };
+        let forget = |needless: bool| (needless && offloaded > Lsn::ZERO).then_some(Task::ForgetOffloaded(offloaded));
+        match advice {
+            LogAdvice::Discard => [Some(request(status.membership.clone(), Action::Delete)), forget(true), None],
+            LogAdvice::Keep { uploaded, membership } => {
+                let is_newer = membership.generation > status.membership.generation;
+                let configure = is_newer.then(|| request(membership.into(), Action::Configure));
+                let trim = (uploaded > status.trimmed).then_some(Task::Trim(uploaded));
+                [configure, trim, forget(uploaded >= offloaded)]
+            }
+        }
+    }
+
+    fn publish_figures(&self, log_bytes: u64) {
+        let (space, timelines) = (self.engine.store.space(), self.engine.store.timelines_in_memory() as u64);
+        METRICS.disk_bytes.set(space.used as i64);
+        METRICS.log_bytes.set(log_bytes as i64);
+        METRICS.timelines.set(timelines as i64);
+        self.node.update_status(|status| {
+            status.load = timelines;
+            let figures = [("disk_bytes", space.used), ("disk_limit_bytes", space.limit), ("log_bytes", log_bytes)];
+            status.figures = figures.map(|(name, figure)| (name.to_owned(), figure)).into();
+        });
+    }
+}

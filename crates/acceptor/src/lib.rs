@@ -1,0 +1,117 @@
+//! An acceptor: keeps timelines' logs on one disk until page servers have uploaded them.
+//!
+//! The rules that it follows are in `silt-consensus`. From the bottom up, this crate adds:
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `disk` | files, behind an interface that tests can break |
+//! | `journal` | one checksummed, append-only journal for all timelines |
+//! | `store` | timelines' state and log, checkpoints, space; no threads and no sockets |
+//! | `engine` | the threads that drive the store, with group commit |
+//! | `server` | connections and credentials |
+//! | `duties` | what it does unasked: marks, reports, offload, catch-up and repair |
+//!
+//! `docs/internals/acceptor.md` explains how they fit together.
+
+mod disk;
+mod duties;
+mod engine;
+mod journal;
+mod metrics;
+mod options;
+mod server;
+mod store;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+pub use options::Options;
+use silt_base::{Context, Error, ErrorKind, Result};
+use silt_wire::Node;
+use tokio::task::spawn_blocking;
+
+use crate::disk::Directory;
+use crate::duties::Duties;
+use crate::engine::Engine;
+use crate::metrics::METRICS;
+use crate::server::Server;
+use crate::store::Store;
+
+const STORE_DIRECTORY: &str = "journal";
+/// The last disk that was given up. Only an operator reads it, should a majority have been lost.
+const GIVEN_UP_DIRECTORY: &str = "given-up";
+
+/// Runs until the node is asked to stop, or its disk fails.
+pub async fn run(node: Node, options: Options) -> Result<()> {
+    let server = Arc::new(Server::default());
+    let lives = async {
+        loop {
+            match live(&node, &options, &server).await {
+                Err(reason) if reason.kind() == ErrorKind::Damaged => give_up(&node, &reason)?,
+                ended => return ended,
+            }
+        }
+    };
+    let listener = server.clone();
+    let listening = node.accept(move |incoming| listener.clone().serve(incoming));
+    tokio::try_join!(lives, listening).map(drop)
+}
+
+/// Serves from what is on the disk now. `Damaged` means that it must not be used again.
+async fn live(node: &Node, options: &Options, server: &Server) -> Result<()> {
+    let (path, name, limit) = (node.dir().join(STORE_DIRECTORY), node.name(), options.log_disk_limit);
+    let engine = blocking(move || {
+        let disk = Arc::new(Directory::open(&path).context(path.display())?);
+        let unix_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let (store, committer, reclaimer) = Store::open(disk, name, limit, unix_time)?;
+        Engine::start(store, committer, reclaimer)
+    });
+    let engine = engine.await?;
+    // The threads must not outlive this future, even if it is dropped.
+    let _halt = engine.halt_on_drop();
+    let duties = Duties::new(node, options, &engine)?;
+
+    server.testify_from(&engine);
+    let serving = async {
+        duties.prove_disk_is_current().await?;
+        let member = engine.store.member();
+        server.answer_from(&engine);
+        node.update_status(|status| status.incarnation = Some(member.incarnation));
+        node.announce_serving(true);
+        tracing::info!(incarnation = %member.incarnation, "serving");
+        duties.run().await
+    };
+    tokio::select! {
+        Err(error) = serving => engine.fail(error),
+        () = engine.halted.cancelled() => {}
+        () = node.stopping().cancelled() => {}
+    }
+    server.withdraw();
+    node.update_status(|status| status.incarnation = None);
+    node.announce_serving(false);
+
+    let stopped = engine.clone();
+    blocking(move || stopped.stop()).await?;
+    duties.report_last_mark().await;
+    Ok(())
+}
+
+/// Sets the disk's contents aside, so that the node comes back as a new, empty member.
+fn give_up(node: &Node, reason: &Error) -> Result<()> {
+    let (store, aside) = (node.dir().join(STORE_DIRECTORY), node.dir().join(GIVEN_UP_DIRECTORY));
+    tracing::error!(%reason, kept_in = %aside.display(), "giving up this disk to rejoin as a new member");
+    METRICS.disks_given_up.inc();
+    replace_directory(&store, &aside).context("set the disk aside")
+}
+
+fn replace_directory(from: &Path, to: &Path) -> std::io::Result<()> {
+    if to.exists() {
+        std::fs::remove_dir_all(to)?;
+    }
+    std::fs::rename(from, to)
+}
+
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    spawn_blocking(work).await.map_err(Error::internal)?
+}

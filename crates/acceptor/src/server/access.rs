@@ -1,0 +1,57 @@
+//! Who may ask what.
+
+use silt_base::{Error, Lsn, Result};
+use silt_consensus::{Action, Intent};
+use silt_wire::protocol::log::Envelope;
+use silt_wire::{Access, Principal, Role};
+
+use crate::store::LogId;
+
+/// Far more members than any membership has. What a request names is stored, so it needs a limit.
+const MEMBERS_MAX: usize = 32;
+
+pub fn check_step(caller: &Principal, envelope: &Envelope) -> Result<()> {
+    let Envelope { tenant, timeline, request } = envelope;
+    let ends_the_log = matches!(request.action, Action::Delete | Action::Vote { intent: Intent::Seal, .. });
+    let is_allowed = match caller {
+        Principal::Node(Role::Controller) => true,
+        // They settle and repair logs.
+        Principal::Node(Role::Acceptor | Role::PageServer) => !ends_the_log && !request.from_writer,
+        Principal::Compute { lineage, access, .. } => {
+            let is_own = (lineage.tenant, lineage.timeline.id) == (*tenant, *timeline);
+            let may_write = *access == Access::Write && !ends_the_log;
+            is_own && (may_write || request.action == Action::Poll)
+        }
+        Principal::Node(_) | Principal::Api { .. } => false,
+    };
+    if !is_allowed {
+        return Err(denied());
+    }
+    let successors = request.membership.successors.as_ref().map_or(0, Vec::len);
+    if request.membership.members.len().max(successors).max(request.marks.len()) > MEMBERS_MAX {
+        return Err(Error::invalid("the request names too many members"));
+    }
+    Ok(())
+}
+
+/// How much of a timeline's log `caller` may read.
+pub fn readable_up_to(caller: &Principal, id: LogId) -> Result<Lsn> {
+    let Principal::Compute { lineage, access, .. } = caller else {
+        return caller.require(&[Role::PageServer, Role::Acceptor, Role::Controller]).map(|()| Lsn::MAX);
+    };
+    let mut limit = match *access {
+        Access::Write => Lsn::MAX,
+        Access::ReadAt(position) => position,
+    };
+    for timeline in lineage.chain().filter(|_| lineage.tenant == id.tenant) {
+        if timeline.id == id.timeline {
+            return Ok(limit);
+        }
+        limit = limit.min(timeline.start);
+    }
+    Err(denied())
+}
+
+fn denied() -> Error {
+    Error::denied("these credentials do not allow that on this timeline's log")
+}

@@ -1,0 +1,131 @@
+//! Answers writers, readers and peers.
+
+mod access;
+mod channel;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use silt_base::{Error, Lsn, Member, Result, TenantId, TimelineId};
+use silt_consensus::{Action, BATCH_BYTES, Fate, Mark, Outcome, Reply};
+use silt_wire::protocol::log::{self, Envelope, Excerpt};
+use silt_wire::{Incoming, Principal, Role};
+use tokio::sync::{oneshot, watch};
+use tokio::time::{timeout, timeout_at};
+
+use crate::engine::Engine;
+use crate::store::{Answer, LogId, Task};
+
+/// How long a request waits for a starting acceptor.
+const START_PATIENCE: Duration = Duration::from_secs(1);
+const LONG_POLL_MAX: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub struct Server {
+    /// Set once the disk is open. Peers that start together must be able to vouch for each other.
+    witness: watch::Sender<Option<Arc<Engine>>>,
+    /// Set once the disk is known to be current.
+    trusted: watch::Sender<Option<Arc<Engine>>>,
+    budget: channel::Budget,
+}
+
+impl Server {
+    pub fn testify_from(&self, engine: &Arc<Engine>) {
+        self.witness.send_replace(Some(engine.clone()));
+    }
+
+    pub fn answer_from(&self, engine: &Arc<Engine>) {
+        self.trusted.send_replace(Some(engine.clone()));
+    }
+
+    pub fn withdraw(&self) {
+        self.witness.send_replace(None);
+        self.trusted.send_replace(None);
+    }
+
+    pub async fn serve(self: Arc<Self>, incoming: Incoming) {
+        if incoming.protocol == log::PROTOCOL {
+            log::serve(incoming, self).await;
+        } else if incoming.protocol == log::WRITER_PROTOCOL
+            && let Err(error) = channel::serve(incoming, &self).await
+        {
+            tracing::debug!(%error, "a writer's channel ended");
+        }
+    }
+}
+
+impl log::Service for Server {
+    async fn step(&self, caller: &Principal, envelope: Envelope) -> Result<Option<Reply>> {
+        access::check_step(caller, &envelope)?;
+        let engine = running(&self.trusted).await?;
+        let (done, answer) = oneshot::channel();
+        begin(&engine, envelope, |answer| drop(done.send(answer)));
+        complete(&engine, answer.await.map_err(|_| Error::unavailable("the acceptor stopped"))??).await
+    }
+
+    async fn read(
+        &self,
+        caller: &Principal,
+        tenant: TenantId,
+        timeline: TimelineId,
+        from: Lsn,
+        patience: Duration,
+    ) -> Result<Excerpt> {
+        let id = LogId { tenant, timeline };
+        let limit = access::readable_up_to(caller, id)?;
+        let deadline = tokio::time::Instant::now() + patience.min(LONG_POLL_MAX);
+        let engine = running(&self.trusted).await?;
+        let mut changes = engine.check(engine.store.watch(id, Instant::now()))?;
+        let mut is_last_look = false;
+        loop {
+            let committed = |status: &silt_consensus::Status| from..status.commit.min(limit);
+            let (status, reading) = engine.check(engine.store.locate(id, BATCH_BYTES, Instant::now(), committed))?;
+            if status.fate == Fate::Deleted {
+                return Err(Error::not_found("the timeline has been deleted"));
+            }
+            if is_last_look || !reading.is_empty() || from < status.trimmed {
+                let (trimmed, commit) = (status.trimmed.min(limit), status.commit.min(limit));
+                let bytes = engine.read(reading).await?;
+                return Ok(Excerpt { bytes, trimmed, commit, membership: status.membership });
+            }
+            is_last_look = timeout_at(deadline, changes.changed()).await.is_err();
+        }
+    }
+
+    async fn mark_of(&self, caller: &Principal, member: Member) -> Result<Option<Mark>> {
+        caller.require(&[Role::Acceptor])?;
+        Ok(running(&self.witness).await?.store.witnessed(member))
+    }
+}
+
+async fn running(slot: &watch::Sender<Option<Arc<Engine>>>) -> Result<Arc<Engine>> {
+    let is_running = |engine: &Option<Arc<Engine>>| engine.as_ref().is_some_and(|engine| !engine.halted.is_cancelled());
+    let mut slot = slot.subscribe();
+    let engine = timeout(START_PATIENCE, slot.wait_for(is_running)).await.ok().and_then(|found| found.ok()?.clone());
+    engine.ok_or_else(|| Error::unavailable("the acceptor has not confirmed that its disk is current"))
+}
+
+/// Starts on a request, unless it proves that the disk is an old copy.
+fn begin(engine: &Engine, envelope: Envelope, done: impl FnOnce(Result<Answer>) + Send + 'static) {
+    let Envelope { tenant, timeline, request } = envelope;
+    let id = LogId { tenant, timeline };
+    if request.marks.iter().any(|&mark| engine.store.is_exposed_by(mark)) {
+        engine.fail(Error::damaged("a client has seen this disk further on, so it is an old copy"));
+    } else if request.action == Action::Poll {
+        let reply = engine.check(engine.store.poll(id, request, Instant::now()));
+        done(reply.map(|reply| Answer { reply, fetched: None }));
+    } else {
+        engine.submit(id, Task::Request(request), done);
+    }
+}
+
+/// Reads into the reply the log that a fetch asked for.
+async fn complete(engine: &Engine, answer: Answer) -> Result<Option<Reply>> {
+    match answer {
+        Answer { reply: Some(reply), fetched: Some(reading) } => {
+            let (start, bytes) = (reading.range().start, engine.read(reading).await?);
+            Ok(Some(Reply { outcome: Outcome::Fetched { start, bytes }, ..reply }))
+        }
+        Answer { reply, .. } => Ok(reply),
+    }
+}

@@ -1,0 +1,248 @@
+//! The one writer of the journal: runs a batch of tasks through the rules, with one sync for all.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use silt_base::{Error, ErrorKind, Lsn, Result, Term};
+use silt_consensus::{Acceptor, BATCH_BYTES, Mark, Outcome, Record, Reply, Request, Surroundings};
+
+use super::entry::Entry;
+use super::{LogId, Reading, Store, stamped};
+use crate::journal::{Batch, Journal};
+use crate::metrics::METRICS;
+
+/// Commit positions and peers' marks are only hints, so they wait this long to share a sync.
+const HINT_DELAY: Duration = Duration::from_millis(100);
+
+/// One change of a timeline.
+pub enum Task {
+    Request(Request),
+    /// Drops committed log that page servers have uploaded.
+    Trim(Lsn),
+    /// Drops committed log that has been copied to object storage, and remembers the copy.
+    Offload(Lsn),
+    /// Forgets the copy in object storage, if it reaches no further than this.
+    ForgetOffloaded(Lsn),
+    /// Stores a new copy of log that was read while following `term`.
+    Rewrite { term: Term, start: Lsn, bytes: Bytes },
+}
+
+impl Task {
+    pub fn log_bytes(&self) -> usize {
+        use silt_consensus::Action::Append;
+        match self {
+            Self::Request(Request { action: Append { bytes, .. }, .. }) | Self::Rewrite { bytes, .. } => bytes.len(),
+            _ => 0,
+        }
+    }
+}
+
+/// What a task leaves to be sent, now that all it depends on is durable.
+#[derive(Default)]
+pub struct Answer {
+    pub reply: Option<Reply>,
+    /// Log to put in the reply.
+    pub fetched: Option<Reading>,
+}
+
+/// A timeline as the batch in hand leaves it. Dropping it undoes the batch.
+struct Draft {
+    acceptor: Acceptor,
+    surroundings: Surroundings,
+    heard_writer: bool,
+}
+
+pub struct Committer {
+    store: Arc<Store>,
+    journal: Journal,
+    batch: Batch,
+    /// Whether the batch holds more than hints.
+    needs_sync: bool,
+    drafts: HashMap<LogId, Draft>,
+    new_marks: Vec<Mark>,
+    unsaved: Hints,
+}
+
+/// What the tables show and the journal does not.
+#[derive(Default)]
+struct Hints {
+    commits: BTreeSet<LogId>,
+    peers: BTreeSet<silt_base::NodeName>,
+    due: Option<Instant>,
+}
+
+impl Committer {
+    pub(super) fn start(store: Arc<Store>, journal: Journal, unix_time: Duration) -> Result<Self> {
+        let first_sequence = store.tables.lock().summary.identity.first_sequence_at(unix_time);
+        let (batch, drafts, new_marks, unsaved) = Default::default();
+        let mut committer = Self { store, journal, batch, needs_sync: true, drafts, new_marks, unsaved };
+        committer.batch.push(&Entry::Boot { first_sequence });
+        committer.write_and_publish(Instant::now())?;
+        Ok(committer)
+    }
+
+    /// When [`Self::commit`] should be called even without tasks.
+    pub fn deadline(&self) -> Option<Instant> {
+        self.unsaved.due
+    }
+
+    /// To be called when no task is waiting.
+    pub fn rest(&mut self) -> Result<()> {
+        self.journal.seal()
+    }
+
+    /// Carries out `tasks` and returns an answer for each, in order.
+    ///
+    /// `Busy` means that none took effect. After any other error the store must not be used.
+    pub fn commit(&mut self, tasks: Vec<(LogId, Task)>, now: Instant) -> Result<Vec<Answer>> {
+        self.batch.clear();
+        self.drafts.clear();
+        self.needs_sync = false;
+        if self.unsaved.due.is_some_and(|due| due <= now) {
+            self.stage_hints(now)?;
+        }
+        let mut staged = Vec::with_capacity(tasks.len());
+        for (id, task) in tasks {
+            staged.push((id, self.stage(id, task, now)?));
+        }
+        self.write_and_publish(now)?;
+        let mark = self.store.mark();
+        let answer = |(id, staged): (LogId, Option<(Reply, Option<Lsn>)>)| match staged {
+            Some((reply, fetch)) => self.answer(id, stamped(reply, mark), fetch, now),
+            None => Ok(Answer::default()),
+        };
+        staged.into_iter().map(answer).collect()
+    }
+
+    /// Returns the task's reply, and where it fetches from.
+    fn stage(&mut self, id: LogId, task: Task, now: Instant) -> Result<Option<(Reply, Option<Lsn>)>> {
+        let mut draft = match self.drafts.remove(&id) {
+            Some(draft) => draft,
+            None => {
+                let (acceptor, surroundings) = self.store.copy_of(id, now)?;
+                Draft { acceptor, surroundings, heard_writer: false }
+            }
+        };
+        let mut staged = None;
+        match task {
+            Task::Request(request) => staged = self.stage_request(id, &mut draft, request),
+            Task::Trim(position) => self.stage_trim(id, &mut draft, position),
+            Task::Offload(position) => {
+                let position = position.max(self.offloaded(id, now)?);
+                self.push(&Entry::Offloaded { id, position });
+                self.stage_trim(id, &mut draft, position);
+            }
+            Task::ForgetOffloaded(position) if self.offloaded(id, now)? <= position => {
+                self.push(&Entry::Offloaded { id, position: Lsn::ZERO });
+            }
+            Task::Rewrite { term, start, ref bytes }
+                if draft.acceptor.status(&draft.surroundings).history.term() == term =>
+            {
+                self.push(&Entry::Rewrite { id, start, bytes });
+            }
+            Task::ForgetOffloaded(_) | Task::Rewrite { .. } => {}
+        }
+        self.drafts.insert(id, draft);
+        Ok(staged)
+    }
+
+    fn stage_request(&mut self, id: LogId, draft: &mut Draft, request: Request) -> Option<(Reply, Option<Lsn>)> {
+        let me = self.store.me;
+        self.new_marks.extend(request.marks.iter().filter(|mark| mark.member.node != me.node));
+        let step = draft.acceptor.handle(request, &draft.surroundings);
+        for record in step.records {
+            let bytes = if matches!(record, Record::Append { .. }) { &step.bytes[..] } else { &[] };
+            self.push(&Entry::Record { id, record, bytes });
+        }
+        if step.heard_writer {
+            (draft.heard_writer, draft.surroundings.silence) = (true, Duration::ZERO);
+        }
+        step.reply.map(|reply| (reply, step.fetch.map(|range| range.start)))
+    }
+
+    fn stage_trim(&mut self, id: LogId, draft: &mut Draft, position: Lsn) {
+        if let Some(trim) = draft.acceptor.trim(position) {
+            // The journal may not have heard of the commit position that allows the trim.
+            let commit = Record::Commit { position: draft.acceptor.committed().end };
+            for record in [commit, trim] {
+                self.push(&Entry::Record { id, record, bytes: &[] });
+            }
+        }
+    }
+
+    fn stage_hints(&mut self, now: Instant) -> Result<()> {
+        let Hints { commits, peers, .. } = std::mem::take(&mut self.unsaved);
+        let mut tables = self.store.tables.lock();
+        for id in commits {
+            let position = tables.resident(id, now)?.timeline.acceptor.committed().end;
+            self.batch.push(&Entry::Record { id, record: Record::Commit { position }, bytes: &[] });
+        }
+        for mark in peers.iter().filter_map(|peer| tables.summary.witnessed.get(peer)) {
+            self.batch.push(&Entry::Witness(*mark));
+        }
+        self.needs_sync = !self.batch.is_empty();
+        Ok(())
+    }
+
+    fn offloaded(&self, id: LogId, now: Instant) -> Result<Lsn> {
+        Ok(self.store.tables.lock().resident(id, now)?.timeline.offloaded)
+    }
+
+    fn push(&mut self, entry: &Entry) {
+        self.needs_sync |= !matches!(entry, Entry::Record { record: Record::Commit { .. }, .. });
+        self.batch.push(entry);
+    }
+
+    fn write_and_publish(&mut self, now: Instant) -> Result<()> {
+        let mut start = self.journal.end().address;
+        if self.needs_sync {
+            let began = Instant::now();
+            start = self.journal.append(&mut self.batch)?;
+            METRICS.sync_seconds.observe(began.elapsed().as_secs_f64());
+            METRICS.journal_bytes.inc_by(self.batch.size() as u64);
+        }
+        // The batch is durable, so failing to show it is no longer a failure without effect.
+        self.publish(start, now).map_err(|error| match error.kind() {
+            ErrorKind::Busy => Error::internal(error),
+            _ => error,
+        })
+    }
+
+    fn publish(&mut self, start: crate::journal::Address, now: Instant) -> Result<()> {
+        let mut tables = self.store.tables.lock();
+        for entry in self.batch.entries(start) {
+            let (span, bytes) = entry?;
+            let entry = Entry::decode(bytes)?;
+            if let (false, Entry::Record { id, .. }) = (self.needs_sync, &entry) {
+                self.unsaved.commits.insert(*id);
+            }
+            tables.apply(entry, span, now)?;
+        }
+        tables.summary.position = self.journal.end();
+        for (&id, _) in self.drafts.iter().filter(|(_, draft)| draft.heard_writer) {
+            tables.resident(id, now)?.heard_writer = Some(now);
+        }
+        for mark in self.new_marks.drain(..) {
+            if tables.witness(mark) {
+                self.unsaved.peers.insert(mark.member.node);
+            }
+        }
+        if !(self.unsaved.commits.is_empty() && self.unsaved.peers.is_empty()) {
+            self.unsaved.due.get_or_insert(now + HINT_DELAY);
+        }
+        Ok(())
+    }
+
+    fn answer(&self, id: LogId, mut reply: Reply, fetch: Option<Lsn>, now: Instant) -> Result<Answer> {
+        let Some(from) = fetch else { return Ok(Answer { reply: Some(reply), fetched: None }) };
+        let (status, reading) = self.store.locate(id, BATCH_BYTES, now, |_| from..reply.status.end)?;
+        // A later task of the same batch may have cut or trimmed what was asked for.
+        let is_intact = status.history == reply.status.history && !reading.is_empty();
+        if !is_intact {
+            (reply.outcome, reply.status) = (Outcome::Refused, status);
+        }
+        Ok(Answer { reply: Some(reply), fetched: is_intact.then_some(reading) })
+    }
+}

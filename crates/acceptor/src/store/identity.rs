@@ -1,0 +1,69 @@
+//! Which member this disk is, and how it recognizes that it is an old copy.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use silt_base::Member;
+use silt_consensus::{Boot, Mark};
+use siphasher::sip::SipHasher24;
+
+/// A witness that has been away for more restarts than this can no longer expose a rollback.
+const BOOTS_REMEMBERED: usize = 256;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Identity {
+    member: Member,
+    /// Signs marks. Clients carry them, and a forged one would make a sound disk give up.
+    key: [u8; 16],
+    /// Rises with every durable promise, and jumps to the clock at every start.
+    sequence: u64,
+    /// For each start, the sequence that it found and the one that it jumped to.
+    boots: VecDeque<(u64, u64)>,
+}
+
+impl Identity {
+    pub(super) fn new(member: Member) -> Self {
+        Self { member, key: rand::random(), sequence: 0, boots: VecDeque::new() }
+    }
+
+    pub(super) fn member(&self) -> Member {
+        self.member
+    }
+
+    pub(super) fn first_sequence_at(&self, unix_time: Duration) -> u64 {
+        Boot::new(self.member, self.sequence, unix_time.as_nanos() as u64).first_sequence()
+    }
+
+    pub(super) fn note_boot(&mut self, first_sequence: u64) {
+        if self.boots.len() == BOOTS_REMEMBERED {
+            self.boots.pop_front();
+        }
+        self.boots.push_back((self.sequence, first_sequence));
+        self.sequence = first_sequence;
+    }
+
+    pub(super) fn note_promise(&mut self) {
+        self.sequence += 1;
+    }
+
+    pub(super) fn mark(&self) -> Mark {
+        Mark { member: self.member, sequence: self.sequence, proof: self.sign(self.sequence) }
+    }
+
+    pub(super) fn has_lost(&self, sequence: u64) -> bool {
+        let mark = Mark { member: self.member, sequence, proof: 0 };
+        let boot = self.boots.iter().rfind(|&&(found, _)| found < sequence);
+        boot.is_some_and(|&(found, first)| {
+            Boot::new(self.member, found, first).is_exposed_by(mark, self.sequence)
+        })
+    }
+
+    pub(super) fn is_exposed_by(&self, mark: Mark) -> bool {
+        self.has_lost(mark.sequence) && mark.proof == self.sign(mark.sequence)
+    }
+
+    fn sign(&self, sequence: u64) -> u64 {
+        SipHasher24::new_with_key(&self.key).hash(&sequence.to_le_bytes())
+    }
+}

@@ -1,0 +1,262 @@
+//! Every timeline's state as of one position of the journal, in a B-tree on the same disk.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use redb::{BackendError, Database, ReadableDatabase, ReadableTable, TableDefinition};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use silt_base::{Context, Error, ErrorKind, NodeName, Result, TenantId, TimelineId, checksum};
+use silt_consensus::{Fate, Mark};
+
+use super::tables::Timeline;
+use super::{Identity, LogId};
+use crate::disk::{Disk, File, space_error};
+use crate::journal::{Layout, Position};
+
+/// The version of all that is on the disk: the index, the journal and its entries.
+const FORMAT: u32 = 1;
+const NAME: &str = "index";
+const UNFINISHED: &str = "unfinished-index";
+const BALLAST: &str = "ballast";
+const BALLAST_BYTES_MIN: u64 = 1 << 20;
+const CACHE_BYTES: usize = 4 << 20;
+/// A tombstone refuses clients that slept through the deletion. None sleeps this long unnoticed.
+pub(super) const TOMBSTONE_LIFE: Duration = Duration::from_secs(24 * 60 * 60);
+const TOMBSTONES_DROPPED_AT_ONCE: usize = 4096;
+
+type Key = (u128, u128);
+const VERSION: TableDefinition<(), u32> = TableDefinition::new("version");
+const SUMMARY: TableDefinition<(), &[u8]> = TableDefinition::new("summary");
+const TIMELINES: TableDefinition<Key, &[u8]> = TableDefinition::new("timelines");
+/// The timelines that start-up brings into memory.
+const HOLDING: TableDefinition<Key, ()> = TableDefinition::new("holding");
+/// Deleted timelines, by the second at which they were stored.
+const TOMBSTONES: TableDefinition<(u64, u128, u128), ()> = TableDefinition::new("tombstones");
+
+/// What is stored of the disk as a whole.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Summary {
+    pub layout: Layout,
+    pub identity: Identity,
+    /// The state reflects exactly the entries before this.
+    pub position: Position,
+    pub witnessed: BTreeMap<NodeName, Mark>,
+}
+
+pub struct Index {
+    disk: Arc<dyn Disk>,
+    file: Arc<dyn File>,
+    /// Reserves room for a checkpoint on a full disk, since only a checkpoint frees segments.
+    ballast: Arc<dyn File>,
+    /// Empty only after a failure that stops the node.
+    database: RwLock<Option<Database>>,
+}
+
+impl Index {
+    pub fn exists(disk: &dyn Disk) -> Result<bool> {
+        Ok(disk.names()?.iter().any(|name| name == NAME))
+    }
+
+    pub fn create(disk: &Arc<dyn Disk>, summary: &Summary) -> Result<()> {
+        let database = open_database(disk.create(UNFINISHED)?)?;
+        write(&database, summary, &[], Duration::ZERO).map_err(classify)?;
+        drop(database);
+        disk.rename(UNFINISHED, NAME)?;
+        Ok(disk.sync_names()?)
+    }
+
+    /// Checks every page first: a flipped bit that hid a timeline would undo its votes.
+    pub fn open(disk: Arc<dyn Disk>) -> Result<(Self, Summary)> {
+        let (file, ballast) = (disk.open(NAME)?, disk.create(BALLAST)?);
+        let database = Some(open_database(file.clone())?).into();
+        let index = Self { disk, file, ballast, database };
+        index.restore_ballast()?;
+        let (version, summary) = index.read(|reading| {
+            let version = reading.open_table(VERSION)?.get(())?.map(|found| found.value());
+            Ok((version, reading.open_table(SUMMARY)?.get(())?.map(|found| found.value().to_vec())))
+        })?;
+        match version {
+            Some(FORMAT) | None => Ok((index, decode(&summary.unwrap_or_default())?)),
+            Some(other) => Err(Error::invalid(format_args!(
+                "the disk has format {other}, and this version reads only {FORMAT}"
+            ))),
+        }
+    }
+
+    pub fn get(&self, id: LogId) -> Result<Option<Timeline>> {
+        let found = self.read(|reading| {
+            Ok(reading.open_table(TIMELINES)?.get(key(id))?.map(|found| decode(found.value())))
+        });
+        found?.transpose()
+    }
+
+    pub fn holding(&self) -> Result<Vec<(LogId, Timeline)>> {
+        let keys: Vec<Key> = self.read(|reading| {
+            reading.open_table(HOLDING)?.iter()?.map(|row| Ok(row?.0.value())).collect()
+        })?;
+        let load = |(tenant, timeline)| {
+            let id = LogId { tenant: TenantId(tenant), timeline: TimelineId(timeline) };
+            Ok((id, self.get(id)?.ok_or_else(|| Error::damaged("the index lacks a timeline"))?))
+        };
+        keys.into_iter().map(load).collect()
+    }
+
+    /// Stores a checkpoint, all or nothing. `Busy` means that the disk is full.
+    pub fn store(
+        &self,
+        summary: &Summary,
+        timelines: &[(LogId, Timeline)],
+        unix_time: Duration,
+    ) -> Result<()> {
+        let attempt = || {
+            let stored = self.with(|database| write(database, summary, timelines, unix_time));
+            if is_busy(&stored) {
+                self.reopen()?;
+            }
+            stored
+        };
+        let mut stored = attempt();
+        if is_busy(&stored) {
+            self.ballast.resize(0)?;
+            stored = attempt();
+        }
+        stored.and_then(|()| self.restore_ballast())
+    }
+
+    /// After any failed write, the database refuses all work until it is opened again.
+    fn reopen(&self) -> Result<()> {
+        let mut database = self.database.write();
+        *database = None;
+        *database = Some(open_database(self.disk.open(NAME)?).map_err(Error::internal)?);
+        Ok(())
+    }
+
+    /// The database grows by doubling.
+    fn restore_ballast(&self) -> Result<()> {
+        let wanted = 2 * self.file.size()?.max(BALLAST_BYTES_MIN);
+        if self.ballast.size()? >= wanted {
+            return Ok(());
+        }
+        let restored = self.ballast.resize(wanted).map_err(space_error);
+        if is_busy(&restored) { Ok(()) } else { restored }
+    }
+
+    fn read<T>(&self, body: impl Fn(redb::ReadTransaction) -> Result<T, redb::Error>) -> Result<T> {
+        self.with(|database| body(database.begin_read()?))
+    }
+
+    fn with<T>(&self, body: impl FnOnce(&Database) -> Result<T, redb::Error>) -> Result<T> {
+        let database = self.database.read();
+        let database = database.as_ref().ok_or_else(|| Error::internal("the index is closed"))?;
+        guarded(|| body(database))
+    }
+}
+
+fn open_database(file: Arc<dyn File>) -> Result<Database> {
+    guarded(|| {
+        let mut builder = Database::builder();
+        builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
+        Ok(builder.create_with_backend(Backend(file))?)
+    })
+}
+
+fn write(
+    database: &Database,
+    summary: &Summary,
+    changed: &[(LogId, Timeline)],
+    unix_time: Duration,
+) -> Result<(), redb::Error> {
+    let writing = database.begin_write()?;
+    {
+        writing.open_table(VERSION)?.insert((), FORMAT)?;
+        writing.open_table(SUMMARY)?.insert((), &*encode(summary))?;
+        let mut timelines = writing.open_table(TIMELINES)?;
+        let mut holding = writing.open_table(HOLDING)?;
+        let mut tombstones = writing.open_table(TOMBSTONES)?;
+        let expired = ..(unix_time.saturating_sub(TOMBSTONE_LIFE).as_secs(), 0, 0);
+        for row in tombstones.extract_if(expired, |_, ()| true)?.take(TOMBSTONES_DROPPED_AT_ONCE) {
+            let (_, tenant, timeline) = row?.0.value();
+            timelines.remove((tenant, timeline))?;
+            holding.remove((tenant, timeline))?;
+        }
+        for &(id, ref timeline) in changed {
+            timelines.insert(key(id), &*encode(timeline))?;
+            if timeline.is_holding() {
+                holding.insert(key(id), ())?;
+                continue;
+            }
+            holding.remove(key(id))?;
+            if timeline.acceptor.fate() == Fate::Deleted {
+                tombstones.insert((unix_time.as_secs(), id.tenant.0, id.timeline.0), ())?;
+            }
+        }
+    }
+    Ok(writing.commit()?)
+}
+
+fn is_busy(result: &Result<()>) -> bool {
+    result.as_ref().is_err_and(|error| error.kind() == ErrorKind::Busy)
+}
+
+fn key(id: LogId) -> Key {
+    (id.tenant.0, id.timeline.0)
+}
+
+/// Values carry a checksum, because the database checks its own only when it is opened.
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = postcard::to_stdvec(value).expect("state is plain data");
+    bytes.extend(checksum(&bytes).to_le_bytes());
+    bytes
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let intact = bytes.split_last_chunk().filter(|(body, sum)| checksum(body).to_le_bytes() == **sum);
+    let value = intact.and_then(|(body, _)| postcard::from_bytes(body).ok());
+    value.ok_or_else(|| Error::damaged("a row of the index is damaged"))
+}
+
+/// The database may panic on a damaged page.
+fn guarded<T>(body: impl FnOnce() -> Result<T, redb::Error>) -> Result<T> {
+    let result = catch_unwind(AssertUnwindSafe(body)).map(|result| result.map_err(classify));
+    result.unwrap_or_else(|_| Err(Error::damaged("a page makes no sense"))).context("the index")
+}
+
+fn classify(error: redb::Error) -> Error {
+    use io::ErrorKind::{InvalidData, UnexpectedEof};
+    match error {
+        redb::Error::Io(error) if !matches!(error.kind(), InvalidData | UnexpectedEof) => space_error(error),
+        redb::Error::PreviousIo => Error::busy(error),
+        _ => Error::damaged(error),
+    }
+}
+
+#[derive(Debug)]
+struct Backend(Arc<dyn File>);
+
+impl redb::StorageBackend for Backend {
+    fn len(&self) -> Result<u64, BackendError> {
+        Ok(self.0.size()?)
+    }
+
+    fn read(&self, offset: u64, into: &mut [u8]) -> Result<(), BackendError> {
+        Ok(self.0.read(offset, into)?)
+    }
+
+    fn set_len(&self, size: u64) -> Result<(), BackendError> {
+        Ok(self.0.resize(size)?)
+    }
+
+    fn sync_data(&self) -> Result<(), BackendError> {
+        // Whatever the cause, a failed sync must not pass for a mere lack of space.
+        Ok(self.0.sync().map_err(io::Error::other)?)
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), BackendError> {
+        Ok(self.0.write(offset, bytes)?)
+    }
+}

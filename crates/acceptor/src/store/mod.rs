@@ -1,0 +1,206 @@
+//! Every timeline's state and log on one disk. Nothing here starts a thread or opens a socket.
+//!
+//! - The [`Committer`] turns requests into journal entries, and syncs them.
+//! - The [`Tables`] show what is durable. They change only by applying entries that were synced,
+//!   the same way while running as at start-up, so nothing else can ever be served.
+//! - The [`Reclaimer`] copies the tables into the [`Index`], which bounds replay, lets idle
+//!   timelines leave memory, and frees segments.
+
+mod committer;
+mod entry;
+mod extents;
+mod identity;
+mod index;
+mod reading;
+mod reclaimer;
+mod room;
+mod tables;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+pub use committer::{Answer, Committer, Task};
+use entry::Entry;
+pub use identity::Identity;
+use index::{Index, Summary};
+use parking_lot::Mutex;
+pub use reading::Reading;
+pub use reclaimer::Reclaimer;
+pub use room::Space;
+use serde::{Deserialize, Serialize};
+use silt_base::{Error, Incarnation, Lsn, Member, NodeName, Result, TenantId, TimelineId};
+use silt_consensus::{Acceptor, Mark, Reply, Request, Status, Surroundings};
+use tables::{Resident, Tables};
+use tokio::sync::watch;
+
+use crate::disk::Disk;
+use crate::journal::{Journal, Layout, Segments};
+
+/// Names a timeline's log. The tenant is part of the name, so no request can reach another's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogId {
+    pub tenant: TenantId,
+    pub timeline: TimelineId,
+}
+
+/// A timeline that holds log here, or has put some in object storage.
+#[derive(Clone, Debug)]
+pub struct Holding {
+    pub id: LogId,
+    pub start: Lsn,
+    pub status: Status,
+    /// Log below this may be in object storage. Zero if none is.
+    pub offloaded: Lsn,
+    /// How long it has held log without a trim.
+    pub age: Duration,
+}
+
+impl Holding {
+    pub fn bytes(&self) -> u64 {
+        self.status.end.since(self.status.trimmed)
+    }
+}
+
+pub struct Store {
+    me: Member,
+    is_new: bool,
+    limit: u64,
+    opened: Instant,
+    tables: Mutex<Tables>,
+    index: Arc<Index>,
+    segments: Arc<Segments>,
+}
+
+impl Store {
+    /// Recovers what is on `disk`, or starts a new incarnation if it is empty. `Damaged` means
+    /// that the disk has lost something that it may have promised.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        node: NodeName,
+        limit: u64,
+        unix_time: Duration,
+    ) -> Result<(Arc<Self>, Committer, Reclaimer)> {
+        let is_new = !Index::exists(&*disk)?;
+        if is_new {
+            create(&disk, node, limit)?;
+        }
+        let (index, summary) = Index::open(disk.clone())?;
+        let me = summary.identity.member();
+        if me.node != node {
+            return Err(Error::invalid(format_args!("this disk belongs to {}", me.node)));
+        }
+        let (index, segments) = (Arc::new(index), Arc::new(Segments::open(disk, summary.layout)?));
+        let (opened, checkpoint) = (Instant::now(), summary.position);
+        let mut tables = Tables::load(index.clone(), summary, opened)?;
+        let journal = Journal::open(segments.clone(), checkpoint, |span, bytes| {
+            tables.apply(Entry::decode(bytes)?, span, opened)
+        })?;
+        let store = Arc::new(Self { me, is_new, limit, opened, tables: tables.into(), index, segments });
+        let committer = Committer::start(store.clone(), journal, unix_time)?;
+        Ok((store.clone(), committer, Reclaimer::new(store, unix_time)))
+    }
+
+    pub fn member(&self) -> Member {
+        self.me
+    }
+
+    /// Whether the incarnation began with this process, so that it has no past to have lost.
+    pub fn is_new(&self) -> bool {
+        self.is_new
+    }
+
+    /// Evidence of how far this disk has come, for others to keep.
+    pub fn mark(&self) -> Mark {
+        self.tables.lock().summary.identity.mark()
+    }
+
+    /// Whether this disk once reached `sequence` and no longer holds it.
+    pub fn has_lost(&self, sequence: u64) -> bool {
+        self.tables.lock().summary.identity.has_lost(sequence)
+    }
+
+    /// Whether `mark` is genuine and shows that this disk is an old copy.
+    pub fn is_exposed_by(&self, mark: Mark) -> bool {
+        mark.member == self.me && self.tables.lock().summary.identity.is_exposed_by(mark)
+    }
+
+    /// The highest mark of a peer that clients have shown.
+    pub fn witnessed(&self, peer: Member) -> Option<Mark> {
+        self.tables.lock().summary.witnessed.get(&peer.node).copied().filter(|mark| mark.member == peer)
+    }
+
+    pub fn space(&self) -> Space {
+        let (used, is_disk_full) = (self.segments.bytes_in_use(), self.segments.is_disk_full());
+        Space { limit: self.limit, used, is_disk_full }
+    }
+
+    pub fn timelines_in_memory(&self) -> usize {
+        self.tables.lock().residents().count()
+    }
+
+    /// Answers a request that changes nothing, without waiting for the committer.
+    pub fn poll(&self, id: LogId, request: Request, now: Instant) -> Result<Option<Reply>> {
+        let (mut acceptor, surroundings) = self.copy_of(id, now)?;
+        let step = acceptor.handle(request, &surroundings);
+        assert!(step.records.is_empty(), "a poll changes nothing");
+        Ok(step.reply.map(|reply| stamped(reply, self.mark())))
+    }
+
+    /// A timeline's durable state.
+    #[cfg(test)]
+    pub fn status(&self, id: LogId, now: Instant) -> Result<Status> {
+        let (acceptor, surroundings) = self.copy_of(id, now)?;
+        Ok(acceptor.status(&surroundings))
+    }
+
+    /// Announces each change of a timeline, which stays in memory while it is watched.
+    pub fn watch(&self, id: LogId, now: Instant) -> Result<watch::Receiver<()>> {
+        Ok(self.tables.lock().resident(id, now)?.changes.subscribe())
+    }
+
+    pub fn holdings(&self, now: Instant) -> Vec<Holding> {
+        let (space, tables) = (self.space(), self.tables.lock());
+        let holding = |(&id, resident): (&LogId, &Resident)| {
+            let timeline = &resident.timeline;
+            timeline.is_holding().then(|| {
+                let surroundings = self.surroundings(resident, space, tables.held_by(id.tenant), now);
+                Holding {
+                    id,
+                    start: timeline.acceptor.start(),
+                    status: timeline.acceptor.status(&surroundings),
+                    offloaded: timeline.offloaded,
+                    age: now.saturating_duration_since(resident.holding_since),
+                }
+            })
+        };
+        tables.residents().filter_map(holding).collect()
+    }
+
+    fn copy_of(&self, id: LogId, now: Instant) -> Result<(Acceptor, Surroundings)> {
+        let (space, mut tables) = (self.space(), self.tables.lock());
+        let held = tables.held_by(id.tenant);
+        let resident = tables.resident(id, now)?;
+        Ok((resident.timeline.acceptor.clone(), self.surroundings(resident, space, held, now)))
+    }
+
+    fn surroundings(&self, resident: &Resident, space: Space, held: u64, now: Instant) -> Surroundings {
+        let silence = now.saturating_duration_since(resident.heard_writer.unwrap_or(self.opened));
+        Surroundings { me: self.me, silence, room: space.room_for(held) }
+    }
+}
+
+/// The index is named last, so a disk that has one has a journal too.
+fn create(disk: &Arc<dyn Disk>, node: NodeName, limit: u64) -> Result<()> {
+    let layout = Layout { secret: rand::random(), segment_bytes: room::segment_bytes(limit) };
+    let identity = Identity::new(Member { node, incarnation: Incarnation::generate() });
+    Segments::create(disk.clone(), layout)?;
+    let summary =
+        Summary { layout, identity, position: Default::default(), witnessed: Default::default() };
+    Index::create(disk, &summary)
+}
+
+fn stamped(reply: Reply, mark: Mark) -> Reply {
+    Reply { sequence: mark.sequence, proof: mark.proof, ..reply }
+}

@@ -1,0 +1,168 @@
+//! The durable state of the timelines that are in memory.
+
+use std::collections::hash_map::Entry as Slot;
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use silt_base::{Lsn, Result, TenantId};
+use silt_consensus::{Acceptor, Mark, Record, WRITER_SILENCE};
+use tokio::sync::watch;
+
+use super::LogId;
+use super::entry::Entry;
+use super::extents::{Extent, Extents};
+use super::index::{Index, Summary};
+use crate::journal::Span;
+
+/// A timeline that holds nothing leaves memory after this long. When its writer was last heard is
+/// then forgotten, so the writer must count as silent by then.
+pub(super) const IDLE_AFTER: Duration = WRITER_SILENCE.saturating_mul(2);
+/// Clients name the peers, so the list needs a limit.
+const PEERS_WITNESSED_MAX: usize = 4096;
+
+/// All that is stored of one timeline. `extents` cover exactly `acceptor.held()`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Timeline {
+    pub acceptor: Acceptor,
+    pub extents: Extents,
+    /// Log below this may be in object storage. Zero if none is.
+    pub offloaded: Lsn,
+}
+
+impl Timeline {
+    /// Whether someone must still see to its log. Such a timeline stays in memory.
+    pub fn is_holding(&self) -> bool {
+        !self.extents.is_empty() || self.offloaded > Lsn::ZERO
+    }
+
+    fn held_bytes(&self) -> u64 {
+        let held = self.acceptor.held();
+        held.end.since(held.start)
+    }
+}
+
+pub struct Resident {
+    pub timeline: Timeline,
+    pub heard_writer: Option<Instant>,
+    pub holding_since: Instant,
+    pub changes: watch::Sender<()>,
+    used: Instant,
+}
+
+impl Resident {
+    fn new(timeline: Timeline, now: Instant) -> Box<Self> {
+        let changes = watch::Sender::new(());
+        Box::new(Self { timeline, heard_writer: None, holding_since: now, changes, used: now })
+    }
+}
+
+/// A timeline that is not resident is in the index as it now is, or has never been heard of.
+pub struct Tables {
+    pub summary: Summary,
+    /// The timelines that differ from the index.
+    pub changed: BTreeSet<LogId>,
+    residents: HashMap<LogId, Box<Resident>>,
+    held_by_tenant: HashMap<TenantId, u64>,
+    index: Arc<Index>,
+}
+
+impl Tables {
+    pub fn load(index: Arc<Index>, summary: Summary, now: Instant) -> Result<Self> {
+        let (mut residents, mut held_by_tenant) = (HashMap::new(), HashMap::new());
+        for (id, timeline) in index.holding()? {
+            *held_by_tenant.entry(id.tenant).or_default() += timeline.held_bytes();
+            residents.insert(id, Resident::new(timeline, now));
+        }
+        Ok(Self { summary, changed: BTreeSet::new(), residents, held_by_tenant, index })
+    }
+
+    pub fn residents(&self) -> impl Iterator<Item = (&LogId, &Resident)> {
+        self.residents.iter().map(|(id, resident)| (id, &**resident))
+    }
+
+    pub fn held_by(&self, tenant: TenantId) -> u64 {
+        self.held_by_tenant.get(&tenant).copied().unwrap_or(0)
+    }
+
+    /// A timeline, brought into memory if need be.
+    pub fn resident(&mut self, id: LogId, now: Instant) -> Result<&mut Resident> {
+        let resident = match self.residents.entry(id) {
+            Slot::Occupied(slot) => slot.into_mut(),
+            Slot::Vacant(slot) => slot.insert(Resident::new(self.index.get(id)?.unwrap_or_default(), now)),
+        };
+        resident.used = now;
+        Ok(resident)
+    }
+
+    /// Takes in one entry, which lies at `span` in the journal.
+    pub fn apply(&mut self, entry: Entry, span: Span, now: Instant) -> Result<()> {
+        match entry {
+            Entry::Boot { first_sequence } => self.summary.identity.note_boot(first_sequence),
+            Entry::Witness(mark) => drop(self.witness(mark)),
+            Entry::Record { id, record, .. } => self.apply_record(id, &record, span, now)?,
+            Entry::Rewrite { id, start, bytes } => {
+                let log = start..start + bytes.len() as u64;
+                self.change(id, now)?.timeline.extents.replace(Extent { log, span });
+            }
+            Entry::Offloaded { id, position } => self.change(id, now)?.timeline.offloaded = position,
+        }
+        Ok(())
+    }
+
+    /// Keeps the newest mark of each node. Sequences follow the clock, so they order incarnations.
+    /// Returns whether `mark` was news.
+    pub fn witness(&mut self, mark: Mark) -> bool {
+        let witnessed = &mut self.summary.witnessed;
+        let is_news = match witnessed.get(&mark.member.node) {
+            Some(known) => known.sequence < mark.sequence,
+            None => witnessed.len() < PEERS_WITNESSED_MAX,
+        };
+        if is_news {
+            witnessed.insert(mark.member.node, mark);
+        }
+        is_news
+    }
+
+    /// Drops idle timelines. No checkpoint may be under way, as the index must be up to date.
+    pub fn evict(&mut self, now: Instant) {
+        self.residents.retain(|id, resident| {
+            now.saturating_duration_since(resident.used) < IDLE_AFTER
+                || resident.timeline.is_holding()
+                || resident.changes.receiver_count() > 0
+                || self.changed.contains(id)
+        });
+        self.residents.shrink_to(2 * self.residents.len());
+        self.held_by_tenant.retain(|_, held| *held > 0);
+        self.held_by_tenant.shrink_to(2 * self.held_by_tenant.len());
+    }
+
+    fn change(&mut self, id: LogId, now: Instant) -> Result<&mut Resident> {
+        self.resident(id, now)?;
+        self.changed.insert(id);
+        self.resident(id, now)
+    }
+
+    fn apply_record(&mut self, id: LogId, record: &Record, span: Span, now: Instant) -> Result<()> {
+        let Resident { timeline, holding_since, changes, .. } = self.change(id, now)?;
+        let before = timeline.held_bytes();
+        if !timeline.is_holding() || matches!(record, Record::Trim { .. }) {
+            *holding_since = now;
+        }
+        timeline.acceptor.apply(record);
+        match *record {
+            Record::Append { start, end, .. } => timeline.extents.append(Extent { log: start..end, span }),
+            _ => timeline.extents.keep(timeline.acceptor.held()),
+        }
+        changes.send_replace(());
+
+        let after = timeline.held_bytes();
+        let held = self.held_by_tenant.entry(id.tenant).or_default();
+        *held = *held + after - before;
+        if record.needs_sync() {
+            self.summary.identity.note_promise();
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,43 @@
+//! Old copies of the disk.
+
+use super::*;
+
+#[test]
+fn an_old_copy_is_exposed_however_much_it_does_afterwards() {
+    let (mut bench, id) = (Bench::new(), log_id(0));
+    bench.elect(id, START).unwrap();
+    let (copy, held) = (bench.disk.snapshot(), bench.store.mark());
+    bench.append(id, 10).unwrap();
+    let lost = bench.store.mark();
+    let lost_after_restart = bench.restart().store.mark();
+
+    let mut old = Bench::open(copy, Duration::from_secs(60)).unwrap();
+    for _ in 0..3 {
+        assert!(old.store.is_exposed_by(lost) && old.store.is_exposed_by(lost_after_restart));
+        assert!(!old.store.is_exposed_by(held) && !old.store.is_exposed_by(old.store.mark()));
+        (0..10).for_each(|_| drop(old.append(id, 10).unwrap()));
+        old.wait(CHECKPOINT_WAIT).unwrap();
+        old = old.restart();
+    }
+}
+
+#[test]
+fn a_forged_mark_exposes_nothing() {
+    let bench = Bench::new();
+    let mark = bench.store.mark();
+    for sequence in [1, mark.sequence + 1, u64::MAX] {
+        assert!(bench.store.has_lost(sequence));
+        assert!(!bench.store.is_exposed_by(Mark { sequence, ..mark }));
+    }
+}
+
+#[test]
+fn the_marks_of_peers_survive_a_crash() {
+    let mut bench = Bench::new();
+    let peer = Member { node: "acceptor-2".parse().unwrap(), incarnation: Incarnation(7) };
+    let mark = Mark { member: peer, sequence: 99, proof: 5 };
+    let request = Request { marks: vec![mark], ..bench.request(Action::Configure) };
+    bench.perform(log_id(0), Task::Request(request)).unwrap();
+    bench.committer.commit(Vec::new(), bench.committer.deadline().unwrap()).unwrap();
+    assert_eq!(bench.lose_power().store.witnessed(peer), Some(mark));
+}

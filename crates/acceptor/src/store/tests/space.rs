@@ -1,0 +1,118 @@
+//! What the store costs in disk, memory and I/O.
+
+use silt_base::ErrorKind;
+use silt_consensus::{Fate, Room};
+
+use super::*;
+
+#[test]
+fn quiet_timelines_pin_no_segments() {
+    let (mut bench, busy, quiet) = (Bench::new(), log_id(0), log_id(1));
+    bench.elect(busy, START).unwrap();
+    bench.elect(quiet, START).unwrap();
+    for _ in 0..400 {
+        bench.append(quiet, 10).unwrap();
+        bench.append(busy, 10_000).unwrap();
+        bench.trim_all(busy);
+        bench.wait(Duration::from_millis(50)).unwrap();
+        assert!(bench.store.space().used < LIMIT / 4);
+    }
+    assert_eq!(bench.lose_power().log(quiet).unwrap(), log_of(Term(1), START, 4000));
+}
+
+#[test]
+fn a_reading_outlives_the_trim_and_reuse_of_its_segment() {
+    let (mut bench, id) = (Bench::new(), log_id(0));
+    bench.elect(id, START).unwrap();
+    bench.append(id, 5000).unwrap();
+    let reading = bench.locate(id, START, usize::MAX);
+    for _ in 0..20 {
+        bench.append(id, 10_000).unwrap();
+        bench.trim_all(id);
+        bench.wait(CHECKPOINT_WAIT).unwrap();
+    }
+    assert_eq!(reading.read().unwrap(), log_of(Term(1), START, 5000));
+}
+
+#[test]
+fn idle_timelines_and_tombstones_cost_no_memory_and_no_io() {
+    let mut bench = Bench::new();
+    for id in (0..100).map(log_id) {
+        bench.elect(id, START).unwrap();
+        bench.append(id, 100).unwrap();
+        bench.trim_all(id);
+    }
+    bench.ask(log_id(0), Action::Delete).unwrap();
+    (0..3).for_each(|_| bench.wait(tables::IDLE_AFTER).unwrap());
+    assert_eq!(bench.store.timelines_in_memory(), 0);
+    bench.disk.die_after(0);
+    bench.wait(Duration::from_secs(3600)).unwrap();
+
+    let mut bench = bench.restart();
+    assert_eq!(bench.store.timelines_in_memory(), 0);
+    assert_eq!(bench.status(log_id(0)).fate, Fate::Deleted);
+    let stale_vote = Action::Vote { term: Term(1), intent: Intent::Write };
+    assert_eq!(bench.ask(log_id(1), stale_vote).unwrap().outcome, Outcome::Refused);
+
+    bench.wait(2 * index::TOMBSTONE_LIFE).unwrap();
+    let bench = bench.restart();
+    assert!(bench.status(log_id(0)).membership.members.is_empty());
+    assert_eq!(bench.status(log_id(1)).end, START + 100);
+}
+
+#[test]
+fn at_the_limit_the_heaviest_tenant_is_slowed_then_refused_and_others_go_on() {
+    let (mut bench, heavy, light) = (Bench::new(), log_id(0), log_id(1));
+    bench.elect(heavy, START).unwrap();
+    let mut was_slowed = false;
+    while bench.status(heavy).room != Room::Full {
+        was_slowed |= matches!(bench.append(heavy, 2000).unwrap().status.room, Room::Low { .. });
+    }
+    assert!(was_slowed && bench.store.space().used < LIMIT);
+    assert_eq!(bench.append(heavy, 10).unwrap().outcome, Outcome::Refused);
+
+    bench.elect(light, START).unwrap();
+    let reply = bench.append(light, 2000).unwrap();
+    assert_eq!((reply.outcome, reply.status.room), (Outcome::Done, Room::Plenty));
+    bench.elect(heavy, bench.status(heavy).end).unwrap();
+
+    bench.trim_all(heavy);
+    bench.wait(CHECKPOINT_WAIT).unwrap();
+    assert_eq!(bench.append(heavy, 10).unwrap().status.room, Room::Plenty);
+}
+
+#[test]
+fn a_really_full_disk_loses_nothing_and_recovers_by_trimming() {
+    let (mut bench, id) = (Bench::new(), log_id(0));
+    bench.elect(id, START).unwrap();
+    (0..50).for_each(|_| drop(bench.append(id, 3000).unwrap()));
+    bench.wait(CHECKPOINT_WAIT).unwrap();
+    bench.disk.set_full(true);
+    let size = bench.disk.bytes_used();
+    while bench.append(id, 3000).unwrap().outcome == Outcome::Done {
+        bench.wait(CHECKPOINT_WAIT).unwrap();
+    }
+    let end = bench.status(id).end;
+    bench.elect(id, end).expect("votes live on the spare segments");
+
+    let mut bench = bench.lose_power();
+    assert_eq!(bench.log(id).unwrap(), log_of(Term(1), START, end.since(START) as usize));
+    bench.trim_all(id);
+    bench.wait(CHECKPOINT_WAIT).unwrap();
+    assert_eq!(bench.append(id, 3000).unwrap().outcome, Outcome::Done);
+    assert!(bench.disk.bytes_used() < size);
+}
+
+#[test]
+fn a_checkpoint_that_finds_no_room_is_made_later() {
+    let mut bench = Bench::new();
+    for number in 0..30_000 { bench.elect(log_id(number), START).unwrap(); }
+    bench.disk.set_full(true);
+    assert_eq!(bench.reclaimer.checkpoint(bench.now).unwrap_err().kind(), ErrorKind::Busy);
+    bench.wait(2 * tables::IDLE_AFTER).unwrap();
+    assert_eq!(bench.status(log_id(99_999)).promised, Term(0));
+    bench.disk.set_full(false);
+    bench.wait(CHECKPOINT_WAIT).unwrap();
+    let bench = bench.lose_power();
+    assert!((0..30_000).all(|number| bench.status(log_id(number)).follows(Term(1))));
+}
