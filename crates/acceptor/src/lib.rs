@@ -60,7 +60,8 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
 
 /// Serves from what is on the disk now. `Damaged` means that it must not be used again.
 async fn live(node: &Node, options: &Options, server: &Server) -> Result<()> {
-    let (path, name, limit) = (node.dir().join(STORE_DIRECTORY), node.name(), options.log_disk_limit);
+    let (path, name, limit) =
+        (node.dir().join(STORE_DIRECTORY), node.name(), options.log_disk_limit);
     let engine = blocking(move || {
         let disk = Arc::new(Directory::open(&path).context(path.display())?);
         let unix_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
@@ -112,6 +113,8 @@ fn replace_directory(from: &Path, to: &Path) -> std::io::Result<()> {
     std::fs::rename(from, to)
 }
 
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
     spawn_blocking(work).await.map_err(Error::internal)?
 }

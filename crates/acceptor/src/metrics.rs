@@ -22,7 +22,10 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
     let gauge = |name, help| register(name, help, Gauge::default());
     Metrics {
         sync_seconds: histogram("acceptor_sync_seconds", "Time to write and sync one batch"),
-        queue_seconds: histogram("acceptor_queue_seconds", "Time that a request waits for its batch"),
+        queue_seconds: histogram(
+            "acceptor_queue_seconds",
+            "Time that a request waits for its batch",
+        ),
         journal_bytes: counter("acceptor_journal_bytes", "Bytes written to the journal"),
         offloaded_bytes: counter("acceptor_offloaded_bytes", "Log copied to object storage"),
         repaired_bytes: counter("acceptor_repaired_bytes", "Damaged log replaced from peers"),

@@ -52,8 +52,10 @@ impl Duties {
 
 async fn catch_up(acceptors: &Acceptors, holding: Holding) -> Option<(LogId, Sighting)> {
     let Holding { id, start, ref status, .. } = holding;
-    let timeline = TimelineSpec { id: id.timeline, start, membership: Some((*status.membership).clone()) };
+    let timeline =
+        TimelineSpec { id: id.timeline, start, membership: Some((*status.membership).clone()) };
     let result = acceptors.log(id.tenant, &timeline).with_patience(PATIENCE).catch_up().await;
-    let is_level = result.inspect_err(|error| tracing::debug!(%error, %id.timeline, "cannot catch up"));
+    let is_level =
+        result.inspect_err(|error| tracing::debug!(%error, %id.timeline, "cannot catch up"));
     is_level.ok()?.then(|| (id, sighting(&holding)))
 }

@@ -27,7 +27,8 @@ impl Duties {
         }
         let began = Instant::now();
         loop {
-            let (catalog_agrees, a_peer_agrees) = tokio::try_join!(self.mark_catalog(0), self.ask_peers())?;
+            let (catalog_agrees, a_peer_agrees) =
+                tokio::try_join!(self.mark_catalog(0), self.ask_peers())?;
             if catalog_agrees {
                 return Ok(());
             }
@@ -69,10 +70,16 @@ impl Duties {
 
     /// Raises the catalog's mark to `sequence`, and says whether a controller answered.
     async fn mark_catalog(&self, sequence: u64) -> Result<bool> {
-        match self.node.control().with_timeout(CATALOG_TIMEOUT).mark_disk(self.me(), DiskMark { boots: 0, sequence }).await {
-            Ok(known) if self.engine.store.has_lost(known.sequence) => {
-                Err(Error::damaged("the catalog has seen this disk further on, so it is an old copy"))
-            }
+        match self
+            .node
+            .control()
+            .with_timeout(CATALOG_TIMEOUT)
+            .mark_disk(self.me(), DiskMark { boots: 0, sequence })
+            .await
+        {
+            Ok(known) if self.engine.store.has_lost(known.sequence) => Err(Error::damaged(
+                "the catalog has seen this disk further on, so it is an old copy",
+            )),
             answer => Ok(answer.is_ok()),
         }
     }
@@ -80,13 +87,21 @@ impl Duties {
     /// Says whether any peer answered.
     async fn ask_peers(&self) -> Result<bool> {
         let (dialer, me) = (self.node.dialer(), self.me());
-        let peers = dialer.directory().nodes_of(Role::Acceptor).into_iter().filter(|&peer| peer != me.node);
-        let ask = async |peer| match log::Client::new(dialer, peer).with_timeout(PEER_TIMEOUT).mark_of(me).await {
-            Ok(Some(mark)) if self.engine.store.is_exposed_by(mark) => {
-                Err(Error::damaged(format_args!("{peer} has seen this disk further on, so it is an old copy")))
-            }
+        let peers =
+            dialer.directory().nodes_of(Role::Acceptor).into_iter().filter(|&peer| peer != me.node);
+        let ask = async |peer| match log::Client::new(dialer, peer)
+            .with_timeout(PEER_TIMEOUT)
+            .mark_of(me)
+            .await
+        {
+            Ok(Some(mark)) if self.engine.store.is_exposed_by(mark) => Err(Error::damaged(
+                format_args!("{peer} has seen this disk further on, so it is an old copy"),
+            )),
             answer => Ok(answer.is_ok()),
         };
-        join_all(peers.map(ask)).await.into_iter().try_fold(false, |any, answered| Ok(answered? || any))
+        join_all(peers.map(ask))
+            .await
+            .into_iter()
+            .try_fold(false, |any, answered| Ok(answered? || any))
     }
 }

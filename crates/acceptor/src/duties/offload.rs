@@ -32,8 +32,12 @@ impl Duties {
                 sleep(TICK).await;
                 continue;
             }
-            let round = stream::iter(chosen).map(Ok).try_for_each_concurrent(TIMELINES_AT_ONCE, |holding| self.offload(holding));
-            let result = timeout(ROUND_TIMEOUT, round).await.unwrap_or_else(|elapsed| Err(Error::unavailable(elapsed)));
+            let round = stream::iter(chosen)
+                .map(Ok)
+                .try_for_each_concurrent(TIMELINES_AT_ONCE, |holding| self.offload(holding));
+            let result = timeout(ROUND_TIMEOUT, round)
+                .await
+                .unwrap_or_else(|elapsed| Err(Error::unavailable(elapsed)));
             if let Err(error) = &result {
                 if !is_failing {
                     tracing::warn!(%error, "cannot move log to object storage; writers may be slowed");
@@ -59,7 +63,8 @@ impl Duties {
         holdings.retain(|holding| {
             let rank = u64::from(self.rank(&holding.status.membership).min(2));
             let start = START_PERCENT + rank * STEP_PERCENT;
-            let is_over = space.percent_used() >= start && 200 * u128::from(held) > u128::from(start) * u128::from(space.limit);
+            let is_over = space.percent_used() >= start
+                && 200 * u128::from(held) > u128::from(start) * u128::from(space.limit);
             let is_chosen = committed(holding) > 0 && (is_over || is_cramped);
             held -= if is_chosen { committed(holding) } else { 0 };
             is_chosen
@@ -74,7 +79,10 @@ impl Duties {
             archived = archive::reach(&self.objects, id.tenant, id.timeline, archived).await?;
             let readings = self.next_objects(id, archived, status.commit)?;
             let end = readings.last().map(|last| last.range().end);
-            futures::future::try_join_all(readings.into_iter().map(|reading| self.upload(id, reading))).await?;
+            futures::future::try_join_all(
+                readings.into_iter().map(|reading| self.upload(id, reading)),
+            )
+            .await?;
             archived = end.unwrap_or(archived);
             if archived > status.trimmed {
                 self.engine.perform(vec![(id, Task::Offload(archived))]).await?;
@@ -89,7 +97,10 @@ impl Duties {
     fn next_objects(&self, id: LogId, mut from: Lsn, to: Lsn) -> Result<Vec<Reading>> {
         let mut readings = Vec::new();
         while readings.len() < OBJECTS_AT_ONCE {
-            let located = self.engine.store.locate(id, OBJECT_BYTES, Instant::now(), |status| from..to.min(status.commit));
+            let located = self
+                .engine
+                .store
+                .locate(id, OBJECT_BYTES, Instant::now(), |status| from..to.min(status.commit));
             let (_, reading) = self.engine.check(located)?;
             if reading.is_empty() {
                 break;

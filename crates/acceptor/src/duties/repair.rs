@@ -54,8 +54,10 @@ impl Duties {
     async fn scrub(&self, holding: &Holding) -> Result<Finding> {
         let (mut from, mut worst) = (holding.status.trimmed, Finding::Sound);
         loop {
-            let rest = |status: &silt_consensus::Status| from.max(status.trimmed)..holding.status.end;
-            let (status, reading) = self.engine.store.locate(holding.id, BATCH_BYTES, Instant::now(), rest)?;
+            let rest =
+                |status: &silt_consensus::Status| from.max(status.trimmed)..holding.status.end;
+            let (status, reading) =
+                self.engine.store.locate(holding.id, BATCH_BYTES, Instant::now(), rest)?;
             if reading.is_empty() {
                 return Ok(worst);
             }
@@ -87,7 +89,12 @@ impl Duties {
     }
 
     /// Committed log is the same on every member. Other log is the same within one term.
-    async fn cure_from(&self, peer: Member, holding: &Holding, damaged: &Range<Lsn>) -> Result<Option<Task>> {
+    async fn cure_from(
+        &self,
+        peer: Member,
+        holding: &Holding,
+        damaged: &Range<Lsn>,
+    ) -> Result<Option<Task>> {
         let Holding { id, start, ref status, .. } = *holding;
         let (term, from) = (status.history.term(), damaged.start);
         let client = log::Client::new(self.node.dialer(), peer.node).with_timeout(PEER_TIMEOUT);
@@ -105,8 +112,17 @@ impl Duties {
             }
         }
         let (membership, action) = (status.membership.clone(), Action::Fetch { term, from });
-        let request = Request { id: 0, to: peer, start, membership, marks: Vec::new(), from_writer: false, action };
-        let reply = client.step(Envelope { tenant: id.tenant, timeline: id.timeline, request }).await?;
+        let request = Request {
+            id: 0,
+            to: peer,
+            start,
+            membership,
+            marks: Vec::new(),
+            from_writer: false,
+            action,
+        };
+        let reply =
+            client.step(Envelope { tenant: id.tenant, timeline: id.timeline, request }).await?;
         Ok(match reply.map(|reply| reply.outcome) {
             Some(Outcome::Fetched { bytes, .. }) => rewrite(bytes, damaged.end),
             _ => None,

@@ -69,14 +69,15 @@ impl Duties {
     }
 
     async fn report(&self, batch: &[(Holding, bool)]) -> Result<()> {
-        let report = |&(Holding { id, ref status, .. }, wants_upload): &(Holding, bool)| LogReport {
-            tenant: id.tenant,
-            timeline: id.timeline,
-            trimmed: status.trimmed,
-            committed: status.commit,
-            flushed: status.end,
-            wants_upload,
-        };
+        let report =
+            |&(Holding { id, ref status, .. }, wants_upload): &(Holding, bool)| LogReport {
+                tenant: id.tenant,
+                timeline: id.timeline,
+                trimmed: status.trimmed,
+                committed: status.commit,
+                flushed: status.end,
+                wants_upload,
+            };
         let control = self.node.control().with_timeout(CALL_TIMEOUT);
         let advice = control.report_logs(self.me(), batch.iter().map(report).collect()).await?;
         let tasks = batch.iter().zip(advice).flat_map(|((holding, _), advice)| {
@@ -89,11 +90,23 @@ impl Duties {
         let Holding { start, ref status, offloaded, .. } = *holding;
         let request = |membership: Arc<Membership>, action| {
             let (to, marks) = (self.me(), Vec::new());
-            Task::Request(Request { id: 0, to, start, membership, marks, from_writer: false, action })
+            Task::Request(Request {
+                id: 0,
+                to,
+                start,
+                membership,
+                marks,
+                from_writer: false,
+                action,
+            })
         };
-        let forget = |needless: bool| (needless && offloaded > Lsn::ZERO).then_some(Task::ForgetOffloaded(offloaded));
+        let forget = |needless: bool| {
+            (needless && offloaded > Lsn::ZERO).then_some(Task::ForgetOffloaded(offloaded))
+        };
         match advice {
-            LogAdvice::Discard => [Some(request(status.membership.clone(), Action::Delete)), forget(true), None],
+            LogAdvice::Discard => {
+                [Some(request(status.membership.clone(), Action::Delete)), forget(true), None]
+            }
             LogAdvice::Keep { uploaded, membership } => {
                 let is_newer = membership.generation > status.membership.generation;
                 let configure = is_newer.then(|| request(membership.into(), Action::Configure));
@@ -104,13 +117,18 @@ impl Duties {
     }
 
     fn publish_figures(&self, log_bytes: u64) {
-        let (space, timelines) = (self.engine.store.space(), self.engine.store.timelines_in_memory() as u64);
+        let (space, timelines) =
+            (self.engine.store.space(), self.engine.store.timelines_in_memory() as u64);
         METRICS.disk_bytes.set(space.used as i64);
         METRICS.log_bytes.set(log_bytes as i64);
         METRICS.timelines.set(timelines as i64);
         self.node.update_status(|status| {
             status.load = timelines;
-            let figures = [("disk_bytes", space.used), ("disk_limit_bytes", space.limit), ("log_bytes", log_bytes)];
+            let figures = [
+                ("disk_bytes", space.used),
+                ("disk_limit_bytes", space.limit),
+                ("log_bytes", log_bytes),
+            ];
             status.figures = figures.map(|(name, figure)| (name.to_owned(), figure)).into();
         });
     }

@@ -50,10 +50,24 @@ pub struct Engine {
 }
 
 impl Engine {
-    pub fn start(store: Arc<Store>, committer: Committer, reclaimer: Reclaimer) -> Result<Arc<Self>> {
+    pub fn start(
+        store: Arc<Store>,
+        committer: Committer,
+        reclaimer: Reclaimer,
+    ) -> Result<Arc<Self>> {
         let slow_reads = Semaphore::new(SLOW_READS_MAX);
         let (progress, damage_seen, halted, queue, has_work, failure, threads) = Default::default();
-        let engine = Arc::new(Self { store, progress, damage_seen, halted, queue, has_work, failure, slow_reads, threads });
+        let engine = Arc::new(Self {
+            store,
+            progress,
+            damage_seen,
+            halted,
+            queue,
+            has_work,
+            failure,
+            slow_reads,
+            threads,
+        });
         engine.spawn("committer", move |engine| engine.commit_until_halted(committer))?;
         engine.spawn("reclaimer", move |engine| engine.reclaim_until_halted(reclaimer))?;
         Ok(engine)
@@ -61,7 +75,12 @@ impl Engine {
 
     /// Queues `task`. `done` runs on the committer's thread, so it must not block. If the engine
     /// halts first, it is dropped.
-    pub fn submit(&self, id: LogId, task: Task, done: impl FnOnce(Result<Answer>) + Send + 'static) {
+    pub fn submit(
+        &self,
+        id: LogId,
+        task: Task,
+        done: impl FnOnce(Result<Answer>) + Send + 'static,
+    ) {
         let bytes = JOB_BYTES + task.log_bytes();
         let job = Job { task, queued: Instant::now(), done: Box::new(done) };
         let mut queue = self.queue.lock();
@@ -77,7 +96,9 @@ impl Engine {
         let perform = |(id, task)| {
             let (done, result) = oneshot::channel();
             self.submit(id, task, |answer| drop(done.send(answer.map(drop))));
-            async { result.await.unwrap_or_else(|_| Err(Error::unavailable("the acceptor stopped"))) }
+            async {
+                result.await.unwrap_or_else(|_| Err(Error::unavailable("the acceptor stopped")))
+            }
         };
         try_join_all(tasks.into_iter().map(perform)).await.map(drop)
     }
@@ -160,7 +181,9 @@ impl Engine {
             }
             match committer.commit(tasks, now) {
                 Ok(_) if self.halted.is_cancelled() => break,
-                Ok(answers) => waiting.into_iter().zip(answers).for_each(|(done, answer)| done(Ok(answer))),
+                Ok(answers) => {
+                    waiting.into_iter().zip(answers).for_each(|(done, answer)| done(Ok(answer)))
+                }
                 Err(error) if error.kind() == ErrorKind::Busy => {
                     waiting.into_iter().for_each(|done| done(Err(error.clone())));
                 }
@@ -178,7 +201,9 @@ impl Engine {
         let mut queue = self.queue.lock();
         while queue.is_empty() && !self.halted.is_cancelled() {
             match deadline {
-                Some(deadline) if self.has_work.wait_until(&mut queue, deadline).timed_out() => break,
+                Some(deadline) if self.has_work.wait_until(&mut queue, deadline).timed_out() => {
+                    break;
+                }
                 Some(_) => {}
                 None => self.has_work.wait(&mut queue),
             }

@@ -16,7 +16,8 @@ pub(super) fn replay(
     segments.file(first.segment)?;
     for segment in segments.numbers().into_iter().filter(|&number| number >= first.segment) {
         let bytes = segments.read_whole(segment)?;
-        let mut address = if segment == first.segment { first } else { Address { segment, offset: 0 } };
+        let mut address =
+            if segment == first.segment { first } else { Address { segment, offset: 0 } };
         while let Some(batch) = whole_batch(&bytes, secret, address, end.sequence) {
             for entry in entries(batch, address) {
                 let (span, entry) = entry?;
@@ -25,7 +26,8 @@ pub(super) fn replay(
             address.offset += batch.len() as u32;
             end = Position { address, sequence: end.sequence + 1 };
         }
-        let later = headers_from(&bytes, secret, address).any(|found| found.sequence > end.sequence);
+        let later =
+            headers_from(&bytes, secret, address).any(|found| found.sequence > end.sequence);
         if later && !planted::is_on("damage-passes-for-a-torn-tail") {
             return Err(Error::damaged(format_args!(
                 "batch {} of the journal was synced but cannot be read at {:?}",

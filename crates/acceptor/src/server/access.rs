@@ -12,7 +12,8 @@ const MEMBERS_MAX: usize = 32;
 
 pub fn check_step(caller: &Principal, envelope: &Envelope) -> Result<()> {
     let Envelope { tenant, timeline, request } = envelope;
-    let ends_the_log = matches!(request.action, Action::Delete | Action::Vote { intent: Intent::Seal, .. });
+    let ends_the_log =
+        matches!(request.action, Action::Delete | Action::Vote { intent: Intent::Seal, .. });
     let is_allowed = match caller {
         Principal::Node(Role::Controller) => true,
         // They settle and repair logs.
@@ -22,7 +23,7 @@ pub fn check_step(caller: &Principal, envelope: &Envelope) -> Result<()> {
             let may_write = *access == Access::Write && !ends_the_log;
             is_own && (may_write || request.action == Action::Poll)
         }
-        Principal::Node(_) | Principal::Api { .. } => false,
+        _ => false,
     };
     if !is_allowed {
         return Err(denied());
@@ -37,7 +38,9 @@ pub fn check_step(caller: &Principal, envelope: &Envelope) -> Result<()> {
 /// How much of a timeline's log `caller` may read.
 pub fn readable_up_to(caller: &Principal, id: LogId) -> Result<Lsn> {
     let Principal::Compute { lineage, access, .. } = caller else {
-        return caller.require(&[Role::PageServer, Role::Acceptor, Role::Controller]).map(|()| Lsn::MAX);
+        return caller
+            .require(&[Role::PageServer, Role::Acceptor, Role::Controller])
+            .map(|()| Lsn::MAX);
     };
     let mut limit = match *access {
         Access::Write => Lsn::MAX,

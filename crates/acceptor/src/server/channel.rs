@@ -54,18 +54,21 @@ pub async fn serve(incoming: Incoming, server: &Server) -> Result<()> {
             access::check_step(&incoming.principal, &envelope)?;
             let bytes = weight(&envelope.request.action);
             let own = budget.take(bytes).await?;
-            let shared = server.budget.take(if bytes > LIGHT_BYTES_MAX { bytes } else { 0 }).await?;
+            let shared =
+                server.budget.take(if bytes > LIGHT_BYTES_MAX { bytes } else { 0 }).await?;
 
             // The writer repeats a request that has no reply, so failures need no message.
             let (replies, reader, runtime) = (replies.clone(), engine.clone(), runtime.clone());
             begin(&engine, envelope, move |answer| match (answer, (own, shared)) {
                 (Ok(Answer { reply: Some(reply), fetched: None }), _) => drop(replies.send(&reply)),
-                (Ok(answer @ Answer { fetched: Some(_), .. }), permits) => drop(runtime.spawn(async move {
-                    if let Ok(Some(reply)) = complete(&reader, answer).await {
-                        replies.send(&reply).ok();
-                    }
-                    drop(permits);
-                })),
+                (Ok(answer @ Answer { fetched: Some(_), .. }), permits) => {
+                    drop(runtime.spawn(async move {
+                        if let Ok(Some(reply)) = complete(&reader, answer).await {
+                            replies.send(&reply).ok();
+                        }
+                        drop(permits);
+                    }))
+                }
                 _ => {}
             });
         }

@@ -60,7 +60,8 @@ impl log::Service for Server {
         let engine = running(&self.trusted).await?;
         let (done, answer) = oneshot::channel();
         begin(&engine, envelope, |answer| drop(done.send(answer)));
-        complete(&engine, answer.await.map_err(|_| Error::unavailable("the acceptor stopped"))??).await
+        complete(&engine, answer.await.map_err(|_| Error::unavailable("the acceptor stopped"))??)
+            .await
     }
 
     async fn read(
@@ -79,7 +80,8 @@ impl log::Service for Server {
         let mut is_last_look = false;
         loop {
             let committed = |status: &silt_consensus::Status| from..status.commit.min(limit);
-            let (status, reading) = engine.check(engine.store.locate(id, BATCH_BYTES, Instant::now(), committed))?;
+            let (status, reading) =
+                engine.check(engine.store.locate(id, BATCH_BYTES, Instant::now(), committed))?;
             if status.fate == Fate::Deleted {
                 return Err(Error::not_found("the timeline has been deleted"));
             }
@@ -99,10 +101,17 @@ impl log::Service for Server {
 }
 
 async fn running(slot: &watch::Sender<Option<Arc<Engine>>>) -> Result<Arc<Engine>> {
-    let is_running = |engine: &Option<Arc<Engine>>| engine.as_ref().is_some_and(|engine| !engine.halted.is_cancelled());
+    let is_running = |engine: &Option<Arc<Engine>>| {
+        engine.as_ref().is_some_and(|engine| !engine.halted.is_cancelled())
+    };
     let mut slot = slot.subscribe();
-    let engine = timeout(START_PATIENCE, slot.wait_for(is_running)).await.ok().and_then(|found| found.ok()?.clone());
-    engine.ok_or_else(|| Error::unavailable("the acceptor has not confirmed that its disk is current"))
+    let engine = timeout(START_PATIENCE, slot.wait_for(is_running))
+        .await
+        .ok()
+        .and_then(|found| found.ok()?.clone());
+    engine.ok_or_else(|| {
+        Error::unavailable("the acceptor has not confirmed that its disk is current")
+    })
 }
 
 /// Starts on a request, unless it proves that the disk is an old copy.

@@ -26,14 +26,19 @@ pub enum Task {
     /// Forgets the copy in object storage, if it reaches no further than this.
     ForgetOffloaded(Lsn),
     /// Stores a new copy of log that was read while following `term`.
-    Rewrite { term: Term, start: Lsn, bytes: Bytes },
+    Rewrite {
+        term: Term,
+        start: Lsn,
+        bytes: Bytes,
+    },
 }
 
 impl Task {
     pub fn log_bytes(&self) -> usize {
         use silt_consensus::Action::Append;
         match self {
-            Self::Request(Request { action: Append { bytes, .. }, .. }) | Self::Rewrite { bytes, .. } => bytes.len(),
+            Self::Request(Request { action: Append { bytes, .. }, .. })
+            | Self::Rewrite { bytes, .. } => bytes.len(),
             _ => 0,
         }
     }
@@ -77,7 +82,8 @@ impl Committer {
     pub(super) fn start(store: Arc<Store>, journal: Journal, unix_time: Duration) -> Result<Self> {
         let first_sequence = store.tables.lock().summary.identity.first_sequence_at(unix_time);
         let (batch, drafts, new_marks, unsaved) = Default::default();
-        let mut committer = Self { store, journal, batch, needs_sync: true, drafts, new_marks, unsaved };
+        let mut committer =
+            Self { store, journal, batch, needs_sync: true, drafts, new_marks, unsaved };
         committer.batch.push(&Entry::Boot { first_sequence });
         committer.write_and_publish(Instant::now())?;
         Ok(committer)
@@ -117,7 +123,12 @@ impl Committer {
     }
 
     /// Returns the task's reply, and where it fetches from.
-    fn stage(&mut self, id: LogId, task: Task, now: Instant) -> Result<Option<(Reply, Option<Lsn>)>> {
+    fn stage(
+        &mut self,
+        id: LogId,
+        task: Task,
+        now: Instant,
+    ) -> Result<Option<(Reply, Option<Lsn>)>> {
         let mut draft = match self.drafts.remove(&id) {
             Some(draft) => draft,
             None => {
@@ -148,7 +159,12 @@ impl Committer {
         Ok(staged)
     }
 
-    fn stage_request(&mut self, id: LogId, draft: &mut Draft, request: Request) -> Option<(Reply, Option<Lsn>)> {
+    fn stage_request(
+        &mut self,
+        id: LogId,
+        draft: &mut Draft,
+        request: Request,
+    ) -> Option<(Reply, Option<Lsn>)> {
         let me = self.store.me;
         self.new_marks.extend(request.marks.iter().filter(|mark| mark.member.node != me.node));
         let step = draft.acceptor.handle(request, &draft.surroundings);
@@ -235,9 +251,16 @@ impl Committer {
         Ok(())
     }
 
-    fn answer(&self, id: LogId, mut reply: Reply, fetch: Option<Lsn>, now: Instant) -> Result<Answer> {
+    fn answer(
+        &self,
+        id: LogId,
+        mut reply: Reply,
+        fetch: Option<Lsn>,
+        now: Instant,
+    ) -> Result<Answer> {
         let Some(from) = fetch else { return Ok(Answer { reply: Some(reply), fetched: None }) };
-        let (status, reading) = self.store.locate(id, BATCH_BYTES, now, |_| from..reply.status.end)?;
+        let (status, reading) =
+            self.store.locate(id, BATCH_BYTES, now, |_| from..reply.status.end)?;
         // A later task of the same batch may have cut or trimmed what was asked for.
         let is_intact = status.history == reply.status.history && !reading.is_empty();
         if !is_intact {

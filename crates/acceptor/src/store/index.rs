@@ -215,7 +215,8 @@ fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    let intact = bytes.split_last_chunk().filter(|(body, sum)| checksum(body).to_le_bytes() == **sum);
+    let intact =
+        bytes.split_last_chunk().filter(|(body, sum)| checksum(body).to_le_bytes() == **sum);
     let value = intact.and_then(|(body, _)| postcard::from_bytes(body).ok());
     value.ok_or_else(|| Error::damaged("a row of the index is damaged"))
 }
@@ -229,7 +230,9 @@ fn guarded<T>(body: impl FnOnce() -> Result<T, redb::Error>) -> Result<T> {
 fn classify(error: redb::Error) -> Error {
     use io::ErrorKind::{InvalidData, UnexpectedEof};
     match error {
-        redb::Error::Io(error) if !matches!(error.kind(), InvalidData | UnexpectedEof) => space_error(error),
+        redb::Error::Io(error) if !matches!(error.kind(), InvalidData | UnexpectedEof) => {
+            space_error(error)
+        }
         redb::Error::PreviousIo => Error::busy(error),
         _ => Error::damaged(error),
     }

@@ -97,7 +97,8 @@ impl Store {
         let journal = Journal::open(segments.clone(), checkpoint, |span, bytes| {
             tables.apply(Entry::decode(bytes)?, span, opened)
         })?;
-        let store = Arc::new(Self { me, is_new, limit, opened, tables: tables.into(), index, segments });
+        let store =
+            Arc::new(Self { me, is_new, limit, opened, tables: tables.into(), index, segments });
         let committer = Committer::start(store.clone(), journal, unix_time)?;
         Ok((store.clone(), committer, Reclaimer::new(store, unix_time)))
     }
@@ -128,7 +129,13 @@ impl Store {
 
     /// The highest mark of a peer that clients have shown.
     pub fn witnessed(&self, peer: Member) -> Option<Mark> {
-        self.tables.lock().summary.witnessed.get(&peer.node).copied().filter(|mark| mark.member == peer)
+        self.tables
+            .lock()
+            .summary
+            .witnessed
+            .get(&peer.node)
+            .copied()
+            .filter(|mark| mark.member == peer)
     }
 
     pub fn space(&self) -> Space {
@@ -165,7 +172,8 @@ impl Store {
         let holding = |(&id, resident): (&LogId, &Resident)| {
             let timeline = &resident.timeline;
             timeline.is_holding().then(|| {
-                let surroundings = self.surroundings(resident, space, tables.held_by(id.tenant), now);
+                let surroundings =
+                    self.surroundings(resident, space, tables.held_by(id.tenant), now);
                 Holding {
                     id,
                     start: timeline.acceptor.start(),
@@ -185,7 +193,13 @@ impl Store {
         Ok((resident.timeline.acceptor.clone(), self.surroundings(resident, space, held, now)))
     }
 
-    fn surroundings(&self, resident: &Resident, space: Space, held: u64, now: Instant) -> Surroundings {
+    fn surroundings(
+        &self,
+        resident: &Resident,
+        space: Space,
+        held: u64,
+        now: Instant,
+    ) -> Surroundings {
         let silence = now.saturating_duration_since(resident.heard_writer.unwrap_or(self.opened));
         Surroundings { me: self.me, silence, room: space.room_for(held) }
     }

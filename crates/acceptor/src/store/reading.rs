@@ -37,7 +37,8 @@ impl Store {
         let (space, mut tables) = (self.space(), self.tables.lock());
         let (head, held) = (tables.summary.position.address.segment, tables.held_by(id.tenant));
         let resident = tables.resident(id, now)?;
-        let status = resident.timeline.acceptor.status(&self.surroundings(resident, space, held, now));
+        let status =
+            resident.timeline.acceptor.status(&self.surroundings(resident, space, held, now));
         let wanted = choose(&status);
 
         let mut reading = Reading { id, pieces: Vec::new(), is_quick: true };
@@ -107,7 +108,9 @@ impl Reading {
             let carried = Entry::decode(entry?.1)?.log_of(self.id);
             if let Some((run, bytes)) = carried.filter(|(run, _)| run.contains(&next)) {
                 let end = run.end.min(extent.log.end);
-                log.extend_from_slice(&bytes[next.since(run.start) as usize..end.since(run.start) as usize]);
+                log.extend_from_slice(
+                    &bytes[next.since(run.start) as usize..end.since(run.start) as usize],
+                );
                 next = end;
             }
             if next == extent.log.end {

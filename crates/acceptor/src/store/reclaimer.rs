@@ -46,7 +46,15 @@ impl Reclaimer {
         let head = (tables.summary.position.address.segment, store.opened);
         drop(tables);
         let evicted = store.opened;
-        Self { store, unix_time_at_open, usage, checkpoint: None, evicted, head, is_growing_fast: false }
+        Self {
+            store,
+            unix_time_at_open,
+            usage,
+            checkpoint: None,
+            evicted,
+            head,
+            is_growing_fast: false,
+        }
     }
 
     /// Does what is due, with no I/O if nothing has changed. Returns rewrites to be committed
@@ -140,12 +148,14 @@ impl Reclaimer {
     fn rewrites(&self, is_cramped: bool, now: Instant) -> Result<Vec<(LogId, Task)>> {
         let sparse = self.sparse_segments(is_cramped);
         let bytes_max = self.store.segments.layout().segment_bytes as usize / REWRITES_PER_SEGMENT;
-        let pinning = self.usage.iter().filter(|(_, usage)| usage.keys().any(|at| sparse.contains(at)));
+        let pinning =
+            self.usage.iter().filter(|(_, usage)| usage.keys().any(|at| sparse.contains(at)));
         let mut tasks = Vec::new();
         for (&id, _) in pinning {
             for mut left in self.log_within(id, &sparse, now)? {
                 while !left.is_empty() {
-                    let (status, reading) = self.store.locate(id, bytes_max, now, |_| left.clone())?;
+                    let (status, reading) =
+                        self.store.locate(id, bytes_max, now, |_| left.clone())?;
                     // Damage is for the repair task, which finds it as well.
                     let (false, Ok(bytes)) = (reading.is_empty(), reading.read()) else { break };
                     let term = status.history.term();
@@ -157,7 +167,12 @@ impl Reclaimer {
         Ok(tasks)
     }
 
-    fn log_within(&self, id: LogId, segments: &BTreeSet<u64>, now: Instant) -> Result<Vec<Range<Lsn>>> {
+    fn log_within(
+        &self,
+        id: LogId,
+        segments: &BTreeSet<u64>,
+        now: Instant,
+    ) -> Result<Vec<Range<Lsn>>> {
         let mut tables = self.store.tables.lock();
         let extents = tables.resident(id, now)?.timeline.extents.from(Lsn::ZERO);
         let mut ranges: Vec<Range<Lsn>> = Vec::new();

@@ -90,7 +90,9 @@ impl Tables {
     pub fn resident(&mut self, id: LogId, now: Instant) -> Result<&mut Resident> {
         let resident = match self.residents.entry(id) {
             Slot::Occupied(slot) => slot.into_mut(),
-            Slot::Vacant(slot) => slot.insert(Resident::new(self.index.get(id)?.unwrap_or_default(), now)),
+            Slot::Vacant(slot) => {
+                slot.insert(Resident::new(self.index.get(id)?.unwrap_or_default(), now))
+            }
         };
         resident.used = now;
         Ok(resident)
@@ -106,7 +108,9 @@ impl Tables {
                 let log = start..start + bytes.len() as u64;
                 self.change(id, now)?.timeline.extents.replace(Extent { log, span });
             }
-            Entry::Offloaded { id, position } => self.change(id, now)?.timeline.offloaded = position,
+            Entry::Offloaded { id, position } => {
+                self.change(id, now)?.timeline.offloaded = position
+            }
         }
         Ok(())
     }
@@ -152,7 +156,9 @@ impl Tables {
         }
         timeline.acceptor.apply(record);
         match *record {
-            Record::Append { start, end, .. } => timeline.extents.append(Extent { log: start..end, span }),
+            Record::Append { start, end, .. } => {
+                timeline.extents.append(Extent { log: start..end, span })
+            }
             _ => timeline.extents.keep(timeline.acceptor.held()),
         }
         changes.send_replace(());

@@ -18,6 +18,8 @@ pub use pid_file::{PidFile, Process};
 
 #[derive(clap::Subcommand)]
 pub enum Serve {
+    /// Keep timelines' logs
+    Acceptor(Settings<silt_acceptor::Options>),
     /// Give each branch a Postgres URL
     Gateway(Settings<silt_gateway::Options>),
 }
@@ -51,6 +53,7 @@ pub struct Settings<RoleOptions: clap::Args> {
 impl Serve {
     pub async fn run(self) -> Result<()> {
         match self {
+            Self::Acceptor(settings) => settings.run(Role::Acceptor, silt_acceptor::run).await,
             Self::Gateway(settings) => settings.run(Role::Gateway, silt_gateway::run).await,
         }
     }

@@ -30,9 +30,10 @@ fn random_task(bench: &Bench, expected: &mut Expected, random: &mut ChaCha8Rng) 
     let (term, end) = (status.promised, status.end.max(START));
     let uncommitted = Lsn(random.random_range(status.commit.max(START).0..=end.0));
     let action = match random.random_range(0..40) {
-        _ if term > Term(0) && !status.follows(term) => {
-            Action::Adopt { history: status.history.continued(term, uncommitted, status.commit), sealed: false }
-        }
+        _ if term > Term(0) && !status.follows(term) => Action::Adopt {
+            history: status.history.continued(term, uncommitted, status.commit),
+            sealed: false,
+        },
         _ if term == Term(0) => Action::Vote { term: term.next(), intent: Intent::Write },
         0..3 => Action::Vote { term: term.next(), intent: Intent::Write },
         3..7 => Action::Commit { term, position: uncommitted },
@@ -60,11 +61,16 @@ fn random_task(bench: &Bench, expected: &mut Expected, random: &mut ChaCha8Rng) 
 /// Whether the store holds what `model` does, apart from commit positions that it may forget.
 fn agrees(bench: &Bench, model: &Model) -> Result<bool> {
     for (&id, expected) in model {
-        let (found, wanted) = (bench.store.status(id, bench.now)?, expected.acceptor.status(&surroundings(bench)));
-        let hints_aside = Status { commit: wanted.commit, silence: wanted.silence, ..found.clone() };
+        let (found, wanted) =
+            (bench.store.status(id, bench.now)?, expected.acceptor.status(&surroundings(bench)));
+        let hints_aside =
+            Status { commit: wanted.commit, silence: wanted.silence, ..found.clone() };
         let held = found.trimmed.since(START) as usize..found.end.since(START) as usize;
         let is_sane = (found.trimmed..=wanted.commit).contains(&found.commit);
-        if hints_aside != wanted || !is_sane || bench.log(id)? != expected.log.get(held).unwrap_or_default() {
+        if hints_aside != wanted
+            || !is_sane
+            || bench.log(id)? != expected.log.get(held).unwrap_or_default()
+        {
             return Ok(false);
         }
     }
@@ -72,7 +78,12 @@ fn agrees(bench: &Bench, model: &Model) -> Result<bool> {
 }
 
 /// Commits one batch or lets time pass. After a failure, `in_doubt` is what may have happened.
-fn work(bench: &mut Bench, model: &mut Model, in_doubt: &mut Model, random: &mut ChaCha8Rng) -> Result<()> {
+fn work(
+    bench: &mut Bench,
+    model: &mut Model,
+    in_doubt: &mut Model,
+    random: &mut ChaCha8Rng,
+) -> Result<()> {
     if random.random_ratio(1, 5) {
         return bench.wait(Duration::from_millis(random.random_range(0..8000)));
     }
@@ -91,7 +102,8 @@ fn crash_repeatedly(seed: u64) {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let mut bench = Bench::open(BreakableDisk::new(seed), Duration::ZERO).unwrap();
     let me = bench.store.member();
-    let mut model: Model = (0..TIMELINES).map(|number| (log_id(number), Expected::default())).collect();
+    let mut model: Model =
+        (0..TIMELINES).map(|number| (log_id(number), Expected::default())).collect();
     for _ in 0..5 {
         let (mut in_doubt, mut mark) = (model.clone(), bench.store.mark());
         bench.disk.die_after(random.random_range(0..300));

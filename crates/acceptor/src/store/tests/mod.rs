@@ -45,7 +45,8 @@ impl Bench {
 
     fn open(disk: BreakableDisk, unix_time: Duration) -> Result<Self> {
         let node = "acceptor-1".parse().unwrap();
-        let (store, committer, reclaimer) = Store::open(Arc::new(disk.clone()), node, LIMIT, unix_time)?;
+        let (store, committer, reclaimer) =
+            Store::open(Arc::new(disk.clone()), node, LIMIT, unix_time)?;
         Ok(Self { disk, store, committer, reclaimer, now: Instant::now(), unix_time })
     }
 
@@ -71,9 +72,18 @@ impl Bench {
 
     fn request(&self, action: Action) -> Request {
         let to = self.store.member();
-        let membership = Membership { generation: Generation(1), members: vec![to], successors: None };
+        let membership =
+            Membership { generation: Generation(1), members: vec![to], successors: None };
         let membership = Arc::new(membership);
-        Request { id: 0, to, start: START, membership, marks: Vec::new(), from_writer: true, action }
+        Request {
+            id: 0,
+            to,
+            start: START,
+            membership,
+            marks: Vec::new(),
+            from_writer: true,
+            action,
+        }
     }
 
     fn perform(&mut self, id: LogId, task: Task) -> Result<Answer> {
@@ -93,7 +103,10 @@ impl Bench {
     fn elect(&mut self, id: LogId, end: Lsn) -> Result<Term> {
         let Status { promised, history, commit, .. } = self.status(id);
         let term = promised.next();
-        assert_eq!(self.ask(id, Action::Vote { term, intent: Intent::Write })?.outcome, Outcome::Voted);
+        assert_eq!(
+            self.ask(id, Action::Vote { term, intent: Intent::Write })?.outcome,
+            Outcome::Voted
+        );
         let history = history.continued(term, end, commit);
         assert_eq!(self.ask(id, Action::Adopt { history, sealed: false })?.outcome, Outcome::Done);
         Ok(term)
@@ -101,7 +114,10 @@ impl Bench {
 
     fn append(&mut self, id: LogId, length: usize) -> Result<Reply> {
         let Status { promised: term, end: start, .. } = self.status(id);
-        self.ask(id, Action::Append { term, start, bytes: log_of(term, start, length), commit: start })
+        self.ask(
+            id,
+            Action::Append { term, start, bytes: log_of(term, start, length), commit: start },
+        )
     }
 
     fn trim_all(&mut self, id: LogId) {

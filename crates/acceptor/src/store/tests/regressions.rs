@@ -17,7 +17,8 @@ fn a_vote_covers_the_log_that_arrived_just_before_it() {
     let (term, start) = (Term(1), START + 100);
     let append = Action::Append { term, start, bytes: log_of(term, start, 50), commit: START };
     let vote = Action::Vote { term: Term(2), intent: Intent::Write };
-    let tasks = [append.clone(), vote, append].map(|action| (ID, Task::Request(bench.request(action))));
+    let tasks =
+        [append.clone(), vote, append].map(|action| (ID, Task::Request(bench.request(action))));
     let answers = bench.committer.commit(tasks.into(), bench.now).unwrap();
     let voted = answers[1].reply.as_ref().unwrap();
     assert_eq!((&voted.outcome, voted.status.end), (&Outcome::Voted, START + 150));
@@ -58,7 +59,11 @@ fn start_up_does_not_trust_what_was_never_synced() {
     for seed in 0..20 {
         let mut bench = Bench::open(BreakableDisk::new(seed), Duration::ZERO).unwrap();
         bench.elect(ID, START).unwrap();
-        if seed % 2 == 0 { bench.disk.die_after(1) } else { bench.disk.fail_next_sync() }
+        if seed % 2 == 0 {
+            bench.disk.die_after(1)
+        } else {
+            bench.disk.fail_next_sync()
+        }
         assert!(bench.append(ID, 2000).is_err());
         let bench = bench.restart();
         let served = bench.log(ID).unwrap();
@@ -71,7 +76,8 @@ fn a_commit_costs_one_sync_however_many_timelines_share_it() {
     let mut bench = Bench::new();
     let tasks = (0..20).map(|number| {
         let term = bench.elect(log_id(number), START).unwrap();
-        let append = Action::Append { term, start: START, bytes: log_of(term, START, 10), commit: START };
+        let append =
+            Action::Append { term, start: START, bytes: log_of(term, START, 10), commit: START };
         (log_id(number), Task::Request(bench.request(append)))
     });
     let (tasks, before) = (tasks.collect(), bench.disk.syncs());
@@ -82,7 +88,8 @@ fn a_commit_costs_one_sync_however_many_timelines_share_it() {
 #[test]
 fn a_commit_position_is_served_at_once_and_saved_soon() {
     let mut bench = with_log(100);
-    let (commit, before) = (Action::Commit { term: Term(1), position: START + 100 }, bench.disk.syncs());
+    let (commit, before) =
+        (Action::Commit { term: Term(1), position: START + 100 }, bench.disk.syncs());
     bench.perform(ID, Task::Request(bench.request(commit))).unwrap();
     assert_eq!((bench.status(ID).commit, bench.disk.syncs()), (START + 100, before));
     bench.committer.commit(Vec::new(), bench.committer.deadline().unwrap()).unwrap();
@@ -96,7 +103,12 @@ fn a_fetch_never_returns_log_of_a_later_term() {
     let actions = [
         Action::Fetch { term: Term(1), from: START },
         Action::Adopt { history, sealed: false },
-        Action::Append { term: Term(2), start: START, bytes: log_of(Term(2), START, 100), commit: START },
+        Action::Append {
+            term: Term(2),
+            start: START,
+            bytes: log_of(Term(2), START, 100),
+            commit: START,
+        },
     ];
     let tasks = actions.map(|action| (ID, Task::Request(bench.request(action))));
     let fetch = bench.committer.commit(tasks.into(), bench.now).unwrap().remove(0);

@@ -106,7 +106,9 @@ fn a_really_full_disk_loses_nothing_and_recovers_by_trimming() {
 #[test]
 fn a_checkpoint_that_finds_no_room_is_made_later() {
     let mut bench = Bench::new();
-    for number in 0..30_000 { bench.elect(log_id(number), START).unwrap(); }
+    for number in 0..30_000 {
+        bench.elect(log_id(number), START).unwrap();
+    }
     bench.disk.set_full(true);
     assert_eq!(bench.reclaimer.checkpoint(bench.now).unwrap_err().kind(), ErrorKind::Busy);
     bench.wait(2 * tables::IDLE_AFTER).unwrap();
