@@ -1,0 +1,42 @@
+//! Ingest and the made-up data directory, with stock Postgres as the judge.
+
+mod free_space;
+mod intake;
+mod memory;
+mod oracle;
+mod start;
+mod stock;
+
+use bytes::Bytes;
+use silt_base::Lsn;
+use silt_postgres::image::DirectoryImage;
+use silt_postgres::wal::record::Header;
+use silt_postgres::wal::{Boundary, Intake};
+
+use self::memory::Memory;
+use self::stock::Stock;
+
+const SEGMENT_HEADER_BYTES: usize = 40;
+
+/// Runs `workload` on a new cluster. Returns storage as it was before, and the log since.
+fn record(workload: impl FnOnce(&Stock)) -> (Memory, Bytes) {
+    let memory = Memory::new(DirectoryImage::initdb().unwrap());
+    let stock = Stock::exported(&memory, memory.start);
+    stock.start();
+    workload(&stock);
+    let log = stock.finish(memory.start);
+    (memory, log)
+}
+
+/// Like [`record`], but with the log ingested.
+fn ingested(workload: impl FnOnce(&Stock)) -> Memory {
+    let (mut memory, log) = record(workload);
+    memory.ingest(&log);
+    memory
+}
+
+/// For a `log` that begins with a segment, at `start`.
+fn intake_at(log: &[u8], start: Lsn) -> Intake {
+    let last_start = Header::decode(&log[SEGMENT_HEADER_BYTES..]).unwrap().previous;
+    Intake::new(Boundary { last_start, end: start })
+}

@@ -1,0 +1,150 @@
+//! Plain Postgres on an ordinary directory.
+
+use std::fs::{self, Permissions};
+use std::io::{Seek, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use bytes::Bytes;
+use silt_base::Lsn;
+use silt_postgres::Binaries;
+use silt_postgres::wal::{SEGMENT_BYTES, segment_name};
+use tempfile::TempDir;
+
+use crate::memory::Memory;
+
+/// Nothing writes unasked, and the whole log is kept.
+const SETTINGS: &str = "listen_addresses = ''\nfsync = off\nfull_page_writes = off\n\
+    autovacuum = off\nwal_keep_size = 10GB\nwal_init_zero = off\nshared_buffers = 16MB\n\
+    allow_in_place_tablespaces = on\ntimezone = UTC\n";
+
+pub struct Stock {
+    root: TempDir,
+    binaries: Binaries,
+}
+
+impl Stock {
+    pub fn exported(memory: &Memory, at: Lsn) -> Self {
+        let stock = Self { root: TempDir::new().unwrap(), binaries: Binaries::find().unwrap() };
+        memory.export(at, &stock.data());
+        fs::set_permissions(stock.data(), Permissions::from_mode(0o700)).unwrap();
+        stock.configure(SETTINGS);
+        stock
+    }
+
+    pub fn data(&self) -> PathBuf {
+        self.root.path().join("data")
+    }
+
+    pub fn configure(&self, lines: &str) {
+        let file = fs::File::options().append(true).open(self.data().join("postgresql.conf"));
+        writeln!(file.unwrap(), "{lines}").unwrap();
+    }
+
+    pub fn command(&self, program: &str) -> Command {
+        let mut command = self.binaries.command(program);
+        command.env("PGHOST", self.root.path()).env("PGDATA", self.data());
+        command.env("PGUSER", "admin").env("PGDATABASE", "app");
+        command
+    }
+
+    pub fn run(&self, program: &str, arguments: &[&str], input: &str) -> Result<String, String> {
+        let mut file = tempfile::tempfile().unwrap();
+        file.write_all(input.as_bytes()).unwrap();
+        file.rewind().unwrap();
+        let output = self.command(program).args(arguments).stdin(file).output().unwrap();
+        let [out, error] = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
+        let log = fs::read_to_string(self.root.path().join("log")).unwrap_or_default();
+        if output.status.success() { Ok(out.trim().into()) } else { Err(format!("{out}{error}{log}")) }
+    }
+
+    pub fn must_run(&self, program: &str, arguments: &[&str], input: &str) -> String {
+        self.run(program, arguments, input).unwrap_or_else(|error| panic!("{program}: {error}"))
+    }
+
+    pub fn start(&self) {
+        self.hand_over();
+        let root = self.root.path().display();
+        let arguments = ["start", "-t", "600", "-l", &format!("{root}/log"), "-o", &format!("-k {root}")];
+        self.must_run("pg_ctl", &arguments, "");
+    }
+
+    pub fn stop(&self) {
+        self.must_run("pg_ctl", &["stop", "-t", "600"], "");
+    }
+
+    /// Starts, recovering if need be, runs one command on each line, and shuts down.
+    pub fn alone(&self, database: &str, commands: &str) {
+        self.hand_over();
+        self.must_run("postgres", &["--single", "-c", "exit_on_error=on", database], commands);
+    }
+
+    pub fn try_sql(&self, script: &str) -> Result<String, String> {
+        self.run("psql", &["-XAtq", "-v", "ON_ERROR_STOP=1"], script)
+    }
+
+    pub fn sql(&self, script: &str) -> String {
+        self.try_sql(script).unwrap_or_else(|error| panic!("{error}"))
+    }
+
+    /// Where the next record will begin.
+    pub fn insert_position(&self) -> Lsn {
+        self.sql("SELECT pg_current_wal_insert_lsn()").parse().unwrap()
+    }
+
+    /// Stops the server, and returns its log from `start`, a segment's start, through the
+    /// checkpoint of this shutdown.
+    pub fn finish(&self, start: Lsn) -> Bytes {
+        self.stop();
+        let mut log = Vec::new();
+        let last: Lsn = self.control("Latest checkpoint location").parse().unwrap();
+        for segment in (start.0..=last.0).step_by(SEGMENT_BYTES as usize) {
+            log.extend(fs::read(self.segment_path(Lsn(segment))).unwrap());
+        }
+        let mut intake = crate::intake_at(&log, start);
+        for (index, segment) in (0..).zip(log.chunks(8192)) {
+            if intake.end() <= last {
+                intake.write(start + index * 8192, segment).unwrap();
+            }
+        }
+        log.truncate(intake.end().since(start) as usize);
+        log.into()
+    }
+
+    pub fn segment_path(&self, position: Lsn) -> PathBuf {
+        self.data().join("pg_wal").join(segment_name(position))
+    }
+
+    /// One line of `pg_controldata`.
+    pub fn control(&self, label: &str) -> String {
+        let all = self.must_run("pg_controldata", &[], "");
+        let line = all.lines().find_map(|line| line.strip_prefix(label)?.strip_prefix(':'));
+        line.unwrap_or_else(|| panic!("no {label} in {all}")).trim().into()
+    }
+
+    /// Every file's path within the data directory.
+    pub fn files(&self) -> Vec<String> {
+        fn walk(path: &Path, root: &Path, found: &mut Vec<String>) {
+            found.push(path.strip_prefix(root).unwrap().to_str().unwrap().into());
+            for entry in path.read_dir().into_iter().flatten() {
+                walk(&entry.unwrap().path(), root, found);
+            }
+        }
+        let mut found = Vec::new();
+        walk(&self.data(), &self.data(), &mut found);
+        found
+    }
+
+    fn hand_over(&self) {
+        self.binaries.account().take(self.root.path()).unwrap();
+    }
+}
+
+impl Drop for Stock {
+    fn drop(&mut self) {
+        if self.data().join("postmaster.pid").exists() {
+            let _ = self.run("pg_ctl", &["stop", "-m", "immediate"], "");
+        }
+    }
+}
