@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::SystemTime;
 
-use silt_base::{Error, Lsn, Result};
+use silt_base::{Error, ErrorKind, Lsn, Result};
 
 use crate::Store;
 use crate::state::{self, CommitTime, LastRecord};
@@ -15,29 +15,40 @@ pub async fn last_record(store: &impl Store, at: Lsn) -> Result<Boundary> {
 }
 
 /// The end of the last record before the first commit made after `time`, which is where Postgres's
-/// own recovery to that time stops. Every position of `kept` must be readable.
+/// own recovery to that time stops. The earlier positions of `range` may no longer be kept.
 pub async fn position_at(
     store: &impl Store,
     time: SystemTime,
-    kept: RangeInclusive<Lsn>,
+    range: RangeInclusive<Lsn>,
 ) -> Result<Lsn> {
     let wanted = CommitTime::of(time);
-    let (mut low, mut high) = kept.into_inner();
-    let earliest: CommitTime = state::read(store, low).await?;
-    if earliest > wanted {
-        return Err(Error::not_kept(format_args!(
-            "history goes back only to {}",
-            humantime::format_rfc3339_micros(earliest.to_system_time().min(SystemTime::now()))
-        )));
-    }
+    let (mut low, last) = range.into_inner();
+    let mut high = last;
     // The answer stays within `low..=high`.
     while low < high {
         let middle = low + high.since(low).div_ceil(2);
-        if state::read::<CommitTime>(store, middle).await? <= wanted {
+        if time_at(store, middle).await? <= Some(wanted) {
             low = middle;
         } else {
             high = Lsn(middle.0 - 1);
         }
     }
-    Ok(last_record(store, low).await?.end)
+    let earliest = match time_at(store, low).await? {
+        Some(found) if found <= wanted => return Ok(last_record(store, low).await?.end),
+        Some(found) => Some(found),
+        None if low < last => time_at(store, low + 1).await?,
+        None => None,
+    };
+    let earliest = earliest.map_or(SystemTime::now(), CommitTime::to_system_time);
+    Err(Error::not_kept(format_args!(
+        "history goes back only to {}",
+        humantime::format_rfc3339_micros(earliest.min(SystemTime::now()))
+    )))
+}
+
+async fn time_at(store: &impl Store, position: Lsn) -> Result<Option<CommitTime>> {
+    match state::read(store, position).await {
+        Err(error) if error.kind() == ErrorKind::NotKept => Ok(None),
+        result => result.map(Some),
+    }
 }

@@ -49,7 +49,8 @@ fn reseal(bytes: &mut [u8]) {
 
 #[test]
 fn half_copied_pages_yield_exactly_the_log() {
-    let (mut memory, log) = record(|stock| drop(stock.sql(&format!("{MIXED} SELECT pg_switch_wal()"))));
+    let (mut memory, log) =
+        record(|stock| drop(stock.sql(&format!("{MIXED} SELECT pg_switch_wal()"))));
     memory.ingest(&log);
     let (mut intake, mut accepted) = (intake_at(&log, memory.start), Vec::new());
     let mut random = StdRng::seed_from_u64(1);
@@ -62,7 +63,8 @@ fn half_copied_pages_yield_exactly_the_log() {
                 let from = random.random_range(0..PAGE);
                 written[from..random.random_range(from..=PAGE)].fill(0);
             }
-            if let Some(run) = intake.write(memory.start + (index * PAGE) as u64, &written).unwrap() {
+            if let Some(run) = intake.write(memory.start + (index * PAGE) as u64, &written).unwrap()
+            {
                 assert!(memory.positions.binary_search(&run.end()).is_ok());
                 accepted.extend_from_slice(&run.bytes);
             }
@@ -92,7 +94,9 @@ fn only_changes_to_pages_skip_the_wait() {
         let manager = Manager::from_id(Header::decode(&bytes).unwrap().manager).unwrap();
         waits.entry(manager).or_default().push(offer(before, &bytes).unwrap().unwrap().must_wait);
     }
-    for manager in [Manager::Transaction, Manager::Sequence, Manager::RelationMap, Manager::Tablespace] {
+    for manager in
+        [Manager::Transaction, Manager::Sequence, Manager::RelationMap, Manager::Tablespace]
+    {
         assert!(waits[&manager].iter().all(|waits| *waits), "{manager:?}");
     }
     assert!(waits[&Manager::Btree].iter().all(|waits| !waits));
@@ -104,12 +108,14 @@ fn a_prepared_transaction_can_be_read_back() {
     let mut prepared = Lsn::ZERO;
     let (memory, log) = record(|stock| {
         // Its locks make the record span pages.
-        stock.sql("BEGIN; SELECT pg_advisory_xact_lock(generate_series(1, 900)); PREPARE TRANSACTION 'p'");
+        stock.sql(
+            "BEGIN; SELECT pg_advisory_xact_lock(generate_series(1, 900)); PREPARE TRANSACTION 'p'",
+        );
         prepared = stock.insert_position();
     });
     let mut intake = intake_at(&log, memory.start);
     intake.write(memory.start, &log).unwrap();
-    let mut read = vec![1; 3 * PAGE];
+    let mut read = vec![1; 5 * PAGE];
     intake.read(memory.start, &mut read);
     let end = prepared.since(memory.start) as usize;
     assert!(read[end - 2 * PAGE..end - 200] == log[end - 2 * PAGE..end - 200]);

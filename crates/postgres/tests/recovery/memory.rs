@@ -156,7 +156,8 @@ impl Flaky<'_> {
     const READS_PER_FAILURE: u32 = 23;
 
     fn count_read(&self) -> Result<()> {
-        let fails = self.reads.fetch_add(1, Ordering::Relaxed).is_multiple_of(Self::READS_PER_FAILURE);
+        let fails =
+            self.reads.fetch_add(1, Ordering::Relaxed).is_multiple_of(Self::READS_PER_FAILURE);
         if fails { Err(Error::unavailable("the store is away")) } else { Ok(()) }
     }
 }

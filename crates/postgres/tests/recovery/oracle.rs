@@ -7,8 +7,8 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use futures::executor::block_on;
-use rand::seq::IndexedRandom;
 use rand::SeedableRng;
+use rand::seq::IndexedRandom;
 use silt_base::Lsn;
 use silt_postgres::Fork;
 use silt_postgres::directory::{Access, RelationPath, Snapshot};
@@ -22,6 +22,8 @@ use crate::stock::Stock;
 const WORKLOAD: &str = include_str!("workload.sql");
 const STATUS_DIRECTORIES: [&str; 4] =
     ["pg_xact", "pg_multixact/offsets", "pg_multixact/members", "pg_commit_ts"];
+/// The segment in which transaction ids wrap around. Postgres overlooks it.
+const NEVER_TRUNCATED: &str = "pg_commit_ts/28028";
 const STATUS_SEGMENT_BYTES: usize = 32 * PAGE_BYTES;
 const COUNTERS: [&str; 8] = [
     "NextXID",
@@ -55,8 +57,11 @@ impl History {
         let marks = stock.sql(WORKLOAD).lines().map(|line| line.parse().unwrap()).collect();
         let log = stock.finish(image.start);
         assert!(stock.control("Latest checkpoint's NextXID").starts_with("8:"));
-        for directory in STATUS_DIRECTORIES {
-            assert_eq!(stock.data().join(directory).read_dir().unwrap().count(), 1, "{directory}");
+        let is_status = |path: &&String| {
+            STATUS_DIRECTORIES.iter().any(|name| path.starts_with(&format!("{name}/")))
+        };
+        for path in stock.files().iter().filter(is_status) {
+            assert!(path.ends_with("/0000") || path == NEVER_TRUNCATED, "{path} is left");
         }
         Self { image, running_control, log, marks }
     }
@@ -96,7 +101,8 @@ fn near_wraparound() -> Memory {
     freeze();
     let [xid, multi, member] = [1000, 300, 1000].map(|left| (u32::MAX - left).to_string());
     let data = stock.data();
-    let options = ["-e", "7", "-x", &xid, "-u", &xid, "-m", &format!("{multi},{multi}"), "-O", &member];
+    let options =
+        ["-e", "7", "-x", &xid, "-u", &xid, "-m", &format!("{multi},{multi}"), "-O", &member];
     stock.must_run("pg_resetwal", &[&options[..], &[data.to_str().unwrap()]].concat(), "");
     for (directory, last) in STATUS_DIRECTORIES.into_iter().zip(["0FFF", "FFFF", "14078"]) {
         fs::remove_file(data.join(directory).join("0000")).unwrap();
@@ -111,7 +117,8 @@ fn near_wraparound() -> Memory {
 fn files_and_counters_equal_those_of_crash_recovery() {
     let history = History::make();
     let memory = history.ingested();
-    let count = std::env::var("SILT_TEST_POSITIONS").map_or(RANDOM_POSITIONS, |n| n.parse().unwrap());
+    let count =
+        std::env::var("SILT_TEST_POSITIONS").map_or(RANDOM_POSITIONS, |n| n.parse().unwrap());
     // The first records start the server, and commit times with it.
     let mut generator = rand::rngs::StdRng::seed_from_u64(1);
     let random = memory.positions[3..].choose_multiple(&mut generator, count);
@@ -187,11 +194,13 @@ fn in_parallel(positions: &[Lsn], check: impl Fn(Lsn) + Sync) {
 fn compare_files(ours: &Stock, theirs: &Stock, at: Lsn) {
     let paths: BTreeSet<_> = ours.files().into_iter().chain(theirs.files()).collect();
     for path in paths {
-        let [mut one, mut other] = [ours, theirs].map(|stock| fs::read(stock.data().join(&path)).ok());
+        let [mut one, mut other] =
+            [ours, theirs].map(|stock| fs::read(stock.data().join(&path)).ok());
         let is_status = STATUS_DIRECTORIES.iter().any(|directory| path.starts_with(directory));
         match RelationPath::parse(&path).map(|file| file.fork) {
             Some(Fork::FreeSpace) => continue,
             Some(_) => [&mut one, &mut other].into_iter().flatten().for_each(|file| mask(file)),
+            None if path == NEVER_TRUNCATED && one.is_none() => continue,
             // Silt's segments are always whole, and the next one exists a little early.
             None if is_status => {
                 for file in [&mut one, &mut other] {

@@ -112,7 +112,8 @@ fn the_application_role_cannot_reach_the_host() {
     let stock = Stock::exported(&memory, memory.start);
     stock.start();
     let as_app = |script: &str| stock.try_sql(&format!("\\connect app app\n{script}"));
-    as_app("CREATE TABLE t (); CREATE ROLE r; CREATE DATABASE d; CREATE EXTENSION pgcrypto;").unwrap();
+    as_app("CREATE TABLE t (); CREATE ROLE r; CREATE DATABASE d; CREATE EXTENSION pgcrypto;")
+        .unwrap();
     for attack in [
         "GRANT pg_execute_server_program TO app",
         "GRANT pg_read_server_files TO app",

@@ -54,9 +54,14 @@ impl Stock {
         file.write_all(input.as_bytes()).unwrap();
         file.rewind().unwrap();
         let output = self.command(program).args(arguments).stdin(file).output().unwrap();
-        let [out, error] = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
+        let [out, error] =
+            [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
         let log = fs::read_to_string(self.root.path().join("log")).unwrap_or_default();
-        if output.status.success() { Ok(out.trim().into()) } else { Err(format!("{out}{error}{log}")) }
+        if output.status.success() {
+            Ok(out.trim().into())
+        } else {
+            Err(format!("{out}{error}{log}"))
+        }
     }
 
     pub fn must_run(&self, program: &str, arguments: &[&str], input: &str) -> String {
@@ -66,7 +71,8 @@ impl Stock {
     pub fn start(&self) {
         self.hand_over();
         let root = self.root.path().display();
-        let arguments = ["start", "-t", "600", "-l", &format!("{root}/log"), "-o", &format!("-k {root}")];
+        let arguments =
+            ["start", "-t", "600", "-l", &format!("{root}/log"), "-o", &format!("-k {root}")];
         self.must_run("pg_ctl", &arguments, "");
     }
 
