@@ -5,6 +5,8 @@ mod branch;
 mod cluster;
 mod compute;
 mod connect;
+mod diff;
+mod doctor;
 mod names;
 mod node;
 mod run;
@@ -28,6 +30,8 @@ pub enum Command {
     Down,
     /// Show every node
     Status,
+    /// Check that this machine can run a cluster
+    Doctor,
     /// Start, stop, drain or remove one node
     #[command(subcommand)]
     Node(node::Command),
@@ -43,6 +47,8 @@ pub enum Command {
     Psql(connect::Psql),
     /// Print a branch's last saved position
     Lsn(connect::Position),
+    /// Compare the schemas of two branches or moments
+    Diff(diff::Diff),
     /// Run a command against a fork of its own, then delete the fork
     Run(run::Run),
     /// Show, start or stop a branch's Postgres server
@@ -79,6 +85,8 @@ impl Command {
             Self::Up(up) => up.run(context).await?,
             Self::Down => cluster::down(context).await?,
             Self::Status => cluster::status(context).await?,
+            Self::Doctor => doctor::run(context)?,
+            Self::Diff(diff) => return diff.run(context).await,
             Self::Node(command) => command.run(context).await?,
             Self::Tenant(command) => command.run(context).await?,
             Self::Branch(command) => command.run(context).await?,

@@ -14,6 +14,7 @@ mod plan;
 mod process;
 
 use std::fs::{self, File};
+use std::net::SocketAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -93,6 +94,10 @@ impl LocalCluster {
 
     pub fn dir_of(&self, node: &LocalNode) -> PathBuf {
         self.dir.join(node.name.as_str())
+    }
+
+    pub fn sockets_of(&self, node: &LocalNode) -> [SocketAddr; 3] {
+        [node.port, node.public_port, node.monitor_port].map(|port| self.plan.socket(port))
     }
 
     fn secrets_dir(&self) -> PathBuf {

@@ -24,7 +24,7 @@ pub struct Shape {
     /// How many page servers to run
     #[arg(long, value_name = "COUNT", default_value_t = 2)]
     pageservers: usize,
-    /// How many controllers to run; more than one needs etcd, named in SILT_CATALOG
+    /// How many controllers to run; more than one needs etcd, named in SILT_ETCD
     #[arg(long, value_name = "COUNT", default_value_t = 1)]
     controllers: usize,
     /// How many compute hosts to run

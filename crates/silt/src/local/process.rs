@@ -61,6 +61,7 @@ impl LocalCluster {
         let plan = &self.plan;
         let controllers =
             plan.nodes_of(Role::Controller).map(|node| plan.socket(node.port).to_string());
+        let [for_nodes, for_users, for_monitors] = self.sockets_of(node).map(|socket| socket.to_string());
         let log = File::options().append(true).create(true).open(self.log_file(node))?;
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["serve", node.role.as_str(), "--name", node.name.as_str()]);
@@ -76,10 +77,10 @@ impl LocalCluster {
             .env_remove("SILT_TOKEN")
             .env("SILT_PLAINTEXT", (!plan.tls).to_string())
             .env("SILT_CONTROLLERS", controllers.collect::<Vec<_>>().join(","))
-            .env("SILT_LISTEN", plan.socket(node.port).to_string())
-            .env("SILT_HTTP_LISTEN", plan.socket(node.public_port).to_string())
-            .env("SILT_POSTGRES_LISTEN", plan.socket(node.public_port).to_string())
-            .env("SILT_MONITOR_LISTEN", plan.socket(node.monitor_port).to_string())
+            .env("SILT_LISTEN", for_nodes)
+            .env("SILT_HTTP_LISTEN", &for_users)
+            .env("SILT_POSTGRES_LISTEN", &for_users)
+            .env("SILT_MONITOR_LISTEN", for_monitors)
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
             .stderr(log)

@@ -1,0 +1,106 @@
+//! `silt doctor`: what this machine lacks for a cluster, and how to supply it.
+
+use std::fs::File;
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::Command;
+
+use nix::sys::statvfs::statvfs;
+use nix::unistd::{AccessFlags, Uid, access};
+use serde::Serialize;
+use serde_json::json;
+use silt_base::{Error, Result};
+use silt_postgres::Binaries;
+
+use crate::context::Context;
+use crate::local::LocalCluster;
+
+const FREE_BYTES_MIN: u64 = 2 << 30;
+
+#[derive(Serialize)]
+struct Check {
+    name: &'static str,
+    ok: bool,
+    problem: Option<String>,
+    fix: Option<&'static str>,
+}
+
+impl Check {
+    fn new(name: &'static str, outcome: Result<()>, fix: &'static str) -> Self {
+        let problem = outcome.err().map(|error| error.to_string());
+        Self { name, ok: problem.is_none(), fix: problem.is_some().then_some(fix), problem }
+    }
+
+    fn line(&self) -> String {
+        match self.problem.as_ref().zip(self.fix) {
+            None => format!("ok       {}", self.name),
+            Some((problem, fix)) => format!("MISSING  {}: {problem}\n         fix: {fix}", self.name),
+        }
+    }
+}
+
+pub fn run(context: &Context) -> Result<()> {
+    let fuse = File::options().read(true).write(true).open("/dev/fuse");
+    let mounting = if Uid::effective().is_root() {
+        let fix = "give this container CAP_SYS_ADMIN, or run as an ordinary user";
+        Check::new("namespaces", succeeds("unshare", &["--mount", "--pid", "--fork", "true"]), fix)
+    } else {
+        Check::new("fusermount3", succeeds("fusermount3", &["--version"]), "sudo apt-get install fuse3")
+    };
+    let checks = [
+        Check::new(
+            "PostgreSQL 15",
+            Binaries::find().map(drop),
+            "sudo apt-get install postgresql-15, or set SILT_POSTGRES_BIN",
+        ),
+        Check::new("psql", succeeds("psql", &["--version"]), "sudo apt-get install postgresql-client-15"),
+        Check::new(
+            "/dev/fuse",
+            fuse.map(drop).map_err(Error::from),
+            "sudo modprobe fuse && sudo chmod a+rw /dev/fuse",
+        ),
+        mounting,
+        Check::new("directory", has_room(&context.local_dir), "set SILT_DIR to another place"),
+        Check::new(
+            "ports",
+            has_its_ports(&context.local_dir),
+            "stop the other program, or change the port in SILT_DIR/cluster.toml",
+        ),
+    ];
+    let text = checks.iter().map(Check::line).collect::<Vec<_>>().join("\n");
+    context.output.show(&json!({ "checks": checks }), text)?;
+    let is_healthy = checks.iter().all(|check| check.ok);
+    if is_healthy { Ok(()) } else { Err(Error::invalid("this machine cannot run a cluster yet")) }
+}
+
+fn succeeds(program: &str, arguments: &[&str]) -> Result<()> {
+    let output = Command::new(program).args(arguments).output()?;
+    let complaint = || Error::invalid(String::from_utf8_lossy(&output.stderr).trim());
+    output.status.success().then_some(()).ok_or_else(complaint)
+}
+
+fn has_room(dir: &Path) -> Result<()> {
+    let dir = dir.ancestors().find(|dir| dir.exists()).unwrap_or(dir);
+    let unusable = |error| Error::invalid(format_args!("{}: {error}", dir.display()));
+    access(dir, AccessFlags::W_OK).map_err(unusable)?;
+    let space = statvfs(dir).map_err(unusable)?;
+    match space.blocks_available() * space.fragment_size() {
+        FREE_BYTES_MIN.. => Ok(()),
+        free => Err(Error::invalid(format!("{} has only {} MiB free", dir.display(), free >> 20))),
+    }
+}
+
+/// A new cluster picks free ports, but one that exists needs the same again.
+fn has_its_ports(dir: &Path) -> Result<()> {
+    if !LocalCluster::exists_in(dir) {
+        return Ok(());
+    }
+    let cluster = LocalCluster::open(dir)?;
+    for node in cluster.nodes().iter().filter(|node| cluster.process_of(node).is_none()) {
+        for socket in cluster.sockets_of(node) {
+            let taken = |error| Error::conflict(format_args!("{} needs {socket}: {error}", node.name));
+            TcpListener::bind(socket).map_err(taken)?;
+        }
+    }
+    Ok(())
+}

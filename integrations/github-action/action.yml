@@ -1,0 +1,46 @@
+name: Silt branch
+description: Creates, resets or deletes a pull request's own branch of a Silt database.
+inputs:
+  action:
+    description: create (keeps a branch that exists), reset (creates one that does not), or delete
+    default: create
+  url:
+    description: A controller's URL
+    required: true
+  token:
+    description: An API token for the tenant
+    required: true
+  authority:
+    description: The cluster's authority.pem, as text, if the runner does not trust it already
+    default: ""
+  tenant:
+    description: The tenant
+    required: true
+  branch:
+    description: The branch
+    default: pr-${{ github.event.pull_request.number }}
+  from:
+    description: The branch to fork
+    default: main
+  ttl-seconds:
+    description: Delete a new branch after this long, even if no workflow does
+    default: "1209600"
+outputs:
+  database-url:
+    description: The branch's Postgres URL, after create or reset
+    value: ${{ steps.branch.outputs.database-url }}
+runs:
+  using: composite
+  steps:
+    - id: branch
+      shell: bash
+      run: '"$GITHUB_ACTION_PATH/branch.sh"'
+      env:
+        ACTION: ${{ inputs.action }}
+        SILT_URL: ${{ inputs.url }}
+        SILT_TOKEN: ${{ inputs.token }}
+        AUTHORITY: ${{ inputs.authority }}
+        TENANT: ${{ inputs.tenant }}
+        BRANCH: ${{ inputs.branch }}
+        FROM: ${{ inputs.from }}
+        TTL_SECONDS: ${{ inputs.ttl-seconds }}
