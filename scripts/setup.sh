@@ -6,8 +6,11 @@ PACKAGES=(
   build-essential ca-certificates curl pkg-config protobuf-compiler # the build
   fuse3 postgresql-15 postgresql-client-15                          # a cluster
   bison dpkg-dev flex                                               # Postgres's own test suites
-  etcd-server procps                                                # other tests
+  chromium chromium-driver etcd-server jq procps                    # other tests
+  python3-psycopg python3-pytest python3-selenium
 )
+# Node.js from elsewhere brings its own npm, and conflicts with Debian's.
+command -v npm >/dev/null || PACKAGES+=(npm)
 RUST_VERSION=1.95
 
 as_root() { if [ "$(id -u)" = 0 ]; then "$@"; else sudo "$@"; fi; }

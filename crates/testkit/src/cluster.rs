@@ -110,11 +110,19 @@ impl Cluster {
         serde_json::from_str(&self.silt(&format!("--json {line}")).await).unwrap()
     }
 
+    pub async fn api_url(&self) -> String {
+        self.json("status").await["url"].as_str().unwrap().to_owned()
+    }
+
+    /// The text of a file in the cluster's `secrets`, such as `operator.token`.
+    pub fn secret(&self, file: &str) -> String {
+        fs::read_to_string(self.dir().join("secrets").join(file)).unwrap()
+    }
+
     /// A client of the HTTP API with the operator's token.
     pub async fn api(&self) -> Client {
-        let mut options = ClientOptions::new(self.json("status").await["url"].as_str().unwrap());
-        options.token =
-            Some(fs::read_to_string(self.dir().join("secrets/operator.token")).unwrap());
+        let mut options = ClientOptions::new(&self.api_url().await);
+        options.token = Some(self.secret("operator.token"));
         options.ca_file = Some(self.dir().join("secrets/authority.pem"));
         Client::new(options).unwrap()
     }

@@ -7,6 +7,7 @@ mod cluster;
 mod program;
 mod session;
 
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 pub use cluster::{Builder, Cluster};
@@ -15,6 +16,11 @@ pub use session::Session;
 
 /// Far longer than anything should take, since no test asserts a speed.
 pub const PATIENCE: Duration = Duration::from_secs(120);
+
+/// A file of this repository.
+pub fn repository_file(path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
+}
 
 /// Polls `check` until it gives a value.
 pub async fn eventually<T>(what: &str, mut check: impl AsyncFnMut() -> Option<T>) -> T {

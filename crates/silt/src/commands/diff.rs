@@ -37,7 +37,11 @@ impl FromStr for Side {
 
     fn from_str(text: &str) -> Result<Self> {
         let (path, at) = text.split_once('@').map_or((text, None), |(path, at)| (path, Some(at)));
-        Ok(Self { label: text.to_owned(), path: path.parse()?, at: at.map(str::parse).transpose()? })
+        Ok(Self {
+            label: text.to_owned(),
+            path: path.parse()?,
+            at: at.map(str::parse).transpose()?,
+        })
     }
 }
 
@@ -46,14 +50,17 @@ impl Side {
         let which = UrlQuery { at: self.at, admin: false };
         let url = client.url(&self.path.tenant, &self.path.branch, which).await?.url;
         let mut dump = tokio::process::Command::from(postgres_client("pg_dump", &url));
-        let dump = dump.arg("--schema-only").stdin(Stdio::null()).output().await.context("run pg_dump")?;
+        let dump =
+            dump.arg("--schema-only").stdin(Stdio::null()).output().await.context("run pg_dump")?;
         if !dump.status.success() {
             let complaint = String::from_utf8_lossy(&dump.stderr);
             return Err(Error::unavailable(format_args!("{}: {}", self.label, complaint.trim())));
         }
         // Comments and psql's own commands differ from one dump to the next.
         let is_noise = |line: &str| {
-            ["\\restrict ", "\\unrestrict ", "-- Name: "].iter().any(|start| line.starts_with(start))
+            ["\\restrict ", "\\unrestrict ", "-- Name: "]
+                .iter()
+                .any(|start| line.starts_with(start))
                 || matches!(line, "" | "--")
         };
         let text = String::from_utf8_lossy(&dump.stdout);

@@ -34,7 +34,9 @@ impl Check {
     fn line(&self) -> String {
         match self.problem.as_ref().zip(self.fix) {
             None => format!("ok       {}", self.name),
-            Some((problem, fix)) => format!("MISSING  {}: {problem}\n         fix: {fix}", self.name),
+            Some((problem, fix)) => {
+                format!("MISSING  {}: {problem}\n         fix: {fix}", self.name)
+            }
         }
     }
 }
@@ -45,7 +47,11 @@ pub fn run(context: &Context) -> Result<()> {
         let fix = "give this container CAP_SYS_ADMIN, or run as an ordinary user";
         Check::new("namespaces", succeeds("unshare", &["--mount", "--pid", "--fork", "true"]), fix)
     } else {
-        Check::new("fusermount3", succeeds("fusermount3", &["--version"]), "sudo apt-get install fuse3")
+        Check::new(
+            "fusermount3",
+            succeeds("fusermount3", &["--version"]),
+            "sudo apt-get install fuse3",
+        )
     };
     let checks = [
         Check::new(
@@ -53,7 +59,11 @@ pub fn run(context: &Context) -> Result<()> {
             Binaries::find().map(drop),
             "sudo apt-get install postgresql-15, or set SILT_POSTGRES_BIN",
         ),
-        Check::new("psql", succeeds("psql", &["--version"]), "sudo apt-get install postgresql-client-15"),
+        Check::new(
+            "psql",
+            succeeds("psql", &["--version"]),
+            "sudo apt-get install postgresql-client-15",
+        ),
         Check::new(
             "/dev/fuse",
             fuse.map(drop).map_err(Error::from),
@@ -98,7 +108,8 @@ fn has_its_ports(dir: &Path) -> Result<()> {
     let cluster = LocalCluster::open(dir)?;
     for node in cluster.nodes().iter().filter(|node| cluster.process_of(node).is_none()) {
         for socket in cluster.sockets_of(node) {
-            let taken = |error| Error::conflict(format_args!("{} needs {socket}: {error}", node.name));
+            let taken =
+                |error| Error::conflict(format_args!("{} needs {socket}: {error}", node.name));
             TcpListener::bind(socket).map_err(taken)?;
         }
     }

@@ -61,7 +61,8 @@ impl LocalCluster {
         let plan = &self.plan;
         let controllers =
             plan.nodes_of(Role::Controller).map(|node| plan.socket(node.port).to_string());
-        let [for_nodes, for_users, for_monitors] = self.sockets_of(node).map(|socket| socket.to_string());
+        let [for_nodes, for_users, for_monitors] =
+            self.sockets_of(node).map(|socket| socket.to_string());
         let log = File::options().append(true).create(true).open(self.log_file(node))?;
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["serve", node.role.as_str(), "--name", node.name.as_str()]);

@@ -1,0 +1,112 @@
+//! The tools around a cluster, each used as its documentation says.
+
+use std::fs;
+
+use silt_testkit::{Cluster, Session, repository_file, run};
+use tokio::process::Command;
+
+const REVIEWS: &str = "create table reviews as select n as id from generate_series(1, 100) n";
+
+/// A cluster with the tenant `demo`, and the variables that let a program reach only that tenant.
+async fn demo_cluster() -> (Cluster, [(&'static str, String); 2]) {
+    let cluster = Cluster::start().await;
+    cluster.create_tenant("demo").await.execute(REVIEWS).await;
+    let token = cluster.silt("token create --tenant demo").await;
+    let variables = [("SILT_URL", cluster.api_url().await), ("SILT_TOKEN", token)];
+    (cluster, variables)
+}
+
+#[tokio::test]
+async fn the_github_action_creates_resets_and_deletes() {
+    let (cluster, variables) = demo_cluster().await;
+    let outputs = cluster.dir().join("outputs");
+    let action = async |action: &str, tenant: &str| {
+        fs::write(&outputs, "").unwrap();
+        let mut script = Command::new(repository_file("integrations/github-action/branch.sh"));
+        script.envs(variables.clone()).env("GITHUB_OUTPUT", &outputs);
+        script.envs([("ACTION", action), ("TENANT", tenant), ("BRANCH", "pr-7")]);
+        run(script.envs([("FROM", "main"), ("TTL_SECONDS", "3600")])).await
+    };
+    let url_after = async |name: &str| {
+        assert!(action(name, "demo").await.success().contains("::add-mask::"));
+        fs::read_to_string(&outputs)
+            .unwrap()
+            .trim()
+            .strip_prefix("database-url=")
+            .unwrap()
+            .to_owned()
+    };
+    let count =
+        async |url: &str| Session::connect(url).await.number("select count(*) from reviews").await;
+
+    let url = url_after("reset").await;
+    Session::connect(&url).await.execute("delete from reviews").await;
+    assert_eq!((url_after("create").await, count(&url).await), (url.clone(), 0));
+    assert_eq!((url_after("reset").await, count(&url).await), (url.clone(), 100));
+    for _ in 0..2 {
+        action("delete", "demo").await.success();
+    }
+    assert!(Session::try_connect(&url).await.is_err());
+    let foreign = action("create", "other").await;
+    assert!(foreign.code != Some(0) && foreign.stdout.starts_with("::error::"), "{foreign:?}");
+}
+
+#[tokio::test]
+async fn the_pytest_example_passes() {
+    let (cluster, variables) = demo_cluster().await;
+    let mut pytest = Command::new("/usr/bin/python3");
+    pytest
+        .args(["-B", "-m", "pytest", "-p", "no:cacheprovider"])
+        .arg(repository_file("examples/python"));
+    assert!(
+        run(pytest.envs(variables).env("SILT_TENANT", "demo")).await.success().contains("4 passed")
+    );
+    assert_eq!(cluster.json("branch list demo").await["branches"].as_array().unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn the_node_example_passes() {
+    let (cluster, _) = demo_cluster().await;
+    let copy = cluster.dir().join("example");
+    run(Command::new("cp").arg("-r").arg(repository_file("examples/node")).arg(&copy))
+        .await
+        .success();
+    run(Command::new("npm").args(["install", "--no-audit"]).current_dir(&copy)).await.success();
+    let report =
+        run(cluster.command("run demo/main -- npm test").current_dir(&copy)).await.success();
+    assert!(report.contains("pass 1"), "{report}");
+}
+
+#[tokio::test]
+async fn diff_shows_what_a_migration_changed() {
+    let (cluster, _) = demo_cluster().await;
+    cluster.silt("branch create demo/pr-7").await;
+    let before = cluster.lsn("demo/pr-7").await;
+    cluster.silt("diff demo/main demo/pr-7 --exit-code").await;
+
+    let migration = ["-c", "alter table reviews add column approved boolean"];
+    run(cluster.command("psql demo/pr-7").args(migration)).await.success();
+    for old in ["demo/main", &format!("demo/pr-7@{before}")] {
+        let outcome = cluster.try_silt(&format!("diff {old} demo/pr-7 --exit-code")).await;
+        assert_eq!(outcome.code, Some(1));
+        assert!(outcome.stdout.contains("+    approved boolean"), "{outcome:?}");
+    }
+}
+
+#[tokio::test]
+async fn doctor_names_what_is_missing_and_the_fix() {
+    let cluster = Cluster::start().await;
+    let status = cluster.json("status").await;
+    cluster.kill_node("controller-1").await;
+    let address = status["url"].as_str().unwrap().trim_start_matches("http://");
+    let _squatter = std::net::TcpListener::bind(address).unwrap();
+
+    let report = run(cluster.command("doctor").env("SILT_POSTGRES_BIN", "/absent")).await;
+    assert_eq!(report.code, Some(1));
+    for line in
+        ["ok       /dev/fuse", "install postgresql-15", &format!("controller-1 needs {address}")]
+    {
+        assert!(report.stdout.contains(line), "{line:?} is not in {}", report.stdout);
+    }
+    assert!(cluster.try_silt("node start controller-1").await.failure().contains("in use"));
+}
