@@ -41,6 +41,7 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
+    silt_compute::run_launcher_if_asked();
     let arguments = match serve::with_defaults_from_file(Arguments::command()) {
         Ok(command) => Arguments::from_arg_matches(&command.get_matches()),
         Err(error) => return Output::Text.failure(error),

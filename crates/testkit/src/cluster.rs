@@ -153,6 +153,13 @@ impl Cluster {
         assert_eq!(run(postgres_program("pg_amcheck").args(checks)).await.success(), "");
     }
 
+    /// One of the figures in a node's last heartbeat, or zero if it has no such figure.
+    pub async fn figure(&self, node: &str, name: &str) -> u64 {
+        let nodes = self.api().await.nodes().await.unwrap();
+        let node = nodes.iter().find(|it| it.name.as_str() == node).unwrap();
+        node.load.get(name).copied().unwrap_or(0)
+    }
+
     pub fn dir_of(&self, node: &str) -> PathBuf {
         self.dir().join(node)
     }

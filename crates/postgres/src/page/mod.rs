@@ -51,6 +51,18 @@ pub const fn aligned(bytes: usize) -> usize {
     bytes.next_multiple_of(8)
 }
 
+/// Whether no record has stamped the page that begins with `start`. GiST marks such pages with one.
+pub fn was_never_logged(start: &[u8]) -> bool {
+    start.get(header::LSN.range()).is_none_or(|stamp| Lsn::load(stamp) <= Lsn(1))
+}
+
+/// Whether the page that begins with `start` has a sequence's layout, as some metapages do too.
+/// The log runs ahead of a sequence's page, so replay does not give that page back.
+pub fn may_be_sequence(start: &[u8]) -> bool {
+    const SPECIAL_START: u16 = (PAGE_BYTES - aligned(size_of::<u32>())) as u16;
+    start.get(header::SPECIAL.range()).is_none_or(|special| u16::load(special) == SPECIAL_START)
+}
+
 #[derive(Clone, PartialEq, Eq)]
 pub struct Page([u8; PAGE_BYTES]);
 

@@ -20,6 +20,8 @@ pub use pid_file::{PidFile, Process};
 pub enum Serve {
     /// Keep timelines' logs
     Acceptor(Settings<silt_acceptor::Options>),
+    /// Run a Postgres server for each awake branch
+    Compute(Settings<silt_compute::Options>),
     /// Give each branch a Postgres URL
     Gateway(Settings<silt_gateway::Options>),
 }
@@ -54,6 +56,7 @@ impl Serve {
     pub async fn run(self) -> Result<()> {
         match self {
             Self::Acceptor(settings) => settings.run(Role::Acceptor, silt_acceptor::run).await,
+            Self::Compute(settings) => settings.run(Role::Compute, silt_compute::run).await,
             Self::Gateway(settings) => settings.run(Role::Gateway, silt_gateway::run).await,
         }
     }

@@ -1,0 +1,199 @@
+//! The life of one compute: its start, its chores and its end.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, SystemTime};
+
+use silt_base::{Context, Error, Lsn, Result};
+use silt_log_client::{Acceptors, Writer, WriterOptions};
+use silt_page_client::{PageClient, Servers};
+use silt_postgres::directory::{self, Snapshot};
+use silt_wire::protocol::compute::{ComputeInfo, ComputeSpec};
+use silt_wire::{Access, Dialer};
+use tokio::time::{sleep, timeout};
+
+use crate::Options;
+use crate::fate::Fate;
+use crate::files::{self, Files, Scratch, Tree};
+use crate::keeper::{self, Monitor};
+use crate::log::Log;
+use crate::pace::Pace;
+use crate::sandbox::{Order, Sandbox, Socket, Spares};
+use crate::session::Sessions;
+use crate::storage::Storage;
+
+const SCRATCH_FILE: &str = "scratch";
+const SAVE_TIMEOUT: Duration = Duration::from_secs(10);
+const WRITE_BACK_CHECK: Duration = Duration::from_millis(20);
+
+/// What a host lends to each of its computes.
+pub struct Facilities {
+    pub options: Arc<Options>,
+    pub dialer: Dialer,
+    pub servers: Servers,
+    pub spares: Arc<Spares>,
+}
+
+/// A Postgres that accepts connections.
+pub struct Compute {
+    pub label: String,
+    pub options: Arc<Options>,
+    pub storage: Arc<Storage>,
+    pub files: Arc<Files>,
+    pub log: Arc<Log>,
+    pub pace: Arc<Pace>,
+    pub socket: Socket,
+    pub sessions: Sessions,
+    sandbox: Sandbox,
+    started_at: Lsn,
+}
+
+impl Compute {
+    /// Replays and copies nothing: Postgres finds a log that ends in a shutdown checkpoint.
+    pub async fn start(spec: &ComputeSpec, host: &Facilities, closing: Fate) -> Result<Arc<Self>> {
+        let options = host.options.clone();
+        let dialer = host.dialer.with_token(spec.token.clone());
+        let (writer, started_at) = claim(spec, &dialer).await?;
+
+        let servers = host.servers.with_dialer(dialer);
+        let client = PageClient::for_compute(servers, spec.lineage.clone(), spec.routes.clone());
+        let storage =
+            Arc::new(Storage::new(client.with_deadline(options.read_timeout), started_at));
+        let snapshot = Snapshot::read(&*storage, started_at).await.context("read its state")?;
+        let access =
+            if writer.is_some() { directory::Access::Write } else { directory::Access::Read };
+        let boot = snapshot.boot(access, SystemTime::now());
+        if let Some(writer) = &writer
+            && writer.append(boot.run.clone())? != boot.boundary.end
+        {
+            return Err(Error::damaged(format_args!("no record ends at {started_at}")));
+        }
+
+        let (sandbox, device) = host.spares.take(&boot.settings).await?;
+        let (fate, pace) = (sandbox.fate.clone(), Arc::new(Pace::default()));
+        let log = Arc::new(Log::new(&boot, writer, pace.clone(), fate.clone()));
+        let scratch = Scratch::new(sandbox.directory.join(SCRATCH_FILE), options.scratch_limit);
+        let tree = Tree::new(scratch, &boot.directories, boot.files);
+        let files =
+            Files::new(tree, storage.clone(), snapshot, pace.clone(), fate, options.clone());
+        let files = Arc::new(files);
+        files::serve(device, files.clone(), log.clone(), sandbox.user())?;
+        let is_backlog_bound = sandbox.tune(options.unwritten_bytes_max());
+        let socket = sandbox.ready().await.context("start Postgres")?;
+        files.note_start();
+        host.spares.restock(&boot.settings);
+
+        let (label, sessions) = (spec.label.clone(), Sessions::new(closing));
+        let compute = Self {
+            label,
+            options,
+            storage,
+            files,
+            log,
+            pace,
+            socket,
+            sessions,
+            sandbox,
+            started_at,
+        };
+        Ok(compute.begin_chores(is_backlog_bound))
+    }
+
+    fn begin_chores(self, is_backlog_bound: bool) -> Arc<Self> {
+        let compute = Arc::new(self);
+        let fate = compute.fate();
+        fate.spawn(compute.clone().close_when_idle());
+        if let Some(interval) = compute.options.drop_cache_every {
+            fate.spawn(compute.clone().drop_kernel_cache(interval));
+        }
+        if let Some(writer) = compute.log.writer() {
+            keeper::start(&compute, writer);
+            if !is_backlog_bound {
+                fate.spawn(compute.clone().bound_backlog(writer.clone()));
+            }
+            let (writer, ending) = (writer.clone(), fate.clone());
+            fate.spawn(async move { ending.end(writer.failed().await) });
+        }
+        compute
+    }
+
+    pub fn fate(&self) -> &Fate {
+        &self.sandbox.fate
+    }
+
+    pub fn info(&self) -> ComputeInfo {
+        ComputeInfo {
+            pid: self.sandbox.postmaster(),
+            dir: self.sandbox.directory.clone(),
+            started_at: self.started_at,
+            floor: self.storage.floor(),
+            scratch_bytes: self.files.with_scratch(|scratch| scratch.used_bytes()),
+            pages_fetched: self.storage.pages_fetched.load(Ordering::Relaxed),
+            pages_refetched: self.files.pages_refetched.load(Ordering::Relaxed),
+        }
+    }
+
+    /// Saves the commits that `synchronous_commit=off` has left in Postgres's memory. Nothing else
+    /// of a shutdown is of use, since no file survives. The sessions must have been closed.
+    pub async fn save_log(&self) {
+        let Some(writer) = self.log.writer() else { return };
+        let save = async { Monitor::connect(&self.socket).await?.save_log(writer).await };
+        let saved = self.fate().guard(timeout(SAVE_TIMEOUT, save)).await;
+        let saved = saved.and_then(|saved| saved.map_err(Error::unavailable)?);
+        if let Err(error) = saved {
+            tracing::warn!(compute = self.label, %error, "asynchronous commits may be unsaved");
+        }
+    }
+
+    /// Ends the compute, and returns once nothing of it is left.
+    pub async fn end(&self, reason: Error) {
+        self.fate().end(reason);
+        let close = async {
+            if let Some(writer) = self.log.writer() {
+                writer.close().await;
+            }
+        };
+        tokio::join!(close, self.sandbox.cleared());
+    }
+
+    async fn close_when_idle(self: Arc<Self>) {
+        let limit = match self.log.writer() {
+            Some(_) => self.options.idle_timeout,
+            None => self.options.read_only_idle_timeout,
+        };
+        while self.sessions.closing.check().is_ok() {
+            sleep(limit.saturating_sub(self.sessions.idle_for())).await;
+            self.sessions.close_if_idle(limit);
+        }
+    }
+
+    async fn drop_kernel_cache(self: Arc<Self>, interval: Duration) {
+        loop {
+            sleep(interval).await;
+            self.sandbox.order(Order::WriteBack).await;
+            for path in self.files.take_cached() {
+                self.sandbox.order(Order::DropCache(&path)).await;
+            }
+        }
+    }
+
+    /// Where the kernel cannot be told how much it may hold back, the log stands in as the measure.
+    async fn bound_backlog(self: Arc<Self>, writer: Writer) {
+        while writer.wait_saved(writer.end() + self.options.unwritten_bytes_max()).await.is_ok() {
+            self.sandbox.order(Order::WriteBack).await;
+            sleep(WRITE_BACK_CHECK).await;
+        }
+    }
+}
+
+/// The position to start at and, unless the compute is read-only, the right to write from there.
+async fn claim(spec: &ComputeSpec, dialer: &Dialer) -> Result<(Option<Writer>, Lsn)> {
+    match spec.access {
+        Access::ReadAt(position) => Ok((None, position)),
+        Access::Write => {
+            let log = Acceptors::new(dialer).log(spec.lineage.tenant, &spec.lineage.timeline);
+            let (writer, end) = log.elect(WriterOptions::default()).await?;
+            Ok((Some(writer), end))
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! Whether a compute is over, and why.
+
+use std::sync::{Arc, OnceLock};
+
+use silt_base::{Error, Result};
+use tokio_util::sync::CancellationToken;
+
+/// Shared by all parts of one compute. Any part may end it, and the first reason stands.
+///
+/// Once it has ended, no file request succeeds and no byte from Postgres reaches a client.
+#[derive(Clone, Default)]
+pub struct Fate {
+    reason: Arc<OnceLock<Error>>,
+    ended: CancellationToken,
+}
+
+impl Fate {
+    pub fn end(&self, reason: Error) {
+        self.reason.get_or_init(|| reason);
+        self.ended.cancel();
+    }
+
+    /// Fails with the reason if the compute is over.
+    pub fn check(&self) -> Result<()> {
+        self.reason.get().cloned().map_or(Ok(()), Err)
+    }
+
+    pub async fn ended(&self) -> Error {
+        self.ended.cancelled().await;
+        self.reason.wait().clone()
+    }
+
+    /// Runs `work` unless the compute ends first.
+    pub async fn guard<T>(&self, work: impl Future<Output = T>) -> Result<T> {
+        self.check()?;
+        tokio::select! {
+            biased;
+            done = work => self.check().map(|()| done),
+            reason = self.ended() => Err(reason),
+        }
+    }
+
+    /// Runs `work` in the background for as long as the compute lives.
+    pub fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.ended.clone().run_until_cancelled_owned(work));
+    }
+}

@@ -1,0 +1,186 @@
+//! The files that Postgres sees: storage at the floor, with the scratch laid over it.
+//!
+//! [`tree`] has the names, [`file`] each file's pages and [`scratch`] their bytes. None of them
+//! waits for the network: this module fetches what they lack, and [`mount`] speaks to the kernel.
+
+mod file;
+mod mount;
+mod scratch;
+#[cfg(test)]
+mod tests;
+mod tree;
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use fuser::Errno;
+use parking_lot::{Mutex, MutexGuard};
+use silt_base::{Key, Result};
+use silt_postgres::directory::Snapshot;
+use tokio::sync::Notify;
+
+pub use self::file::lay_pieces;
+pub use self::mount::serve;
+pub use self::scratch::{Epoch, Scratch};
+pub use self::tree::Tree;
+use self::tree::{Attributes, Inode};
+use crate::Options;
+use crate::fate::Fate;
+use crate::metrics::METRICS;
+use crate::pace::Pace;
+use crate::storage::Storage;
+
+const PAGE_BYTES: u64 = silt_postgres::page::PAGE_BYTES as u64;
+
+pub struct Files {
+    tree: Mutex<Tree>,
+    storage: Arc<Storage>,
+    snapshot: Snapshot,
+    pace: Arc<Pace>,
+    fate: Fate,
+    options: Arc<Options>,
+    /// Until Postgres is ready it lists directories only to find leftovers, of which there are none.
+    has_started: AtomicBool,
+    /// Signalled by writes while the scratch is above its target.
+    pub filling: Notify,
+    /// The files that the kernel may have cached, if its cache is being dropped.
+    cached: Option<Mutex<HashSet<Inode>>>,
+    pub pages_refetched: AtomicU64,
+}
+
+impl Files {
+    pub fn new(
+        tree: Tree,
+        storage: Arc<Storage>,
+        snapshot: Snapshot,
+        pace: Arc<Pace>,
+        fate: Fate,
+        options: Arc<Options>,
+    ) -> Self {
+        Self {
+            tree: Mutex::new(tree),
+            storage,
+            snapshot,
+            pace,
+            fate,
+            has_started: AtomicBool::new(false),
+            filling: Notify::new(),
+            cached: options.drop_cache_every.map(|_| Mutex::default()),
+            pages_refetched: AtomicU64::new(0),
+            options,
+        }
+    }
+
+    /// From now on listings are true. Must come before the first session.
+    pub fn note_start(&self) {
+        self.has_started.store(true, Ordering::Release);
+    }
+
+    pub fn with_scratch<T>(&self, work: impl FnOnce(&mut Scratch) -> T) -> T {
+        work(&mut self.tree.lock().scratch)
+    }
+
+    /// Drops the pages last written before `epoch`. The floor must already cover them.
+    pub fn drop_before(&self, epoch: Epoch) {
+        let mut tree = self.tree.lock();
+        METRICS.pages_dropped.inc_by(tree.drop_before(epoch));
+        self.pace.follow_scratch(tree.scratch.used_bytes(), self.options.scratch_limit);
+    }
+
+    /// The paths of the files that were read or written since the last call.
+    pub fn take_cached(&self) -> Vec<String> {
+        let cached = self.cached.as_ref().map(|cached| std::mem::take(&mut *cached.lock()));
+        let tree = self.tree.lock();
+        cached.into_iter().flatten().filter_map(|inode| tree.path(inode)).collect()
+    }
+
+    fn tree(&self) -> Result<MutexGuard<'_, Tree>, Errno> {
+        let tree = self.tree.lock();
+        self.fate.check().map(|()| tree).map_err(|_| Errno::EIO)
+    }
+
+    async fn look_up(&self, parent: Inode, name: &str) -> Result<Attributes, Errno> {
+        let unsettled = self.tree()?.unsettled_path(parent, name);
+        if let Some(path) = unsettled {
+            let ask = |floor| self.snapshot.lookup(&*self.storage, floor, &path);
+            let stored = self.fetch(self.storage.at_floor(ask)).await?;
+            self.tree()?.settle(parent, Some(name), stored);
+        }
+        self.tree()?.look_up(parent, name)
+    }
+
+    async fn list(&self, directory: Inode) -> Result<Vec<(String, Attributes)>, Errno> {
+        let unlisted = self.tree()?.unlisted_path(directory);
+        if let Some(path) = unlisted.filter(|_| self.has_started.load(Ordering::Acquire)) {
+            let ask = |floor| self.snapshot.list(&*self.storage, floor, &path);
+            let stored = self.fetch(self.storage.at_floor(ask)).await?;
+            self.tree()?.settle(directory, None, stored);
+        }
+        self.tree()?.list(directory)
+    }
+
+    async fn read(&self, inode: Inode, offset: u64, size: u64) -> Result<Vec<u8>, Errno> {
+        self.note_cached(inode);
+        let reading = {
+            let mut tree = self.tree()?;
+            let (file, scratch) = tree.file(inode)?;
+            self.or_discard(file.read(scratch, offset, size))?
+        };
+        if reading.missing.is_empty() {
+            return Ok(reading.bytes);
+        }
+        // The floor is read after the scratch, and rises before a page leaves it.
+        let keys: Vec<Key> = reading.missing.iter().map(|missing| missing.key).collect();
+        let refetched = reading.missing.iter().filter(|missing| missing.was_dropped).count() as u64;
+        let complete = async { reading.complete(&self.storage.pages(&keys).await?) };
+        let bytes = self.fetch(complete).await?;
+        self.pages_refetched.fetch_add(refetched, Ordering::Relaxed);
+        METRICS.pages_refetched.inc_by(refetched);
+        Ok(bytes)
+    }
+
+    fn write(&self, inode: Inode, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
+        self.note_cached(inode);
+        let mut tree = self.tree()?;
+        let (file, scratch) = tree.file(inode)?;
+        self.or_discard(file.write(scratch, offset, bytes))?;
+        self.pace.follow_scratch(scratch.used_bytes(), self.options.scratch_limit);
+        self.pace.note_written(bytes.len() as u64);
+        if scratch.used_bytes() > self.options.effective_scratch_target() {
+            self.filling.notify_one();
+        }
+        Ok(())
+    }
+
+    fn truncate(&self, inode: Inode, length: u64) -> Result<(), Errno> {
+        let mut tree = self.tree()?;
+        let (file, scratch) = tree.file(inode)?;
+        self.or_discard(file.truncate(scratch, length))
+    }
+
+    fn note_cached(&self, inode: Inode) {
+        if let Some(cached) = &self.cached {
+            cached.lock().insert(inode);
+        }
+    }
+
+    /// A read that storage cannot answer fails its query, and harms nothing else.
+    async fn fetch<T>(&self, read: impl Future<Output = Result<T>>) -> Result<T, Errno> {
+        self.fate.guard(read).await.map_err(|_| Errno::EIO)?.map_err(|error| {
+            tracing::warn!(%error, "a compute cannot read from storage");
+            if !self.has_started.load(Ordering::Acquire) {
+                self.fate.end(error);
+            }
+            Errno::EIO
+        })
+    }
+
+    /// Postgres never hears of a failed write-back, and would read the page's old version next.
+    fn or_discard<T>(&self, result: Result<T>) -> Result<T, Errno> {
+        result.map_err(|error| {
+            self.fate.end(error);
+            Errno::EIO
+        })
+    }
+}

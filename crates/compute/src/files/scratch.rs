@@ -1,0 +1,176 @@
+//! The one local file that holds the pages which Postgres has written. It is never synced.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::fs::{File, OpenOptions};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::PathBuf;
+
+use silt_base::{Context, Error, Result};
+
+use super::PAGE_BYTES;
+
+/// Numbers the stretches of time between the keeper's looks at Postgres's transactions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Epoch(pub u32);
+
+impl Epoch {
+    /// The mark of pages that storage cannot give back.
+    pub const KEPT: Self = Self(u32::MAX);
+
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+/// Room for one page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Slot(u32);
+
+impl Slot {
+    pub fn offset(self) -> u64 {
+        u64::from(self.0) * PAGE_BYTES
+    }
+}
+
+/// A stretch of a request's buffer, and where it lies in the scratch file.
+#[derive(Clone, Copy)]
+pub struct Extent {
+    pub in_buffer: usize,
+    pub in_scratch: u64,
+    pub length: usize,
+}
+
+/// Extents in which neighbours are joined, so that a long request costs few system calls.
+#[derive(Default)]
+pub struct Extents(Vec<Extent>);
+
+impl Extents {
+    pub fn push(&mut self, next: Extent) {
+        match self.0.last_mut() {
+            Some(last)
+                if last.in_buffer + last.length == next.in_buffer
+                    && last.in_scratch + last.length as u64 == next.in_scratch =>
+            {
+                last.length += next.length;
+            }
+            _ => self.0.push(next),
+        }
+    }
+}
+
+/// Invariants: the file never outgrows `limit`, every slot is either free or counted in `census`
+/// under its stamp, and a stamp is never later than `epoch` unless it is [`Epoch::KEPT`].
+pub struct Scratch {
+    path: PathBuf,
+    /// Created by the first write.
+    file: Option<File>,
+    limit: u64,
+    epoch: Epoch,
+    /// For each slot, when it was last written.
+    stamps: Vec<Epoch>,
+    census: BTreeMap<Epoch, u64>,
+    /// Lowest first, which keeps the file short and long writes in one piece.
+    free: BinaryHeap<Reverse<Slot>>,
+}
+
+impl Scratch {
+    pub fn new(path: PathBuf, limit: u64) -> Self {
+        let (stamps, census, free) = Default::default();
+        Self { path, file: None, limit, epoch: Epoch::default(), stamps, census, free }
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// Starts a new epoch, and returns the one that has ended.
+    pub fn close_epoch(&mut self) -> Epoch {
+        let closed = self.epoch;
+        self.epoch = closed.next();
+        closed
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        (self.stamps.len() - self.free.len()) as u64 * PAGE_BYTES
+    }
+
+    /// The bytes last written in `epoch` or later, with those that are kept.
+    pub fn bytes_since(&self, epoch: Epoch) -> u64 {
+        self.census.range(epoch..).map(|(_, slots)| slots * PAGE_BYTES).sum()
+    }
+
+    pub fn allocate(&mut self, stamp: Epoch) -> Result<Slot> {
+        if self.used_bytes() + PAGE_BYTES > self.limit {
+            return Err(Error::unavailable(format_args!(
+                "its scratch is full ({} MiB, of which {} MiB are temporary or unlogged data)",
+                self.limit >> 20,
+                self.bytes_since(Epoch::KEPT) >> 20,
+            )));
+        }
+        let slot = self.free.pop().map(|Reverse(slot)| slot).unwrap_or_else(|| {
+            self.stamps.push(stamp);
+            Slot(self.stamps.len() as u32 - 1)
+        });
+        self.count(slot, stamp);
+        Ok(slot)
+    }
+
+    pub fn stamp(&self, slot: Slot) -> Epoch {
+        self.stamps[slot.0 as usize]
+    }
+
+    pub fn restamp(&mut self, slot: Slot, stamp: Epoch) {
+        self.uncount(slot);
+        self.count(slot, stamp);
+    }
+
+    pub fn release(&mut self, slot: Slot) {
+        self.uncount(slot);
+        self.free.push(Reverse(slot));
+    }
+
+    fn count(&mut self, slot: Slot, stamp: Epoch) {
+        self.stamps[slot.0 as usize] = stamp;
+        *self.census.entry(stamp).or_default() += 1;
+    }
+
+    fn uncount(&mut self, slot: Slot) {
+        let stamp = self.stamp(slot);
+        let slots = self.census.get_mut(&stamp).expect("a slot in use is counted");
+        *slots -= 1;
+        if *slots == 0 {
+            self.census.remove(&stamp);
+        }
+    }
+
+    pub fn write(&mut self, extents: &Extents, buffer: &[u8]) -> Result<()> {
+        for extent in &extents.0 {
+            let bytes = &buffer[extent.in_buffer..][..extent.length];
+            self.file()?.write_all_at(bytes, extent.in_scratch).context("write its scratch")?;
+        }
+        Ok(())
+    }
+
+    pub fn read(&mut self, extents: &Extents, buffer: &mut [u8]) -> Result<()> {
+        for extent in &extents.0 {
+            let bytes = &mut buffer[extent.in_buffer..][..extent.length];
+            self.file()?.read_exact_at(bytes, extent.in_scratch).context("read its scratch")?;
+        }
+        Ok(())
+    }
+
+    fn file(&mut self) -> Result<&File> {
+        let file = match self.file.take() {
+            Some(file) => file,
+            None => OpenOptions::new()
+                .read(true)
+                .write(true)
+                .create_new(true)
+                .mode(0o600)
+                .open(&self.path)
+                .context("create its scratch")?,
+        };
+        Ok(self.file.insert(file))
+    }
+}

@@ -1,0 +1,185 @@
+//! The computes of one host, and the calls that start, stop and reach them.
+
+mod report;
+mod roster;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use silt_base::{ComputeId, Error, Result};
+use silt_page_client::Servers;
+use silt_wire::protocol::compute::{self, ComputeInfo, ComputeSpec};
+use silt_wire::transport::{read_message, write_message};
+use silt_wire::{Incoming, Node, Principal, Role};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
+use tokio::time::timeout;
+
+use self::roster::{Entry, Roster};
+use crate::compute::{Compute, Facilities};
+use crate::metrics::METRICS;
+use crate::sandbox::{Spares, Yard};
+use crate::{Options, session};
+
+const COMPUTES_DIRECTORY: &str = "computes";
+/// How long a start waits for room on a full host.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A full host stops a compute that has been idle for this long, to make room.
+const IDLE_ENOUGH_TO_YIELD: Duration = Duration::from_secs(10);
+const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
+
+struct Host {
+    node: Node,
+    facilities: Facilities,
+    roster: Mutex<Roster>,
+    room: Semaphore,
+    /// Signalled when the controller should hear from this host soon.
+    has_news: Notify,
+}
+
+/// The host as its callers see it.
+struct Calls(Arc<Host>);
+
+/// Runs a compute host until `node` stops, and then stops its computes in good order.
+pub async fn run(node: Node, options: Options) -> Result<()> {
+    options.check()?;
+    let options = Arc::new(options);
+    let spares = Spares::new(Yard::open(node.dir().join(COMPUTES_DIRECTORY), options.clone())?);
+    let dialer = node.dialer().clone();
+    let host = Arc::new(Host {
+        node: node.clone(),
+        room: Semaphore::new(options.computes_max),
+        facilities: Facilities { options, servers: Servers::new(dialer.clone()), dialer, spares },
+        roster: Mutex::default(),
+        has_news: Notify::new(),
+    });
+    host.publish_status();
+    let serving = host.clone();
+    tokio::select! {
+        served = node.serve(move |incoming| serving.clone().answer(incoming)) => served?,
+        () = host.report_forever() => {}
+    }
+    host.shut_down().await;
+    Ok(())
+}
+
+impl Host {
+    async fn answer(self: Arc<Self>, incoming: Incoming) {
+        if incoming.protocol == compute::PROTOCOL {
+            compute::serve(incoming, Arc::new(Calls(self))).await;
+        } else if incoming.protocol == compute::SESSION
+            && let Err(error) = self.attach(incoming).await
+        {
+            tracing::debug!(%error, "a session failed");
+        }
+    }
+
+    async fn attach(&self, Incoming { principal, mut stream, .. }: Incoming) -> Result<()> {
+        let id = timeout(GREETING_TIMEOUT, read_message(&mut stream)).await;
+        let id = id.map_err(Error::unavailable)??;
+        let found = async {
+            principal.require(&[Role::Gateway])?;
+            let entry = self.roster.lock().find(id)?;
+            entry.started().await.map_err(session::over)
+        };
+        match found.await {
+            Ok(compute) => session::attach(&compute, stream).await,
+            Err(error) => write_message(&mut stream, &Err::<(), _>(error)).await,
+        }
+    }
+
+    /// Runs one compute from its start to its end. Nothing else starts or ends one.
+    async fn tend(self: Arc<Self>, spec: ComputeSpec, entry: Arc<Entry>) {
+        let began = Instant::now();
+        let start = async {
+            let room = self.wait_for_room().await?;
+            Ok((room, Compute::start(&spec, &self.facilities, entry.closing.clone()).await?))
+        };
+        let started = entry.closing.guard(start).await.flatten();
+        let reason = match started {
+            Ok((_room, compute)) => {
+                METRICS.start_seconds.observe(began.elapsed().as_secs_f64());
+                tracing::info!(compute = spec.label, took = ?began.elapsed(), "started");
+                entry.announce(Ok(compute.clone()));
+                live(&compute, &entry).await
+            }
+            Err(error) => {
+                tracing::warn!(compute = spec.label, %error, "cannot start");
+                entry.announce(Err(error.clone()));
+                error
+            }
+        };
+        self.roster.lock().retire(spec.id, reason);
+        self.has_news.notify_one();
+    }
+
+    async fn wait_for_room(&self) -> Result<SemaphorePermit<'_>> {
+        if self.room.available_permits() == 0 {
+            let running = self.roster.lock().running();
+            let open = running.iter().filter(|compute| compute.sessions.closing.check().is_ok());
+            if let Some(idlest) = open.max_by_key(|compute| compute.sessions.idle_for()) {
+                idlest.sessions.close_if_idle(IDLE_ENOUGH_TO_YIELD);
+            }
+        }
+        let room = timeout(QUEUE_TIMEOUT, self.room.acquire()).await.ok().and_then(Result::ok);
+        let (name, most) = (self.node.name(), self.facilities.options.computes_max);
+        room.ok_or_else(|| Error::busy(format!("{name} already runs {most} computes: retry later")))
+    }
+
+    async fn shut_down(&self) {
+        let entries = self.roster.lock().close();
+        let reason = || Error::unavailable("its host is stopping");
+        futures::future::join_all(entries.iter().map(|entry| entry.stop(reason(), false))).await;
+        self.facilities.spares.close().await;
+        self.report_last().await;
+    }
+}
+
+/// Returns once the compute is gone, with the reason.
+async fn live(compute: &Compute, entry: &Entry) -> Error {
+    let reason = tokio::select! {
+        reason = compute.fate().ended() => {
+            METRICS.discarded.inc();
+            tracing::warn!(compute = compute.label, %reason, "discarded");
+            reason
+        }
+        reason = entry.closing.ended() => {
+            entry.killed.run_until_cancelled(compute.save_log()).await;
+            tracing::info!(compute = compute.label, %reason, "stopped");
+            reason
+        }
+    };
+    compute.end(reason.clone()).await;
+    reason
+}
+
+impl compute::Service for Calls {
+    async fn start(&self, caller: &Principal, spec: ComputeSpec) -> Result<ComputeInfo> {
+        caller.require(&[Role::Controller])?;
+        let (entry, is_new) = self.0.roster.lock().enrol(spec.id)?;
+        if is_new {
+            tokio::spawn(self.0.clone().tend(spec, entry.clone()));
+        }
+        let compute = entry.started().await?;
+        compute.fate().check().and(entry.closing.check()).map_err(session::over)?;
+        Ok(compute.info())
+    }
+
+    async fn stop(&self, caller: &Principal, id: ComputeId, kill: bool) -> Result<()> {
+        caller.require(&[Role::Controller])?;
+        let reason = Error::unavailable("it was told to");
+        let entry = self.0.roster.lock().find_or_bar(id, &reason);
+        if let Some(entry) = entry {
+            entry.stop(reason, kill).await;
+        }
+        Ok(())
+    }
+
+    async fn inspect(&self, caller: &Principal, id: ComputeId) -> Result<ComputeInfo> {
+        caller.require(&[Role::Controller])?;
+        let entry = self.0.roster.lock().find(id)?;
+        let compute = entry.started().await.map_err(session::over)?;
+        compute.fate().check().map_err(session::over)?;
+        Ok(compute.info())
+    }
+}

@@ -1,0 +1,86 @@
+//! Tells the controller what this host runs. No compute ever waits for that.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use silt_base::{Error, Lsn, Result};
+use silt_wire::protocol::control::{ComputeAdvice, ComputeReport};
+use tokio::time::{sleep, timeout};
+
+use super::Host;
+use crate::metrics::METRICS;
+
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// Endings that come closer together than this share a report.
+const REPORT_GAP: Duration = Duration::from_millis(100);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+const LAST_REPORT_TIMEOUT: Duration = Duration::from_millis(500);
+
+impl Host {
+    pub(super) async fn report_forever(&self) {
+        loop {
+            self.publish_status();
+            if let Err(error) = self.report().await {
+                tracing::debug!(%error, "cannot report to a controller");
+            }
+            sleep(REPORT_GAP).await;
+            let _ = timeout(REPORT_INTERVAL, self.has_news.notified()).await;
+        }
+    }
+
+    pub(super) async fn report_last(&self) {
+        let _ = timeout(LAST_REPORT_TIMEOUT, self.report()).await;
+    }
+
+    async fn report(&self) -> Result<()> {
+        let (entries, ended): (Vec<_>, Vec<_>) = {
+            let roster = self.roster.lock();
+            (roster.entries.clone().into_iter().collect(), roster.unreported.clone().into())
+        };
+        let running = entries.iter().map(|(id, entry)| ComputeReport {
+            id: *id,
+            floor: entry.compute().map_or(Lsn::ZERO, |compute| compute.storage.floor()),
+        });
+        let (control, name) = (self.node.control().with_timeout(REPORT_TIMEOUT), self.node.name());
+        let advice = control
+            .report_computes(name, self.node.boot(), running.collect(), ended.clone())
+            .await?;
+
+        let reported: HashSet<_> = ended.into_iter().collect();
+        self.roster.lock().unreported.retain(|id| !reported.contains(id));
+        for ((_, entry), advice) in entries.iter().zip(advice) {
+            match (advice, entry.compute()) {
+                (ComputeAdvice::Continue { routes }, Some(compute)) => {
+                    compute.storage.client.set_routes(routes);
+                }
+                (ComputeAdvice::Continue { .. }, None) => {}
+                (ComputeAdvice::Stop, _) => {
+                    entry.dismiss(Error::unavailable("its branch has no use for it"), true);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn publish_status(&self) {
+        let (load, running) = {
+            let roster = self.roster.lock();
+            (roster.entries.len(), roster.running())
+        };
+        let scratch_bytes: u64 = running.iter().map(|compute| compute.info().scratch_bytes).sum();
+        METRICS.running.set(load as i64);
+        METRICS.scratch_bytes.set(scratch_bytes as i64);
+        let figures = [
+            ("scratch_bytes", scratch_bytes),
+            ("pages_fetched", METRICS.pages_fetched.get()),
+            ("pages_dropped", METRICS.pages_dropped.get()),
+            ("pages_refetched", METRICS.pages_refetched.get()),
+            ("computes_discarded", METRICS.discarded.get()),
+        ];
+        self.node.update_status(|status| {
+            status.load = load as u64;
+            status.capacity = Some(self.facilities.options.computes_max as u64);
+            status.figures = figures.map(|(name, value)| (name.to_owned(), value)).into();
+        });
+    }
+}

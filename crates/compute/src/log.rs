@@ -1,0 +1,150 @@
+//! Turns Postgres's writes to its log segments into commits on a majority of acceptors.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use silt_base::{Error, Lsn, Result};
+use silt_log_client::Writer;
+use silt_postgres::directory::Boot;
+use silt_postgres::wal::{Intake, SEGMENT_BYTES, segment_start};
+use tokio::time::Instant;
+
+use crate::fate::Fate;
+use crate::files::lay_pieces;
+use crate::metrics::METRICS;
+use crate::pace::Pace;
+
+/// No request reaches Postgres unless a majority has confirmed the term this recently. So this is
+/// how long a deposed compute can go on answering reads, even if it was paused meanwhile.
+const CONFIRMATION_LASTS: Duration = Duration::from_secs(1);
+
+/// Invariant: the writer's end is the intake's, whenever the intake's lock is free.
+pub struct Log {
+    intake: Mutex<Intake>,
+    /// The made-up log that Postgres starts from, by position.
+    first_pieces: Vec<(u64, Bytes)>,
+    /// `None` for a read-only compute.
+    writer: Option<Writer>,
+    /// When the last question was sent that a majority has answered in this term.
+    confirmed_at: Mutex<Instant>,
+    pace: Arc<Pace>,
+    fate: Fate,
+}
+
+impl Log {
+    pub fn new(boot: &Boot, writer: Option<Writer>, pace: Arc<Pace>, fate: Fate) -> Self {
+        let mut first_pieces = Vec::new();
+        for file in &boot.files {
+            let Some(start) = file.path.rsplit('/').next().and_then(segment_start) else {
+                continue;
+            };
+            first_pieces
+                .extend(file.pieces.iter().map(|(at, piece)| (start.0 + at, piece.clone())));
+        }
+        let intake = Mutex::new(Intake::new(boot.boundary));
+        let confirmed_at = Mutex::new(Instant::now() - CONFIRMATION_LASTS);
+        Self { intake, first_pieces, writer, confirmed_at, pace, fate }
+    }
+
+    pub fn writer(&self) -> Option<&Writer> {
+        self.writer.as_ref()
+    }
+
+    /// Takes one write of Postgres's, and calls `done` when that may return.
+    ///
+    /// Blocks while too much is unsaved. A failure ends the compute before Postgres hears of it,
+    /// since Postgres would otherwise go on to recover, and could bring back a refused commit.
+    pub fn write(
+        self: &Arc<Self>,
+        position: Lsn,
+        bytes: &[u8],
+        done: impl FnOnce(Result<()>) + Send + 'static,
+    ) {
+        let (began, log) = (Instant::now(), self.clone());
+        let (writer, appended) = match self.append(position, bytes) {
+            Ok(appended) => appended,
+            Err(error) => return done(self.end_on_failure(Err(error))),
+        };
+        let finish = move |log: &Self, saved| done(log.end_on_failure(saved));
+        let must_reach = appended.must_wait.then_some(appended.end);
+        if let Some(resume) = self.pace.admit(appended.bytes, began) {
+            METRICS.slowed_writes.inc();
+            let writer = writer.clone();
+            tokio::spawn(async move {
+                tokio::time::sleep_until(resume).await;
+                finish(&log, writer.wait_saved(must_reach.unwrap_or(Lsn::ZERO)).await);
+            });
+        } else if let Some(end) = must_reach {
+            writer.when_saved(end, move |saved| {
+                if saved.is_ok() {
+                    log.note_confirmed(began);
+                }
+                finish(&log, saved);
+                METRICS.commit_seconds.observe(began.elapsed().as_secs_f64());
+            });
+        } else {
+            finish(self, Ok(()));
+        }
+    }
+
+    fn append(&self, position: Lsn, bytes: &[u8]) -> Result<(&Writer, Appended)> {
+        self.fate.check()?;
+        let writer = self.writer().ok_or_else(|| Error::denied("a read-only compute wrote log"))?;
+        let mut intake = self.intake.lock();
+        let run =
+            intake.write(position, bytes).map_err(|error| error.context("log was refused"))?;
+        let mut appended = Appended { end: intake.end(), bytes: 0, must_wait: false };
+        if let Some(run) = run {
+            (appended.bytes, appended.must_wait) = (run.bytes.len() as u64, run.must_wait);
+            METRICS.log_bytes.inc_by(appended.bytes);
+            if writer.append(run.bytes)? != appended.end {
+                return Err(Error::internal("Postgres and its writer disagree on the log's end"));
+            }
+        }
+        Ok((writer, appended))
+    }
+
+    /// Postgres reads back only its first checkpoint and its prepared transactions.
+    pub fn read(&self, segment: Lsn, offset: u64, size: u64) -> Vec<u8> {
+        let mut bytes = vec![0; size.min(SEGMENT_BYTES.saturating_sub(offset)) as usize];
+        self.intake.lock().read(segment + offset, &mut bytes);
+        lay_pieces(&self.first_pieces, segment.0 + offset, &mut bytes);
+        bytes
+    }
+
+    /// Returns once a majority, asked after this call began, has confirmed the term.
+    pub async fn confirm(&self) -> Result<()> {
+        let Some(writer) = &self.writer else { return self.fate.check() };
+        let began = Instant::now();
+        self.end_on_failure(self.fate.guard(writer.confirm()).await?.map(drop))?;
+        self.note_confirmed(began);
+        Ok(())
+    }
+
+    /// Like [`Log::confirm`], but content with a recent answer.
+    pub async fn confirm_recently(&self) -> Result<()> {
+        let is_recent = self.confirmed_at.lock().elapsed() < CONFIRMATION_LASTS;
+        if is_recent { self.fate.check() } else { self.confirm().await }
+    }
+
+    fn note_confirmed(&self, asked_at: Instant) {
+        let mut confirmed_at = self.confirmed_at.lock();
+        *confirmed_at = asked_at.max(*confirmed_at);
+    }
+
+    fn end_on_failure(&self, result: Result<()>) -> Result<()> {
+        if let Err(error) = result {
+            self.fate.end(error);
+        }
+        self.fate.check()
+    }
+}
+
+struct Appended {
+    end: Lsn,
+    bytes: u64,
+    /// Whether the run holds a record, such as a commit, that is not known to be safe to lose.
+    must_wait: bool,
+}

@@ -1,0 +1,40 @@
+//! The host's metrics, summed over its computes.
+
+use std::sync::LazyLock;
+
+use silt_base::metrics::{Counter, Gauge, Histogram, latency_histogram, register};
+
+pub struct Metrics {
+    pub running: Gauge,
+    pub start_seconds: Histogram,
+    pub discarded: Counter,
+    pub commit_seconds: Histogram,
+    pub log_bytes: Counter,
+    pub slowed_writes: Counter,
+    pub read_seconds: Histogram,
+    pub pages_fetched: Counter,
+    pub pages_refetched: Counter,
+    pub pages_dropped: Counter,
+    pub scratch_bytes: Gauge,
+    pub transactions_ended: Counter,
+}
+
+pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
+    let counter = |name, help| register(name, help, Counter::default());
+    let gauge = |name, help| register(name, help, Gauge::default());
+    let latency = |name, help| register(name, help, latency_histogram());
+    Metrics {
+        running: gauge("computes", "Computes that are running or starting"),
+        start_seconds: latency("compute_start_seconds", "From a start to accepting connections"),
+        discarded: counter("computes_discarded", "Computes thrown away after a failure"),
+        commit_seconds: latency("compute_commit_seconds", "Waits for a majority of acceptors"),
+        log_bytes: counter("compute_log_bytes", "Log handed to acceptors"),
+        slowed_writes: counter("compute_slowed_writes", "Log writes delayed by back-pressure"),
+        read_seconds: latency("compute_read_seconds", "Waits for page servers"),
+        pages_fetched: counter("compute_pages_fetched", "Pages read from page servers"),
+        pages_refetched: counter("compute_pages_refetched", "Pages read again after a drop"),
+        pages_dropped: counter("compute_pages_dropped", "Pages dropped from a scratch"),
+        scratch_bytes: gauge("compute_scratch_bytes", "Bytes held in scratches"),
+        transactions_ended: counter("compute_transactions_ended", "Ended for pinning a scratch"),
+    }
+});

@@ -1,0 +1,83 @@
+//! What an operator can set on a compute host.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use humantime::parse_duration;
+use silt_base::{Error, Result, parse_size};
+
+const SCRATCH_LIMIT_MIN: u64 = 8 << 20;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// The most computes that this host runs at once
+    #[arg(long, env = "SILT_COMPUTES_MAX", default_value_t = 500)]
+    pub computes_max: usize,
+    /// How many Postgres servers wait, half started, for a branch (only when run as root)
+    #[arg(long, env = "SILT_SPARE_COMPUTES", default_value_t = 4)]
+    pub spare_computes: usize,
+    /// How long a writable compute lives without a session
+    #[arg(long, env = "SILT_IDLE_TIMEOUT", default_value = "5m", value_parser = parse_duration)]
+    pub idle_timeout: Duration,
+    /// How long a read-only compute lives without a session
+    #[arg(long, env = "SILT_READ_ONLY_IDLE_TIMEOUT", default_value = "30s")]
+    #[arg(value_parser = parse_duration)]
+    pub read_only_idle_timeout: Duration,
+    /// How long a page read waits for page servers before its query fails
+    #[arg(long, env = "SILT_READ_TIMEOUT", default_value = "2m", value_parser = parse_duration)]
+    pub read_timeout: Duration,
+    /// Postgres's shared buffers; at most a quarter of the scratch limit is used
+    #[arg(long, env = "SILT_SHARED_BUFFERS", default_value = "128MiB", value_parser = parse_size)]
+    pub shared_buffers: u64,
+    /// The most local disk that one compute uses; one transaction can write about half of it
+    #[arg(long, env = "SILT_SCRATCH_LIMIT", default_value = "32GiB", value_parser = parse_size)]
+    pub scratch_limit: u64,
+    /// Pages are dropped from the scratch above this size, or above an eighth of its limit
+    #[arg(long, env = "SILT_SCRATCH_TARGET", default_value = "1GiB", value_parser = parse_size)]
+    pub scratch_target: u64,
+    /// How long a writer keeps its floor, and so holds back the cleanup of history
+    #[arg(long, env = "SILT_FLOOR_AGE", default_value = "2m", value_parser = parse_duration)]
+    pub floor_age: Duration,
+    /// A writer is slowed while a live page server is this much log behind it
+    #[arg(long, env = "SILT_INGEST_LAG_MAX", default_value = "256MiB", value_parser = parse_size)]
+    pub ingest_lag_max: u64,
+    /// The most memory for each Postgres process and, with --cgroup, for each compute
+    #[arg(long, env = "SILT_COMPUTE_MEMORY", default_value = "8GiB", value_parser = parse_size)]
+    pub compute_memory: u64,
+    /// A control group, with the memory controller, under which each compute gets its own
+    #[arg(long, env = "SILT_CGROUP")]
+    pub cgroup: Option<PathBuf>,
+    /// Defaults for every Postgres, as name=value, separated by semicolons
+    #[arg(long = "postgres-setting", env = "SILT_POSTGRES_SETTINGS", value_delimiter = ';')]
+    pub postgres_settings: Vec<String>,
+    /// Empty the kernel's cache of each compute's files this often; for tests
+    #[arg(long, env = "SILT_DROP_CACHE_EVERY", value_parser = parse_duration)]
+    pub drop_cache_every: Option<Duration>,
+}
+
+impl Options {
+    pub(crate) fn check(&self) -> Result<()> {
+        if self.scratch_limit < SCRATCH_LIMIT_MIN {
+            let least = SCRATCH_LIMIT_MIN >> 20;
+            return Err(Error::invalid(format!("--scratch-limit must be at least {least}MiB")));
+        }
+        match self.postgres_settings.iter().find(|setting| !setting.contains('=')) {
+            Some(bad) => Err(Error::invalid(format!("{bad:?} is not a setting like work_mem=8MB"))),
+            None => Ok(()),
+        }
+    }
+
+    /// A checkpoint writes all shared buffers at once, and the scratch must have room for them.
+    pub(crate) fn effective_shared_buffers(&self) -> u64 {
+        self.shared_buffers.min(self.scratch_limit / 4)
+    }
+
+    pub(crate) fn effective_scratch_target(&self) -> u64 {
+        self.scratch_target.min(self.scratch_limit / 8)
+    }
+
+    /// How much the kernel may have accepted from Postgres and not yet handed to the scratch.
+    pub(crate) fn unwritten_bytes_max(&self) -> u64 {
+        self.scratch_limit / 16
+    }
+}

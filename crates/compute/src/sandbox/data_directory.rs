@@ -1,0 +1,66 @@
+//! The directory that Postgres is started in.
+//!
+//! All that outlives a compute is a link into the mount. The rest, which Postgres would clear or
+//! rebuild after a crash anyway, is local, and so costs no request to the host.
+
+use std::fs::{self, DirBuilder};
+use std::os::unix::fs::{DirBuilderExt, lchown, symlink};
+use std::path::Path;
+
+/// The two entries of a launcher's working directory.
+pub const DATA: &str = "data";
+pub const MOUNT: &str = "storage";
+
+pub const SOCKET: &str = ".s.PGSQL.5432";
+
+const MOUNTED: &[&str] = &[
+    "PG_VERSION",
+    "base",
+    "global",
+    "pg_commit_ts",
+    "pg_multixact",
+    "pg_tblspc",
+    "pg_twophase",
+    "pg_wal",
+    "pg_xact",
+    "standby.signal",
+];
+
+const LOCAL: &[&str] = &[
+    "",
+    "pg_dynshmem",
+    "pg_logical",
+    "pg_logical/mappings",
+    "pg_logical/snapshots",
+    "pg_notify",
+    "pg_replslot",
+    "pg_serial",
+    "pg_snapshots",
+    "pg_stat",
+    "pg_stat_tmp",
+    "pg_subtrans",
+];
+
+/// Only the host can reach the socket, and the gateway has checked the client's password.
+const AUTHENTICATION: &str = "local all all trust\n";
+
+pub fn create(configuration: &str, user: Option<u32>) -> std::io::Result<()> {
+    let data = Path::new(DATA);
+    for name in LOCAL {
+        DirBuilder::new().mode(0o700).create(data.join(name))?;
+        lchown(data.join(name), user, user)?;
+    }
+    for name in MOUNTED {
+        symlink(Path::new("..").join(MOUNT).join(name), data.join(name))?;
+    }
+    let files = [
+        ("postgresql.conf", configuration),
+        ("pg_hba.conf", AUTHENTICATION),
+        ("pg_ident.conf", ""),
+    ];
+    for (name, text) in files {
+        fs::write(data.join(name), text)?;
+        lchown(data.join(name), user, user)?;
+    }
+    Ok(())
+}

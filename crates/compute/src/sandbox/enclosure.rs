@@ -1,0 +1,171 @@
+//! Where a launcher keeps its Postgres, and how it leaves nothing behind.
+//!
+//! Root gives each compute its own user id and its own namespaces for mounts, processes and shared
+//! memory, which the kernel clears away. An ordinary user has none of that, so the mount is made by
+//! `fusermount3` and the launcher does the clearing itself.
+
+use std::fs::{self, OpenOptions};
+use std::io::IoSlice;
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use nix::mount::{MntFlags, MsFlags, mount, umount2};
+use nix::sched::{CloneFlags, unshare};
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
+use rustix::process::{self, Pid, Signal, WaitOptions};
+use silt_base::{Context, Error, Result};
+
+use super::data_directory::MOUNT;
+
+/// A compute's user id is this plus its launcher's process id, so no two on a machine share one.
+const FIRST_USER: u32 = 0x6000_0000;
+/// Covered by a private file system, since Postgres may have no right to reach the host's directory.
+const PRIVATE_PLACE: &str = "/run";
+const PRIVATE_OPTIONS: &str = "mode=755,size=2g";
+const FUSERMOUNT: &str = "fusermount3";
+
+pub fn is_private() -> bool {
+    process::geteuid().is_root()
+}
+
+/// Whom a launcher runs Postgres as, if not as the host.
+pub fn user_of(launcher: u32) -> Option<u32> {
+    is_private().then_some(FIRST_USER + launcher)
+}
+
+/// Dropping it ends every process in it and removes the mount.
+pub struct Enclosure {
+    user: Option<u32>,
+    postmaster: Option<Pid>,
+}
+
+impl Enclosure {
+    /// Moves into a directory that holds the mount, and sends the mount's device to `host`.
+    pub fn enter(directory: &Path, host: &UnixStream) -> Result<Self> {
+        let user = user_of(std::process::id());
+        if user.is_some() {
+            enter_namespaces().context("create namespaces, which needs CAP_SYS_ADMIN")?;
+            mount_directly(host).context("mount through /dev/fuse")?;
+        } else {
+            std::env::set_current_dir(directory).context(directory.display())?;
+            process::set_child_subreaper(Some(process::getpid())).map_err(std::io::Error::from)?;
+            mount_with_helper().context(FUSERMOUNT)?;
+        }
+        Ok(Self { user, postmaster: None })
+    }
+
+    /// Whom Postgres runs as, if not as the host.
+    pub fn user(&self) -> Option<u32> {
+        self.user
+    }
+
+    pub fn hold(&mut self, postmaster: &Child) {
+        self.postmaster = Some(Pid::from_child(postmaster));
+    }
+}
+
+impl Drop for Enclosure {
+    fn drop(&mut self) {
+        if self.user.is_some() {
+            // The postmaster is the first process of its namespace, so the rest die with it. The
+            // forced unmount frees those that are waiting for the host.
+            if let Some(postmaster) = self.postmaster.filter(|&pid| is_running_child(pid)) {
+                let _ = process::kill_process(postmaster, Signal::KILL);
+            }
+            let _ = umount2(MOUNT, MntFlags::MNT_FORCE | MntFlags::MNT_DETACH);
+            while process::wait(WaitOptions::empty()).is_ok() {}
+        } else {
+            kill_descendants();
+            self.postmaster.into_iter().for_each(remove_shared_memory);
+            unmount_with_helper(Path::new(MOUNT));
+        }
+    }
+}
+
+fn is_running_child(pid: Pid) -> bool {
+    matches!(process::waitpid(Some(pid), WaitOptions::NOHANG), Ok(None))
+}
+
+fn enter_namespaces() -> std::io::Result<()> {
+    const NONE: Option<&str> = None;
+    unshare(CloneFlags::CLONE_NEWNS | CloneFlags::CLONE_NEWPID | CloneFlags::CLONE_NEWIPC)?;
+    mount(NONE, "/", NONE, MsFlags::MS_REC | MsFlags::MS_SLAVE, NONE)?;
+    mount(Some("silt"), PRIVATE_PLACE, Some("tmpfs"), harmless(), Some(PRIVATE_OPTIONS))?;
+    std::env::set_current_dir(PRIVATE_PLACE)
+}
+
+fn harmless() -> MsFlags {
+    MsFlags::MS_NOSUID | MsFlags::MS_NODEV | MsFlags::MS_NOEXEC | MsFlags::MS_NOATIME
+}
+
+fn mount_directly(host: &UnixStream) -> std::io::Result<()> {
+    fs::create_dir(MOUNT)?;
+    let device = OpenOptions::new().read(true).write(true).open("/dev/fuse")?;
+    let descriptor = device.as_raw_fd();
+    let options = format!("fd={descriptor},rootmode=40000,user_id=0,group_id=0,allow_other");
+    mount(Some("silt"), MOUNT, Some("fuse.silt"), harmless(), Some(options.as_str()))?;
+
+    let descriptors = [device.as_fd()];
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut message = SendAncillaryBuffer::new(&mut space);
+    message.push(SendAncillaryMessage::ScmRights(&descriptors));
+    sendmsg(host, &[IoSlice::new(&[0])], &mut message, SendFlags::empty())?;
+    Ok(())
+}
+
+/// The helper sends the device to its standard input, which is ours, and so straight to the host.
+fn mount_with_helper() -> Result<()> {
+    fs::create_dir(MOUNT)?;
+    let output = Command::new(FUSERMOUNT)
+        .args(["-o", "fsname=silt,subtype=silt,noexec,noatime", "--", MOUNT])
+        .env("_FUSE_COMMFD", "0")
+        .stdin(Stdio::inherit())
+        .output()?;
+    let complaint = || Error::internal(String::from_utf8_lossy(&output.stderr).trim());
+    output.status.success().then_some(()).ok_or_else(complaint)
+}
+
+/// Does nothing if `path` is not mounted.
+pub fn unmount_with_helper(path: &Path) {
+    let _ = Command::new(FUSERMOUNT).arg("-uzq").arg(path).stdin(Stdio::null()).output();
+}
+
+/// Each backend has a session of its own, so no one signal reaches them all. But orphans become
+/// our children, and a child's process id cannot be reused before we have waited for it.
+fn kill_descendants() {
+    loop {
+        for child in children() {
+            let _ = process::kill_process(child, Signal::KILL);
+        }
+        if process::wait(WaitOptions::empty()).is_err() {
+            return;
+        }
+        while let Ok(Some(_)) = process::wait(WaitOptions::NOHANG) {}
+    }
+}
+
+fn children() -> impl Iterator<Item = Pid> {
+    let processes = fs::read_dir("/proc").into_iter().flatten().flatten();
+    processes.filter_map(|entry| {
+        let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
+        let status = fs::read_to_string(entry.path().join("stat")).ok()?;
+        let parent = status.rsplit_once(')')?.1.split_whitespace().nth(1)?;
+        (parent.parse() == Ok(std::process::id())).then_some(pid)
+    })
+}
+
+/// A killed postmaster leaves a System V segment, of which a machine has only a few thousand.
+fn remove_shared_memory(postmaster: Pid) {
+    let segments = fs::read_to_string("/proc/sysvipc/shm").unwrap_or_default();
+    let postmaster = postmaster.as_raw_nonzero().to_string();
+    for line in segments.lines() {
+        if let [_, id, _, _, creator, _, "0", ..] = line.split_whitespace().collect::<Vec<_>>()[..]
+            && creator == postmaster
+        {
+            let _ = Command::new("ipcrm").args(["-m", id]).stdin(Stdio::null()).output();
+        }
+    }
+}

@@ -1,0 +1,254 @@
+//! One Postgres server with its mount, seen from the host.
+//!
+//! A sandbox knows of no branch. Its postmaster runs up to its first look into the mount and waits
+//! there until the host serves the mount, so sandboxes can be made ahead of need.
+
+mod cgroup;
+mod data_directory;
+mod enclosure;
+mod launcher;
+mod output;
+mod settings;
+mod spares;
+
+use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::io::IoSliceMut;
+use std::mem::MaybeUninit;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::sync::Arc;
+
+use rustix::fs::OFlags;
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
+use silt_base::{ComputeId, Context, Error, Result};
+use silt_postgres::Binaries;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
+use tokio::net::UnixStream;
+use tokio::process::{Child, Command};
+use tokio::sync::{Mutex, watch};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use self::data_directory::{DATA, MOUNT, SOCKET};
+use self::launcher::Launched;
+pub use self::launcher::{Order, run_launcher_if_asked};
+pub use self::settings::Pinned;
+pub use self::spares::Spares;
+use crate::Options;
+use crate::fate::Fate;
+
+const READ_AHEAD_KIB: u32 = 1024;
+
+/// Makes sandboxes, each with a directory of its own under `root`.
+pub struct Yard {
+    root: PathBuf,
+    postgres: PathBuf,
+    options: Arc<Options>,
+    /// One task for each sandbox that has not been cleared away.
+    sandboxes: TaskTracker,
+}
+
+/// Ends with its [`Fate`], and ends that when Postgres dies.
+pub struct Sandbox {
+    pub fate: Fate,
+    pub directory: PathBuf,
+    launcher: u32,
+    launched: Launched,
+    orders: Arc<Mutex<Option<UnixStream>>>,
+    is_ready: watch::Receiver<bool>,
+    cleared: CancellationToken,
+}
+
+/// The way to a postmaster's socket, whose own path is private or too long.
+pub struct Socket(File);
+
+impl Yard {
+    /// Clears away what an earlier run of the host left in `root`.
+    pub fn open(root: PathBuf, options: Arc<Options>) -> Result<Self> {
+        let postgres = Binaries::find()?.path("postgres");
+        DirBuilder::new().recursive(true).mode(0o700).create(&root).context(root.display())?;
+        for left in fs::read_dir(&root)? {
+            clear(&left?.path(), &options);
+        }
+        Ok(Self { root: root.canonicalize()?, postgres, options, sandboxes: TaskTracker::new() })
+    }
+
+    /// Returns the sandbox with the FUSE device of its mount.
+    pub async fn build(&self, pinned: &Pinned) -> Result<(Sandbox, OwnedFd)> {
+        let directory = self.root.join(ComputeId::generate().to_string());
+        fs::create_dir(&directory).context(directory.display())?;
+        let (mut socket, child) = self.spawn_launcher(&directory, pinned).inspect_err(|_| {
+            let _ = fs::remove_dir(&directory);
+        })?;
+        let launcher = child.id().ok_or_else(|| Error::internal("the launcher has no id"))?;
+        let (fate, cleared) = (Fate::default(), CancellationToken::new());
+        let (readiness, is_ready) = watch::channel(false);
+        let (watching, clearing) = (supervise(child, readiness, fate.clone()), cleared.clone());
+        let (place, options) = (directory.clone(), self.options.clone());
+        self.sandboxes.spawn(async move {
+            watching.await;
+            let _ = tokio::task::spawn_blocking(move || clear(&place, &options)).await;
+            clearing.cancel();
+        });
+
+        let Ok((device, launched)) = greet(&mut socket).await else {
+            drop(socket);
+            return Err(fate.ended().await);
+        };
+        let orders = Arc::new(Mutex::new(Some(socket)));
+        tokio::spawn(hang_up_at_end(orders.clone(), fate.clone()));
+        let sandbox = Sandbox { fate, directory, launcher, launched, orders, is_ready, cleared };
+        if let Some(group) = control_group(&sandbox.directory, &self.options) {
+            // The postmaster has no children before its mount is served.
+            let (limit, postmaster) = (self.options.compute_memory, sandbox.postmaster());
+            let confine = move || cgroup::confine(&group, limit, &[postmaster]);
+            tokio::task::spawn_blocking(confine).await.map_err(Error::internal)??;
+        }
+        Ok((sandbox, device))
+    }
+
+    /// Waits until every sandbox, each of which must have been ended, is cleared away.
+    pub async fn emptied(&self) {
+        self.sandboxes.close();
+        self.sandboxes.wait().await;
+    }
+
+    /// Nothing here makes the standard library fork, which would copy the host's page tables.
+    fn spawn_launcher(&self, directory: &Path, pinned: &Pinned) -> Result<(UnixStream, Child)> {
+        let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
+        ours.set_nonblocking(true)?;
+        let child = Command::new("/proc/self/exe")
+            .arg0("silt")
+            .arg(launcher::SUBCOMMAND)
+            .arg(directory)
+            .arg(self.options.compute_memory.to_string())
+            .arg(&self.postgres)
+            .arg(settings::configuration(&self.options))
+            .arg("--")
+            .args(settings::arguments(pinned))
+            .stdin(OwnedFd::from(theirs))
+            .stdout(Stdio::null())
+            .stderr(Stdio::piped())
+            .process_group(0)
+            .spawn()
+            .context("start a launcher")?;
+        Ok((UnixStream::from_std(ours)?, child))
+    }
+}
+
+impl Sandbox {
+    /// The postmaster's process id, as the host sees it.
+    pub fn postmaster(&self) -> u32 {
+        self.launched.postmaster
+    }
+
+    /// Whom Postgres runs as.
+    pub fn user(&self) -> u32 {
+        enclosure::user_of(self.launcher).unwrap_or_else(|| rustix::process::geteuid().as_raw())
+    }
+
+    /// Sizes the kernel's read-ahead and its backlog of writes, which only root may do. The
+    /// mount's handshake resets them, so this comes after it. Returns whether the backlog is bound.
+    pub fn tune(&self, unwritten_bytes_max: u64) -> bool {
+        let device = PathBuf::from(format!("/sys/class/bdi/0:{}", self.launched.device));
+        let _ = fs::write(device.join("read_ahead_kb"), READ_AHEAD_KIB.to_string());
+        let present = fs::read_to_string(device.join("max_bytes")).ok();
+        present.and_then(|bytes| bytes.trim().parse::<u64>().ok()).is_some_and(|present| {
+            present <= unwritten_bytes_max
+                || fs::write(device.join("max_bytes"), unwritten_bytes_max.to_string()).is_ok()
+        })
+    }
+
+    /// Waits until Postgres accepts connections.
+    pub async fn ready(&self) -> Result<Socket> {
+        let mut is_ready = self.is_ready.clone();
+        if self.fate.guard(is_ready.wait_for(|&ready| ready)).await?.is_err() {
+            return Err(self.fate.ended().await);
+        }
+        let path = format!("/proc/{}/cwd/{DATA}/{SOCKET}", self.launcher);
+        let flags = (OFlags::PATH | OFlags::NOFOLLOW).bits() as i32;
+        let socket = OpenOptions::new().read(true).custom_flags(flags).open(path);
+        Ok(Socket(socket.context("find Postgres's socket")?))
+    }
+
+    pub async fn order(&self, order: Order<'_>) {
+        let send = async {
+            if let Some(socket) = &mut *self.orders.lock().await {
+                // A launcher that cannot be reached is gone, and the supervisor will say so.
+                let _ = socket.write_all(order.encode().as_bytes()).await;
+            }
+        };
+        let _ = self.fate.guard(send).await;
+    }
+
+    /// Waits until no process, mount or file of the sandbox is left.
+    pub async fn cleared(&self) {
+        self.cleared.cancelled().await;
+    }
+}
+
+impl Drop for Sandbox {
+    fn drop(&mut self) {
+        self.fate.end(Error::unavailable("it is no longer needed"));
+    }
+}
+
+impl Socket {
+    pub async fn connect(&self) -> Result<UnixStream> {
+        let connected = UnixStream::connect(format!("/proc/self/fd/{}", self.0.as_raw_fd())).await;
+        connected.map_err(|error| Error::unavailable(format_args!("connect to Postgres: {error}")))
+    }
+}
+
+async fn greet(launcher: &mut UnixStream) -> std::io::Result<(OwnedFd, Launched)> {
+    let receive_device = || {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut messages = RecvAncillaryBuffer::new(&mut space);
+        let flags = RecvFlags::CMSG_CLOEXEC;
+        recvmsg(&*launcher, &mut [IoSliceMut::new(&mut [0])], &mut messages, flags)?;
+        let device = messages.drain().find_map(|message| match message {
+            RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
+            _ => None,
+        });
+        device.ok_or(std::io::ErrorKind::UnexpectedEof.into())
+    };
+    let device = launcher.async_io(Interest::READABLE, receive_device).await?;
+    let postmaster = launcher.read_u32().await?;
+    Ok((device, Launched { postmaster, device: launcher.read_u32().await? }))
+}
+
+/// Returns once the launcher and all of Postgres have ended.
+async fn supervise(mut launcher: Child, is_ready: watch::Sender<bool>, fate: Fate) {
+    if let Some(output) = launcher.stderr.take() {
+        fate.end(Error::unavailable(output::follow(output, is_ready).await));
+    }
+    let _ = launcher.wait().await;
+}
+
+/// A launcher whose host hangs up ends its Postgres.
+async fn hang_up_at_end(orders: Arc<Mutex<Option<UnixStream>>>, fate: Fate) {
+    fate.ended().await;
+    orders.lock().await.take();
+}
+
+fn control_group(directory: &Path, options: &Options) -> Option<PathBuf> {
+    Some(options.cgroup.as_ref()?.join(directory.file_name()?))
+}
+
+fn clear(directory: &Path, options: &Options) {
+    // A mount point that cannot be removed is still mounted, because its launcher was killed.
+    let mount = directory.join(MOUNT);
+    if fs::remove_dir(&mount).is_err_and(|error| error.kind() != std::io::ErrorKind::NotFound) {
+        enclosure::unmount_with_helper(&mount);
+    }
+    if let Some(group) = control_group(directory, options) {
+        let _ = fs::remove_dir(group);
+    }
+    if let Err(error) = fs::remove_dir_all(directory)
+        && error.kind() != std::io::ErrorKind::NotFound
+    {
+        tracing::warn!(%error, directory = %directory.display(), "cannot remove a compute's files");
+    }
+}

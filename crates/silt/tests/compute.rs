@@ -1,0 +1,146 @@
+//! What a compute promises beyond its commits: its settings, its isolation and its tidiness.
+
+use std::fs;
+use std::path::Path;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::{Pid, geteuid};
+use silt_api::Compute;
+use silt_testkit::{Cluster, Session, eventually, until};
+
+async fn compute_of(cluster: &Cluster, branch: &str) -> Option<Compute> {
+    cluster.api().await.compute("shop", branch).await.ok()
+}
+
+/// `pid` and all that descends from it.
+fn family(pid: i32) -> Vec<i32> {
+    let children = fs::read_dir("/proc").unwrap().flatten().filter_map(|entry| {
+        let child = entry.file_name().to_str()?.parse().ok()?;
+        (status_field(child, 1)? == pid.to_string()).then_some(child)
+    });
+    std::iter::once(pid).chain(children.flat_map(family)).collect()
+}
+
+fn status_field(pid: i32, index: usize) -> Option<String> {
+    let status = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    Some(status.rsplit_once(')')?.1.split_whitespace().nth(index)?.to_owned())
+}
+
+async fn until_gone(processes: &[i32], compute: &Compute) {
+    until("no process or mount is left", async || {
+        processes.iter().all(|&pid| status_field(pid, 0).is_none_or(|state| state == "Z"))
+            && !fs::read_to_string("/proc/mounts").unwrap().contains(&compute.dir)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn killing_a_postmaster_or_its_host_leaves_nothing_behind() {
+    let cluster = Cluster::start().await;
+    let session = cluster.create_tenant("shop").await;
+    session.execute("create table rows as select generate_series(1, 100000) n").await;
+    let compute = compute_of(&cluster, "main").await.unwrap();
+    let processes = family(compute.pid as i32);
+    assert!(processes.len() > 3);
+    let killed = async { kill(Pid::from_raw(compute.pid as i32), Signal::SIGKILL).unwrap() };
+    // A backend that is busy would not notice that its postmaster has gone.
+    let (busy, ()) = tokio::join!(session.try_rows("do $$ begin loop end loop; end $$"), killed);
+    busy.unwrap_err();
+    until_gone(&processes, &compute).await;
+    until("its files are gone", async || !Path::new(&compute.dir).exists()).await;
+
+    let session = cluster.connect("shop/main").await;
+    session.execute("update rows set n = -n").await;
+    let compute = compute_of(&cluster, "main").await.unwrap();
+    let processes = family(cluster.pid_of("compute-1").as_raw());
+    cluster.kill_node("compute-1").await;
+    until_gone(&processes, &compute).await;
+    cluster.start_node("compute-1").await;
+    assert!(!Path::new(&compute.dir).exists());
+    assert_eq!(cluster.connect("shop/main").await.number("select min(n) from rows").await, -100000);
+}
+
+#[tokio::test]
+async fn not_even_the_superuser_can_change_what_promises_rest_on() {
+    let cluster = Cluster::start().await;
+    let owner = cluster.create_tenant("shop").await;
+    let admin = cluster.connect("shop/main --admin").await;
+    let pinned = [("fsync", "on"), ("wal_recycle", "on"), ("restart_after_crash", "on")];
+    for (name, value) in pinned.into_iter().chain([("wal_level", "minimal"), ("work_mem", "9MB")]) {
+        owner.try_rows(&format!("alter system set {name} = '{value}'")).await.unwrap_err();
+        admin.execute(&format!("alter system set {name} = '{value}'")).await;
+    }
+    admin.execute("select pg_reload_conf()").await;
+    until("Postgres has reloaded", async || admin.value("show work_mem").await == "9MB").await;
+    for (name, _) in pinned {
+        assert_eq!(admin.value(&format!("show {name}")).await, "off");
+    }
+    cluster.silt("compute stop shop/main").await;
+    assert_eq!(cluster.connect("shop/main").await.value("show wal_level").await, "replica");
+}
+
+#[tokio::test]
+async fn an_idle_compute_stops_and_first_saves_asynchronous_commits() {
+    let builder = Cluster::builder().setting("SILT_IDLE_TIMEOUT", "1s");
+    let cluster = builder.setting("SILT_POSTGRES_SETTINGS", "wal_writer_delay=10s").start().await;
+    let session = cluster.create_tenant("shop").await;
+    let compute = compute_of(&cluster, "main").await.unwrap();
+    session.execute("create table rows (n int); select pg_sleep(2)").await;
+    assert_eq!(compute_of(&cluster, "main").await.unwrap().id, compute.id);
+    session.execute("set synchronous_commit = off").await;
+    session.execute("insert into rows values (1)").await;
+    session.execute("insert into rows values (2)").await;
+    drop(session);
+    until("the compute stops", async || compute_of(&cluster, "main").await.is_none()).await;
+    assert_eq!(cluster.connect("shop/main").await.rows("table rows").await, ["1", "2"]);
+}
+
+#[tokio::test]
+async fn a_full_host_says_so_and_has_room_again_later() {
+    let cluster = Cluster::builder().setting("SILT_COMPUTES_MAX", 1).start().await;
+    let session = cluster.create_tenant("shop").await;
+    cluster.silt("branch create shop/fork --from main").await;
+    let url = cluster.url("shop/fork").await;
+    let error = Session::try_connect(&url).await.err().unwrap();
+    assert!(error.contains("later"), "{error}");
+    drop(session);
+    eventually("the idle compute gives way", async || Session::try_connect(&url).await.ok()).await;
+}
+
+#[tokio::test]
+async fn prepared_transactions_finish_before_and_after_a_checkpoint_or_a_restart() {
+    let cluster = Cluster::start().await;
+    let session = cluster.create_tenant("shop").await;
+    session.execute("create table rows (n int)").await;
+    for n in 1..=3 {
+        session
+            .execute(&format!("begin; insert into rows values ({n}); prepare transaction '{n}'"))
+            .await;
+    }
+    session.execute("commit prepared '1'").await;
+    cluster.connect("shop/main --admin").await.execute("checkpoint").await;
+    session.execute("commit prepared '2'").await;
+    cluster.silt("compute stop shop/main --kill").await;
+    let session = cluster.connect("shop/main").await;
+    assert_eq!(session.rows("table rows").await, ["1", "2"]);
+    session.execute("commit prepared '3'").await;
+    assert_eq!(session.rows("table rows").await, ["1", "2", "3"]);
+}
+
+#[tokio::test]
+async fn a_program_in_one_compute_cannot_reach_another() {
+    let cluster = Cluster::start().await;
+    cluster.create_tenant("shop").await;
+    let victim = compute_of(&cluster, "main").await.unwrap();
+    cluster.create_tenant("spy").await;
+    let spy = cluster.connect("spy/main --admin").await;
+    let attempt = async |command: String| {
+        spy.try_rows(&format!("copy (select where false) to program '{command}'")).await.is_ok()
+    };
+    assert!(attempt("cat PG_VERSION".into()).await);
+    // An ordinary user has one identity to run them all as, so only root can keep them apart.
+    let are_apart = geteuid().is_root();
+    assert_eq!(attempt(format!("cat /proc/{}/cwd/PG_VERSION", victim.pid)).await, !are_apart);
+    assert_eq!(attempt(format!("ls {}", victim.dir)).await, !are_apart);
+    assert_eq!(attempt(format!("kill -0 {}", victim.pid)).await, !are_apart);
+}

@@ -1,0 +1,101 @@
+//! The scratch stays within its limit, and what is dropped from it comes back right.
+
+use std::path::Path;
+
+use silt_testkit::{Cluster, Session, until};
+
+const LIMIT: u64 = 32 << 20;
+/// About a megabyte of table for each call.
+const ADD_ROWS: &str = "insert into rows (filler) select repeat(md5(g::text), 30) \
+    from generate_series(1, 1000) g";
+
+async fn small_cluster() -> (Cluster, Session) {
+    let builder = Cluster::builder().setting("SILT_SCRATCH_LIMIT", LIMIT);
+    let cluster = builder.setting("SILT_DROP_CACHE_EVERY", "200ms").start().await;
+    let session = cluster.create_tenant("shop").await;
+    session
+        .execute("create table rows (id serial primary key, n int default 0, filler text)")
+        .await;
+    (cluster, session)
+}
+
+async fn compute_of(cluster: &Cluster) -> silt_api::Compute {
+    cluster.api().await.compute("shop", "main").await.unwrap()
+}
+
+#[tokio::test]
+async fn a_primary_writes_many_times_its_limit_while_a_reader_keeps_a_snapshot() {
+    let (cluster, session) = small_cluster().await;
+    let compute = compute_of(&cluster).await;
+    session.execute(ADD_ROWS).await;
+    let reader = cluster.connect("shop/main").await;
+    reader.execute("begin isolation level repeatable read; select count(*) from rows").await;
+
+    for round in 1..250 {
+        session.execute(ADD_ROWS).await;
+        let old = round * 379;
+        session.execute(&format!("update rows set n = n + 1 where id in ({old}, {old} + 1)")).await;
+    }
+    let summary = "select count(*), max(id), sum(n), count(distinct filler) from rows";
+    assert_eq!(session.value(summary).await, "250000|250000|498|1000");
+    assert_eq!(reader.value(summary).await, "1000|1000|0|1000");
+    assert!(session.number("select pg_table_size('rows')").await as u64 > 8 * LIMIT);
+    assert!(Path::new(&compute.dir).join("scratch").metadata().unwrap().len() <= LIMIT);
+    assert_eq!(compute_of(&cluster).await.id, compute.id);
+    until("dropped pages have come back", async || {
+        cluster.figure("compute-1", "pages_refetched").await > 4 * LIMIT / 8192
+    })
+    .await;
+    cluster.amcheck("shop/main").await;
+}
+
+#[tokio::test]
+async fn a_transaction_that_pins_the_scratch_is_ended_and_others_go_on() {
+    let (cluster, session) = small_cluster().await;
+    let compute = compute_of(&cluster).await;
+    let idler = cluster.connect("shop/main").await;
+    idler.execute("begin; insert into rows (n) values (1)").await;
+    for _ in 0..100 {
+        session.execute(ADD_ROWS).await;
+    }
+    idler.try_rows("commit").await.unwrap_err();
+
+    let glutton = cluster.connect("shop/main").await;
+    let endless = format!("do $$ begin loop {ADD_ROWS}; end loop; end $$");
+    let error = glutton.try_rows(&endless).await.unwrap_err();
+    assert!(error.contains("scratch (32 MiB) is nearly full"), "{error}");
+
+    session.execute(ADD_ROWS).await;
+    assert_eq!(session.value("select count(*), sum(n) from rows").await, "101000|0");
+    assert_eq!(compute_of(&cluster).await.id, compute.id);
+}
+
+#[tokio::test]
+async fn a_compute_that_cannot_store_a_page_is_discarded_and_loses_no_commit() {
+    let cluster = Cluster::builder().setting("SILT_SCRATCH_LIMIT", LIMIT).start().await;
+    let session = cluster.create_tenant("shop").await;
+    let compute = compute_of(&cluster).await;
+    let add_lines = "insert into filler select repeat('x', 1000) from generate_series(1, 1000)";
+    session.execute("create table filler (line text) with (autovacuum_enabled = off)").await;
+    session.execute(add_lines).await;
+
+    // Without page servers nothing can be dropped, so the scratch must overflow in the end.
+    cluster.pause_node("pageserver-1");
+    cluster.pause_node("pageserver-2");
+    let mut committed = 1;
+    let error = loop {
+        match session.try_rows(add_lines).await {
+            Ok(_) => committed += 1,
+            Err(error) => break error,
+        }
+    };
+    assert!(error.contains("its scratch is full"), "{error}");
+    assert!(committed > 16, "commits go on without page servers");
+
+    cluster.resume_node("pageserver-1");
+    cluster.resume_node("pageserver-2");
+    let session = cluster.connect("shop/main").await;
+    assert_ne!(compute_of(&cluster).await.id, compute.id);
+    let found = session.number("select count(*) / 1000 from filler").await;
+    assert!((committed..=committed + 1).contains(&found), "{found} of {committed}");
+}
