@@ -1,0 +1,61 @@
+//! Shares a few places to work fairly between tenants.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use silt_base::TenantId;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// Work queues first for its tenant's share, half of the places, and only then for a place. So a
+/// tenant with a thousand jobs is ahead of another's by a few at most. Long jobs queue again after
+/// every layer.
+pub struct Turns {
+    places: Arc<Semaphore>,
+    share: usize,
+    /// Only tenants that are working or waiting.
+    shares: Mutex<HashMap<TenantId, Weak<Semaphore>>>,
+}
+
+pub struct Turn {
+    _permits: [OwnedSemaphorePermit; 2],
+}
+
+impl Turns {
+    pub fn new(places: usize) -> Self {
+        let places = places.max(2);
+        Self { places: Semaphore::new(places).into(), share: places / 2, shares: Mutex::default() }
+    }
+
+    pub async fn take(&self, tenant: TenantId) -> Turn {
+        let share = self.share_of(tenant).acquire_owned().await;
+        let place = self.places.clone().acquire_owned().await;
+        Turn { _permits: [share, place].map(|permit| permit.expect("nothing closes a semaphore")) }
+    }
+
+    fn share_of(&self, tenant: TenantId) -> Arc<Semaphore> {
+        let mut shares = self.shares.lock();
+        shares.get(&tenant).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let share = Arc::new(Semaphore::new(self.share));
+            shares.retain(|_, share| share.strong_count() > 0);
+            shares.insert(tenant, Arc::downgrade(&share));
+            share
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_tenant_with_many_jobs_leaves_room_for_another() {
+        let turns = Turns::new(4);
+        let mut crowd: Vec<_> = (0..100).map(|_| turns.take(TenantId(1)).boxed()).collect();
+        let working: Vec<_> = crowd.iter_mut().filter_map(FutureExt::now_or_never).collect();
+        assert_eq!(working.len(), 2);
+        assert!(tokio::task::unconstrained(turns.take(TenantId(2))).now_or_never().is_some());
+    }
+}

@@ -1,0 +1,157 @@
+//! Reads runs from end to end, past the caches.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use silt_base::{Context, Error, ErrorKind, Key, Lsn, Result};
+
+use crate::erasures::Erasures;
+use crate::format::{Block, Directory, Extent};
+use crate::run::Run;
+use crate::storage::Layer;
+use crate::timeline::Core;
+use crate::version::Entry;
+
+const READ_AHEAD_BYTES: u64 = 1 << 20;
+
+/// All versions of neighbouring runs, in the order of key and position.
+pub struct Merged<'a> {
+    /// Oldest first, so a key's versions are in order if each cursor gives its own in turn.
+    cursors: Vec<Cursor<'a>>,
+    /// The key given last, and the cursor that gave it.
+    current: Option<(Key, usize)>,
+}
+
+struct Cursor<'a> {
+    core: &'a Core,
+    run: &'a Run,
+    next_layer: usize,
+    layer: Option<OpenLayer<'a>>,
+    /// The rest of one block. Empty only at the end of the run.
+    entries: VecDeque<Entry>,
+}
+
+struct OpenLayer<'a> {
+    layer: &'a Layer,
+    directory: Directory,
+    next_block: usize,
+    /// The bytes from the next block on that were read already.
+    ahead: Bytes,
+}
+
+impl<'a> Merged<'a> {
+    pub async fn open(core: &'a Core, runs: &'a [Arc<Run>]) -> Result<Self> {
+        let mut cursors = Vec::new();
+        for run in runs {
+            let mut cursor =
+                Cursor { core, run, next_layer: 0, layer: None, entries: VecDeque::new() };
+            cursor.refill().await?;
+            cursors.push(cursor);
+        }
+        Ok(Self { cursors, current: None })
+    }
+
+    pub async fn next(&mut self) -> Result<Option<Entry>> {
+        let continues = |(key, index): &(Key, usize)| self.cursors[*index].key() == Some(*key);
+        self.current = self.current.filter(continues).or_else(|| {
+            let heads = self.cursors.iter().enumerate();
+            heads.filter_map(|(index, cursor)| Some((cursor.key()?, index))).min()
+        });
+        let Some((_, index)) = self.current else { return Ok(None) };
+        let cursor = &mut self.cursors[index];
+        let entry = cursor.entries.pop_front();
+        if cursor.entries.is_empty() {
+            Box::pin(cursor.refill()).await?;
+        }
+        Ok(entry)
+    }
+}
+
+impl Cursor<'_> {
+    fn key(&self) -> Option<Key> {
+        self.entries.front().map(|entry| entry.key)
+    }
+
+    async fn refill(&mut self) -> Result<()> {
+        tokio::task::consume_budget().await;
+        while self.entries.is_empty() {
+            let (layer, outcome) = match &mut self.layer {
+                Some(open) if open.next_block < open.directory.blocks.len() => {
+                    (open.layer, open.decode_next(self.core, &mut self.entries).await)
+                }
+                _ => {
+                    let Some(layer) = self.run.layers.get(self.next_layer) else { break };
+                    self.next_layer += 1;
+                    let directory = layer.read_directory(&self.core.shared.objects).await;
+                    let open = |directory| {
+                        let ahead = Bytes::new();
+                        self.layer = Some(OpenLayer { layer, directory, next_block: 0, ahead });
+                    };
+                    (&**layer, directory.map(open))
+                }
+            };
+            if let Err(error) = outcome {
+                return Err(blame(self.core, self.run, layer, error).await);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl OpenLayer<'_> {
+    async fn decode_next(&mut self, core: &Core, entries: &mut VecDeque<Entry>) -> Result<()> {
+        let start = self.directory.blocks[self.next_block];
+        let block = Block::decode(&self.read(core, start.extent).await?).context(self.layer)?;
+        self.next_block += 1;
+        let next_key_number = self.directory.blocks.get(self.next_block).map(|it| it.key_number);
+        for versions in block.versions().chunk_by(|one, next| one.key_number == next.key_number) {
+            let number = versions[0].key_number;
+            let (key, links) = (self.directory.key(number), self.directory.links(number));
+            let begins_here = number != start.key_number || start.resumes_at == Lsn::ZERO;
+            let ends_here = Some(number) != next_key_number;
+            entries.extend(versions.iter().enumerate().map(|(index, version)| Entry {
+                key,
+                position: version.position,
+                kind: version.kind,
+                bytes: block.value(version),
+                follows: links.follows.filter(|_| begins_here && index == 0),
+                depth: links.depth.filter(|_| ends_here && index + 1 == versions.len()),
+            }));
+        }
+        Ok(())
+    }
+
+    async fn read(&mut self, core: &Core, extent: Extent) -> Result<Bytes> {
+        if self.ahead.len() < extent.length as usize {
+            let blocks_end = self.layer.record.directory.offset;
+            let end = blocks_end.min(extent.range().end + READ_AHEAD_BYTES);
+            self.ahead = self.layer.read(&core.shared.objects, extent.offset..end).await?;
+        }
+        let bytes = self.ahead.split_to(self.ahead.len().min(extent.length as usize));
+        extent.verify(&bytes).context(self.layer)?;
+        Ok(bytes)
+    }
+}
+
+/// All erasures of `runs`.
+pub async fn erasures_of(core: &Core, runs: &[Arc<Run>]) -> Result<Erasures> {
+    let mut erasures = Erasures::default();
+    for run in runs {
+        for layer in run.layers.iter().filter(|layer| layer.record.has_erasures) {
+            match layer.read_directory(&core.shared.objects).await {
+                Ok(directory) => erasures.extend(&directory.erasures),
+                Err(error) => return Err(blame(core, run, layer, error).await),
+            }
+        }
+    }
+    Ok(erasures)
+}
+
+/// Lets the timeline recover from an unreadable layer, or else keeps its run out of later merges.
+async fn blame(core: &Core, run: &Run, layer: &Layer, error: Error) -> Error {
+    let error = core.recover(layer, error.clone()).await.err().unwrap_or(Error::unavailable(error));
+    run.is_damaged.fetch_or(error.kind() == ErrorKind::Damaged, Relaxed);
+    error
+}

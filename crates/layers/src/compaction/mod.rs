@@ -1,0 +1,13 @@
+//! Rewriting runs: merges keep them few, and cleanup drops what nobody can read.
+//!
+//! Both read neighbouring runs in the order of their keys and write one run in their place.
+
+mod clean;
+mod cursor;
+mod gain;
+mod merge;
+mod plan;
+mod rewrite;
+mod thin;
+
+pub use clean::Cleaned;

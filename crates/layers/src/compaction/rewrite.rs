@@ -1,0 +1,103 @@
+//! Writes the run that replaces others, one turn for each layer.
+
+use std::sync::Arc;
+
+use silt_base::{Lsn, Result};
+use tokio::sync::OwnedMutexGuard;
+
+use crate::background::{Turn, blocking};
+use crate::erasures::Erasures;
+use crate::format::{NewLayer, RunWriter};
+use crate::metrics::METRICS;
+use crate::run::Run;
+use crate::storage::Layer;
+use crate::timeline::{Core, Uploads};
+use crate::version::Entry;
+
+/// Neighbouring runs, oldest first, that nothing else will replace. Never empty.
+pub struct Claimed {
+    pub runs: Vec<Arc<Run>>,
+    pub _claims: Vec<OwnedMutexGuard<()>>,
+}
+
+impl Claimed {
+    /// Puts `replacement` where these runs are in `list`. Returns false if they are there no more.
+    pub fn replace(&self, list: &mut Vec<Arc<Run>>, replacement: Option<Arc<Run>>) -> bool {
+        let are_these = |window: &[Arc<Run>]| {
+            window.iter().zip(&self.runs).all(|(one, other)| Arc::ptr_eq(one, other))
+        };
+        let first = list.windows(self.runs.len()).position(are_these);
+        first.map(|first| list.splice(first..first + self.runs.len(), replacement)).is_some()
+    }
+
+    /// The positions that the runs cover: after the first, up to the second.
+    pub fn span(&self) -> (Lsn, Lsn) {
+        (self.runs[0].after, self.runs[self.runs.len() - 1].upto)
+    }
+}
+
+pub enum Destination<'a, 'owner> {
+    Spill(&'a mut Vec<Arc<Layer>>),
+    Objects(&'a mut Uploads<'owner>),
+}
+
+pub struct Output<'a, 'owner> {
+    core: &'a Arc<Core>,
+    destination: Destination<'a, 'owner>,
+    writer: RunWriter,
+    is_hot: bool,
+    turn: Option<Turn>,
+}
+
+impl<'a, 'owner> Output<'a, 'owner> {
+    pub async fn new(
+        core: &'a Arc<Core>,
+        input: &Claimed,
+        erasures: Erasures,
+        destination: Destination<'a, 'owner>,
+    ) -> Self {
+        let bytes: u64 = input.runs.iter().map(|run| run.bytes).sum();
+        Self {
+            core,
+            destination,
+            writer: RunWriter::new(core.shared.tuning, core.shard(), erasures),
+            is_hot: bytes <= core.shared.cached_merge_bytes,
+            turn: Some(core.shared.merge_turns.take(core.tenant()).await),
+        }
+    }
+
+    pub async fn push(&mut self, entry: &Entry) -> Result<()> {
+        if let Some(layer) = self.writer.push(entry) {
+            Box::pin(self.destination.store(self.core, layer, self.is_hot)).await?;
+            self.turn = None;
+            self.turn = Some(self.core.shared.merge_turns.take(self.core.tenant()).await);
+        }
+        Ok(())
+    }
+
+    pub async fn finish(mut self) -> Result<()> {
+        match self.writer.finish() {
+            Some(layer) => self.destination.store(self.core, layer, self.is_hot).await,
+            None => Ok(()),
+        }
+    }
+}
+
+impl Destination<'_, '_> {
+    async fn store(&mut self, core: &Arc<Core>, layer: NewLayer, is_hot: bool) -> Result<()> {
+        METRICS.rewritten_bytes.inc_by(layer.record.bytes());
+        match self {
+            Self::Spill(layers) => {
+                let core = core.clone();
+                layers.push(blocking(move || core.spill(layer)).await?);
+                Ok(())
+            }
+            Self::Objects(uploads) => {
+                if is_hot {
+                    core.shared.cache.keep_directory(layer.record.id, layer.directory);
+                }
+                uploads.put(layer.record, layer.bytes, is_hot).await
+            }
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! Decides which versions are still read, and in what form they are smallest.
+//!
+//! The kept positions cut a key's history into *spans*. Only the last version of a span is ever
+//! read, so a span keeps either that version's own chain or its image, whichever is smaller. Either
+//! way the version keeps its position, and the next span's deltas still follow it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use silt_base::{Key, KeyRange, Lsn, Result, Retention};
+
+use super::cursor::Merged;
+use crate::erasures::Erasures;
+use crate::format::raw_size;
+use crate::timeline::Core;
+use crate::version::{Entry, Kind};
+
+/// Deltas that weigh less are not worth replaying, unless the value is known to be smaller.
+const REPLAY_BYTES_MIN: u64 = 2 << 10;
+/// Only a chain that could not be replayed grows this long. It is passed on as it is.
+const SPAN_VERSIONS_MAX: usize = 1 << 10;
+
+/// The positions at which some runs can be read.
+pub struct Readers {
+    /// Ascending.
+    pub points: Vec<Lsn>,
+    /// Whether the last point is the horizon, so that all after it is kept too.
+    pub has_horizon: bool,
+}
+
+impl Readers {
+    /// For runs that end at `upto`. Whatever is kept beyond that needs the state at `upto`.
+    pub fn new(kept: &Retention, upto: Lsn) -> Self {
+        let has_horizon = kept.horizon != Lsn::MAX || kept.points.last() > Some(&upto);
+        let mut points = kept.points.clone();
+        if has_horizon {
+            let horizon = kept.horizon.min(upto);
+            points.retain(|point| *point < horizon);
+            points.push(horizon);
+        }
+        Self { points, has_horizon }
+    }
+
+    /// The position up to which versions can be dropped from runs that end at `upto`.
+    pub fn reach(&self, upto: Lsn) -> Lsn {
+        self.points.last().copied().filter(|_| self.has_horizon).unwrap_or(upto)
+    }
+
+    /// The index of the first point that sees what happened at `position`.
+    pub fn span_of(&self, position: Lsn) -> usize {
+        self.points.partition_point(|point| *point < position)
+    }
+}
+
+/// The versions of some runs that their readers need.
+pub struct Thinned<'a> {
+    core: &'a Arc<Core>,
+    input: Merged<'a>,
+    readers: &'a Readers,
+    erasures: &'a Erasures,
+    upcoming: Option<Entry>,
+    /// The size of the last whole value seen, and its key.
+    known_size: Option<(Key, u64)>,
+    /// For each point, the bytes of which it is the last reader.
+    pub pinned: Vec<u64>,
+}
+
+impl<'a> Thinned<'a> {
+    pub async fn new(
+        core: &'a Arc<Core>,
+        mut input: Merged<'a>,
+        readers: &'a Readers,
+        erasures: &'a Erasures,
+    ) -> Result<Self> {
+        let (upcoming, pinned) = (input.next().await?, vec![0; readers.points.len()]);
+        Ok(Self { core, input, readers, erasures, upcoming, known_size: None, pinned })
+    }
+
+    /// Replaces `kept` with what stays of the next span. Returns false at the end.
+    pub async fn next_span(&mut self, kept: &mut Vec<Entry>) -> Result<bool> {
+        kept.clear();
+        let Some(&Entry { key, position, .. }) = self.upcoming.as_ref() else { return Ok(false) };
+        let span = self.readers.span_of(position);
+        let is_ours = self.core.shard().holds(key);
+        match self.readers.points.get(span) {
+            Some(&point) if is_ours => {
+                self.gather(key, point, kept).await?;
+                self.shrink(key, point, kept).await;
+                self.attribute(key, point, size(kept));
+            }
+            _ => {
+                let entry = self.advance().await?;
+                kept.extend(entry.filter(|_| is_ours && self.readers.has_horizon));
+            }
+        }
+        Ok(true)
+    }
+
+    async fn advance(&mut self) -> Result<Option<Entry>> {
+        Ok(std::mem::replace(&mut self.upcoming, self.input.next().await?))
+    }
+
+    /// Takes the versions of `key` up to `point`, keeping those in the chain of the last.
+    async fn gather(&mut self, key: Key, point: Lsn, chain: &mut Vec<Entry>) -> Result<()> {
+        let erased_at = self.erasures.latest(key, point).unwrap_or_default();
+        let in_span = |entry: &Entry| entry.key == key && entry.position <= point;
+        while chain.len() < SPAN_VERSIONS_MAX && self.upcoming.as_ref().is_some_and(in_span) {
+            let Some(entry) = self.advance().await?.filter(|it| it.position >= erased_at) else {
+                continue;
+            };
+            if entry.kind != Kind::Delta {
+                chain.clear();
+            }
+            if entry.kind == Kind::Image {
+                self.known_size = Some((key, raw_size(&entry.bytes)));
+            }
+            chain.push(entry);
+        }
+        Ok(())
+    }
+
+    /// Replaces a chain with its image, if that is smaller.
+    async fn shrink(&mut self, key: Key, point: Lsn, chain: &mut Vec<Entry>) {
+        let known_size = self.known_size.filter(|(known, _)| *known == key);
+        let worth_trying = size(chain) > known_size.map_or(REPLAY_BYTES_MIN, |(_, size)| size);
+        if !worth_trying || !(2..SPAN_VERSIONS_MAX).contains(&chain.len()) {
+            return;
+        }
+        let Some(image) = self.replay(key, point, chain).await else { return };
+        self.known_size = Some((key, raw_size(&image)));
+        if raw_size(&image) < size(chain) {
+            let last = chain.drain(..).next_back();
+            chain.extend(last.map(|last| Entry { kind: Kind::Image, bytes: image, ..last }));
+        }
+    }
+
+    /// `None` if the value cannot be had now. The chain then stays as it is.
+    async fn replay(&self, key: Key, point: Lsn, chain: &[Entry]) -> Option<Bytes> {
+        let (base, deltas) = match chain[0].kind {
+            Kind::Image => (Some(chain[0].bytes.clone()), &chain[1..]),
+            Kind::Seed => (None, chain),
+            Kind::Delta => return Box::pin(self.core.rebuild(key, point)).await.ok()?,
+        };
+        let records: Vec<_> = deltas.iter().map(|it| (it.position, it.bytes.clone())).collect();
+        self.core.shared.replay.replay(key, base, &records).ok()
+    }
+
+    /// Charges a span to the last point before the key changes again.
+    fn attribute(&mut self, key: Key, point: Lsn, bytes: u64) {
+        let erasures = self.erasures.positions(key);
+        let erased = erasures.get(erasures.partition_point(|position| *position <= point));
+        let written = self.upcoming.as_ref().filter(|it| it.key == key).map(|it| &it.position);
+        let changes_at = erased.into_iter().chain(written).min().copied().unwrap_or(Lsn::MAX);
+        self.pinned[self.readers.span_of(changes_at).saturating_sub(1)] += bytes;
+    }
+}
+
+pub fn size(entries: &[Entry]) -> u64 {
+    entries.iter().map(|entry| raw_size(&entry.bytes)).sum()
+}
+
+/// The erasures that still hide something: the last of each span, except in the first span, where
+/// all that they hid is dropped with them unless an ancestor has it.
+pub async fn thin_erasures(core: &Core, erasures: &Erasures, readers: &Readers) -> Erasures {
+    let mut kept = Erasures::default();
+    for (range, positions) in erasures.iter() {
+        for (index, position) in positions.iter().enumerate() {
+            let span = readers.span_of(*position);
+            let is_needed = match readers.points.get(span) {
+                None => readers.has_horizon,
+                Some(point) if positions.get(index + 1).is_some_and(|next| next <= point) => false,
+                Some(_) => span > 0 || may_inherit(core, range.clone()).await,
+            };
+            if is_needed {
+                kept.insert(&range, *position);
+            }
+        }
+    }
+    kept
+}
+
+async fn may_inherit(core: &Core, range: KeyRange) -> bool {
+    let Some(parent) = &core.parent else { return false };
+    !parent.scan(range, core.start, 1).await.is_ok_and(|found| found.is_empty())
+}

@@ -1,0 +1,118 @@
+//! A manifest: all that is needed to open a timeline's shard, or an image.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use silt_base::{Error, Generation, Key, Lsn, Result, Retention, Shard, checksum};
+
+use super::{Extent, decode_versioned, encode_versioned};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Manifest {
+    /// Where the timeline forks. An image starts at its own position.
+    pub start: Lsn,
+    /// The runs hold every record up to here.
+    pub position: Lsn,
+    /// Oldest first. Their stretches of positions do not overlap.
+    pub runs: Vec<RunRecord>,
+    /// Versions that only other positions would read may be gone.
+    pub kept: Retention,
+    pub survey: Survey,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RunRecord {
+    pub after: Lsn,
+    pub upto: Lsn,
+    pub layers: Vec<LayerRecord>,
+}
+
+/// Names a layer's contents for good, wherever they are. Caches rely on that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LayerId(pub [u8; 16]);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LayerRecord {
+    pub id: LayerId,
+    /// Who stored it. Naming the shard lets both halves of a split list the old shard's layers.
+    pub shard: Shard,
+    pub generation: Generation,
+    /// The bounds of its keys and erasures.
+    pub first: Key,
+    pub last: Key,
+    /// The first position in the layer if it continues a key of the layer before, or else zero.
+    pub resumes_at: Lsn,
+    /// The position of its newest version.
+    pub newest: Lsn,
+    pub has_erasures: bool,
+    pub raw_bytes: u64,
+    /// The directory ends the layer.
+    pub directory: Extent,
+}
+
+/// What cleanup learnt when it last read the history, so that it can tell when reading it again
+/// may pay. Sizes are before compression. No read depends on this.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Survey {
+    /// The history was examined up to here.
+    pub upto: Lsn,
+    /// Bytes that nobody reads, but that were too few to rewrite for.
+    pub garbage: u64,
+    /// For each kept position, ascending, the bytes of which it is the last reader.
+    pub pinned: Vec<(Lsn, u64)>,
+}
+
+impl Manifest {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = encode_versioned(self);
+        bytes.extend(checksum(&bytes).to_le_bytes());
+        bytes
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        match bytes.split_last_chunk() {
+            Some((body, sum)) if checksum(body).to_le_bytes() == *sum => decode_versioned(body),
+            _ => Err(Error::damaged("it fails its checksum")),
+        }
+    }
+}
+
+impl LayerId {
+    pub fn generate() -> Self {
+        Self(rand::random())
+    }
+}
+
+impl fmt::Display for LayerId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:032x}", u128::from_be_bytes(self.0))
+    }
+}
+
+impl LayerRecord {
+    /// The size in storage.
+    pub fn bytes(&self) -> u64 {
+        self.directory.range().end
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn damage_and_unknown_versions_are_refused() {
+        let encoded = Manifest { position: Lsn(77), ..Manifest::default() }.encode();
+        assert_eq!(Manifest::decode(&encoded).unwrap().position, Lsn(77));
+        for index in 0..encoded.len() {
+            let mut damaged = encoded.clone();
+            damaged[index] ^= 1;
+            assert!(Manifest::decode(&damaged).is_err());
+            assert!(Manifest::decode(&encoded[..index]).is_err());
+        }
+        let mut future = encoded[..encoded.len() - 4].to_vec();
+        future[0] = 2;
+        future.extend(checksum(&future).to_le_bytes());
+        assert!(Manifest::decode(&future).unwrap_err().to_string().contains("format 2"));
+    }
+}

@@ -1,0 +1,78 @@
+//! The stored formats. Nothing here does I/O.
+//!
+//! A layer is a sequence of compressed blocks followed by its directory. Checksums form a tree: a
+//! manifest holds its own and that of each directory, and a directory holds that of each block. So
+//! bytes that are intact but come from the wrong place fail their check too.
+
+mod block;
+mod directory;
+mod manifest;
+mod writer;
+
+use std::ops::Range;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use silt_base::{Error, Result, checksum};
+
+pub use block::Block;
+pub use directory::Directory;
+pub use manifest::{LayerId, LayerRecord, Manifest, RunRecord, Survey};
+pub use writer::{NewLayer, RunWriter, raw_size};
+
+/// Starts every manifest and every directory. A directory's version covers its blocks.
+const VERSION: u8 = 1;
+
+/// A stretch of a layer, and the checksum of its bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub offset: u64,
+    pub length: u32,
+    pub checksum: u32,
+}
+
+impl Extent {
+    /// Adds `bytes` to the end of `layer`.
+    fn append(layer: &mut Vec<u8>, bytes: &[u8]) -> Self {
+        let offset = layer.len() as u64;
+        layer.extend_from_slice(bytes);
+        Self { offset, length: bytes.len() as u32, checksum: checksum(bytes) }
+    }
+
+    pub fn range(&self) -> Range<u64> {
+        self.offset..self.offset + u64::from(self.length)
+    }
+
+    pub fn verify(&self, bytes: &[u8]) -> Result<()> {
+        if bytes.len() == self.length as usize && checksum(bytes) == self.checksum {
+            return Ok(());
+        }
+        Err(Error::damaged(format_args!("bytes {:?} fail their checksum", self.range())))
+    }
+}
+
+fn compress(bytes: &[u8]) -> Vec<u8> {
+    lz4_flex::block::compress_prepend_size(bytes)
+}
+
+fn decompress(bytes: &[u8]) -> Result<Vec<u8>> {
+    lz4_flex::block::decompress_size_prepended(bytes).map_err(Error::damaged)
+}
+
+fn serialize(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("a vector has room")
+}
+
+fn encode_versioned(value: &impl Serialize) -> Vec<u8> {
+    [&[VERSION], compress(&serialize(value)).as_slice()].concat()
+}
+
+fn decode_versioned<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    match bytes.split_first() {
+        Some((&VERSION, body)) => postcard::from_bytes(&decompress(body)?).map_err(Error::damaged),
+        Some((version, _)) => Err(Error::damaged(format_args!(
+            "it is in format {version}, and this release reads only format {VERSION}"
+        ))),
+        None => Err(Error::damaged("it is empty")),
+    }
+}

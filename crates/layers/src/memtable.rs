@@ -1,0 +1,221 @@
+//! The newest versions of a timeline, in memory.
+
+use std::collections::BTreeMap;
+
+use parking_lot::RwLock;
+use silt_base::{Change, Key, KeyRange, Lsn, Value};
+
+use crate::background::Charge;
+use crate::erasures::Erasures;
+use crate::version::{Entry, Kind, Tag};
+
+/// Values are packed into slabs that start small, since most branches write little.
+const SLAB_BYTES_MIN: usize = 4 << 10;
+const SLAB_BYTES_MAX: usize = 256 << 10;
+/// What a key costs beyond its versions, with half-full tree nodes.
+const KEY_WEIGHT: usize = 2 * size_of::<(Key, History)>();
+
+/// Everything that happened after one position. One task writes it while any number read.
+pub struct Memtable {
+    pub after: Lsn,
+    pub contents: RwLock<Contents>,
+}
+
+/// Invariants: `after <= ingested <= written`, and no chain at or below `ingested` is too long.
+pub struct Contents {
+    /// Reads may ask for positions up to here.
+    pub ingested: Lsn,
+    /// Records up to here are inserted.
+    pub written: Lsn,
+    pub erasures: Erasures,
+    /// The keys with versions whose chains have not been measured, or have to be cut.
+    pub unsettled: Vec<Key>,
+    keys: BTreeMap<Key, History>,
+    slabs: Slabs,
+    versions_capacity: usize,
+    charge: Charge,
+}
+
+/// The versions of one key, oldest first.
+#[derive(Default)]
+struct History {
+    versions: Vec<Slot>,
+    /// How many versions are known to have a chain that is short enough.
+    settled: usize,
+    /// The records that a read of the last settled version replays. `None` if replay fails, so
+    /// that no more images are attempted until the key is written afresh.
+    depth: Option<u8>,
+    follows: Option<Tag>,
+}
+
+#[derive(Clone, Copy)]
+struct Slot {
+    position: Lsn,
+    kind: Kind,
+    slab: u32,
+    offset: u32,
+    length: u32,
+}
+
+pub type Version<'a> = (Lsn, Kind, &'a [u8]);
+
+/// What stands between a key and being settled.
+pub enum Obstacle {
+    /// Its first version is a delta, on a chain of unknown length in older layers.
+    Inheritance,
+    /// The version at this position has to become an image.
+    LongChain(Lsn),
+}
+
+impl Memtable {
+    pub fn new(after: Lsn, charge: Charge) -> Self {
+        let contents = Contents {
+            ingested: after,
+            written: after,
+            erasures: Erasures::default(),
+            unsettled: Vec::new(),
+            keys: BTreeMap::new(),
+            slabs: Slabs::default(),
+            versions_capacity: 0,
+            charge,
+        };
+        Self { after, contents: RwLock::new(contents) }
+    }
+
+    pub fn ingested(&self) -> Lsn {
+        self.contents.read().ingested
+    }
+
+    pub fn weight(&self) -> u64 {
+        self.contents.read().charge.bytes()
+    }
+}
+
+impl Contents {
+    pub fn insert(&mut self, position: Lsn, change: &Change, chain_max: u8) {
+        match change {
+            Change::Write(key, value) => self.write(*key, position, value, chain_max),
+            Change::Erase(range) => self.erasures.insert(range, position),
+        }
+    }
+
+    fn write(&mut self, key: Key, position: Lsn, value: &Value, chain_max: u8) {
+        let (kind, bytes) = Kind::split(value);
+        let history = self.keys.entry(key).or_default();
+        let was_settled = history.settled == history.versions.len();
+        self.versions_capacity -= history.versions.capacity();
+        history.versions.push(self.slabs.store(position, kind, bytes));
+        self.versions_capacity += history.versions.capacity();
+        if was_settled && history.settle(chain_max).is_some() {
+            self.unsettled.push(key);
+        }
+    }
+
+    /// Brings the store's budget up to date with what was inserted.
+    pub fn recharge(&mut self) {
+        let index = self.keys.len() * KEY_WEIGHT + self.versions_capacity * size_of::<Slot>();
+        self.charge.resize((index + self.slabs.bytes + self.erasures.weight()) as u64);
+    }
+
+    /// Settles as many of a key's versions as need no read.
+    pub fn settle(&mut self, key: Key, chain_max: u8) -> Option<Obstacle> {
+        self.keys.get_mut(&key)?.settle(chain_max)
+    }
+
+    /// Clears [`Obstacle::Inheritance`], given the key's state before this memtable.
+    pub fn inherit(&mut self, key: Key, newest: Option<Tag>, depth: u8) {
+        let Some(history) = self.keys.get_mut(&key) else { return };
+        let is_erased = self.erasures.latest(key, history.versions[0].position).is_some();
+        history.follows = newest.filter(|_| !is_erased);
+        history.depth = Some(if is_erased { 0 } else { depth });
+    }
+
+    /// Clears [`Obstacle::LongChain`] with the version's image, or without if replay failed.
+    pub fn cut_chain(&mut self, key: Key, image: Option<&[u8]>) {
+        let Some(history) = self.keys.get_mut(&key) else { return };
+        if let Some(image) = image {
+            let slot = &mut history.versions[history.settled];
+            *slot = self.slabs.store(slot.position, Kind::Image, image);
+        }
+        history.depth = image.map(|_| 0);
+        history.settled += 1;
+    }
+
+    /// The versions of `key` at or before `at`, newest first, and what the oldest follows.
+    pub fn versions(
+        &self,
+        key: Key,
+        at: Lsn,
+    ) -> Option<(impl Iterator<Item = Version<'_>>, Option<Tag>)> {
+        let history = self.keys.get(&key)?;
+        let count = history.versions.partition_point(|slot| slot.position <= at);
+        let slots = history.versions[..count].iter().rev();
+        let versions = slots.map(|slot| (slot.position, slot.kind, self.slabs.get(slot)));
+        (count > 0).then_some((versions, history.follows))
+    }
+
+    pub fn keys(&self, range: KeyRange) -> impl Iterator<Item = Key> {
+        self.keys.range(range).map(|(key, _)| *key)
+    }
+
+    /// Every version, by key and then by position.
+    pub fn entries(&self) -> impl Iterator<Item = Entry<&[u8]>> {
+        self.keys.iter().flat_map(move |(key, history)| {
+            history.versions.iter().enumerate().map(move |(index, slot)| Entry {
+                key: *key,
+                position: slot.position,
+                kind: slot.kind,
+                bytes: self.slabs.get(slot),
+                follows: history.follows.filter(|_| index == 0),
+                depth: history.depth.filter(|_| index + 1 == history.versions.len()),
+            })
+        })
+    }
+}
+
+impl History {
+    fn settle(&mut self, chain_max: u8) -> Option<Obstacle> {
+        while let Some(slot) = self.versions.get(self.settled) {
+            self.depth = match (slot.kind, self.depth) {
+                (Kind::Image, _) => Some(0),
+                (Kind::Seed, _) => Some(1),
+                (Kind::Delta, None) if self.settled == 0 => return Some(Obstacle::Inheritance),
+                (Kind::Delta, None) => None,
+                (Kind::Delta, Some(depth)) if depth < chain_max => Some(depth + 1),
+                (Kind::Delta, Some(_)) => return Some(Obstacle::LongChain(slot.position)),
+            };
+            self.settled += 1;
+        }
+        None
+    }
+}
+
+#[derive(Default)]
+struct Slabs {
+    slabs: Vec<Vec<u8>>,
+    bytes: usize,
+}
+
+impl Slabs {
+    fn store(&mut self, position: Lsn, kind: Kind, value: &[u8]) -> Slot {
+        if self.slabs.last().is_none_or(|slab| slab.capacity() - slab.len() < value.len()) {
+            let capacity = self.bytes.clamp(SLAB_BYTES_MIN, SLAB_BYTES_MAX).max(value.len());
+            self.slabs.push(Vec::with_capacity(capacity));
+            self.bytes += capacity;
+        }
+        let slab = self.slabs.len() - 1;
+        let offset = self.slabs[slab].len();
+        self.slabs[slab].extend_from_slice(value);
+        Slot {
+            position,
+            kind,
+            slab: slab as u32,
+            offset: offset as u32,
+            length: value.len() as u32,
+        }
+    }
+
+    fn get(&self, slot: &Slot) -> &[u8] {
+        &self.slabs[slot.slab as usize][slot.offset as usize..][..slot.length as usize]
+    }
+}

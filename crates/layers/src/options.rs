@@ -1,0 +1,67 @@
+//! A store's limits, and the sizes that shape its layers.
+
+use std::path::PathBuf;
+
+const KIB: usize = 1 << 10;
+const MIB: usize = 1 << 20;
+const GIB: u64 = 1 << 30;
+
+/// What a store may use of its machine.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Holds the disk cache and spilled layers. It is emptied at the start, and may vanish.
+    pub directory: PathBuf,
+    pub memory_cache_bytes: u64,
+    pub disk_cache_bytes: u64,
+    /// The limit on all memtables together.
+    pub unflushed_bytes: u64,
+    /// The limit on all layers that are flushed but not uploaded.
+    pub spill_bytes: u64,
+    /// Threads that flush, merge and upload. With none, that work runs on the caller's runtime.
+    pub background_threads: usize,
+    pub tuning: Tuning,
+}
+
+impl Options {
+    pub fn new(directory: impl Into<PathBuf>) -> Self {
+        Self {
+            directory: directory.into(),
+            memory_cache_bytes: GIB,
+            disk_cache_bytes: 8 * GIB,
+            unflushed_bytes: GIB / 2,
+            spill_bytes: 8 * GIB,
+            background_threads: 4,
+            tuning: Tuning::default(),
+        }
+    }
+}
+
+/// Sizes that change what a read costs, never what it returns.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// A version that would need more records replayed than this is stored as an image.
+    pub chain_max: u8,
+    /// A memtable is flushed at this size, or at a quarter of the limit on all of them.
+    pub memtable_bytes: usize,
+    /// The unit of compression and of the memory cache, before compression.
+    pub block_bytes: usize,
+    /// The size of a layer, after compression.
+    pub layer_bytes: usize,
+    /// The unit of the disk cache and of reads from object storage.
+    pub chunk_bytes: usize,
+    /// How many runs of like size are merged into one.
+    pub merge_width: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            chain_max: 64,
+            memtable_bytes: 64 * MIB,
+            block_bytes: 32 * KIB,
+            layer_bytes: 16 * MIB,
+            chunk_bytes: 128 * KIB,
+            merge_width: 6,
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! The versions that make up one key's value, gathered from the newest back.
+
+use bytes::Bytes;
+use silt_base::{Error, Key, Lsn, Result};
+
+use super::Read;
+use crate::storage::{Cache, Home, VersionName};
+use crate::store::Shared;
+use crate::timeline::Core;
+use crate::version::{Kind, Tag};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// Someone asked: the position is checked, and replayed values are cached.
+    Read,
+    /// The store wants the value, to keep it as an image.
+    Rebuild,
+    /// The store wants only the length of the chain.
+    Measure,
+}
+
+pub struct Chain {
+    pub key: Key,
+    pub purpose: Purpose,
+    /// No older version matters.
+    pub is_complete: bool,
+    /// The latest erasure met so far.
+    pub erased_at: Option<Lsn>,
+    /// What the next version must be, according to the delta that was taken last.
+    pub expects: Option<Tag>,
+    pub layers_visited: u32,
+    version: Lsn,
+    newest: Option<Tag>,
+    /// The name under which to cache the replayed value.
+    name: Option<VersionName>,
+    depth: u8,
+    /// Newest first.
+    records: Vec<(Lsn, Bytes)>,
+    base: Option<Bytes>,
+}
+
+impl Chain {
+    pub fn new(key: Key, purpose: Purpose) -> Self {
+        Self {
+            key,
+            purpose,
+            is_complete: false,
+            erased_at: None,
+            expects: None,
+            layers_visited: 0,
+            version: Lsn::ZERO,
+            newest: None,
+            name: None,
+            depth: 0,
+            records: Vec::new(),
+            base: None,
+        }
+    }
+
+    /// Takes the next older version, which `writer` wrote.
+    pub fn take(
+        &mut self,
+        writer: &Core,
+        position: Lsn,
+        kind: Kind,
+        value: impl FnOnce() -> Bytes,
+    ) -> Result<()> {
+        if self.erased_at.is_some_and(|erased_at| position < erased_at) {
+            self.is_complete = true;
+            return Ok(());
+        }
+        if self.newest.is_none() {
+            self.version = position.max(writer.start);
+            if kind != Kind::Image && self.find_replayed(&writer.shared.cache, writer.home) {
+                return Ok(());
+            }
+        }
+        self.link(Some(Tag::of(position)))?;
+        self.is_complete = kind != Kind::Delta;
+        self.depth = self.depth.saturating_add(u8::from(kind != Kind::Image));
+        match (self.purpose, kind) {
+            (Purpose::Measure, _) => {}
+            (_, Kind::Image) => self.base = Some(value()),
+            (_, Kind::Delta | Kind::Seed) => self.records.push((position, value())),
+        }
+        Ok(())
+    }
+
+    /// Ends a measurement with what a directory knows of the rest of the chain.
+    pub fn take_summary(&mut self, last: Tag, depth: u8) -> Result<()> {
+        self.is_complete = true;
+        self.depth = self.depth.saturating_add(depth);
+        self.link(Some(last))
+    }
+
+    /// Checks that `older`, or the absence of any, is what the last delta was written after.
+    pub fn link(&mut self, older: Option<Tag>) -> Result<()> {
+        self.newest = self.newest.or(older);
+        match self.expects.take() {
+            Some(expected) if older != Some(expected) => Err(Error::damaged(format_args!(
+                "a record for key {} does not follow the version stored before it",
+                self.key
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    fn find_replayed(&mut self, cache: &Cache, writer: Home) -> bool {
+        if let (Purpose::Read, Home::Timeline(writer)) = (self.purpose, writer) {
+            let name = VersionName(writer.timeline, self.key, self.version);
+            self.name = Some(name);
+            self.base = cache.value(name);
+            self.is_complete = self.base.is_some();
+        }
+        self.is_complete
+    }
+
+    pub fn measurement(&self) -> (Option<Tag>, u8) {
+        (self.newest, self.depth)
+    }
+
+    pub fn replay(self, shared: &Shared) -> Result<Read> {
+        let Self { key, version, layers_visited, mut records, base, name, .. } = self;
+        let records_replayed = records.len() as u32;
+        let mut value = base;
+        if !records.is_empty() {
+            records.reverse();
+            let replayed = shared.replay.replay(key, value, &records).map_err(|error| {
+                Error::damaged(format_args!("replay key {key} up to {version}: {error}"))
+            })?;
+            if let Some(name) = name {
+                shared.cache.keep_value(name, replayed.clone());
+            }
+            value = Some(replayed);
+        }
+        Ok(Read { value, version, records_replayed, layers_visited })
+    }
+}

@@ -1,0 +1,97 @@
+//! Reads: a key at a position, several keys, or a range.
+//!
+//! A read is a synchronous walk over whatever is in memory. If it lacks a part of a layer it says
+//! so, the part is loaded, and the walk starts again. So a cached read never suspends, a batch
+//! loads all that it lacks at once, and no lock is held while waiting.
+
+mod chain;
+mod parts;
+mod scan;
+mod walk;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use silt_base::{Error, Key, Lsn, Result};
+
+use self::chain::{Chain, Purpose};
+use self::parts::{Parts, Stop};
+use crate::timeline::Core;
+use crate::version::Tag;
+
+/// How many keys of a batch load their blocks together. It bounds the memory that a read pins.
+const KEYS_AT_ONCE: usize = 256;
+
+/// The answer to a read, and what it took.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Read {
+    /// `None` if the key was never written, or is erased.
+    pub value: Option<Bytes>,
+    /// The position of the version that was read, or zero if the key is absent.
+    pub version: Lsn,
+    pub records_replayed: u32,
+    /// The memtables and layers in which the read looked at the key's versions.
+    pub layers_visited: u32,
+}
+
+impl Core {
+    pub fn get_cached(self: &Arc<Self>, key: Key, at: Lsn) -> Option<Result<Read>> {
+        match self.try_get(key, at, &mut Parts::new(&self.shared.cache)) {
+            Ok(read) => Some(Ok(read)),
+            Err(Stop::Failed(error)) => Some(Err(error)),
+            Err(Stop::Lacking) => None,
+        }
+    }
+
+    pub async fn get(self: &Arc<Self>, key: Key, at: Lsn) -> Result<Read> {
+        Parts::new(&self.shared.cache).complete(|parts| self.try_get(key, at, parts)).await
+    }
+
+    pub async fn get_many(self: &Arc<Self>, keys: &[Key], at: Lsn) -> Result<Vec<Read>> {
+        let mut reads = vec![None; keys.len()];
+        for (keys, reads) in keys.chunks(KEYS_AT_ONCE).zip(reads.chunks_mut(KEYS_AT_ONCE)) {
+            let attempt = |parts: &mut Parts| {
+                for (key, read) in keys.iter().zip(&mut *reads).filter(|(_, read)| read.is_none()) {
+                    match self.try_get(*key, at, parts) {
+                        Err(Stop::Lacking) => {}
+                        outcome => *read = Some(outcome?),
+                    }
+                }
+                parts.have_all()
+            };
+            Parts::new(&self.shared.cache).complete(attempt).await?;
+        }
+        Ok(reads.into_iter().flatten().collect())
+    }
+
+    /// The value at a position that the caller knows to be whole, even if no read may ask for it.
+    pub async fn rebuild(self: &Arc<Self>, key: Key, at: Lsn) -> Result<Option<Bytes>> {
+        let chain = self.collect(key, at, Purpose::Rebuild).await?;
+        Ok(chain.replay(&self.shared)?.value)
+    }
+
+    /// The version of a key at such a position, and at least the records that reading it replays.
+    pub async fn measure(self: &Arc<Self>, key: Key, at: Lsn) -> Result<(Option<Tag>, u8)> {
+        Ok(self.collect(key, at, Purpose::Measure).await?.measurement())
+    }
+
+    async fn collect(self: &Arc<Self>, key: Key, at: Lsn, purpose: Purpose) -> Result<Chain> {
+        Parts::new(&self.shared.cache).complete(|parts| self.walk(key, at, purpose, parts)).await
+    }
+
+    fn try_get(self: &Arc<Self>, key: Key, at: Lsn, parts: &mut Parts) -> Result<Read, Stop> {
+        if !self.shard().holds(key) {
+            return Err(Error::invalid(format_args!("key {key} is not on {}", self.home)).into());
+        }
+        Ok(self.walk(key, at, Purpose::Read, parts)?.replay(&self.shared)?)
+    }
+
+    /// This timeline and its ancestors, each with the position at which a read at `at` sees it.
+    /// Those that fork at or after that position have nothing to say, and are left out.
+    fn lineage(self: &Arc<Self>, at: Lsn) -> impl Iterator<Item = (&Arc<Self>, Lsn)> {
+        std::iter::successors(Some((self, at)), |&(core, at)| {
+            Some((core.parent.as_ref()?, at.min(core.start)))
+        })
+        .filter(|(core, at)| *at > core.start || core.parent.is_none())
+    }
+}

@@ -1,0 +1,102 @@
+//! Checks that what a manifest lists is in object storage and intact. No cache is consulted.
+
+use std::collections::HashSet;
+
+use silt_base::{Context, Error, ErrorKind, ImageId, Result};
+use silt_objects::Objects;
+
+use crate::TimelineName;
+use crate::format::{Block, LayerId, Manifest};
+use crate::image::image_manifest;
+use crate::storage::{Home, Layer};
+
+/// What a scrub read, and what was wrong with it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Scrub {
+    /// The intact layers, and their size.
+    pub layers: u64,
+    pub bytes: u64,
+    pub problems: Vec<String>,
+}
+
+impl Scrub {
+    pub fn add(&mut self, other: Self) {
+        self.layers += other.layers;
+        self.bytes += other.bytes;
+        self.problems.extend(other.problems);
+    }
+
+    /// Records damage. An outage says nothing about the data, so it fails the scrub instead.
+    fn note(&mut self, error: Error) -> Result<()> {
+        if error.is_retryable() {
+            return Err(error);
+        }
+        self.problems.push(error.to_string());
+        Ok(())
+    }
+}
+
+pub async fn scrub_image(objects: &Objects, id: ImageId) -> Result<Scrub> {
+    let mut scrub = Scrub::default();
+    match image_manifest(objects, id).await {
+        Ok(manifest) => {
+            return check(objects, Home::Image(id), manifest, &mut HashSet::new()).await;
+        }
+        Err(error) => scrub.note(error)?,
+    }
+    Ok(scrub)
+}
+
+/// Checks the newest manifest of one shard, without its ancestors. Having none is no fault.
+pub async fn scrub_timeline(objects: &Objects, name: TimelineName) -> Result<Scrub> {
+    let home = Home::Timeline(name);
+    let (mut scrub, mut checked, mut intact) = (Scrub::default(), None, HashSet::new());
+    // The owner may be replacing layers, so a problem counts only if the manifest is still newest.
+    while checked.is_none() || !scrub.problems.is_empty() {
+        match home.newest_manifest(objects, checked).await {
+            Ok(Some((name, manifest))) => {
+                checked = Some(name);
+                scrub = check(objects, home, manifest, &mut intact).await?;
+            }
+            Ok(None) => break,
+            Err(error) => return scrub.note(error).map(|()| scrub),
+        }
+    }
+    Ok(scrub)
+}
+
+async fn check(
+    objects: &Objects,
+    home: Home,
+    manifest: Manifest,
+    intact: &mut HashSet<LayerId>,
+) -> Result<Scrub> {
+    let mut scrub = Scrub::default();
+    for record in manifest.runs.into_iter().flat_map(|run| run.layers) {
+        let layer = Layer::stored(home, record);
+        if !intact.contains(&layer.record.id)
+            && let Err(error) = check_layer(objects, &layer).await
+        {
+            scrub.note(error)?;
+            continue;
+        }
+        intact.insert(layer.record.id);
+        scrub.layers += 1;
+        scrub.bytes += layer.record.bytes();
+    }
+    Ok(scrub)
+}
+
+async fn check_layer(objects: &Objects, layer: &Layer) -> Result<()> {
+    let (bytes, directory) = match layer.read_whole(objects).await {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            return Err(Error::damaged(format_args!("{layer} is missing")));
+        }
+        result => result?,
+    };
+    for extent in directory.blocks.iter().map(|block| block.extent) {
+        Block::decode(&bytes[extent.offset as usize..][..extent.length as usize]).context(layer)?;
+        tokio::task::consume_budget().await;
+    }
+    Ok(())
+}

@@ -1,0 +1,220 @@
+//! The way from object storage to a read: chunks on disk, then decoded parts in memory.
+
+use std::collections::HashSet;
+use std::hash::Hash;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use quick_cache::{OptionsBuilder, Weighter, sync};
+use silt_base::{Context, Key, Lsn, Result, TimelineId};
+use silt_objects::Objects;
+
+use super::Layer;
+use super::disk_cache::{ChunkName, DiskCache};
+use crate::Options;
+use crate::format::{Block, Directory, Extent, LayerId};
+use crate::metrics::METRICS;
+
+/// What an item costs in the cache's own tables, with its share of the record of evicted ones.
+const ITEM_OVERHEAD: u64 = 320;
+const TYPICAL_ITEM_BYTES: u64 = 16 << 10;
+/// No item can be larger than one of the cache's partitions.
+const PARTITION_BYTES_MIN: u64 = 8 << 20;
+const PARTITIONS_MAX: u64 = 64;
+/// The fraction of the memory limit that goes to chunks just fetched.
+const ARRIVALS_DIVISOR: u64 = 32;
+
+/// A piece of a layer that is loaded as a whole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Part {
+    Directory,
+    Block(usize),
+}
+
+/// A version, named by the timeline that wrote it, so that all its descendants share the value.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct VersionName(pub TimelineId, pub Key, pub Lsn);
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Name {
+    Part(LayerId, Part),
+    Version(VersionName),
+}
+
+#[derive(Clone)]
+pub enum Item {
+    Directory(Arc<Directory>),
+    Block(Arc<Block>),
+    Bytes(Bytes),
+}
+
+#[derive(Clone)]
+struct ByWeight;
+
+pub struct Cache {
+    objects: Objects,
+    memory: sync::Cache<Name, Item, ByWeight>,
+    /// Lets reads that miss the same chunk at once share one request.
+    arrivals: sync::Cache<ChunkName, Bytes, ByWeight>,
+    disk: Arc<DiskCache>,
+    chunk_bytes: u64,
+}
+
+impl Cache {
+    pub fn new(objects: Objects, options: &Options) -> Result<Self> {
+        let chunk_bytes = options.tuning.chunk_bytes as u64;
+        let path = options.directory.join("cache");
+        let arrivals_bytes = options.memory_cache_bytes / ARRIVALS_DIVISOR;
+        Ok(Self {
+            objects,
+            memory: weighted(options.memory_cache_bytes - arrivals_bytes),
+            arrivals: weighted(arrivals_bytes),
+            disk: Arc::new(DiskCache::new(&path, options.disk_cache_bytes, chunk_bytes)?),
+            chunk_bytes,
+        })
+    }
+
+    pub fn part(&self, layer: LayerId, part: Part) -> Option<Item> {
+        self.memory.get(&Name::Part(layer, part))
+    }
+
+    pub fn value(&self, version: VersionName) -> Option<Bytes> {
+        match self.memory.get(&Name::Version(version))? {
+            Item::Bytes(value) => Some(value),
+            _ => None,
+        }
+    }
+
+    pub fn keep_value(&self, version: VersionName, value: Bytes) {
+        self.memory.insert(Name::Version(version), Item::Bytes(value));
+    }
+
+    pub fn keep_directory(&self, layer: LayerId, directory: Directory) {
+        self.memory.insert(Name::Part(layer, Part::Directory), Item::Directory(directory.into()));
+    }
+
+    /// Copies a layer that was just uploaded to the disk cache.
+    pub async fn keep_layer(&self, layer: LayerId, bytes: Bytes) {
+        self.write_chunks((layer, 0), bytes).await;
+    }
+
+    /// Frees the disk that a deleted layer took. What is in memory ages out.
+    pub fn forget(&self, layer: &Layer) {
+        self.remove_chunks(layer, 0..layer.record.bytes());
+    }
+
+    /// Drops all that is cached of some layers and timelines. It visits every item.
+    pub fn evict(&self, layers: &HashSet<LayerId>, timelines: &HashSet<TimelineId>) {
+        self.memory.retain(|name, _| match name {
+            Name::Part(layer, _) => !layers.contains(layer),
+            Name::Version(VersionName(timeline, ..)) => !timelines.contains(timeline),
+        });
+        self.arrivals.retain(|(layer, _), _| !layers.contains(layer));
+        self.disk.remove_layers(layers);
+    }
+
+    /// Brings the part at `extent` into memory.
+    pub async fn load(&self, layer: &Layer, part: Part, extent: Extent) -> Result<Item> {
+        let decode = async {
+            METRICS.memory_cache_misses.inc();
+            let bytes = self.read_verified(layer, extent).await?;
+            let item = match part {
+                Part::Directory => Directory::decode(&bytes).map(|it| Item::Directory(it.into())),
+                Part::Block(_) => Block::decode(&bytes).map(|it| Item::Block(it.into())),
+            };
+            item.context(layer)
+        };
+        self.memory.get_or_insert_async(&Name::Part(layer.record.id, part), decode).await
+    }
+
+    async fn read_verified(&self, layer: &Layer, extent: Extent) -> Result<Bytes> {
+        if !layer.is_spilled() {
+            let chunks = self.chunks(extent.range());
+            let reads = chunks.map(|number| self.read_chunk(layer, number, extent.range()));
+            let bytes = match try_join_all(reads).await?.as_slice() {
+                [only] => only.clone(),
+                several => several.concat().into(),
+            };
+            if extent.verify(&bytes).is_ok() {
+                return Ok(bytes);
+            }
+            METRICS.damaged_copies.inc();
+            self.remove_chunks(layer, extent.range());
+        }
+        layer.read_verified(&self.objects, extent).await
+    }
+
+    /// The bytes of `wanted` that lie in one chunk, unverified.
+    async fn read_chunk(&self, layer: &Layer, number: u64, wanted: Range<u64>) -> Result<Bytes> {
+        let name = (layer.record.id, number);
+        let start = number * self.chunk_bytes;
+        let end = layer.record.bytes().min(start + self.chunk_bytes);
+        let within = wanted.start.max(start) - start..wanted.end.min(end) - start;
+        if let Some(bytes) = self.disk.read(name, within.clone()).await {
+            return Ok(bytes);
+        }
+        let fetch = async {
+            METRICS.disk_cache_misses.inc();
+            let chunk = layer.read(&self.objects, start..end).await?;
+            self.write_chunks(name, chunk.clone()).await;
+            Result::<Bytes>::Ok(chunk)
+        };
+        let chunk = self.arrivals.get_or_insert_async(&name, fetch).await?;
+        Ok(chunk.slice(within.start as usize..within.end as usize))
+    }
+
+    async fn write_chunks(&self, (layer, first): ChunkName, bytes: Bytes) {
+        let (disk, chunk_bytes) = (self.disk.clone(), self.chunk_bytes as usize);
+        let write = move || {
+            for (number, chunk) in (first..).zip(bytes.chunks(chunk_bytes)) {
+                disk.insert((layer, number), chunk);
+            }
+        };
+        // It fails only when the runtime is shutting down.
+        let _ = tokio::task::spawn_blocking(write).await;
+    }
+
+    fn remove_chunks(&self, layer: &Layer, range: Range<u64>) {
+        for name in self.chunks(range).map(|number| (layer.record.id, number)) {
+            self.disk.remove(name);
+            self.arrivals.remove(&name);
+        }
+    }
+
+    fn chunks(&self, range: Range<u64>) -> Range<u64> {
+        range.start / self.chunk_bytes..range.end.div_ceil(self.chunk_bytes)
+    }
+}
+
+fn weighted<K: Eq + Hash, V: Clone>(limit: u64) -> sync::Cache<K, V, ByWeight>
+where
+    ByWeight: Weighter<K, V>,
+{
+    let partitions = 1 << (limit / PARTITION_BYTES_MIN).clamp(1, PARTITIONS_MAX).ilog2();
+    let options = OptionsBuilder::new()
+        .weight_capacity(limit)
+        .estimated_items_capacity((limit / TYPICAL_ITEM_BYTES).max(1) as usize)
+        .shards(partitions)
+        .build()
+        .expect("both capacities are given");
+    sync::Cache::with_options(options, ByWeight, Default::default(), Default::default())
+}
+
+impl Weighter<Name, Item> for ByWeight {
+    fn weight(&self, _: &Name, item: &Item) -> u64 {
+        let bytes = match item {
+            Item::Directory(directory) => directory.weight(),
+            Item::Block(block) => block.weight(),
+            Item::Bytes(value) => value.len(),
+        };
+        bytes as u64 + ITEM_OVERHEAD
+    }
+}
+
+impl Weighter<ChunkName, Bytes> for ByWeight {
+    fn weight(&self, _: &ChunkName, chunk: &Bytes) -> u64 {
+        chunk.len() as u64 + ITEM_OVERHEAD
+    }
+}

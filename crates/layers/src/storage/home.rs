@@ -1,0 +1,177 @@
+//! The names of objects, and the requests that concern all objects of one shard or image.
+//!
+//! ```text
+//! <home>/manifests/<generation>-<sequence>
+//! <home>/layers/<generation>-<layer id>
+//! ```
+//!
+//! No name ever holds two different contents, so a request that lands late changes nothing.
+
+use std::fmt;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+use object_store::{ObjectStoreExt, PutMode};
+use silt_base::{
+    Context, Error, ErrorKind, Generation, ImageId, Result, Shard, TenantId, TimelineId,
+};
+use silt_objects::{Objects, classify};
+
+use crate::format::{LayerId, LayerRecord, Manifest};
+
+/// How often to list again when the newest manifest is replaced before it can be fetched.
+const LISTINGS_MAX: usize = 8;
+
+/// One shard of one timeline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TimelineName {
+    pub tenant: TenantId,
+    pub timeline: TimelineId,
+    pub shard: Shard,
+}
+
+/// What a set of objects belongs to.
+#[derive(Clone, Copy, Debug)]
+pub enum Home {
+    Image(ImageId),
+    Timeline(TimelineName),
+}
+
+/// The greatest name is the newest manifest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ManifestName {
+    pub generation: Generation,
+    pub sequence: u64,
+}
+
+impl Home {
+    fn prefix(self) -> Path {
+        match self {
+            Self::Image(image) => silt_objects::image_prefix(image),
+            Self::Timeline(TimelineName { tenant, timeline, shard }) => {
+                silt_objects::timeline_prefix(tenant, timeline).join(shard.to_string())
+            }
+        }
+    }
+
+    pub fn layer_path(self, layer: &LayerRecord) -> Path {
+        let writer = match self {
+            Self::Image(_) => self,
+            Self::Timeline(name) => Self::Timeline(TimelineName { shard: layer.shard, ..name }),
+        };
+        writer.prefix().join("layers").join(format!("{:016x}-{}", layer.generation.0, layer.id))
+    }
+
+    pub fn manifest_path(self, name: ManifestName) -> Path {
+        let ManifestName { generation, sequence } = name;
+        self.prefix().join("manifests").join(format!("{:016x}-{sequence:016x}", generation.0))
+    }
+
+    /// Fails with [`ErrorKind::Conflict`] if the name is taken.
+    pub async fn put_manifest(
+        self,
+        objects: &Objects,
+        name: ManifestName,
+        manifest: &Manifest,
+    ) -> Result<()> {
+        let (path, payload) = (self.manifest_path(name), manifest.encode().into());
+        objects.put_opts(&path, payload, PutMode::Create.into()).await.map_err(classify)?;
+        Ok(())
+    }
+
+    pub async fn manifest(self, objects: &Objects, name: ManifestName) -> Result<Manifest> {
+        let path = self.manifest_path(name);
+        let bytes = objects.get(&path).await.map_err(classify)?.bytes().await.map_err(classify)?;
+        Manifest::decode(&bytes).context(format_args!("read {path}"))
+    }
+
+    /// The newest manifest, unless there is none or it is the one called `known`.
+    pub async fn newest_manifest(
+        self,
+        objects: &Objects,
+        known: Option<ManifestName>,
+    ) -> Result<Option<(ManifestName, Manifest)>> {
+        for _ in 0..LISTINGS_MAX {
+            let paths = list(objects, &self.prefix().join("manifests")).await?;
+            let newest = paths.iter().filter_map(ManifestName::parse).max();
+            let Some(name) = newest.filter(|_| newest != known) else { return Ok(None) };
+            match self.manifest(objects, name).await {
+                Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                result => return result.map(|manifest| Some((name, manifest))),
+            }
+        }
+        Err(Error::unavailable(format_args!("the manifest of {self} keeps being replaced")))
+    }
+
+    /// The manifests and layers of generations before `generation`.
+    pub async fn objects_before(
+        self,
+        objects: &Objects,
+        generation: Generation,
+    ) -> Result<Vec<Path>> {
+        let mut paths = list(objects, &self.prefix()).await?;
+        paths.retain(|path| split_name(path).is_some_and(|(writer, _)| writer < generation));
+        Ok(paths)
+    }
+
+    /// Deletes the manifests first, so that an interruption leaves none that lacks its layers.
+    pub async fn delete(self, objects: &Objects) -> Result<()> {
+        delete_all(objects, list(objects, &self.prefix().join("manifests")).await?).await?;
+        delete_all(objects, list(objects, &self.prefix()).await?).await
+    }
+}
+
+impl ManifestName {
+    fn parse(path: &Path) -> Option<Self> {
+        let (generation, sequence) = split_name(path)?;
+        Some(Self { generation, sequence: u64::from_str_radix(sequence, 16).ok()? })
+    }
+}
+
+/// Every stored layer of a tenant's timelines.
+pub async fn layers_of(objects: &Objects, tenant: TenantId) -> Result<Vec<(TimelineId, LayerId)>> {
+    let identify = |path: &Path| {
+        let timeline = path.parts().nth(2)?.as_ref().parse().ok()?;
+        let id = u128::from_str_radix(split_name(path)?.1, 16).ok()?;
+        Some((timeline, LayerId(id.to_be_bytes())))
+    };
+    let paths = list(objects, &silt_objects::tenant_prefix(tenant)).await?;
+    Ok(paths.iter().filter_map(identify).collect())
+}
+
+fn split_name(path: &Path) -> Option<(Generation, &str)> {
+    let (generation, rest) = path.filename()?.split_once('-')?;
+    Some((Generation(u64::from_str_radix(generation, 16).ok()?), rest))
+}
+
+async fn list(objects: &Objects, prefix: &Path) -> Result<Vec<Path>> {
+    let listing = objects.list(Some(prefix)).map_ok(|object| object.location);
+    listing.try_collect().await.map_err(classify)
+}
+
+/// Deletes those of `paths` that exist.
+pub async fn delete_all(objects: &Objects, paths: Vec<Path>) -> Result<()> {
+    let mut outcomes = objects.delete_stream(stream::iter(paths).map(Ok).boxed());
+    while let Some(outcome) = outcomes.next().await {
+        match outcome {
+            Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+            Err(error) => return Err(classify(error)),
+        }
+    }
+    Ok(())
+}
+
+impl fmt::Display for TimelineName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "timeline {} (shard {})", self.timeline, self.shard)
+    }
+}
+
+impl fmt::Display for Home {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Image(image) => write!(formatter, "image {image}"),
+            Self::Timeline(name) => name.fmt(formatter),
+        }
+    }
+}

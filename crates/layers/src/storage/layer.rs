@@ -1,0 +1,100 @@
+//! One layer, and reading it past the caches.
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+use silt_base::{Context, Error, Result};
+use silt_objects::{Objects, classify};
+
+use super::Home;
+use super::files::SpillFile;
+use crate::format::{Directory, Extent, LayerRecord};
+use crate::metrics::METRICS;
+
+pub struct Layer {
+    pub record: LayerRecord,
+    pub home: Home,
+    /// The only copy, until the layer is uploaded.
+    pub(super) spill: Option<SpillFile>,
+}
+
+impl Layer {
+    pub fn stored(home: Home, record: LayerRecord) -> Arc<Self> {
+        Arc::new(Self { record, home, spill: None })
+    }
+
+    pub fn is_spilled(&self) -> bool {
+        self.spill.is_some()
+    }
+
+    pub fn path(&self) -> Path {
+        self.home.layer_path(&self.record)
+    }
+
+    pub async fn put(&self, objects: &Objects, bytes: Bytes) -> Result<()> {
+        objects.put(&self.path(), bytes.into()).await.map_err(classify)?;
+        METRICS.uploaded_bytes.inc_by(self.record.bytes());
+        Ok(())
+    }
+
+    /// Bytes that the caller has yet to verify.
+    pub async fn read(&self, objects: &Objects, range: Range<u64>) -> Result<Bytes> {
+        if let Some(spill) = &self.spill {
+            return spill.read(range).await;
+        }
+        let (path, length) = (self.path(), range.end - range.start);
+        let failure = match objects.get_range(&path, range).await.map_err(classify) {
+            Ok(bytes) if bytes.len() as u64 == length => return Ok(bytes),
+            Ok(_) => Error::unavailable("object storage cut an answer short"),
+            Err(error) if !error.is_retryable() => return Err(error),
+            Err(error) => error,
+        };
+        // A range beyond the end of a truncated object fails just as an outage does.
+        match objects.head(&path).await {
+            Ok(object) if object.size != self.record.bytes() => Err(Error::damaged(format_args!(
+                "{self} has {} bytes instead of {}",
+                object.size,
+                self.record.bytes()
+            ))),
+            _ => Err(failure),
+        }
+    }
+
+    pub async fn read_verified(&self, objects: &Objects, extent: Extent) -> Result<Bytes> {
+        let bytes = self.read(objects, extent.range()).await?;
+        extent.verify(&bytes).context(self)?;
+        Ok(bytes)
+    }
+
+    pub async fn read_directory(&self, objects: &Objects) -> Result<Directory> {
+        Directory::decode(&self.read_verified(objects, self.record.directory).await?).context(self)
+    }
+
+    /// The whole layer, with every checksum verified.
+    pub async fn read_whole(&self, objects: &Objects) -> Result<(Bytes, Directory)> {
+        let bytes = self.read(objects, 0..self.record.bytes()).await?;
+        let verified = |extent: Extent| {
+            let part = bytes.get(extent.offset as usize..extent.range().end as usize);
+            let part = part.unwrap_or_default();
+            extent.verify(part).map(|()| part).context(self)
+        };
+        let directory = Directory::decode(verified(self.record.directory)?).context(self)?;
+        for block in &directory.blocks {
+            verified(block.extent)?;
+        }
+        Ok((bytes, directory))
+    }
+}
+
+impl fmt::Display for Layer {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.spill {
+            Some(_) => write!(formatter, "local layer {} of {}", self.record.id, self.home),
+            None => write!(formatter, "layer {}", self.path()),
+        }
+    }
+}

@@ -1,0 +1,12 @@
+//! Where layers are kept, and the caches through which they are read.
+
+mod cache;
+mod disk_cache;
+mod files;
+mod home;
+mod layer;
+
+pub use cache::{Cache, Item, Part, VersionName};
+pub use files::Spill;
+pub use home::{Home, ManifestName, TimelineName, delete_all, layers_of};
+pub use layer::Layer;

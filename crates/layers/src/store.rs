@@ -1,0 +1,87 @@
+//! The store: what all timelines and images of one process share.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use silt_base::{Error, ImageId, Replay, Result, TenantId};
+use silt_objects::Objects;
+
+use crate::background::{Budget, Threads, Turns};
+use crate::metrics::METRICS;
+use crate::storage::{Cache, Spill, layers_of};
+use crate::timeline::{Core, Writers};
+use crate::{Image, Options, Origin, Timeline, TimelineName, Tuning};
+
+/// Opens timelines and images. It keeps nothing of one that nobody holds.
+#[derive(Clone)]
+pub struct Store(Arc<Shared>);
+
+pub struct Shared {
+    pub objects: Objects,
+    pub replay: Arc<dyn Replay>,
+    pub tuning: Tuning,
+    pub cache: Cache,
+    /// Merges larger than this bypass the disk cache, which they would otherwise empty.
+    pub cached_merge_bytes: u64,
+    pub spill: Spill,
+    pub unflushed: Arc<Budget>,
+    pub writers: Writers,
+    pub threads: Threads,
+    /// Flushes have turns of their own, as they must go on while object storage is down.
+    pub flush_turns: Turns,
+    pub upload_turns: Turns,
+    pub merge_turns: Turns,
+    images: Mutex<HashMap<ImageId, Weak<Core>>>,
+}
+
+impl Store {
+    pub fn new(objects: Objects, replay: Arc<dyn Replay>, options: Options) -> Result<Self> {
+        let mut tuning = options.tuning;
+        if tuning.chain_max == 0 || tuning.chunk_bytes == 0 || tuning.merge_width < 2 {
+            return Err(Error::invalid(format_args!("no store can work with {tuning:?}")));
+        }
+        tuning.memtable_bytes = tuning.memtable_bytes.min(options.unflushed_bytes as usize / 4);
+        Ok(Self(Arc::new(Shared {
+            cache: Cache::new(objects.clone(), &options)?,
+            cached_merge_bytes: options.disk_cache_bytes / 4,
+            spill: Spill::new(options.directory.join("spill"), options.spill_bytes)?,
+            unflushed: Budget::new(options.unflushed_bytes, &METRICS.unflushed_bytes),
+            writers: Writers::default(),
+            threads: Threads::new(options.background_threads)?,
+            flush_turns: Turns::new(options.background_threads),
+            upload_turns: Turns::new(2 * options.background_threads),
+            merge_turns: Turns::new(options.background_threads / 2),
+            images: Mutex::default(),
+            objects,
+            replay,
+            tuning,
+        })))
+    }
+
+    /// Opens a finished image, or shares the handle of one that is open.
+    pub async fn image(&self, id: ImageId) -> Result<Image> {
+        if let Some(core) = self.0.images.lock().get(&id).and_then(Weak::upgrade) {
+            return Ok(Image(core));
+        }
+        let image = Image::open(self.0.clone(), id).await?;
+        let mut images = self.0.images.lock();
+        images.retain(|_, core| core.strong_count() > 0);
+        images.insert(id, Arc::downgrade(&image.0));
+        Ok(image)
+    }
+
+    /// Opens a timeline's shard as a reader, from its newest manifest or else from its fork.
+    ///
+    /// Each call makes a separate handle with a memtable of its own, so keep one for each name.
+    pub async fn timeline(&self, name: TimelineName, origin: Origin) -> Result<Timeline> {
+        Timeline::open(self.0.clone(), name, origin).await
+    }
+
+    /// Empties the caches of a tenant's stored layers, so that its next reads are cold.
+    pub async fn forget(&self, tenant: TenantId) -> Result<()> {
+        let (timelines, layers) = layers_of(&self.0.objects, tenant).await?.into_iter().unzip();
+        self.0.cache.evict(&layers, &timelines);
+        Ok(())
+    }
+}

@@ -1,0 +1,270 @@
+//! One shard of one timeline: its handle, and the ways in which its contents change.
+//!
+//! Locks are taken in this order: a run's claim, `flushing`, `appending`, `publishing`, and last
+//! the snapshot's, which is never held across a wait.
+
+mod append;
+mod flush;
+mod owner;
+mod pressure;
+mod reload;
+mod snapshot;
+mod upkeep;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use silt_base::{Error, Generation, Key, KeyRange, Lsn, Result, Shard, TenantId};
+use silt_objects::Objects;
+use tokio::sync::{Mutex, watch};
+
+pub use self::owner::{Confirm, Owner, Ownership, Uploads};
+pub use self::pressure::{Backlog, Writers};
+pub use self::snapshot::Snapshot;
+use crate::background::Chore;
+use crate::format::Manifest;
+use crate::storage::{Home, ManifestName};
+use crate::store::Shared;
+use crate::{Batch, Image, Read, Scrub, TimelineName, scrub_image, scrub_timeline};
+
+/// What a timeline forks from.
+#[derive(Clone)]
+pub enum Origin {
+    Image(Image),
+    Fork { parent: Timeline, at: Lsn },
+}
+
+/// A handle on one shard of one timeline. It keeps its ancestors open.
+#[derive(Clone)]
+pub struct Timeline {
+    name: TimelineName,
+    pub(crate) core: Arc<Core>,
+}
+
+/// A timeline, or an image, which is read as one that has no parent and never changes.
+pub struct Core {
+    pub shared: Arc<Shared>,
+    pub home: Home,
+    pub parent: Option<Arc<Core>>,
+    /// Its own versions all lie after this position.
+    pub start: Lsn,
+    snapshot: RwLock<Arc<Snapshot>>,
+    /// Follows the snapshot, and is set only under its lock.
+    ingested: watch::Sender<Lsn>,
+    /// Held to write to the open memtable, or to freeze it.
+    appending: Mutex<()>,
+    /// Held to turn frozen memtables into runs.
+    flushing: Mutex<()>,
+    /// Held to upload or merge spilled runs, and to write or adopt a manifest.
+    pub publishing: Mutex<()>,
+    freeze_chore: Chore,
+    flush_chore: Chore,
+    upkeep_chore: Chore,
+}
+
+impl Timeline {
+    pub(crate) async fn open(
+        shared: Arc<Shared>,
+        name: TimelineName,
+        origin: Origin,
+    ) -> Result<Self> {
+        let (start, parent) = match origin {
+            Origin::Image(image) => (image.position(), image.0),
+            Origin::Fork { parent, at } if parent.name.shard == name.shard => (at, parent.core),
+            Origin::Fork { parent, .. } => {
+                return Err(Error::invalid(format_args!("{name} cannot fork {}", parent.name)));
+            }
+        };
+        let home = Home::Timeline(name);
+        let manifest = home.newest_manifest(&shared.objects, None).await?;
+        Ok(Self { name, core: Core::new(shared, home, Some(parent), start, manifest)? })
+    }
+
+    pub fn name(&self) -> TimelineName {
+        self.name
+    }
+
+    /// Where it forks from its parent or its image.
+    pub fn start(&self) -> Lsn {
+        self.core.start
+    }
+
+    pub fn parent(&self) -> Option<Self> {
+        let core = self.core.parent.as_ref()?;
+        let Home::Timeline(name) = core.home else { return None };
+        Some(Self { name, core: core.clone() })
+    }
+
+    /// The position up to which reads are answered, and from which ingest continues.
+    ///
+    /// It can jump either way when a newer manifest is adopted or a local layer is lost.
+    pub fn ingested(&self) -> Lsn {
+        *self.core.ingested.borrow()
+    }
+
+    pub fn watch_ingested(&self) -> watch::Receiver<Lsn> {
+        self.core.ingested.subscribe()
+    }
+
+    /// Adds the records of `batch` that are not ingested yet, leaving out other shards' keys.
+    ///
+    /// It reads in order to keep chains short, so the ancestors must be ingested up to their forks.
+    /// It may be cancelled or repeated. After `Busy` or `Unavailable`, offer the batch again; after
+    /// `Conflict`, resume from [`Self::ingested`].
+    pub async fn append(&self, batch: &Batch) -> Result<()> {
+        self.core.append(batch).await
+    }
+
+    /// Reads a key, without suspending if all that it needs is in memory.
+    ///
+    /// A position that is not ingested, here or in an ancestor, is `Unavailable`. One that cleanup
+    /// has given up is `NotKept`.
+    pub async fn get(&self, key: Key, at: Lsn) -> Result<Read> {
+        self.core.get(key, at).await
+    }
+
+    /// As [`Self::get`], but `None` if something would have to be loaded.
+    pub fn get_cached(&self, key: Key, at: Lsn) -> Option<Result<Read>> {
+        self.core.get_cached(key, at)
+    }
+
+    /// Reads several keys, loading their blocks together.
+    pub async fn get_many(&self, keys: &[Key], at: Lsn) -> Result<Vec<Read>> {
+        self.core.get_many(keys, at).await
+    }
+
+    /// This shard's first `limit` live keys in `range`, with their values.
+    pub async fn scan(&self, range: KeyRange, at: Lsn, limit: usize) -> Result<Vec<(Key, Bytes)>> {
+        self.core.scan(range, at, limit).await
+    }
+
+    /// Moves all that is ingested from memory to local layers.
+    pub async fn flush(&self) -> Result<()> {
+        let core = self.core.clone();
+        self.core.shared.threads.run(async move { core.flush().await }).await?;
+        self.core.request_upkeep();
+        Ok(())
+    }
+
+    /// Adopts the newest manifest if another owner wrote it, and returns [`Self::ingested`].
+    pub async fn refresh(&self) -> Result<Lsn> {
+        self.core.refresh().await?;
+        Ok(self.ingested())
+    }
+
+    pub fn backlog(&self) -> Backlog {
+        self.core.backlog()
+    }
+
+    /// Starts to upload, merge and delete, from the newest manifest.
+    ///
+    /// `generation` must have just been claimed, and never been used. The owner has it confirmed
+    /// after each manifest, and uploads by itself whenever a memtable is flushed.
+    pub async fn own(&self, generation: Generation, confirm: Confirm) -> Result<Owner> {
+        self.core.own(generation, confirm).await
+    }
+
+    /// `None` for a reader, and once the generation is found to be superseded.
+    pub fn owner(&self) -> Option<Owner> {
+        self.core.owner()
+    }
+
+    /// Gives up ownership, waits for the uploads under way, and deletes this shard's objects.
+    pub async fn delete(&self) -> Result<()> {
+        self.core.resign().await;
+        delete_timeline(&self.core.shared.objects, self.name).await
+    }
+
+    /// Checks what is stored of this shard, of its ancestors and of its image.
+    pub async fn scrub(&self) -> Result<Scrub> {
+        let objects = &self.core.shared.objects;
+        let (mut scrub, mut next) = (Scrub::default(), Some(&self.core));
+        while let Some(core) = next {
+            scrub.add(match core.home {
+                Home::Timeline(name) => scrub_timeline(objects, name).await?,
+                Home::Image(id) => scrub_image(objects, id).await?,
+            });
+            next = core.parent.as_ref();
+        }
+        Ok(scrub)
+    }
+}
+
+/// Deletes all objects of one shard of a timeline that nobody reads any more. It may be repeated.
+pub async fn delete_timeline(objects: &Objects, name: TimelineName) -> Result<()> {
+    Home::Timeline(name).delete(objects).await
+}
+
+impl Core {
+    pub fn new(
+        shared: Arc<Shared>,
+        home: Home,
+        parent: Option<Arc<Core>>,
+        start: Lsn,
+        manifest: Option<(ManifestName, Manifest)>,
+    ) -> Result<Arc<Self>> {
+        let snapshot = Snapshot::new(&shared, home, start, manifest)?;
+        Ok(Arc::new(Self {
+            shared,
+            home,
+            parent,
+            start,
+            ingested: watch::Sender::new(snapshot.stored_upto),
+            snapshot: RwLock::new(Arc::new(snapshot)),
+            appending: Mutex::default(),
+            flushing: Mutex::default(),
+            publishing: Mutex::default(),
+            freeze_chore: Chore::default(),
+            flush_chore: Chore::default(),
+            upkeep_chore: Chore::default(),
+        }))
+    }
+
+    pub fn shard(&self) -> Shard {
+        match self.home {
+            Home::Timeline(name) => name.shard,
+            Home::Image(_) => Shard::WHOLE,
+        }
+    }
+
+    /// Whose turn its background work takes. An image has no such work.
+    pub fn tenant(&self) -> TenantId {
+        match self.home {
+            Home::Timeline(name) => name.tenant,
+            Home::Image(_) => TenantId(0),
+        }
+    }
+
+    pub fn snapshot(&self) -> Arc<Snapshot> {
+        self.snapshot.read().clone()
+    }
+
+    /// Replaces the snapshot with a changed copy, in one step.
+    pub fn update<T>(&self, change: impl FnOnce(&mut Snapshot) -> T) -> T {
+        let mut current = self.snapshot.write();
+        let mut next = Snapshot::clone(&current);
+        let outcome = change(&mut next);
+        self.announce(&next);
+        let replaced = std::mem::replace(&mut *current, Arc::new(next));
+        // Freeing a memtable takes a while, and reads should not wait for it.
+        drop(current);
+        drop(replaced);
+        outcome
+    }
+
+    fn announce(&self, snapshot: &Snapshot) {
+        let ingested = snapshot.open.ingested();
+        self.ingested.send_if_modified(|known| std::mem::replace(known, ingested) != ingested);
+    }
+}
+
+/// Frees a long line of ancestors in a loop, where recursion could overflow the stack.
+impl Drop for Core {
+    fn drop(&mut self) {
+        let mut next = self.parent.take();
+        while let Some(mut core) = next.and_then(Arc::into_inner) {
+            next = core.parent.take();
+        }
+    }
+}

@@ -1,0 +1,300 @@
+//! The one handle on a shard that may upload and delete.
+//!
+//! Every change reaches object storage in one order: layers, then a manifest, then the catalog's
+//! word that the generation still stands, and only then deletions. A successor lists manifests
+//! after its claim, so it starts from the confirmed manifest or a later one, and no later one lists
+//! what the confirmed one does not need. An owner that was replaced is never confirmed again: it
+//! can add objects, under names that only it uses, and nothing else.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use object_store::path::Path;
+use parking_lot::Mutex;
+use silt_base::{Error, Generation, Lsn, Result, planted};
+
+use super::{Core, Snapshot};
+use crate::format::{LayerId, LayerRecord};
+use crate::metrics::METRICS;
+use crate::run::Run;
+use crate::storage::{Layer, ManifestName, delete_all};
+
+/// Asks the catalog whether a generation is still the shard's newest, and fails with `Superseded`
+/// if not. The answer must be read after the call, never remembered.
+pub type Confirm = Arc<dyn Fn(Generation) -> BoxFuture<'static, Result<()>> + Send + Sync>;
+
+/// The right to upload and delete one shard's objects, for one generation.
+#[derive(Clone)]
+pub struct Owner {
+    pub(crate) core: Arc<Core>,
+    pub(crate) ownership: Arc<Ownership>,
+}
+
+pub struct Ownership {
+    pub generation: Generation,
+    confirm: Confirm,
+    ledger: Mutex<Ledger>,
+}
+
+#[derive(Default)]
+struct Ledger {
+    /// Layers that may exist, and are either in the snapshot or never will be again. Those of a
+    /// job under way are entered when it ends.
+    layers: HashMap<LayerId, Arc<Layer>>,
+    /// The manifests of this generation that may exist, ascending.
+    manifests: Vec<ManifestName>,
+    /// Whether the last of them is known to exist and to match the snapshot.
+    is_current: bool,
+    /// Whether earlier generations' orphans were collected.
+    is_swept: bool,
+}
+
+/// The layers that one job uploads. Drop it only once they are in the snapshot, or abandoned.
+pub struct Uploads<'a> {
+    owner: &'a Owner,
+    layers: Vec<Arc<Layer>>,
+}
+
+impl Core {
+    pub(super) async fn own(
+        self: &Arc<Self>,
+        generation: Generation,
+        confirm: Confirm,
+    ) -> Result<Owner> {
+        let _publishing = self.publishing.lock().await;
+        let newest = self.home.newest_manifest(&self.shared.objects, None).await?;
+        let present = self.snapshot().ownership.as_ref().map(|ownership| ownership.generation);
+        let stored = newest.as_ref().map(|(name, _)| name.generation);
+        if let Some(used) = present.max(stored).filter(|used| *used >= generation) {
+            return Err(Error::superseded(format_args!(
+                "generation {generation} cannot own {}, which generation {used} has owned",
+                self.home
+            )));
+        }
+        let mut snapshot = Snapshot::new(&self.shared, self.home, self.start, newest)?;
+        let ownership = Arc::new(Ownership { generation, confirm, ledger: Mutex::default() });
+        let inherited = snapshot.stored.iter().flat_map(|run| &run.layers);
+        ownership.enter(inherited.filter(|layer| layer.record.shard == self.shard()).cloned());
+        snapshot.ownership = Some(ownership.clone());
+        self.adopt(snapshot);
+        Ok(Owner { core: self.clone(), ownership })
+    }
+
+    pub(super) fn owner(self: &Arc<Self>) -> Option<Owner> {
+        Some(Owner { core: self.clone(), ownership: self.snapshot().ownership.clone()? })
+    }
+
+    /// Returns once nothing more will be uploaded.
+    pub(super) async fn resign(&self) {
+        let runs = self.update(|snapshot| {
+            snapshot.ownership = None;
+            snapshot.stored.clone()
+        });
+        for run in runs {
+            drop(run.claim.lock().await);
+        }
+        drop(self.publishing.lock().await);
+    }
+}
+
+impl Ownership {
+    fn enter(&self, layers: impl Iterator<Item = Arc<Layer>>) {
+        self.ledger.lock().layers.extend(layers.map(|layer| (layer.record.id, layer)));
+    }
+}
+
+impl Owner {
+    pub fn generation(&self) -> Generation {
+        self.ownership.generation
+    }
+
+    /// Uploads all that is ingested. Returns the position up to which the log may be trimmed.
+    pub async fn upload(&self) -> Result<Lsn> {
+        let owner = self.clone();
+        self.core.shared.threads.run(async move { owner.flush_and_publish().await }).await
+    }
+
+    pub(crate) async fn flush_and_publish(&self) -> Result<Lsn> {
+        // Uploading first makes room, in case the disk is too full to flush.
+        if self.core.flush().await.is_err() {
+            self.publish().await?;
+            self.core.flush().await?;
+        }
+        self.publish().await
+    }
+
+    /// Uploads the spilled runs and a manifest, and deletes what that manifest does not need.
+    pub(crate) async fn publish(&self) -> Result<Lsn> {
+        let publishing = self.core.publishing.lock().await;
+        self.upload_spilled().await?;
+        // Taken before the snapshot, so it has no layer that enters the snapshot afterwards.
+        let mut unlisted = self.ownership.ledger.lock().layers.clone();
+        let snapshot = self.write_manifest().await?;
+        self.confirm().await?;
+        for layer in snapshot.stored.iter().flat_map(|run| &run.layers) {
+            unlisted.remove(&layer.record.id);
+        }
+        // The manifest counts even if deleting fails, and the next one tries again.
+        if let Err(error) = self.collect(&snapshot, unlisted).await {
+            tracing::warn!(%error, "{} leaves unused objects for later", self.core.home);
+        }
+        drop(publishing);
+        self.start_merge();
+        Ok(snapshot.stored_upto)
+    }
+
+    /// The snapshot, as long as this is its owner.
+    pub(crate) fn snapshot(&self) -> Result<Arc<Snapshot>> {
+        let snapshot = self.core.snapshot();
+        self.check(&snapshot).map(|()| snapshot)
+    }
+
+    /// Changes what the next manifest will say, as long as this is the owner.
+    pub(crate) fn update<T>(&self, change: impl FnOnce(&mut Snapshot) -> T) -> Result<T> {
+        self.core.update(|snapshot| {
+            self.check(snapshot)?;
+            self.ownership.ledger.lock().is_current = false;
+            Ok(change(snapshot))
+        })
+    }
+
+    fn check(&self, snapshot: &Snapshot) -> Result<()> {
+        if snapshot.is_owned_by(&self.ownership) {
+            return Ok(());
+        }
+        let (generation, home) = (self.generation(), self.core.home);
+        Err(Error::superseded(format_args!("generation {generation} no longer owns {home}")))
+    }
+
+    pub(crate) fn uploads(&self) -> Uploads<'_> {
+        Uploads { owner: self, layers: Vec::new() }
+    }
+
+    /// Has the next manifest look for orphans again.
+    pub(crate) fn request_sweep(&self) {
+        self.ownership.ledger.lock().is_swept = false;
+    }
+
+    async fn upload_spilled(&self) -> Result<()> {
+        let spilled = self.snapshot()?.spilled.clone();
+        for run in spilled {
+            let mut uploads = self.uploads();
+            for layer in &run.layers {
+                let _turn = self.core.shared.upload_turns.take(self.core.tenant()).await;
+                match layer.read_whole(&self.core.shared.objects).await {
+                    Ok((bytes, _)) => uploads.put(layer.record.clone(), bytes, true).await?,
+                    Err(error) => return self.core.recover(layer, error).await,
+                }
+            }
+            self.update(|snapshot| {
+                if snapshot.spilled.first().is_some_and(|first| Arc::ptr_eq(first, &run)) {
+                    snapshot.spilled.remove(0);
+                    snapshot.stored.extend(uploads.run(run.after, run.upto));
+                    snapshot.stored_upto = run.upto;
+                }
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Returns a snapshot whose stored part is what this generation's newest manifest says.
+    ///
+    /// Even an owner that changed nothing writes one. Otherwise a predecessor could still add a
+    /// manifest that ranks above the one on which this owner let the log be trimmed.
+    async fn write_manifest(&self) -> Result<Arc<Snapshot>> {
+        let (snapshot, name) = {
+            let snapshot = self.core.snapshot.read();
+            self.check(&snapshot)?;
+            let mut ledger = self.ownership.ledger.lock();
+            if std::mem::replace(&mut ledger.is_current, true) {
+                return Ok(snapshot.clone());
+            }
+            let sequence = ledger.manifests.last().map_or(0, |last| last.sequence + 1);
+            let name = ManifestName { generation: self.generation(), sequence };
+            ledger.manifests.push(name);
+            (snapshot.clone(), name)
+        };
+        let manifest = snapshot.to_manifest(self.core.start);
+        let put = self.core.home.put_manifest(&self.core.shared.objects, name, &manifest).await;
+        if let Err(error) = put {
+            self.ownership.ledger.lock().is_current = false;
+            return Err(Error::unavailable(error).context("upload a manifest"));
+        }
+        self.core.update(|snapshot| snapshot.manifest = Some(name));
+        Ok(snapshot)
+    }
+
+    async fn confirm(&self) -> Result<()> {
+        let answer = (self.ownership.confirm)(self.generation()).await;
+        if planted::is_on("trust-own-generation") {
+            return Ok(());
+        }
+        if answer.as_ref().is_err_and(|error| !error.is_retryable()) {
+            self.core.update(|snapshot| {
+                snapshot.ownership.take_if(|current| Arc::ptr_eq(current, &self.ownership));
+            });
+        }
+        answer
+    }
+
+    /// Deletes `unlisted`, older manifests and orphans. The manifest of `confirmed` needs none.
+    async fn collect(
+        &self,
+        confirmed: &Snapshot,
+        unlisted: HashMap<LayerId, Arc<Layer>>,
+    ) -> Result<()> {
+        let Core { home, shared, .. } = &*self.core;
+        let (mut manifests, is_swept) = {
+            let ledger = self.ownership.ledger.lock();
+            (ledger.manifests.clone(), ledger.is_swept)
+        };
+        manifests.pop();
+        let mut paths: HashSet<Path> = HashSet::new();
+        if !is_swept {
+            paths.extend(home.objects_before(&shared.objects, self.generation()).await?);
+            for layer in confirmed.stored.iter().flat_map(|run| &run.layers) {
+                paths.remove(&layer.path());
+            }
+        }
+        paths.extend(manifests.iter().map(|name| home.manifest_path(*name)));
+        paths.extend(unlisted.values().map(|layer| layer.path()));
+        let count = paths.len() as u64;
+        delete_all(&shared.objects, paths.into_iter().collect()).await?;
+        METRICS.deleted_objects.inc_by(count);
+        unlisted.values().for_each(|layer| shared.cache.forget(layer));
+        let mut ledger = self.ownership.ledger.lock();
+        ledger.layers.retain(|id, _| !unlisted.contains_key(id));
+        ledger.manifests.drain(..manifests.len());
+        ledger.is_swept |= !is_swept;
+        Ok(())
+    }
+}
+
+impl Uploads<'_> {
+    /// Uploads the next layer, and copies it to the disk cache if `is_hot`.
+    pub async fn put(&mut self, record: LayerRecord, bytes: Bytes, is_hot: bool) -> Result<()> {
+        let Owner { core, ownership } = self.owner;
+        self.owner.snapshot()?;
+        let record = LayerRecord { generation: ownership.generation, ..record };
+        let layer = Layer::stored(core.home, record);
+        self.layers.push(layer.clone());
+        layer.put(&core.shared.objects, bytes.clone()).await?;
+        if is_hot {
+            core.shared.cache.keep_layer(layer.record.id, bytes).await;
+        }
+        Ok(())
+    }
+
+    /// The layers as a run, if there are any. Every `put` must have succeeded.
+    pub fn run(&self, after: Lsn, upto: Lsn) -> Option<Arc<Run>> {
+        (!self.layers.is_empty()).then(|| Run::new(after, upto, self.layers.clone()))
+    }
+}
+
+impl Drop for Uploads<'_> {
+    fn drop(&mut self) {
+        self.owner.ownership.enter(self.layers.drain(..));
+    }
+}

@@ -1,0 +1,118 @@
+//! Keeps ingest within the store's budgets: first by flushing, then by making it wait.
+
+use std::cmp::Reverse;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use silt_base::{Error, Result};
+
+use super::{Core, Snapshot};
+use crate::memtable::Memtable;
+use crate::metrics::METRICS;
+
+/// So that one timeline cannot take the memory of all.
+const FROZEN_MAX: usize = 2;
+/// Reads stay cheap only while runs are few. Merging keeps far below this unless it is behind.
+const RUNS_MAX: usize = 64;
+const WAIT_STEP: Duration = Duration::from_millis(5);
+const WAIT_STEPS_MAX: usize = 400;
+
+/// The work that a timeline has ahead of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Backlog {
+    pub unflushed_bytes: u64,
+    /// Local layers, which only an upload or a newer manifest can free.
+    pub spilled_bytes: u64,
+    pub runs: usize,
+    /// Whether an append would have to wait.
+    pub is_behind: bool,
+}
+
+/// The memtables that hold something, so that the largest can be flushed when memory is short.
+#[derive(Default)]
+pub struct Writers(Mutex<Vec<(Weak<Core>, Weak<Memtable>)>>);
+
+impl Writers {
+    pub(super) fn add(&self, core: &Arc<Core>, memtable: &Arc<Memtable>) {
+        let mut writers = self.0.lock();
+        if writers.len() == writers.capacity() {
+            writers.retain(|(_, memtable)| memtable.strong_count() > 0);
+        }
+        writers.push((Arc::downgrade(core), Arc::downgrade(memtable)));
+    }
+
+    /// Has the largest open memtables flushed, until the rest fit in `room`.
+    fn shed(&self, room: u64) {
+        let writers = self.0.lock().clone();
+        let weigh = |(core, memtable): (Weak<Core>, Weak<Memtable>)| {
+            let (core, memtable) = (core.upgrade()?, memtable.upgrade()?);
+            Arc::ptr_eq(&core.snapshot().open, &memtable).then(|| (memtable.weight(), core))
+        };
+        let mut open: Vec<_> = writers.into_iter().filter_map(weigh).collect();
+        open.sort_by_key(|(weight, _)| Reverse(*weight));
+        let mut total: u64 = open.iter().map(|(weight, _)| weight).sum();
+        for (weight, core) in open {
+            if total <= room {
+                break;
+            }
+            total -= weight;
+            core.request_freeze();
+        }
+    }
+}
+
+impl Core {
+    pub(super) fn backlog(&self) -> Backlog {
+        let snapshot = self.snapshot();
+        Backlog {
+            unflushed_bytes: snapshot.memtables().map(|memtable| memtable.weight()).sum(),
+            spilled_bytes: spilled_bytes(&snapshot),
+            runs: snapshot.runs().count(),
+            is_behind: self.shortage(&snapshot).is_some(),
+        }
+    }
+
+    pub(super) async fn wait_for_room(self: &Arc<Self>) -> Result<()> {
+        let (memory, mut steps) = (&self.shared.unflushed, 0);
+        loop {
+            if memory.used() > memory.limit / 4 * 3 {
+                self.shared.writers.shed(memory.limit / 2);
+            }
+            let Some(shortage) = self.shortage(&self.snapshot()) else { return Ok(()) };
+            if steps == WAIT_STEPS_MAX {
+                METRICS.refused_appends.inc();
+                self.request_upkeep();
+                return Err(Error::busy(format_args!("{} must wait: {shortage}", self.home)));
+            }
+            steps += 1;
+            tokio::time::sleep(WAIT_STEP).await;
+        }
+    }
+
+    fn shortage(&self, snapshot: &Snapshot) -> Option<&'static str> {
+        let (memory, disk) = (&self.shared.unflushed, &self.shared.spill.budget);
+        let merged_here = match snapshot.ownership {
+            Some(_) => snapshot.runs().count(),
+            None => snapshot.spilled.len(),
+        };
+        if memory.used() >= memory.limit || snapshot.frozen.len() >= FROZEN_MAX {
+            Some("flushing is behind")
+        } else if disk.used() > disk.limit / 2 && self.spills_much(snapshot) {
+            Some("too much of it is not uploaded")
+        } else if merged_here > RUNS_MAX {
+            Some("merging is behind")
+        } else {
+            None
+        }
+    }
+
+    /// Whether this is one of the few timelines that can be blamed for a full disk.
+    pub(super) fn spills_much(&self, snapshot: &Snapshot) -> bool {
+        spilled_bytes(snapshot) > self.shared.spill.budget.limit / 16
+    }
+}
+
+fn spilled_bytes(snapshot: &Snapshot) -> u64 {
+    snapshot.spilled.iter().map(|run| run.bytes).sum()
+}

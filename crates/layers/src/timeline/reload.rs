@@ -1,0 +1,82 @@
+//! Replacing a timeline's view: with a newer manifest, or after losing a local layer.
+
+use std::sync::Arc;
+
+use silt_base::{Error, ErrorKind, Lsn, Result};
+
+use super::{Core, Snapshot};
+use crate::memtable::Memtable;
+use crate::metrics::METRICS;
+use crate::storage::{Home, Layer};
+
+impl Core {
+    pub(super) async fn refresh(&self) -> Result<()> {
+        let _publishing = self.publishing.lock().await;
+        let (known, generation) = {
+            let snapshot = self.snapshot();
+            (snapshot.manifest, snapshot.ownership.as_ref().map(|it| it.generation))
+        };
+        let newest = self.home.newest_manifest(&self.shared.objects, known).await?;
+        // An owner is ahead of every manifest but a successor's.
+        let news =
+            newest.filter(|(name, _)| Some(*name) > known && Some(name.generation) > generation);
+        if news.is_some() {
+            self.adopt(Snapshot::new(&self.shared, self.home, self.start, news)?);
+        }
+        Ok(())
+    }
+
+    /// The caller holds `publishing`.
+    ///
+    /// What is local survives only if it begins where the manifest ends. Otherwise it is ingested
+    /// again, because its chains were measured against runs that are being replaced.
+    pub(super) fn adopt(&self, mut next: Snapshot) {
+        self.update(|current| {
+            // A timeline that is known to be deleted leaves records out, which `next` may not know.
+            if current.stored_upto == next.stored_upto && current.kept.horizon != Lsn::MAX {
+                next.spilled = std::mem::take(&mut current.spilled);
+                next.frozen = std::mem::take(&mut current.frozen);
+                next.open = current.open.clone();
+            }
+            *current = next;
+        });
+    }
+
+    /// Reacts to a layer that could not be read. Returns `Ok` if the timeline no longer needs it.
+    pub async fn recover(&self, layer: &Layer, error: Error) -> Result<()> {
+        match (error.kind(), self.home) {
+            (ErrorKind::Damaged, _) if layer.is_spilled() => {
+                if self.needs(layer) {
+                    self.discard_local(&error);
+                }
+                return Ok(());
+            }
+            (ErrorKind::NotFound, Home::Timeline(_)) if self.needs(layer) => self.refresh().await?,
+            (ErrorKind::NotFound, _) => {}
+            _ => return Err(error),
+        }
+        match self.needs(layer) {
+            true => Err(Error::damaged(format_args!("{layer} is missing"))),
+            false => Ok(()),
+        }
+    }
+
+    fn needs(&self, layer: &Layer) -> bool {
+        let is_it = |other: &Arc<Layer>| {
+            (other.record.id, other.record.generation) == (layer.record.id, layer.record.generation)
+        };
+        self.snapshot().runs().any(|run| run.layers.iter().any(is_it))
+    }
+
+    /// Falls back to what is in object storage. The log still holds the rest.
+    fn discard_local(&self, cause: &Error) {
+        METRICS.damaged_copies.inc();
+        tracing::warn!(%cause, "{} drops what is not uploaded, to ingest it again", self.home);
+        self.update(|snapshot| {
+            snapshot.spilled.clear();
+            snapshot.frozen.clear();
+            let charge = self.shared.unflushed.empty_charge();
+            snapshot.open = Arc::new(Memtable::new(snapshot.stored_upto, charge));
+        });
+    }
+}

@@ -1,0 +1,123 @@
+//! What a timeline consists of at one moment.
+
+use std::sync::Arc;
+
+use silt_base::{Error, Lsn, Result, Retention};
+
+use super::{Core, Ownership};
+use crate::format::{Manifest, Survey};
+use crate::memtable::Memtable;
+use crate::run::Run;
+use crate::storage::{Home, ManifestName};
+use crate::store::Shared;
+
+/// Invariants: `stored`, `spilled`, `frozen` and `open`, each oldest first, cover the positions
+/// after the timeline's start in that order and without overlap. They hold all that a read at any
+/// position in `kept` needs, so a read that checks its position against the snapshot that it walks
+/// cannot race with cleanup.
+#[derive(Clone)]
+pub struct Snapshot {
+    /// Runs in object storage: those of `manifest`, and an owner's work since.
+    pub stored: Vec<Arc<Run>>,
+    pub stored_upto: Lsn,
+    /// Runs on the local disk.
+    pub spilled: Vec<Arc<Run>>,
+    /// Memtables that wait to be flushed.
+    pub frozen: Vec<Arc<Memtable>>,
+    pub open: Arc<Memtable>,
+    /// Only shrinks, while the stored runs descend from one manifest.
+    pub kept: Arc<Retention>,
+    pub survey: Arc<Survey>,
+    /// The manifest that was last adopted or written.
+    pub manifest: Option<ManifestName>,
+    pub ownership: Option<Arc<Ownership>>,
+}
+
+impl Snapshot {
+    /// A reader's view of a manifest, or of a timeline that has none.
+    pub fn new(
+        shared: &Shared,
+        home: Home,
+        start: Lsn,
+        manifest: Option<(ManifestName, Manifest)>,
+    ) -> Result<Self> {
+        let (name, manifest) = manifest.unzip();
+        let manifest =
+            manifest.unwrap_or(Manifest { start, position: start, ..Default::default() });
+        if manifest.start != start {
+            return Err(Error::invalid(format_args!(
+                "{home} forks at {}, not at {start}",
+                manifest.start
+            )));
+        }
+        Ok(Self {
+            stored: manifest.runs.into_iter().map(|run| Run::from_record(home, run)).collect(),
+            stored_upto: manifest.position,
+            spilled: Vec::new(),
+            frozen: Vec::new(),
+            open: Arc::new(Memtable::new(manifest.position, shared.unflushed.empty_charge())),
+            kept: Arc::new(manifest.kept),
+            survey: Arc::new(manifest.survey),
+            manifest: name,
+            ownership: None,
+        })
+    }
+
+    pub fn to_manifest(&self, start: Lsn) -> Manifest {
+        Manifest {
+            start,
+            position: self.stored_upto,
+            runs: self.stored.iter().map(|run| run.to_record()).collect(),
+            kept: Retention::clone(&self.kept),
+            survey: Survey::clone(&self.survey),
+        }
+    }
+
+    /// Newest first.
+    pub fn memtables(&self) -> impl Iterator<Item = &Arc<Memtable>> {
+        std::iter::once(&self.open).chain(self.frozen.iter().rev())
+    }
+
+    /// Newest first.
+    pub fn runs(&self) -> impl Iterator<Item = &Arc<Run>> {
+        self.spilled.iter().rev().chain(self.stored.iter().rev())
+    }
+
+    pub fn is_owned_by(&self, ownership: &Arc<Ownership>) -> bool {
+        self.ownership.as_ref().is_some_and(|current| Arc::ptr_eq(current, ownership))
+    }
+
+    pub fn check_readable(&self, core: &Core, at: Lsn) -> Result<()> {
+        let home = core.home;
+        if at < core.start {
+            let start = core.start;
+            return Err(Error::not_kept(format_args!(
+                "position {at} is before the history begins: the oldest kept is {start}"
+            )));
+        }
+        if !self.kept.keeps(at) {
+            return Err(Error::not_kept(format_args!(
+                "position {at} of {home} is no longer kept: {}",
+                describe(&self.kept)
+            )));
+        }
+        if at > self.open.after && at > self.open.ingested() {
+            return Err(Error::unavailable(format_args!(
+                "{home} is ingested up to {}, not yet to {at}",
+                self.open.ingested()
+            )));
+        }
+        Ok(())
+    }
+}
+
+fn describe(kept: &Retention) -> String {
+    match (kept.points.first(), kept.horizon) {
+        (None, Lsn::MAX) => "the timeline was deleted".into(),
+        (None, horizon) => format!("the oldest kept is {horizon}"),
+        (Some(oldest), Lsn::MAX) => format!("the oldest kept is {oldest}, a branch point or lease"),
+        (Some(oldest), horizon) => format!(
+            "the oldest kept is {oldest}, a branch point or lease, and all from {horizon} are kept"
+        ),
+    }
+}
