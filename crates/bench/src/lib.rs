@@ -5,6 +5,9 @@
 
 pub mod application;
 pub mod harness;
+mod history;
+mod hot_page;
+mod large;
 mod pr_run;
 
 use silt_base::Result;
@@ -15,6 +18,12 @@ pub use crate::harness::{Cluster, LocalNode, Report};
 pub enum Benchmark {
     /// Fork, connect, migrate, test and drop, while primaries commit
     PrRun(pr_run::Options),
+    /// Read a page that was updated 50,000 times, at old positions through many branches
+    HotPage(hot_page::Options),
+    /// Pin history with thousands of branches, delete most, and clean up under load
+    History(history::Options),
+    /// Load and read a sharded tenant that is far larger than the caches
+    Large(large::Options),
 }
 
 impl Benchmark {
@@ -23,6 +32,9 @@ impl Benchmark {
         let measure = async {
             match self {
                 Self::PrRun(options) => pr_run::run(cluster, options).await,
+                Self::HotPage(options) => hot_page::run(cluster, options).await,
+                Self::History(options) => history::run(cluster, options).await,
+                Self::Large(options) => large::run(cluster, options).await,
             }
         };
         let report = tokio::select! {

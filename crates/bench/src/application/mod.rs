@@ -18,6 +18,7 @@ pub use history::{History, Moment, Window};
 pub use migrations::MigrationClass;
 pub use model::Model;
 pub use primary::{Primary, Traffic};
+pub use prose::Prose;
 pub use script::{Outcome, Script};
 
 #[cfg(test)]

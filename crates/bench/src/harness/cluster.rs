@@ -81,6 +81,11 @@ impl Branch {
         Session::connect(&self.url).await.context("connect")
     }
 
+    pub async fn connect_as_admin(&self) -> Result<Session> {
+        let which = UrlQuery { admin: true, ..UrlQuery::default() };
+        Session::connect(&self.api.url(&self.tenant, &self.name, which).await?.url).await
+    }
+
     /// The last saved position.
     pub async fn head(&self) -> Result<Lsn> {
         self.api.lsn(&self.tenant, &self.name).await
