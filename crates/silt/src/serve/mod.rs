@@ -22,6 +22,9 @@ pub enum Serve {
     Acceptor(Settings<silt_acceptor::Options>),
     /// Run a Postgres server for each awake branch
     Compute(Settings<silt_compute::Options>),
+    /// Ingest the log, and serve pages as of any position
+    #[command(name = "pageserver")]
+    PageServer(Settings<silt_pageserver::Options>),
     /// Give each branch a Postgres URL
     Gateway(Settings<silt_gateway::Options>),
 }
@@ -57,6 +60,9 @@ impl Serve {
         match self {
             Self::Acceptor(settings) => settings.run(Role::Acceptor, silt_acceptor::run).await,
             Self::Compute(settings) => settings.run(Role::Compute, silt_compute::run).await,
+            Self::PageServer(settings) => {
+                settings.run(Role::PageServer, silt_pageserver::run).await
+            }
             Self::Gateway(settings) => settings.run(Role::Gateway, silt_gateway::run).await,
         }
     }

@@ -1,0 +1,82 @@
+//! The page server's one recurring task. It looks only at timelines that are in memory.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use silt_layers::{Backlog, TimelineName};
+use silt_wire::Node;
+use tokio::task::JoinHandle;
+
+use crate::Options;
+use crate::residents::{Resident, Residents};
+
+const INTERVAL: Duration = Duration::from_secs(1);
+/// After a relief, the same timeline gets no other for this long.
+const RELIEF_PAUSE: Duration = Duration::from_secs(2);
+const RELIEFS_MAX: usize = 32;
+
+pub(crate) async fn run(node: &Node, residents: &Residents, options: &Options) -> Infallible {
+    let mut reliefs: HashMap<TimelineName, JoinHandle<()>> = HashMap::new();
+    loop {
+        residents.evict(options.timeline_idle);
+        let all = residents.all();
+        publish(node, &all, options);
+        reliefs.retain(|_, relief| !relief.is_finished());
+        for resident in overloaded(all, options) {
+            if reliefs.len() < RELIEFS_MAX {
+                let entry = reliefs.entry(resident.layers.name());
+                entry.or_insert_with(|| residents.workshop().spawn(relieve(resident)));
+            }
+        }
+        tokio::time::sleep(INTERVAL).await;
+    }
+}
+
+/// The timelines that hold too much outside object storage, the largest first. When many small
+/// ones together fill the disk, that is all of them.
+fn overloaded(all: Vec<Arc<Resident>>, options: &Options) -> Vec<Arc<Resident>> {
+    let mut backlogs: Vec<_> = all.into_iter().map(|one| (one.layers.backlog(), one)).collect();
+    let spilled: u64 = backlogs.iter().map(|(backlog, _)| backlog.spilled_bytes).sum();
+    let limit = if spilled > options.spill_disk / 2 { 0 } else { options.upload_backlog };
+    backlogs.retain(|(backlog, _)| backlog.is_behind || bytes(backlog) > limit);
+    backlogs.sort_by_key(|(backlog, _)| std::cmp::Reverse(bytes(backlog)));
+    backlogs.into_iter().map(|(_, resident)| resident).collect()
+}
+
+fn bytes(backlog: &Backlog) -> u64 {
+    backlog.unflushed_bytes + backlog.spilled_bytes
+}
+
+/// The owner uploads. Any other server lets go of what the owner has uploaded.
+async fn relieve(resident: Arc<Resident>) {
+    let timeline = resident.layers.name().timeline;
+    if let Err(error) = resident.ownership.upload().await {
+        tracing::debug!(%timeline, %error, "cannot upload a backlog");
+        if let Err(error) = resident.layers.refresh().await {
+            tracing::warn!(%timeline, %error, "cannot reload a manifest");
+        }
+    }
+    drop(resident);
+    tokio::time::sleep(RELIEF_PAUSE).await;
+}
+
+fn publish(node: &Node, all: &[Arc<Resident>], options: &Options) {
+    let lag = all.iter().map(|resident| resident.feed.lag()).max().unwrap_or(0);
+    let failed = all.iter().filter(|resident| resident.feed.has_failed()).count();
+    let unuploaded = all.iter().map(|resident| bytes(&resident.layers.backlog())).sum();
+    node.update_status(|status| {
+        status.load = all.len() as u64;
+        status.capacity = Some(options.timelines_max as u64);
+        let figures = [
+            ("timelines", all.len() as u64),
+            ("ingest_lag_bytes", lag),
+            ("upload_lag_bytes", unuploaded),
+            ("failed_timelines", failed as u64),
+            ("cache_limit_bytes", options.memory_cache + options.disk_cache),
+            ("memory_limit_bytes", options.memory_limit()),
+        ];
+        status.figures.extend(figures.map(|(name, value)| (name.to_owned(), value)));
+    });
+}

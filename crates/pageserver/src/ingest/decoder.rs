@@ -1,0 +1,102 @@
+//! Decodes log into changes, and appends them to the layers in batches of whole records.
+
+use bytes::Bytes;
+use silt_base::{Change, Error, Key, KeyRange, Lsn, Result, Value};
+use silt_layers::{Batch, Timeline};
+use silt_postgres::Ingest;
+use tokio::sync::Mutex;
+
+use crate::metrics::METRICS;
+
+/// After this many records a batch is appended and the thread offered to other timelines.
+const RECORDS_PER_BATCH: u64 = 1024;
+/// A record's changes are held in memory until its last. Only copying a database comes near this.
+const RECORD_CHANGES_BYTES_MAX: usize = 1 << 30;
+
+/// After any error it is discarded, and a new one resumes from what the layers hold.
+pub(super) struct Decoder<'a> {
+    ingest: Ingest,
+    pending: Pending<'a>,
+}
+
+/// The layers, with the records that are decoded but not appended yet. The rare record that reads
+/// earlier state appends them first.
+struct Pending<'a> {
+    layers: &'a Timeline,
+    batch: Mutex<Batch>,
+}
+
+impl<'a> Decoder<'a> {
+    pub fn new(layers: &'a Timeline, position: Lsn) -> Self {
+        let pending = Pending { layers, batch: Mutex::new(Batch::new(position)) };
+        Self { ingest: Ingest::new(layers.name().shard, position), pending }
+    }
+
+    pub fn position(&self) -> Lsn {
+        self.ingest.position()
+    }
+
+    /// Ingests the next bytes of the log. The records before a bad one are kept.
+    pub async fn ingest(&mut self, log: Bytes) -> Result<()> {
+        METRICS.ingested_bytes.inc_by(log.len() as u64);
+        self.ingest.push(log);
+        loop {
+            let decoded = self.decode_batch().await;
+            self.pending.append().await?;
+            let records = decoded?;
+            METRICS.ingested_records.inc_by(records);
+            if records < RECORDS_PER_BATCH {
+                return Ok(());
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+
+    async fn decode_batch(&mut self) -> Result<u64> {
+        let mut changes = Vec::new();
+        let mut records = 0;
+        while records < RECORDS_PER_BATCH
+            && let Some(step) = self.ingest.next(&self.pending, &mut changes).await?
+        {
+            if step.ends_record {
+                let batch = self.pending.batch.get_mut();
+                batch.extend(step.position, changes.drain(..));
+                batch.advance(step.position);
+                records += 1;
+            } else if changes.iter().map(size).sum::<usize>() > RECORD_CHANGES_BYTES_MAX {
+                return Err(Error::invalid("one record changes more than fits in memory"));
+            }
+        }
+        Ok(records)
+    }
+}
+
+fn size(change: &Change) -> usize {
+    match change {
+        Change::Write(_, Value::Image(bytes) | Value::Delta(bytes) | Value::Seed(bytes)) => {
+            bytes.len()
+        }
+        Change::Erase(_) => 0,
+    }
+}
+
+impl Pending<'_> {
+    async fn append(&self) -> Result<()> {
+        let mut batch = self.batch.lock().await;
+        self.layers.append(&batch).await?;
+        *batch = Batch::new(batch.end());
+        Ok(())
+    }
+}
+
+impl silt_postgres::Store for Pending<'_> {
+    async fn get(&self, key: Key, at: Lsn) -> Result<Option<Bytes>> {
+        self.append().await?;
+        Ok(self.layers.get(key, at).await?.value)
+    }
+
+    async fn scan(&self, range: KeyRange, at: Lsn, limit: usize) -> Result<Vec<(Key, Bytes)>> {
+        self.append().await?;
+        self.layers.scan(range, at, limit).await
+    }
+}

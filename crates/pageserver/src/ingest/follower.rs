@@ -1,0 +1,133 @@
+//! Reads one timeline's committed log for as long as the timeline is in memory.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use silt_base::{Error, ErrorKind, Lsn, Membership, Result, TimelineSpec};
+use silt_log_client::Reader;
+
+use super::Feed;
+use super::decoder::Decoder;
+
+const PAUSE_MIN: Duration = Duration::from_millis(5);
+const PAUSE_MAX: Duration = Duration::from_millis(500);
+/// How often a follower that gets no log asks a controller for the membership.
+const INQUIRY_INTERVAL: Duration = Duration::from_secs(2);
+
+pub(super) struct Follower<'a> {
+    feed: &'a Arc<Feed>,
+    pause: Duration,
+    last_inquiry: Option<Instant>,
+}
+
+impl<'a> Follower<'a> {
+    pub fn new(feed: &'a Arc<Feed>) -> Self {
+        Self { feed, pause: PAUSE_MIN, last_inquiry: None }
+    }
+
+    /// Returns only a failure that trying again would not mend.
+    pub async fn run(mut self) -> Error {
+        loop {
+            let Err(error) = self.follow().await;
+            if let Err(error) = self.recover(error).await {
+                return error;
+            }
+        }
+    }
+
+    /// Ingests from where the layers are now, until something changes or fails.
+    async fn follow(&mut self) -> Result<Infallible> {
+        let Feed { layers, tenant, .. } = &**self.feed;
+        self.feed.catch_up(layers.start()).await?;
+        let (mut membership, mut ingested) =
+            (self.feed.membership.subscribe(), layers.watch_ingested());
+        let start = *ingested.borrow();
+        let mut reader = self.reader(membership.borrow_and_update().clone(), start)?;
+        let mut decoder = Decoder::new(layers, start);
+        loop {
+            let position = decoder.position();
+            let log = tokio::select! {
+                biased;
+                _ = ingested.wait_for(|&ingested| ingested != position) => {
+                    return Err(Error::conflict("another manifest was adopted"));
+                }
+                _ = membership.changed() => return Err(Error::conflict("the acceptors changed")),
+                log = reader.read(self.feed.wanted()) => log?,
+            };
+            self.feed.known_commit.fetch_max(reader.known_commit().0, Relaxed);
+            if log.is_empty() && self.feed.wanted() != Lsn::ZERO {
+                self.inquire();
+            } else if !log.is_empty() {
+                let _turn = tenant.ingest_turns.acquire().await.map_err(Error::internal)?;
+                decoder.ingest(log).await?;
+            }
+            self.pause = PAUSE_MIN;
+            *self.feed.obstacle.lock() = None;
+        }
+    }
+
+    fn reader(&self, membership: Option<Membership>, from: Lsn) -> Result<Reader> {
+        let Feed { layers, workshop, .. } = &**self.feed;
+        if membership.is_none() {
+            return Err(Error::unavailable("it is not known to have had a writer"));
+        }
+        let spec = TimelineSpec { id: layers.name().timeline, start: layers.start(), membership };
+        Ok(workshop
+            .acceptors
+            .log(layers.name().tenant, &spec)
+            .reader(from, workshop.objects.clone()))
+    }
+
+    /// Prepares to follow again after `error`, or gives up.
+    async fn recover(&mut self, error: Error) -> Result<()> {
+        let layers = &self.feed.layers;
+        let obstacle = match error.kind() {
+            ErrorKind::Conflict => return Ok(()),
+            // Log is trimmed or discarded only after an upload, so a newer manifest goes further.
+            ErrorKind::NotKept | ErrorKind::NotFound => {
+                let before = layers.ingested();
+                match layers.refresh().await {
+                    Ok(after) if after > before => return Ok(()),
+                    Ok(_) if error.kind() == ErrorKind::NotFound => return Err(error),
+                    Ok(_) => error,
+                    Err(error) if error.is_retryable() => error,
+                    Err(error) => return Err(error),
+                }
+            }
+            ErrorKind::Unavailable => {
+                self.inquire();
+                // The owner may have uploaded what no acceptor within reach can give.
+                if self.feed.wanted() != Lsn::ZERO && self.pause == PAUSE_MAX {
+                    layers.refresh().await.ok();
+                }
+                error
+            }
+            ErrorKind::Busy => error,
+            _ => return Err(error),
+        };
+        tracing::debug!(timeline = %layers.name().timeline, %obstacle, "ingest is held up");
+        *self.feed.obstacle.lock() = Some(obstacle);
+        let mut membership = self.feed.membership.subscribe();
+        tokio::time::timeout(self.pause, membership.changed()).await.ok();
+        self.pause = (self.pause * 2).min(PAUSE_MAX);
+        Ok(())
+    }
+
+    /// Asks for the membership in case ours is stale. Ingest neither needs nor waits for an answer.
+    fn inquire(&mut self) {
+        if self.last_inquiry.is_some_and(|last| last.elapsed() < INQUIRY_INTERVAL) {
+            return;
+        }
+        self.last_inquiry = Some(Instant::now());
+        let feed = Arc::clone(self.feed);
+        self.feed.workshop.spawn(async move {
+            let name = feed.layers.name();
+            let control = feed.workshop.control.with_timeout(INQUIRY_INTERVAL);
+            if let Ok(membership) = control.membership(name.tenant, name.timeline).await {
+                feed.learn(membership.as_ref());
+            }
+        });
+    }
+}

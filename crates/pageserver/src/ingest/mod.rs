@@ -1,0 +1,58 @@
+//! Turns committed log into versions of keys.
+//!
+//! A [`Feed`] is where calls wait for a position. The first that has to wait starts a `Follower`,
+//! which reads the log from then on, and hands it to a `Decoder`. All of that runs in the
+//! [`Workshop`].
+
+mod decoder;
+mod feed;
+mod follower;
+
+pub(crate) use feed::Feed;
+use silt_base::Result;
+use silt_log_client::Acceptors;
+use silt_objects::Objects;
+use silt_wire::Node;
+use silt_wire::protocol::control;
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::task::JoinHandle;
+
+/// Threads for background work, so that none of it delays a read, and where it finds the log.
+pub(crate) struct Workshop {
+    threads: Handle,
+    acceptors: Acceptors,
+    control: control::Client,
+    objects: Objects,
+}
+
+/// Stops a workshop's threads when dropped.
+pub(crate) struct Threads(Option<Runtime>);
+
+impl Workshop {
+    pub fn start(node: &Node, objects: Objects, threads: usize) -> Result<(Self, Threads)> {
+        let mut builder = Builder::new_multi_thread();
+        let runtime = builder.worker_threads(threads).thread_name("ingest").enable_all().build()?;
+        let workshop = Self {
+            threads: runtime.handle().clone(),
+            acceptors: Acceptors::new(node.dialer()),
+            control: node.control().clone(),
+            objects,
+        };
+        Ok((workshop, Threads(Some(runtime))))
+    }
+
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> JoinHandle<T> {
+        self.threads.spawn(work)
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}

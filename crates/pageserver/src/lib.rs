@@ -1,0 +1,50 @@
+//! The page server: any key of any timeline, as of any kept position.
+//!
+//! It starts knowing nothing and keeps nothing that it could not get again. Each request brings a
+//! lineage, from which the timelines that it needs are opened.
+//!
+//! - `service` answers calls, after `access` has said what the caller may reach.
+//! - `reads` finds the timeline that holds a position, and waits for it to be ingested.
+//! - `residents` keeps the timelines that are in use in memory, and no others.
+//! - `ingest` turns committed log into versions of keys.
+//! - `ownership` claims the right to upload and delete.
+//! - `housekeeping` is the one recurring task.
+
+mod access;
+mod housekeeping;
+mod ingest;
+mod metrics;
+mod options;
+mod ownership;
+mod reads;
+mod residents;
+mod service;
+mod tenants;
+
+use std::sync::Arc;
+
+use silt_base::Result;
+use silt_layers::Store;
+use silt_postgres::Replayer;
+use silt_wire::Node;
+use silt_wire::protocol::pages;
+
+use crate::ingest::Workshop;
+pub use crate::options::Options;
+use crate::reads::Reads;
+use crate::residents::Residents;
+use crate::service::PageServer;
+
+/// Serves until the node is asked to stop.
+pub async fn run(node: Node, options: Options) -> Result<()> {
+    let objects = silt_objects::open(node.object_store()?)?;
+    let store = Store::new(objects.clone(), Arc::new(Replayer), options.for_layers(node.dir()))?;
+    let (workshop, _threads) = Workshop::start(&node, objects, options.ingest_threads())?;
+    let residents = Arc::new(Residents::new(&node, store, workshop, &options));
+    let reads = Reads::new(Arc::clone(&residents), options.ingest_wait);
+    let server = Arc::new(PageServer::new(Arc::clone(&residents), reads));
+    tokio::select! {
+        served = node.serve(move |incoming| pages::serve(incoming, Arc::clone(&server))) => served,
+        never = housekeeping::run(&node, &residents, &options) => match never {},
+    }
+}

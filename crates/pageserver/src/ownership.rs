@@ -1,0 +1,134 @@
+//! The right to upload and delete, claimed when it is first needed.
+//!
+//! The catalog numbers the owners of a tenant's shard, so the tenant's timelines share one claim.
+//! Nothing here is trusted for safety: each manifest is confirmed with the catalog before anything
+//! is deleted or trimmed, and a server whose claim is stale merely finds that out then.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use silt_base::{ErrorKind, Generation, Lsn, Result, Retention, Shard, TimelineId};
+use silt_layers::{Confirm, Owner, Timeline, TimelineName};
+use silt_wire::Node;
+use tokio::sync::Mutex;
+
+use crate::metrics::METRICS;
+use crate::tenants::Tenant;
+
+/// Timelines owned under one generation before a new one is claimed, so that the list stays small.
+const USERS_MAX: usize = 10_000;
+/// A sibling's new claim supersedes ours too, so losing one does not yet mean that the shard moved.
+const CLAIMS_PER_CHORE_MAX: usize = 4;
+
+/// One tenant's claims.
+#[derive(Default)]
+pub(crate) struct Claims(Mutex<HashMap<Shard, Claim>>);
+
+struct Claim {
+    generation: Generation,
+    /// A timeline is owned at most once under a generation. One that left memory and came back
+    /// could otherwise reuse the names of objects that its former self is still writing.
+    users: HashSet<TimelineId>,
+}
+
+impl Claims {
+    /// A generation that `name` has never been owned under.
+    async fn take(&self, node: &Node, name: TimelineName) -> Result<Generation> {
+        let mut claims = self.0.lock().await;
+        if let Some(claim) = claims.get_mut(&name.shard)
+            && claim.users.len() < USERS_MAX
+            && claim.users.insert(name.timeline)
+        {
+            return Ok(claim.generation);
+        }
+        claims.remove(&name.shard);
+        let generation = node.control().claim_shard(node.name(), name.tenant, name.shard).await?;
+        tracing::info!(tenant = %name.tenant, shard = %name.shard, %generation, "claimed a shard");
+        METRICS.generations_claimed.inc();
+        claims.insert(name.shard, Claim { generation, users: HashSet::from([name.timeline]) });
+        Ok(generation)
+    }
+}
+
+/// One timeline's part in its tenant's claim.
+pub(crate) struct Ownership {
+    node: Node,
+    tenant: Arc<Tenant>,
+    layers: Timeline,
+    /// Held while ownership is being taken. Holds the last generation that was found superseded.
+    lost: Mutex<Option<Generation>>,
+}
+
+impl Ownership {
+    pub fn new(node: Node, tenant: Arc<Tenant>, layers: Timeline) -> Self {
+        Self { node, tenant, layers, lost: Mutex::default() }
+    }
+
+    /// Fails with `Superseded` if the shard is another server's. This one then stays a reader.
+    pub async fn acquire(&self) -> Result<Owner> {
+        let lost = self.lost.lock().await;
+        if let Some(owner) = self.layers.owner().filter(|owner| Some(owner.generation()) > *lost) {
+            return Ok(owner);
+        }
+        let generation = self.tenant.claims.take(&self.node, self.layers.name()).await?;
+        let (node, name) = (self.node.clone(), self.layers.name());
+        let still_stands: Confirm = Arc::new(move |generation| {
+            Box::pin(confirm(node.clone(), name, generation, Lsn::ZERO))
+        });
+        self.layers.own(generation, still_stands).await
+    }
+
+    /// Uploads all that is ingested, and returns the position up to which log may now be trimmed.
+    pub async fn upload(&self) -> Result<Lsn> {
+        self.as_owner(|owner| async move {
+            let uploaded = owner.upload().await?;
+            confirm(self.node.clone(), self.layers.name(), owner.generation(), uploaded).await?;
+            Ok(uploaded)
+        })
+        .await
+    }
+
+    pub async fn clean(&self, retention: &Retention) -> Result<()> {
+        self.as_owner(|owner| async move { owner.clean(retention).await.map(drop) }).await
+    }
+
+    async fn as_owner<T, Work: Future<Output = Result<T>>>(
+        &self,
+        work: impl Fn(Owner) -> Work,
+    ) -> Result<T> {
+        let mut claims_left = CLAIMS_PER_CHORE_MAX;
+        loop {
+            claims_left -= 1;
+            let outcome = match self.acquire().await {
+                Ok(owner) => {
+                    let generation = owner.generation();
+                    let outcome = work(owner).await;
+                    if is_superseded(&outcome) {
+                        self.note_lost(generation).await;
+                    }
+                    outcome
+                }
+                Err(error) => Err(error),
+            };
+            if claims_left == 0 || !is_superseded(&outcome) {
+                return outcome;
+            }
+        }
+    }
+
+    async fn note_lost(&self, generation: Generation) {
+        let name = self.layers.name();
+        tracing::info!(tenant = %name.tenant, shard = %name.shard, %generation, "lost a claim");
+        METRICS.generations_lost.inc();
+        let mut lost = self.lost.lock().await;
+        *lost = Some(generation).max(*lost);
+    }
+}
+
+fn is_superseded<T>(outcome: &Result<T>) -> bool {
+    outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::Superseded)
+}
+
+async fn confirm(node: Node, name: TimelineName, generation: Generation, to: Lsn) -> Result<()> {
+    node.control().confirm_upload(name.tenant, name.shard, generation, name.timeline, to).await
+}

@@ -1,0 +1,138 @@
+//! Reads at a position: from the timeline that holds it, once that is ingested.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use silt_base::{Error, ErrorKind, Key, KeyRange, Lsn, Result};
+use silt_layers::{Read, Timeline};
+use silt_postgres::history;
+use silt_wire::protocol::pages::Moment;
+use tokio::sync::Semaphore;
+
+use crate::access::Target;
+use crate::metrics::METRICS;
+use crate::residents::{Resident, Residents};
+use crate::tenants::KEYS_IN_FLIGHT_MAX;
+
+pub(crate) struct Reads {
+    residents: Arc<Residents>,
+    ingest_wait: Duration,
+    keys_in_flight: Semaphore,
+}
+
+impl Reads {
+    pub fn new(residents: Arc<Residents>, ingest_wait: Duration) -> Self {
+        Self { residents, ingest_wait, keys_in_flight: Semaphore::new(KEYS_IN_FLIGHT_MAX) }
+    }
+
+    pub async fn get(&self, target: &Target, keys: &[Key], at: Lsn) -> Result<Vec<Read>> {
+        let read = |layers: Timeline| async move { layers.get_many(keys, at).await };
+        let reads = self.when_ingested(target, at, keys.len(), read).await?;
+        METRICS.pages_read.inc_by(reads.len() as u64);
+        let replayed = reads.iter().map(|read| u64::from(read.records_replayed)).sum();
+        METRICS.records_replayed.inc_by(replayed);
+        Ok(reads)
+    }
+
+    pub async fn scan(
+        &self,
+        target: &Target,
+        range: &KeyRange,
+        at: Lsn,
+        limit: usize,
+    ) -> Result<Vec<(Key, Bytes)>> {
+        let scan = |layers: Timeline| async move { layers.scan(range.clone(), at, limit).await };
+        self.when_ingested(target, at, limit, scan).await
+    }
+
+    /// Ingests towards `wanted` for at most `patience`, and says how far the target can be read.
+    pub async fn ingest(&self, target: &Target, wanted: Lsn, patience: Duration) -> Result<Lsn> {
+        let resident = self.residents.open(target, target.holder_of(wanted)?).await?;
+        let patience = patience.min(self.ingest_wait);
+        match resident.feed.catch_up_within(wanted, patience).await {
+            Err(error) if !error.is_retryable() => return Err(error),
+            _ => {}
+        }
+        // An ancestor's log goes on past the fork, but not as this lineage's.
+        let is_own = resident.layers.name() == target.name_of(&target.lineage().timeline);
+        let readable = resident.feed.readable();
+        Ok(if is_own { readable } else { readable.min(wanted) })
+    }
+
+    pub async fn resolve(&self, target: &Target, moment: Moment, head: Lsn) -> Result<Lsn> {
+        let store = &AcrossLineage { reads: self, target };
+        match moment {
+            Moment::Position(_) => Ok(history::last_record(store, moment.bound(head)).await?.end),
+            Moment::Time(time) => {
+                let resident = self.residents.open(target, target.holder_of(head)?).await?;
+                history::position_at(store, time, unbroken_since(&resident.layers, head)..=head)
+                    .await
+            }
+        }
+    }
+
+    /// The layers refuse to read what they lack, in the timeline or in an ancestor. So a read is
+    /// tried at once when it can be expected to work, and nothing here can make it stale.
+    async fn when_ingested<T, Reading: Future<Output = Result<T>>>(
+        &self,
+        target: &Target,
+        at: Lsn,
+        keys: usize,
+        read: impl Fn(Timeline) -> Reading,
+    ) -> Result<T> {
+        let resident = self.residents.open(target, target.holder_of(at)?).await?;
+        if resident.layers.ingested() >= at {
+            match self.admit(&resident, keys, read(resident.layers.clone())).await {
+                Err(error) if error.kind() == ErrorKind::Unavailable => {}
+                answer => return answer,
+            }
+        }
+        let started = Instant::now();
+        let caught_up = resident.feed.catch_up_within(at, self.ingest_wait).await;
+        METRICS.ingest_wait_seconds.observe(started.elapsed().as_secs_f64());
+        caught_up?;
+        self.admit(&resident, keys, read(resident.layers.clone())).await
+    }
+
+    async fn admit<T>(
+        &self,
+        resident: &Resident,
+        keys: usize,
+        read: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let tenant = &resident.tenant;
+        let _share =
+            tenant.keys_in_flight.acquire_many(keys as u32).await.map_err(Error::internal)?;
+        let _room = self.keys_in_flight.acquire_many(keys as u32).await.map_err(Error::internal)?;
+        read.await
+    }
+}
+
+/// The earliest position from which all up to `head` are kept.
+fn unbroken_since(layers: &Timeline, head: Lsn) -> Lsn {
+    let mut oldest = head;
+    for timeline in std::iter::successors(Some(layers.clone()), Timeline::parent) {
+        if timeline.horizon() > timeline.start() {
+            return oldest.min(timeline.horizon());
+        }
+        oldest = timeline.start();
+    }
+    oldest
+}
+
+/// A whole lineage as one history, for searches that may cross a fork.
+struct AcrossLineage<'a> {
+    reads: &'a Reads,
+    target: &'a Target,
+}
+
+impl silt_postgres::Store for AcrossLineage<'_> {
+    async fn get(&self, key: Key, at: Lsn) -> Result<Option<Bytes>> {
+        Ok(self.reads.get(self.target, &[key], at).await?.pop().and_then(|read| read.value))
+    }
+
+    async fn scan(&self, range: KeyRange, at: Lsn, limit: usize) -> Result<Vec<(Key, Bytes)>> {
+        self.reads.scan(self.target, &range, at, limit).await
+    }
+}

@@ -1,0 +1,196 @@
+//! The timelines that are in memory.
+//!
+//! There is at most one [`Resident`] for each name. It leaves only when nothing refers to it, which
+//! a child does to its parent. Leaving loses nothing, since log is trimmed only once it is uploaded.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, RwLock};
+use silt_base::{Context, Error, Result, TenantId, TimelineId, TimelineSpec};
+use silt_layers::{Origin, Store, Timeline, TimelineName};
+use silt_wire::Node;
+use tokio::sync::OnceCell;
+use tokio_util::sync::DropGuard;
+
+use crate::Options;
+use crate::access::Target;
+use crate::ingest::{Feed, Workshop};
+use crate::ownership::Ownership;
+use crate::tenants::{Tenant, Tenants};
+
+/// One shard of one timeline.
+pub(crate) struct Resident {
+    pub layers: Timeline,
+    pub feed: Arc<Feed>,
+    pub ownership: Ownership,
+    pub tenant: Arc<Tenant>,
+    /// `None` once it should leave as soon as it can.
+    last_used: Mutex<Option<Instant>>,
+    _parent: Option<Arc<Resident>>,
+    _stop_ingest: DropGuard,
+}
+
+/// Empty while the timeline is being opened, and after that has failed.
+type Slot = Arc<OnceCell<Arc<Resident>>>;
+
+pub(crate) struct Residents {
+    node: Node,
+    store: Store,
+    workshop: Arc<Workshop>,
+    tenants: Tenants,
+    capacity: usize,
+    slots: RwLock<HashMap<TimelineName, Slot>>,
+}
+
+impl Residents {
+    pub fn new(node: &Node, store: Store, workshop: Workshop, options: &Options) -> Self {
+        Self {
+            node: node.clone(),
+            store,
+            workshop: Arc::new(workshop),
+            tenants: Tenants::new(options.ingest_threads()),
+            capacity: options.timelines_max,
+            slots: RwLock::default(),
+        }
+    }
+
+    pub fn workshop(&self) -> &Workshop {
+        &self.workshop
+    }
+
+    /// Finds or opens `timeline`, which is one of the target's lineage, and counts that as a use.
+    pub async fn open(&self, target: &Target, timeline: &TimelineSpec) -> Result<Arc<Resident>> {
+        let resident = match self.find(target, timeline) {
+            Some(resident) => resident,
+            None => self.open_with_ancestors(target, timeline).await?,
+        };
+        *resident.last_used.lock() = Some(Instant::now());
+        Ok(resident)
+    }
+
+    pub fn all(&self) -> Vec<Arc<Resident>> {
+        self.slots.read().values().filter_map(|slot| slot.get().cloned()).collect()
+    }
+
+    /// Sends a timeline, or all of a tenant's, away now or as soon as their last reads end.
+    pub async fn forget(&self, tenant: TenantId, timeline: Option<TimelineId>) -> Result<()> {
+        let mut any_found = false;
+        for (name, slot) in self.slots.read().iter() {
+            let is_meant = name.tenant == tenant && timeline.is_none_or(|id| id == name.timeline);
+            if let Some(resident) = slot.get().filter(|_| is_meant) {
+                *resident.last_used.lock() = None;
+                any_found = true;
+            }
+        }
+        if any_found {
+            self.evict(Duration::MAX);
+        }
+        if timeline.is_none() {
+            self.store.forget(tenant).await?;
+        }
+        Ok(())
+    }
+
+    /// Drops the timelines that have not been used for `idle`.
+    pub fn evict(&self, idle: Duration) {
+        let may_leave = |slot: &Slot| {
+            let is_unused = |resident: &Arc<Resident>| {
+                Arc::strong_count(resident) == 1
+                    && resident.last_used.lock().is_none_or(|used| used.elapsed() >= idle)
+            };
+            Arc::strong_count(slot) == 1 && slot.get().is_none_or(is_unused)
+        };
+        // Each round frees the parents of the next. Their memory is released outside the lock.
+        loop {
+            let left: Vec<_> = self.slots.write().extract_if(|_, slot| may_leave(slot)).collect();
+            if left.is_empty() {
+                return self.tenants.forget_unused();
+            }
+        }
+    }
+
+    fn find(&self, target: &Target, timeline: &TimelineSpec) -> Option<Arc<Resident>> {
+        let resident = Arc::clone(self.slots.read().get(&target.name_of(timeline))?.get()?);
+        resident.feed.learn(timeline.membership.as_ref());
+        Some(resident)
+    }
+
+    /// Opens from the eldest on. An ancestor that wrote nothing before the fork is passed over.
+    async fn open_with_ancestors(
+        &self,
+        target: &Target,
+        timeline: &TimelineSpec,
+    ) -> Result<Arc<Resident>> {
+        let mut missing = Vec::new();
+        let mut parent = None;
+        let mut next = target.writer_before(timeline.start);
+        while let Some(ancestor) = next {
+            parent = self.find(target, ancestor);
+            if parent.is_some() {
+                break;
+            }
+            missing.push(ancestor);
+            next = target.writer_before(ancestor.start);
+        }
+        for ancestor in missing.into_iter().rev() {
+            parent = Some(self.open_one(target, ancestor, parent).await?);
+        }
+        self.open_one(target, timeline, parent).await
+    }
+
+    async fn open_one(
+        &self,
+        target: &Target,
+        timeline: &TimelineSpec,
+        parent: Option<Arc<Resident>>,
+    ) -> Result<Arc<Resident>> {
+        let slot = self.slot(target.name_of(timeline))?;
+        let resident = slot.get_or_try_init(|| self.load(target, timeline, parent)).await;
+        let resident = resident.context(format_args!("open timeline {}", timeline.id))?;
+        resident.feed.learn(timeline.membership.as_ref());
+        Ok(Arc::clone(resident))
+    }
+
+    async fn load(
+        &self,
+        target: &Target,
+        timeline: &TimelineSpec,
+        parent: Option<Arc<Resident>>,
+    ) -> Result<Arc<Resident>> {
+        let origin = match &parent {
+            Some(parent) => Origin::Fork { parent: parent.layers.clone(), at: timeline.start },
+            None => Origin::Image(self.store.image(target.lineage().image).await?),
+        };
+        let layers = self.store.timeline(target.name_of(timeline), origin).await?;
+        let tenant = self.tenants.get(target.lineage().tenant);
+        let parent_feed = parent.as_ref().map(|parent| Arc::clone(&parent.feed));
+        let (feed, _stop_ingest) = Feed::new(&self.workshop, &tenant, &layers, parent_feed);
+        Ok(Arc::new(Resident {
+            ownership: Ownership::new(self.node.clone(), Arc::clone(&tenant), layers.clone()),
+            layers,
+            feed,
+            tenant,
+            last_used: Mutex::new(Some(Instant::now())),
+            _parent: parent,
+            _stop_ingest,
+        }))
+    }
+
+    /// When the server is full, makes room by evicting with ever less patience.
+    fn slot(&self, name: TimelineName) -> Result<Slot> {
+        const IDLE_WHEN_FULL: [Duration; 3] =
+            [Duration::from_secs(30), Duration::from_secs(1), Duration::ZERO];
+        let mut patience = IDLE_WHEN_FULL.into_iter();
+        loop {
+            let mut slots = self.slots.write();
+            if slots.len() < self.capacity || slots.contains_key(&name) {
+                return Ok(Arc::clone(slots.entry(name).or_default()));
+            }
+            drop(slots);
+            let full = || Error::busy(format_args!("all {} timelines are in use", self.capacity));
+            self.evict(patience.next().ok_or_else(full)?);
+        }
+    }
+}

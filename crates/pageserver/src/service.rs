@@ -1,0 +1,174 @@
+//! The calls that a page server answers.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use silt_base::{Error, Key, KeyRange, Lsn, Result, Retention, TenantId, TimelineId};
+use silt_wire::protocol::pages::{
+    KEYS_PER_READ_MAX, KEYS_PER_SCAN_MAX, Moment, Page, Pages, ScrubReport, Service, Subject,
+};
+use silt_wire::{Principal, Role};
+
+use crate::access::Target;
+use crate::metrics::METRICS;
+use crate::reads::Reads;
+use crate::residents::{Resident, Residents};
+
+/// How long an upload waits for ingest. Its caller will ask again, and ingest goes on meanwhile.
+const UPLOAD_INGEST_WAIT: Duration = Duration::from_secs(300);
+
+pub(crate) struct PageServer {
+    residents: Arc<Residents>,
+    reads: Reads,
+}
+
+impl PageServer {
+    pub fn new(residents: Arc<Residents>, reads: Reads) -> Self {
+        Self { residents, reads }
+    }
+
+    /// Runs long work on the subject's own timeline, away from the threads that answer reads.
+    async fn chore<T: Send + 'static, Work: Future<Output = Result<T>> + Send>(
+        &self,
+        caller: &Principal,
+        subject: Subject,
+        work: impl FnOnce(Arc<Resident>) -> Work + Send + 'static,
+    ) -> Result<T> {
+        let target = Target::to_manage(caller, subject)?;
+        let resident = self.residents.open(&target, &target.lineage().timeline).await?;
+        let task = self.residents.workshop().spawn(async move {
+            let tenant = Arc::clone(&resident.tenant);
+            let too_many = |_| Error::busy("the tenant has too much background work waiting");
+            let _place = tenant.chores.try_acquire().map_err(too_many)?;
+            work(resident).await
+        });
+        let timeline = target.lineage().timeline.id;
+        let outcome = task.await.map_err(Error::internal)?;
+        outcome.inspect_err(|error| tracing::warn!(%timeline, ?error, "a chore failed"))
+    }
+}
+
+impl Service for PageServer {
+    async fn read(
+        &self,
+        caller: &Principal,
+        subject: Subject,
+        at: Lsn,
+        keys: Vec<Key>,
+    ) -> Result<Pages> {
+        let started = Instant::now();
+        let target = Target::to_read(caller, subject, at)?;
+        check_count(keys.len(), KEYS_PER_READ_MAX)?;
+        let reads = self.reads.get(&target, &keys, at).await?;
+        let pages = keys.into_iter().zip(reads).map(|(key, read)| Page {
+            key,
+            value: read.value,
+            version: read.version,
+            records_replayed: read.records_replayed,
+            layers_visited: read.layers_visited,
+        });
+        METRICS.read_seconds.observe(started.elapsed().as_secs_f64());
+        Ok(Pages { timeline: target.lineage().timeline.id, at, pages: pages.collect() })
+    }
+
+    async fn scan(
+        &self,
+        caller: &Principal,
+        subject: Subject,
+        at: Lsn,
+        range: KeyRange,
+        limit: u32,
+    ) -> Result<Pages> {
+        let target = Target::to_read(caller, subject, at)?;
+        check_count(limit as usize, KEYS_PER_SCAN_MAX)?;
+        let found = self.reads.scan(&target, &range, at, limit as usize).await?;
+        let pages = found.into_iter().map(|(key, value)| Page {
+            key,
+            value: Some(value),
+            version: Lsn::ZERO,
+            records_replayed: 0,
+            layers_visited: 0,
+        });
+        Ok(Pages { timeline: target.lineage().timeline.id, at, pages: pages.collect() })
+    }
+
+    async fn ingest(
+        &self,
+        caller: &Principal,
+        subject: Subject,
+        wanted: Lsn,
+        patience: Duration,
+    ) -> Result<Lsn> {
+        self.reads.ingest(&Target::to_read(caller, subject, wanted)?, wanted, patience).await
+    }
+
+    async fn resolve(
+        &self,
+        caller: &Principal,
+        subject: Subject,
+        moment: Moment,
+        head: Lsn,
+    ) -> Result<Lsn> {
+        self.reads.resolve(&Target::to_read(caller, subject, head)?, moment, head).await
+    }
+
+    async fn upload(&self, caller: &Principal, subject: Subject, through: Lsn) -> Result<Lsn> {
+        let upload = move |resident: Arc<Resident>| async move {
+            // Claim first: a server that is not the owner should not start to ingest.
+            resident.ownership.acquire().await?;
+            loop {
+                resident.feed.catch_up_within(through, UPLOAD_INGEST_WAIT).await?;
+                // Taking ownership anew can set ingest back to the newest manifest.
+                let uploaded = resident.ownership.upload().await?;
+                if uploaded >= through {
+                    return Ok(uploaded);
+                }
+            }
+        };
+        self.chore(caller, subject, upload).await
+    }
+
+    async fn clean(
+        &self,
+        caller: &Principal,
+        subject: Subject,
+        retention: Retention,
+    ) -> Result<()> {
+        if !retention.points.is_sorted() {
+            return Err(Error::invalid("the points to keep are not in order"));
+        }
+        let clean = |resident: Arc<Resident>| async move {
+            // Cleanup rebuilds pages, whose first versions may lie in ancestors.
+            resident.feed.catch_up_within(resident.layers.start(), UPLOAD_INGEST_WAIT).await?;
+            resident.ownership.clean(&retention).await
+        };
+        self.chore(caller, subject, clean).await
+    }
+
+    async fn scrub(&self, caller: &Principal, subject: Subject) -> Result<ScrubReport> {
+        let scrub = |resident: Arc<Resident>| async move { resident.layers.scrub().await };
+        let found = self.chore(caller, subject, scrub).await?;
+        Ok(ScrubReport { objects: found.layers, bytes: found.bytes, problems: found.problems })
+    }
+
+    async fn forget(
+        &self,
+        caller: &Principal,
+        tenant: TenantId,
+        timeline: Option<TimelineId>,
+    ) -> Result<()> {
+        caller.require(&[Role::Controller])?;
+        self.residents.forget(tenant, timeline).await
+    }
+
+    async fn ping(&self, _caller: &Principal) -> Result<()> {
+        Ok(())
+    }
+}
+
+fn check_count(keys: usize, limit: usize) -> Result<()> {
+    if keys > limit {
+        return Err(Error::invalid(format_args!("{keys} keys in one call; the limit is {limit}")));
+    }
+    Ok(())
+}
