@@ -106,7 +106,7 @@ impl HeapEdit<'_> {
                 tuple::XMAX.write(tuple, xmax)?;
                 tuple::FLAGS.write(tuple, flags)?;
                 tuple::FLAGS2.write(tuple, flags2)?;
-                mover.map_or(Ok(()), |xid| tuple::set_mover(tuple, xid))
+                mover.map_or(Ok(()), |xid| tuple::MOVER.write(tuple, xid))
             }
             Self::Prune { redirected, dead, unused } => prune(page, redirected, dead, unused),
             Self::Release(slots) => {

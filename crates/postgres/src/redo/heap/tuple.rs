@@ -8,7 +8,9 @@ use crate::page::{Field, LineState, Page, Tid};
 pub const XMIN: Field<u32> = Field::at(0);
 pub const XMAX: Field<u32> = Field::at(4);
 /// The log does not carry command ids, so replay makes them all zero.
-pub const COMMAND: Field<u32> = Field::at(8);
+const COMMAND: Field<u32> = Field::at(8);
+/// A `VACUUM FULL` from before PostgreSQL 9.0 put its transaction in the command id's place.
+pub const MOVER: Field<u32> = COMMAND;
 /// The next version of the row, or the tuple itself.
 pub const NEXT: Field<Tid> = Field::at(12);
 pub const FLAGS2: Field<u16> = Field::at(18);
@@ -18,7 +20,7 @@ pub const COLUMNS_AT: Field<u8> = Field::at(22);
 pub const HEADER_BYTES: usize = 23;
 
 const KEY_SHARE_LOCK: u16 = 0x0010;
-pub const COMBINED_COMMAND: u16 = 0x0020;
+const COMBINED_COMMAND: u16 = 0x0020;
 const EXCLUSIVE_LOCK: u16 = 0x0040;
 const LOCK_ONLY: u16 = 0x0080;
 const XMAX_COMMITTED: u16 = 0x0400;
@@ -87,11 +89,6 @@ pub fn link(tuple: &mut [u8], next: Tid, is_hot: bool) -> Result<()> {
 pub fn reset_command(tuple: &mut [u8]) -> Result<()> {
     FLAGS.update(tuple, |flags| flags & !COMBINED_COMMAND)?;
     COMMAND.write(tuple, 0)
-}
-
-/// Freezes the transaction of an ancient `VACUUM FULL`, which shares the command id's place.
-pub fn set_mover(tuple: &mut [u8], xid: u32) -> Result<()> {
-    COMMAND.write(tuple, xid)
 }
 
 /// The bytes after the header and the bitmap of nulls.

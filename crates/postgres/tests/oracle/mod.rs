@@ -1,0 +1,50 @@
+//! Stock Postgres as the judge of replay.
+//!
+//! A [`Server`] runs a workload and archives its log. A [`Model`] follows that log with Silt's
+//! replay alone. Its pages are then held against two witnesses: the image that Postgres can log
+//! after every change, and the files that Postgres's own recovery makes from the same log.
+
+#![allow(dead_code, reason = "each test binary uses a part")]
+
+pub mod after_images;
+pub mod kinds;
+pub mod log;
+pub mod masks;
+pub mod model;
+pub mod recovery;
+pub mod server;
+
+use silt_postgres::page::Page;
+
+pub use self::model::Model;
+pub use self::server::Server;
+
+/// Between them, these write every type of record that changes a page.
+pub const WORKLOADS: [(&str, &str); 8] = [
+    ("heap", include_str!("workloads/heap.sql")),
+    ("btree", include_str!("workloads/btree.sql")),
+    ("hash", include_str!("workloads/hash.sql")),
+    ("gin", include_str!("workloads/gin.sql")),
+    ("gist", include_str!("workloads/gist.sql")),
+    ("spgist", include_str!("workloads/spgist.sql")),
+    ("brin", include_str!("workloads/brin.sql")),
+    ("bloom", include_str!("workloads/bloom.sql")),
+];
+
+pub fn run_workloads(server: &Server) {
+    server.psql(include_str!("workloads/prelude.sql"));
+    for (_, sql) in WORKLOADS {
+        server.psql(sql);
+    }
+}
+
+/// Where two pages differ, if they do.
+pub fn difference(ours: &Page, theirs: &Page) -> Option<String> {
+    if ours == theirs {
+        return None;
+    }
+    let pairs = ours.bytes().iter().zip(theirs.bytes()).enumerate();
+    let differing: Vec<_> = pairs.filter(|(_, (ours, theirs))| ours != theirs).collect();
+    let first = &differing[..differing.len().min(8)];
+    Some(format!("{} bytes differ; (offset, (ours, theirs)): {first:?}", differing.len()))
+}

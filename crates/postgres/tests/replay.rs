@@ -1,0 +1,87 @@
+//! Replay against stock Postgres, on workloads that reach every type of record.
+
+mod oracle;
+
+use oracle::after_images::{self, Report};
+use oracle::kinds::kind_of;
+use oracle::log::Entry;
+use oracle::{Model, Server, recovery, run_workloads};
+use silt_postgres::wal::record::{Compression, Manager, Record};
+
+#[test]
+fn every_block_equals_its_after_image() {
+    after_images::check(&["autovacuum=off"], run_workloads).assert_complete();
+}
+
+#[test]
+fn pages_equal_those_of_stock_recovery() {
+    let mut server = Server::start(&[]);
+    run_workloads(&server);
+    server.stop();
+    recovery::check(&server, 4);
+}
+
+/// Full-page writes put an image in place of each page's first change after a checkpoint.
+fn images_equal_those_of_stock_recovery(setting: &str, expected: Compression) {
+    let mut server = Server::start(&["full_page_writes=on", setting]);
+    server.with_checkpoints(run_workloads);
+    server.stop();
+    let has_expected_image = |entry: Entry| {
+        let record = Record::decode(&entry.bytes).unwrap();
+        record
+            .blocks
+            .iter()
+            .any(|block| block.image.is_some_and(|image| image.compression == expected))
+    };
+    assert!(server.log().any(has_expected_image));
+    recovery::check(&server, 1);
+}
+
+#[test]
+fn pglz_images_equal_those_of_stock_recovery() {
+    images_equal_those_of_stock_recovery("wal_compression=pglz", Compression::Pglz);
+}
+
+#[test]
+fn lz4_images_equal_those_of_stock_recovery() {
+    images_equal_those_of_stock_recovery("wal_compression=lz4", Compression::Lz4);
+}
+
+#[test]
+fn zstd_images_equal_those_of_stock_recovery() {
+    images_equal_those_of_stock_recovery("wal_compression=zstd", Compression::Zstd);
+}
+
+/// Shows that the witnesses can object, and why there are two.
+#[test]
+fn a_lost_lock_mode_escapes_the_masks_but_not_recovery() {
+    const HEAP_LOCK: (Manager, u8) = (Manager::Heap, 0x60);
+    // A lock record ends with the transaction, the slot, the mode and a byte of flags.
+    const XID_FROM_END: usize = 8;
+    const MODE_FROM_END: usize = 2;
+    const KEY_SHARE: u8 = 0x08;
+
+    let mut server = Server::start(&["wal_consistency_checking=all"]);
+    server.psql("CREATE TABLE one AS SELECT 1; SELECT FROM one FOR SHARE");
+    server.stop();
+    let is_lock = |entry: &Entry| kind_of(&Record::decode(&entry.bytes).unwrap()) == HEAP_LOCK;
+    let lock = server.log().find(is_lock).unwrap().start;
+    let recovered = server.recover(lock);
+
+    let objections = |from_end: usize, bits: u8| {
+        let tamper = |mut entry: Entry| {
+            if entry.start == lock {
+                *entry.bytes.iter_mut().nth_back(from_end - 1).unwrap() ^= bits;
+                oracle::log::reseal(&mut entry.bytes);
+            }
+            entry
+        };
+        let log = server.log().take_while(|entry| entry.start <= lock);
+        let (report, model) =
+            Report::of(log.map(tamper), Model::of_directory(&server.path("initial")));
+        (report.failures.len(), recovery::compare(&model, &recovered).1.len())
+    };
+    assert_eq!(objections(XID_FROM_END, 0), (0, 0));
+    assert_eq!(objections(XID_FROM_END, 1), (1, 1));
+    assert_eq!(objections(MODE_FROM_END, KEY_SHARE), (0, 1));
+}
