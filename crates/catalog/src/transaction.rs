@@ -42,6 +42,17 @@ impl Transaction {
         self.writes.lock().insert(key, None);
     }
 
+    /// Whether every key that was read is still as it was.
+    pub async fn is_current(&self) -> Result<bool> {
+        let reads = self.reads.lock().clone();
+        for (key, entry) in reads {
+            if self.catalog.get(&key).await? != entry {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     pub fn has_writes(&self) -> bool {
         !self.writes.lock().is_empty()
     }

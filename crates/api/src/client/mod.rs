@@ -14,6 +14,8 @@ use silt_base::{Context, Error, Result};
 use crate::{Failure, IDEMPOTENCY_KEY};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Shorter than a controller keeps an idle connection, so that none closes under a request.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
 /// Longer than a controller takes to give up on any request but the long-running ones.
@@ -59,7 +61,10 @@ impl Client {
         if urls.is_empty() {
             return Err(Error::invalid("give the URL of at least one controller"));
         }
-        let mut http = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT);
+        let mut http = reqwest::Client::builder()
+            .no_proxy()
+            .pool_idle_timeout(IDLE_TIMEOUT)
+            .connect_timeout(CONNECT_TIMEOUT);
         if let Some(path) = &options.ca_file {
             let pem = std::fs::read(path).context(format_args!("read {}", path.display()))?;
             http = http.tls_certs_only(Certificate::from_pem_bundle(&pem).map_err(Error::invalid)?);

@@ -16,7 +16,7 @@ pub struct Branch {
     pub timeline: TimelineId,
     /// The branch that it was forked from, which may since have been deleted.
     pub parent: Option<String>,
-    /// Where its own history begins.
+    /// Where it left its parent.
     #[schema(value_type = String)]
     pub forked_at: Lsn,
     pub created_at: Timestamp,

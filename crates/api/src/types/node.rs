@@ -30,6 +30,8 @@ words!(
 words!(
     /// How a node is doing.
     NodeState {
+        /// It sends heartbeats, but does not serve yet.
+        Starting,
         /// It sends heartbeats and takes work.
         Up,
         /// It is handing its work to others.

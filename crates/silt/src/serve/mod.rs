@@ -25,6 +25,8 @@ pub enum Serve {
     /// Ingest the log, and serve pages as of any position
     #[command(name = "pageserver")]
     PageServer(Settings<silt_pageserver::Options>),
+    /// Keep the catalog, place work and serve the HTTP API
+    Controller(Settings<silt_controller::Options>),
     /// Give each branch a Postgres URL
     Gateway(Settings<silt_gateway::Options>),
 }
@@ -62,6 +64,9 @@ impl Serve {
             Self::Compute(settings) => settings.run(Role::Compute, silt_compute::run).await,
             Self::PageServer(settings) => {
                 settings.run(Role::PageServer, silt_pageserver::run).await
+            }
+            Self::Controller(settings) => {
+                settings.run(Role::Controller, silt_controller::run).await
             }
             Self::Gateway(settings) => settings.run(Role::Gateway, silt_gateway::run).await,
         }

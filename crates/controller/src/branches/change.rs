@@ -1,0 +1,204 @@
+//! Deletion, reset and restore: the three ways in which a name leaves its timeline.
+//!
+//! Each takes the same steps, and anyone may take over after the first.
+//!
+//! 1. A transaction records the [`Change`]. From then on nothing starts on the old timeline.
+//! 2. The log is sealed on a majority, which fences every writer for good, and its computes stop.
+//! 3. A transaction moves the name and ends the timeline.
+
+use silt_api::{BRANCH_NAME_LENGTH_MAX, RestoreBranch, Timestamp, check_branch_name};
+use silt_base::{Context, Error, Lsn, Result, TenantId};
+
+use super::{BranchPath, Branches, delete_branch, put_branch, taken};
+use crate::history::{self, Point};
+use crate::rows::{Branch, BranchId, Change, Receipt, RequestId, Row, Timeline, Transaction, Work};
+
+impl Branches {
+    pub async fn delete(&self, path: BranchPath<'_>, request: RequestId) -> Result<()> {
+        let begin = self.rows.transact(|transaction| async move {
+            if transaction.get(&Receipt::at(request)).await?.is_none() {
+                record(&transaction, self.settled(&transaction, path).await?, Change::Delete);
+                transaction.put(&Receipt::new(request));
+            }
+            Ok(())
+        });
+        begin.await?;
+        self.finish_change(path.tenant.facts.id, path.name).await
+    }
+
+    /// Deletes the branch if there is one and it is `doomed`.
+    pub async fn delete_if(
+        &self,
+        tenant: TenantId,
+        name: &str,
+        doomed: fn(&Branch) -> bool,
+    ) -> Result<()> {
+        loop {
+            self.finish_change(tenant, name).await?;
+            let begin = self.rows.transact(|transaction| async move {
+                let branch = transaction.get(&Branch::at(tenant, name)).await?.filter(doomed);
+                let is_needed = branch.is_some();
+                if let Some(branch) = branch.filter(|branch| branch.change.is_none()) {
+                    record(&transaction, branch, Change::Delete);
+                }
+                Ok(is_needed)
+            });
+            if !begin.await? {
+                return Ok(());
+            }
+        }
+    }
+
+    pub async fn reset(&self, path: BranchPath<'_>, request: RequestId) -> Result<Branch> {
+        let begin = self.rows.transact(|transaction| async move {
+            if transaction.get(&Receipt::at(request)).await?.is_none() {
+                let (branch, _) = self.open(&transaction, path).await?;
+                let parent = self.parent_timeline(&transaction, path, &branch).await?;
+                let head = self.history.resolve(&transaction, &parent, None).await?;
+                let timeline = history::add_fork(&transaction, &head).id;
+                let change = Change::Replace { timeline, forked_at: head.position, keep_as: None };
+                record(&transaction, branch, change);
+                transaction.put(&Receipt::new(request));
+            }
+            Ok(())
+        });
+        begin.await?;
+        self.get(path).await
+    }
+
+    /// Returns the restored branch, and the one that keeps the state before.
+    pub async fn restore(
+        &self,
+        path: BranchPath<'_>,
+        wanted: &RestoreBranch,
+        request: RequestId,
+    ) -> Result<(Branch, Branch)> {
+        let keep_as = wanted.keep_as.clone().unwrap_or_else(|| name_for_old_state(path.name));
+        check_branch_name(&keep_as)?;
+        let kept = BranchPath { name: &keep_as, ..path };
+        let begin = self.rows.transact(|transaction| async move {
+            if let Some(receipt) = transaction.get(&Receipt::at(request)).await? {
+                return Ok(receipt.made.unwrap_or_default());
+            }
+            if transaction.get(&kept.key()).await?.is_some() {
+                return Err(taken(kept));
+            }
+            let (branch, timeline) = self.open(&transaction, path).await?;
+            let point = self.history.resolve(&transaction, &timeline, Some(wanted.at)).await?;
+            record_restore(&transaction, branch, &point, kept.name);
+            transaction.put(&Receipt { made: Some(kept.name.into()), ..Receipt::new(request) });
+            Ok(kept.name.to_owned())
+        });
+        let name = &begin.await?;
+        Ok((self.get(path).await?, self.get(BranchPath { name, ..path }).await?))
+    }
+
+    /// Takes steps 2 and 3 of the branch's change, if it has one.
+    pub async fn finish_change(&self, tenant: TenantId, name: &str) -> Result<()> {
+        let mut branch = self.rows.get(&Branch::at(tenant, name)).await?;
+        if let Some(Branch { change: Some(Change::ReservedBy(restored)), .. }) = &branch {
+            branch = self.rows.get(&Branch::at(tenant, restored)).await?;
+        }
+        let Some(branch) = &branch.filter(|branch| branch.change.is_some()) else { return Ok(()) };
+        // Without its row, the timeline was ended and reclaimed after the branch was read.
+        let Some(old) = self.rows.get(&Timeline::at(branch.timeline_ref())).await? else {
+            return Ok(());
+        };
+        let log = self.history.log(&old);
+        // A compute that cannot be stopped is fenced all the same, and is stopped on reclaiming.
+        let (end, _) = tokio::join!(log.seal(), self.computes.kill_reachable(old.id));
+        let end = &end;
+        let finish = self.rows.transact(|transaction| async move {
+            match transaction.get(&branch.key()).await? {
+                Some(now) if now.timeline == branch.timeline && now.change == branch.change => {
+                    let fenced = "the change will finish once the branch's writer can be fenced";
+                    self.move_name(&transaction, now, end.clone().context(fenced)?).await
+                }
+                _ => Ok(()),
+            }
+        });
+        finish.await
+    }
+
+    async fn move_name(&self, transaction: &Transaction, branch: Branch, end: Lsn) -> Result<()> {
+        let mut old = history::row_of(transaction, branch.timeline_ref()).await?;
+        match branch.change.clone() {
+            Some(Change::Replace { timeline, forked_at, keep_as }) => {
+                match keep_as {
+                    Some(name) => self.keep_old_state(transaction, &old, &name, end).await?,
+                    None => old.horizon = Lsn::MAX,
+                }
+                put_branch(transaction, &Branch { timeline, forked_at, change: None, ..branch });
+            }
+            _ => {
+                old.horizon = Lsn::MAX;
+                delete_branch(transaction, &branch);
+            }
+        }
+        transaction.put(&Work::Reclaim(old.reference()).now());
+        transaction.put(&Timeline { is_ended: true, ..old });
+        Ok(())
+    }
+
+    /// The old log is sealed, so the state before a restore lives on as a fork at its end. The old
+    /// timeline keeps its history window, since it is the past of both branches.
+    async fn keep_old_state(
+        &self,
+        transaction: &Transaction,
+        old: &Timeline,
+        name: &str,
+        end: Lsn,
+    ) -> Result<()> {
+        let reserved = transaction.get(&Branch::at(old.tenant.id, name)).await?;
+        let reserved = reserved.ok_or_else(|| Error::internal("a reserved name has gone"))?;
+        let point = self.history.kept_point(transaction, old, end).await?;
+        let timeline = history::add_fork(transaction, &point).id;
+        put_branch(transaction, &Branch { timeline, change: None, ..reserved });
+        Ok(())
+    }
+
+    async fn parent_timeline(
+        &self,
+        transaction: &Transaction,
+        path: BranchPath<'_>,
+        branch: &Branch,
+    ) -> Result<Timeline> {
+        let Some((id, name)) = &branch.parent else {
+            return Err(Error::conflict(format_args!("{path} has no parent to be reset to")));
+        };
+        let parent = BranchPath { name, ..path };
+        if transaction.get(&parent.key()).await?.is_none_or(|found| found.id != *id) {
+            return Err(Error::conflict(format_args!("the parent of {path}, {name}, was deleted")));
+        }
+        Ok(self.open(transaction, parent).await?.1)
+    }
+}
+
+fn record(transaction: &Transaction, branch: Branch, change: Change) {
+    let finish = Work::FinishChange { tenant: branch.tenant, branch: branch.name.clone() };
+    transaction.put(&finish.backstop());
+    transaction.put(&Branch { change: Some(change), ..branch });
+}
+
+fn record_restore(transaction: &Transaction, branch: Branch, point: &Point, keep_as: &str) {
+    transaction.put(&Branch {
+        name: keep_as.to_owned(),
+        id: BranchId::generate(),
+        created_at: Timestamp::now(),
+        change: Some(Change::ReservedBy(branch.name.clone())),
+        ..branch.clone()
+    });
+    let change = Change::Replace {
+        timeline: history::add_fork(transaction, point).id,
+        forked_at: branch.forked_at.min(point.position),
+        keep_as: Some(keep_as.to_owned()),
+    };
+    record(transaction, branch, change);
+}
+
+/// Such as `main-before-20270104T100000.250Z`.
+fn name_for_old_state(branch: &str) -> String {
+    let suffix = format!("-before-{}", Timestamp::now().to_string().replace(['-', ':'], ""));
+    let room = branch.floor_char_boundary(BRANCH_NAME_LENGTH_MAX - suffix.len());
+    format!("{}{suffix}", &branch[..room])
+}

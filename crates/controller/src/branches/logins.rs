@@ -1,0 +1,54 @@
+//! Passwords and URLs. A password is derived from the branch's id, so the catalog holds none.
+
+use std::sync::Arc;
+
+use silt_base::{Error, Lsn, Result};
+use silt_wire::protocol::control::{Login, Password};
+use silt_wire::{Node, Role};
+
+use crate::cluster::Nodes;
+use crate::rows::Branch;
+
+const PASSWORD_BYTES: usize = 16;
+
+pub struct Logins {
+    pub node: Node,
+    pub nodes: Arc<Nodes>,
+    pub gateway_address: Option<String>,
+}
+
+impl Logins {
+    /// The admin role has a password of its own. Every other role has the branch's.
+    pub fn password(&self, branch: &Branch, role: &str) -> Result<Password> {
+        let kind = if role == Login::ADMIN_ROLE { Login::ADMIN_ROLE } else { Login::OWNER_ROLE };
+        let purpose = format!("password/{kind}/{:032x}", branch.id.0);
+        let secret = self.node.secrets().derive(purpose.as_bytes())?;
+        Ok(Password(hex::encode(&secret[..PASSWORD_BYTES])))
+    }
+
+    pub fn url(
+        &self,
+        tenant: &str,
+        branch: &Branch,
+        role: &str,
+        at: Option<Lsn>,
+    ) -> Result<String> {
+        let login =
+            Login { role: role.into(), tenant: tenant.into(), branch: branch.name.clone(), at };
+        let Password(password) = self.password(branch, role)?;
+        let (gateway, database) = (self.gateway()?, silt_postgres::image::APP_DATABASE);
+        let settings = if self.node.tls().is_some() { "?sslmode=require" } else { "" };
+        Ok(format!("postgresql://{login}:{password}@{gateway}/{database}{settings}"))
+    }
+
+    fn gateway(&self) -> Result<String> {
+        let first_that_is_up = || {
+            let roster = self.nodes.roster();
+            let gateways =
+                roster.of(Role::Gateway).filter(|node| node.row.public_address.is_some());
+            gateways.min_by_key(|node| !node.takes_work())?.row.public_address.clone()
+        };
+        let address = self.gateway_address.clone().or_else(first_that_is_up);
+        address.ok_or_else(|| Error::unavailable("no gateway has joined the cluster yet"))
+    }
+}

@@ -1,0 +1,181 @@
+//! Branches: creating and finding them, and their URLs.
+
+mod change;
+mod logins;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+pub use logins::Logins;
+use silt_api::{At, CreateBranch, FIRST_BRANCH, Timestamp, check_branch_name};
+use silt_base::{Error, Result};
+
+use crate::computes::Computes;
+use crate::history::{self, History, Point};
+use crate::metrics::METRICS;
+use crate::rows::{
+    Branch, BranchId, Receipt, RequestId, Row, Rows, Task, Tenant, Timeline, Transaction, Work,
+};
+
+/// A branch as a request names it, in a tenant that the caller was found to reach.
+#[derive(Clone, Copy)]
+pub struct BranchPath<'a> {
+    pub tenant: &'a Tenant,
+    pub name: &'a str,
+}
+
+impl BranchPath<'_> {
+    fn key(&self) -> crate::rows::Key<Branch> {
+        Branch::at(self.tenant.facts.id, self.name)
+    }
+
+    fn not_found(&self) -> Error {
+        Error::not_found(format_args!("there is no branch {self}"))
+    }
+}
+
+impl std::fmt::Display for BranchPath<'_> {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{}/{}", self.tenant.facts.name, self.name)
+    }
+}
+
+pub struct Branches {
+    pub rows: Rows,
+    pub history: Arc<History>,
+    pub computes: Arc<Computes>,
+}
+
+impl Branches {
+    /// The branch, after finishing any change that it is in the middle of.
+    pub async fn get(&self, path: BranchPath<'_>) -> Result<Branch> {
+        self.rows
+            .transact(|transaction| async move { self.settled(&transaction, path).await })
+            .await
+    }
+
+    pub async fn timeline(&self, path: BranchPath<'_>) -> Result<Timeline> {
+        let open =
+            self.rows.transact(|transaction| async move { self.open(&transaction, path).await });
+        Ok(open.await?.1)
+    }
+
+    pub async fn resolve(&self, path: BranchPath<'_>, at: Option<At>) -> Result<(Branch, Point)> {
+        let resolve = self.rows.transact(|transaction| async move {
+            let (branch, timeline) = self.open(&transaction, path).await?;
+            Ok((branch, self.history.resolve(&transaction, &timeline, at).await?))
+        });
+        resolve.await
+    }
+
+    /// Forks a branch in one transaction. No other node hears of it.
+    pub async fn create(
+        &self,
+        tenant: &Tenant,
+        wanted: &CreateBranch,
+        request: RequestId,
+    ) -> Result<Branch> {
+        let began = Instant::now();
+        check_branch_name(&wanted.name)?;
+        let path = BranchPath { tenant, name: &wanted.name };
+        let from = BranchPath { tenant, name: wanted.from.as_deref().unwrap_or(FIRST_BRANCH) };
+        let create = self.rows.transact(|transaction| async move {
+            let (receipt, key) = (Receipt::at(request), path.key());
+            match tokio::try_join!(transaction.get(&receipt), transaction.get(&key))? {
+                (Some(_), made) => return made.ok_or_else(|| path.not_found()),
+                (None, Some(_)) => return Err(taken(path)),
+                (None, None) => {}
+            }
+            let (parent, timeline) = self.open(&transaction, from).await?;
+            let point = self.history.resolve(&transaction, &timeline, wanted.at).await?;
+            let created_at = Timestamp::now();
+            let branch = Branch {
+                parent: Some((parent.id, parent.name)),
+                expires_at: wanted.ttl_seconds.map(|ttl| created_at + Duration::from_secs(ttl)),
+                ..new_branch(&wanted.name, &history::add_fork(&transaction, &point), created_at)
+            };
+            put_branch(&transaction, &branch);
+            transaction.put(&Receipt::new(request));
+            Ok(branch)
+        });
+        let branch = create.await?;
+        METRICS.fork_seconds.observe(began.elapsed().as_secs_f64());
+        Ok(branch)
+    }
+
+    pub async fn set_time_to_live(
+        &self,
+        path: BranchPath<'_>,
+        time_to_live: Duration,
+        request: RequestId,
+    ) -> Result<Branch> {
+        let update = self.rows.transact(|transaction| async move {
+            let mut branch = self.settled(&transaction, path).await?;
+            if transaction.get(&Receipt::at(request)).await?.is_none() {
+                delete_branch(&transaction, &branch);
+                branch.expires_at = Some(Timestamp::now() + time_to_live);
+                put_branch(&transaction, &branch);
+                transaction.put(&Receipt::new(request));
+            }
+            Ok(branch)
+        });
+        update.await
+    }
+
+    /// The branch and its timeline. `transaction` then commits only while both are as they are now,
+    /// and the tenant is not being deleted.
+    pub async fn open(
+        &self,
+        transaction: &Transaction,
+        path: BranchPath<'_>,
+    ) -> Result<(Branch, Timeline)> {
+        let tenant = crate::tenants::check_alive(transaction, path.tenant);
+        let (_, branch) = tokio::try_join!(tenant, self.settled(transaction, path))?;
+        let timeline = history::row_of(transaction, branch.timeline_ref()).await?;
+        Ok((branch, timeline))
+    }
+
+    async fn settled(&self, transaction: &Transaction, path: BranchPath<'_>) -> Result<Branch> {
+        let branch = transaction.get(&path.key()).await?.ok_or_else(|| path.not_found())?;
+        if branch.change.is_none() {
+            return Ok(branch);
+        }
+        // That changes the row which was just read, so the transaction runs again.
+        Box::pin(self.finish_change(branch.tenant, &branch.name)).await?;
+        Err(Error::unavailable(format_args!("{path} is being changed")))
+    }
+}
+
+/// A branch with no parent and no time to live.
+pub fn new_branch(name: &str, timeline: &Timeline, created_at: Timestamp) -> Branch {
+    Branch {
+        tenant: timeline.tenant.id,
+        name: name.to_owned(),
+        id: BranchId::generate(),
+        timeline: timeline.id,
+        parent: None,
+        forked_at: timeline.start,
+        created_at,
+        expires_at: None,
+        change: None,
+    }
+}
+
+fn put_branch(transaction: &Transaction, branch: &Branch) {
+    transaction.put(branch);
+    expiry(branch).inspect(|task| transaction.put(task));
+}
+
+fn delete_branch(transaction: &Transaction, branch: &Branch) {
+    transaction.delete(branch.key());
+    expiry(branch).inspect(|task| transaction.delete(task.key()));
+}
+
+fn expiry(branch: &Branch) -> Option<Task> {
+    let due = branch.expires_at?;
+    Some(Work::Expire { tenant: branch.tenant, branch: branch.name.clone() }.at(due))
+}
+
+fn taken(path: BranchPath<'_>) -> Error {
+    Error::conflict(format_args!("there is already a branch {path}"))
+}

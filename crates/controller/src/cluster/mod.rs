@@ -1,0 +1,15 @@
+//! The nodes, and what is placed on them.
+//!
+//! [`roster`] and [`placement`] decide and do no I/O. The rest act on what they decide.
+
+mod healing;
+mod memberships;
+mod nodes;
+pub mod placement;
+pub mod roster;
+mod shards;
+
+pub use healing::Healer;
+pub use memberships::{Memberships, set_membership};
+pub use nodes::Nodes;
+pub use shards::{Shards, set_owners};

@@ -1,0 +1,178 @@
+//! Keeps the roster current, from heartbeats and from the catalog.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+use silt_api::Timestamp;
+use silt_base::{Error, NodeName, Result, checksum};
+use silt_wire::protocol::control::{DirectoryNews, Heartbeat};
+use silt_wire::{Directory, NodeEntry};
+
+use super::roster::{Known, Roster};
+use crate::Options;
+use crate::metrics::METRICS;
+use crate::rows::{self, Key, Rows};
+
+const TICK: Duration = Duration::from_millis(100);
+const SYNC_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct Nodes {
+    me: NodeName,
+    rows: Rows,
+    directory: Directory,
+    roster: Mutex<Roster>,
+    /// Held while rows and roster are brought together, so that an old read undoes no new change.
+    syncing: tokio::sync::Mutex<()>,
+    /// The nodes whose rows are behind what they have said.
+    unsaved: Mutex<BTreeSet<NodeName>>,
+    news: tokio::sync::Notify,
+}
+
+impl Nodes {
+    pub fn new(node: &silt_wire::Node, rows: Rows, options: &Options) -> Self {
+        Self {
+            me: node.name(),
+            rows,
+            directory: node.dialer().directory().clone(),
+            roster: Mutex::new(Roster::new(options.down_after, options.gone_after)),
+            syncing: tokio::sync::Mutex::default(),
+            unsaved: Mutex::default(),
+            news: tokio::sync::Notify::new(),
+        }
+    }
+
+    pub fn roster(&self) -> MutexGuard<'_, Roster> {
+        self.roster.lock()
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.roster().is_leader(self.me)
+    }
+
+    /// Never waits for the catalog, so nodes find each other while that is down.
+    pub fn hear(&self, heartbeat: &Heartbeat) -> Result<()> {
+        let mut roster = self.roster();
+        let before = roster.get(heartbeat.name).map(|known| &known.row);
+        if let Some(other) = before.filter(|before| before.role != heartbeat.role) {
+            return Err(Error::conflict(format_args!("{} is a {}", other.name, other.role)));
+        }
+        let row = rows::Node::heard(before, heartbeat, Timestamp::now());
+        let news = (before != Some(&row)).then(|| entry(&row));
+        roster.hear(row, heartbeat);
+        drop(roster);
+        if let Some(news) = news {
+            self.directory.learn([news]);
+            self.unsaved.lock().insert(heartbeat.name);
+            self.news.notify_one();
+        }
+        Ok(())
+    }
+
+    pub fn directory_news(&self, known_digest: Option<u32>) -> Option<DirectoryNews> {
+        let nodes = Vec::from_iter(self.roster().all().map(|known| entry(&known.row)));
+        let digest = checksum(&postcard::to_stdvec(&nodes).expect("plain data"));
+        (known_digest != Some(digest)).then_some(DirectoryNews { digest, nodes })
+    }
+
+    /// Runs a call to `node`, and gives up once the node is down rather than wait for a timeout.
+    pub async fn unless_down<T>(
+        &self,
+        node: NodeName,
+        call: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let goes_down = async {
+            tokio::time::sleep(TICK).await;
+            while !self.roster().is_down(node) {
+                tokio::time::sleep(TICK).await;
+            }
+        };
+        tokio::select! {
+            outcome = call => outcome,
+            () = goes_down => Err(Error::unavailable(format_args!("{node} is down"))),
+        }
+    }
+
+    pub async fn set_draining(&self, name: NodeName, is_draining: bool) -> Result<Known> {
+        self.sync().await?;
+        let update = self.rows.transact(|transaction| async move {
+            let row = transaction.get(&rows::Node::at(name)).await?.ok_or_else(|| unknown(name))?;
+            transaction.put(&rows::Node { is_draining, ..row });
+            Ok(())
+        });
+        update.await?;
+        self.sync().await?;
+        self.roster().get(name).cloned().ok_or_else(|| unknown(name))
+    }
+
+    pub async fn remove(&self, name: NodeName) -> Result<()> {
+        self.rows.write(|transaction| transaction.delete(rows::Node::at(name))).await?;
+        self.sync().await
+    }
+
+    pub async fn keep_time(&self) {
+        loop {
+            tokio::time::sleep(TICK).await;
+            let mut roster = self.roster();
+            roster.tick(TICK);
+            METRICS.nodes_down.set(roster.all().filter(|node| node.is_down()).count() as i64);
+        }
+    }
+
+    pub async fn keep_in_sync(&self) {
+        loop {
+            if let Err(error) = self.sync().await {
+                tracing::warn!(%error, "cannot bring the list of nodes up to date");
+            }
+            tokio::time::timeout(SYNC_INTERVAL, self.news.notified()).await.ok();
+        }
+    }
+
+    /// Stores what nodes have said of themselves, and learns what other controllers have stored.
+    pub async fn sync(&self) -> Result<()> {
+        let _syncing = self.syncing.lock().await;
+        let unsaved = std::mem::take(&mut *self.unsaved.lock());
+        let saved =
+            futures::future::try_join_all(unsaved.iter().map(|name| self.save(*name))).await;
+        saved.inspect_err(|_| self.unsaved.lock().extend(&unsaved))?;
+
+        let stored = self.rows.all(Key::<rows::Node>::all()).await?;
+        let mut roster = self.roster();
+        let stored_names = BTreeSet::from_iter(stored.iter().map(|row| row.name));
+        let names = Vec::from_iter(roster.all().map(|known| known.row.name));
+        for name in names.into_iter().filter(|name| !stored_names.contains(name)) {
+            if roster.is_down(name) {
+                roster.forget(name);
+            } else {
+                self.unsaved.lock().insert(name);
+            }
+        }
+        stored.into_iter().for_each(|row| roster.learn(row));
+        let entries = Vec::from_iter(roster.all().map(|known| entry(&known.row)));
+        drop(roster);
+        self.directory.learn(entries);
+        Ok(())
+    }
+
+    async fn save(&self, name: NodeName) -> Result<()> {
+        let update = self.rows.transact(|transaction| async move {
+            let stored = transaction.get(&rows::Node::at(name)).await?;
+            let heard = self.roster().get(name).map(|known| known.row.clone());
+            if let Some(row) = heard.map(|heard| heard.over(stored.as_ref()))
+                && Some(&row) != stored.as_ref()
+            {
+                transaction.put(&row);
+            }
+            Ok(())
+        });
+        update.await
+    }
+}
+
+fn unknown(name: NodeName) -> Error {
+    Error::not_found(format_args!("there is no node {name}"))
+}
+
+fn entry(row: &rows::Node) -> (NodeName, NodeEntry) {
+    (row.name, NodeEntry { role: row.role, address: row.address.clone() })
+}

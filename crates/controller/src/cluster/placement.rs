@@ -1,0 +1,152 @@
+//! Chooses nodes, by health first, then by zone, then by load.
+
+#[cfg(test)]
+mod tests;
+
+use silt_base::{Error, Member, NodeName, Result, TenantId, checksum};
+use silt_wire::Role;
+
+use super::roster::{Health, Known, Roster};
+use crate::rows::Owner;
+
+/// The acceptors of one timeline.
+const MEMBERS: usize = 3;
+/// The page servers that a compute is told of for each shard.
+const ROUTE_LENGTH: usize = 3;
+/// A shard leaves for a newer page server only if its owner carries twice as much and this more.
+const IMBALANCE_MIN: u64 = 8;
+
+/// The least loaded compute host with room, other than those in `avoid`.
+pub fn host<'a>(roster: &'a Roster, avoid: &[NodeName]) -> Result<&'a Known> {
+    let has_room =
+        |node: &&Known| node.status.capacity.is_none_or(|limit| node.status.load < limit);
+    let mut hosts = roster.of(Role::Compute).filter(|node| node.takes_work()).peekable();
+    if hosts.peek().is_none() {
+        return Err(Error::unavailable("no compute host is up"));
+    }
+    let hosts = hosts.filter(has_room).filter(|node| !avoid.contains(&node.row.name));
+    let best = hosts.min_by_key(|node| (node.health, node.load()));
+    best.ok_or_else(|| Error::busy("every compute host is full; retry later"))
+}
+
+/// The first acceptors of a timeline. One that is down is taken if there is no other, since the
+/// other two are a majority.
+pub fn members(roster: &Roster) -> Result<Vec<Member>> {
+    let mut chosen = Vec::new();
+    while chosen.len() < MEMBERS {
+        let next = best_acceptor(roster, &chosen).and_then(|node| node.row.member());
+        chosen.push(next.ok_or_else(|| {
+            Error::unavailable(format_args!("fewer than {MEMBERS} acceptors have joined"))
+        })?);
+    }
+    if 2 * chosen.iter().filter(|member| !roster.is_down(member.node)).count() < MEMBERS {
+        return Err(Error::unavailable("no majority of acceptors is up"));
+    }
+    Ok(chosen)
+}
+
+fn best_acceptor<'a>(roster: &'a Roster, beside: &[Member]) -> Option<&'a Known> {
+    let taken = Vec::from_iter(beside.iter().map(|member| member.node));
+    let free = |node: &&Known| node.row.incarnation.is_some() && !taken.contains(&node.row.name);
+    roster.of(Role::Acceptor).filter(free).min_by_key(|node| {
+        let crowd = same_zone(roster, node, &taken);
+        (node.health > Health::Unheard, node.row.is_draining, crowd, node.health, node.load())
+    })
+}
+
+/// Whether a member should give up its seats: its disk is another, or its node is gone or leaving.
+pub fn is_retired(roster: &Roster, member: Member) -> bool {
+    roster.get(member.node).is_none_or(|node| {
+        node.row.member() != Some(member) || node.row.is_draining || node.health == Health::Gone
+    })
+}
+
+/// Whether `member` is retired, and enough acceptors are up that one of them may be free to
+/// succeed it. Otherwise there is no point in looking at its timelines.
+pub fn may_be_replaced(roster: &Roster, member: Member) -> bool {
+    let fit =
+        roster.of(Role::Acceptor).filter(|node| node.health == Health::Up && node.takes_work());
+    is_retired(roster, member) && fit.count() >= MEMBERS
+}
+
+/// `members` with the retired ones replaced, or `None` if none needs to be or can be.
+///
+/// A node that came back with an empty disk may succeed its own earlier life.
+pub fn successors(roster: &Roster, members: &[Member]) -> Option<Vec<Member>> {
+    let mut chosen = members.to_vec();
+    for (index, &member) in members.iter().enumerate() {
+        if is_retired(roster, member) {
+            let others = [&chosen[..index], &chosen[index + 1..]].concat();
+            let best = best_acceptor(roster, &others);
+            let fit = best.filter(|node| node.health == Health::Up && node.takes_work());
+            chosen[index] = fit.and_then(|node| node.row.member()).unwrap_or(member);
+        }
+    }
+    (chosen != members).then_some(chosen)
+}
+
+/// An owner for a shard whose siblings are owned by `siblings`.
+pub fn owner(roster: &Roster, siblings: &[NodeName]) -> Option<NodeName> {
+    let servers = roster.of(Role::PageServer).filter(|node| node.takes_work());
+    let best = servers.min_by_key(|node| {
+        let crowd = same_zone(roster, node, siblings);
+        (node.health, count_of(node.row.name, siblings), crowd, node.load())
+    });
+    best.map(|node| node.row.name)
+}
+
+/// Where a shard must go because its owner is down or draining.
+pub fn rescuer(roster: &Roster, current: Owner, siblings: &[NodeName]) -> Option<NodeName> {
+    let stays =
+        roster.get(current.node).is_some_and(|node| !node.is_down() && !node.row.is_draining);
+    if stays { None } else { owner(roster, siblings) }
+}
+
+/// Where a shard would go to even out load. It goes only to a server that started after it was
+/// last placed, so a busy tenant cannot swing back and forth between two.
+pub fn reliever(roster: &Roster, current: Owner, siblings: &[NodeName]) -> Option<NodeName> {
+    let load = roster.get(current.node)?.load();
+    let crowd = count_of(current.node, siblings);
+    let newer = roster.of(Role::PageServer).filter(|node| {
+        let is_fit = node.health == Health::Up && node.takes_work();
+        is_fit && node.row.booted_at > current.since && count_of(node.row.name, siblings) <= crowd
+    });
+    let lightest = newer.min_by_key(|node| node.load())?;
+    (load / 2 >= lightest.load().saturating_add(IMBALANCE_MIN / 2)).then_some(lightest.row.name)
+}
+
+/// The owner, then those to ask while it is silent. Every controller picks the same ones, so that
+/// few caches fill, and different ones for different tenants, so that a failure is spread.
+pub fn route(roster: &Roster, tenant: TenantId, owner: NodeName) -> Vec<NodeName> {
+    let mut others =
+        Vec::from_iter(roster.of(Role::PageServer).filter(|node| node.row.name != owner));
+    others.sort_by_cached_key(|node| {
+        let seed = u128::from(checksum(node.row.name.as_str().as_bytes()));
+        (!node.takes_work(), (tenant.0 ^ seed).wrapping_mul(tenant.0 | 1))
+    });
+    let others = others.into_iter().map(|node| node.row.name);
+    std::iter::once(owner).chain(others).take(ROUTE_LENGTH).collect()
+}
+
+/// Fails if too few other nodes could take over from `name`.
+pub fn check_can_drain(roster: &Roster, name: NodeName) -> Result<()> {
+    let Some(role) = roster.get(name).map(|node| node.row.role) else { return Ok(()) };
+    let needed = if role == Role::Acceptor { MEMBERS } else { 1 };
+    let others = roster.of(role).filter(|node| node.row.name != name && node.takes_work()).count();
+    if others < needed {
+        return Err(Error::conflict(format_args!(
+            "draining {name} needs {needed} other {role} nodes to be up, and there are {others}"
+        )));
+    }
+    Ok(())
+}
+
+fn count_of(node: NodeName, nodes: &[NodeName]) -> usize {
+    nodes.iter().filter(|other| **other == node).count()
+}
+
+/// How many of `others` share `node`'s zone. A node with no zone shares with none.
+fn same_zone(roster: &Roster, node: &Known, others: &[NodeName]) -> usize {
+    let zones = others.iter().filter_map(|other| roster.get(*other)?.row.zone.as_ref());
+    zones.filter(|zone| node.row.zone.as_ref() == Some(zone)).count()
+}

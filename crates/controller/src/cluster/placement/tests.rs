@@ -1,0 +1,103 @@
+use silt_api::Timestamp;
+use silt_base::{ErrorKind, Generation, Incarnation};
+
+use super::*;
+use crate::cluster::roster::tests::{hear, name, roster_of};
+
+fn names(members: &[Member]) -> Vec<&str> {
+    members.iter().map(|member| member.node.as_str()).collect()
+}
+
+fn owned_by(node: &str, since: u64) -> Owner {
+    Owner { node: name(node), generation: Generation(1), since: Timestamp(since) }
+}
+
+#[test]
+fn acceptors_are_in_different_zones_before_they_are_the_lightest() {
+    let loads = [("a1", 1), ("a2", 0), ("b1", 5), ("c1", 9), ("c2", 8)];
+    let mut roster = roster_of(Role::Acceptor, &loads);
+    assert_eq!(names(&members(&roster).unwrap()), ["a2", "b1", "c2"]);
+    hear(&mut roster, Role::Acceptor, "b1", |node| node.health = Health::Down);
+    assert_eq!(names(&members(&roster).unwrap()), ["a2", "c2", "a1"]);
+}
+
+#[test]
+fn a_new_log_may_have_one_member_that_is_down_but_not_two() {
+    let mut roster = roster_of(Role::Acceptor, &[("a", 0), ("b", 0), ("c", 0)]);
+    hear(&mut roster, Role::Acceptor, "a", |node| node.health = Health::Down);
+    assert_eq!(names(&members(&roster).unwrap()), ["b", "c", "a"]);
+    hear(&mut roster, Role::Acceptor, "b", |node| node.health = Health::Down);
+    assert_eq!(members(&roster).unwrap_err().kind(), ErrorKind::Unavailable);
+}
+
+#[test]
+fn an_emptied_acceptor_succeeds_itself() {
+    let mut roster = roster_of(Role::Acceptor, &[("a", 0), ("b", 0), ("c", 0)]);
+    let before = members(&roster).unwrap();
+    assert_eq!(successors(&roster, &before), None);
+    hear(&mut roster, Role::Acceptor, "b", |node| node.row.incarnation = Some(Incarnation(2)));
+    let reborn = Member { node: name("b"), incarnation: Incarnation(2) };
+    assert_eq!(successors(&roster, &before), Some(vec![before[0], reborn, before[2]]));
+}
+
+#[test]
+fn an_acceptor_is_replaced_only_when_gone_and_only_by_one_that_is_up() {
+    let mut roster = roster_of(Role::Acceptor, &[("a", 0), ("b", 0), ("c", 0)]);
+    let before = members(&roster).unwrap();
+    hear(&mut roster, Role::Acceptor, "c", |node| node.health = Health::Gone);
+    assert_eq!(successors(&roster, &before), None);
+    hear(&mut roster, Role::Acceptor, "d", |_| ());
+    assert_eq!(names(&successors(&roster, &before).unwrap()), ["a", "b", "d"]);
+    hear(&mut roster, Role::Acceptor, "c", |node| node.health = Health::Down);
+    assert_eq!(successors(&roster, &before), None);
+}
+
+#[test]
+fn a_burst_of_wakes_is_spread_and_full_hosts_say_so() {
+    let mut roster = roster_of(Role::Compute, &[("a", 0), ("b", 1)]);
+    let placed = [(); 4].map(|()| {
+        let chosen = host(&roster, &[]).unwrap().row.name;
+        roster.count_placed(chosen);
+        chosen
+    });
+    assert_eq!(placed, ["a", "a", "b", "a"].map(name));
+    hear(&mut roster, Role::Compute, "a", |node| node.status.capacity = Some(0));
+    assert_eq!(host(&roster, &[name("b")]).unwrap_err().kind(), ErrorKind::Busy);
+}
+
+#[test]
+fn shards_of_one_tenant_go_to_different_servers_and_zones() {
+    let roster = roster_of(Role::PageServer, &[("a1", 0), ("a2", 1), ("b1", 9)]);
+    let mut owners = Vec::new();
+    for _ in 0..4 {
+        owners.extend(owner(&roster, &owners));
+    }
+    assert_eq!(owners, ["a1", "b1", "a2", "b1"].map(name));
+}
+
+#[test]
+fn a_shard_stays_through_a_restart_and_leaves_a_server_that_is_down() {
+    let mut roster = roster_of(Role::PageServer, &[("a", 0), ("b", 0)]);
+    hear(&mut roster, Role::PageServer, "a", |node| node.health = Health::Starting);
+    assert_eq!(rescuer(&roster, owned_by("a", 0), &[]), None);
+    hear(&mut roster, Role::PageServer, "a", |node| node.health = Health::Down);
+    assert_eq!(rescuer(&roster, owned_by("a", 0), &[]), Some(name("b")));
+}
+
+#[test]
+fn only_a_newer_and_much_lighter_server_takes_load() {
+    let roster = roster_of(Role::PageServer, &[("a", 30), ("b", 12), ("c", 5)]);
+    assert_eq!(reliever(&roster, owned_by("a", 99), &[]), Some(name("c")));
+    assert_eq!(reliever(&roster, owned_by("a", 101), &[]), None);
+    assert_eq!(reliever(&roster, owned_by("b", 99), &[]), None);
+    assert_eq!(reliever(&roster, owned_by("a", 99), &[name("c")]), None);
+}
+
+#[test]
+fn the_readers_of_a_silent_server_are_spread() {
+    let roster = roster_of(Role::PageServer, &[("a", 0), ("b", 0), ("c", 0), ("d", 0)]);
+    let routes = Vec::from_iter((0..300).map(|_| route(&roster, TenantId::generate(), name("a"))));
+    for second in ["b", "c", "d"].map(name) {
+        assert!(routes.iter().any(|route| route[..2] == [name("a"), second]));
+    }
+}

@@ -1,0 +1,241 @@
+//! Which page server owns each shard, and calls to page servers.
+//!
+//! Any page server can read, so an owner is replaced when someone next needs it. Awake tenants
+//! therefore move first, and the healer gets to the idle ones afterwards.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use silt_api::Timestamp;
+use silt_base::{Error, Generation, NodeName, Result, Shard, TenantId, TimelineId};
+use silt_wire::Dialer;
+use silt_wire::protocol::pages::{self, Routes};
+
+use super::roster::Roster;
+use super::{Nodes, placement};
+use crate::metrics::METRICS;
+use crate::rows::{Owned, Owner, Owners, Row, Rows, Transaction};
+
+/// The pause between two moves for balance, in which heartbeats show the effect of the first.
+const RELIEF_INTERVAL: Duration = Duration::from_secs(1);
+const FORGET_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Picks a new owner for a shard, given its owner and those of its siblings.
+type Mover = fn(&Roster, Owner, &[NodeName]) -> Option<NodeName>;
+
+pub struct Shards {
+    rows: Rows,
+    nodes: Arc<Nodes>,
+    dialer: Dialer,
+    last_relief: Mutex<Instant>,
+}
+
+impl Shards {
+    pub fn new(rows: Rows, nodes: Arc<Nodes>, dialer: Dialer) -> Self {
+        Self { rows, nodes, dialer, last_relief: Mutex::new(Instant::now()) }
+    }
+
+    /// Owners for the shards of a new tenant.
+    pub fn place(&self, tenant: TenantId, count: u8) -> Result<Owners> {
+        let mut roster = self.nodes.roster();
+        let mut nodes = Vec::new();
+        for _ in 0..count {
+            let node = placement::owner(&roster, &nodes);
+            nodes.push(node.ok_or_else(|| Error::unavailable("no page server is up"))?);
+        }
+        nodes.iter().for_each(|node| roster.count_placed(*node));
+        let owner = |node| Owner { node, generation: Generation(0), since: Timestamp::now() };
+        Ok(Owners { tenant, shards: nodes.into_iter().map(owner).collect() })
+    }
+
+    /// The tenant's owners, after replacing any that are down or draining.
+    pub async fn owners(&self, tenant: TenantId) -> Result<Owners> {
+        Ok(self.move_shards(tenant, placement::rescuer, usize::MAX).await?.0)
+    }
+
+    /// Moves one shard of an awake tenant to a new page server, if load calls for it.
+    pub async fn relieve(&self, tenant: TenantId) -> Result<()> {
+        if self.move_shards(tenant, placement::reliever, 1).await?.1 > 0 {
+            *self.last_relief.lock() = Instant::now();
+        }
+        Ok(())
+    }
+
+    pub fn may_relieve(&self) -> bool {
+        self.last_relief.lock().elapsed() >= RELIEF_INTERVAL
+    }
+
+    /// Returns the owners afterwards, and how many shards moved.
+    async fn move_shards(
+        &self,
+        tenant: TenantId,
+        mover: Mover,
+        moves_max: usize,
+    ) -> Result<(Owners, usize)> {
+        let update = self.rows.transact(|transaction| async move {
+            let before = stored_owners(&transaction, tenant).await?;
+            let (after, moves) = plan_moves(&mut self.nodes.roster(), &before, mover, moves_max);
+            if moves > 0 {
+                set_owners(&transaction, Some(&before), Some(&after));
+            }
+            Ok((after, moves))
+        });
+        let (owners, moves) = update.await?;
+        METRICS.shards_moved.inc_by(moves as u64);
+        Ok((owners, moves))
+    }
+
+    pub async fn routes(&self, tenant: TenantId) -> Result<Routes> {
+        let owners = self.owners(tenant).await?;
+        let roster = self.nodes.roster();
+        Ok(owners
+            .shards
+            .iter()
+            .map(|owner| placement::route(&roster, tenant, owner.node))
+            .collect())
+    }
+
+    /// Hands `node` a generation that nobody has had, if the shard is its own.
+    pub async fn claim(
+        &self,
+        node: NodeName,
+        tenant: TenantId,
+        shard: Shard,
+    ) -> Result<Generation> {
+        let claim = self.rows.transact(|transaction| async move {
+            let mut owners = stored_owners(&transaction, tenant).await?;
+            let owner = owner_of(&mut owners, shard)?;
+            if owner.node != node {
+                return Err(Error::superseded(format_args!("{} owns shard {shard}", owner.node)));
+            }
+            owner.generation = owner.generation.next();
+            let generation = owner.generation;
+            transaction.put(&owners);
+            Ok(generation)
+        });
+        claim.await
+    }
+
+    /// Fails unless `generation` is the shard's newest, and makes `transaction` depend on that.
+    pub async fn check_generation(
+        transaction: &Transaction,
+        tenant: TenantId,
+        shard: Shard,
+        generation: Generation,
+    ) -> Result<()> {
+        let newest = owner_of(&mut stored_owners(transaction, tenant).await?, shard)?.generation;
+        if newest != generation {
+            return Err(Error::superseded(format_args!(
+                "shard {shard} is at generation {newest}, not {generation}"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Tells the page servers that may have read it to drop a timeline, or a whole tenant.
+    pub async fn forget(&self, tenant: TenantId, timeline: Option<TimelineId>) -> Result<()> {
+        let mut servers = BTreeSet::from_iter(self.routes(tenant).await?.into_iter().flatten());
+        servers.retain(|node| !self.nodes.roster().is_down(*node));
+        let forget = |node| async move {
+            let server = pages::Client::new(&self.dialer, node).with_timeout(FORGET_TIMEOUT);
+            server.forget(tenant, timeline).await
+        };
+        futures::future::join_all(servers.into_iter().map(forget)).await.into_iter().collect()
+    }
+
+    /// Makes a call that only the shard's owner can answer.
+    pub async fn ask_owner<T, F>(
+        &self,
+        tenant: TenantId,
+        shard: Shard,
+        call: impl FnOnce(pages::Client) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let node = owner_of(&mut self.owners(tenant).await?, shard)?.node;
+        let answer = self.nodes.unless_down(node, call(pages::Client::new(&self.dialer, node)));
+        // The shard moved meanwhile. That is the end for the old owner, but not for our caller.
+        answer.await.map_err(|error| match error.kind() {
+            silt_base::ErrorKind::Superseded => Error::unavailable(error),
+            _ => error,
+        })
+    }
+
+    /// Makes a call that any page server can answer, trying the owner first.
+    pub async fn ask_any<T, F>(
+        &self,
+        tenant: TenantId,
+        shard: Shard,
+        call: impl Fn(pages::Client) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let owner = owner_of(&mut self.owners(tenant).await?, shard)?.node;
+        let route = placement::route(&self.nodes.roster(), tenant, owner);
+        let mut first_failure = None;
+        for node in route {
+            match self.nodes.unless_down(node, call(pages::Client::new(&self.dialer, node))).await {
+                Err(error) if error.is_retryable() => first_failure = first_failure.or(Some(error)),
+                outcome => return outcome,
+            }
+        }
+        Err(first_failure.expect("a route holds at least the owner"))
+    }
+}
+
+/// Replaces a tenant's owners, and keeps the index by page server in step.
+pub fn set_owners(transaction: &Transaction, before: Option<&Owners>, after: Option<&Owners>) {
+    let index = |owners: Option<&Owners>| {
+        let pairs = owners
+            .into_iter()
+            .flat_map(|owners| owners.shards.iter().map(|owner| (owner.node, owners.tenant)));
+        BTreeSet::from_iter(pairs)
+    };
+    let (old, new) = (index(before), index(after));
+    for &(node, tenant) in old.difference(&new) {
+        transaction.delete(Owned { node, tenant }.key());
+    }
+    for &(node, tenant) in new.difference(&old) {
+        transaction.put(&Owned { node, tenant });
+    }
+    match (before, after) {
+        (_, Some(after)) => transaction.put(after),
+        (Some(before), None) => transaction.delete(before.key()),
+        (None, None) => {}
+    }
+}
+
+fn plan_moves(roster: &mut Roster, before: &Owners, mover: Mover, limit: usize) -> (Owners, usize) {
+    // Each move may delete one index row and add another, all in one transaction.
+    let limit = limit.min(silt_catalog::TRANSACTION_KEYS_MAX / 2 - 1);
+    let mut after = before.clone();
+    let mut moves = 0;
+    for (number, &owner) in before.shards.iter().enumerate() {
+        let mut siblings = Vec::from_iter(after.shards.iter().map(|owner| owner.node));
+        siblings.remove(number);
+        if let Some(node) = mover(roster, owner, &siblings).filter(|_| moves < limit) {
+            let generation = owner.generation.next();
+            after.shards[number] = Owner { node, generation, since: Timestamp::now() };
+            roster.count_placed(node);
+            moves += 1;
+        }
+    }
+    (after, moves)
+}
+
+async fn stored_owners(transaction: &Transaction, tenant: TenantId) -> Result<Owners> {
+    let owners = transaction.get(&Owners::at(tenant)).await?;
+    owners.ok_or_else(|| Error::not_found(format_args!("tenant {tenant} was deleted")))
+}
+
+fn owner_of(owners: &mut Owners, shard: Shard) -> Result<&mut Owner> {
+    let count = owners.shards.len();
+    let owner = owners.shards.get_mut(usize::from(shard.number));
+    owner
+        .filter(|_| count == usize::from(shard.count))
+        .ok_or_else(|| Error::invalid(format_args!("the tenant has no shard {shard}")))
+}

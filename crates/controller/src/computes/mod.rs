@@ -1,0 +1,208 @@
+//! Computes as the catalog knows them: stopping them, and ending their leases.
+
+mod wake;
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use silt_api::Timestamp;
+use silt_base::{ComputeId, ErrorKind, Lsn, NodeName, Result, TenantId, TimelineId};
+use silt_wire::Dialer;
+use silt_wire::protocol::compute::{self, ComputeInfo};
+use silt_wire::protocol::control::ComputeAdvice;
+pub use wake::{Occasion, Waker};
+
+use crate::cluster::{Nodes, Shards};
+use crate::history;
+use crate::rows::{Compute, Row, Rows, Slot, Transaction};
+
+/// For calls that a live host answers at once.
+const PROMPT_ANSWER: Duration = Duration::from_secs(2);
+/// A compute that its host has not heard of by now was recorded by a controller that then failed.
+const START_WITHIN: Duration = Duration::from_secs(60);
+
+pub struct Computes {
+    pub rows: Rows,
+    pub nodes: Arc<Nodes>,
+    pub shards: Arc<Shards>,
+    pub dialer: Dialer,
+}
+
+impl Computes {
+    fn host(&self, compute: &Compute) -> compute::Client {
+        compute::Client::new(&self.dialer, compute.host)
+    }
+
+    /// Fails with `NotFound` unless the compute takes connections.
+    pub async fn inspect(&self, compute: &Compute) -> Result<ComputeInfo> {
+        let host = self.host(compute).with_timeout(PROMPT_ANSWER);
+        self.nodes.unless_down(compute.host, host.inspect(compute.id)).await
+    }
+
+    pub async fn writer(&self, timeline: TimelineId) -> Result<Option<Compute>> {
+        Ok(self.rows.get(&Slot::at(timeline, None)).await?.and_then(|slot| slot.current))
+    }
+
+    /// The lowest position that a writer of `timeline` may still read. A writer that starts later
+    /// reads at the head.
+    pub async fn lowest_floor(&self, timeline: TimelineId) -> Result<Lsn> {
+        let slot = self.rows.get(&Slot::at(timeline, None)).await?;
+        let writers = slot.iter().flat_map(Slot::computes);
+        let answers = join_all(writers.map(|writer| self.inspect(writer))).await;
+        let floors = answers.into_iter().map(|answer| answer.map_or(Lsn::ZERO, |info| info.floor));
+        Ok(floors.min().unwrap_or(Lsn::MAX))
+    }
+
+    /// Stops a compute and ends its lease. If its host is down, the host is told when it is back.
+    pub async fn stop(&self, compute: &Compute, kill: bool) -> Result<()> {
+        let host = self.host(compute);
+        match self.nodes.unless_down(compute.host, host.stop(compute.id, kill)).await {
+            Err(error) if !self.nodes.roster().is_down(compute.host) => Err(error),
+            _ => self.record_gone(compute).await,
+        }
+    }
+
+    /// Stops the writer and the read-only computes that were started for `timeline`.
+    pub async fn stop_all(&self, timeline: TimelineId, kill: bool) -> Result<()> {
+        let slots = self.rows.all(Slot::of(timeline)).await?;
+        let computes = slots.iter().flat_map(Slot::computes);
+        join_all(computes.map(|compute| self.stop(compute, kill))).await.into_iter().collect()
+    }
+
+    /// Kills those of the timeline's computes whose hosts answer promptly. Their leases stay.
+    pub async fn kill_reachable(&self, timeline: TimelineId) -> Result<()> {
+        let slots = self.rows.all(Slot::of(timeline)).await?;
+        join_all(slots.iter().flat_map(Slot::computes).map(|compute| self.kill(compute))).await;
+        Ok(())
+    }
+
+    async fn kill(&self, compute: &Compute) -> Result<()> {
+        let host = self.host(compute).with_timeout(PROMPT_ANSWER);
+        self.nodes.unless_down(compute.host, host.stop(compute.id, true)).await
+    }
+
+    /// Ends the lease. A compute that still runs is told to stop by the answer to its next report.
+    async fn record_gone(&self, compute: &Compute) -> Result<()> {
+        self.rows.transact(|transaction| async move { remove(&transaction, compute).await }).await
+    }
+
+    /// Compares a host's account of its computes with the catalog's, and advises on each that runs.
+    pub async fn hear_report(
+        &self,
+        host: NodeName,
+        boot: u128,
+        running: &[ComputeId],
+        ended: &[ComputeId],
+    ) -> Result<Vec<ComputeAdvice>> {
+        let is_newest_run = self.nodes.roster().get(host).is_some_and(|now| now.row.boot == boot);
+        let report = Report {
+            newest_boot: is_newest_run.then_some(boot),
+            running: running.iter().copied().collect(),
+            ended: ended.iter().copied().collect(),
+            at: Timestamp::now(),
+        };
+        let recorded = self.rows.all(Compute::on(host)).await?;
+        let (gone, leased): (Vec<_>, Vec<_>) =
+            recorded.into_iter().partition(|compute| report.shows_gone(compute));
+        try_join_all(gone.iter().map(|compute| self.record_gone(compute))).await?;
+
+        let tenants: HashMap<ComputeId, TenantId> =
+            leased.iter().map(|compute| (compute.id, compute.timeline.tenant)).collect();
+        let advice = self.advice_by_tenant(tenants.values().copied().collect()).await?;
+        let advise =
+            |id| tenants.get(id).map_or(ComputeAdvice::Stop, |tenant| advice[tenant].clone());
+        Ok(running.iter().map(advise).collect())
+    }
+
+    /// Asking for routes is what moves an awake tenant's shards, off a dead server or to a new one.
+    async fn advice_by_tenant(
+        &self,
+        tenants: HashSet<TenantId>,
+    ) -> Result<HashMap<TenantId, ComputeAdvice>> {
+        if let Some(&any) = tenants.iter().next().filter(|_| self.shards.may_relieve()) {
+            self.shards.relieve(any).await.ok();
+        }
+        let advise = |tenant| async move {
+            match self.shards.routes(tenant).await {
+                Ok(routes) => Ok((tenant, ComputeAdvice::Continue { routes })),
+                Err(error) if error.kind() == ErrorKind::NotFound => {
+                    Ok((tenant, ComputeAdvice::Stop))
+                }
+                Err(error) => Err(error),
+            }
+        };
+        Ok(try_join_all(tenants.into_iter().map(advise)).await?.into_iter().collect())
+    }
+}
+
+/// Removes a compute's rows, if they are still there.
+async fn remove(transaction: &Transaction, compute: &Compute) -> Result<()> {
+    let slot = transaction.get(&Slot::at(compute.timeline.id, compute.read_only_at())).await?;
+    let Some(mut slot) = slot.filter(|slot| slot.computes().any(|other| other.id == compute.id))
+    else {
+        return Ok(());
+    };
+    slot.current.take_if(|other| other.id == compute.id);
+    slot.deposed.retain(|other| other.id != compute.id);
+    match slot.computes().next() {
+        Some(_) => transaction.put(&slot),
+        None => transaction.delete(slot.key()),
+    }
+    transaction.delete(compute.key());
+    match compute.pin {
+        Some(pin) => history::release_pin(transaction, compute.timeline.tenant, pin).await,
+        None => Ok(()),
+    }
+}
+
+/// What a host said of its computes.
+struct Report {
+    /// The run of the host that spoke, unless a later run has been heard since.
+    newest_boot: Option<u128>,
+    running: HashSet<ComputeId>,
+    ended: HashSet<ComputeId>,
+    at: Timestamp,
+}
+
+impl Report {
+    /// A compute that the report leaves out may be one whose start is still on its way.
+    fn shows_gone(&self, compute: &Compute) -> bool {
+        let is_lost =
+            |boot| boot != compute.host_boot || self.at > compute.created_at + START_WITHIN;
+        self.ended.contains(&compute.id)
+            || !self.running.contains(&compute.id) && self.newest_boot.is_some_and(is_lost)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::rows::TimelineRef;
+
+    #[test]
+    fn a_lease_ends_only_on_evidence_that_the_compute_is_gone() {
+        let id = ComputeId(1);
+        let compute = Compute {
+            id,
+            host: "host".parse().unwrap(),
+            host_boot: 7,
+            timeline: TimelineRef { tenant: TenantId(1), id: TimelineId(1) },
+            pin: None,
+            created_at: Timestamp(0),
+        };
+        let (soon, late) = (Timestamp(1), Timestamp(1) + START_WITHIN);
+        let gone = |newest_boot, running: &[ComputeId], ended: &[ComputeId], at| {
+            let (running, ended) =
+                (running.iter().copied().collect(), ended.iter().copied().collect());
+            Report { newest_boot, running, ended, at }.shows_gone(&compute)
+        };
+        assert!(!gone(Some(7), &[], &[], soon), "its start may be on its way");
+        assert!(!gone(Some(7), &[id], &[], late));
+        assert!(!gone(None, &[], &[], late), "an earlier run of the host cannot know");
+        assert!(gone(Some(7), &[], &[id], soon));
+        assert!(gone(Some(7), &[], &[], late));
+        assert!(gone(Some(8), &[], &[], soon), "the host has restarted");
+    }
+}

@@ -1,0 +1,269 @@
+//! Finds a branch's compute, or records a new one and has its host start it.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use silt_api::{At, Timestamp};
+use silt_base::{ComputeId, Error, ErrorKind, Generation, Lsn, Membership, NodeName, Result};
+use silt_wire::protocol::compute::{ComputeInfo, ComputeSpec};
+use silt_wire::protocol::control::Password;
+use silt_wire::{Access, Principal, Secrets};
+
+use super::Computes;
+use crate::branches::{BranchPath, Branches, Logins};
+use crate::cluster::{placement, set_membership};
+use crate::history::History;
+use crate::metrics::METRICS;
+use crate::rows::{Compute, Receipt, RequestId, Slot, Timeline, Transaction};
+
+/// Long enough for a silent host to be found down, and shorter than a gateway waits.
+const PATIENCE: Duration = Duration::from_secs(15);
+const PAUSE: Duration = Duration::from_millis(50);
+const DEPOSED_MAX: usize = 8;
+
+/// Why a branch is woken.
+#[derive(Clone, Copy)]
+pub enum Occasion<'a> {
+    /// Someone logged in as `role` with the password `proven`, read-only if `at` is given.
+    Login {
+        role: &'a str,
+        proven: &'a Password,
+        at: Option<Lsn>,
+    },
+    Start,
+    /// Starts a new writer even if there is one.
+    Takeover(RequestId),
+}
+
+/// A compute that the catalog has recorded.
+struct Reserved {
+    compute: Compute,
+    /// The timeline that it writes or shows, if this request recorded it.
+    fresh: Option<Timeline>,
+}
+
+/// How an attempt to reach a compute ended.
+enum Attempt {
+    Running(ComputeInfo),
+    /// It could not start, for a reason that another attempt would meet too.
+    Refused(Error),
+    /// Its host is full or does not answer, so the next attempt should pick another.
+    Elsewhere(Error),
+    Again(Error),
+}
+
+pub struct Waker {
+    pub computes: Arc<Computes>,
+    pub branches: Arc<Branches>,
+    pub history: Arc<History>,
+    pub logins: Arc<Logins>,
+    pub secrets: Secrets,
+}
+
+impl Waker {
+    pub async fn wake(
+        &self,
+        path: BranchPath<'_>,
+        occasion: Occasion<'_>,
+    ) -> Result<(Compute, ComputeInfo)> {
+        let began = Instant::now();
+        let mut avoid = Vec::new();
+        loop {
+            let reserved = self.reserve(path, occasion, &avoid).await?;
+            let failure = match self.reach(path, &reserved).await? {
+                Attempt::Running(info) => {
+                    METRICS.wake_seconds.observe(began.elapsed().as_secs_f64());
+                    return Ok((reserved.compute, info));
+                }
+                Attempt::Refused(error) => return Err(error.context(format_args!("start {path}"))),
+                Attempt::Elsewhere(error) => {
+                    avoid.push(reserved.compute.host);
+                    error
+                }
+                Attempt::Again(error) => error,
+            };
+            if began.elapsed() > PATIENCE {
+                return Err(Error::unavailable(format_args!("cannot wake {path}: {failure}")));
+            }
+        }
+    }
+
+    /// The one transaction of a wake: it finds the compute, or picks a host, takes the lease and,
+    /// the first time, picks the acceptors.
+    async fn reserve(
+        &self,
+        path: BranchPath<'_>,
+        occasion: Occasion<'_>,
+        avoid: &[NodeName],
+    ) -> Result<Reserved> {
+        let reserve = self.computes.rows.transact(|transaction| async move {
+            let (branch, timeline) = self.branches.open(&transaction, path).await?;
+            match occasion {
+                Occasion::Login { role, proven, .. }
+                    if self.logins.password(&branch, role)? != *proven =>
+                {
+                    Err(Error::denied("the password has changed"))
+                }
+                Occasion::Login { at: Some(at), .. } => {
+                    self.reserve_reader(&transaction, &timeline, at, avoid).await
+                }
+                Occasion::Takeover(request) => {
+                    let is_first = transaction.get(&Receipt::at(request)).await?.is_none();
+                    transaction.put(&Receipt::new(request));
+                    self.reserve_writer(&transaction, timeline, is_first, avoid).await
+                }
+                _ => self.reserve_writer(&transaction, timeline, false, avoid).await,
+            }
+        });
+        reserve.await
+    }
+
+    async fn reserve_writer(
+        &self,
+        transaction: &Transaction,
+        mut timeline: Timeline,
+        takes_over: bool,
+        avoid: &[NodeName],
+    ) -> Result<Reserved> {
+        let slot = transaction.get(&Slot::at(timeline.id, None)).await?;
+        let mut slot = slot.unwrap_or_else(|| Slot::empty(timeline.id, None));
+        match slot.current.take() {
+            Some(compute) if !takes_over => return Ok(Reserved { compute, fresh: None }),
+            Some(_) if slot.deposed.len() >= DEPOSED_MAX => {
+                return Err(Error::busy("too many deposed writers are still running"));
+            }
+            former => slot.deposed.extend(former),
+        }
+        if timeline.membership.is_none() {
+            let mut roster = self.computes.nodes.roster();
+            let members = placement::members(&roster)?;
+            members.iter().for_each(|member| roster.count_placed(member.node));
+            let first = Membership { generation: Generation(1), members, successors: None };
+            set_membership(transaction, &mut timeline, first);
+        }
+        let compute = self.place(&timeline, avoid)?;
+        transaction.put(&compute);
+        transaction.put(&Slot { current: Some(compute.clone()), ..slot });
+        Ok(Reserved { compute, fresh: Some(timeline) })
+    }
+
+    async fn reserve_reader(
+        &self,
+        transaction: &Transaction,
+        timeline: &Timeline,
+        at: Lsn,
+        avoid: &[NodeName],
+    ) -> Result<Reserved> {
+        let existing = async |position| -> Result<_> {
+            let slot = transaction.get(&Slot::at(timeline.id, Some(position))).await?;
+            Ok(slot.and_then(|slot| slot.current).map(|compute| Reserved { compute, fresh: None }))
+        };
+        if let Some(reserved) = existing(at).await? {
+            return Ok(reserved);
+        }
+        // A user can write any position into a URL, so it is not taken on trust.
+        let point = self.history.resolve(transaction, timeline, Some(At::Position(at))).await?;
+        if let Some(reserved) = existing(point.position).await? {
+            return Ok(reserved);
+        }
+        let mut compute = self.place(timeline, avoid)?;
+        transaction.put(compute.pin.insert(point.pin(compute.id.0)));
+        transaction.put(&compute);
+        let slot = Slot::empty(timeline.id, Some(point.position));
+        transaction.put(&Slot { current: Some(compute.clone()), ..slot });
+        Ok(Reserved { compute, fresh: Some(point.timeline) })
+    }
+
+    fn place(&self, timeline: &Timeline, avoid: &[NodeName]) -> Result<Compute> {
+        let mut roster = self.computes.nodes.roster();
+        let host = &placement::host(&roster, avoid)?.row;
+        let compute = Compute {
+            id: ComputeId::generate(),
+            host: host.name,
+            host_boot: host.boot,
+            timeline: timeline.reference(),
+            pin: None,
+            created_at: Timestamp::now(),
+        };
+        roster.count_placed(compute.host);
+        Ok(compute)
+    }
+
+    async fn reach(&self, path: BranchPath<'_>, reserved: &Reserved) -> Result<Attempt> {
+        let compute = &reserved.compute;
+        if let Some(timeline) = &reserved.fresh {
+            return self.start(path, compute, timeline).await;
+        }
+        let error = match self.computes.inspect(compute).await {
+            Ok(info) => return Ok(Attempt::Running(info)),
+            Err(error) => error,
+        };
+        if error.kind() == ErrorKind::NotFound {
+            return self.join(path, compute).await;
+        }
+        // A host that misses one call may be serving clients, so it is given until it is down.
+        if self.computes.nodes.roster().is_down(compute.host) {
+            self.computes.record_gone(compute).await?;
+        } else {
+            tokio::time::sleep(PAUSE).await;
+        }
+        Ok(Attempt::Again(error))
+    }
+
+    /// Waits for a compute that another request recorded: it is starting, or has ended.
+    async fn join(&self, path: BranchPath<'_>, compute: &Compute) -> Result<Attempt> {
+        let mut shown = compute.timeline;
+        shown.id = compute.pin.map_or(shown.id, |pin| pin.timeline);
+        let Some(timeline) = self.computes.rows.get(&Timeline::at(shown)).await? else {
+            return Ok(Attempt::Again(Error::not_found("its timeline was deleted")));
+        };
+        Ok(match self.start(path, compute, &timeline).await? {
+            Attempt::Refused(error) if error.kind() == ErrorKind::Unavailable => {
+                Attempt::Refused(error)
+            }
+            Attempt::Refused(error) | Attempt::Elsewhere(error) => Attempt::Again(error),
+            other => other,
+        })
+    }
+
+    async fn start(
+        &self,
+        path: BranchPath<'_>,
+        compute: &Compute,
+        timeline: &Timeline,
+    ) -> Result<Attempt> {
+        let spec = self.spec(path, compute, timeline).await?;
+        let host = self.computes.host(compute);
+        let error = match self.computes.nodes.unless_down(compute.host, host.start(spec)).await {
+            Ok(info) => return Ok(Attempt::Running(info)),
+            Err(error) => error,
+        };
+        let host_answers = self.computes.kill(compute).await.is_ok();
+        self.computes.record_gone(compute).await?;
+        Ok(match error.kind() {
+            _ if !host_answers => Attempt::Elsewhere(error),
+            ErrorKind::Busy => Attempt::Elsewhere(error),
+            // The branch was reset or the compute stopped while it started.
+            ErrorKind::Superseded | ErrorKind::NotFound => {
+                tokio::time::sleep(PAUSE).await;
+                Attempt::Again(error)
+            }
+            _ => Attempt::Refused(error),
+        })
+    }
+
+    async fn spec(
+        &self,
+        path: BranchPath<'_>,
+        compute: &Compute,
+        timeline: &Timeline,
+    ) -> Result<ComputeSpec> {
+        let routes = self.computes.shards.routes(timeline.tenant.id);
+        let (ancestry, routes) = tokio::try_join!(self.history.ancestry(timeline), routes)?;
+        let (id, lineage) = (compute.id, ancestry.lineage());
+        let access = compute.read_only_at().map_or(Access::Write, Access::ReadAt);
+        let token =
+            self.secrets.sign(&Principal::Compute { id, lineage: lineage.clone(), access })?;
+        Ok(ComputeSpec { id, label: path.to_string(), lineage, access, routes, token })
+    }
+}

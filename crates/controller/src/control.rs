@@ -1,0 +1,136 @@
+//! Answers other nodes: checks who is asking, and passes each call to the part that it concerns.
+
+use futures::future::try_join_all;
+use silt_base::{
+    ComputeId, Error, Generation, Lsn, Member, Membership, NodeName, Result, Shard, TenantId,
+    TimelineId,
+};
+use silt_wire::protocol::control::{
+    ComputeAdvice, ComputeReport, DirectoryNews, DiskMark, Heartbeat, LogAdvice, LogReport, Login,
+    Password, Placement, Service,
+};
+use silt_wire::{Principal, Role};
+
+use crate::Controller;
+use crate::branches::BranchPath;
+use crate::computes::Occasion;
+use crate::rows::{Mark, Timeline, TimelineRef};
+
+const REPORTS_MAX: usize = 10_000;
+
+impl Service for Controller {
+    async fn heartbeat(
+        &self,
+        caller: &Principal,
+        heartbeat: Heartbeat,
+        known_directory: Option<u32>,
+    ) -> Result<Option<DirectoryNews>> {
+        caller.require(&[heartbeat.role])?;
+        self.nodes.hear(&heartbeat)?;
+        Ok(self.nodes.directory_news(known_directory))
+    }
+
+    async fn mark_disk(
+        &self,
+        caller: &Principal,
+        member: Member,
+        mark: DiskMark,
+    ) -> Result<DiskMark> {
+        caller.require(&[Role::Acceptor])?;
+        let raise = self.rows.transact(|transaction| async move {
+            let before = transaction.get(&Mark::at(member)).await?.map(|row| row.mark);
+            if mark > before.unwrap_or_default() {
+                transaction.put(&Mark { member, mark });
+            }
+            Ok(before.unwrap_or_default())
+        });
+        raise.await
+    }
+
+    async fn report_logs(
+        &self,
+        caller: &Principal,
+        _member: Member,
+        reports: Vec<LogReport>,
+    ) -> Result<Vec<LogAdvice>> {
+        caller.require(&[Role::Acceptor])?;
+        if reports.len() > REPORTS_MAX {
+            return Err(Error::invalid(format_args!("report at most {REPORTS_MAX} logs at once")));
+        }
+        try_join_all(reports.iter().map(|report| self.uploader.advise(report))).await
+    }
+
+    async fn membership(
+        &self,
+        caller: &Principal,
+        tenant: TenantId,
+        timeline: TimelineId,
+    ) -> Result<Option<Membership>> {
+        caller.require(&[Role::Acceptor, Role::PageServer, Role::Compute, Role::Controller])?;
+        let row = self.rows.get(&Timeline::at(TimelineRef { tenant, id: timeline })).await?;
+        Ok(row.ok_or_else(|| Error::not_found("the timeline was deleted"))?.membership)
+    }
+
+    async fn claim_shard(
+        &self,
+        caller: &Principal,
+        node: NodeName,
+        tenant: TenantId,
+        shard: Shard,
+    ) -> Result<Generation> {
+        caller.require(&[Role::PageServer])?;
+        self.shards.claim(node, tenant, shard).await
+    }
+
+    async fn confirm_upload(
+        &self,
+        caller: &Principal,
+        tenant: TenantId,
+        shard: Shard,
+        generation: Generation,
+        timeline: TimelineId,
+        uploaded: Lsn,
+    ) -> Result<()> {
+        caller.require(&[Role::PageServer])?;
+        let timeline = TimelineRef { tenant, id: timeline };
+        self.uploader.confirm(timeline, shard, generation, uploaded).await
+    }
+
+    async fn report_computes(
+        &self,
+        caller: &Principal,
+        host: NodeName,
+        boot: u128,
+        running: Vec<ComputeReport>,
+        ended: Vec<ComputeId>,
+    ) -> Result<Vec<ComputeAdvice>> {
+        caller.require(&[Role::Compute])?;
+        let running = Vec::from_iter(running.iter().map(|report| report.id));
+        self.computes.hear_report(host, boot, &running, &ended).await
+    }
+
+    async fn password(&self, caller: &Principal, login: Login) -> Result<Password> {
+        caller.require(&[Role::Gateway])?;
+        let _admitted = self.admission.admit(&login.tenant)?;
+        let tenant = &self.tenants.get(&login.tenant).await?;
+        let branch = self.branches.get(BranchPath { tenant, name: &login.branch }).await?;
+        self.logins.password(&branch, &login.role)
+    }
+
+    /// The host is asked about the compute in any case, so a gateway's failure adds nothing.
+    async fn wake(
+        &self,
+        caller: &Principal,
+        login: Login,
+        proven: Password,
+        _failed: Option<ComputeId>,
+    ) -> Result<Placement> {
+        caller.require(&[Role::Gateway])?;
+        let _admitted = self.admission.admit(&login.tenant)?;
+        let tenant = &self.tenants.get(&login.tenant).await?;
+        let occasion = Occasion::Login { role: &login.role, proven: &proven, at: login.at };
+        let (compute, _) =
+            self.waker.wake(BranchPath { tenant, name: &login.branch }, occasion).await?;
+        Ok(Placement { host: compute.host, compute: compute.id })
+    }
+}

@@ -1,0 +1,198 @@
+//! A timeline's past: its lineage, its head, the moments that users name, and the pins on them.
+
+mod ancestry;
+mod pins;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use ancestry::Ancestry;
+pub use pins::{add_fork, release_pin};
+use silt_api::{At, Timestamp};
+use silt_base::{Error, ErrorKind, Lsn, Result, Shard};
+use silt_log_client::{Acceptors, Log};
+use silt_wire::protocol::pages::{Moment, Subject};
+
+use crate::cluster::Shards;
+use crate::rows::{Pin, Row, Rows, Timeline, TimelineRef, Transaction, Uploads};
+
+/// How long to wait for a majority of acceptors. Longer than settling a log takes.
+const LOG_PATIENCE: Duration = Duration::from_secs(5);
+/// How far ahead of this controller's clock a caller's may run.
+const CLOCK_SLACK: Duration = Duration::from_secs(5);
+
+/// A record's end, with the timeline in whose own history it lies.
+#[derive(Clone, Debug)]
+pub struct Point {
+    pub timeline: Timeline,
+    pub position: Lsn,
+}
+
+impl Point {
+    pub fn pin(&self, holder: u128) -> Pin {
+        Pin { timeline: self.timeline.id, position: self.position, holder }
+    }
+}
+
+pub struct History {
+    rows: Rows,
+    shards: Arc<Shards>,
+    acceptors: Acceptors,
+}
+
+impl History {
+    pub fn new(rows: Rows, shards: Arc<Shards>, acceptors: Acceptors) -> Self {
+        Self { rows, shards, acceptors }
+    }
+
+    pub fn log(&self, timeline: &Timeline) -> Log {
+        self.acceptors.log(timeline.tenant.id, &timeline.spec()).with_patience(LOG_PATIENCE)
+    }
+
+    /// The timeline with all its ancestors.
+    pub async fn ancestry(&self, timeline: &Timeline) -> Result<Ancestry> {
+        self.ancestry_down_to(timeline, Lsn::ZERO).await
+    }
+
+    /// The timeline and its ancestors, as far as the one whose own history holds `position`.
+    async fn ancestry_down_to(&self, timeline: &Timeline, position: Lsn) -> Result<Ancestry> {
+        let mut ancestry = Ancestry::of(timeline.clone());
+        while let Some(parent) = ancestry.next_for(position) {
+            ancestry.push(self.rows.get(&Timeline::at(parent)).await?.ok_or_else(deleted)?);
+        }
+        Ok(ancestry)
+    }
+
+    pub async fn uploads(&self, timeline: &Timeline) -> Result<Uploads> {
+        let stored = self.rows.get(&Uploads::at(timeline.id)).await?;
+        Ok(stored.unwrap_or_else(|| Uploads::none(timeline)))
+    }
+
+    /// The point that `at` names, or the head. If `transaction` commits, the point is still kept
+    /// then, so the transaction may pin it.
+    pub async fn resolve(
+        &self,
+        transaction: &Transaction,
+        timeline: &Timeline,
+        at: Option<At>,
+    ) -> Result<Point> {
+        let position = match at {
+            None => self.log(timeline).head().await?,
+            Some(At::Position(position)) => {
+                self.record_end(transaction, timeline, position).await?
+            }
+            Some(At::Time(time)) => self.position_at(timeline, time).await?,
+        };
+        self.kept_point(transaction, timeline, position).await
+    }
+
+    /// Like [`History::resolve`], for a position that is known to be saved.
+    pub async fn kept_point(
+        &self,
+        transaction: &Transaction,
+        timeline: &Timeline,
+        position: Lsn,
+    ) -> Result<Point> {
+        let holder = self.ancestry_down_to(timeline, position).await?.last().reference();
+        let holder = row_of(transaction, holder).await?;
+        if position < holder.horizon {
+            let pin = self.rows.first(&Pin::on_position(holder.id, position)).await?;
+            let pin = match pin {
+                Some(pin) => transaction.get(&pin.key()).await?,
+                None => None,
+            };
+            if pin.is_none() {
+                return Err(self.not_kept(timeline, At::Position(position)).await);
+            }
+        }
+        Ok(Point { timeline: holder, position })
+    }
+
+    /// The end of the last whole record at or before `position`.
+    async fn record_end(
+        &self,
+        transaction: &Transaction,
+        timeline: &Timeline,
+        position: Lsn,
+    ) -> Result<Lsn> {
+        let holder = self.kept_point(transaction, timeline, position).await?.timeline;
+        // Below the horizon it is pinned, and pins are at the ends of records.
+        if position <= holder.horizon || position == timeline.start {
+            return Ok(position);
+        }
+        let saved = match position < timeline.start {
+            true => timeline.start,
+            false => self.saved_through(timeline, position).await?,
+        };
+        if position == saved {
+            return Ok(position);
+        }
+        self.ask_page_server(timeline, At::Position(position), saved).await
+    }
+
+    /// A saved record's end at or after `position`. It needs no majority if any node knows one.
+    async fn saved_through(&self, timeline: &Timeline, position: Lsn) -> Result<Lsn> {
+        let uploaded = self.uploads(timeline).await?.shards.into_iter().max();
+        if let Some(uploaded) = uploaded.filter(|uploaded| *uploaded >= position) {
+            return Ok(uploaded);
+        }
+        let log = self.log(timeline);
+        let known =
+            async { log.last_known_saved(position).await.ok().filter(|at| *at >= position) };
+        let head = tokio::select! {
+            Some(saved) = known => return Ok(saved),
+            head = log.head() => head?,
+        };
+        if head < position {
+            return Err(Error::invalid(format_args!(
+                "{position} is beyond the saved log, which goes to {head}"
+            )));
+        }
+        Ok(head)
+    }
+
+    async fn position_at(&self, timeline: &Timeline, time: Timestamp) -> Result<Lsn> {
+        if time > Timestamp::now() + CLOCK_SLACK {
+            return Err(Error::invalid(format_args!("{time} is in the future")));
+        }
+        let head = self.log(timeline).head().await?;
+        self.ask_page_server(timeline, At::Time(time), head).await
+    }
+
+    /// The record's end that `at` names, at or before `saved`. Only ingest knows where records end.
+    pub async fn ask_page_server(&self, timeline: &Timeline, at: At, saved: Lsn) -> Result<Lsn> {
+        let moment = match at {
+            At::Position(position) => Moment::Position(position),
+            At::Time(time) => Moment::Time(time.into()),
+        };
+        let first = Shard { number: 0, count: timeline.tenant.shard_count };
+        let subject = &self.ancestry(timeline).await?.subject(first);
+        let resolve = self.shards.ask_any(timeline.tenant.id, first, |server| async move {
+            server.resolve(Subject::clone(subject), moment, saved).await
+        });
+        match resolve.await {
+            Err(error) if error.kind() == ErrorKind::NotKept => {
+                Err(self.not_kept(timeline, at).await)
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn not_kept(&self, timeline: &Timeline, at: At) -> Error {
+        match self.ancestry(timeline).await {
+            Ok(ancestry) => Error::not_kept(format_args!(
+                "{at} is not kept; the oldest position kept is {}",
+                ancestry.oldest_kept()
+            )),
+            Err(error) => error,
+        }
+    }
+}
+
+pub async fn row_of(transaction: &Transaction, timeline: TimelineRef) -> Result<Timeline> {
+    transaction.get(&Timeline::at(timeline)).await?.ok_or_else(deleted)
+}
+
+fn deleted() -> Error {
+    Error::not_found("the timeline was deleted")
+}

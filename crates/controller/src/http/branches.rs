@@ -1,0 +1,158 @@
+//! `/v1/tenants/{tenant}/branches`
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use silt_api::{
+    AtQuery, Branch, BranchUrl, CreateBranch, Done, List, ListQuery, Position, RestoreBranch,
+    Restored, UpdateBranch, UrlQuery,
+};
+use silt_wire::protocol::control::Login;
+use utoipa_axum::routes;
+
+use super::extract::{Body, BranchName, OnBranch, OnTenant, Query, TenantName};
+use super::{Reply, Routes, Shared, list};
+use crate::rows::{self, Tenant};
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(list_branches, create_branch))
+        .routes(routes!(get_branch, update_branch, delete_branch))
+        .routes(routes!(reset_branch))
+        .routes(routes!(restore_branch))
+        .routes(routes!(get_url))
+        .routes(routes!(get_lsn))
+}
+
+/// Lists a tenant's branches by name.
+#[utoipa::path(get, path = "/v1/tenants/{tenant}/branches", tag = "branches",
+    params(TenantName, ListQuery), responses((status = OK, body = List<Branch>)))]
+async fn list_branches(
+    State(controller): State<Shared>,
+    on: OnTenant,
+    Query(query): Query<ListQuery>,
+) -> Reply<List<Branch>> {
+    let key = |name: &str| rows::Branch::at(on.tenant.facts.id, name);
+    let name = |branch: &rows::Branch| branch.name.clone();
+    list(&controller.rows, &query, key, name, |branch| Some(show(&on.tenant, branch))).await
+}
+
+/// Forks a branch, and returns the fork with its URL.
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches", tag = "branches", params(TenantName),
+    request_body = CreateBranch, responses((status = OK, body = Branch)))]
+async fn create_branch(
+    State(controller): State<Shared>,
+    on: OnTenant,
+    Body(wanted): Body<CreateBranch>,
+) -> Reply<Branch> {
+    let branch = controller.branches.create(&on.tenant, &wanted, on.call.request).await?;
+    Ok(Json(show_with_url(&controller, &on.tenant, branch)))
+}
+
+/// Shows a branch.
+#[utoipa::path(get, path = "/v1/tenants/{tenant}/branches/{branch}", tag = "branches",
+    params(TenantName, BranchName), responses((status = OK, body = Branch)))]
+async fn get_branch(State(controller): State<Shared>, on: OnBranch) -> Reply<Branch> {
+    let branch = controller.branches.get(on.path()).await?;
+    Ok(Json(show_with_url(&controller, &on.tenant, branch)))
+}
+
+/// Changes a branch's time to live.
+#[utoipa::path(patch, path = "/v1/tenants/{tenant}/branches/{branch}", tag = "branches",
+    params(TenantName, BranchName), request_body = UpdateBranch,
+    responses((status = OK, body = Branch)))]
+async fn update_branch(
+    State(controller): State<Shared>,
+    on: OnBranch,
+    Body(wanted): Body<UpdateBranch>,
+) -> Reply<Branch> {
+    let branch = match wanted.ttl_seconds.map(Duration::from_secs) {
+        Some(ttl) => controller.branches.set_time_to_live(on.path(), ttl, on.call.request).await?,
+        None => controller.branches.get(on.path()).await?,
+    };
+    Ok(Json(show_with_url(&controller, &on.tenant, branch)))
+}
+
+/// Deletes a branch. Its children keep what they read.
+#[utoipa::path(delete, path = "/v1/tenants/{tenant}/branches/{branch}", tag = "branches",
+    params(TenantName, BranchName), responses((status = OK, body = Done)))]
+async fn delete_branch(State(controller): State<Shared>, on: OnBranch) -> Reply<Done> {
+    controller.branches.delete(on.path(), on.call.request).await?;
+    Ok(Json(Done {}))
+}
+
+/// Replaces a branch by a new fork of its parent's head. Its URL stays.
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/reset", tag = "branches",
+    params(TenantName, BranchName), responses((status = OK, body = Branch)))]
+async fn reset_branch(State(controller): State<Shared>, on: OnBranch) -> Reply<Branch> {
+    let branch = controller.branches.reset(on.path(), on.call.request).await?;
+    Ok(Json(show_with_url(&controller, &on.tenant, branch)))
+}
+
+/// Takes a branch back to a moment of its past, and keeps the present state as another branch.
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/restore", tag = "branches",
+    params(TenantName, BranchName), request_body = RestoreBranch,
+    responses((status = OK, body = Restored)))]
+async fn restore_branch(
+    State(controller): State<Shared>,
+    on: OnBranch,
+    Body(wanted): Body<RestoreBranch>,
+) -> Reply<Restored> {
+    let both = controller.branches.restore(on.path(), &wanted, on.call.request).await?;
+    let [branch, kept] =
+        <[_; 2]>::from(both).map(|row| show_with_url(&controller, &on.tenant, row));
+    Ok(Json(Restored { branch, kept }))
+}
+
+/// Gives a Postgres URL for a branch, or for a read-only view of its past.
+#[utoipa::path(get, path = "/v1/tenants/{tenant}/branches/{branch}/url", tag = "branches",
+    params(TenantName, BranchName, UrlQuery), responses((status = OK, body = BranchUrl)))]
+async fn get_url(
+    State(controller): State<Shared>,
+    on: OnBranch,
+    Query(query): Query<UrlQuery>,
+) -> Reply<BranchUrl> {
+    let role = match query.admin {
+        true => on.call.caller.require_operator().map(|()| Login::ADMIN_ROLE)?,
+        false => Login::OWNER_ROLE,
+    };
+    let (branch, position) = if query.at.is_some() {
+        let (branch, point) = controller.branches.resolve(on.path(), query.at).await?;
+        (branch, Some(point.position))
+    } else {
+        (controller.branches.get(on.path()).await?, None)
+    };
+    let url = controller.logins.url(&on.tenant.facts.name, &branch, role, position)?;
+    Ok(Json(BranchUrl { url, position }))
+}
+
+/// Gives a branch's last saved position, or the position that `at` names.
+#[utoipa::path(get, path = "/v1/tenants/{tenant}/branches/{branch}/lsn", tag = "branches",
+    params(TenantName, BranchName, AtQuery), responses((status = OK, body = Position)))]
+async fn get_lsn(
+    State(controller): State<Shared>,
+    on: OnBranch,
+    Query(query): Query<AtQuery>,
+) -> Reply<Position> {
+    let (_, point) = controller.branches.resolve(on.path(), query.at).await?;
+    Ok(Json(Position { lsn: point.position }))
+}
+
+fn show_with_url(controller: &Shared, tenant: &Tenant, branch: rows::Branch) -> Branch {
+    let url = controller.logins.url(&tenant.facts.name, &branch, Login::OWNER_ROLE, None).ok();
+    Branch { url, ..show(tenant, branch) }
+}
+
+fn show(tenant: &Tenant, branch: rows::Branch) -> Branch {
+    Branch {
+        tenant: tenant.facts.name.clone(),
+        name: branch.name,
+        timeline: branch.timeline,
+        parent: branch.parent.map(|(_, name)| name),
+        forked_at: branch.forked_at,
+        created_at: branch.created_at,
+        expires_at: branch.expires_at,
+        url: None,
+    }
+}

@@ -1,0 +1,73 @@
+//! `/v1/tenants/{tenant}/branches/{branch}/compute`
+
+use axum::Json;
+use axum::extract::State;
+use silt_api::{Compute, Done, StartCompute, StopCompute};
+use silt_base::Error;
+use silt_wire::protocol::compute::ComputeInfo;
+use utoipa_axum::routes;
+
+use super::extract::{Body, BranchName, OnBranch, TenantName};
+use super::{Reply, Routes, Shared};
+use crate::computes::Occasion;
+use crate::rows::{self, Receipt};
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(get_compute))
+        .routes(routes!(start_compute))
+        .routes(routes!(stop_compute))
+}
+
+/// Shows a branch's writer. Fails with `not_found` while the branch is asleep.
+#[utoipa::path(get, path = "/v1/tenants/{tenant}/branches/{branch}/compute", tag = "computes",
+    params(TenantName, BranchName), responses((status = OK, body = Compute)))]
+async fn get_compute(State(controller): State<Shared>, on: OnBranch) -> Reply<Compute> {
+    let branch = controller.branches.get(on.path()).await?;
+    let writer = controller.computes.writer(branch.timeline).await?;
+    let writer = writer.ok_or_else(|| Error::not_found(format_args!("{} is asleep", on.path())))?;
+    Ok(Json(show(&writer, controller.computes.inspect(&writer).await?)))
+}
+
+/// Wakes a branch, as a connection would.
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/compute/start",
+    tag = "computes", params(TenantName, BranchName), request_body = StartCompute,
+    responses((status = OK, body = Compute)))]
+async fn start_compute(
+    State(controller): State<Shared>,
+    on: OnBranch,
+    Body(wanted): Body<StartCompute>,
+) -> Reply<Compute> {
+    let occasion =
+        if wanted.takeover { Occasion::Takeover(on.call.request) } else { Occasion::Start };
+    let (compute, info) = controller.waker.wake(on.path(), occasion).await?;
+    Ok(Json(show(&compute, info)))
+}
+
+/// Stops a branch's computes, the read-only ones too. The next connection starts a new one.
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/compute/stop",
+    tag = "computes", params(TenantName, BranchName), request_body = StopCompute,
+    responses((status = OK, body = Done)))]
+async fn stop_compute(
+    State(controller): State<Shared>,
+    on: OnBranch,
+    Body(wanted): Body<StopCompute>,
+) -> Reply<Done> {
+    let request = on.call.request;
+    if controller.rows.get(&Receipt::at(request)).await?.is_none() {
+        let branch = controller.branches.get(on.path()).await?;
+        controller.computes.stop_all(branch.timeline, wanted.kill).await?;
+        controller.rows.write(|transaction| transaction.put(&Receipt::new(request))).await?;
+    }
+    Ok(Json(Done {}))
+}
+
+fn show(compute: &rows::Compute, info: ComputeInfo) -> Compute {
+    Compute {
+        id: compute.id,
+        host: compute.host,
+        pid: info.pid,
+        dir: info.dir.display().to_string(),
+        read_only_at: compute.read_only_at(),
+    }
+}

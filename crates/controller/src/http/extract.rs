@@ -1,0 +1,168 @@
+//! What handlers take from a request. Each checks what it extracts, and refuses in the API's form.
+
+use std::time::Duration;
+
+use axum::body::Bytes;
+use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::http::request::Parts;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use silt_api::IDEMPOTENCY_KEY;
+use silt_base::{Error, ErrorKind};
+use utoipa::IntoParams;
+
+use super::{Refusal, Shared};
+use crate::admission::Admitted;
+use crate::branches::BranchPath;
+use crate::rows::{RequestId, Tenant};
+use crate::tokens::Caller;
+
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A request with a good token, and a place among those in progress.
+pub struct Call {
+    pub caller: Caller,
+    pub request: RequestId,
+    _admitted: Admitted,
+}
+
+impl Call {
+    /// `share` names whose share of the capacity the request takes.
+    async fn admit(parts: &Parts, controller: &Shared, share: &str) -> Result<Self, Error> {
+        let principal = silt_wire::http::bearer(&controller.node, &parts.headers)?;
+        let caller = controller.tokens.authenticate(principal).await?;
+        // A tenant's token must not be able to use up another's share.
+        let share = caller.tenant.map_or_else(|| share.to_owned(), |tenant| format!("/{tenant}"));
+        let _admitted = controller.admission.admit(&share)?;
+        Ok(Self { caller, request: request_id(parts, controller, caller)?, _admitted })
+    }
+}
+
+/// The same for each repeat of a request, and unlike that of any other caller or operation.
+fn request_id(parts: &Parts, controller: &Shared, caller: Caller) -> Result<RequestId, Error> {
+    let Some(key) = parts.headers.get(IDEMPOTENCY_KEY) else {
+        return Ok(RequestId(rand::random()));
+    };
+    let operation = format!("request/{}/{}/{} ", caller.token, parts.method, parts.uri.path());
+    let digest =
+        controller.node.secrets().derive(&[operation.as_bytes(), key.as_bytes()].concat())?;
+    Ok(RequestId(u128::from_le_bytes(*digest.first_chunk().expect("a digest is longer"))))
+}
+
+/// A request from anyone with a good token.
+impl FromRequestParts<Shared> for Call {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, controller: &Shared) -> Result<Self, Refusal> {
+        Ok(Self::admit(parts, controller, "").await?)
+    }
+}
+
+/// A request from an operator.
+pub struct Operator(pub Call);
+
+impl FromRequestParts<Shared> for Operator {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, controller: &Shared) -> Result<Self, Refusal> {
+        let call = Call::admit(parts, controller, "").await?;
+        call.caller.require_operator()?;
+        Ok(Self(call))
+    }
+}
+
+/// Describes the path of [`OnTenant`].
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub struct TenantName {
+    pub tenant: String,
+}
+
+/// A request about the tenant in its path, from a caller who reaches that tenant.
+pub struct OnTenant {
+    pub call: Call,
+    pub tenant: Tenant,
+}
+
+impl FromRequestParts<Shared> for OnTenant {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, controller: &Shared) -> Result<Self, Refusal> {
+        let Path(TenantName { tenant: name }) = Path::from_request_parts(parts, controller).await?;
+        let call = Call::admit(parts, controller, &name).await?;
+        // A tenant's token gets one answer for all others, so it cannot learn which exist.
+        let denied = || Error::denied("the token is for another tenant");
+        match (controller.tenants.get(&name).await, call.caller.tenant) {
+            (Ok(tenant), Some(own)) if tenant.facts.id != own => Err(denied().into()),
+            (Err(error), Some(_)) if error.kind() == ErrorKind::NotFound => Err(denied().into()),
+            (tenant, _) => Ok(Self { call, tenant: tenant? }),
+        }
+    }
+}
+
+/// Describes the path of [`OnBranch`], together with [`TenantName`].
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub struct BranchName {
+    branch: String,
+}
+
+/// A request about the branch in its path, from a caller who reaches its tenant.
+pub struct OnBranch {
+    pub call: Call,
+    pub tenant: Tenant,
+    name: String,
+}
+
+impl OnBranch {
+    pub fn path(&self) -> BranchPath<'_> {
+        BranchPath { tenant: &self.tenant, name: &self.name }
+    }
+}
+
+impl FromRequestParts<Shared> for OnBranch {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, controller: &Shared) -> Result<Self, Refusal> {
+        let OnTenant { call, tenant } = OnTenant::from_request_parts(parts, controller).await?;
+        let Path(BranchName { branch: name }) = Path::from_request_parts(parts, controller).await?;
+        Ok(Self { call, tenant, name })
+    }
+}
+
+/// Wraps one of axum's extractors, so that its refusal has the API's form.
+macro_rules! refusing_as_api {
+    ($name:ident) => {
+        pub struct $name<T>(pub T);
+
+        impl<T: DeserializeOwned + Send> FromRequestParts<Shared> for $name<T> {
+            type Rejection = Refusal;
+
+            async fn from_request_parts(
+                parts: &mut Parts,
+                state: &Shared,
+            ) -> Result<Self, Refusal> {
+                let extracted = axum::extract::$name::from_request_parts(parts, state).await;
+                Ok(Self(extracted.map_err(Error::invalid)?.0))
+            }
+        }
+    };
+}
+
+refusing_as_api!(Path);
+refusing_as_api!(Query);
+
+/// A JSON body. An empty one stands for an object with no fields.
+pub struct Body<T>(pub T);
+
+impl<T: DeserializeOwned> FromRequest<Shared> for Body<T> {
+    type Rejection = Refusal;
+
+    async fn from_request(request: Request, state: &Shared) -> Result<Self, Refusal> {
+        let read = tokio::time::timeout(BODY_TIMEOUT, Bytes::from_request(request, state)).await;
+        let bytes = read.map_err(|_| Error::invalid("the body took too long to arrive"))?;
+        let bytes = bytes.map_err(Error::invalid)?;
+        let text: &[u8] = if bytes.is_empty() { b"{}" } else { &bytes };
+        Ok(Self(serde_json::from_slice(text).map_err(Error::invalid)?))
+    }
+}

@@ -1,0 +1,138 @@
+//! The HTTP API. Its OpenAPI document is generated from the handlers.
+
+mod branches;
+mod computes;
+mod extract;
+mod nodes;
+mod storage;
+mod tenants;
+mod tokens;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::extract::{DefaultBodyLimit, Request};
+use axum::http::StatusCode;
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use silt_api::{Failure, List, ListQuery};
+use silt_base::{Error, ErrorKind};
+use tracing::Instrument;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
+use utoipa::openapi::{ContentBuilder, Info, OpenApi, Ref, ResponseBuilder};
+use utoipa_axum::router::OpenApiRouter;
+
+use crate::Controller;
+use crate::metrics::METRICS;
+use crate::rows::{Key, Row, Rows};
+
+const BODY_BYTES_MAX: usize = 64 << 10;
+const REQUEST_ID: &str = "x-request-id";
+
+type Shared = Arc<Controller>;
+type Routes = OpenApiRouter<Shared>;
+type Reply<T> = Result<Json<T>, Refusal>;
+
+/// An error on its way to becoming a reply.
+pub struct Refusal(Error);
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        Self(error)
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        if matches!(
+            self.0.kind(),
+            ErrorKind::Unavailable | ErrorKind::Damaged | ErrorKind::Internal
+        ) {
+            METRICS.requests_failed.inc();
+            tracing::warn!(error = %self.0, "a request failed");
+        }
+        let failure = Failure::from(self.0);
+        let status = StatusCode::from_u16(failure.status()).expect("a status of HTTP");
+        (status, Json(failure)).into_response()
+    }
+}
+
+/// The schemas that no handler names.
+#[derive(utoipa::OpenApi)]
+#[openapi(components(schemas(Failure, silt_api::At)))]
+struct Schemas;
+
+pub fn router(controller: Shared) -> Router {
+    let (api, mut document) = OpenApiRouter::with_openapi(<Schemas as utoipa::OpenApi>::openapi())
+        .merge(nodes::routes())
+        .merge(tokens::routes())
+        .merge(tenants::routes())
+        .merge(branches::routes())
+        .merge(computes::routes())
+        .merge(storage::routes())
+        .split_for_parts();
+    complete(&mut document);
+    let document = Json(document);
+    let wrong_method = async || {
+        let refusal = Refusal(Error::invalid("this path does not take that method"));
+        (StatusCode::METHOD_NOT_ALLOWED, refusal)
+    };
+    api.route("/openapi.json", get(async move || document))
+        .fallback(async || Refusal(Error::not_found("there is no such path; see /openapi.json")))
+        .method_not_allowed_fallback(wrong_method)
+        .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
+        .layer(middleware::from_fn(observe))
+        .with_state(controller)
+}
+
+/// Adds what all operations have in common: the token, and the body of a failure.
+fn complete(document: &mut OpenApi) {
+    document.info = Info::new("Silt", env!("CARGO_PKG_VERSION"));
+    document.info.description = Some(format!(
+        "A request that changes something is safe to repeat if it carries the same `{}` header.",
+        silt_api::IDEMPOTENCY_KEY
+    ));
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("token", bearer);
+    document.security = Some(vec![SecurityRequirement::new("token", [""; 0])]);
+
+    let body = ContentBuilder::new().schema(Some(Ref::from_schema_name("Failure"))).build();
+    let failure = ResponseBuilder::new().description("A failure").content("application/json", body);
+    let failure = failure.build();
+    for path in document.paths.paths.values_mut() {
+        let operations = [&mut path.get, &mut path.post, &mut path.patch, &mut path.delete];
+        for operation in operations.into_iter().flatten() {
+            operation.responses.responses.insert("default".into(), failure.clone().into());
+        }
+    }
+}
+
+/// Gives each request an id, which its reply and its log lines carry.
+async fn observe(request: Request, next: Next) -> Response {
+    let (began, id) = (Instant::now(), format!("{:016x}", rand::random::<u64>()));
+    let span =
+        tracing::info_span!("request", id, method = %request.method(), path = request.uri().path());
+    let mut response = next.run(request).instrument(span).await;
+    response.headers_mut().insert(REQUEST_ID, id.parse().expect("digits"));
+    METRICS.request_seconds.observe(began.elapsed().as_secs_f64());
+    response
+}
+
+/// One page of a table whose keys end in a name. `show` may leave rows out.
+async fn list<R: Row, T>(
+    rows: &Rows,
+    query: &ListQuery,
+    key: impl Fn(&str) -> Key<R>,
+    name: impl Fn(&R) -> String,
+    show: impl Fn(R) -> Option<T>,
+) -> Reply<List<T>> {
+    let limit =
+        query.limit.unwrap_or(ListQuery::LIMIT_DEFAULT).clamp(1, ListQuery::LIMIT_MAX) as usize;
+    let prefix = key(query.prefix.as_deref().unwrap_or_default());
+    let mut page = rows.page(&prefix, query.after.as_deref().map(key).as_ref(), limit + 1).await?;
+    let next = (page.len() > limit).then(|| name(&page[limit - 1]));
+    page.truncate(limit);
+    Ok(Json(List { items: page.into_iter().filter_map(show).collect(), next }))
+}

@@ -1,0 +1,105 @@
+//! `/v1/nodes`
+
+use axum::Json;
+use axum::extract::State;
+use futures::future::try_join_all;
+use serde::Deserialize;
+use silt_api::{Done, Node, NodeRole, NodeState, Nodes};
+use silt_base::{Error, NodeName, Result};
+use silt_wire::Role;
+use utoipa::IntoParams;
+use utoipa_axum::routes;
+
+use super::extract::{Operator, Path};
+use super::{Reply, Routes, Shared};
+use crate::cluster::roster::{Health, Known};
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(list_nodes))
+        .routes(routes!(drain_node))
+        .routes(routes!(resume_node))
+        .routes(routes!(remove_node))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+struct Named {
+    node: String,
+}
+
+/// Lists the nodes.
+#[utoipa::path(get, path = "/v1/nodes", tag = "nodes", responses((status = OK, body = Nodes)))]
+async fn list_nodes(State(controller): State<Shared>, _: Operator) -> Reply<Nodes> {
+    let known = Vec::from_iter(controller.nodes.roster().all().cloned());
+    let nodes = try_join_all(known.into_iter().map(|node| show(&controller, node))).await?;
+    Ok(Json(Nodes { nodes }))
+}
+
+/// Starts to move a node's work to others. It is done when the node's state is `drained`.
+#[utoipa::path(post, path = "/v1/nodes/{node}/drain", tag = "nodes", params(Named),
+    responses((status = OK, body = Node)))]
+async fn drain_node(
+    State(controller): State<Shared>,
+    _: Operator,
+    Path(named): Path<Named>,
+) -> Reply<Node> {
+    let name = named.node.parse()?;
+    crate::cluster::placement::check_can_drain(&controller.nodes.roster(), name)?;
+    set_draining(&controller, name, true).await
+}
+
+/// Lets a draining or drained node take work again.
+#[utoipa::path(post, path = "/v1/nodes/{node}/resume", tag = "nodes", params(Named),
+    responses((status = OK, body = Node)))]
+async fn resume_node(
+    State(controller): State<Shared>,
+    _: Operator,
+    Path(named): Path<Named>,
+) -> Reply<Node> {
+    set_draining(&controller, named.node.parse()?, false).await
+}
+
+/// Forgets a node that is switched off and holds nothing.
+#[utoipa::path(delete, path = "/v1/nodes/{node}", tag = "nodes", params(Named),
+    responses((status = OK, body = Done)))]
+async fn remove_node(
+    State(controller): State<Shared>,
+    _: Operator,
+    Path(named): Path<Named>,
+) -> Reply<Done> {
+    let name = named.node.parse()?;
+    let Some(node) = controller.nodes.roster().get(name).cloned() else { return Ok(Json(Done {})) };
+    if !node.is_down() || !controller.healer.is_empty(&node).await? {
+        return Err(Error::conflict(format_args!("drain {name} and switch it off first")).into());
+    }
+    controller.nodes.remove(name).await?;
+    Ok(Json(Done {}))
+}
+
+async fn set_draining(controller: &Shared, name: NodeName, is_draining: bool) -> Reply<Node> {
+    let node = controller.nodes.set_draining(name, is_draining).await?;
+    Ok(Json(show(controller, node).await?))
+}
+
+async fn show(controller: &Shared, node: Known) -> Result<Node> {
+    let state = match node.health {
+        _ if node.row.is_draining && controller.healer.is_empty(&node).await? => NodeState::Drained,
+        _ if node.row.is_draining => NodeState::Draining,
+        Health::Up => NodeState::Up,
+        Health::Unheard | Health::Starting => NodeState::Starting,
+        Health::Down | Health::Gone => NodeState::Down,
+    };
+    let role = match node.row.role {
+        Role::Acceptor => NodeRole::Acceptor,
+        Role::PageServer => NodeRole::Pageserver,
+        Role::Controller => NodeRole::Controller,
+        Role::Compute => NodeRole::Compute,
+        Role::Gateway => NodeRole::Gateway,
+    };
+    let mut load = node.status.figures;
+    load.insert("load".into(), node.status.load);
+    load.extend(node.status.capacity.map(|capacity| ("capacity".into(), capacity)));
+    let crate::rows::Node { name, zone, address, .. } = node.row;
+    Ok(Node { name, role, state, zone, address, load })
+}

@@ -1,0 +1,73 @@
+//! An operator's handles on what a branch stores.
+
+use axum::Json;
+use axum::extract::State;
+use serde::Deserialize;
+use silt_api::{AtQuery, Cleaned, Page, Uploaded};
+use silt_base::Result;
+use utoipa::IntoParams;
+use utoipa_axum::routes;
+
+use super::extract::{BranchName, OnBranch, Path, Query, TenantName};
+use super::{Reply, Routes, Shared};
+use crate::rows::Timeline;
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(get_page))
+        .routes(routes!(upload_branch))
+        .routes(routes!(clean_branch))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+struct PageKey {
+    /// Tablespace, database, relation file, fork and block, with the slashes escaped.
+    #[param(example = "1663/5/16384/main/0")]
+    key: String,
+}
+
+/// Reads one page, and says what it took to build.
+#[utoipa::path(get, path = "/v1/tenants/{tenant}/branches/{branch}/pages/{key}", tag = "storage",
+    params(TenantName, BranchName, PageKey, AtQuery), responses((status = OK, body = Page)))]
+async fn get_page(
+    State(controller): State<Shared>,
+    on: OnBranch,
+    Path(page): Path<PageKey>,
+    Query(query): Query<AtQuery>,
+) -> Reply<Page> {
+    // Raw pages bypass Postgres's own permissions.
+    on.call.caller.require_operator()?;
+    let key = silt_postgres::key::parse(&page.key)?;
+    let (_, point) = controller.branches.resolve(on.path(), query.at).await?;
+    Ok(Json(controller.auditor.page(&point, key).await?))
+}
+
+/// Has every shard upload a branch up to its head, without waiting for that to be due.
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/upload", tag = "storage",
+    params(TenantName, BranchName), responses((status = OK, body = Uploaded)))]
+async fn upload_branch(State(controller): State<Shared>, on: OnBranch) -> Reply<Uploaded> {
+    on.call.caller.require_operator()?;
+    let timeline = controller.branches.timeline(on.path()).await?;
+    Ok(Json(upload(&controller, &timeline).await?))
+}
+
+/// Uploads and cleans a branch and its ancestors, without waiting for that to be due.
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/cleanup", tag = "storage",
+    params(TenantName, BranchName), responses((status = OK, body = Cleaned)))]
+async fn clean_branch(State(controller): State<Shared>, on: OnBranch) -> Reply<Cleaned> {
+    on.call.caller.require_operator()?;
+    let timeline = controller.branches.timeline(on.path()).await?;
+    let mut own = None;
+    for timeline in controller.history.ancestry(&timeline).await?.timelines() {
+        upload(&controller, timeline).await?;
+        let kept = controller.cleaner.clean(timeline, true).await?;
+        own.get_or_insert(Cleaned { horizon: kept.horizon, points: kept.points.len() as u64 });
+    }
+    Ok(Json(own.expect("an ancestry holds the timeline itself")))
+}
+
+async fn upload(controller: &Shared, timeline: &Timeline) -> Result<Uploaded> {
+    let head = controller.history.log(timeline).head().await?;
+    Ok(Uploaded { lsn: controller.uploader.upload(timeline, head).await? })
+}

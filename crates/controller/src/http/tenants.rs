@@ -1,0 +1,115 @@
+//! `/v1/tenants`
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use silt_api::{CreateTenant, Done, List, ListQuery, Scrub, Storage, Tenant, UpdateTenant};
+use utoipa_axum::routes;
+
+use super::extract::{Body, OnTenant, Operator, Path, Query, TenantName};
+use super::{Reply, Routes, Shared, list};
+use crate::rows;
+use crate::tenants::Origin;
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(list_tenants, create_tenant))
+        .routes(routes!(get_tenant, update_tenant, delete_tenant))
+        .routes(routes!(get_storage))
+        .routes(routes!(scrub_tenant))
+        .routes(routes!(evict_tenant))
+}
+
+/// Lists tenants by name.
+#[utoipa::path(get, path = "/v1/tenants", tag = "tenants", params(ListQuery),
+    responses((status = OK, body = List<Tenant>)))]
+async fn list_tenants(
+    State(controller): State<Shared>,
+    _: Operator,
+    Query(query): Query<ListQuery>,
+) -> Reply<List<Tenant>> {
+    let name = |tenant: &rows::Tenant| tenant.facts.name.clone();
+    let unless_deleted = |tenant: rows::Tenant| (!tenant.is_being_deleted).then(|| show(tenant));
+    list(&controller.rows, &query, rows::Tenant::at, name, unless_deleted).await
+}
+
+/// Makes a tenant whose branch `main` holds an empty database.
+#[utoipa::path(post, path = "/v1/tenants", tag = "tenants", request_body = CreateTenant,
+    responses((status = OK, body = Tenant)))]
+async fn create_tenant(
+    State(controller): State<Shared>,
+    Operator(call): Operator,
+    Body(wanted): Body<CreateTenant>,
+) -> Reply<Tenant> {
+    let origin = Origin { image: controller.foundation.empty_image().await?, is_own: false };
+    Ok(Json(show(controller.tenants.create(&wanted, origin, call.request).await?)))
+}
+
+/// Shows a tenant.
+#[utoipa::path(get, path = "/v1/tenants/{tenant}", tag = "tenants", params(TenantName),
+    responses((status = OK, body = Tenant)))]
+async fn get_tenant(on: OnTenant) -> Reply<Tenant> {
+    Ok(Json(show(on.tenant)))
+}
+
+/// Changes a tenant's history window.
+#[utoipa::path(patch, path = "/v1/tenants/{tenant}", tag = "tenants", params(TenantName),
+    request_body = UpdateTenant, responses((status = OK, body = Tenant)))]
+async fn update_tenant(
+    State(controller): State<Shared>,
+    on: OnTenant,
+    Body(wanted): Body<UpdateTenant>,
+) -> Reply<Tenant> {
+    on.call.caller.require_operator()?;
+    let Some(history) = wanted.history_seconds.map(Duration::from_secs) else {
+        return Ok(Json(show(on.tenant)));
+    };
+    Ok(Json(show(controller.tenants.set_history(&on.tenant, history, on.call.request).await?)))
+}
+
+/// Deletes a tenant with all its branches. Its space returns in the background.
+#[utoipa::path(delete, path = "/v1/tenants/{tenant}", tag = "tenants", params(TenantName),
+    responses((status = OK, body = Done)))]
+async fn delete_tenant(
+    State(controller): State<Shared>,
+    Operator(call): Operator,
+    Path(named): Path<TenantName>,
+) -> Reply<Done> {
+    controller.tenants.delete(&named.tenant, call.request).await?;
+    Ok(Json(Done {}))
+}
+
+/// Adds up what a tenant keeps in object storage.
+#[utoipa::path(get, path = "/v1/tenants/{tenant}/storage", tag = "tenants", params(TenantName),
+    responses((status = OK, body = Storage)))]
+async fn get_storage(State(controller): State<Shared>, on: OnTenant) -> Reply<Storage> {
+    Ok(Json(controller.auditor.storage(&on.tenant).await?))
+}
+
+/// Checks that every object that a tenant's branches can reach exists and is intact.
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/scrub", tag = "tenants", params(TenantName),
+    responses((status = OK, body = Scrub)))]
+async fn scrub_tenant(State(controller): State<Shared>, on: OnTenant) -> Reply<Scrub> {
+    on.call.caller.require_operator()?;
+    Ok(Json(controller.auditor.scrub(&on.tenant).await?))
+}
+
+/// Drops a tenant from the memory and the caches of page servers, as if it had long been idle.
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/evict", tag = "tenants", params(TenantName),
+    responses((status = OK, body = Done)))]
+async fn evict_tenant(State(controller): State<Shared>, on: OnTenant) -> Reply<Done> {
+    on.call.caller.require_operator()?;
+    controller.shards.forget(on.tenant.facts.id, None).await?;
+    Ok(Json(Done {}))
+}
+
+pub fn show(tenant: rows::Tenant) -> Tenant {
+    Tenant {
+        name: tenant.facts.name,
+        id: tenant.facts.id,
+        shards: tenant.facts.shard_count,
+        history_seconds: tenant.history.as_secs(),
+        created_at: tenant.created_at,
+    }
+}

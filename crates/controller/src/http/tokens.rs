@@ -1,0 +1,77 @@
+//! `/v1/tokens`
+
+use axum::Json;
+use axum::extract::State;
+use serde::Deserialize;
+use silt_api::{CreateToken, Done, List, ListQuery, Token};
+use utoipa::IntoParams;
+use utoipa_axum::routes;
+
+use super::extract::{Body, Operator, Path, Query};
+use super::{Reply, Routes, Shared, list};
+use crate::rows;
+use crate::tokens::{parse_id, print_id};
+
+pub fn routes() -> Routes {
+    Routes::new().routes(routes!(list_tokens, create_token)).routes(routes!(revoke_token))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+struct Named {
+    /// The first operator's token has the id `0`.
+    id: String,
+}
+
+/// Lists the tokens that were made through this API and are not revoked.
+#[utoipa::path(get, path = "/v1/tokens", tag = "tokens", params(ListQuery),
+    responses((status = OK, body = List<Token>)))]
+async fn list_tokens(
+    State(controller): State<Shared>,
+    _: Operator,
+    Query(query): Query<ListQuery>,
+) -> Reply<List<Token>> {
+    let unless_revoked = |token: rows::Token| (!token.is_revoked).then(|| show(token));
+    list(
+        &controller.rows,
+        &query,
+        rows::Token::starting,
+        |token| print_id(token.id),
+        unless_revoked,
+    )
+    .await
+}
+
+/// Makes a token for an operator or for one tenant.
+#[utoipa::path(post, path = "/v1/tokens", tag = "tokens", request_body = CreateToken,
+    responses((status = OK, body = Token)))]
+async fn create_token(
+    State(controller): State<Shared>,
+    Operator(call): Operator,
+    Body(wanted): Body<CreateToken>,
+) -> Reply<Token> {
+    let tenant = match &wanted.tenant {
+        Some(name) => Some(controller.tenants.get(name).await?),
+        None => None,
+    };
+    let (token, secret) =
+        controller.tokens.create(tenant.as_ref(), &wanted.note, call.request).await?;
+    Ok(Json(Token { secret: Some(secret.reveal().to_owned()), ..show(token) }))
+}
+
+/// Revokes a token, on every controller at once.
+#[utoipa::path(delete, path = "/v1/tokens/{id}", tag = "tokens", params(Named),
+    responses((status = OK, body = Done)))]
+async fn revoke_token(
+    State(controller): State<Shared>,
+    Operator(call): Operator,
+    Path(named): Path<Named>,
+) -> Reply<Done> {
+    controller.tokens.revoke(parse_id(&named.id)?, call.request).await?;
+    Ok(Json(Done {}))
+}
+
+fn show(token: rows::Token) -> Token {
+    let rows::Token { id, tenant, note, created_at, .. } = token;
+    Token { id: print_id(id), tenant: tenant.map(|(_, name)| name), note, created_at, secret: None }
+}

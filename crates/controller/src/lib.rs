@@ -1,0 +1,61 @@
+//! The controller: keeps the catalog, decides where things run and how long they are kept, and
+//! serves the HTTP API.
+//!
+//! It holds no state of its own, so several can run at once and any can be killed. Every decision
+//! that an answer depends on is a catalog transaction.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `http`, `control` | requests from users, and from other nodes |
+//! | `tenants`, `branches`, `tokens` | what users create and delete |
+//! | `computes` | waking, stopping, leases |
+//! | `history` | lineages, heads, positions, pins |
+//! | `upkeep` | uploads, cleanup, reclaiming, the queue of tasks |
+//! | `cluster` | liveness, placement, shards' owners, logs' members |
+//! | `rows` | the catalog's tables |
+
+mod admission;
+mod branches;
+mod cluster;
+mod computes;
+mod control;
+mod controller;
+mod history;
+mod http;
+mod metrics;
+mod options;
+mod rows;
+mod tenants;
+mod tokens;
+mod upkeep;
+
+use std::sync::Arc;
+
+use controller::Controller;
+pub use options::Options;
+use silt_base::Result;
+use silt_wire::Node;
+
+/// Serves until the node is asked to stop.
+pub async fn run(node: Node, options: Options) -> Result<()> {
+    let rows = rows::Rows::new(options.open_catalog(node.dir()).await?);
+    let objects = silt_objects::open(node.object_store()?)?;
+    let controller = Arc::new(Controller::new(node.clone(), rows, objects, &options));
+    let (listener, address) = node.bind_public(options.http_listen)?;
+    node.update_status(|status| status.public_address = Some(address));
+    std::sync::LazyLock::force(&metrics::METRICS);
+
+    let background = async {
+        let Controller { nodes, healer, worker, .. } = &*controller;
+        tokio::join!(nodes.keep_time(), nodes.keep_in_sync(), healer.run(), worker.run());
+    };
+    let service = controller.clone();
+    let calls =
+        node.serve(move |incoming| silt_wire::protocol::control::serve(incoming, service.clone()));
+    tokio::select! {
+        stopped = calls => stopped,
+        Err(error) = controller.foundation.lay() => Err(error),
+        () = silt_wire::http::serve(node.clone(), listener, http::router(controller.clone())) => Ok(()),
+        () = background => Ok(()),
+    }
+}

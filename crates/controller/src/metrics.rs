@@ -1,0 +1,45 @@
+//! What a controller counts.
+
+use std::sync::LazyLock;
+
+use silt_base::metrics::{Counter, Gauge, Histogram, latency_histogram, register};
+
+pub struct Metrics {
+    pub catalog_reads: Counter,
+    pub catalog_conflicts: Counter,
+    pub catalog_commit_seconds: Histogram,
+    pub request_seconds: Histogram,
+    pub requests_failed: Counter,
+    pub requests_refused: Counter,
+    pub fork_seconds: Histogram,
+    pub wake_seconds: Histogram,
+    pub shards_moved: Counter,
+    pub memberships_changed: Counter,
+    pub tasks_done: Counter,
+    pub tasks_failed: Counter,
+    pub nodes_down: Gauge,
+}
+
+pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
+    let name = |name: &str| format!("controller_{name}");
+    let counter = |short, help| register(&name(short), help, Counter::default());
+    let seconds = |short, help| register(&name(short), help, latency_histogram());
+    Metrics {
+        catalog_reads: counter("catalog_reads", "Gets and ranges asked of the catalog"),
+        catalog_conflicts: counter("catalog_conflicts", "Transactions that had to run again"),
+        catalog_commit_seconds: seconds("catalog_commit_seconds", "Time to commit a transaction"),
+        request_seconds: seconds("request_seconds", "Time to answer an API request"),
+        requests_failed: counter(
+            "requests_failed",
+            "API requests that failed through no fault of theirs",
+        ),
+        requests_refused: counter("requests_refused", "Requests refused for lack of capacity"),
+        fork_seconds: seconds("fork_seconds", "Time to create a branch"),
+        wake_seconds: seconds("wake_seconds", "Time to find or start a compute"),
+        shards_moved: counter("shards_moved", "Shards given to another page server"),
+        memberships_changed: counter("memberships_changed", "Logs moved to other acceptors"),
+        tasks_done: counter("tasks_done", "Queued tasks that ran to their end"),
+        tasks_failed: counter("tasks_failed", "Queued tasks that failed and were put off"),
+        nodes_down: register(&name("nodes_down"), "Nodes that are silent", Gauge::default()),
+    }
+});

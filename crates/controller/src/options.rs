@@ -1,0 +1,68 @@
+//! A controller's settings.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use humantime::parse_duration;
+use silt_base::{Context, Result};
+use silt_catalog::{Catalog, EtcdOptions, EtcdTls};
+
+const CATALOG_FILE: &str = "catalog.redb";
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// Where to serve the HTTP API
+    #[arg(long, env = "SILT_HTTP_LISTEN", default_value = "127.0.0.1:0")]
+    pub http_listen: SocketAddr,
+    /// The client URLs of etcd [default: a catalog in this node's directory, for one controller]
+    #[arg(long, env = "SILT_ETCD", value_delimiter = ',')]
+    pub etcd: Vec<String>,
+    /// Put before every key in etcd
+    #[arg(long, env = "SILT_ETCD_NAMESPACE", default_value = "silt/")]
+    pub etcd_namespace: String,
+    /// A directory with ca.pem, client.pem and client-key.pem, for mutual TLS with etcd
+    #[arg(long, env = "SILT_ETCD_TLS_DIR")]
+    pub etcd_tls_dir: Option<PathBuf>,
+    /// The host:port to put in branches' URLs [default: that of a gateway]
+    #[arg(long, env = "SILT_GATEWAY_ADDRESS")]
+    pub gateway_address: Option<String>,
+    /// How long a node may be silent before its work goes to others
+    #[arg(long, env = "SILT_DOWN_AFTER", default_value = "3s", value_parser = parse_duration)]
+    pub down_after: Duration,
+    /// How long a node may be silent before its logs are copied elsewhere and its leases end
+    #[arg(long, env = "SILT_GONE_AFTER", default_value = "10m", value_parser = parse_duration)]
+    pub gone_after: Duration,
+    /// The shortest time between two cleanups of one timeline
+    #[arg(long, env = "SILT_CLEANUP_PERIOD", default_value = "30s", value_parser = parse_duration)]
+    pub cleanup_period: Duration,
+    /// The most requests in progress at once; one tenant may have a quarter of them
+    #[arg(long, env = "SILT_REQUESTS_MAX", default_value_t = 4096)]
+    pub requests_max: usize,
+}
+
+impl Options {
+    pub(crate) async fn open_catalog(&self, node_dir: &Path) -> Result<Catalog> {
+        if self.etcd.is_empty() {
+            return Catalog::embedded(&node_dir.join(CATALOG_FILE));
+        }
+        Catalog::etcd(EtcdOptions {
+            endpoints: self.etcd.clone(),
+            namespace: self.etcd_namespace.clone(),
+            tls: self.etcd_tls_dir.as_deref().map(read_tls).transpose()?,
+        })
+        .await
+    }
+}
+
+fn read_tls(directory: &Path) -> Result<EtcdTls> {
+    let read = |name| {
+        let path = directory.join(name);
+        std::fs::read(&path).context(format_args!("read {}", path.display()))
+    };
+    Ok(EtcdTls {
+        authority: read("ca.pem")?,
+        certificate: read("client.pem")?,
+        key: read("client-key.pem")?,
+    })
+}

@@ -1,0 +1,68 @@
+//! Branches: the names that point at timelines.
+
+use serde::{Deserialize, Serialize};
+use silt_api::Timestamp;
+use silt_base::{Lsn, TenantId, TimelineId};
+
+use super::{Key, Row, TimelineRef};
+
+/// Tells a branch from an earlier one of the same name. Its passwords derive from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BranchId(pub u128);
+
+impl BranchId {
+    pub fn generate() -> Self {
+        Self(rand::random())
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Branch {
+    pub tenant: TenantId,
+    pub name: String,
+    pub id: BranchId,
+    pub timeline: TimelineId,
+    pub parent: Option<(BranchId, String)>,
+    pub forked_at: Lsn,
+    pub created_at: Timestamp,
+    pub expires_at: Option<Timestamp>,
+    /// While set, the timeline may be sealed at any moment, and nothing may start on it.
+    pub change: Option<Change>,
+}
+
+/// A decision to take the name from its timeline. It is recorded before the log is sealed, so
+/// that a crash cannot leave a sealed log under a name for good. Anyone may finish it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    Delete,
+    /// Point at `timeline`, which exists already. The old state goes to `keep_as` if that is given.
+    Replace {
+        timeline: TimelineId,
+        forked_at: Lsn,
+        keep_as: Option<String>,
+    },
+    /// This row only reserves the `keep_as` of the branch named.
+    ReservedBy(String),
+}
+
+impl Branch {
+    pub fn at(tenant: TenantId, name: &str) -> Key<Self> {
+        Key::new(format_args!("{tenant}/{name}"))
+    }
+
+    pub fn of(tenant: TenantId) -> Key<Self> {
+        Self::at(tenant, "")
+    }
+
+    pub fn timeline_ref(&self) -> TimelineRef {
+        TimelineRef { tenant: self.tenant, id: self.timeline }
+    }
+}
+
+impl Row for Branch {
+    const TABLE: &str = "branch";
+
+    fn key(&self) -> Key<Self> {
+        Self::at(self.tenant, &self.name)
+    }
+}

@@ -1,0 +1,85 @@
+//! Computes. A compute's row is its lease.
+
+use serde::{Deserialize, Serialize};
+use silt_api::Timestamp;
+use silt_base::{ComputeId, Lsn, NodeName, TimelineId};
+
+use super::{Key, Pin, Row, TimelineRef};
+
+/// A compute that may be running. While a writer's row exists, the timeline's horizon rises only
+/// to a floor that its host has reported. A read-only compute holds a [`Pin`] instead.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Compute {
+    pub id: ComputeId,
+    pub host: NodeName,
+    /// The run of the host's process that it was given to. It does not outlive that.
+    pub host_boot: u128,
+    /// The timeline of the branch that it was started for.
+    pub timeline: TimelineRef,
+    /// What it shows if it is read-only. This may lie in an ancestor.
+    pub pin: Option<Pin>,
+    pub created_at: Timestamp,
+}
+
+impl Compute {
+    pub fn at(host: NodeName, id: ComputeId) -> Key<Self> {
+        Key::new(format_args!("{host}/{id}"))
+    }
+
+    pub fn on(host: NodeName) -> Key<Self> {
+        Key::new(format_args!("{host}/"))
+    }
+
+    pub fn read_only_at(&self) -> Option<Lsn> {
+        self.pin.map(|pin| pin.position)
+    }
+}
+
+impl Row for Compute {
+    const TABLE: &str = "compute";
+
+    fn key(&self) -> Key<Self> {
+        Self::at(self.host, self.id)
+    }
+}
+
+/// The computes that write a timeline, or that show one position of it. All who wake it race for
+/// this one row, so only one compute starts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Slot {
+    pub timeline: TimelineId,
+    pub read_only_at: Option<Lsn>,
+    /// The one that takes connections.
+    pub current: Option<Compute>,
+    /// Writers that were taken over, and have not been seen to end.
+    pub deposed: Vec<Compute>,
+}
+
+impl Slot {
+    pub fn empty(timeline: TimelineId, read_only_at: Option<Lsn>) -> Self {
+        Self { timeline, read_only_at, current: None, deposed: Vec::new() }
+    }
+
+    pub fn at(timeline: TimelineId, read_only_at: Option<Lsn>) -> Key<Self> {
+        match read_only_at {
+            Some(position) => Key::new(format_args!("{timeline}/{:016x}", position.0)),
+            None => Key::new(format_args!("{timeline}/writer")),
+        }
+    }
+
+    pub fn of(timeline: TimelineId) -> Key<Self> {
+        Key::new(format_args!("{timeline}/"))
+    }
+
+    pub fn computes(&self) -> impl Iterator<Item = &Compute> {
+        self.current.iter().chain(&self.deposed)
+    }
+}
+
+impl Row for Slot {
+    const TABLE: &str = "slot";
+
+    fn key(&self) -> Key<Self> {
+        Self::at(self.timeline, self.read_only_at)
+    }
+}

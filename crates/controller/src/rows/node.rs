@@ -1,0 +1,91 @@
+//! Nodes. Whether one is alive is not stored: each controller hears that for itself.
+
+use serde::{Deserialize, Serialize};
+use silt_api::Timestamp;
+use silt_base::{Incarnation, Member, NodeName};
+use silt_wire::Role;
+use silt_wire::protocol::control::{DiskMark, Heartbeat};
+
+use super::{Key, Row};
+
+/// Written when a node starts, and when an operator drains it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Node {
+    pub name: NodeName,
+    pub role: Role,
+    pub address: String,
+    pub public_address: Option<String>,
+    pub zone: Option<String>,
+    /// The last disk with which an acceptor was ready to vote.
+    pub incarnation: Option<Incarnation>,
+    pub boot: u128,
+    pub booted_at: Timestamp,
+    pub is_draining: bool,
+}
+
+impl Node {
+    pub fn at(name: NodeName) -> Key<Self> {
+        Key::new(name)
+    }
+
+    /// The row after `heartbeat`, given the row before.
+    pub fn heard(before: Option<&Self>, heartbeat: &Heartbeat, now: Timestamp) -> Self {
+        let said = Self {
+            name: heartbeat.name,
+            role: heartbeat.role,
+            address: heartbeat.address.clone(),
+            public_address: heartbeat.status.public_address.clone(),
+            zone: heartbeat.zone.clone(),
+            incarnation: heartbeat.status.incarnation,
+            boot: heartbeat.boot,
+            booted_at: now,
+            is_draining: false,
+        };
+        said.over(before)
+    }
+
+    /// This row, with what a node does not say of itself taken from `before`.
+    pub fn over(self, before: Option<&Self>) -> Self {
+        let Some(before) = before else { return self };
+        Self {
+            public_address: self.public_address.or_else(|| before.public_address.clone()),
+            incarnation: self.incarnation.or(before.incarnation),
+            booted_at: if self.boot == before.boot { before.booted_at } else { self.booted_at },
+            is_draining: before.is_draining,
+            ..self
+        }
+    }
+
+    pub fn member(&self) -> Option<Member> {
+        Some(Member { node: self.name, incarnation: self.incarnation? })
+    }
+}
+
+impl Row for Node {
+    const TABLE: &str = "node";
+
+    fn key(&self) -> Key<Self> {
+        Self::at(self.name)
+    }
+}
+
+/// The furthest that an acceptor's disk is known to have come, which exposes an old copy of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Mark {
+    pub member: Member,
+    pub mark: DiskMark,
+}
+
+impl Mark {
+    pub fn at(member: Member) -> Key<Self> {
+        Key::new(format_args!("{}/{}", member.node, member.incarnation))
+    }
+}
+
+impl Row for Mark {
+    const TABLE: &str = "mark";
+
+    fn key(&self) -> Key<Self> {
+        Self::at(self.member)
+    }
+}

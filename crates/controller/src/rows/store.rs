@@ -1,0 +1,124 @@
+//! Typed reads, scans and transactions.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use silt_base::{Error, Result};
+use silt_catalog::Catalog;
+
+use super::{Key, Row, decode, encode};
+use crate::metrics::METRICS;
+
+const SCAN_PAGE: usize = 1000;
+/// How long a transaction is tried again while others change what it reads.
+const CONTENTION_PATIENCE: Duration = Duration::from_secs(10);
+const ATTEMPTS_WITHOUT_PAUSE: u32 = 3;
+const PAUSE_MAX: Duration = Duration::from_millis(20);
+
+/// The catalog, seen as rows.
+#[derive(Clone)]
+pub struct Rows(Catalog);
+
+impl Rows {
+    pub fn new(catalog: Catalog) -> Self {
+        Self(catalog)
+    }
+
+    pub async fn get<R: Row>(&self, key: &Key<R>) -> Result<Option<R>> {
+        METRICS.catalog_reads.inc();
+        self.0.get(&key.0).await?.map(|entry| decode(&entry.value)).transpose()
+    }
+
+    /// Up to `limit` rows under `prefix` whose keys follow `after`, as of one moment.
+    pub async fn page<R: Row>(
+        &self,
+        prefix: &Key<R>,
+        after: Option<&Key<R>>,
+        limit: usize,
+    ) -> Result<Vec<R>> {
+        METRICS.catalog_reads.inc();
+        let entries = self.0.range(&prefix.0, after.map_or("", |key| &key.0), limit).await?;
+        entries.iter().map(|entry| decode(&entry.value)).collect()
+    }
+
+    pub async fn first<R: Row>(&self, prefix: &Key<R>) -> Result<Option<R>> {
+        Ok(self.page(prefix, None, 1).await?.pop())
+    }
+
+    /// Every row under `prefix` that is there throughout the scan, a page at a time.
+    pub fn scan<R: Row + 'static>(&self, prefix: Key<R>) -> BoxStream<'static, Result<R>> {
+        let start = Some((self.clone(), prefix, None));
+        let pages = stream::try_unfold(start, |state| async move {
+            let Some((rows, prefix, after)) = state else { return Ok::<_, Error>(None) };
+            let page = rows.page(&prefix, after.as_ref(), SCAN_PAGE).await?;
+            let next = page.get(SCAN_PAGE - 1).map(|last| (rows, prefix, Some(last.key())));
+            Ok(Some((stream::iter(page).map(Ok), next)))
+        });
+        pages.try_flatten().boxed()
+    }
+
+    /// The whole of a scan that is known to be short.
+    pub async fn all<R: Row + 'static>(&self, prefix: Key<R>) -> Result<Vec<R>> {
+        self.scan(prefix).try_collect().await
+    }
+
+    /// Runs `body` until its writes commit with all that it read unchanged.
+    ///
+    /// A failure counts only if it was reached from current rows. So `body` may do what changes
+    /// one of them, and then fail, to be run again.
+    pub async fn transact<T, F>(&self, body: impl Fn(Transaction) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let began = Instant::now();
+        let mut attempts = 0;
+        while began.elapsed() < CONTENTION_PATIENCE {
+            let transaction = Arc::new(self.0.begin());
+            match body(Transaction(transaction.clone())).await {
+                Ok(value) if !transaction.has_writes() => return Ok(value),
+                Ok(value) if commit(&transaction).await? => return Ok(value),
+                Err(error) if transaction.is_current().await? => return Err(error),
+                Ok(_) | Err(_) => attempts += 1,
+            }
+            METRICS.catalog_conflicts.inc();
+            if attempts > ATTEMPTS_WITHOUT_PAUSE {
+                tokio::time::sleep(PAUSE_MAX.mul_f64(rand::random())).await;
+            }
+        }
+        Err(Error::busy("too many requests are changing the same thing; retry later"))
+    }
+
+    /// Commits writes that depend on no read.
+    pub async fn write(&self, writes: impl FnOnce(&Transaction)) -> Result<()> {
+        let transaction = Transaction(Arc::new(self.0.begin()));
+        writes(&transaction);
+        commit(&transaction.0).await.map(drop)
+    }
+}
+
+async fn commit(transaction: &silt_catalog::Transaction) -> Result<bool> {
+    let began = Instant::now();
+    let outcome = transaction.commit().await;
+    METRICS.catalog_commit_seconds.observe(began.elapsed().as_secs_f64());
+    outcome
+}
+
+/// One attempt of [`Rows::transact`]. It commits only if every row it got is unchanged.
+pub struct Transaction(Arc<silt_catalog::Transaction>);
+
+impl Transaction {
+    pub async fn get<R: Row>(&self, key: &Key<R>) -> Result<Option<R>> {
+        METRICS.catalog_reads.inc();
+        self.0.get(&key.0).await?.map(|value| decode(&value)).transpose()
+    }
+
+    pub fn put(&self, row: &impl Row) {
+        self.0.put(row.key().0, encode(row));
+    }
+
+    pub fn delete<R>(&self, key: Key<R>) {
+        self.0.delete(key.0);
+    }
+}

@@ -1,0 +1,131 @@
+//! The queue of work that must happen whoever crashes.
+//!
+//! A task is put in the transaction that makes it necessary, and deleted after it has run. Every
+//! task is safe to run twice, and on two controllers at once.
+
+use std::fmt;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use silt_api::Timestamp;
+use silt_base::{TenantId, checksum};
+
+use super::{Key, Row, Tenant, TenantFacts, TimelineRef};
+
+const BACKSTOP_DELAY: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Work {
+    /// Deletes a branch if its time to live has run out.
+    Expire { tenant: TenantId, branch: String },
+    /// Finishes a branch's deletion, reset or restore, should its request not have.
+    FinishChange { tenant: TenantId, branch: String },
+    /// Deletes a tenant's branches and then its name, should its request not have.
+    FinishTenantDeletion(TenantFacts),
+    /// Removes what is left of a deleted tenant, once its timelines are gone.
+    ReclaimTenant(Tenant),
+    /// Removes a timeline that is ended and has no pins. Queues a cleanup of any other.
+    Reclaim(TimelineRef),
+    /// Removes what a page server uploaded after the timeline was reclaimed.
+    Sweep(TimelineRef),
+    /// Ends a joint membership, should the healer that began it not have.
+    FinishMove(TimelineRef),
+    /// Raises a timeline's horizon and drops what nobody can read.
+    Clean(TimelineRef),
+    /// Queues a cleanup of each of a tenant's timelines, after its window has changed.
+    CleanTenant(TenantId),
+}
+
+/// Keeps work that takes minutes from holding up work that takes milliseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    Quick,
+    Slow,
+}
+
+impl Work {
+    fn lane(&self) -> Lane {
+        match self {
+            Self::Clean(_) | Self::CleanTenant(_) | Self::FinishMove(_) => Lane::Slow,
+            _ => Lane::Quick,
+        }
+    }
+
+    pub fn at(self, due: Timestamp) -> Task {
+        Task { due, work: self, failures: 0 }
+    }
+
+    pub fn now(self) -> Task {
+        self.at(Timestamp::now())
+    }
+
+    /// For work that the caller is about to do itself.
+    pub fn backstop(self) -> Task {
+        self.at(Timestamp::now() + BACKSTOP_DELAY)
+    }
+
+    /// Due within one `period`, at a time that all requests for this work until then agree on, so
+    /// that they make one row. Different work gets different times.
+    pub fn within(self, period: Duration, now: Timestamp) -> Task {
+        let period = (period.as_micros() as u64).max(1);
+        let spread = u128::from(checksum(self.to_string().as_bytes()));
+        let phase = ((spread * u128::from(period)) >> u32::BITS) as u64;
+        self.at(Timestamp(now.0 + period - (now.0 + phase) % period))
+    }
+}
+
+/// Two that print alike are the same work.
+impl fmt::Display for Work {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Expire { tenant, branch } => write!(formatter, "expire/{tenant}/{branch}"),
+            Self::FinishChange { tenant, branch } => write!(formatter, "change/{tenant}/{branch}"),
+            Self::FinishTenantDeletion(facts) => write!(formatter, "delete-tenant/{}", facts.id),
+            Self::ReclaimTenant(tenant) => write!(formatter, "reclaim-tenant/{}", tenant.facts.id),
+            Self::Reclaim(timeline) => write!(formatter, "reclaim/{timeline}"),
+            Self::Sweep(timeline) => write!(formatter, "sweep/{timeline}"),
+            Self::FinishMove(timeline) => write!(formatter, "move/{timeline}"),
+            Self::Clean(timeline) => write!(formatter, "clean/{timeline}"),
+            Self::CleanTenant(tenant) => write!(formatter, "clean-tenant/{tenant}"),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Task {
+    pub due: Timestamp,
+    pub work: Work,
+    pub failures: u32,
+}
+
+impl Task {
+    /// A lane's tasks, the earliest first.
+    pub fn in_lane(lane: Lane) -> Key<Self> {
+        Key::new(format_args!("{}/", lane as u8))
+    }
+}
+
+impl Row for Task {
+    const TABLE: &str = "task";
+
+    fn key(&self) -> Key<Self> {
+        Key::new(format_args!("{}/{:016x}/{}", self.work.lane() as u8, self.due.0, self.work))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn requests_for_the_same_work_share_a_time_that_is_still_to_come() {
+        let period = Duration::from_secs(60);
+        let due = |tenant, now| Work::CleanTenant(TenantId(tenant)).within(period, now).due;
+        let now = Timestamp(1_000_000_000);
+        let first = due(1, now);
+        assert!(now < first && first <= now + period);
+        assert_eq!(due(1, Timestamp(first.0 - 1)), first);
+        assert_eq!(due(1, first), first + period);
+        assert_ne!(due(2, now), first);
+    }
+}

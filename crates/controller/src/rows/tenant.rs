@@ -1,0 +1,117 @@
+//! Tenants, the owners of their shards, and the one row about the whole cluster.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use silt_api::Timestamp;
+use silt_base::{Generation, ImageId, Lsn, NodeName, TenantId};
+
+use super::{Key, Row};
+
+/// A finished image in object storage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Image {
+    pub id: ImageId,
+    pub position: Lsn,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Cluster {
+    /// Also kept in object storage, so that a new catalog is never used with old data.
+    pub id: u128,
+    /// What new tenants fork from.
+    pub empty_image: Option<Image>,
+}
+
+impl Row for Cluster {
+    const TABLE: &str = "cluster";
+
+    fn key(&self) -> Key<Self> {
+        Key::all()
+    }
+}
+
+/// What never changes about a tenant. Each of its timelines holds a copy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TenantFacts {
+    pub id: TenantId,
+    pub name: String,
+    pub shard_count: u8,
+    pub image: ImageId,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Tenant {
+    pub facts: TenantFacts,
+    /// Whether its image is its own import, to be deleted with it.
+    pub owns_image: bool,
+    pub history: Duration,
+    pub created_at: Timestamp,
+    /// Once set, no branch is made or woken. The row goes after the last branch.
+    pub is_being_deleted: bool,
+}
+
+impl Tenant {
+    pub fn at(name: &str) -> Key<Self> {
+        Key::new(name)
+    }
+}
+
+impl Row for Tenant {
+    const TABLE: &str = "tenant";
+
+    fn key(&self) -> Key<Self> {
+        Self::at(&self.facts.name)
+    }
+}
+
+/// The page server that may upload and delete one shard's objects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner {
+    pub node: NodeName,
+    /// Rises with every move and every claim, so no two processes ever hold the same.
+    pub generation: Generation,
+    pub since: Timestamp,
+}
+
+/// The owner of each of a tenant's shards, by number. It outlives the tenant's last timeline.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Owners {
+    pub tenant: TenantId,
+    pub shards: Vec<Owner>,
+}
+
+impl Owners {
+    pub fn at(tenant: TenantId) -> Key<Self> {
+        Key::new(tenant)
+    }
+}
+
+impl Row for Owners {
+    const TABLE: &str = "owners";
+
+    fn key(&self) -> Key<Self> {
+        Self::at(self.tenant)
+    }
+}
+
+/// Indexes [`Owners`] by page server.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Owned {
+    pub node: NodeName,
+    pub tenant: TenantId,
+}
+
+impl Owned {
+    pub fn by(node: NodeName) -> Key<Self> {
+        Key::new(format_args!("{node}/"))
+    }
+}
+
+impl Row for Owned {
+    const TABLE: &str = "owned";
+
+    fn key(&self) -> Key<Self> {
+        Key::new(format_args!("{}/{}", self.node, self.tenant))
+    }
+}

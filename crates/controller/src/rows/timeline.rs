@@ -1,0 +1,179 @@
+//! Timelines, and what keeps their history: horizons, pins and confirmed uploads.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use silt_base::{Lsn, Member, Membership, NodeName, TenantId, TimelineId, TimelineSpec};
+
+use super::{Key, Row, TenantFacts};
+
+/// Enough to find a timeline's row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TimelineRef {
+    pub tenant: TenantId,
+    pub id: TimelineId,
+}
+
+impl fmt::Display for TimelineRef {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}/{}", self.tenant, self.id)
+    }
+}
+
+/// The row exists for as long as anyone can read the timeline. Its log may go once the row has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Timeline {
+    pub tenant: TenantFacts,
+    pub id: TimelineId,
+    /// It holds a [`Pin`] on this parent at `start`. With none, it forks from the tenant's image.
+    pub parent: Option<TimelineId>,
+    pub start: Lsn,
+    /// Set before its first writer starts, and never unset.
+    pub membership: Option<Membership>,
+    /// Every position from here on is kept. It only rises, and is a record's end or [`Lsn::MAX`].
+    pub horizon: Lsn,
+    /// It has lost its name and its log is sealed, so it lives only while it is pinned.
+    pub is_ended: bool,
+}
+
+impl Timeline {
+    pub fn new(tenant: TenantFacts, parent: Option<TimelineId>, start: Lsn) -> Self {
+        let id = TimelineId::generate();
+        Self { tenant, id, parent, start, membership: None, horizon: start, is_ended: false }
+    }
+
+    pub fn at(timeline: TimelineRef) -> Key<Self> {
+        Key::new(timeline)
+    }
+
+    pub fn of(tenant: TenantId) -> Key<Self> {
+        Key::new(format_args!("{tenant}/"))
+    }
+
+    pub fn reference(&self) -> TimelineRef {
+        TimelineRef { tenant: self.tenant.id, id: self.id }
+    }
+
+    pub fn parent_ref(&self) -> Option<TimelineRef> {
+        self.parent.map(|id| TimelineRef { tenant: self.tenant.id, id })
+    }
+
+    pub fn spec(&self) -> TimelineSpec {
+        TimelineSpec { id: self.id, start: self.start, membership: self.membership.clone() }
+    }
+
+    /// The pin by which it holds its parent.
+    pub fn pin(&self) -> Option<Pin> {
+        self.parent.map(|timeline| Pin { timeline, position: self.start, holder: self.id.0 })
+    }
+
+    /// Its rows in the index by acceptor.
+    pub fn seats(&self) -> impl Iterator<Item = Seat> {
+        let members = self.membership.iter().flat_map(Membership::everyone);
+        members.map(|member| Seat { member, timeline: self.reference() })
+    }
+}
+
+impl Row for Timeline {
+    const TABLE: &str = "timeline";
+
+    fn key(&self) -> Key<Self> {
+        Self::at(self.reference())
+    }
+}
+
+/// Keeps one position of a timeline, for a child or for a read-only compute.
+///
+/// A pin is added only at or above the horizon, or beside another pin at the same position. So a
+/// position below the horizon that has no pin will never have one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pin {
+    pub timeline: TimelineId,
+    pub position: Lsn,
+    /// The id of the child or of the compute.
+    pub holder: u128,
+}
+
+impl Pin {
+    pub fn on(timeline: TimelineId) -> Key<Self> {
+        Key::new(format_args!("{timeline}/"))
+    }
+
+    pub fn on_position(timeline: TimelineId, position: Lsn) -> Key<Self> {
+        Key::new(format_args!("{timeline}/{:016x}/", position.0))
+    }
+}
+
+impl Row for Pin {
+    const TABLE: &str = "pin";
+
+    fn key(&self) -> Key<Self> {
+        Key::new(format_args!("{}/{:016x}/{:032x}", self.timeline, self.position.0, self.holder))
+    }
+}
+
+/// What a timeline has in object storage. Apart from [`Timeline`], so that uploads do not
+/// conflict with forks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Uploads {
+    pub timeline: TimelineId,
+    /// For each shard, the furthest upload that was confirmed. Each only rises.
+    pub shards: Vec<Lsn>,
+    /// The horizon and the number of points of the last retention that every shard applied. Points
+    /// only ever go while the horizon stays, so these two tell whether the retention has changed.
+    pub cleaned: Option<(Lsn, usize)>,
+}
+
+impl Uploads {
+    pub fn at(timeline: TimelineId) -> Key<Self> {
+        Key::new(timeline)
+    }
+
+    pub fn none(timeline: &Timeline) -> Self {
+        let shards = vec![timeline.start; timeline.tenant.shard_count.into()];
+        Self { timeline: timeline.id, shards, cleaned: None }
+    }
+
+    /// The position before which no shard needs the log.
+    pub fn everywhere(&self) -> Lsn {
+        self.shards.iter().copied().min().unwrap_or_default()
+    }
+}
+
+impl Row for Uploads {
+    const TABLE: &str = "uploads";
+
+    fn key(&self) -> Key<Self> {
+        Self::at(self.timeline)
+    }
+}
+
+/// Indexes timelines by the members of their log, old and new.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Seat {
+    pub member: Member,
+    pub timeline: TimelineRef,
+}
+
+impl Seat {
+    pub fn on(node: NodeName) -> Key<Self> {
+        Key::new(format_args!("{node}/"))
+    }
+
+    pub fn of(member: Member) -> Key<Self> {
+        Key::new(format_args!("{}/{}/", member.node, member.incarnation))
+    }
+
+    /// Sorts after every seat of `member`.
+    pub fn past(member: Member) -> Key<Self> {
+        Key::new(format_args!("{}/{}/~", member.node, member.incarnation))
+    }
+}
+
+impl Row for Seat {
+    const TABLE: &str = "seat";
+
+    fn key(&self) -> Key<Self> {
+        Key::new(format_args!("{}/{}/{}", self.member.node, self.member.incarnation, self.timeline))
+    }
+}

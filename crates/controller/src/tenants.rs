@@ -1,0 +1,160 @@
+//! Tenants: each a fork of an image, with one branch to begin with.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use silt_api::{CreateTenant, FIRST_BRANCH, Timestamp, check_tenant_name};
+use silt_base::{Error, Result, TenantId};
+
+use crate::branches::{Branches, new_branch};
+use crate::cluster::{Shards, set_owners};
+use crate::rows::{
+    Branch, Image, Receipt, RequestId, Row, Rows, Tenant, TenantFacts, Timeline, Transaction, Work,
+};
+
+const HISTORY_DEFAULT: Duration = Duration::from_secs(7 * 24 * 3600);
+const SHARDS_MAX: u8 = 64;
+const DELETIONS_AT_ONCE: usize = 64;
+
+/// What a tenant's first timeline forks from.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    pub image: Image,
+    /// Whether the image was made for this tenant alone, and goes with it.
+    pub is_own: bool,
+}
+
+pub struct Tenants {
+    pub rows: Rows,
+    pub shards: Arc<Shards>,
+    pub branches: Arc<Branches>,
+}
+
+impl Tenants {
+    pub async fn get(&self, name: &str) -> Result<Tenant> {
+        let tenant = self.rows.get(&Tenant::at(name)).await?;
+        tenant.filter(|tenant| !tenant.is_being_deleted).ok_or_else(|| not_found(name))
+    }
+
+    pub async fn create(
+        &self,
+        wanted: &CreateTenant,
+        origin: Origin,
+        request: RequestId,
+    ) -> Result<Tenant> {
+        let tenant = &new_tenant(wanted, origin)?;
+        let create = self.rows.transact(|transaction| async move {
+            let (receipt, key) = (Receipt::at(request), tenant.key());
+            match tokio::try_join!(transaction.get(&receipt), transaction.get(&key))? {
+                (Some(_), made) => return made.ok_or_else(|| not_found(&wanted.name)),
+                (None, Some(other)) => return Err(taken(&other)),
+                (None, None) => {}
+            }
+            let owners = self.shards.place(tenant.facts.id, tenant.facts.shard_count)?;
+            let timeline = Timeline::new(tenant.facts.clone(), None, origin.image.position);
+            set_owners(&transaction, None, Some(&owners));
+            transaction.put(&new_branch(FIRST_BRANCH, &timeline, tenant.created_at));
+            transaction.put(&timeline);
+            transaction.put(tenant);
+            transaction.put(&Receipt::new(request));
+            Ok(tenant.clone())
+        });
+        create.await
+    }
+
+    pub async fn set_history(
+        &self,
+        tenant: &Tenant,
+        history: Duration,
+        request: RequestId,
+    ) -> Result<Tenant> {
+        let update = self.rows.transact(|transaction| async move {
+            let mut tenant = check_alive(&transaction, tenant).await?;
+            if transaction.get(&Receipt::at(request)).await?.is_none() {
+                if history < tenant.history {
+                    transaction.put(&Work::CleanTenant(tenant.facts.id).now());
+                }
+                tenant.history = history;
+                transaction.put(&tenant);
+                transaction.put(&Receipt::new(request));
+            }
+            Ok(tenant)
+        });
+        update.await
+    }
+
+    pub async fn delete(&self, name: &str, request: RequestId) -> Result<()> {
+        let begin = self.rows.transact(|transaction| async move {
+            let tenant = transaction.get(&Tenant::at(name)).await?;
+            if transaction.get(&Receipt::at(request)).await?.is_some() {
+                return Ok(tenant.filter(|tenant| tenant.is_being_deleted));
+            }
+            let tenant =
+                Tenant { is_being_deleted: true, ..tenant.ok_or_else(|| not_found(name))? };
+            transaction.put(&tenant);
+            transaction.put(&Work::FinishTenantDeletion(tenant.facts.clone()).backstop());
+            transaction.put(&Receipt::new(request));
+            Ok(Some(tenant))
+        });
+        match begin.await? {
+            Some(tenant) => self.finish_deletion(&tenant.facts).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Deletes every branch, which fences its writer, and only then frees the tenant's name.
+    pub async fn finish_deletion(&self, facts: &TenantFacts) -> Result<()> {
+        let delete = |branch: Branch| async move {
+            self.branches.delete_if(branch.tenant, &branch.name, |_| true).await
+        };
+        self.rows
+            .scan(Branch::of(facts.id))
+            .try_for_each_concurrent(DELETIONS_AT_ONCE, delete)
+            .await?;
+        let finish = self.rows.transact(|transaction| async move {
+            let tenant = transaction.get(&Tenant::at(&facts.name)).await?;
+            if let Some(tenant) = tenant.filter(|tenant| tenant.facts.id == facts.id) {
+                transaction.delete(tenant.key());
+                transaction.put(&Work::ReclaimTenant(tenant).now());
+            }
+            Ok(())
+        });
+        finish.await
+    }
+}
+
+/// The tenant's row as it is now. `transaction` then commits only if deletion has not begun.
+pub async fn check_alive(transaction: &Transaction, tenant: &Tenant) -> Result<Tenant> {
+    let now = transaction.get(&tenant.key()).await?;
+    now.filter(|now| now.facts.id == tenant.facts.id && !now.is_being_deleted)
+        .ok_or_else(|| not_found(&tenant.facts.name))
+}
+
+fn new_tenant(wanted: &CreateTenant, origin: Origin) -> Result<Tenant> {
+    check_tenant_name(&wanted.name)?;
+    let shard_count = wanted.shards.unwrap_or(1);
+    if !(1..=SHARDS_MAX).contains(&shard_count) {
+        return Err(Error::invalid(format_args!("a tenant has 1 to {SHARDS_MAX} shards")));
+    }
+    let (id, name) = (TenantId::generate(), wanted.name.clone());
+    Ok(Tenant {
+        facts: TenantFacts { id, name, shard_count, image: origin.image.id },
+        owns_image: origin.is_own,
+        history: wanted.history_seconds.map_or(HISTORY_DEFAULT, Duration::from_secs),
+        created_at: Timestamp::now(),
+        is_being_deleted: false,
+    })
+}
+
+fn taken(tenant: &Tenant) -> Error {
+    let name = &tenant.facts.name;
+    match tenant.is_being_deleted {
+        true => Error::busy(format_args!("the tenant {name} is still being deleted")),
+        false => Error::conflict(format_args!("there is already a tenant {name}")),
+    }
+}
+
+fn not_found(name: &str) -> Error {
+    Error::not_found(format_args!("there is no tenant {name}"))
+}

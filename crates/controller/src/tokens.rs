@@ -1,0 +1,110 @@
+//! The API's bearer tokens: signed, so that they cannot be forged, and listed in the catalog, so
+//! that they can be revoked.
+
+use silt_api::Timestamp;
+use silt_base::{Error, Result, TenantId};
+use silt_wire::{Principal, Secrets};
+
+use crate::rows::{Receipt, RequestId, Row, Rows, Tenant, Token};
+
+const NOTE_LENGTH_MAX: usize = 200;
+
+/// Who sent an API request.
+#[derive(Clone, Copy, Debug)]
+pub struct Caller {
+    pub token: u128,
+    /// The one tenant that the caller reaches. An operator has none, and reaches all.
+    pub tenant: Option<TenantId>,
+}
+
+impl Caller {
+    pub fn require_operator(self) -> Result<()> {
+        match self.tenant {
+            None => Ok(()),
+            Some(_) => Err(Error::denied("this needs an operator's token")),
+        }
+    }
+}
+
+pub struct Tokens {
+    pub rows: Rows,
+    pub secrets: Secrets,
+}
+
+impl Tokens {
+    pub async fn authenticate(&self, principal: Principal) -> Result<Caller> {
+        let Principal::Api { id, tenant } = principal else {
+            return Err(Error::denied("the token is not one for the API"));
+        };
+        match self.rows.get(&Token::at(id)).await?.map_or(id != Token::FIRST, |row| row.is_revoked)
+        {
+            true => Err(Error::denied("the token was revoked")),
+            false => Ok(Caller { token: id, tenant }),
+        }
+    }
+
+    /// Returns the token with its secret. A repeat of the request makes the same token.
+    pub async fn create(
+        &self,
+        tenant: Option<&Tenant>,
+        note: &str,
+        request: RequestId,
+    ) -> Result<(Token, silt_wire::Token)> {
+        if note.chars().count() > NOTE_LENGTH_MAX {
+            return Err(Error::invalid(format_args!(
+                "a note has at most {NOTE_LENGTH_MAX} letters"
+            )));
+        }
+        let create = self.rows.transact(|transaction| async move {
+            if let Some(receipt) = transaction.get(&Receipt::at(request)).await? {
+                let id = parse_id(&receipt.made.unwrap_or_default())?;
+                return transaction.get(&Token::at(id)).await?.ok_or_else(|| not_found(id));
+            }
+            let token = Token {
+                id: rand::random(),
+                tenant: tenant.map(|tenant| (tenant.facts.id, tenant.facts.name.clone())),
+                note: note.to_owned(),
+                created_at: Timestamp::now(),
+                is_revoked: false,
+            };
+            transaction.put(&token);
+            transaction.put(&Receipt { made: Some(print_id(token.id)), ..Receipt::new(request) });
+            Ok(token)
+        });
+        let token = create.await?;
+        let tenant = token.tenant.as_ref().map(|(id, _)| *id);
+        let secret = self.secrets.sign(&Principal::Api { id: token.id, tenant })?;
+        Ok((token, secret))
+    }
+
+    pub async fn revoke(&self, id: u128, request: RequestId) -> Result<()> {
+        let revoke = self.rows.transact(|transaction| async move {
+            if transaction.get(&Receipt::at(request)).await?.is_some() {
+                return Ok(());
+            }
+            if id == Token::FIRST {
+                let (note, created_at) = (String::new(), Timestamp::now());
+                transaction.put(&Token { id, tenant: None, note, created_at, is_revoked: true });
+            } else {
+                let token = transaction.get(&Token::at(id)).await?.ok_or_else(|| not_found(id))?;
+                transaction.delete(token.key());
+            }
+            transaction.put(&Receipt::new(request));
+            Ok(())
+        });
+        revoke.await
+    }
+}
+
+pub fn print_id(id: u128) -> String {
+    format!("{id:032x}")
+}
+
+pub fn parse_id(text: &str) -> Result<u128> {
+    u128::from_str_radix(text, 16)
+        .map_err(|_| Error::invalid(format_args!("{text:?} is not the id of a token")))
+}
+
+fn not_found(id: u128) -> Error {
+    Error::not_found(format_args!("there is no token {}", print_id(id)))
+}

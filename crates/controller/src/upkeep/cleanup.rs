@@ -1,0 +1,168 @@
+//! Decides what of a timeline's history may go, and has the owners of its shards drop it.
+//!
+//! The order is what makes it safe.
+//!
+//! 1. Pick a horizon at or below a saved position, and then lower it to every writer's floor. A
+//!    writer that starts later reads at the head, which is above.
+//! 2. Store it. A fork or a read-only compute that commits later has seen it.
+//! 3. Only then read the pins. All that committed earlier are among them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use futures::future::try_join_all;
+use silt_api::{At, Timestamp};
+use silt_base::{ErrorKind, Lsn, Result, Retention, Shard, TenantId, TimelineId, planted};
+
+use super::LONG_CALL;
+use crate::cluster::Shards;
+use crate::computes::Computes;
+use crate::history::{self, History};
+use crate::rows::{Key, Pin, Row, Rows, Task, Tenant, Timeline, TimelineRef, Uploads, Work};
+
+/// History outstays its window by at most this part of it.
+const CLEANUPS_PER_WINDOW: u32 = 8;
+const PERIOD_MAX: Duration = Duration::from_secs(24 * 3600);
+const PINS_PER_PAGE: usize = 1000;
+const WRITES_AT_ONCE: usize = 64;
+
+/// How often timelines are cleaned.
+#[derive(Clone, Copy)]
+pub struct Pace {
+    pub period_min: Duration,
+}
+
+impl Pace {
+    /// For a timeline that has lost a pin or its name.
+    pub fn prompt_cleanup(self, timeline: TimelineRef) -> Task {
+        Work::Clean(timeline).within(self.period_min, Timestamp::now())
+    }
+
+    /// For a timeline with history that will leave the window.
+    pub async fn next_cleanup(self, rows: &Rows, timeline: &Timeline) -> Result<Task> {
+        let period = (window(rows, timeline).await? / CLEANUPS_PER_WINDOW).min(PERIOD_MAX);
+        Ok(Work::Clean(timeline.reference()).within(period.max(self.period_min), Timestamp::now()))
+    }
+}
+
+pub struct Cleaner {
+    pub rows: Rows,
+    pub shards: Arc<Shards>,
+    pub history: Arc<History>,
+    pub computes: Arc<Computes>,
+    pub pace: Pace,
+}
+
+impl Cleaner {
+    /// A queued cleanup. It queues the next for as long as there is history left to age.
+    pub async fn clean_queued(&self, reference: TimelineRef) -> Result<()> {
+        let Some(timeline) = self.rows.get(&Timeline::at(reference)).await? else { return Ok(()) };
+        let horizon = self.clean(&timeline, false).await?.horizon;
+        let uploaded = self.history.uploads(&timeline).await?.everywhere();
+        if horizon < uploaded {
+            let next = self.pace.next_cleanup(&self.rows, &timeline).await?;
+            self.rows.write(|transaction| transaction.put(&next)).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn queue_tenant(&self, tenant: TenantId) -> Result<()> {
+        let queue = |timeline: Timeline| async move {
+            let task = self.pace.prompt_cleanup(timeline.reference());
+            self.rows.write(|transaction| transaction.put(&task)).await
+        };
+        self.rows.scan(Timeline::of(tenant)).try_for_each_concurrent(WRITES_AT_ONCE, queue).await
+    }
+
+    /// Unless `insists`, page servers are left alone if they have applied this retention before.
+    pub async fn clean(&self, timeline: &Timeline, insists: bool) -> Result<Retention> {
+        let uploads = self.history.uploads(timeline).await?;
+        let wanted = self.horizon_for(timeline, uploads.everywhere()).await?;
+        let horizon = self.raise_horizon(timeline.reference(), wanted).await?;
+        let retention =
+            Retention { horizon, points: self.points_below(timeline.id, horizon).await? };
+
+        let summary = Some((horizon, retention.points.len()));
+        let is_news = horizon > timeline.start && uploads.cleaned != summary;
+        if uploads.everywhere() > timeline.start && (is_news || insists) {
+            self.apply(timeline, &retention).await?;
+            let note = self.rows.transact(|transaction| async move {
+                let uploads = transaction.get(&Uploads::at(timeline.id)).await?;
+                uploads
+                    .inspect(|now| transaction.put(&Uploads { cleaned: summary, ..now.clone() }));
+                Ok(())
+            });
+            note.await?;
+        }
+        Ok(retention)
+    }
+
+    async fn horizon_for(&self, timeline: &Timeline, uploaded: Lsn) -> Result<Lsn> {
+        if uploaded <= timeline.horizon {
+            return Ok(timeline.horizon);
+        }
+        let edge = At::Time(Timestamp::now() - window(&self.rows, timeline).await?);
+        match self.history.ask_page_server(timeline, edge, uploaded).await {
+            Ok(position) => Ok(position.min(self.computes.lowest_floor(timeline.id).await?)),
+            Err(error) if error.kind() == ErrorKind::NotKept => Ok(timeline.horizon),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Returns the horizon as the catalog then has it.
+    async fn raise_horizon(&self, timeline: TimelineRef, wanted: Lsn) -> Result<Lsn> {
+        let raise = self.rows.transact(|transaction| async move {
+            let mut row = history::row_of(&transaction, timeline).await?;
+            if wanted > row.horizon {
+                row.horizon = wanted;
+                transaction.put(&row);
+            }
+            Ok(row.horizon)
+        });
+        raise.await
+    }
+
+    /// Each page starts at a new position. A page that began among the pins of one position could
+    /// miss a new one before it while the last old one after it went.
+    async fn points_below(&self, timeline: TimelineId, horizon: Lsn) -> Result<Vec<Lsn>> {
+        let (prefix, mut after) = (Pin::on(timeline), None::<Key<Pin>>);
+        let mut points = Vec::new();
+        loop {
+            let page = self.rows.page(&prefix, after.as_ref(), PINS_PER_PAGE).await?;
+            points.extend(page.iter().map(|pin| pin.position).filter(|point| *point < horizon));
+            points.dedup();
+            match page.get(PINS_PER_PAGE - 1).filter(|last| last.position < horizon) {
+                Some(&last) => after = Some(Pin { holder: u128::MAX, ..last }.key()),
+                None => break,
+            }
+        }
+        if planted::is_on("cleanup-forgets-a-pin") {
+            points.pop();
+        }
+        Ok(points)
+    }
+
+    async fn apply(&self, timeline: &Timeline, retention: &Retention) -> Result<()> {
+        let ancestry = &self.history.ancestry(timeline).await?;
+        let cleanups = Shard::all(timeline.tenant.shard_count).map(|shard| {
+            self.shards.ask_owner(timeline.tenant.id, shard, move |owner| async move {
+                owner
+                    .with_timeout(LONG_CALL)
+                    .clean(ancestry.subject(shard), retention.clone())
+                    .await
+            })
+        });
+        try_join_all(cleanups).await.map(drop)
+    }
+}
+
+/// How far back the timeline's history is to be kept.
+async fn window(rows: &Rows, timeline: &Timeline) -> Result<Duration> {
+    if timeline.horizon == Lsn::MAX {
+        return Ok(Duration::ZERO);
+    }
+    let tenant = rows.get(&Tenant::at(&timeline.tenant.name)).await?;
+    let tenant = tenant.filter(|tenant| tenant.facts.id == timeline.tenant.id);
+    Ok(tenant.map_or(Duration::ZERO, |tenant| tenant.history))
+}

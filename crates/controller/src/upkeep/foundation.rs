@@ -1,0 +1,120 @@
+//! What a cluster makes once: the tie between its catalog and its object storage, and the image of
+//! an empty database.
+
+use std::time::Duration;
+
+use object_store::path::Path;
+use object_store::{ObjectStoreExt, PutMode};
+use silt_base::{Error, ErrorKind, ImageId, Result};
+use silt_layers::ImageWriter;
+use silt_objects::{Objects, classify};
+use silt_postgres::image::DirectoryImage;
+use tokio::sync::watch;
+
+use crate::rows::{Cluster, Image, Key, Rows};
+
+const CLUSTER_OBJECT: &str = "cluster";
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const IMAGE_PATIENCE: Duration = Duration::from_secs(30);
+
+pub struct Foundation {
+    rows: Rows,
+    objects: Objects,
+    /// The image once there is one, or why the last attempt to lay the foundation failed.
+    image: watch::Sender<Option<Result<Image>>>,
+}
+
+impl Foundation {
+    pub fn new(rows: Rows, objects: Objects) -> Self {
+        Self { rows, objects, image: watch::Sender::new(None) }
+    }
+
+    /// Until then, that the catalog does not know a timeline is no reason to discard its log.
+    pub fn is_laid(&self) -> bool {
+        matches!(*self.image.borrow(), Some(Ok(_)))
+    }
+
+    pub async fn empty_image(&self) -> Result<Image> {
+        let mut image = self.image.subscribe();
+        tokio::time::timeout(IMAGE_PATIENCE, image.wait_for(Option::is_some)).await.ok();
+        let image = image.borrow().clone();
+        image.unwrap_or_else(|| Err(Error::unavailable("the cluster is still being set up")))
+    }
+
+    /// Keeps trying, and fails only if the catalog is not the one that the objects belong to.
+    pub async fn lay(&self) -> Result<()> {
+        loop {
+            let outcome = self.try_to_lay().await;
+            self.image.send_replace(Some(outcome.clone()));
+            match outcome {
+                Err(error) if error.kind() != ErrorKind::Conflict => {
+                    tracing::warn!(%error, "cannot set up the cluster yet");
+                    tokio::time::sleep(RETRY_PAUSE).await;
+                }
+                outcome => return outcome.map(drop),
+            }
+        }
+    }
+
+    async fn try_to_lay(&self) -> Result<Image> {
+        let cluster = self.update_cluster(None).await?;
+        self.claim_objects(cluster.id).await?;
+        if let Some(image) = cluster.empty_image {
+            return Ok(image);
+        }
+        let own = self.write_empty_image().await?;
+        let chosen = self.update_cluster(Some(own)).await?.empty_image.unwrap_or(own);
+        if chosen != own {
+            silt_layers::delete_image(&self.objects, own.id).await?;
+        }
+        Ok(chosen)
+    }
+
+    /// Makes the cluster's row if there is none, and gives it `image` if it has none.
+    async fn update_cluster(&self, image: Option<Image>) -> Result<Cluster> {
+        let update = self.rows.transact(|transaction| async move {
+            let cluster = match transaction.get(&Key::<Cluster>::all()).await? {
+                Some(cluster) if cluster.empty_image.is_some() || image.is_none() => {
+                    return Ok(cluster);
+                }
+                Some(cluster) => Cluster { empty_image: image, ..cluster },
+                None => Cluster { id: rand::random(), empty_image: image },
+            };
+            transaction.put(&cluster);
+            Ok(cluster)
+        });
+        update.await
+    }
+
+    async fn claim_objects(&self, cluster: u128) -> Result<()> {
+        let (path, id) = (Path::from(CLUSTER_OBJECT), format!("{cluster:032x}"));
+        let put = self.objects.put_opts(&path, id.clone().into(), PutMode::Create.into()).await;
+        match put.map_err(classify) {
+            Err(error) if error.kind() == ErrorKind::Conflict => {}
+            outcome => return outcome.map(drop),
+        }
+        let stored = self.objects.get(&path).await.map_err(classify)?;
+        if stored.bytes().await.map_err(classify)? != id.as_bytes() {
+            return Err(Error::conflict(
+                "the object storage belongs to another catalog: restore that catalog, check \
+                 --etcd and --etcd-namespace, or give an empty --object-store",
+            ));
+        }
+        Ok(())
+    }
+
+    async fn write_empty_image(&self) -> Result<Image> {
+        let (objects, runtime) = (self.objects.clone(), tokio::runtime::Handle::current());
+        let write = tokio::task::spawn_blocking(move || {
+            let directory = DirectoryImage::initdb()?;
+            let image = Image { id: ImageId::generate(), position: directory.position() };
+            let mut writer = ImageWriter::new(objects, image.id);
+            for entry in directory {
+                let (key, value) = entry?;
+                runtime.block_on(writer.put(key, &value))?;
+            }
+            runtime.block_on(writer.finish(image.position)).map(|()| image)
+        });
+        write.await.map_err(Error::internal)?
+    }
+}

@@ -1,0 +1,20 @@
+//! Looks after what is stored: uploads, cleanup, reclaiming, and the queue that drives them.
+
+mod audit;
+mod cleanup;
+mod foundation;
+mod reclaim;
+mod uploads;
+mod worker;
+
+use std::time::Duration;
+
+pub use audit::Auditor;
+pub use cleanup::{Cleaner, Pace};
+pub use foundation::Foundation;
+pub use reclaim::Reclaimer;
+pub use uploads::Uploader;
+pub use worker::Worker;
+
+/// For a call to a page server that reads or rewrites a whole shard.
+const LONG_CALL: Duration = Duration::from_secs(6 * 3600);

@@ -1,0 +1,96 @@
+//! Returns the space of timelines and tenants that nobody can reach.
+//!
+//! The row goes last, so a crash at any step leaves the task with all that it needs to run again.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt};
+use object_store::path::Path;
+use silt_base::{Error, ErrorKind, Result};
+use silt_objects::{Objects, classify, tenant_prefix, timeline_prefix};
+
+use super::Pace;
+use crate::cluster::{Shards, set_owners};
+use crate::computes::Computes;
+use crate::history::{self, History};
+use crate::rows::{Owners, Pin, Row, Rows, Tenant, Timeline, TimelineRef, Uploads};
+
+pub struct Reclaimer {
+    pub rows: Rows,
+    pub history: Arc<History>,
+    pub computes: Arc<Computes>,
+    pub objects: Objects,
+    pub shards: Arc<Shards>,
+    pub pace: Pace,
+}
+
+impl Reclaimer {
+    /// Removes the timeline if it is ended and has no pins. Otherwise has it cleaned.
+    ///
+    /// A new pin on an ended timeline is made through a descendant, which holds one already. So
+    /// once there is none, there never will be.
+    pub async fn reclaim(&self, reference: TimelineRef) -> Result<()> {
+        let Some(timeline) = self.rows.get(&Timeline::at(reference)).await? else { return Ok(()) };
+        if timeline.is_ended {
+            self.computes.stop_all(timeline.id, true).await?;
+        }
+        if !timeline.is_ended || self.rows.first(&Pin::on(timeline.id)).await?.is_some() {
+            let task = self.pace.prompt_cleanup(reference);
+            return self.rows.write(|transaction| transaction.put(&task)).await;
+        }
+        self.history.log(&timeline).delete().await?;
+        // A page server that misses this drops the timeline once it has been idle.
+        self.shards.forget(reference.tenant, Some(timeline.id)).await.ok();
+        self.sweep(reference).await?;
+        self.remove_rows(reference).await
+    }
+
+    pub async fn sweep(&self, timeline: TimelineRef) -> Result<()> {
+        self.delete_objects(&timeline_prefix(timeline.tenant, timeline.id)).await
+    }
+
+    pub async fn reclaim_tenant(&self, tenant: &Tenant) -> Result<()> {
+        let id = tenant.facts.id;
+        if self.rows.first(&Timeline::of(id)).await?.is_some() {
+            return Err(Error::busy("its timelines are still being reclaimed"));
+        }
+        self.shards.forget(id, None).await.ok();
+        self.delete_objects(&tenant_prefix(id)).await?;
+        if tenant.owns_image {
+            silt_layers::delete_image(&self.objects, tenant.facts.image).await?;
+        }
+        let remove = self.rows.transact(|transaction| async move {
+            set_owners(&transaction, transaction.get(&Owners::at(id)).await?.as_ref(), None);
+            Ok(())
+        });
+        remove.await
+    }
+
+    async fn remove_rows(&self, reference: TimelineRef) -> Result<()> {
+        let remove = self.rows.transact(|transaction| async move {
+            let Some(timeline) = transaction.get(&Timeline::at(reference)).await? else {
+                return Ok(());
+            };
+            transaction.delete(timeline.key());
+            transaction.delete(Uploads::at(timeline.id));
+            timeline.seats().for_each(|seat| transaction.delete(seat.key()));
+            match timeline.pin() {
+                Some(pin) => history::release_pin(&transaction, reference.tenant, pin).await,
+                None => Ok(()),
+            }
+        });
+        remove.await
+    }
+
+    async fn delete_objects(&self, prefix: &Path) -> Result<()> {
+        let paths = self.objects.list(Some(prefix)).map_ok(|object| object.location).boxed();
+        let mut deletions = self.objects.delete_stream(paths);
+        while let Some(deletion) = deletions.next().await {
+            match deletion.map_err(classify) {
+                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}

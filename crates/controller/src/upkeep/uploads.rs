@@ -1,0 +1,113 @@
+//! From an acceptor's report to its trim: asks for uploads, confirms them, and says how far they go.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use silt_base::{Error, Generation, Lsn, Result, Shard};
+use silt_log_client::archive;
+use silt_objects::Objects;
+use silt_wire::protocol::control::{LogAdvice, LogReport};
+
+use super::{Foundation, LONG_CALL, Pace};
+use crate::cluster::Shards;
+use crate::history::History;
+use crate::rows::{Rows, Timeline, TimelineRef, Uploads, Work};
+
+/// Reports repeat, so a timeline that finds no room is uploaded on a later one.
+const UPLOADS_AT_ONCE: usize = 64;
+
+pub struct Uploader {
+    pub rows: Rows,
+    pub shards: Arc<Shards>,
+    pub history: Arc<History>,
+    pub foundation: Arc<Foundation>,
+    pub objects: Objects,
+    pub pace: Pace,
+    pub running: Mutex<HashSet<TimelineRef>>,
+}
+
+impl Uploader {
+    pub async fn advise(self: &Arc<Self>, report: &LogReport) -> Result<LogAdvice> {
+        let reference = TimelineRef { tenant: report.tenant, id: report.timeline };
+        let timeline = self.rows.get(&Timeline::at(reference)).await?;
+        let membership = timeline.as_ref().and_then(|timeline| timeline.membership.clone());
+        let Some((timeline, membership)) = timeline.zip(membership) else {
+            // A timeline's row is there before its first vote, and ids are never used again.
+            return match self.foundation.is_laid() {
+                true => Ok(LogAdvice::Discard),
+                false => Err(Error::unavailable("the cluster is still being set up")),
+            };
+        };
+        let uploaded = self.history.uploads(&timeline).await?.everywhere();
+        if report.wants_upload && report.flushed > uploaded {
+            self.upload_in_background(timeline, report.committed);
+        }
+        Ok(LogAdvice::Keep { uploaded, membership })
+    }
+
+    fn upload_in_background(self: &Arc<Self>, timeline: Timeline, committed: Lsn) {
+        let mut running = self.running.lock();
+        if running.len() >= UPLOADS_AT_ONCE || !running.insert(timeline.reference()) {
+            return;
+        }
+        let uploader = self.clone();
+        tokio::spawn(async move {
+            // Asking for the head settles a log that its writer left. With no majority, what the
+            // acceptor knows to be committed can still be uploaded.
+            let through = uploader.history.log(&timeline).head().await.unwrap_or(committed);
+            if let Err(error) = uploader.upload(&timeline, through).await {
+                tracing::warn!(timeline = %timeline.id, %error, "an upload failed");
+            }
+            uploader.running.lock().remove(&timeline.reference());
+        });
+    }
+
+    /// Has every shard upload at least up to `through`, and returns how far all of them have.
+    pub async fn upload(&self, timeline: &Timeline, through: Lsn) -> Result<Lsn> {
+        let (tenant, before) = (timeline.tenant.id, self.history.uploads(timeline).await?);
+        if before.everywhere() >= through {
+            return Ok(before.everywhere());
+        }
+        let ancestry = &self.history.ancestry(timeline).await?;
+        let shards = Shard::all(timeline.tenant.shard_count);
+        let behind = shards.filter(|shard| before.shards[usize::from(shard.number)] < through);
+        let uploads = behind.map(|shard| {
+            self.shards.ask_owner(tenant, shard, move |owner| async move {
+                owner.with_timeout(LONG_CALL).upload(ancestry.subject(shard), through).await
+            })
+        });
+        // One shard's failure must not cut short the wait for the others, or they are asked twice.
+        futures::future::join_all(uploads).await.into_iter().try_for_each(|done| done.map(drop))?;
+        let uploaded = self.history.uploads(timeline).await?.everywhere();
+        archive::discard_before(&self.objects, tenant, timeline.id, uploaded).await?;
+        Ok(uploaded)
+    }
+
+    /// Records an upload, in the transaction that finds its generation to be the newest.
+    pub async fn confirm(
+        &self,
+        reference: TimelineRef,
+        shard: Shard,
+        generation: Generation,
+        uploaded: Lsn,
+    ) -> Result<()> {
+        let confirm = self.rows.transact(|transaction| async move {
+            let Some(timeline) = transaction.get(&Timeline::at(reference)).await? else {
+                transaction.put(&Work::Sweep(reference).backstop());
+                return Ok(Err(Error::not_found("the timeline was deleted")));
+            };
+            Shards::check_generation(&transaction, reference.tenant, shard, generation).await?;
+            let stored = transaction.get(&Uploads::at(reference.id)).await?;
+            let mut uploads = stored.unwrap_or_else(|| Uploads::none(&timeline));
+            let furthest = &mut uploads.shards[usize::from(shard.number)];
+            if uploaded > *furthest {
+                *furthest = uploaded;
+                transaction.put(&uploads);
+                transaction.put(&self.pace.next_cleanup(&self.rows, &timeline).await?);
+            }
+            Ok(Ok(()))
+        });
+        confirm.await?
+    }
+}
