@@ -127,7 +127,7 @@ impl Duties {
             let figures = [
                 ("disk_bytes", space.used),
                 ("disk_limit_bytes", space.limit),
-                ("log_bytes", log_bytes),
+                ("upload_lag_bytes", log_bytes),
             ];
             status.figures = figures.map(|(name, figure)| (name.to_owned(), figure)).into();
         });

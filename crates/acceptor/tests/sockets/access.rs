@@ -1,0 +1,61 @@
+//! What each kind of credentials reaches.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use silt_base::{ComputeId, ErrorKind, ImageId, Lineage, Term};
+use silt_consensus::{Action, Intent, Reply};
+use silt_wire::protocol::log::{self, Envelope};
+use silt_wire::{Access, Dialer, Principal, Role, channel};
+
+use crate::group::{Group, START, Timeline, name, until};
+
+const VOTE: Action = Action::Vote { term: Term(9), intent: Intent::Write };
+
+fn dialer_of(group: &Group, principal: &Principal) -> Dialer {
+    group.client.dialer().with_token(group.client.secrets().sign(principal).unwrap())
+}
+
+fn compute_of(timeline: &Timeline, parent: &Timeline, access: Access) -> Principal {
+    let (tenant, timeline, ancestors) = (timeline.tenant, timeline.spec.clone(), vec![parent.spec.clone()]);
+    let lineage = Lineage { tenant, shard_count: 1, timeline, ancestors, image: ImageId(0) };
+    Principal::Compute { id: ComputeId::generate(), lineage: Arc::new(lineage), access }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_compute_reaches_its_own_timeline_and_its_parent_up_to_the_fork() {
+    let group = Group::start(64 << 20).await;
+    let (mut parent, mut child, stranger) = (group.timeline(), group.timeline(), group.timeline());
+    parent.write(3, 100).await;
+    until("it has it all", async || group.serves_all(0, &parent).await).await;
+    (child.tenant, child.spec.start) = (parent.tenant, START + 100);
+
+    let writer = compute_of(&child, &parent, Access::Write);
+    let reader = compute_of(&child, &parent, Access::ReadAt(START + 100));
+    let (gateway, user) = (Principal::Node(Role::Gateway), Principal::Api { id: 0, tenant: None });
+    let calls = |principal| log::Client::new(&dialer_of(&group, principal), name(0));
+    for (principal, timeline, action, is_allowed) in [
+        (&writer, &child, VOTE, true),
+        (&writer, &child, Action::Delete, false),
+        (&writer, &parent, VOTE, false),
+        (&writer, &stranger, Action::Poll, false),
+        (&reader, &child, Action::Poll, true),
+        (&reader, &child, VOTE, false),
+        (&gateway, &child, Action::Poll, false),
+        (&user, &child, VOTE, false),
+    ] {
+        let answer = calls(principal).step(timeline.envelope(group.members[0], action.clone())).await;
+        assert_eq!(answer.err().map(|error| error.kind()), (!is_allowed).then_some(ErrorKind::Denied), "{action:?}");
+    }
+
+    let read = async |timeline: &Timeline| calls(&writer).read(timeline.tenant, timeline.spec.id, START, Duration::ZERO).await;
+    assert_eq!(read(&parent).await.unwrap().bytes, parent.saved[..100]);
+    assert_eq!(read(&stranger).await.unwrap_err().kind(), ErrorKind::Denied);
+    assert_eq!(calls(&writer).mark_of(group.members[1]).await.unwrap_err().kind(), ErrorKind::Denied);
+
+    let stream = dialer_of(&group, &writer).dial(name(0), log::WRITER_PROTOCOL).await.unwrap();
+    let (requests, mut replies) = channel::<Envelope, Reply>(stream);
+    requests.send(&parent.envelope(group.members[0], VOTE)).unwrap();
+    assert!(replies.receive().await.is_err());
+    assert!(group.status(0, &parent).await.unwrap().promised < Term(9));
+}

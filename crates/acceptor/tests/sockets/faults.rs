@@ -1,0 +1,148 @@
+//! Acceptors that are down, or come back with an empty, old or damaged disk.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use silt_base::ErrorKind;
+use silt_consensus::{Action, Mark, Outcome};
+
+use crate::group::{Group, START, until};
+
+const LIMIT: u64 = 256 << 20;
+
+fn copy_directory(from: &Path, to: &Path) {
+    fs::remove_dir_all(to).ok();
+    fs::create_dir(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), to.join(entry.file_name())).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_waiting_reader_gets_each_commit_and_runs_of_any_size_survive_a_restart() {
+    let mut group = Group::start(LIMIT).await;
+    let mut timeline = group.timeline();
+    let (client, tenant, id) = (group.calls(0), timeline.tenant, timeline.spec.id);
+    let waiting = tokio::spawn(async move { client.read(tenant, id, START, Duration::from_secs(30)).await });
+    timeline.write(1, 100).await;
+    assert_eq!(waiting.await.unwrap().unwrap().bytes, timeline.saved);
+
+    for length in [1, 70_000, 9 << 20] {
+        timeline.write(3, length).await;
+    }
+    for index in 0..3 {
+        group.stop_node(index).await;
+    }
+    // Two that restart together vouch for each other, and carry on without the third.
+    (0..2).for_each(|index| group.start_node(index));
+    timeline.write(3, 10).await;
+    group.check(&timeline).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_laggard_catches_up_with_no_writer_even_on_timelines_that_it_never_heard_of() {
+    let mut group = Group::start(LIMIT).await;
+    let (mut known, mut unknown) = (group.timeline(), group.timeline());
+    known.write(5, 1000).await;
+    group.stop_node(2).await;
+    known.write(20, 500_000).await;
+    unknown.write(5, 1000).await;
+    group.start_node(2);
+    for timeline in [&known, &unknown] {
+        until("the laggard has it all", async || group.serves_all(2, timeline).await).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_disk_answers_for_no_old_member() {
+    let mut group = Group::start(LIMIT).await;
+    let mut timeline = group.timeline();
+    group.stop_node(2).await;
+    timeline.write(5, 1000).await;
+    group.stop_node(0).await;
+    group.stop_node(1).await;
+    fs::remove_dir_all(group.journal_of(0)).unwrap();
+    [0, 2].map(|index| group.start_node(index));
+    assert_ne!(group.member(0).await, group.members[0]);
+    group.member(2).await;
+
+    let impatient = timeline.log.clone().with_patience(Duration::from_secs(1));
+    assert_eq!(impatient.head().await.unwrap_err().kind(), ErrorKind::Unavailable);
+    group.start_node(1);
+    group.check(&timeline).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_disk_is_exposed_by_a_peer_before_it_answers() {
+    let mut group = Group::start(LIMIT).await;
+    let mut timeline = group.timeline();
+    timeline.write(5, 1000).await;
+    group.stop_node(2).await;
+    group.stop_node(0).await;
+    let (journal, copy) = (group.journal_of(0), group.objects_dir().with_file_name("copy"));
+    copy_directory(&journal, &copy);
+    group.start_node(0);
+    timeline.write(5, 1000).await;
+
+    group.stop_node(0).await;
+    copy_directory(&copy, &journal);
+    group.start_node(0);
+    assert_ne!(group.member(0).await, group.members[0]);
+    assert_eq!(group.poll(0, &timeline).await.unwrap().outcome, Outcome::Stranger);
+    group.start_node(2);
+    group.check(&timeline).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_disk_that_no_peer_knows_of_is_exposed_by_a_client() {
+    let mut group = Group::start(LIMIT).await;
+    let (timeline, me) = (group.timeline(), group.members[0]);
+    group.stop_node(0).await;
+    let (journal, copy) = (group.journal_of(0), group.objects_dir().with_file_name("copy"));
+    copy_directory(&journal, &copy);
+    group.start_node(0);
+    group.member(0).await;
+    let reply = group.calls(0).step(timeline.envelope(me, Action::Configure)).await.unwrap().unwrap();
+    group.stop_node(0).await;
+    copy_directory(&copy, &journal);
+    group.start_node(0);
+    assert_eq!(group.member(0).await, me);
+
+    let mut envelope = timeline.envelope(me, Action::Poll);
+    envelope.request.marks = vec![Mark { member: me, sequence: reply.sequence, proof: !reply.proof }];
+    assert!(group.calls(0).step(envelope.clone()).await.is_ok(), "a forged mark counts for nothing");
+    envelope.request.marks[0].proof = reply.proof;
+    assert!(group.calls(0).step(envelope).await.is_err());
+    until("it is a new member", async || group.member(0).await != me).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_log_is_never_served_and_is_repaired_from_a_peer() {
+    let mut group = Group::start(LIMIT).await;
+    let mut timeline = group.timeline();
+    timeline.write(100, 10_000).await;
+    until("it has it all", async || group.serves_all(0, &timeline).await).await;
+    group.stop_node(0).await;
+    let segment = group.journal_of(0).join("segment-000000000000");
+    let mut bytes = fs::read(&segment).unwrap();
+    bytes[300_000..500_000].fill(0xAA);
+    fs::write(&segment, bytes).unwrap();
+
+    group.start_node(0);
+    assert_eq!(group.member(0).await, group.members[0]);
+    until("it is repaired", async || group.serves_all(0, &timeline).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_index_is_set_aside_and_the_node_starts_afresh() {
+    let mut group = Group::start(LIMIT).await;
+    let mut timeline = group.timeline();
+    timeline.write(5, 1000).await;
+    group.stop_node(0).await;
+    fs::write(group.journal_of(0).join("index"), vec![0xAA; 100_000]).unwrap();
+    group.start_node(0);
+    assert_ne!(group.member(0).await, group.members[0]);
+    assert!(group.journal_of(0).with_file_name("given-up").join("index").exists());
+    group.check(&timeline).await;
+}

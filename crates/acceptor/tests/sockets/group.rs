@@ -1,0 +1,192 @@
+//! Three acceptors in this process, each with its own port and directory.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use rand::{RngCore, SeedableRng};
+use silt_acceptor::Options;
+use silt_base::{Generation, Lsn, Member, Membership, NodeName, Result, TenantId, TimelineId, TimelineSpec};
+use silt_consensus::{Action, Outcome, Reply, Request, Status};
+use silt_log_client::{Acceptors, Log, Writer, WriterOptions};
+use silt_wire::protocol::log::{self, Envelope};
+use silt_wire::security::ClusterSecrets;
+use silt_wire::{Node, NodeEntry, NodeOptions, Role};
+use tempfile::TempDir;
+use tokio::task::JoinHandle;
+
+pub const START: Lsn = Lsn(1 << 24);
+const PATIENCE: Duration = Duration::from_secs(120);
+
+pub struct Group {
+    root: TempDir,
+    secrets: ClusterSecrets,
+    options: Options,
+    /// Has a controller's credentials, and serves nothing.
+    pub client: Node,
+    running: [Option<(Node, JoinHandle<Result<()>>)>; 3],
+    pub members: Vec<Member>,
+}
+
+/// A timeline, and all that was acknowledged on it.
+pub struct Timeline {
+    pub tenant: TenantId,
+    pub spec: TimelineSpec,
+    pub log: Log,
+    pub saved: Vec<u8>,
+}
+
+pub fn name(index: usize) -> NodeName {
+    format!("acceptor-{index}").parse().unwrap()
+}
+
+pub async fn until(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    let began = Instant::now();
+    while !holds().await {
+        assert!(began.elapsed() < PATIENCE, "never saw that {what}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+impl Group {
+    pub async fn start(log_disk_limit: u64) -> Self {
+        let (root, secrets) = (tempfile::tempdir().unwrap(), ClusterSecrets::generate(&[]).unwrap());
+        let place = NodeOptions::on_loopback("client".parse().unwrap(), root.path().join("client"));
+        let client = Node::start(Role::Controller, place, secrets.of(Role::Controller)).unwrap();
+        let options = Options { log_disk_limit, log_upload_age: PATIENCE, log_upload_size: u64::MAX };
+        let mut group = Self { root, secrets, options, client, running: Default::default(), members: Vec::new() };
+        (0..3).for_each(|index| group.start_node(index));
+        for index in 0..3 {
+            let member = group.member(index).await;
+            group.members.push(member);
+        }
+        group
+    }
+
+    pub fn journal_of(&self, index: usize) -> PathBuf {
+        self.root.path().join(name(index).as_str()).join("journal")
+    }
+
+    pub fn objects_dir(&self) -> PathBuf {
+        self.root.path().join("objects")
+    }
+
+    pub fn start_node(&mut self, index: usize) {
+        let mut place = NodeOptions::on_loopback(name(index), self.root.path().join(name(index).as_str()));
+        place.object_store = Some(self.objects_dir().display().to_string());
+        let node = Node::start(Role::Acceptor, place, self.secrets.of(Role::Acceptor)).unwrap();
+        let task = tokio::spawn(silt_acceptor::run(node.clone(), self.options.clone()));
+        self.running[index] = Some((node, task));
+
+        let nodes = self.running.iter().flatten().map(|(node, _)| node);
+        let entry = |node: &Node| (node.name(), NodeEntry { role: Role::Acceptor, address: node.address().into() });
+        for learner in nodes.clone().chain([&self.client]) {
+            learner.dialer().directory().learn(nodes.clone().map(entry));
+        }
+    }
+
+    pub async fn stop_node(&mut self, index: usize) {
+        let (node, task) = self.running[index].take().unwrap();
+        node.stopping().cancel();
+        task.await.unwrap().unwrap();
+    }
+
+    /// Waits until a node serves, and returns who it then is.
+    pub async fn member(&self, index: usize) -> Member {
+        let (node, _) = self.running[index].as_ref().unwrap();
+        let mut incarnation = None;
+        until("the acceptor serves", async || {
+            node.update_status(|status| incarnation = status.incarnation);
+            incarnation.is_some()
+        })
+        .await;
+        Member { node: node.name(), incarnation: incarnation.unwrap() }
+    }
+
+    pub fn timeline(&self) -> Timeline {
+        let membership = Membership { generation: Generation(1), members: self.members.clone(), successors: None };
+        let spec = TimelineSpec { id: TimelineId::generate(), start: START, membership: Some(membership) };
+        let tenant = TenantId::generate();
+        let log = Acceptors::new(self.client.dialer()).log(tenant, &spec).with_patience(PATIENCE);
+        Timeline { tenant, spec, log, saved: Vec::new() }
+    }
+
+    pub fn calls(&self, index: usize) -> log::Client {
+        log::Client::new(self.client.dialer(), name(index))
+    }
+
+    pub async fn poll(&self, index: usize, timeline: &Timeline) -> Option<Reply> {
+        self.calls(index).step(timeline.envelope(self.members[index], Action::Poll)).await.ok()?
+    }
+
+    pub async fn status(&self, index: usize, timeline: &Timeline) -> Option<Status> {
+        let reply = self.poll(index, timeline).await?;
+        (reply.outcome == Outcome::Done).then_some(reply.status)
+    }
+
+    /// Whether one acceptor alone serves exactly what was acknowledged.
+    pub async fn serves_all(&self, index: usize, timeline: &Timeline) -> bool {
+        let mut log = Vec::new();
+        loop {
+            let (client, from) = (self.calls(index), START + log.len() as u64);
+            match client.read(timeline.tenant, timeline.spec.id, from, Duration::ZERO).await {
+                Ok(excerpt) if !excerpt.bytes.is_empty() => log.extend_from_slice(&excerpt.bytes),
+                _ => break,
+            }
+        }
+        assert!(timeline.saved.starts_with(&log), "{} served wrong bytes", name(index));
+        log.len() == timeline.saved.len()
+    }
+
+    /// Reads the timeline as a page server does, and compares it with what was acknowledged.
+    pub async fn check(&self, timeline: &Timeline) {
+        let objects = silt_objects::open(self.objects_dir().to_str().unwrap()).unwrap();
+        let (mut reader, mut log) = (timeline.log.reader(START, objects), Vec::new());
+        assert!(timeline.log.head().await.unwrap() >= timeline.end());
+        until("the whole log is read", async || {
+            log.extend(reader.read(timeline.end()).await.unwrap_or_default());
+            log.len() >= timeline.saved.len()
+        })
+        .await;
+        assert!(log.starts_with(&timeline.saved));
+    }
+}
+
+impl Timeline {
+    pub fn end(&self) -> Lsn {
+        START + self.saved.len() as u64
+    }
+
+    pub async fn elect(&self) -> Writer {
+        let (writer, end) = self.log.elect(WriterOptions { patience: PATIENCE, ..Default::default() }).await.unwrap();
+        assert_eq!(end, self.end());
+        writer
+    }
+
+    pub async fn commit(&mut self, writer: &Writer, length: usize) -> Result<()> {
+        let mut run = vec![0; length];
+        rand_chacha::ChaCha8Rng::seed_from_u64(self.end().0).fill_bytes(&mut run);
+        let (run, appender) = (Bytes::from(run), writer.clone());
+        let sent = run.clone();
+        let end = tokio::task::spawn_blocking(move || appender.append(sent)).await.unwrap()?;
+        writer.wait_saved(end).await?;
+        self.saved.extend_from_slice(&run);
+        Ok(())
+    }
+
+    /// One writer's whole life.
+    pub async fn write(&mut self, commits: usize, length: usize) {
+        let writer = self.elect().await;
+        for _ in 0..commits {
+            self.commit(&writer, length).await.unwrap();
+        }
+        writer.close().await;
+    }
+
+    pub fn envelope(&self, to: Member, action: Action) -> Envelope {
+        let membership = Arc::new(self.spec.membership.clone().unwrap());
+        let request = Request { id: 1, to, start: START, membership, marks: Vec::new(), from_writer: false, action };
+        Envelope { tenant: self.tenant, timeline: self.spec.id, request }
+    }
+}

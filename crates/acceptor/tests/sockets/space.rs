@@ -1,0 +1,73 @@
+//! With no page server to upload anything, the disks still never fill.
+
+use std::fs;
+use std::time::Duration;
+
+use silt_base::ErrorKind;
+use silt_consensus::Room;
+use silt_log_client::WriterOptions;
+
+use crate::group::{Group, Timeline, until};
+
+const LIMIT: u64 = 16 << 20;
+/// Spare segments, the index and its ballast.
+const OVERHEAD_MAX: u64 = 20 << 20;
+
+fn assert_within_limit(group: &Group) {
+    for index in 0..3 {
+        let files = fs::read_dir(group.journal_of(index)).unwrap();
+        let bytes: u64 = files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum();
+        assert!(bytes <= LIMIT + OVERHEAD_MAX, "{bytes} bytes");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn log_moves_to_object_storage_and_a_laggard_skips_it() {
+    let mut group = Group::start(LIMIT).await;
+    let mut timeline = group.timeline();
+    group.stop_node(2).await;
+    timeline.write(320, 200_000).await;
+    assert_within_limit(&group);
+    group.start_node(2);
+    until("the laggard is level", async || {
+        group.status(2, &timeline).await.is_some_and(|status| status.commit == timeline.end())
+    })
+    .await;
+    group.stop_node(0).await;
+    group.check(&timeline).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn without_object_storage_the_heavy_tenant_is_refused_and_later_resumes() {
+    let group = Group::start(LIMIT).await;
+    let (mut heavy, mut light) = (group.timeline(), group.timeline());
+    let obstacle = group.objects_dir().join("tenants");
+    fs::write(&obstacle, "not a directory").unwrap();
+
+    let writer = heavy.elect().await;
+    let probe = Timeline { saved: Vec::new(), log: heavy.log.clone(), spec: heavy.spec.clone(), ..heavy };
+    let is_full = async |index| group.status(index, &probe).await.is_some_and(|status| status.room == Room::Full);
+    let flood = async {
+        while heavy.commit(&writer, 100_000).await.is_ok() {}
+    };
+    let most_are_full = async || [is_full(0).await, is_full(1).await, is_full(2).await].iter().filter(|&&full| full).count() >= 2;
+    tokio::select! {
+        () = flood => panic!("the writer gave up before the disks were full"),
+        () = until("there is no room", most_are_full) => writer.close().await,
+    }
+    assert_within_limit(&group);
+
+    // Votes still work, so the refusal comes from the append.
+    let options = WriterOptions { patience: Duration::from_secs(5), ..Default::default() };
+    let (writer, end) = heavy.log.elect(options).await.unwrap();
+    let refusal = writer.wait_saved(writer.append(vec![0; 10].into()).unwrap()).await.unwrap_err();
+    assert_eq!(refusal.kind(), ErrorKind::Busy, "{refusal}");
+    light.write(20, 1000).await;
+
+    fs::remove_file(&obstacle).unwrap();
+    let (writer, resumed) = heavy.log.elect(WriterOptions::default()).await.unwrap();
+    assert!(resumed >= end);
+    writer.wait_saved(writer.append(vec![0; 10].into()).unwrap()).await.unwrap();
+    group.check(&heavy).await;
+    group.check(&light).await;
+}
