@@ -45,13 +45,15 @@ async fn commit(writers: usize, loaders: usize) {
     for index in 0..writers + loaders {
         let (writer, is_over) = (group.timeline().elect().await, is_over.clone());
         match index < writers {
-            true => committing.push(tokio::task::spawn_blocking(move || time_commits(&writer, &is_over))),
+            true => committing
+                .push(tokio::task::spawn_blocking(move || time_commits(&writer, &is_over))),
             false => loading.push(tokio::task::spawn_blocking(move || load(&writer, &is_over))),
         }
     }
     tokio::time::sleep(CASE_TIME).await;
     is_over.store(true, Ordering::Relaxed);
-    let times: Histogram<u64> = futures::future::try_join_all(committing).await.unwrap().into_iter().sum();
+    let times: Histogram<u64> =
+        futures::future::try_join_all(committing).await.unwrap().into_iter().sum();
     let loaded: u64 = futures::future::try_join_all(loading).await.unwrap().into_iter().sum();
     println!(
         "{writers:2} writers, {loaders} loaders: {:6} commits/s, p50 {:5} us, p99 {:6} us, {:4} MiB/s loaded",
@@ -66,7 +68,8 @@ fn time_commits(writer: &Writer, is_over: &AtomicBool) -> Histogram<u64> {
     let (mut times, run) = (Histogram::new(3).unwrap(), Bytes::from(vec![7; COMMIT_BYTES]));
     while !is_over.load(Ordering::Relaxed) {
         let began = Instant::now();
-        futures::executor::block_on(writer.wait_saved(writer.append(run.clone()).unwrap())).unwrap();
+        futures::executor::block_on(writer.wait_saved(writer.append(run.clone()).unwrap()))
+            .unwrap();
         times += began.elapsed().as_micros() as u64;
     }
     times
@@ -87,7 +90,10 @@ async fn fleet() {
     let (term, history) = (Term(1), TermHistory::default().continued(Term(1), START, START));
     let create = async |_| {
         let timeline = group.timeline();
-        for action in [Action::Vote { term, intent: Intent::Write }, Action::Adopt { history: history.clone(), sealed: false }] {
+        for action in [
+            Action::Vote { term, intent: Intent::Write },
+            Action::Adopt { history: history.clone(), sealed: false },
+        ] {
             let reply = group.calls(0).step(timeline.envelope(group.members[0], action)).await;
             assert_ne!(reply.unwrap().unwrap().outcome, Outcome::Refused);
         }

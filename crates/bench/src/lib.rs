@@ -7,6 +7,7 @@ pub mod application;
 pub mod harness;
 mod history;
 mod hot_page;
+mod laggard;
 mod large;
 mod pr_run;
 
@@ -22,6 +23,8 @@ pub enum Benchmark {
     HotPage(hot_page::Options),
     /// Pin history with thousands of branches, delete most, and clean up under load
     History(history::Options),
+    /// Write 30 GB past a stopped acceptor, then bring it back
+    Laggard(laggard::Options),
     /// Load and read a sharded tenant that is far larger than the caches
     Large(large::Options),
 }
@@ -34,6 +37,7 @@ impl Benchmark {
                 Self::PrRun(options) => pr_run::run(cluster, options).await,
                 Self::HotPage(options) => hot_page::run(cluster, options).await,
                 Self::History(options) => history::run(cluster, options).await,
+                Self::Laggard(options) => laggard::run(cluster, options).await,
                 Self::Large(options) => large::run(cluster, options).await,
             }
         };

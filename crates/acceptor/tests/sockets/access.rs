@@ -17,7 +17,8 @@ fn dialer_of(group: &Group, principal: &Principal) -> Dialer {
 }
 
 fn compute_of(timeline: &Timeline, parent: &Timeline, access: Access) -> Principal {
-    let (tenant, timeline, ancestors) = (timeline.tenant, timeline.spec.clone(), vec![parent.spec.clone()]);
+    let (tenant, timeline, ancestors) =
+        (timeline.tenant, timeline.spec.clone(), vec![parent.spec.clone()]);
     let lineage = Lineage { tenant, shard_count: 1, timeline, ancestors, image: ImageId(0) };
     Principal::Compute { id: ComputeId::generate(), lineage: Arc::new(lineage), access }
 }
@@ -44,14 +45,24 @@ async fn a_compute_reaches_its_own_timeline_and_its_parent_up_to_the_fork() {
         (&gateway, &child, Action::Poll, false),
         (&user, &child, VOTE, false),
     ] {
-        let answer = calls(principal).step(timeline.envelope(group.members[0], action.clone())).await;
-        assert_eq!(answer.err().map(|error| error.kind()), (!is_allowed).then_some(ErrorKind::Denied), "{action:?}");
+        let answer =
+            calls(principal).step(timeline.envelope(group.members[0], action.clone())).await;
+        assert_eq!(
+            answer.err().map(|error| error.kind()),
+            (!is_allowed).then_some(ErrorKind::Denied),
+            "{action:?}"
+        );
     }
 
-    let read = async |timeline: &Timeline| calls(&writer).read(timeline.tenant, timeline.spec.id, START, Duration::ZERO).await;
+    let read = async |timeline: &Timeline| {
+        calls(&writer).read(timeline.tenant, timeline.spec.id, START, Duration::ZERO).await
+    };
     assert_eq!(read(&parent).await.unwrap().bytes, parent.saved[..100]);
     assert_eq!(read(&stranger).await.unwrap_err().kind(), ErrorKind::Denied);
-    assert_eq!(calls(&writer).mark_of(group.members[1]).await.unwrap_err().kind(), ErrorKind::Denied);
+    assert_eq!(
+        calls(&writer).mark_of(group.members[1]).await.unwrap_err().kind(),
+        ErrorKind::Denied
+    );
 
     let stream = dialer_of(&group, &writer).dial(name(0), log::WRITER_PROTOCOL).await.unwrap();
     let (requests, mut replies) = channel::<Envelope, Reply>(stream);

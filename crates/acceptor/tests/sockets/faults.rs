@@ -24,7 +24,8 @@ async fn a_waiting_reader_gets_each_commit_and_runs_of_any_size_survive_a_restar
     let mut group = Group::start(LIMIT).await;
     let mut timeline = group.timeline();
     let (client, tenant, id) = (group.calls(0), timeline.tenant, timeline.spec.id);
-    let waiting = tokio::spawn(async move { client.read(tenant, id, START, Duration::from_secs(30)).await });
+    let waiting =
+        tokio::spawn(async move { client.read(tenant, id, START, Duration::from_secs(30)).await });
     timeline.write(1, 100).await;
     assert_eq!(waiting.await.unwrap().unwrap().bytes, timeline.saved);
 
@@ -103,15 +104,20 @@ async fn an_old_disk_that_no_peer_knows_of_is_exposed_by_a_client() {
     copy_directory(&journal, &copy);
     group.start_node(0);
     group.member(0).await;
-    let reply = group.calls(0).step(timeline.envelope(me, Action::Configure)).await.unwrap().unwrap();
+    let reply =
+        group.calls(0).step(timeline.envelope(me, Action::Configure)).await.unwrap().unwrap();
     group.stop_node(0).await;
     copy_directory(&copy, &journal);
     group.start_node(0);
     assert_eq!(group.member(0).await, me);
 
     let mut envelope = timeline.envelope(me, Action::Poll);
-    envelope.request.marks = vec![Mark { member: me, sequence: reply.sequence, proof: !reply.proof }];
-    assert!(group.calls(0).step(envelope.clone()).await.is_ok(), "a forged mark counts for nothing");
+    envelope.request.marks =
+        vec![Mark { member: me, sequence: reply.sequence, proof: !reply.proof }];
+    assert!(
+        group.calls(0).step(envelope.clone()).await.is_ok(),
+        "a forged mark counts for nothing"
+    );
     envelope.request.marks[0].proof = reply.proof;
     assert!(group.calls(0).step(envelope).await.is_err());
     until("it is a new member", async || group.member(0).await != me).await;

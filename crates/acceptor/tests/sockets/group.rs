@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rand::{RngCore, SeedableRng};
 use silt_acceptor::Options;
-use silt_base::{Generation, Lsn, Member, Membership, NodeName, Result, TenantId, TimelineId, TimelineSpec};
+use silt_base::{
+    Generation, Lsn, Member, Membership, NodeName, Result, TenantId, TimelineId, TimelineSpec,
+};
 use silt_consensus::{Action, Outcome, Reply, Request, Status};
 use silt_log_client::{Acceptors, Log, Writer, WriterOptions};
 use silt_wire::protocol::log::{self, Envelope};
@@ -51,11 +53,20 @@ pub async fn until(what: &str, mut holds: impl AsyncFnMut() -> bool) {
 
 impl Group {
     pub async fn start(log_disk_limit: u64) -> Self {
-        let (root, secrets) = (tempfile::tempdir().unwrap(), ClusterSecrets::generate(&[]).unwrap());
+        let (root, secrets) =
+            (tempfile::tempdir().unwrap(), ClusterSecrets::generate(&[]).unwrap());
         let place = NodeOptions::on_loopback("client".parse().unwrap(), root.path().join("client"));
         let client = Node::start(Role::Controller, place, secrets.of(Role::Controller)).unwrap();
-        let options = Options { log_disk_limit, log_upload_age: PATIENCE, log_upload_size: u64::MAX };
-        let mut group = Self { root, secrets, options, client, running: Default::default(), members: Vec::new() };
+        let options =
+            Options { log_disk_limit, log_upload_age: PATIENCE, log_upload_size: u64::MAX };
+        let mut group = Self {
+            root,
+            secrets,
+            options,
+            client,
+            running: Default::default(),
+            members: Vec::new(),
+        };
         (0..3).for_each(|index| group.start_node(index));
         for index in 0..3 {
             let member = group.member(index).await;
@@ -73,14 +84,17 @@ impl Group {
     }
 
     pub fn start_node(&mut self, index: usize) {
-        let mut place = NodeOptions::on_loopback(name(index), self.root.path().join(name(index).as_str()));
+        let mut place =
+            NodeOptions::on_loopback(name(index), self.root.path().join(name(index).as_str()));
         place.object_store = Some(self.objects_dir().display().to_string());
         let node = Node::start(Role::Acceptor, place, self.secrets.of(Role::Acceptor)).unwrap();
         let task = tokio::spawn(silt_acceptor::run(node.clone(), self.options.clone()));
         self.running[index] = Some((node, task));
 
         let nodes = self.running.iter().flatten().map(|(node, _)| node);
-        let entry = |node: &Node| (node.name(), NodeEntry { role: Role::Acceptor, address: node.address().into() });
+        let entry = |node: &Node| {
+            (node.name(), NodeEntry { role: Role::Acceptor, address: node.address().into() })
+        };
         for learner in nodes.clone().chain([&self.client]) {
             learner.dialer().directory().learn(nodes.clone().map(entry));
         }
@@ -105,8 +119,13 @@ impl Group {
     }
 
     pub fn timeline(&self) -> Timeline {
-        let membership = Membership { generation: Generation(1), members: self.members.clone(), successors: None };
-        let spec = TimelineSpec { id: TimelineId::generate(), start: START, membership: Some(membership) };
+        let membership = Membership {
+            generation: Generation(1),
+            members: self.members.clone(),
+            successors: None,
+        };
+        let spec =
+            TimelineSpec { id: TimelineId::generate(), start: START, membership: Some(membership) };
         let tenant = TenantId::generate();
         let log = Acceptors::new(self.client.dialer()).log(tenant, &spec).with_patience(PATIENCE);
         Timeline { tenant, spec, log, saved: Vec::new() }
@@ -159,7 +178,11 @@ impl Timeline {
     }
 
     pub async fn elect(&self) -> Writer {
-        let (writer, end) = self.log.elect(WriterOptions { patience: PATIENCE, ..Default::default() }).await.unwrap();
+        let (writer, end) = self
+            .log
+            .elect(WriterOptions { patience: PATIENCE, ..Default::default() })
+            .await
+            .unwrap();
         assert_eq!(end, self.end());
         writer
     }
@@ -186,7 +209,15 @@ impl Timeline {
 
     pub fn envelope(&self, to: Member, action: Action) -> Envelope {
         let membership = Arc::new(self.spec.membership.clone().unwrap());
-        let request = Request { id: 1, to, start: START, membership, marks: Vec::new(), from_writer: false, action };
+        let request = Request {
+            id: 1,
+            to,
+            start: START,
+            membership,
+            marks: Vec::new(),
+            from_writer: false,
+            action,
+        };
         Envelope { tenant: self.tenant, timeline: self.spec.id, request }
     }
 }

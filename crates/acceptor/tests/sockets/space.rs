@@ -45,12 +45,16 @@ async fn without_object_storage_the_heavy_tenant_is_refused_and_later_resumes() 
     fs::write(&obstacle, "not a directory").unwrap();
 
     let writer = heavy.elect().await;
-    let probe = Timeline { saved: Vec::new(), log: heavy.log.clone(), spec: heavy.spec.clone(), ..heavy };
-    let is_full = async |index| group.status(index, &probe).await.is_some_and(|status| status.room == Room::Full);
-    let flood = async {
-        while heavy.commit(&writer, 100_000).await.is_ok() {}
+    let probe =
+        Timeline { saved: Vec::new(), log: heavy.log.clone(), spec: heavy.spec.clone(), ..heavy };
+    let is_full = async |index| {
+        group.status(index, &probe).await.is_some_and(|status| status.room == Room::Full)
     };
-    let most_are_full = async || [is_full(0).await, is_full(1).await, is_full(2).await].iter().filter(|&&full| full).count() >= 2;
+    let flood = async { while heavy.commit(&writer, 100_000).await.is_ok() {} };
+    let most_are_full = async || {
+        [is_full(0).await, is_full(1).await, is_full(2).await].iter().filter(|&&full| full).count()
+            >= 2
+    };
     tokio::select! {
         () = flood => panic!("the writer gave up before the disks were full"),
         () = until("there is no room", most_are_full) => writer.close().await,

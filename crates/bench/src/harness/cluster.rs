@@ -7,15 +7,7 @@ use silt_api::{
 };
 use silt_base::{Context, Error, Lsn, Result};
 
-use super::{Session, processes};
-
-/// A node that runs on this machine, so that what it consumes can be measured.
-#[derive(Clone, Copy, Debug)]
-pub struct LocalNode {
-    /// As `silt status` names it.
-    pub role: &'static str,
-    pub process: u32,
-}
+use super::{LocalNode, Session, processes};
 
 #[derive(Clone)]
 pub struct Cluster {
@@ -46,6 +38,11 @@ impl Cluster {
         Ok(())
     }
 
+    /// The nodes of `role` that were running on this machine when the benchmark began.
+    pub fn local_nodes(&self, role: NodeRole) -> Vec<&LocalNode> {
+        self.local_nodes.iter().filter(|node| node.role == role.to_string()).collect()
+    }
+
     /// The processor time that a local cluster has used so far, Postgres's included.
     pub fn processor_time(&self) -> Option<Duration> {
         let nodes: Vec<u32> = self.local_nodes.iter().map(|node| node.process).collect();
@@ -54,7 +51,7 @@ impl Cluster {
 
     /// The most bytes of memory that any local node of `role` has held since it started.
     pub fn peak_memory(&self, role: NodeRole) -> Option<u64> {
-        let nodes = self.local_nodes.iter().filter(|node| node.role == role.to_string());
+        let nodes = self.local_nodes(role).into_iter();
         nodes.filter_map(|node| processes::peak_memory(node.process)).max()
     }
 }

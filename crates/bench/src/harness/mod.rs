@@ -1,13 +1,15 @@
 //! What every benchmark needs: a cluster, a stock Postgres, statistics and a report.
 
 mod cluster;
+mod local_node;
 mod processes;
 mod report;
 mod session;
 mod statistics;
 mod stock;
 
-pub use cluster::{Branch, Cluster, LocalNode};
+pub use cluster::{Branch, Cluster};
+pub use local_node::LocalNode;
 pub use report::Report;
 pub use session::{Session, abbreviated, sql_error};
 pub use statistics::{Samples, Zipf, exponential, milliseconds};

@@ -22,7 +22,12 @@ fn local_nodes(context: &Context) -> Result<Vec<LocalNode>> {
     let cluster = context.local()?;
     let running = cluster.nodes().iter().filter_map(|node| {
         let process = cluster.process_of(node)?.pid.as_raw().cast_unsigned();
-        Some(LocalNode { role: node.role.as_str(), process })
+        Some(LocalNode {
+            name: node.name,
+            role: node.role.as_str(),
+            process,
+            dir: cluster.dir_of(node),
+        })
     });
     Ok(running.collect())
 }
