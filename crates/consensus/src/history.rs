@@ -47,11 +47,11 @@ impl TermHistory {
     ///
     /// Terms before the one that wrote the last byte below `commit` are forgotten, which keeps
     /// the list short however many writers come and go. A quorum holds that byte, so an acceptor
-    /// that shares no later term holds nothing that is needed.
+    /// that shares no later term holds nothing that is needed. A term that wrote nothing goes too.
     #[must_use]
     pub fn continued(&self, term: Term, end: Lsn, commit: Lsn) -> Self {
         let first = self.0.iter().rposition(|&(_, start)| start < commit).unwrap_or(0);
-        let kept = self.0[first..].iter().filter(|&&(_, start)| start <= end);
+        let kept = self.0[first..].iter().filter(|&&(_, start)| start < end);
         Self(kept.copied().chain([(term, end)]).collect())
     }
 
@@ -113,5 +113,6 @@ mod tests {
         assert_eq!(continued(10), history(&[(1, 10), (2, 20), (3, 30), (5, 40)]));
         assert_eq!(continued(30), history(&[(2, 20), (3, 30), (5, 40)]));
         assert_eq!(continued(31), history(&[(3, 30), (5, 40)]));
+        assert_eq!(old.continued(Term(5), Lsn(50), Lsn(50)), history(&[(3, 30), (5, 50)]));
     }
 }

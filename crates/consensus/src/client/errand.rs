@@ -220,7 +220,8 @@ impl Errand {
     fn wants_campaign(&self, now: Duration) -> bool {
         let allowed = match self.goal {
             Goal::Lead | Goal::Seal => true,
-            Goal::Head | Goal::HandOver => self.may_repair(now) && self.is_writer_gone(),
+            Goal::Head => self.may_repair(now) && self.is_writer_gone(),
+            Goal::HandOver => !self.is_handed_over() && self.is_writer_gone(),
             Goal::CatchUp => !self.are_all_heard_level() && self.is_writer_gone(),
             Goal::Delete => false,
         };
@@ -278,6 +279,11 @@ impl Errand {
         self.ceiling.is_some_and(|ceiling| self.saved.position >= ceiling)
     }
 
+    fn is_handed_over(&self) -> bool {
+        let (membership, statuses) = (self.peers.membership(), self.peers.statuses());
+        self.ceiling.is_some_and(|ceiling| quorum::is_handed_over(membership, ceiling, statuses))
+    }
+
     /// Whether all who answered hold all of the newest writer's log that any of them had.
     fn are_all_heard_level(&self) -> bool {
         let (term, statuses) = (self.peers.highest_adopted(), self.peers.statuses());
@@ -290,7 +296,8 @@ impl Errand {
             (Fate::Deleted, goal) if goal != Goal::Delete => {
                 return Some(Err(Error::not_found("the timeline has been deleted")));
             }
-            (Fate::Sealed, Goal::Lead) => {
+            // A quorum would also know of a later deletion.
+            (Fate::Sealed, Goal::Lead) if self.peers.has_heard_quorum() => {
                 return Some(Err(Error::superseded("the timeline has been sealed")));
             }
             _ => {}
@@ -304,7 +311,10 @@ impl Errand {
 
     fn achieved(&self, now: Duration) -> Option<Lsn> {
         let (membership, statuses) = (self.peers.membership(), self.peers.statuses());
-        let waited = self.peers.has_heard_everyone() || now >= self.began + STRAGGLER_GRACE;
+        // Members that are on their way out are often dead, so they are not waited for.
+        let staying = membership.successors.as_ref().unwrap_or(&membership.members);
+        let waited = staying.iter().all(|member| statuses.contains_key(member))
+            || now >= self.began + STRAGGLER_GRACE;
         let at_rest = waited && self.repair.is_idle();
         let done = match self.goal {
             Goal::Lead | Goal::Seal => {
@@ -313,9 +323,7 @@ impl Errand {
                 return (committed >= history.term_start()).then_some(history.term_start());
             }
             Goal::Head => self.is_head_proven(),
-            Goal::HandOver => {
-                at_rest && quorum::is_handed_over(membership, self.ceiling?, statuses)
-            }
+            Goal::HandOver => at_rest && self.is_handed_over(),
             Goal::CatchUp => at_rest && self.election.is_none() && !self.wants_campaign(now),
             Goal::Delete => membership.is_quorum(|member| {
                 statuses.get(member).is_some_and(|status| status.fate == Fate::Deleted)

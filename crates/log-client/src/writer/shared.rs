@@ -93,15 +93,14 @@ impl Shared {
 
     pub fn receive(&self, reply: Reply) {
         let mut state = self.state.lock();
-        let now = now();
-        state.proposer.receive(reply, now);
-        if state.proposer.has_stranded_acceptor(now) {
+        state.proposer.receive(reply, now());
+        if state.proposer.has_stranded_acceptor() {
             self.acceptor_stranded.notify_one();
         }
         self.carry_out(state);
     }
 
-    /// Asks where the acceptors are, so that streams that were held up resume without delay.
+    /// Asks where the acceptors are, so that a new connection is put to use without delay.
     pub fn probe(&self) {
         let mut state = self.state.lock();
         state.proposer.probe();
@@ -164,14 +163,13 @@ impl Shared {
     async fn catch_up_stranded_acceptors(&self) {
         loop {
             self.acceptor_stranded.notified().await;
-            if !self.state.lock().proposer.has_stranded_acceptor(now()) {
+            if !self.state.lock().proposer.has_stranded_acceptor() {
                 continue;
             }
             self.log.learn(self.state.lock().proposer.membership());
             if let Err(error) = self.log.catch_up().await {
                 tracing::debug!(%error, "cannot catch up a lagging acceptor");
             }
-            self.probe();
             tokio::time::sleep(CATCH_UP_PAUSE).await;
         }
     }

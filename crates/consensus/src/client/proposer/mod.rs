@@ -21,6 +21,8 @@ use crate::{Fate, Intent, RUN_BYTES_MAX, Reply, Request, Room, TermHistory, WRIT
 const HEARTBEAT: Duration = Duration::from_millis(250);
 /// A new saved position waits this long for an append to ride on before it is sent by itself.
 const ANNOUNCE_DELAY: Duration = Duration::from_millis(1);
+/// An acceptor that is being caught up is asked this often, so that it is fed as soon as it can be.
+const STRANDED_PROBE: Duration = Duration::from_millis(10);
 /// How long a rival that holds a higher promise is given to take over, before we outbid it.
 const RIVAL_GRACE: Duration = Duration::from_millis(500);
 /// Saved log that is kept for laggards. One that is further behind is caught up from its peers.
@@ -39,6 +41,7 @@ pub struct Proposer {
     patience: Duration,
     heartbeat_at: Duration,
     announce_at: Option<Duration>,
+    probe_stranded_at: Option<Duration>,
     /// A quorum has confirmed the term in answer to this request or later ones.
     confirmed: u64,
     /// The oldest round of heartbeats that is not confirmed: its first request, and when it left.
@@ -67,6 +70,7 @@ impl Proposer {
             patience,
             heartbeat_at: now + HEARTBEAT,
             announce_at: None,
+            probe_stranded_at: None,
             confirmed: 0,
             round: None,
             lease_from: now,
@@ -111,10 +115,10 @@ impl Proposer {
         quorum_value(self.membership(), room).unwrap_or(Room::Plenty)
     }
 
-    /// Whether a live acceptor needs a [`Goal::CatchUp`](crate::Goal) before it can be fed again.
-    pub fn has_stranded_acceptor(&self, now: Duration) -> bool {
-        let lately = now.saturating_sub(2 * HEARTBEAT);
-        self.streams.values().any(|stream| stream.is_stranded(&self.source, lately))
+    /// Whether an acceptor has just shown that it needs a [`Goal::CatchUp`](crate::Goal) before it
+    /// can be fed again.
+    pub fn has_stranded_acceptor(&self) -> bool {
+        self.probe_stranded_at.is_some()
     }
 
     /// Sends a run and returns the log's new end. The caller bounds how much is unsaved.
@@ -191,7 +195,10 @@ impl Proposer {
         }
         if let Some(stream) = self.streams.get_mut(&reply.from) {
             let before = stream.acknowledged();
-            stream.receive(&mut self.peers, &self.source, reply, now);
+            stream.receive(&mut self.peers, &self.source, reply);
+            if stream.is_stranded(&self.source) {
+                self.probe_stranded_at.get_or_insert(now + STRANDED_PROBE);
+            }
             // A commit may be waiting for this laggard, which is worth more patience.
             if before < stream.acknowledged() && stream.acknowledged() <= self.source.saved {
                 self.progress_at = now;
@@ -290,6 +297,13 @@ impl Client for Proposer {
         if self.announce_at.take_if(|at| *at <= now).is_some() {
             self.each_stream(Stream::announce);
         }
+        if self.probe_stranded_at.take_if(|at| *at <= now).is_some() {
+            self.each_stream(|stream, peers, source| {
+                if stream.is_stranded(source) {
+                    stream.heartbeat(peers, source);
+                }
+            });
+        }
         if self.campaign_at.take_if(|at| *at <= now).is_some() {
             let (intent, used) = (Intent::Continue { after: self.term() }, self.term());
             self.election = Some(Election::start(&mut self.peers, intent, used));
@@ -304,7 +318,8 @@ impl Client for Proposer {
     }
 
     fn wake_at(&self) -> Duration {
-        self.announce_at.into_iter().chain(self.campaign_at).fold(self.heartbeat_at, Duration::min)
+        let timers = [self.announce_at, self.probe_stranded_at, self.campaign_at];
+        timers.into_iter().flatten().fold(self.heartbeat_at, Duration::min)
     }
 
     fn take_requests(&mut self) -> Vec<Request> {

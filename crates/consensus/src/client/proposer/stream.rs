@@ -1,7 +1,5 @@
 //! The flow of log from the writer to one acceptor.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use silt_base::{Lsn, Member};
 
@@ -32,7 +30,6 @@ pub(super) struct Stream {
     acknowledged: Lsn,
     announced: Lsn,
     is_full: bool,
-    heard_at: Option<Duration>,
 }
 
 impl Stream {
@@ -45,7 +42,6 @@ impl Stream {
             acknowledged: source.tail.start(),
             announced: Lsn::ZERO,
             is_full: false,
-            heard_at: None,
         };
         stream.send_history(peers, source);
         stream
@@ -55,10 +51,10 @@ impl Stream {
         self.acknowledged
     }
 
-    /// Whether the acceptor has answered since `since`, and needs log that has left the tail.
-    pub fn is_stranded(&self, source: &Source, since: Duration) -> bool {
+    /// Whether the acceptor needs log that has left the tail.
+    pub fn is_stranded(&self, source: &Source) -> bool {
         let behind = self.sent.is_some_and(|sent| sent < source.tail.start());
-        behind && !self.is_full && self.heard_at >= Some(since)
+        behind && !self.is_full
     }
 
     fn send_history(&self, peers: &mut Peers, source: &Source) {
@@ -98,9 +94,9 @@ impl Stream {
         }
     }
 
-    pub fn receive(&mut self, peers: &mut Peers, source: &Source, reply: &Reply, now: Duration) {
+    pub fn receive(&mut self, peers: &mut Peers, source: &Source, reply: &Reply) {
         let (status, term) = (&reply.status, source.history.term());
-        self.heard_at = Some(now);
+
         if reply.id < self.rewound_at {
             return;
         }

@@ -1,0 +1,80 @@
+//! Seeded runs of the whole protocol: a [`storm`] of faults, then a [`calm`].
+//!
+//! `SILT_SEEDS=1000000` runs more than the default. `SILT_SEED=17` traces one.
+
+mod calm;
+mod storm;
+
+use std::ops::Range;
+use std::panic::catch_unwind;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use silt_base::planted;
+
+use self::storm::Storm;
+use crate::{PLANTED_BUGS, THREADS_MAX};
+
+const SEEDS: u64 = 10_000;
+
+fn setting(name: &str) -> Option<u64> {
+    std::env::var(name).ok().map(|number| number.parse().expect("a number"))
+}
+
+fn stormy_run(seed: u64) -> Storm {
+    let mut storm = Storm::new(seed);
+    storm.world.is_tracing = setting("SILT_SEED").is_some();
+    storm.rage();
+    storm
+}
+
+fn whole_run(seed: u64) -> u64 {
+    let mut storm = stormy_run(seed);
+    calm::demand_progress(&mut storm);
+    storm.world.digest()
+}
+
+/// The lowest of `seeds` for which `run` panics.
+fn first_failure(
+    seeds: Range<u64>,
+    run: impl Fn(u64) + Sync + std::panic::RefUnwindSafe,
+) -> Option<u64> {
+    let (next, end) = (AtomicU64::new(seeds.start), AtomicU64::new(seeds.end));
+    let work = || loop {
+        let seed = next.fetch_add(1, Ordering::Relaxed);
+        if seed >= end.load(Ordering::Relaxed) {
+            return;
+        }
+        if catch_unwind(|| run(seed)).is_err() {
+            end.fetch_min(seed, Ordering::Relaxed);
+        }
+    };
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(THREADS_MAX);
+    std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    Some(end.into_inner()).filter(|&seed| seed < seeds.end)
+}
+
+#[test]
+fn every_seed_is_safe_and_makes_progress() {
+    let all = 0..setting("SILT_SEEDS").unwrap_or(SEEDS);
+    let seeds = setting("SILT_SEED").map_or(all, |seed| seed..seed + 1);
+    if let Some(seed) = first_failure(seeds, |seed| _ = whole_run(seed)) {
+        panic!("trace the failure with SILT_SEED={seed}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..50 {
+        assert_eq!(whole_run(seed), whole_run(seed));
+        assert_ne!(whole_run(seed), whole_run(seed + 1));
+    }
+}
+
+/// Only the storm runs, so it is a broken promise that catches each bug and not a lack of progress.
+#[test]
+fn each_planted_bug_is_caught() {
+    for bug in PLANTED_BUGS {
+        let seed = first_failure(0..SEEDS, |seed| planted::with(bug, || drop(stormy_run(seed))));
+        println!("{bug} is caught by seed {}", seed.unwrap_or_else(|| panic!("{bug} was missed")));
+    }
+}

@@ -1,0 +1,186 @@
+//! An acceptor's server and disk, reduced to what the protocol can observe.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use silt_base::{Incarnation, Lsn, Member};
+use silt_consensus::{
+    Acceptor, Boot, Mark, Marks, Outcome, Record, Reply, Request, Room, Status, Surroundings,
+};
+
+use super::ClientId;
+use crate::{member, offset};
+
+/// Stands in for the bytes that an acceptor has skipped.
+const ABSENT: u8 = b'.';
+/// Every run ends with this byte, and holds it nowhere else.
+pub const RUN_END: u8 = b';';
+
+/// What replaying a journal gives.
+#[derive(Clone, Default, PartialEq, Eq, Hash, Debug)]
+pub struct Replica {
+    pub state: Acceptor,
+    /// From the log's beginning. Only `state.held()` is real.
+    pub log: Vec<u8>,
+}
+
+impl Replica {
+    /// Follows a record that `state` has applied already.
+    pub fn store(&mut self, record: &Record, bytes: &[u8]) {
+        if let Record::Append { start, .. } = record {
+            self.log.truncate(offset(*start));
+            self.log.extend_from_slice(bytes);
+        } else if !matches!(record, Record::Commit { .. }) {
+            self.log.resize(offset(self.state.held().end), ABSENT);
+        }
+    }
+
+    pub fn status(&self) -> Status {
+        self.state.status(&Surroundings {
+            me: member(0),
+            silence: Duration::ZERO,
+            room: Room::Plenty,
+        })
+    }
+
+    fn replay(&mut self, record: &Record, bytes: &[u8]) {
+        self.state.apply(record);
+        self.store(record, bytes);
+    }
+}
+
+#[derive(Clone)]
+pub struct Disk {
+    pub owner: Member,
+    pub replica: Replica,
+    pub sequence: u64,
+    pub marks: Marks,
+}
+
+pub struct Server {
+    pub disk: Disk,
+    pub live: Replica,
+    pub is_up: bool,
+    pub room: Room,
+    boot: Boot,
+    next_sequence: u64,
+    unsynced: Vec<(Record, Bytes)>,
+    waiting: Vec<(ClientId, Reply)>,
+    heard_writer_at: Duration,
+}
+
+impl Server {
+    pub fn new(owner: Member, now: Duration) -> Self {
+        let disk =
+            Disk { owner, replica: Replica::default(), sequence: 0, marks: Marks::default() };
+        Self::boot(disk, now)
+    }
+
+    pub fn boot(disk: Disk, now: Duration) -> Self {
+        let boot = Boot::new(disk.owner, disk.sequence, now.as_nanos() as u64);
+        Self {
+            live: disk.replica.clone(),
+            disk,
+            is_up: true,
+            room: Room::Plenty,
+            boot,
+            next_sequence: boot.first_sequence(),
+            unsynced: Vec::new(),
+            waiting: Vec::new(),
+            heard_writer_at: now,
+        }
+    }
+
+    pub fn me(&self) -> Member {
+        self.disk.owner
+    }
+
+    pub fn mark(&self) -> Mark {
+        Mark { member: self.me(), sequence: self.disk.sequence, proof: 0 }
+    }
+
+    pub fn is_exposed_by(&self, mark: Mark) -> bool {
+        self.boot.is_exposed_by(mark, self.disk.sequence)
+    }
+
+    fn surroundings(&self, now: Duration) -> Surroundings {
+        Surroundings { me: self.me(), silence: now - self.heard_writer_at, room: self.room }
+    }
+
+    /// A fetch gets at most `runs_per_fetch` runs.
+    pub fn handle(
+        &mut self,
+        from: ClientId,
+        request: Request,
+        runs_per_fetch: usize,
+        now: Duration,
+    ) {
+        for &mark in &request.marks {
+            assert!(!self.is_exposed_by(mark), "an intact disk was taken for an old copy");
+            self.disk.marks.note(mark);
+        }
+        let surroundings = self.surroundings(now);
+        let step = self.live.state.handle(request, &surroundings);
+        if step.heard_writer {
+            self.heard_writer_at = now;
+        }
+        for record in step.records {
+            self.live.store(&record, &step.bytes);
+            self.unsynced.push((record, step.bytes.clone()));
+        }
+        let Some(mut reply) = step.reply else { return };
+        if let Some(range) = step.fetch {
+            let runs =
+                self.live.log[offset(range.start)..].split_inclusive(|&byte| byte == RUN_END);
+            let bytes = runs.take(runs_per_fetch).flatten().copied().collect();
+            reply.outcome = Outcome::Fetched { start: range.start, bytes };
+        }
+        self.waiting.push((from, reply));
+    }
+
+    pub fn trim(&mut self, position: Lsn) {
+        self.unsynced.extend(self.live.state.trim(position).map(|record| (record, Bytes::new())));
+    }
+
+    pub fn needs_sync(&self) -> bool {
+        self.unsynced.iter().any(|(record, _)| record.needs_sync())
+    }
+
+    pub fn unsynced_records(&self) -> usize {
+        self.unsynced.len()
+    }
+
+    /// Makes the oldest `records` durable.
+    pub fn sync(&mut self, records: usize) {
+        for (record, bytes) in self.unsynced.drain(..records) {
+            self.disk.replica.replay(&record, &bytes);
+            self.disk.sequence = self.next_sequence;
+            self.next_sequence += 1;
+        }
+        if self.unsynced.is_empty() {
+            assert_eq!(self.disk.replica.state, self.live.state, "replay gives another state");
+        }
+    }
+
+    /// The replies that may leave.
+    pub fn take_replies(&mut self) -> Vec<(ClientId, Reply)> {
+        let mut ready = if self.needs_sync() { vec![] } else { std::mem::take(&mut self.waiting) };
+        ready.iter_mut().for_each(|(_, reply)| reply.sequence = self.disk.sequence);
+        ready
+    }
+
+    /// Cuts the power. The oldest `surviving` unsynced records had reached the disk anyway.
+    pub fn crash(&mut self, surviving: usize) {
+        self.sync(surviving);
+        self.unsynced.clear();
+        self.waiting.clear();
+        self.live = self.disk.replica.clone();
+        self.is_up = false;
+    }
+
+    /// Starts again with an empty disk, as a new member.
+    pub fn wipe(&mut self, now: Duration) {
+        let incarnation = Incarnation(self.me().incarnation.0 + 1);
+        *self = Self::new(Member { incarnation, ..self.me() }, now);
+    }
+}
