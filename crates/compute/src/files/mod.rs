@@ -24,7 +24,7 @@ pub use self::file::lay_pieces;
 pub use self::mount::serve;
 pub use self::scratch::{Epoch, Scratch};
 pub use self::tree::Tree;
-use self::tree::{Attributes, Inode};
+use self::tree::{Attributes, Inode, Listing};
 use crate::Options;
 use crate::fate::Fate;
 use crate::metrics::METRICS;
@@ -110,7 +110,7 @@ impl Files {
         self.tree()?.look_up(parent, name)
     }
 
-    async fn list(&self, directory: Inode) -> Result<Vec<(String, Attributes)>, Errno> {
+    async fn list(&self, directory: Inode) -> Result<Listing, Errno> {
         let unlisted = self.tree()?.unlisted_path(directory);
         if let Some(path) = unlisted.filter(|_| self.has_started.load(Ordering::Acquire)) {
             let ask = |floor| self.snapshot.list(&*self.storage, floor, &path);

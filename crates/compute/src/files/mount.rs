@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use silt_base::{Context, Error, Lsn, Result};
 use tokio::runtime::Handle;
 
-use super::tree::{Attributes, Inode, Kind};
+use super::tree::{Attributes, Inode, Kind, Listing};
 use super::{Files, PAGE_BYTES};
 use crate::log::Log;
 
@@ -41,7 +41,7 @@ struct Mount {
     /// Whom Postgres runs as.
     user: u32,
     /// What each open directory held when it was opened.
-    listings: Arc<Mutex<HashMap<u64, Vec<(String, Attributes)>>>>,
+    listings: Arc<Mutex<HashMap<u64, Listing>>>,
     last_listing: AtomicU64,
 }
 

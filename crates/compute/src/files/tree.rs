@@ -36,6 +36,8 @@ pub struct Attributes {
     pub length: u64,
 }
 
+pub type Listing = Vec<(String, Attributes)>;
+
 enum Content {
     Directory(Directory),
     File(File),
@@ -157,7 +159,7 @@ impl Tree {
         self.nodes.get(&inode)?.path.clone()
     }
 
-    pub fn list(&self, directory: Inode) -> Result<Vec<(String, Attributes)>, Errno> {
+    pub fn list(&self, directory: Inode) -> Result<Listing, Errno> {
         let entries = self.directory(directory)?.entries.iter();
         entries.map(|(name, &inode)| Ok((name.clone(), self.attributes(inode)?))).collect()
     }
