@@ -20,7 +20,7 @@ use crate::log::Log;
 use crate::pace::Pace;
 use crate::sandbox::{Order, Sandbox, Socket, Spares};
 use crate::session::Sessions;
-use crate::storage::Storage;
+use crate::storage::{Habits, Storage};
 
 const SCRATCH_FILE: &str = "scratch";
 const SAVE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -32,6 +32,7 @@ pub struct Facilities {
     pub dialer: Dialer,
     pub servers: Servers,
     pub spares: Arc<Spares>,
+    pub habits: Arc<Habits>,
 }
 
 /// A Postgres that accepts connections.
@@ -71,6 +72,7 @@ impl Compute {
 
         let (sandbox, device) = host.spares.take(&boot.settings).await?;
         let (fate, pace) = (sandbox.fate.clone(), Arc::new(Pace::default()));
+        storage.anticipate(&host.habits, spec.lineage.tenant, options.anticipated_reads, &fate);
         let log = Arc::new(Log::new(&boot, writer, pace.clone(), fate.clone()));
         let scratch = Scratch::new(sandbox.directory.join(SCRATCH_FILE), options.scratch_limit);
         let tree = Tree::new(scratch, &boot.directories, boot.files);

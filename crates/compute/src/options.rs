@@ -26,6 +26,9 @@ pub struct Options {
     /// How long a page read waits for page servers before its query fails
     #[arg(long, env = "SILT_READ_TIMEOUT", default_value = "2m", value_parser = parse_duration)]
     pub read_timeout: Duration,
+    /// How many of its likely first reads are made for a compute while it starts
+    #[arg(long, env = "SILT_ANTICIPATED_READS", default_value_t = 1024)]
+    pub anticipated_reads: usize,
     /// Postgres's shared buffers; at most a quarter of the scratch limit is used
     #[arg(long, env = "SILT_SHARED_BUFFERS", default_value = "128MiB", value_parser = parse_size)]
     pub shared_buffers: u64,

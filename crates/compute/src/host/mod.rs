@@ -49,7 +49,13 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     let host = Arc::new(Host {
         node: node.clone(),
         room: Semaphore::new(options.computes_max),
-        facilities: Facilities { options, servers: Servers::new(dialer.clone()), dialer, spares },
+        facilities: Facilities {
+            options,
+            servers: Servers::new(dialer.clone()),
+            dialer,
+            spares,
+            habits: Arc::default(),
+        },
         roster: Mutex::default(),
         has_news: Notify::new(),
     });
