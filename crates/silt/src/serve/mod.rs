@@ -109,6 +109,8 @@ impl<RoleOptions: clap::Args> Settings<RoleOptions> {
 }
 
 fn start_logging(filter: &str, as_json: bool) -> Result<()> {
+    // The FUSE library warns of each call that a mount declines, which the kernel then stops making.
+    let filter = format!("fuser=error,{filter}");
     let logs = tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::try_new(filter).map_err(Error::invalid)?)
         .with_ansi(false)
