@@ -17,6 +17,10 @@ const UNSOUND_VISIBILITY: &str = "
       and (exists (select from pg_check_visible(c.oid)) or exists (select from pg_check_frozen(c.oid))
         or exists (select from pg_visibility(c.oid) where all_visible and not pd_all_visible))";
 
+/// A tenant's image keeps CREATEROLE from granting these three. The suite expects that it can.
+const STOCK_ROLES: &str = "update pg_authid set rolsuper = false
+    where rolname in ('pg_execute_server_program', 'pg_read_server_files', 'pg_write_server_files')";
+
 struct Suite {
     directory: &'static str,
     runner: &'static str,
@@ -42,7 +46,8 @@ const ISOLATION: Suite = Suite {
 fn tiny() -> Builder {
     Cluster::builder()
         .setting("SILT_SHARED_BUFFERS", "2MiB")
-        .setting("SILT_SCRATCH_LIMIT", "128MiB")
+        // The largest transaction of the suites writes about 100 MiB, and must fit in half.
+        .setting("SILT_SCRATCH_LIMIT", "256MiB")
         .setting("SILT_SCRATCH_TARGET", "256KiB")
         .setting("SILT_DROP_CACHE_EVERY", "100ms")
 }
@@ -159,6 +164,7 @@ async fn check_aftermath(cluster: &Cluster, database: &str) {
 async fn conform(builder: Builder, suite: &Suite, must_refetch: bool) {
     let cluster = builder.start().await;
     cluster.silt("tenant create suite").await;
+    cluster.connect("suite/main --admin").await.execute(STOCK_ROLES).await;
     run_suite(&cluster, suite).await;
     if must_refetch {
         let refetched = eventually("the host reports", async || {

@@ -7,7 +7,7 @@ use silt_base::{Error, Lsn, Result};
 use silt_wire::protocol::control::{ComputeAdvice, ComputeReport};
 use tokio::time::{sleep, timeout};
 
-use super::Host;
+use super::{Host, IDLE_ENOUGH_TO_YIELD};
 use crate::metrics::METRICS;
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -68,6 +68,9 @@ impl Host {
             (roster.entries.len(), roster.running())
         };
         let scratch_bytes: u64 = running.iter().map(|compute| compute.info().scratch_bytes).sum();
+        // These would make room for a start, so the controller should not count them.
+        let yielding =
+            running.iter().filter(|it| it.sessions.idle_for() >= IDLE_ENOUGH_TO_YIELD).count();
         METRICS.running.set(load as i64);
         METRICS.scratch_bytes.set(scratch_bytes as i64);
         let figures = [
@@ -78,7 +81,7 @@ impl Host {
             ("computes_discarded", METRICS.discarded.get()),
         ];
         self.node.update_status(|status| {
-            status.load = load as u64;
+            status.load = (load - yielding) as u64;
             status.capacity = Some(self.facilities.options.computes_max as u64);
             status.figures = figures.map(|(name, value)| (name.to_owned(), value)).into();
         });

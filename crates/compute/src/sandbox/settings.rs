@@ -20,7 +20,6 @@ const PINNED: &[(&str, &str)] = &[
     // Segments are written through the mount as they are, and hold nothing for a standby to read.
     ("wal_sync_method", "fdatasync"),
     ("max_wal_senders", "0"),
-    ("max_replication_slots", "0"),
     // The keeper must get in when a tenant has taken every other connection.
     ("superuser_reserved_connections", "3"),
 ];
