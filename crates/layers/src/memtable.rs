@@ -1,6 +1,6 @@
 //! The newest versions of a timeline, in memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::RwLock;
 use silt_base::{Change, Key, KeyRange, Lsn, Value};
@@ -29,7 +29,7 @@ pub struct Contents {
     pub written: Lsn,
     pub erasures: Erasures,
     /// The keys with versions whose chains have not been measured, or have to be cut.
-    pub unsettled: Vec<Key>,
+    pub unsettled: BTreeSet<Key>,
     keys: BTreeMap<Key, History>,
     slabs: Slabs,
     versions_capacity: usize,
@@ -73,7 +73,7 @@ impl Memtable {
             ingested: after,
             written: after,
             erasures: Erasures::default(),
-            unsettled: Vec::new(),
+            unsettled: BTreeSet::new(),
             keys: BTreeMap::new(),
             slabs: Slabs::default(),
             versions_capacity: 0,
@@ -107,7 +107,7 @@ impl Contents {
         history.versions.push(self.slabs.store(position, kind, bytes));
         self.versions_capacity += history.versions.capacity();
         if was_settled && history.settle(chain_max).is_some() {
-            self.unsettled.push(key);
+            self.unsettled.insert(key);
         }
     }
 

@@ -28,8 +28,8 @@ pub struct Shared {
     pub unflushed: Arc<Budget>,
     pub writers: Writers,
     pub threads: Threads,
-    /// Flushes have turns of their own, as they must go on while object storage is down.
-    pub flush_turns: Turns,
+    /// For flushes and merges of spilled runs, which must go on while object storage is down.
+    pub local_turns: Turns,
     pub upload_turns: Turns,
     pub merge_turns: Turns,
     images: Mutex<HashMap<ImageId, Weak<Core>>>,
@@ -49,7 +49,7 @@ impl Store {
             unflushed: Budget::new(options.unflushed_bytes, &METRICS.unflushed_bytes),
             writers: Writers::default(),
             threads: Threads::new(options.background_threads)?,
-            flush_turns: Turns::new(options.background_threads),
+            local_turns: Turns::new(options.background_threads),
             upload_turns: Turns::new(2 * options.background_threads),
             merge_turns: Turns::new(options.background_threads / 2),
             images: Mutex::default(),

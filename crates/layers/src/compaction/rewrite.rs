@@ -58,11 +58,11 @@ impl<'a, 'owner> Output<'a, 'owner> {
     ) -> Self {
         let bytes: u64 = input.runs.iter().map(|run| run.bytes).sum();
         Self {
+            turn: Some(destination.take_turn(core).await),
             core,
             destination,
             writer: RunWriter::new(core.shared.tuning, core.shard(), erasures),
             is_hot: bytes <= core.shared.cached_merge_bytes,
-            turn: Some(core.shared.merge_turns.take(core.tenant()).await),
         }
     }
 
@@ -70,7 +70,7 @@ impl<'a, 'owner> Output<'a, 'owner> {
         if let Some(layer) = self.writer.push(entry) {
             Box::pin(self.destination.store(self.core, layer, self.is_hot)).await?;
             self.turn = None;
-            self.turn = Some(self.core.shared.merge_turns.take(self.core.tenant()).await);
+            self.turn = Some(self.destination.take_turn(self.core).await);
         }
         Ok(())
     }
@@ -84,6 +84,13 @@ impl<'a, 'owner> Output<'a, 'owner> {
 }
 
 impl Destination<'_, '_> {
+    async fn take_turn(&self, core: &Core) -> Turn {
+        match self {
+            Self::Spill(_) => core.shared.local_turns.take(core.tenant()).await,
+            Self::Objects(_) => core.shared.merge_turns.take(core.tenant()).await,
+        }
+    }
+
     async fn store(&mut self, core: &Arc<Core>, layer: NewLayer, is_hot: bool) -> Result<()> {
         METRICS.rewritten_bytes.inc_by(layer.record.bytes());
         match self {

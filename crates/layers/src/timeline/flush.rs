@@ -42,7 +42,7 @@ impl Core {
         let _flushing = self.flushing.lock().await;
         let frozen = self.snapshot().frozen.clone();
         for memtable in frozen {
-            let _turn = self.shared.flush_turns.take(self.tenant()).await;
+            let _turn = self.shared.local_turns.take(self.tenant()).await;
             let (core, source) = (self.clone(), memtable.clone());
             let run = blocking(move || core.write_run(&source)).await?;
             self.update(|snapshot| {

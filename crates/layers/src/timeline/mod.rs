@@ -1,7 +1,8 @@
 //! One shard of one timeline: its handle, and the ways in which its contents change.
 //!
-//! Locks are taken in this order: a run's claim, `flushing`, `appending`, `publishing`, and last
-//! the snapshot's, which is never held across a wait.
+//! Locks are taken in this order: a stored run's claim, a merge turn, `appending` or `flushing`,
+//! `publishing`, a local or upload turn, and last the snapshot's, which is never held across a
+//! wait. A read may take `publishing`, to reload.
 
 mod append;
 mod flush;

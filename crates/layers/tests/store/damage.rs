@@ -1,0 +1,138 @@
+//! Damaged copies, damaged objects and records that cannot be replayed.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use bytes::Bytes;
+use object_store::ObjectStoreExt;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use silt_base::{Change, ErrorKind, Retention, Value};
+
+use crate::support::*;
+
+/// Overwrites a byte in every few hundred of each file under `directory`.
+pub fn scribble(directory: &Path, random: &mut ChaCha8Rng) {
+    let mut random = ChaCha8Rng::seed_from_u64(random.random());
+    for path in fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
+        if path.is_dir() {
+            scribble(&path, &mut random);
+        } else if let Ok(file) = File::options().write(true).open(path) {
+            for offset in (0..file.metadata().unwrap().len()).step_by(300) {
+                file.write_all_at(&[random.random()], offset).unwrap();
+            }
+        }
+    }
+}
+
+fn node_without_memory(world: &World) -> Node {
+    world.node_with(0, |options| options.memory_cache_bytes = 0)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_cached_copy_is_fetched_again() {
+    let node = node_without_memory(&World::new().await);
+    let timeline = node.root(name(1)).await;
+    let head = write_pages(&timeline, 0..300, 0).await;
+    node.own(&timeline).await.upload().await.unwrap();
+    assert_pages(&timeline, 0..300, 0, head).await;
+    let gets = node.link.faults.lock().gets;
+    assert_eq!(gets, 1, "only the image's manifest was fetched");
+
+    scribble(node.directory.path(), &mut ChaCha8Rng::seed_from_u64(0));
+    assert_pages(&timeline, 0..300, 0, head).await;
+    assert!(node.link.faults.lock().gets > gets);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_local_directory_may_vanish() {
+    let node = node_without_memory(&World::new().await);
+    let timeline = node.root(name(1)).await;
+    write_pages(&timeline, 0..100, 0).await;
+    timeline.flush().await.unwrap();
+    fs::remove_dir_all(node.directory.path()).unwrap();
+    let head = write_pages(&timeline, 100..200, 0).await;
+    assert_eq!(node.own(&timeline).await.upload().await, Ok(head));
+    assert_pages(&timeline, 0..200, 0, head).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_local_layer_is_ingested_again_and_never_uploaded() {
+    let node = node_without_memory(&World::new().await);
+    let timeline = node.root(name(1)).await;
+    let head = write_pages(&timeline, 0..100, 0).await;
+    timeline.flush().await.unwrap();
+    scribble(node.directory.path(), &mut ChaCha8Rng::seed_from_u64(0));
+
+    assert_eq!(node.own(&timeline).await.upload().await, Ok(START));
+    assert_eq!(timeline.get(key(0), head).await.unwrap_err().kind(), ErrorKind::Unavailable);
+    assert_eq!(write_pages(&timeline, 0..100, 0).await, head);
+    assert_pages(&timeline, 0..100, 0, head).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_object_is_a_clear_error_and_scrub_names_it() {
+    type Damage = fn(Bytes) -> Option<Bytes>;
+    let flip: Damage = |bytes| Some([&[!bytes[0]], &bytes[1..]].concat().into());
+    let damages: [Damage; 3] = [flip, |bytes| Some(bytes.slice(..100)), |_| None];
+    for damage in damages {
+        let world = World::new().await;
+        let writer = world.node();
+        let timeline = writer.root(name(1)).await;
+        let head = write_pages(&timeline, 0..50, 0).await;
+        writer.own(&timeline).await.upload().await.unwrap();
+        assert_eq!(timeline.scrub().await.unwrap().problems, [""; 0]);
+
+        let path = world.layers(name(1)).await.remove(0).location;
+        match damage(world.objects.get(&path).await.unwrap().bytes().await.unwrap()) {
+            Some(bytes) => drop(world.objects.put(&path, bytes.into()).await.unwrap()),
+            None => world.objects.delete(&path).await.unwrap(),
+        }
+        let reader = world.node();
+        let child = reader.fork(name(2), &reader.root(name(1)).await, head).await;
+        let error = child.get(key(0), head).await.unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::Damaged);
+        assert!(error.to_string().contains(path.as_ref()), "{error}");
+        let problems = child.scrub().await.unwrap().problems;
+        assert!(matches!(&problems[..], [only] if only.contains(path.as_ref())), "{problems:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_record_that_cannot_be_replayed_harms_only_its_key() {
+    let node = World::new().await.node();
+    let timeline = node.root(name(1)).await;
+    let owner = node.own(&timeline).await;
+    let before = write_pages(&timeline, 0..2, 0).await;
+    append(&timeline, [Change::Write(key(0), Value::Delta(POISON.into()))]).await;
+    let mut head = before;
+    for _ in 0..3 {
+        head = append(&timeline, (0..3000).map(|it| Change::Write(key(it % 2), delta(1)))).await;
+        owner.clean(&Retention { horizon: head, points: vec![before] }).await.unwrap();
+    }
+    assert_eq!(timeline.get(key(0), head).await.unwrap_err().kind(), ErrorKind::Damaged);
+    assert!(timeline.get(key(1), head).await.unwrap().records_replayed <= 128);
+    assert_pages(&timeline, 0..2, 0, before).await;
+    let healed = write_pages(&timeline, 0..1, 7).await;
+    assert_pages(&timeline, 0..1, 7, healed).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delta_is_not_replayed_on_the_wrong_version() {
+    let world = World::new().await;
+    let node = world.node();
+    let parent = node.root(name(1)).await;
+    write_pages(&parent, 0..1, 0).await;
+    let fork = write_pages(&parent, 0..1, 1).await;
+    let child = node.fork(name(2), &parent, fork).await;
+    let head = append(&child, [Change::Write(key(0), delta(0))]).await;
+    node.own(&child).await.upload().await.unwrap();
+
+    // A parent that lost its last write to the key.
+    let other = world.node();
+    let parent = other.root(name(1)).await;
+    write_pages(&parent, 0..2, 0).await;
+    let error = other.fork(name(2), &parent, fork).await.get(key(0), head).await.unwrap_err();
+    assert!(error.to_string().contains("does not follow"), "{error}");
+}

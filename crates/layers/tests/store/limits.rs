@@ -1,0 +1,119 @@
+//! Budgets, back-pressure, and what an idle timeline costs.
+
+use silt_base::{Change, ErrorKind};
+use silt_layers::{Batch, Timeline, synthesize_manifest};
+
+use crate::support::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_asks_object_storage_only_for_a_manifest() {
+    let node = World::new().await.node();
+    let timeline = node.root(name(1)).await;
+    for seed in 0..100 {
+        write_pages(&timeline, 0..300, seed).await;
+    }
+    quiesce().await;
+    assert_pages(&timeline, 0..300, 99, timeline.ingested()).await;
+    let (backlog, faults) = (timeline.backlog(), node.link.faults.lock());
+    assert!(backlog.spilled_bytes > 0 && backlog.runs < 12, "{backlog:?}");
+    assert_eq!((faults.lists, faults.gets, faults.puts), (1, 1, 0));
+
+    drop(timeline);
+    assert_eq!(std::fs::read_dir(node.directory.path().join("spill")).unwrap().count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_writers_stay_within_the_memory_budget() {
+    const LIMIT: u64 = 1 << 20;
+    let node = World::new().await.node_with(0, |options| options.unflushed_bytes = LIMIT);
+    let mut timelines: Vec<Timeline> = Vec::new();
+    for number in 0..100 {
+        let timeline = node.root(name(number)).await;
+        write_pages(&timeline, 0..100, 0).await;
+        let one_batch = timeline.backlog().unflushed_bytes;
+        timelines.push(timeline);
+        let held: u64 = timelines.iter().map(|it| it.backlog().unflushed_bytes).sum();
+        assert!(held <= LIMIT + one_batch, "{held} bytes are unflushed");
+    }
+    assert_pages(&timelines[0], 0..100, 0, timelines[0].ingested()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_slows_the_heavy_writer_alone_and_ends_by_itself() {
+    const LIMIT: u64 = 4 << 20;
+    let node = World::new().await.node_with(0, |options| options.spill_bytes = LIMIT);
+    let (heavy, light) = (node.root(name(1)).await, node.root(name(2)).await);
+    node.own(&heavy).await;
+    node.cut_after(0);
+    let refused = loop {
+        let mut batch = Batch::new(heavy.ingested());
+        for block in 0..200 {
+            batch.push(batch.end() + 1, Change::Write(key(block), page(batch.end().0)));
+        }
+        if let Err(error) = heavy.append(&batch).await {
+            assert_eq!(error.kind(), ErrorKind::Busy);
+            break batch;
+        }
+        assert!(heavy.backlog().spilled_bytes <= LIMIT);
+    };
+    assert!(heavy.backlog().is_behind);
+    write_pages(&light, 0..100, 0).await;
+    light.flush().await.unwrap();
+
+    node.heal();
+    quiesce().await;
+    heavy.append(&refused).await.unwrap();
+    assert_eq!(heavy.backlog().spilled_bytes, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_frees_its_disk_by_adopting_the_owners_manifest() {
+    let world = World::new().await;
+    let (owning, reading) = (world.node(), world.node_with(0, |it| it.spill_bytes = 2 << 20));
+    let (timeline, reader) = (owning.root(name(1)).await, reading.root(name(1)).await);
+    let owner = owning.own(&timeline).await;
+    for seed in 0..40 {
+        let head = write_pages(&timeline, 0..1000, 1000 * seed).await;
+        owner.upload().await.unwrap();
+        if reader.ingested() < head {
+            write_pages(&reader, 0..1000, 1000 * seed).await;
+        }
+        quiesce().await;
+        assert_pages(&reader, 0..10, 1000 * seed, head).await;
+    }
+    assert!(timeline.backlog().runs < 12);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tenant_may_be_far_larger_than_the_disk_cache() {
+    const LIMIT: u64 = 100_000;
+    let pages = (0..4000).map(|block| (key(block), noise(block.into(), PAGE_BYTES)));
+    let node = World::with_image(pages).await.node_with(0, |options| {
+        (options.memory_cache_bytes, options.disk_cache_bytes) = (LIMIT, LIMIT);
+    });
+    assert_pages(&node.root(name(1)).await, 0..4000, 0, START).await;
+    let cache = std::fs::metadata(node.directory.path().join("cache")).unwrap();
+    assert!((LIMIT / 2..=LIMIT).contains(&cache.len()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forgotten_tenant_is_read_from_object_storage() {
+    let node = World::new().await.node();
+    let timeline = node.root(name(1)).await;
+    let head = write_pages(&timeline, 0..10, 0).await;
+    node.own(&timeline).await.upload().await.unwrap();
+    assert_pages(&timeline, 0..10, 0, head).await;
+    node.store.forget(name(1).tenant).await.unwrap();
+    node.cut_after(0);
+    assert!(timeline.get(key(0), head).await.unwrap_err().is_retryable());
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_terabytes_open_with_one_listing_and_one_object() {
+    let world = World::new().await;
+    assert_eq!(synthesize_manifest(&world.objects, name(1), START, 2 << 40).await, Ok(131_072));
+    let node = world.node();
+    assert!(node.root(name(1)).await.backlog().runs < 30);
+    let faults = node.link.faults.lock();
+    assert_eq!((faults.lists, faults.gets), (1, 2));
+}

@@ -1,0 +1,9 @@
+//! The store, tested through its public interface on object storage that can be broken.
+
+mod damage;
+mod history;
+mod limits;
+mod model;
+mod ownership;
+mod reads;
+mod support;

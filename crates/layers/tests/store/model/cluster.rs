@@ -1,0 +1,167 @@
+//! Drives several nodes as page servers would, and checks every answer against the model.
+
+use std::collections::HashMap;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+use silt_base::{ErrorKind, Key, KeyRange, Lsn, Result, Shard};
+use silt_layers::{Batch, Origin, Owner, Read, Timeline, TimelineName, Tuning};
+
+use super::truth::Truth;
+use crate::support::{IMAGE, Node, World, name};
+
+/// Faults are random, so an operation that keeps failing this often is stuck.
+const ATTEMPTS_MAX: usize = 200;
+
+pub struct Cluster {
+    pub world: World,
+    pub truth: Truth,
+    pub random: ChaCha8Rng,
+    pub shard: Shard,
+    pub chain_max: u8,
+    pub servers: Vec<Server>,
+}
+
+pub struct Server {
+    pub node: Node,
+    pub open: HashMap<usize, Timeline>,
+}
+
+impl Cluster {
+    pub fn name(&self, branch: usize) -> TimelineName {
+        TimelineName { shard: self.shard, ..name(branch as u128) }
+    }
+
+    /// A server with sizes of its own, from absurdly small to ample.
+    pub fn start_server(&mut self) -> Server {
+        let random = &mut self.random;
+        let node = self.world.node_with(random.random(), |options| {
+            let mut pick = |sizes: &[usize]| *sizes.choose(random).unwrap();
+            options.memory_cache_bytes = pick(&[0, 20_000, 4 << 20]) as u64;
+            options.disk_cache_bytes = pick(&[0, 10_000, 4 << 20]) as u64;
+            options.unflushed_bytes = pick(&[60_000, 4 << 20]) as u64;
+            options.tuning = Tuning {
+                chain_max: self.chain_max,
+                memtable_bytes: pick(&[1, 20_000, 200_000]),
+                block_bytes: pick(&[100, 700, 8_000]),
+                layer_bytes: pick(&[1_000, 5_000, 1 << 20]),
+                chunk_bytes: pick(&[500, 4_096]),
+                merge_width: pick(&[2, 3, 6]),
+            };
+        });
+        node.link.faults.lock().delay_max_ms = *[0, 3, 20].choose(random).unwrap();
+        Server { node, open: HashMap::new() }
+    }
+
+    /// Opens a branch, and ingests it up to `at` and its ancestors up to their forks.
+    pub async fn prepare(&mut self, server: usize, branch: usize, at: Lsn) -> Result<Timeline> {
+        let (parent, start) =
+            (self.truth.branches[branch].parent, self.truth.branches[branch].start);
+        let origin = match parent {
+            Some(parent) => {
+                let parent = Box::pin(self.prepare(server, parent, start)).await?;
+                Origin::Fork { parent, at: start }
+            }
+            None => Origin::Image(self.servers[server].node.store.image(IMAGE).await?),
+        };
+        let name = self.name(branch);
+        let Server { node, open } = &mut self.servers[server];
+        let timeline = match open.get(&branch) {
+            Some(timeline) => timeline.clone(),
+            None => node.store.timeline(name, origin).await?,
+        };
+        open.insert(branch, timeline.clone());
+        self.ingest(&timeline, branch, at).await?;
+        Ok(timeline)
+    }
+
+    async fn ingest(&mut self, timeline: &Timeline, branch: usize, at: Lsn) -> Result<()> {
+        let branch = &self.truth.branches[branch];
+        while timeline.ingested() < at {
+            if timeline.ingested() < branch.trimmed {
+                let stored = timeline.refresh().await?;
+                assert!(stored >= branch.trimmed, "log was trimmed that no manifest holds");
+                continue;
+            }
+            let mut batch = Batch::new(timeline.ingested());
+            let next = branch.log.partition_point(|(position, _)| *position <= batch.end());
+            for (position, changes) in
+                branch.log[next..].iter().take(self.random.random_range(1..40))
+            {
+                batch.extend(*position, changes.iter().cloned());
+            }
+            timeline.append(&batch).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn owner(&mut self, server: usize, branch: usize) -> Result<Owner> {
+        let head = self.truth.branches[branch].head();
+        let timeline = self.prepare(server, branch, head).await?;
+        let owner = match timeline.owner() {
+            Some(owner) => owner,
+            None => self.servers[server].node.try_own(&timeline).await?,
+        };
+        self.ingest(&timeline, branch, head).await?;
+        Ok(owner)
+    }
+
+    pub async fn upload(&mut self, server: usize, branch: usize) -> Result<()> {
+        let uploaded = self.owner(server, branch).await?.upload().await?;
+        let branch = &mut self.truth.branches[branch];
+        branch.trimmed = branch.trimmed.max(uploaded);
+        Ok(())
+    }
+
+    /// Reads some keys and a range. At a kept position that must succeed in the end; at any other
+    /// it may be refused, but never be wrong.
+    pub async fn check(&mut self, server: usize, branch: usize, at: Lsn, keys: &[Key]) {
+        let bounds = [(); 2].map(|()| *self.truth.keys.choose(&mut self.random).unwrap());
+        let range = bounds[0].min(bounds[1])..=bounds[0].max(bounds[1]);
+        let limit = self.random.random_range(1..40);
+        for _ in 0..ATTEMPTS_MAX {
+            let Err(error) = self.try_check(server, branch, at, keys, &range, limit).await else {
+                return;
+            };
+            match error.kind() {
+                ErrorKind::NotKept if !self.truth.retention(branch).keeps(at) => return,
+                ErrorKind::Unavailable | ErrorKind::Busy | ErrorKind::Conflict => {
+                    self.servers[server].node.link.faults.lock().failure_chance /= 2.0;
+                }
+                _ => panic!("reading branch {branch} at {at} failed: {error:?}"),
+            }
+        }
+        panic!("branch {branch} stays unreadable at {at}");
+    }
+
+    async fn try_check(
+        &mut self,
+        server: usize,
+        branch: usize,
+        at: Lsn,
+        keys: &[Key],
+        range: &KeyRange,
+        limit: usize,
+    ) -> Result<()> {
+        let timeline = self.prepare(server, branch, at).await?;
+        let keys: Vec<_> = keys.iter().copied().filter(|key| self.shard.holds(*key)).collect();
+        for (key, read) in keys.iter().zip(timeline.get_many(&keys, at).await?) {
+            let Read { value, version, records_replayed, .. } = read;
+            let expected = self.truth.read(branch, *key, at);
+            let is_right = value.map(|value| (version, value)) == expected;
+            assert!(is_right, "wrong answer for {key} of branch {branch} at {at}");
+            // Nodes that measured a chain on either side of a cleanup may cut it at different places.
+            assert!(
+                records_replayed <= 2 * u32::from(self.chain_max),
+                "{records_replayed} replayed"
+            );
+        }
+        let live = self.truth.keys.iter().filter(|it| range.contains(it) && self.shard.holds(**it));
+        let live = live.filter_map(|key| Some((*key, self.truth.read(branch, *key, at)?.1)));
+        let is_right =
+            timeline.scan(range.clone(), at, limit).await?.into_iter().eq(live.take(limit));
+        assert!(is_right, "wrong answer for a scan of branch {branch} at {at}");
+        Ok(())
+    }
+}

@@ -1,0 +1,254 @@
+//! Random histories with crashes, zombies and failing object storage, checked against a model that
+//! keeps every version. `SILT_MODEL_SEEDS=1000..2000` runs other seeds.
+
+mod cluster;
+mod truth;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use silt_base::{Change, ErrorKind, Key, Lsn, Result, Shard, Value, planted};
+use silt_layers::delete_timeline;
+
+use self::cluster::Cluster;
+use self::truth::Truth;
+use crate::support::{START, World, noise, quiesce};
+
+const STEPS: usize = 300;
+const SERVERS: usize = 3;
+/// On the simulated clock, which runs ahead whenever every task waits.
+const DEADLINE: Duration = Duration::from_secs(24 * 3600);
+
+#[test]
+fn every_read_matches_the_model() {
+    let seeds = std::env::var("SILT_MODEL_SEEDS").unwrap_or("0..40".into());
+    let (first, end) = seeds.split_once("..").expect("a range such as 0..40");
+    run_seeds(first.parse().unwrap()..end.parse().unwrap());
+}
+
+#[test]
+#[should_panic(expected = "wrong answer")]
+fn ignoring_one_branch_point_is_caught() {
+    planted::with("ignore-one-branch-point", || run_seeds(0..40));
+}
+
+#[test]
+#[should_panic]
+fn an_owner_that_trusts_its_own_generation_is_caught() {
+    planted::with("trust-own-generation", || run_seeds(0..40));
+}
+
+fn run_seeds(seeds: Range<u64>) {
+    for seed in seeds {
+        println!("seed {seed}");
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let history = async {
+            let mut cluster = Cluster::new(seed).await;
+            for _ in 0..STEPS {
+                cluster.step().await;
+            }
+            cluster.finish().await;
+        };
+        let runtime = runtime.enable_time().start_paused(true).build().unwrap();
+        runtime
+            .block_on(async { tokio::time::timeout(DEADLINE, history).await })
+            .expect("a deadlock");
+    }
+}
+
+/// Failures that a page server would shrug off.
+fn tolerate<T>(outcome: Result<T>) {
+    use ErrorKind::{Busy, Conflict, Superseded, Unavailable};
+    if let Err(error) = outcome {
+        assert!(matches!(error.kind(), Unavailable | Busy | Conflict | Superseded), "{error:?}");
+    }
+}
+
+impl Cluster {
+    async fn new(seed: u64) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let objects = (0..2).flat_map(|kind| (0..3).map(move |object| (kind, object)));
+        let blocks = |(kind, object)| (0..8).map(move |it| (kind, object, it * 700));
+        let keys = objects.flat_map(blocks);
+        let keys: Vec<_> =
+            keys.map(|(kind, object, block)| Key { kind, object, block, ..Key::MIN }).collect();
+        let inherited = keys.iter().filter(|_| random.random_bool(0.5));
+        let image = inherited.zip(0..).map(|(key, seed)| (*key, noise(seed, 100))).collect();
+        let mut truth = Truth { keys, image, branches: Vec::new() };
+        truth.fork(None, START);
+        let mut cluster = Self {
+            world: World::with_image(truth.image.clone()).await,
+            truth,
+            shard: *[Shard::WHOLE, Shard { number: 0, count: 2 }].choose(&mut random).unwrap(),
+            chain_max: *[2, 5, 64].choose(&mut random).unwrap(),
+            random,
+            servers: Vec::new(),
+        };
+        cluster.servers = (0..SERVERS).map(|_| cluster.start_server()).collect();
+        cluster
+    }
+
+    async fn step(&mut self) {
+        let branch = self.pick_branch();
+        // Each branch has a usual server, so that an owner lasts long enough to merge.
+        let anyone = self.random.random_range(0..SERVERS);
+        let usual = if self.random.random_bool(0.8) { branch % SERVERS } else { anyone };
+        match self.random.random_range(0..100) {
+            0..28 => self.write(branch),
+            28..56 => self.read(anyone, branch).await,
+            56..66 => tolerate(self.upload(usual, branch).await),
+            66..76 => self.clean(usual, branch).await,
+            76..81 => self.fork_or_lease(branch),
+            81..84 => self.give_up(branch).await,
+            84..88 => self.crash(usual, branch).await,
+            88..92 => {
+                let chance = *[0.0, 0.0, 0.01, 0.1].choose(&mut self.random).unwrap();
+                self.servers[anyone].node.link.faults.lock().failure_chance = chance;
+            }
+            92..94 => self.servers[anyone].open.clear(),
+            94..96 => self.damage_local_files(anyone),
+            _ => tokio::time::sleep(Duration::from_millis(self.random.random_range(0..500))).await,
+        }
+    }
+
+    fn pick_branch(&mut self) -> usize {
+        let read: Vec<_> =
+            (0..self.truth.branches.len()).filter(|it| self.truth.is_read(*it)).collect();
+        let busiest = &read[..read.len().min(2)];
+        let among = if self.random.random_bool(0.5) { busiest } else { &read };
+        *among.choose(&mut self.random).unwrap()
+    }
+
+    fn pick_key(&mut self) -> Key {
+        let skewed = self.random.random::<f64>().powi(3) * self.truth.keys.len() as f64;
+        self.truth.keys[skewed as usize * 7 % self.truth.keys.len()]
+    }
+
+    fn pick_kept(&mut self, branch: usize) -> Lsn {
+        let (kept, head) = (self.truth.retention(branch), self.truth.branches[branch].head());
+        let mut choices = kept.points;
+        if kept.horizon <= head {
+            choices.extend([
+                kept.horizon,
+                head,
+                Lsn(self.random.random_range(kept.horizon.0..=head.0)),
+            ]);
+        }
+        *choices.choose(&mut self.random).unwrap()
+    }
+
+    fn write(&mut self, branch: usize) {
+        if self.truth.branches[branch].horizon == Lsn::MAX {
+            return;
+        }
+        for _ in 0..self.random.random_range(1..60) {
+            let mut keys: Vec<_> =
+                (0..self.random.random_range(0..4)).map(|_| self.pick_key()).collect();
+            keys.sort();
+            keys.dedup();
+            let mut changes: Vec<_> =
+                keys.into_iter().map(|key| Change::Write(key, self.value())).collect();
+            if self.random.random_bool(0.02) {
+                let first = self.pick_key();
+                let last = [first, Key { block: u32::MAX, ..first }, self.pick_key()];
+                changes.push(Change::Erase(first..=*last.choose(&mut self.random).unwrap()));
+            }
+            let position = self.truth.branches[branch].head() + self.random.random_range(1..50);
+            self.truth.write(branch, position, changes);
+        }
+    }
+
+    fn value(&mut self) -> Value {
+        let length = *[0, 8, 8, 40, 40, 40, 300, 1500].choose(&mut self.random).unwrap();
+        let bytes = noise(self.random.random(), length);
+        match self.random.random_range(0..40) {
+            0 => Value::Image(bytes),
+            1 => Value::Seed(bytes),
+            _ => Value::Delta(bytes),
+        }
+    }
+
+    async fn read(&mut self, server: usize, branch: usize) {
+        let truth = &self.truth.branches[branch];
+        let anywhere = Lsn(self.random.random_range(truth.start.0..=truth.head().0));
+        let at = if self.random.random_bool(0.8) { self.pick_kept(branch) } else { anywhere };
+        let keys: Vec<_> = (0..8).map(|_| self.pick_key()).collect();
+        self.check(server, branch, at, &keys).await;
+    }
+
+    fn fork_or_lease(&mut self, branch: usize) {
+        let at = self.pick_kept(branch);
+        match self.random.random_bool(0.7) {
+            true => self.truth.fork(Some(branch), at),
+            false => self.truth.branches[branch].leases.push(at),
+        }
+    }
+
+    /// Ends a lease or deletes the branch, and then deletes the objects of those nobody reads.
+    async fn give_up(&mut self, branch: usize) {
+        let named = self.truth.branches.iter().filter(|it| it.horizon != Lsn::MAX).count();
+        if self.truth.branches[branch].leases.pop().is_none() && named > 1 {
+            self.truth.branches[branch].horizon = Lsn::MAX;
+        }
+        for unread in (0..self.truth.branches.len()).filter(|it| !self.truth.is_read(*it)) {
+            self.servers.iter_mut().for_each(|server| drop(server.open.remove(&unread)));
+            delete_timeline(&self.world.objects, self.name(unread)).await.unwrap();
+        }
+    }
+
+    /// Cleans in the background, so that the steps that follow race with it.
+    async fn clean(&mut self, server: usize, branch: usize) {
+        let stale = self.truth.retention(branch);
+        let truth = &mut self.truth.branches[branch];
+        truth.horizon =
+            truth.horizon.max(Lsn(self.random.random_range(truth.start.0..=truth.head().0)));
+        let retention =
+            if self.random.random_bool(0.1) { stale } else { self.truth.retention(branch) };
+        match self.owner(server, branch).await {
+            Ok(owner) => drop(tokio::spawn(async move { owner.clean(&retention).await })),
+            failure => tolerate(failure),
+        }
+    }
+
+    /// Kills a server at some step of an upload or a cleanup.
+    async fn crash(&mut self, server: usize, branch: usize) {
+        if let Ok(owner) = self.owner(server, branch).await {
+            let steps = self.random.random_range(0..80);
+            self.servers[server].node.cut_after(steps);
+            tolerate(self.upload(server, branch).await);
+            tolerate(owner.clean(&self.truth.retention(branch)).await);
+        }
+        self.servers[server].node.cut_after(0);
+        self.servers[server] = self.start_server();
+    }
+
+    fn damage_local_files(&mut self, server: usize) {
+        crate::damage::scribble(self.servers[server].node.directory.path(), &mut self.random);
+    }
+
+    /// Once the faults end, a new server takes over. It must read all that is kept, and leave no
+    /// object that its manifests do not list.
+    async fn finish(mut self) {
+        self.servers.drain(..).for_each(|server| server.node.cut_after(0));
+        quiesce().await;
+        self.servers = vec![self.start_server()];
+        let keys = self.truth.keys.clone();
+        for branch in
+            (0..self.truth.branches.len()).filter(|it| self.truth.is_read(*it)).collect::<Vec<_>>()
+        {
+            let retention = self.truth.retention(branch);
+            let owner = self.owner(0, branch).await.unwrap();
+            owner.clean(&retention).await.unwrap();
+            quiesce().await;
+            let listed = owner.clean(&retention).await.unwrap().stored_bytes_after;
+            assert_eq!(self.world.stored_bytes(self.name(branch)).await, listed, "orphans remain");
+            for at in retention.points.into_iter().chain([self.pick_kept(branch)]) {
+                self.check(0, branch, at, &keys).await;
+            }
+            assert_eq!(self.servers[0].open[&branch].scrub().await.unwrap().problems, [""; 0]);
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! Uploads, generations and zombies.
+
+use std::fs;
+
+use silt_base::{ErrorKind, Lsn, Retention};
+
+use crate::support::*;
+
+fn only(horizon: Lsn) -> Retention {
+    Retention { horizon, points: Vec::new() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_flush_does_not_advance_the_uploaded_position() {
+    let world = World::new().await;
+    let node = world.node();
+    let timeline = node.root(name(1)).await;
+    let owner = node.own(&timeline).await;
+    let spill = node.directory.path().join("spill");
+    fs::write(&spill, "in the way of the directory").unwrap();
+    let head = write_pages(&timeline, 0..10, 0).await;
+    assert!(owner.upload().await.is_err());
+    assert_eq!(world.node().root(name(1)).await.ingested(), START);
+    assert_pages(&timeline, 0..10, 0, head).await;
+
+    fs::remove_file(spill).unwrap();
+    assert_eq!(owner.upload().await, Ok(head));
+    assert_pages(&world.node().root(name(1)).await, 0..10, 0, head).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crash_at_any_step_of_upload_and_cleanup_loses_nothing_and_leaks_nothing() {
+    for steps in 0.. {
+        let world = World::new().await;
+        let node = world.node();
+        let timeline = node.root(name(1)).await;
+        let owner = node.own(&timeline).await;
+        let point = write_pages(&timeline, 0..150, 1).await;
+        let safe = write_pages(&timeline, 0..150, 2).await;
+        assert_eq!(owner.upload().await, Ok(safe));
+        let head = write_pages(&timeline, 0..150, 3).await;
+        let retention = Retention { horizon: head, points: vec![point] };
+        node.cut_after(steps);
+        let uploaded = owner.upload().await.unwrap_or(safe);
+        let _ = owner.clean(&retention).await;
+        let survived = node.link.faults.lock().steps_left != Some(0);
+        node.cut_after(0);
+
+        let successor = world.node();
+        let timeline = successor.root(name(1)).await;
+        let owner = successor.own(&timeline).await;
+        assert!(timeline.ingested() >= uploaded);
+        if timeline.ingested() < head {
+            write_pages(&timeline, 0..150, 3).await;
+        }
+        let listed = owner.clean(&retention).await.unwrap().stored_bytes_after;
+        assert_eq!(world.stored_bytes(name(1)).await, listed);
+        assert_eq!(world.list("tenants").await.len(), world.layers(name(1)).await.len() + 1);
+        let reopened = world.node().root(name(1)).await;
+        assert_pages(&reopened, 0..150, 1, point).await;
+        assert_pages(&reopened, 0..150, 3, head).await;
+        if survived {
+            assert!(steps > 40, "the sweep covered only {steps} steps");
+            return;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_zombie_deletes_nothing_and_lets_no_log_be_trimmed() {
+    let world = World::new().await;
+    let (old, new) = (world.node(), world.node());
+    let zombie = old.root(name(1)).await;
+    let deposed = old.own(&zombie).await;
+    let early = write_pages(&zombie, 0..50, 1).await;
+    deposed.upload().await.unwrap();
+    let timeline = new.root(name(1)).await;
+    let owner = new.own(&timeline).await;
+
+    let before = world.list("tenants").await;
+    let head = write_pages(&zombie, 0..50, 2).await;
+    assert_eq!(deposed.clean(&only(head)).await.unwrap_err().kind(), ErrorKind::Superseded);
+    assert_eq!(deposed.upload().await.unwrap_err().kind(), ErrorKind::Superseded);
+    assert!(zombie.owner().is_none());
+    let after = world.list("tenants").await;
+    assert!(before.iter().all(|object| after.contains(object)) && after.len() > before.len());
+    assert_pages(&timeline, 0..50, 1, early).await;
+
+    // The owner collects what the zombie added, and the zombie notices rather than go stale.
+    assert_eq!(owner.upload().await, Ok(early));
+    assert_eq!(world.list("tenants").await.len(), before.len());
+    assert_eq!(zombie.refresh().await, Ok(early));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_owner_asks_the_catalog_again_and_outranks_its_predecessors() {
+    let world = World::new().await;
+    let nodes = [(); 3].map(|()| world.node());
+    let first = nodes[0].root(name(1)).await;
+    let first_owner = nodes[0].own(&first).await;
+    assert_eq!(first_owner.upload().await, Ok(START));
+    let second_owner = nodes[1].own(&nodes[1].root(name(1)).await).await;
+    let head = write_pages(&first, 0..9, 0).await;
+    first_owner.upload().await.unwrap_err();
+
+    // The third starts from the first's last manifest, and then the second writes an emptier one.
+    let third_owner = nodes[2].own(&nodes[2].root(name(1)).await).await;
+    assert_eq!(third_owner.upload().await, Ok(head));
+    second_owner.upload().await.unwrap_err();
+    let fourth = nodes[0].root(name(1)).await;
+    assert_pages(&fourth, 0..9, 0, head).await;
+
+    nodes[0].own(&fourth).await;
+    assert_eq!(third_owner.upload().await.unwrap_err().kind(), ErrorKind::Superseded);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_reloads_when_the_owner_deletes_a_layer_under_it() {
+    let world = World::new().await;
+    let node = world.node();
+    let timeline = node.root(name(1)).await;
+    let owner = node.own(&timeline).await;
+    let gone = write_pages(&timeline, 0..50, 1).await;
+    let horizon = write_pages(&timeline, 0..50, 2).await;
+    owner.upload().await.unwrap();
+    let readers = [world.node().root(name(1)).await, world.node().root(name(1)).await];
+    owner.clean(&only(horizon)).await.unwrap();
+
+    assert_pages(&readers[0], 0..50, 2, horizon).await;
+    assert_eq!(readers[1].get(key(0), gone).await.unwrap_err().kind(), ErrorKind::NotKept);
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleting_a_timeline_waits_for_its_merges_and_leaves_no_object() {
+    let world = World::new().await;
+    let node = world.node();
+    node.link.faults.lock().delay_max_ms = 50;
+    let timeline = node.root(name(1)).await;
+    let owner = node.own(&timeline).await;
+    for seed in 0..6 {
+        write_pages(&timeline, 0..200, seed).await;
+        owner.upload().await.unwrap();
+    }
+    timeline.delete().await.unwrap();
+    quiesce().await;
+    assert_eq!(world.list("tenants").await, []);
+}

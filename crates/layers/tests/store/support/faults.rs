@@ -1,0 +1,134 @@
+//! One node's view of object storage, which can be slow, fail, or be cut off for good.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use silt_objects::Objects;
+
+#[derive(Clone, Debug)]
+pub struct Link {
+    objects: Objects,
+    pub faults: Arc<Mutex<Faults>>,
+}
+
+#[derive(Debug)]
+pub struct Faults {
+    /// The chance that a step fails. A request has two: reaching the store, and coming back.
+    pub failure_chance: f64,
+    pub delay_max_ms: u64,
+    /// Every step after this many more fails, as if the node had crashed.
+    pub steps_left: Option<u64>,
+    pub gets: u64,
+    pub lists: u64,
+    pub puts: u64,
+    random: ChaCha8Rng,
+}
+
+impl Link {
+    pub fn new(objects: Objects, seed: u64) -> Self {
+        let faults = Faults {
+            failure_chance: 0.0,
+            delay_max_ms: 0,
+            steps_left: None,
+            gets: 0,
+            lists: 0,
+            puts: 0,
+            random: ChaCha8Rng::seed_from_u64(seed),
+        };
+        Self { objects, faults: Arc::new(Mutex::new(faults)) }
+    }
+
+    pub async fn step(&self) -> Result<()> {
+        let delay = {
+            let faults = &mut *self.faults.lock();
+            faults.random.random_range(0..=faults.delay_max_ms)
+        };
+        if delay > 0 {
+            tokio::time::sleep(Duration::from_millis(delay)).await;
+        }
+        let faults = &mut *self.faults.lock();
+        let is_cut = faults.steps_left == Some(0);
+        faults.steps_left = faults.steps_left.map(|steps| steps.saturating_sub(1));
+        if is_cut || faults.random.random_bool(faults.failure_chance) {
+            return Err(Error::Generic { store: "test", source: "an injected fault".into() });
+        }
+        Ok(())
+    }
+
+    /// A request may fail before it takes effect, or after.
+    pub async fn request<T>(&self, request: impl Future<Output = T>) -> Result<T> {
+        self.step().await?;
+        let answer = request.await;
+        self.step().await.map(|()| answer)
+    }
+}
+
+impl fmt::Display for Link {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a faulty link")
+    }
+}
+
+fn unused<T>() -> Result<T> {
+    Err(Error::NotSupported { source: "the layer store does not make this request".into() })
+}
+
+#[async_trait::async_trait]
+impl ObjectStore for Link {
+    async fn put_opts(&self, path: &Path, bytes: PutPayload, how: PutOptions) -> Result<PutResult> {
+        self.faults.lock().puts += 1;
+        self.request(self.objects.put_opts(path, bytes, how)).await?
+    }
+
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        self.faults.lock().gets += 1;
+        self.request(self.objects.get_opts(path, options)).await?
+    }
+
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        let link = self.clone();
+        let delete = move |path: Path| {
+            let link = link.clone();
+            async move { link.request(link.objects.delete(&path)).await?.map(|()| path) }
+        };
+        paths.and_then(delete).boxed()
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.faults.lock().lists += 1;
+        let (link, prefix) = (self.clone(), prefix.cloned());
+        let listing =
+            async move { link.request(async { link.objects.list(prefix.as_ref()) }).await };
+        stream::once(listing).try_flatten().boxed()
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        _: &Path,
+        _: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        unused()
+    }
+
+    async fn list_with_delimiter(&self, _: Option<&Path>) -> Result<ListResult> {
+        unused()
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
+        unused()
+    }
+}
