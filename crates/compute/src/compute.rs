@@ -54,7 +54,7 @@ impl Compute {
     pub async fn start(spec: &ComputeSpec, host: &Facilities, closing: Fate) -> Result<Arc<Self>> {
         let options = host.options.clone();
         let dialer = host.dialer.with_token(spec.token.clone());
-        let (writer, started_at) = claim(spec, &dialer).await?;
+        let (writer, started_at) = claim(spec, &dialer, options.quorum_patience).await?;
 
         let servers = host.servers.with_dialer(dialer);
         let client = PageClient::for_compute(servers, spec.lineage.clone(), spec.routes.clone());
@@ -189,12 +189,16 @@ impl Compute {
 }
 
 /// The position to start at and, unless the compute is read-only, the right to write from there.
-async fn claim(spec: &ComputeSpec, dialer: &Dialer) -> Result<(Option<Writer>, Lsn)> {
+async fn claim(
+    spec: &ComputeSpec,
+    dialer: &Dialer,
+    patience: Duration,
+) -> Result<(Option<Writer>, Lsn)> {
     match spec.access {
         Access::ReadAt(position) => Ok((None, position)),
         Access::Write => {
             let log = Acceptors::new(dialer).log(spec.lineage.tenant, &spec.lineage.timeline);
-            let (writer, end) = log.elect(WriterOptions::default()).await?;
+            let (writer, end) = log.elect(WriterOptions { patience, ..Default::default() }).await?;
             Ok((Some(writer), end))
         }
     }

@@ -29,6 +29,10 @@ pub struct Options {
     /// How many of its likely first reads are made for a compute while it starts
     #[arg(long, env = "SILT_ANTICIPATED_READS", default_value_t = 1024)]
     pub anticipated_reads: usize,
+    /// How long a commit waits for a majority of acceptors, or for room on their disks, before it
+    /// fails. A deposed compute that is cut off also stops answering within this time
+    #[arg(long, env = "SILT_QUORUM_PATIENCE", default_value = "10s", value_parser = parse_duration)]
+    pub quorum_patience: Duration,
     /// Postgres's shared buffers; at most a quarter of the scratch limit is used
     #[arg(long, env = "SILT_SHARED_BUFFERS", default_value = "128MiB", value_parser = parse_size)]
     pub shared_buffers: u64,

@@ -6,8 +6,8 @@ use silt_base::{
     TimelineId,
 };
 use silt_wire::protocol::control::{
-    ComputeAdvice, ComputeReport, DirectoryNews, DiskMark, Heartbeat, LogAdvice, LogReport, Login,
-    Password, Placement, Service,
+    ComputeAdvice, ComputeReport, DirectoryNews, Heartbeat, LogAdvice, LogReport, Login, Password,
+    Placement, Service,
 };
 use silt_wire::{Principal, Role};
 
@@ -30,17 +30,12 @@ impl Service for Controller {
         Ok(self.nodes.directory_news(known_directory))
     }
 
-    async fn mark_disk(
-        &self,
-        caller: &Principal,
-        member: Member,
-        mark: DiskMark,
-    ) -> Result<DiskMark> {
+    async fn mark_disk(&self, caller: &Principal, member: Member, sequence: u64) -> Result<u64> {
         caller.require(&[Role::Acceptor])?;
         let raise = self.rows.transact(|transaction| async move {
-            let before = transaction.get(&Mark::at(member)).await?.map(|row| row.mark);
-            if mark > before.unwrap_or_default() {
-                transaction.put(&Mark { member, mark });
+            let before = transaction.get(&Mark::at(member)).await?.map(|row| row.sequence);
+            if sequence > before.unwrap_or_default() {
+                transaction.put(&Mark { member, sequence });
             }
             Ok(before.unwrap_or_default())
         });

@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use silt_base::{Error, Result, planted};
 use silt_wire::Role;
-use silt_wire::protocol::control::DiskMark;
 use silt_wire::protocol::log;
 use tokio::time::sleep;
 
@@ -70,14 +69,9 @@ impl Duties {
 
     /// Raises the catalog's mark to `sequence`, and says whether a controller answered.
     async fn mark_catalog(&self, sequence: u64) -> Result<bool> {
-        match self
-            .node
-            .control()
-            .with_timeout(CATALOG_TIMEOUT)
-            .mark_disk(self.me(), DiskMark { boots: 0, sequence })
-            .await
+        match self.node.control().with_timeout(CATALOG_TIMEOUT).mark_disk(self.me(), sequence).await
         {
-            Ok(known) if self.engine.store.has_lost(known.sequence) => Err(Error::damaged(
+            Ok(known) if self.engine.store.has_lost(known) => Err(Error::damaged(
                 "the catalog has seen this disk further on, so it is an old copy",
             )),
             answer => Ok(answer.is_ok()),

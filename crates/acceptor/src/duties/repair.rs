@@ -75,9 +75,9 @@ impl Duties {
         for peer in status.membership.everyone().filter(|peer| peer.node != self.me().node) {
             match self.cure_from(peer, holding, &damaged).await {
                 Ok(Some(cure)) => {
-                    tracing::warn!(%id.timeline, ?damaged, %peer.node, "repairing damaged log from a peer");
                     METRICS.repaired_bytes.inc_by(cure.log_bytes() as u64);
                     self.engine.perform(vec![(id, cure)]).await?;
+                    tracing::warn!(%id.timeline, ?damaged, %peer.node, "repaired damaged log from a peer");
                     return Ok(Finding::Damage);
                 }
                 Ok(None) => {}

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use silt_base::{Lsn, Membership, Result};
 use silt_consensus::{Action, Request};
+use silt_log_client::archive;
 use silt_wire::protocol::control::{LogAdvice, LogReport};
 use tokio::time::sleep;
 
@@ -100,8 +101,8 @@ impl Duties {
                 action,
             })
         };
-        let forget = |needless: bool| {
-            (needless && offloaded > Lsn::ZERO).then_some(Task::ForgetOffloaded(offloaded))
+        let forget = |is_needless: bool| {
+            (is_needless && offloaded > Lsn::ZERO).then(|| self.drop_archive(holding))
         };
         match advice {
             LogAdvice::Discard => {
@@ -114,6 +115,15 @@ impl Duties {
                 [configure, trim, forget(uploaded >= offloaded)]
             }
         }
+    }
+
+    /// The controller deletes archived log after each upload, but ours may have arrived later.
+    fn drop_archive(&self, &Holding { id, offloaded, .. }: &Holding) -> Task {
+        let objects = self.objects.clone();
+        tokio::spawn(async move {
+            archive::discard_before(&objects, id.tenant, id.timeline, offloaded).await
+        });
+        Task::ForgetOffloaded(offloaded)
     }
 
     fn publish_figures(&self, log_bytes: u64) {

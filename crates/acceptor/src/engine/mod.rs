@@ -4,6 +4,8 @@
 //! thread writes it, syncs it and sends the acknowledgement itself.
 
 mod queue;
+#[cfg(test)]
+mod tests;
 
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};

@@ -33,6 +33,7 @@ impl Memberships {
             Ok(()) => {
                 self.end(&joint, successors, members).await?;
                 METRICS.memberships_changed.inc();
+                tracing::info!(timeline = %timeline.id, ?successors, "moved a log");
                 Ok(())
             }
             Err(error) => {

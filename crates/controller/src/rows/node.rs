@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use silt_api::Timestamp;
 use silt_base::{Incarnation, Member, NodeName};
 use silt_wire::Role;
-use silt_wire::protocol::control::{DiskMark, Heartbeat};
+use silt_wire::protocol::control::Heartbeat;
 
 use super::{Key, Row};
 
@@ -73,7 +73,7 @@ impl Row for Node {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Mark {
     pub member: Member,
-    pub mark: DiskMark,
+    pub sequence: u64,
 }
 
 impl Mark {

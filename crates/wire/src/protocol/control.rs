@@ -53,13 +53,6 @@ pub struct DirectoryNews {
     pub nodes: Vec<(NodeName, NodeEntry)>,
 }
 
-/// How far one life of an acceptor's disk has come. It only grows, unless the disk is rolled back.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct DiskMark {
-    pub boots: u64,
-    pub sequence: u64,
-}
-
 /// An acceptor's account of one timeline that needs attention.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LogReport {
@@ -157,8 +150,9 @@ crate::service! {
     /// From every node. Returns the list of nodes unless its digest is `known_directory`.
     fn heartbeat(heartbeat: Heartbeat, known_directory: Option<u32>) -> Option<DirectoryNews>;
 
-    /// From an acceptor. Raises the catalog's mark for `member`, and returns the mark before.
-    fn mark_disk(member: Member, mark: DiskMark) -> DiskMark;
+    /// From an acceptor. Raises the catalog's record of how far the journal of `member` has come,
+    /// and returns the record before. Zero only asks.
+    fn mark_disk(member: Member, sequence: u64) -> u64;
 
     /// From an acceptor. Returns advice for each report, in order.
     fn report_logs(member: Member, reports: Vec<LogReport>) -> Vec<LogAdvice>;

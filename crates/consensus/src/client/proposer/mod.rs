@@ -258,7 +258,7 @@ impl Proposer {
         let (patience, saved) = (self.patience, self.saved());
         if stalled && !unconfirmed && self.room() == Room::Full {
             return Some(Error::busy(format_args!(
-                "the acceptors take no more log until page servers or object storage catch up; \
+                "the acceptors' disks are full until page servers or object storage catch up; \
                  the last position known to be saved is {saved}"
             )));
         }

@@ -1,0 +1,26 @@
+//! The threads, on a disk that fails.
+
+use silt_base::{Lsn, TenantId, TimelineId};
+
+use super::*;
+use crate::disk::breakable::BreakableDisk;
+
+#[tokio::test]
+async fn a_failed_sync_is_never_acknowledged_and_never_retried() {
+    let disk = BreakableDisk::new(0);
+    let node = "acceptor-1".parse().unwrap();
+    let (store, committer, mut reclaimer) =
+        Store::open(Arc::new(disk.clone()), node, 1 << 20, Duration::ZERO).unwrap();
+    // Leaves the reclaimer nothing to sync for a long while.
+    reclaimer.tick(Instant::now() + Duration::from_secs(3600)).unwrap();
+    let engine = Engine::start(store, committer, reclaimer).unwrap();
+    let id = LogId { tenant: TenantId(1), timeline: TimelineId(1) };
+    let write = || engine.perform(vec![(id, Task::Offload(Lsn(1)))]);
+    write().await.unwrap();
+
+    disk.fail_next_sync();
+    assert!(write().await.is_err());
+    assert!(write().await.is_err(), "the disk works again, but what it holds is unknown");
+    let failure = engine.stop().unwrap_err();
+    assert_eq!(failure.kind(), ErrorKind::Internal, "the node stops, and keeps its disk");
+}

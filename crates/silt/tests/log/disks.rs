@@ -1,0 +1,141 @@
+//! Acceptors that come back with an empty, old or damaged disk.
+
+use std::fs;
+use std::path::Path;
+
+use silt_testkit::{Cluster, Session, run, until};
+use tokio::process::Command;
+
+use crate::ledger::{Ledger, figure};
+
+async fn copy_directory(from: &Path, to: &Path) {
+    fs::remove_dir_all(to).ok();
+    run(Command::new("cp").arg("-a").args([from, to])).await.success();
+}
+
+/// Acceptor 1 has lost commits that only acceptor 2 still holds. With acceptors 1 and 3 up, the
+/// branch must give no answer; once acceptor 2 is back, it must heal well enough to do without it.
+async fn refuses_until_the_witness_returns(cluster: &Cluster, ledger: &mut Ledger) {
+    cluster.start_node("acceptor-3").await;
+    let url = cluster.url("shop/main").await;
+    let (head, session) =
+        tokio::join!(cluster.try_silt("lsn shop/main"), Session::try_connect(&url));
+    head.failure();
+    assert!(session.is_err(), "served from a majority that lacks commits");
+
+    cluster.start_node("acceptor-2").await;
+    ledger.check(cluster).await;
+    takes_its_seat_again(cluster, ledger).await;
+}
+
+/// Shows that acceptor 1 becomes a full member, with no operator.
+async fn takes_its_seat_again(cluster: &Cluster, ledger: &mut Ledger) {
+    until("acceptor 1 is a member", async || {
+        figure(cluster, "acceptor-1", "upload_lag_bytes").await > Some(0)
+    })
+    .await;
+    until("the change is over", async || cluster.log_of("controller-1").contains("moved a log"))
+        .await;
+    cluster.kill_node("acceptor-2").await;
+    ledger.write(cluster).await;
+    ledger.check(cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_disk_does_not_vote_until_it_has_caught_up() {
+    let cluster = Cluster::start().await;
+    let mut ledger = Ledger::create(&cluster, "shop").await;
+    cluster.kill_node("acceptor-3").await;
+    ledger.write(&cluster).await;
+    ledger.stop_compute(&cluster).await;
+    cluster.kill_node("acceptor-1").await;
+    cluster.kill_node("acceptor-2").await;
+    fs::remove_dir_all(cluster.dir_of("acceptor-1")).unwrap();
+    cluster.start_node("acceptor-1").await;
+    refuses_until_the_witness_returns(&cluster, &mut ledger).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_catalog_alone_exposes_an_old_disk() {
+    let cluster = Cluster::start().await;
+    let mut ledger = Ledger::create(&cluster, "shop").await;
+    let (disk, copy) = (cluster.dir_of("acceptor-1"), cluster.dir().join("copy"));
+    ledger.write(&cluster).await;
+    cluster.kill_node("acceptor-3").await;
+    cluster.pause_node("acceptor-1");
+    copy_directory(&disk, &copy).await;
+    cluster.resume_node("acceptor-1");
+    ledger.write(&cluster).await;
+    ledger.stop_compute(&cluster).await;
+
+    cluster.kill_node("acceptor-2").await;
+    cluster.silt("node stop acceptor-1").await;
+    copy_directory(&copy, &disk).await;
+    cluster.start_node("acceptor-1").await;
+    refuses_until_the_witness_returns(&cluster, &mut ledger).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_rolled_back_under_load_fails_no_commit_and_loses_none() {
+    let cluster = Cluster::start().await;
+    let mut ledger = Ledger::create(&cluster, "shop").await;
+    let (disk, copy) = (cluster.dir_of("acceptor-1"), cluster.dir().join("copy"));
+    let load = ledger.begin_load(&cluster).await;
+    cluster.pause_node("acceptor-1");
+    copy_directory(&disk, &copy).await;
+    cluster.resume_node("acceptor-1");
+    cluster.kill_node("acceptor-3").await;
+    load.make_progress().await;
+    cluster.start_node("acceptor-3").await;
+
+    cluster.kill_node("acceptor-1").await;
+    copy_directory(&copy, &disk).await;
+    cluster.start_node("acceptor-1").await;
+    assert!(cluster.log_of("acceptor-1").contains("old copy"));
+    until("the change is over", async || cluster.log_of("controller-1").contains("moved a log"))
+        .await;
+    cluster.kill_node("acceptor-2").await;
+    ledger.end_load(load).await;
+    ledger.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_journal_damaged_in_the_middle_is_repaired_from_peers() {
+    let cluster = Cluster::start().await;
+    let mut ledger = Ledger::create(&cluster, "shop").await;
+    cluster.kill_node("acceptor-3").await;
+    ledger.write(&cluster).await;
+    ledger.stop_compute(&cluster).await;
+    cluster.silt("node stop acceptor-1").await;
+    let segment = cluster.dir_of("acceptor-1").join("journal/segment-000000000000");
+    let mut bytes = fs::read(&segment).unwrap();
+    let middle = bytes.iter().rposition(|&byte| byte != 0).unwrap() / 2;
+    bytes[middle..middle + 2000].fill(0xAA);
+    fs::write(&segment, bytes).unwrap();
+
+    cluster.start_node("acceptor-1").await;
+    until("it is repaired", async || cluster.log_of("acceptor-1").contains("repaired damaged log"))
+        .await;
+    // Now a page server with nothing cached has only the repaired copy to read.
+    for node in ["acceptor-2", "pageserver-1", "pageserver-2"] {
+        cluster.kill_node(node).await;
+    }
+    for node in ["acceptor-3", "pageserver-1", "pageserver-2"] {
+        cluster.start_node(node).await;
+    }
+    ledger.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_intact_acceptors_carry_on_without_the_third_and_without_a_controller() {
+    let cluster = Cluster::builder().setting("SILT_QUORUM_PATIENCE", "2m").start().await;
+    let mut ledger = Ledger::create(&cluster, "shop").await;
+    let load = ledger.begin_load(&cluster).await;
+    for node in ["controller-1", "acceptor-3", "acceptor-2", "acceptor-1"] {
+        cluster.kill_node(node).await;
+    }
+    tokio::join!(cluster.start_node("acceptor-1"), cluster.start_node("acceptor-2"));
+    ledger.end_load(load).await;
+    cluster.start_node("controller-1").await;
+    ledger.check(&cluster).await;
+}

@@ -1,0 +1,6 @@
+//! The log survives lost, old, damaged and lagging acceptors, and never fills a disk.
+
+mod disks;
+mod ledger;
+mod members;
+mod space;

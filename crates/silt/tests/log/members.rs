@@ -1,0 +1,87 @@
+//! Who may write, and who keeps the log.
+
+use nix::sys::signal::{Signal, kill};
+use silt_testkit::{Cluster, until};
+
+use crate::ledger::{Ledger, figure};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn draining_moves_awake_and_idle_logs_under_load_though_the_controller_dies() {
+    let cluster = Cluster::builder().arguments("--acceptors 5").start().await;
+    for spare in ["acceptor-4", "acceptor-5"] {
+        cluster.silt(&format!("node drain {spare}")).await;
+    }
+    let (mut awake, mut idle) =
+        (Ledger::create(&cluster, "awake").await, Ledger::create(&cluster, "idle").await);
+    idle.write(&cluster).await;
+    idle.stop_compute(&cluster).await;
+    for spare in ["acceptor-4", "acceptor-5"] {
+        cluster.silt(&format!("node resume {spare}")).await;
+    }
+
+    let load = awake.begin_load(&cluster).await;
+    cluster.silt("node drain acceptor-1 --no-wait").await;
+    until("a move has ended", async || cluster.log_of("controller-1").contains("moved a log"))
+        .await;
+    cluster.silt("node drain acceptor-2 --no-wait").await;
+    cluster.kill_node("controller-1").await;
+    load.make_progress().await;
+    cluster.start_node("controller-1").await;
+    for node in ["acceptor-1", "acceptor-2"] {
+        cluster.silt(&format!("node drain {node}")).await;
+        until("it has dropped its log", async || {
+            figure(&cluster, node, "upload_lag_bytes").await == Some(0)
+        })
+        .await;
+    }
+    for node in ["acceptor-1", "acceptor-2", "acceptor-3"] {
+        cluster.kill_node(node).await;
+    }
+    awake.end_load(load).await;
+    awake.check(&cluster).await;
+    idle.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deposed_writer_that_wakes_from_a_pause_is_refused() {
+    let cluster = Cluster::builder().arguments("--compute-hosts 2").start().await;
+    let mut ledger = Ledger::create(&cluster, "shop").await;
+    let sleeper = ledger.connect(&cluster).await;
+    sleeper.execute("begin; insert into ledger values (1000000, md5('1000000'))").await;
+    let compute = cluster.api().await.compute("shop", "main").await.unwrap();
+    let host = cluster.pid_of(compute.host.as_str());
+    kill(host, Signal::SIGSTOP).unwrap();
+
+    until("another host takes over", async || {
+        cluster.try_silt("compute start shop/main --takeover").await.code == Some(0)
+    })
+    .await;
+    ledger.write(&cluster).await;
+    // With no controller to tell it, only the acceptors stand in the sleeper's way.
+    cluster.kill_node("controller-1").await;
+    kill(host, Signal::SIGCONT).unwrap();
+    assert!(sleeper.try_rows("commit").await.is_err());
+    cluster.start_node("controller-1").await;
+    ledger.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commits_go_on_while_each_acceptor_in_turn_is_frozen_or_killed() {
+    let cluster = Cluster::start().await;
+    let mut ledger = Ledger::create(&cluster, "shop").await;
+    let load = ledger.begin_load(&cluster).await;
+    for node in ["acceptor-1", "acceptor-2", "acceptor-3"] {
+        cluster.pause_node(node);
+        load.make_progress().await;
+        cluster.resume_node(node);
+        load.make_progress().await;
+        cluster.kill_node(node).await;
+        load.make_progress().await;
+        cluster.start_node(node).await;
+    }
+    ledger.end_load(load).await;
+    ledger.check(&cluster).await;
+    for node in ["acceptor-1", "acceptor-2", "acceptor-3"] {
+        assert!(!cluster.log_of(node).contains("giving up"), "{node} took a crash for damage");
+    }
+}
