@@ -5,6 +5,9 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use silt_base::{Lsn, Term};
 
+/// Far more than a history has, since committed terms are forgotten. Histories are stored.
+const TERMS_MAX: usize = 4096;
+
 /// How advanced a log is. The greater of two reaches holds all that is committed in the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Reach {
@@ -69,7 +72,9 @@ impl TermHistory {
 
     /// Whether a writer could have made this history. Checked on what arrives from the network.
     pub(crate) fn is_well_formed(&self) -> bool {
-        self.term() > Term(0) && self.0.is_sorted_by(|a, b| a.0 < b.0 && a.1 <= b.1)
+        self.0.len() <= TERMS_MAX
+            && self.term() > Term(0)
+            && self.0.is_sorted_by(|a, b| a.0 < b.0 && a.1 <= b.1)
     }
 }
 

@@ -1,6 +1,7 @@
 //! Real acceptors and real log clients over sockets, with no controller.
 
 mod access;
+mod client;
 mod faults;
 mod group;
 mod space;

@@ -23,7 +23,7 @@ type Move = fn(&mut Storm);
 
 /// Each move with its greatest weight. A run draws its own weights, and leaves some moves out, so
 /// that runs differ in kind and not only in detail.
-const MOVES: [(Move, u32); 21] = [
+const MOVES: [(Move, u32); 22] = [
     (Storm::append, 60),
     (|storm| _ = storm.begin(Goal::Lead), 20),
     (|storm| _ = storm.begin(Goal::Head), 15),
@@ -43,6 +43,7 @@ const MOVES: [(Move, u32); 21] = [
     (Storm::fill_or_free_disk, 2),
     (Storm::trim, 4),
     (Storm::change_membership, 15),
+    (Storm::change_membership_at_once, 10),
     (Storm::idle, 3),
     (Storm::end_timeline, 1),
 ];
@@ -65,11 +66,15 @@ pub fn is_lost(world: &World, member: Member) -> bool {
     world.servers[index_of(member)].me() != member
 }
 
-/// Stores the last membership of a change, and tells those concerned.
+/// Stores the last membership of a change, and tells some of those concerned.
 pub fn finish_change(world: &mut World, members: Vec<Member>) {
     let joint = world.membership();
     world.store(members, None);
-    joint.everyone().for_each(|member| world.inject(member, Action::Configure));
+    for member in joint.everyone() {
+        if world.dice.random() {
+            world.inject(member, Action::Configure);
+        }
+    }
 }
 
 impl Storm {
@@ -321,6 +326,19 @@ impl Storm {
             let controller = self.begin(Goal::HandOver);
             self.hand_overs.push((controller, generation));
         }
+    }
+
+    /// Leaves no time for writers and candidates to notice the steps between.
+    fn change_membership_at_once(&mut self) {
+        if self.world.membership().successors.is_none() {
+            self.change_membership();
+        }
+        let (controller, generation) =
+            (self.begin(Goal::HandOver), self.world.membership().generation);
+        self.hand_overs.push((controller, generation));
+        self.world
+            .run_until(Duration::from_secs(1), |world| !world.actors[controller].is_running());
+        self.finish_hand_overs();
     }
 
     fn finish_hand_overs(&mut self) {

@@ -13,6 +13,7 @@
 //! | `crash\|start\|wipe\|copy\|restore\|fill\|free ACCEPTOR` | acts on a server or its disk |
 //! | `trim ACCEPTOR POSITION`, `promise ACCEPTOR TERM` | |
 //! | `joint ACCEPTOR...`, `final` | stores the next membership in the catalog |
+//! | `tell ACCEPTOR` | delivers that membership |
 //! | `wait TIME` | lets time pass, and prints what clients conclude |
 //! | `show` | prints each acceptor's state |
 
@@ -121,6 +122,10 @@ impl Story {
             ("trim", [position]) => server.trim(Lsn(position.parse().unwrap())),
             ("stall", [time]) => {
                 world.hindrances[index].disk_stalled_until = world.now + duration(time)
+            }
+            ("tell", []) => {
+                let to = server.me();
+                world.inject(to, Action::Configure);
             }
             ("promise", [term]) => {
                 let (to, term) = (server.me(), Term(term.parse().unwrap()));

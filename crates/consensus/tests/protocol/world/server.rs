@@ -5,7 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use silt_base::{Incarnation, Lsn, Member};
 use silt_consensus::{
-    Acceptor, Boot, Mark, Marks, Outcome, Record, Reply, Request, Room, Status, Surroundings,
+    Acceptor, Action, Boot, Mark, Marks, Outcome, Record, Reply, Request, Room, Status,
+    Surroundings,
 };
 
 use super::ClientId;
@@ -66,6 +67,7 @@ pub struct Server {
     next_sequence: u64,
     unsynced: Vec<(Record, Bytes)>,
     waiting: Vec<(ClientId, Reply)>,
+    ready: Vec<(ClientId, Reply)>,
     heard_writer_at: Duration,
 }
 
@@ -87,6 +89,7 @@ impl Server {
             next_sequence: boot.first_sequence(),
             unsynced: Vec::new(),
             waiting: Vec::new(),
+            ready: Vec::new(),
             heard_writer_at: now,
         }
     }
@@ -120,6 +123,11 @@ impl Server {
             self.disk.marks.note(mark);
         }
         let surroundings = self.surroundings(now);
+        // A poll is answered from the disk, so it overtakes replies that wait for a sync.
+        if request.action == Action::Poll && self.needs_sync() {
+            let reply = self.disk.replica.state.handle(request, &surroundings).reply;
+            return self.ready.extend(reply.map(|reply| (from, reply)));
+        }
         let step = self.live.state.handle(request, &surroundings);
         if step.heard_writer {
             self.heard_writer_at = now;
@@ -164,7 +172,10 @@ impl Server {
 
     /// The replies that may leave.
     pub fn take_replies(&mut self) -> Vec<(ClientId, Reply)> {
-        let mut ready = if self.needs_sync() { vec![] } else { std::mem::take(&mut self.waiting) };
+        if !self.needs_sync() {
+            self.ready.append(&mut self.waiting);
+        }
+        let mut ready = std::mem::take(&mut self.ready);
         ready.iter_mut().for_each(|(_, reply)| reply.sequence = self.disk.sequence);
         ready
     }

@@ -1,0 +1,159 @@
+//! The promises of the log client, against real acceptors.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use silt_base::{ErrorKind, Generation, Lsn, Member, Membership, Term};
+use silt_consensus::{Action, Intent, Outcome, TermHistory};
+use silt_log_client::{Acceptors, Log, WriterOptions};
+use silt_wire::{NodeEntry, Role};
+use tokio::net::TcpListener;
+
+use crate::group::{Group, START, Timeline, name, until};
+
+const LIMIT: u64 = 256 << 20;
+
+/// Makes the client's connections to a stopped acceptor hang, as if it were frozen.
+async fn freeze(group: &Group, index: usize) -> TcpListener {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let entry =
+        NodeEntry { role: Role::Acceptor, address: listener.local_addr().unwrap().to_string() };
+    group.client.dialer().directory().learn([(name(index), entry)]);
+    listener
+}
+
+/// Stands in for the catalog's compare-and-swap.
+fn store(
+    group: &Group,
+    timeline: &mut Timeline,
+    members: &[Member],
+    successors: Option<&[Member]>,
+) -> Log {
+    let generation =
+        timeline.spec.membership.as_ref().map_or(Generation(1), |last| last.generation.next());
+    let (members, successors) = (members.to_vec(), successors.map(<[Member]>::to_vec));
+    timeline.spec.membership = Some(Membership { generation, members, successors });
+    let log = Acceptors::new(group.client.dialer()).log(timeline.tenant, &timeline.spec);
+    log.with_patience(Duration::from_secs(120))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_writer_is_fenced_by_a_successor_then_a_seal_then_a_deletion() {
+    let group = Group::start(LIMIT).await;
+    let mut timeline = group.timeline();
+    let first = timeline.elect().await;
+    timeline.commit(&first, 100).await.unwrap();
+    assert_eq!(first.confirm().await, Ok(timeline.end()));
+
+    let second = timeline.elect().await;
+    assert_eq!(first.confirm().await.unwrap_err().kind(), ErrorKind::Superseded);
+    assert_eq!(timeline.commit(&first, 100).await.unwrap_err().kind(), ErrorKind::Superseded);
+    timeline.commit(&second, 100).await.unwrap();
+
+    assert_eq!(timeline.log.seal().await, Ok(timeline.end()));
+    // An idle writer finds out by itself.
+    assert_eq!(second.failed().await.kind(), ErrorKind::Superseded);
+    let refusal = async || timeline.log.elect(WriterOptions::default()).await.err().unwrap().kind();
+    assert_eq!(refusal().await, ErrorKind::Superseded);
+    group.check(&timeline).await;
+
+    timeline.log.delete().await.unwrap();
+    assert_eq!(refusal().await, ErrorKind::NotFound);
+    assert_eq!(timeline.log.head().await.unwrap_err().kind(), ErrorKind::NotFound);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn heads_keep_up_with_a_busy_writer_past_a_frozen_acceptor() {
+    let mut group = Group::start(LIMIT).await;
+    group.stop_node(0).await;
+    let _frozen = freeze(&group, 0).await;
+    let mut timeline = group.timeline();
+    let (writer, log) = (timeline.elect().await, timeline.log.clone());
+    let heads = async {
+        loop {
+            let acknowledged = writer.saved();
+            let head = log.head().await.unwrap();
+            assert!(head >= acknowledged && head.since(START) % 100 == 0);
+            writer.wait_saved(head).await.unwrap();
+        }
+    };
+    let commits = async {
+        for _ in 0..300 {
+            timeline.commit(&writer, 100).await.unwrap();
+        }
+    };
+    tokio::select! { () = heads => {}, () = commits => {} }
+    assert_eq!(writer.term(), Term(1));
+    group.check(&timeline).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn without_a_majority_commits_fail_and_a_survivor_knows_what_is_saved() {
+    let mut group = Group::start(LIMIT).await;
+    let mut timeline = group.timeline();
+    let (writer, _) = timeline.log.elect(WriterOptions::default()).await.unwrap();
+    timeline.commit(&writer, 100).await.unwrap();
+    until("the survivor has heard", async || group.serves_all(2, &timeline).await).await;
+    group.stop_node(0).await;
+    group.stop_node(1).await;
+
+    let saved = timeline.end().to_string();
+    let impatient = timeline.log.clone().with_patience(Duration::from_secs(10));
+    let (commit, head) = tokio::join!(timeline.commit(&writer, 100), impatient.head());
+    for error in [commit.unwrap_err(), head.unwrap_err(), writer.failed().await] {
+        assert_eq!(error.kind(), ErrorKind::Unavailable);
+        assert!(error.to_string().ends_with(&saved), "{error}");
+    }
+    assert_eq!(timeline.log.last_known_saved(Lsn::MAX).await, Ok(timeline.end()));
+    assert!(group.serves_all(2, &timeline).await, "the unsaved run is not served");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_gets_a_commit_that_its_writer_never_announced() {
+    let group = Group::start(LIMIT).await;
+    let timeline = group.timeline();
+    let (term, bytes) = (Term(1), Bytes::from("a commit"));
+    let history = TermHistory::default().continued(term, START, START);
+    for index in 0..2 {
+        let send = async |action| {
+            let envelope = timeline.envelope(group.members[index], action);
+            assert_ne!(
+                group.calls(index).step(envelope).await.unwrap().unwrap().outcome,
+                Outcome::Refused
+            );
+        };
+        send(Action::Vote { term, intent: Intent::Write }).await;
+        send(Action::Adopt { history: history.clone(), sealed: false }).await;
+        send(Action::Append { term, start: START, bytes: bytes.clone(), commit: START }).await;
+    }
+
+    let objects = silt_objects::open(group.objects_dir().to_str().unwrap()).unwrap();
+    let (mut reader, wanted) = (timeline.log.reader(START, objects), START + bytes.len() as u64);
+    until("the commit is read", async || reader.read(wanted).await.unwrap() == bytes).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_writer_and_a_reader_follow_the_log_to_other_acceptors() {
+    let mut group = Group::start(LIMIT).await;
+    let mut timeline = group.timeline();
+    let (old, new) = (group.members[..1].to_vec(), group.members[1..].to_vec());
+    timeline.log = store(&group, &mut timeline, &old, None);
+    let (writer, stale) = (timeline.elect().await, store(&group, &mut timeline, &old, None));
+    // More than the writer keeps in memory.
+    for _ in 0..20 {
+        timeline.commit(&writer, 1 << 20).await.unwrap();
+    }
+
+    let joint = store(&group, &mut timeline, &old, Some(&new));
+    let (handed_over, commit) = tokio::join!(joint.hand_over(), timeline.commit(&writer, 100));
+    handed_over.and(commit).unwrap();
+    store(&group, &mut timeline, &new, None).announce(&old).await.unwrap();
+    timeline.commit(&writer, 100).await.unwrap();
+    timeline.log = stale;
+    group.check(&timeline).await;
+
+    group.stop_node(0).await;
+    timeline.commit(&writer, 100).await.unwrap();
+    assert_eq!(writer.term(), Term(1));
+    group.check(&timeline).await;
+}
