@@ -1,12 +1,9 @@
 //! What the controller relies on, checked on both stores.
 
-use std::net::TcpListener;
-use std::process::{Child, Command, Stdio};
-use std::time::Duration;
-
 use futures::future::join_all;
 use silt_base::ErrorKind;
 use silt_catalog::{Catalog, EtcdOptions, TRANSACTION_KEYS_MAX};
+use silt_testkit::{Etcd, until};
 use tempfile::TempDir;
 
 /// A store that a test can stop and open again.
@@ -15,67 +12,25 @@ struct Store {
     etcd: Option<Etcd>,
 }
 
-struct Etcd {
-    client_url: String,
-    peer_url: String,
-    process: Option<Child>,
-}
-
-impl Etcd {
-    fn kill(&mut self) {
-        if let Some(mut process) = self.process.take() {
-            process.kill().unwrap();
-            process.wait().unwrap();
-        }
-    }
-}
-
-impl Drop for Etcd {
-    fn drop(&mut self) {
-        self.kill();
-    }
-}
-
-/// A URL on a loopback address of its own, where no other test can take the port.
-fn unused_url() -> String {
-    let [_, high, middle, low] = std::process::id().to_be_bytes();
-    let listener = TcpListener::bind(format!("127.{}.{middle}.{low}:0", high + 1)).unwrap();
-    format!("http://{}", listener.local_addr().unwrap())
-}
-
 impl Store {
     fn embedded() -> Self {
         Self { directory: TempDir::new().unwrap(), etcd: None }
     }
 
     fn etcd() -> Self {
-        let etcd = Etcd { client_url: unused_url(), peer_url: unused_url(), process: None };
-        Self { etcd: Some(etcd), ..Self::embedded() }
+        Self { etcd: Some(Etcd::stopped()), ..Self::embedded() }
     }
 
     async fn open(&mut self) -> Catalog {
         let path = self.directory.path().join("catalog");
         let Some(etcd) = &mut self.etcd else { return Catalog::embedded(&path).unwrap() };
-        etcd.kill();
-        let process = Command::new("etcd")
-            .args(["--data-dir", path.to_str().unwrap()])
-            .args(["--listen-client-urls", &etcd.client_url])
-            .args(["--advertise-client-urls", &etcd.client_url])
-            .args(["--listen-peer-urls", &etcd.peer_url])
-            .stderr(Stdio::null())
-            .spawn();
-        etcd.process = Some(process.expect("etcd is installed"));
+        etcd.restart();
         // Nothing listens at the first endpoint, so every test also shows a failover.
-        let endpoints = vec![unused_url(), etcd.client_url.clone()];
+        let endpoints = vec![Etcd::stopped().url().to_owned(), etcd.url().to_owned()];
         let options = EtcdOptions { endpoints, namespace: "test/".into(), tls: None };
         let catalog = Catalog::etcd(options).await.unwrap();
-        for _ in 0..600 {
-            if catalog.get("ready").await.is_ok() {
-                return catalog;
-            }
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
-        panic!("etcd did not start");
+        until("etcd serves", async || catalog.get("ready").await.is_ok()).await;
+        catalog
     }
 }
 

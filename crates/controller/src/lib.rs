@@ -43,11 +43,11 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     let controller = Arc::new(Controller::new(node.clone(), rows, objects, &options));
     let (listener, address) = node.bind_public(options.http_listen)?;
     node.update_status(|status| status.public_address = Some(address));
-    std::sync::LazyLock::force(&metrics::METRICS);
 
     let background = async {
         let Controller { nodes, healer, worker, .. } = &*controller;
-        tokio::join!(nodes.keep_time(), nodes.keep_in_sync(), healer.run(), worker.run());
+        let figures = metrics::METRICS.keep_publishing(&node);
+        tokio::join!(nodes.keep_time(), nodes.keep_in_sync(), healer.run(), worker.run(), figures);
     };
     let service = controller.clone();
     let calls =

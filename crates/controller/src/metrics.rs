@@ -3,6 +3,8 @@
 use std::sync::LazyLock;
 
 use silt_base::metrics::{Counter, Gauge, Histogram, latency_histogram, register};
+use silt_wire::Node;
+use silt_wire::protocol::control::Heartbeat;
 
 pub struct Metrics {
     pub catalog_reads: Counter,
@@ -18,6 +20,19 @@ pub struct Metrics {
     pub tasks_done: Counter,
     pub tasks_failed: Counter,
     pub nodes_down: Gauge,
+}
+
+impl Metrics {
+    /// Shows operators, in the list of nodes, how much this controller has moved since it started.
+    pub async fn keep_publishing(&self, node: &Node) {
+        loop {
+            node.update_status(|status| {
+                status.figures.insert("logs_moved".into(), self.memberships_changed.get());
+                status.figures.insert("shards_moved".into(), self.shards_moved.get());
+            });
+            tokio::time::sleep(Heartbeat::INTERVAL).await;
+        }
+    }
 }
 
 pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| {

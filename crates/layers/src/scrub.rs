@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use silt_base::{Context, Error, ErrorKind, ImageId, Result};
+use silt_base::{Context, Error, ErrorKind, ImageId, Lsn, Result};
 use silt_objects::Objects;
 
 use crate::TimelineName;
@@ -17,6 +17,8 @@ pub struct Scrub {
     pub layers: u64,
     pub bytes: u64,
     pub problems: Vec<String>,
+    /// The position of the first manifest that was checked, or zero if there was none.
+    pub reaches: Lsn,
 }
 
 impl Scrub {
@@ -71,7 +73,7 @@ async fn check(
     manifest: Manifest,
     intact: &mut HashSet<LayerId>,
 ) -> Result<Scrub> {
-    let mut scrub = Scrub::default();
+    let mut scrub = Scrub { reaches: manifest.position, ..Scrub::default() };
     for record in manifest.runs.into_iter().flat_map(|run| run.layers) {
         let layer = Layer::stored(home, record);
         if !intact.contains(&layer.record.id)

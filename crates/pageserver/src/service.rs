@@ -146,9 +146,13 @@ impl Service for PageServer {
     }
 
     async fn scrub(&self, caller: &Principal, subject: Subject) -> Result<ScrubReport> {
-        let scrub = |resident: Arc<Resident>| async move { resident.layers.scrub().await };
+        let objects = self.residents.workshop().objects.clone();
+        let scrub = |resident: Arc<Resident>| async move {
+            silt_layers::scrub_timeline(&objects, resident.layers.name()).await
+        };
         let found = self.chore(caller, subject, scrub).await?;
-        Ok(ScrubReport { objects: found.layers, bytes: found.bytes, problems: found.problems })
+        let silt_layers::Scrub { layers, bytes, problems, reaches } = found;
+        Ok(ScrubReport { objects: layers, bytes, problems, reaches })
     }
 
     async fn forget(

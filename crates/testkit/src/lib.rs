@@ -4,6 +4,7 @@
 //! Everything here panics on failure, unless its name starts with `try_`.
 
 mod cluster;
+mod etcd;
 mod program;
 mod session;
 
@@ -11,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 pub use cluster::{Builder, Cluster};
+pub use etcd::Etcd;
 pub use program::{Outcome, postgres_program, run};
 pub use session::Session;
 

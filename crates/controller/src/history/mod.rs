@@ -155,8 +155,15 @@ impl History {
         if time > Timestamp::now() + CLOCK_SLACK {
             return Err(Error::invalid(format_args!("{time} is in the future")));
         }
-        let head = self.log(timeline).head().await?;
-        self.ask_page_server(timeline, At::Time(time), head).await
+        let log = self.log(timeline);
+        let no_head = match log.head().await {
+            Ok(head) => return self.ask_page_server(timeline, At::Time(time), head).await,
+            Err(error) => error,
+        };
+        // With no majority the answer is still certain if a later commit is known to be saved.
+        let Ok(saved) = log.last_known_saved(Lsn::MAX).await else { return Err(no_head) };
+        let position = self.ask_page_server(timeline, At::Time(time), saved).await?;
+        if position < saved { Ok(position) } else { Err(no_head) }
     }
 
     /// The record's end that `at` names, at or before `saved`. Only ingest knows where records end.

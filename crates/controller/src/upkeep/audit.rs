@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
 use silt_api::{Page, Scrub, Storage};
-use silt_base::{Error, ErrorKind, Key, Result, Shard};
+use silt_base::{Error, ErrorKind, Key, Lsn, Result, Shard};
 use silt_objects::{Objects, classify, tenant_prefix};
 use silt_wire::protocol::pages::ScrubReport;
 
@@ -55,6 +55,7 @@ impl Auditor {
             objects: found.layers,
             bytes: found.bytes,
             problems: found.problems,
+            reaches: found.reaches,
         });
         add(&mut total, "the image", as_report(image)?);
 
@@ -78,20 +79,30 @@ impl Auditor {
         if uploads.shards.iter().all(|uploaded| *uploaded == timeline.start) {
             return Ok(Vec::new());
         }
-        let shards = Shard::all(timeline.tenant.shard_count);
-        let scrubs =
-            shards.map(|shard| async move { as_report(self.scrub_shard(timeline, shard).await) });
+        let shards = Shard::all(timeline.tenant.shard_count).zip(uploads.shards);
+        let scrubs = shards.map(|(shard, confirmed)| async move {
+            as_report(self.scrub_shard(timeline, shard, confirmed).await)
+        });
         let reports = futures::future::try_join_all(scrubs).await?;
         let is_gone = self.rows.get(&timeline.key()).await?.is_none();
         Ok(if is_gone { Vec::new() } else { reports })
     }
 
-    async fn scrub_shard(&self, timeline: &Timeline, shard: Shard) -> Result<ScrubReport> {
+    async fn scrub_shard(
+        &self,
+        timeline: &Timeline,
+        shard: Shard,
+        confirmed: Lsn,
+    ) -> Result<ScrubReport> {
         let ancestry = &self.history.ancestry(timeline).await?;
         let scrub = self.shards.ask_any(timeline.tenant.id, shard, |server| async move {
             server.with_timeout(LONG_CALL).scrub(ancestry.subject(shard)).await
         });
-        scrub.await
+        let mut report = scrub.await?;
+        if confirmed > report.reaches.max(timeline.start) {
+            report.problems.push(format!("the manifest that reaches {confirmed} is missing"));
+        }
+        Ok(report)
     }
 }
 

@@ -22,7 +22,7 @@ pub(crate) struct Workshop {
     threads: Handle,
     acceptors: Acceptors,
     control: control::Client,
-    objects: Objects,
+    pub objects: Objects,
 }
 
 /// Stops a workshop's threads when dropped.

@@ -65,6 +65,8 @@ pub struct ScrubReport {
     pub objects: u64,
     pub bytes: u64,
     pub problems: Vec<String>,
+    /// The position of the newest manifest, or zero if there is none.
+    pub reaches: Lsn,
 }
 
 crate::service! {

@@ -1,0 +1,86 @@
+//! Tokens, repeated requests and lists.
+
+use reqwest::Method;
+use serde_json::{Value, json};
+use silt_api::{CreateBranch, CreateTenant, CreateToken, IDEMPOTENCY_KEY, ListQuery, UrlQuery};
+use silt_base::ErrorKind::Denied;
+
+use crate::{Shop, assert_fails};
+
+#[tokio::test]
+async fn a_token_reaches_one_tenant_until_it_is_revoked() {
+    let shop = Shop::start().await;
+    shop.api.create_tenant(&CreateTenant::named("rival")).await.unwrap();
+    let wanted = CreateToken { tenant: Some("shop".into()), note: "CI".into() };
+    let token = shop.api.create_token(&wanted).await.unwrap();
+    let own = shop.api.with_token(token.secret.as_deref());
+
+    own.create_branch("shop", &CreateBranch::fork("work", "main")).await.unwrap();
+    for other in ["rival", "nobody"] {
+        assert_fails(own.branch(other, "main").await, Denied, "another tenant");
+    }
+    let admin = UrlQuery { admin: true, at: None };
+    assert_fails(own.url("shop", "main", admin).await, Denied, "operator");
+    assert_fails(own.all_tenants("").await, Denied, "operator");
+    assert_fails(own.create_token(&CreateToken::default()).await, Denied, "operator");
+    assert_fails(own.delete_tenant("shop").await, Denied, "operator");
+    assert_fails(own.drain_node("acceptor-1").await, Denied, "operator");
+    assert_fails(shop.api.with_token(None).tenant("shop").await, Denied, "token");
+
+    assert_eq!(shop.api.tokens().await.unwrap()[0].secret, None);
+    shop.api.revoke_token(&token.id).await.unwrap();
+    assert_fails(own.tenant("shop").await, Denied, "revoked");
+    let second = shop.api.create_token(&CreateToken::default()).await.unwrap();
+    shop.api.revoke_token("0").await.unwrap();
+    assert_fails(shop.api.nodes().await, Denied, "revoked");
+    shop.api.with_token(second.secret.as_deref()).nodes().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_repeated_request_changes_nothing_even_after_later_ones() {
+    let shop = Shop::start().await;
+    let (base, token) = (shop.cluster.api_url().await, shop.cluster.secret("operator.token"));
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let send = async |method, path: &str, key: &str, body: Value| -> Value {
+        let request = http.request(method, format!("{base}/v1/tenants/shop/branches{path}"));
+        let request = request.bearer_auth(token.trim()).header(IDEMPOTENCY_KEY, key).json(&body);
+        request.send().await.unwrap().json().await.unwrap()
+    };
+    let create = async |key| send(Method::POST, "", key, json!({"name": "work"})).await;
+    let reset = async || send(Method::POST, "/work/reset", "reset", json!({})).await;
+    let delete = async || send(Method::DELETE, "/work", "delete", json!({})).await;
+
+    let made = create("first").await;
+    assert_eq!(create("first").await, made);
+    assert_eq!(create("second").await["code"], "conflict");
+
+    let once = reset().await;
+    shop.write("work", 1).await;
+    assert_eq!(reset().await, once);
+    assert_eq!(shop.steps("work").await, "1");
+
+    assert_eq!(delete().await, json!({}));
+    assert_eq!(create("first").await["code"], "not_found");
+    assert_ne!(create("third").await["url"], made["url"]);
+    assert_eq!(delete().await, json!({}));
+    shop.api.branch("shop", "work").await.unwrap();
+}
+
+#[tokio::test]
+async fn lists_come_in_pages_and_by_prefix() {
+    let shop = Shop::start().await;
+    for name in ["pr-3", "pr-1", "qa", "pr-2", "pr"] {
+        shop.fork(name, "main", None).await.unwrap();
+    }
+    let mut query = ListQuery { prefix: Some("pr-".into()), after: None, limit: Some(2) };
+    let mut pages = Vec::new();
+    while pages.is_empty() || query.after.is_some() {
+        let page = shop.api.list_branches("shop", &query).await.unwrap();
+        assert!(
+            page.items.iter().all(|it| it.url.is_none() && it.parent.as_deref() == Some("main"))
+        );
+        pages.push(Vec::from_iter(page.items.into_iter().map(|branch| branch.name)).join(" "));
+        query.after = page.next;
+    }
+    assert_eq!(pages, ["pr-1 pr-2", "pr-3"]);
+}

@@ -1,0 +1,133 @@
+//! What is uploaded, what is kept, and what is dropped.
+
+use silt_api::{At, CreateTenant, Timestamp, UpdateTenant};
+use silt_base::ErrorKind::{Invalid, NotKept};
+use silt_testkit::{Cluster, Session, until};
+
+use crate::{Shop, assert_fails, steps};
+
+fn with_no_history() -> CreateTenant {
+    CreateTenant { history_seconds: Some(0), shards: Some(2), ..CreateTenant::named("shop") }
+}
+
+#[tokio::test]
+async fn cleanup_keeps_branch_points_and_leases_and_says_what_is_left() {
+    let shop = Shop::start_with(Cluster::builder(), with_no_history()).await;
+    let writer = shop.connect("main").await;
+    let mut after = Vec::new();
+    for step in 1..=4 {
+        after.push(shop.write("main", step).await);
+    }
+    shop.fork("pinned", "main", Some(after[0])).await.unwrap();
+
+    let held = shop.api.cleanup("shop", "main").await.unwrap();
+    assert!(held.horizon < after[0], "the horizon passed the floor of a running writer");
+    assert_eq!(steps(&writer).await, "1,2,3,4");
+
+    shop.cool(&["main"]).await;
+    let reader = Session::connect(&shop.url("main", Some(after[1])).await.unwrap()).await;
+    let cleaned = shop.api.cleanup("shop", "main").await.unwrap();
+    assert!(cleaned.horizon >= after[3]);
+    assert_eq!(cleaned.points, 2);
+    shop.api.evict("shop").await.unwrap();
+    assert_eq!(steps(&reader).await, "1,2");
+    assert_eq!(shop.steps("pinned").await, "1");
+    assert_fails(shop.fork("late", "main", Some(after[2])).await, NotKept, cleaned.horizon);
+    assert_fails(shop.url("main", Some(after[2])).await, NotKept, cleaned.horizon);
+
+    shop.fork("beside", "main", Some(after[0])).await.unwrap();
+    shop.api.delete_branch("shop", "pinned").await.unwrap();
+    shop.cool(&["main"]).await;
+    assert_eq!(shop.api.cleanup("shop", "main").await.unwrap().points, 1);
+    assert_eq!(shop.steps("beside").await, "1");
+    assert_eq!(shop.api.scrub("shop").await.unwrap().problems, [""; 0]);
+}
+
+#[tokio::test]
+async fn a_fork_that_races_with_cleanup_is_refused_or_reads_right() {
+    let shop = Shop::start_with(Cluster::builder(), with_no_history()).await;
+    let mut made = Vec::new();
+    for step in 1..=8 {
+        let at = shop.write("main", step).await;
+        shop.write("main", 100 + step).await;
+        shop.cool(&["main"]).await;
+        shop.api.upload("shop", "main").await.unwrap();
+        // Forks keep coming, each after the last is deleted, until cleanup has passed them by.
+        let fork = async {
+            for round in 0..step * 2 {
+                let name = format!("fork-{step}-{round}");
+                match shop.fork(&name, "main", Some(at)).await {
+                    Ok(_) if round + 1 == step * 2 => made.push((name, step)),
+                    Ok(_) => shop.api.delete_branch("shop", &name).await.unwrap(),
+                    refused => return assert_fails(refused, NotKept, at),
+                }
+            }
+        };
+        tokio::join!(fork, shop.api.cleanup("shop", "main")).1.unwrap();
+    }
+    shop.api.evict("shop").await.unwrap();
+    for (name, step) in made {
+        let expected = (1..=step).chain(101..100 + step).map(|step| step.to_string());
+        assert_eq!(shop.steps(&name).await, Vec::from_iter(expected).join(","));
+    }
+}
+
+#[tokio::test]
+async fn unasked_the_log_is_uploaded_and_a_shorter_window_returns_space() {
+    let builder = Cluster::builder()
+        .setting("SILT_LOG_UPLOAD_AGE", "1s")
+        .setting("SILT_CLEANUP_PERIOD", "1s");
+    let shop = Shop::start_with(builder, CreateTenant::named("shop")).await;
+    let bulk = "create table bulk as select md5(n::text) from generate_series(1, 200000) n";
+    shop.connect("main").await.execute(bulk).await;
+    let with_bulk = shop.write("main", 1).await;
+    shop.connect("main").await.execute("drop table bulk").await;
+    shop.cool(&["main"]).await;
+    let stored = async || shop.api.storage("shop").await.map_or(0, |storage| storage.bytes);
+    until("the table is uploaded", async || stored().await > 3 << 20).await;
+    assert_eq!(shop.steps_at("main", with_bulk).await, "1");
+    shop.cool(&["main"]).await;
+
+    shop.api.update_tenant("shop", &UpdateTenant { history_seconds: Some(0) }).await.unwrap();
+    until("the table is dropped", async || (1..1 << 20).contains(&stored().await)).await;
+    assert_fails(shop.url("main", Some(with_bulk)).await, NotKept, "oldest");
+    assert_eq!(shop.steps("main").await, "1");
+}
+
+#[tokio::test]
+async fn positions_and_times_before_a_fork_resolve_into_its_ancestors() {
+    let shop = Shop::start().await;
+    let first = shop.write("main", 1).await;
+    let between = At::Time(Timestamp::now());
+    shop.write("main", 2).await;
+    shop.fork("child", "main", None).await.unwrap();
+    shop.write("child", 3).await;
+    shop.fork("grandchild", "child", None).await.unwrap();
+    let head = shop.write("grandchild", 4).await;
+
+    assert_eq!(shop.steps_at("grandchild", first).await, "1");
+    assert_eq!(shop.steps_at("grandchild", first + 1).await, "1");
+    let by_time = shop.api.resolve("shop", "grandchild", Some(between)).await.unwrap();
+    shop.fork("then", "grandchild", Some(by_time)).await.unwrap();
+    assert_eq!(shop.steps("then").await, "1");
+    assert_fails(shop.url("grandchild", Some(head + (1 << 30))).await, Invalid, "goes to");
+    let long_ago = Some(At::Time(Timestamp(1)));
+    assert_fails(shop.api.resolve("shop", "grandchild", long_ago).await, NotKept, "oldest");
+}
+
+#[tokio::test]
+async fn scrub_finds_a_damaged_layer_and_a_lost_manifest() {
+    let shop = Shop::start().await;
+    shop.api.upload("shop", "main").await.unwrap();
+    let problems = async || shop.api.scrub("shop").await.unwrap().problems.join("\n");
+    assert_eq!(problems().await, "");
+
+    let (manifests, layers): (Vec<_>, Vec<_>) =
+        shop.objects().into_iter().partition(|path| path.contains("manifest"));
+    let mut bytes = std::fs::read(&layers[0]).unwrap();
+    bytes[20] ^= 1;
+    std::fs::write(&layers[0], bytes).unwrap();
+    assert_ne!(problems().await, "");
+    manifests.iter().for_each(|path| std::fs::remove_file(path).unwrap());
+    assert!(problems().await.contains("is missing"));
+}
