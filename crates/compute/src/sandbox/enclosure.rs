@@ -26,6 +26,7 @@ const FIRST_USER: u32 = 0x6000_0000;
 const PRIVATE_PLACE: &str = "/run";
 const PRIVATE_OPTIONS: &str = "mode=755,size=2g";
 const FUSERMOUNT: &str = "fusermount3";
+const NONE: Option<&str> = None;
 
 pub fn is_private() -> bool {
     process::geteuid().is_root()
@@ -46,8 +47,9 @@ impl Enclosure {
     /// Moves into a directory that holds the mount, and sends the mount's device to `host`.
     pub fn enter(directory: &Path, host: &UnixStream) -> Result<Self> {
         let user = user_of(std::process::id());
-        if user.is_some() {
+        if let Some(user) = user {
             enter_namespaces().context("create namespaces, which needs CAP_SYS_ADMIN")?;
+            name_user(user).context("name the user")?;
             mount_directly(host).context("mount through /dev/fuse")?;
         } else {
             std::env::set_current_dir(directory).context(directory.display())?;
@@ -90,11 +92,18 @@ fn is_running_child(pid: Pid) -> bool {
 }
 
 fn enter_namespaces() -> std::io::Result<()> {
-    const NONE: Option<&str> = None;
+    // Postgres must be able to pass through what is made here, whatever the host's own mask.
+    process::umask(rustix::fs::Mode::from_raw_mode(0o022));
     unshare(CloneFlags::CLONE_NEWNS | CloneFlags::CLONE_NEWPID | CloneFlags::CLONE_NEWIPC)?;
     mount(NONE, "/", NONE, MsFlags::MS_REC | MsFlags::MS_SLAVE, NONE)?;
     mount(Some("silt"), PRIVATE_PLACE, Some("tmpfs"), harmless(), Some(PRIVATE_OPTIONS))?;
     std::env::set_current_dir(PRIVATE_PLACE)
+}
+
+/// Postgres's own client library, as `postgres_fdw` uses it, fails for a user who has no name.
+fn name_user(user: u32) -> std::io::Result<()> {
+    fs::write("passwd", format!("postgres:x:{user}:{user}::/nonexistent:/bin/false\n"))?;
+    Ok(mount(Some("passwd"), "/etc/passwd", NONE, MsFlags::MS_BIND, NONE)?)
 }
 
 fn harmless() -> MsFlags {
