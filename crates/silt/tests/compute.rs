@@ -6,7 +6,8 @@ use std::path::Path;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::{Pid, geteuid};
 use silt_api::Compute;
-use silt_testkit::{Cluster, Session, eventually, until};
+use silt_testkit::{Cluster, Session, eventually, run, until};
+use tokio::process::Command;
 
 async fn compute_of(cluster: &Cluster, branch: &str) -> Option<Compute> {
     cluster.api().await.compute("shop", branch).await.ok()
@@ -58,6 +59,33 @@ async fn killing_a_postmaster_or_its_host_leaves_nothing_behind() {
     cluster.start_node("compute-1").await;
     assert!(!Path::new(&compute.dir).exists());
     assert_eq!(cluster.connect("shop/main").await.number("select min(n) from rows").await, -100000);
+}
+
+/// Runs a command as `nobody`, in a mount namespace whose own `/dev/fuse` anyone may open.
+const AS_ORDINARY_USER: &str = r#"set -e
+    mount -t tmpfs devices devices && mknod -m 666 devices/fuse c 10 229
+    mount --bind devices/fuse /dev/fuse
+    exec setpriv --reuid nobody --regid nogroup --clear-groups "$@""#;
+
+/// Root runs some of this file again as an ordinary user, who has run all of it as one already.
+#[tokio::test]
+async fn an_ordinary_user_can_run_computes_from_a_long_path() {
+    if !geteuid().is_root() {
+        return;
+    }
+    let place = tempfile::Builder::new().prefix(&"long-".repeat(25)).tempdir().unwrap();
+    let path = place.path();
+    for directory in ["devices", "deps"] {
+        fs::create_dir(path.join(directory)).unwrap();
+    }
+    fs::copy(Cluster::binary(), path.join("silt")).unwrap();
+    fs::copy(std::env::current_exe().unwrap(), path.join("deps/tests")).unwrap();
+    run(Command::new("chmod").args(["-R", "a+rwX"]).arg(path)).await.success();
+    let mut command = Command::new("unshare");
+    command.args(["--mount", "sh", "-c", AS_ORDINARY_USER, "sh", "deps/tests"]);
+    command.args(["killing_a_postmaster", "a_program_in_one_compute"]);
+    let report = run(command.current_dir(path).env("TMPDIR", path)).await.success();
+    assert!(report.contains("2 passed"), "{report}");
 }
 
 #[tokio::test]

@@ -73,12 +73,11 @@ async fn aim(cluster: &Cluster, branch: &str, mut program: Command) -> Command {
     program
 }
 
-async fn run_suite(cluster: &Cluster, suite: &Suite) {
-    let copy = copy_suites().await;
-    let directory = copy.path().join(suite.directory);
+async fn run_suite(cluster: &Cluster, suite: &Suite, copy: &Path) {
+    let directory = copy.join(suite.directory);
     let psql = postgres_program("psql");
     let binaries = Path::new(psql.as_std().get_program()).parent().unwrap();
-    let runner = Command::new(copy.path().join("bin").join(suite.runner));
+    let runner = Command::new(copy.join("bin").join(suite.runner));
     let mut runner = aim(cluster, "suite/main", runner).await;
     runner.current_dir(&directory).arg("--bindir").arg(binaries).arg("--dlpath").arg(&directory);
     let outcome = run(runner.args(["--schedule", suite.schedule])).await;
@@ -165,7 +164,9 @@ async fn conform(builder: Builder, suite: &Suite, must_refetch: bool) {
     let cluster = builder.start().await;
     cluster.silt("tenant create suite").await;
     cluster.connect("suite/main --admin").await.execute(STOCK_ROLES).await;
-    run_suite(&cluster, suite).await;
+    // The database goes on using the suite's libraries.
+    let copy = copy_suites().await;
+    run_suite(&cluster, suite, copy.path()).await;
     if must_refetch {
         let refetched = eventually("the host reports", async || {
             Some(cluster.figure("compute-1", "pages_refetched").await).filter(|&pages| pages > 0)

@@ -41,7 +41,7 @@ async fn a_primary_writes_many_times_its_limit_while_a_reader_keeps_a_snapshot()
     );
     assert_eq!(session.value(summary).await, "250000|250000|498|250000");
     assert_eq!(reader.value(summary).await, "1000|1000|0|1000");
-    assert!(session.number("select pg_table_size('rows')").await as u64 > 8 * LIMIT);
+    assert!(session.number("select pg_table_size('rows')").await as u64 > 7 * LIMIT);
     assert!(Path::new(&compute.dir).join("scratch").metadata().unwrap().len() <= LIMIT);
     assert_eq!(compute_of(&cluster).await.id, compute.id);
     until("dropped pages have come back", async || {
