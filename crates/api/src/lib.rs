@@ -5,7 +5,7 @@
 mod client;
 mod types;
 
-pub use client::{Client, ClientOptions};
+pub use client::{Client, ClientOptions, Download};
 pub use types::*;
 
 /// The header that makes a request safe to repeat. For an hour, a repeat of a request that took

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use silt_log_client::Acceptors;
 use silt_objects::Objects;
+use silt_page_client::Servers;
 use silt_wire::Node;
 
 use crate::Options;
@@ -15,6 +16,7 @@ use crate::history::History;
 use crate::rows::Rows;
 use crate::tenants::Tenants;
 use crate::tokens::Tokens;
+use crate::transfers::{Leases, Transfers};
 use crate::upkeep::{Auditor, Cleaner, Foundation, Pace, Reclaimer, Uploader, Worker};
 
 /// All that requests and background work need. Nothing in it has to survive a restart.
@@ -30,6 +32,7 @@ pub struct Controller {
     pub logins: Arc<Logins>,
     pub branches: Arc<Branches>,
     pub tenants: Arc<Tenants>,
+    pub transfers: Transfers,
     pub waker: Waker,
     pub foundation: Arc<Foundation>,
     pub uploader: Arc<Uploader>,
@@ -65,9 +68,14 @@ impl Controller {
         let foundation = Arc::new(Foundation::new(rows.clone(), objects.clone()));
         let cleaner = Arc::new(part!(Cleaner { rows, shards, history, computes, pace }));
         let reclaimer = part!(Reclaimer { rows, history, computes, objects, shards, pace });
+        let leases = part!(Leases { rows, objects });
         Self {
             admission: Admission::new(options.requests_max),
             tokens: part!(Tokens { rows, secrets }),
+            transfers: part!(Transfers {
+                rows, objects, leases, shards, history, branches, tenants;
+                servers: Servers::new(dialer.clone()), places: Default::default()
+            }),
             waker: part!(Waker { computes, branches, history, logins, secrets }),
             uploader: Arc::new(part!(Uploader {
                 rows, shards, history, foundation, objects, pace; running: Default::default()
@@ -75,7 +83,8 @@ impl Controller {
             auditor: part!(Auditor { rows, shards, history, objects }),
             healer: part!(Healer { rows, nodes, shards, memberships, computes }),
             worker: Arc::new(part!(Worker {
-                rows, nodes, foundation, tenants, branches, memberships, cleaner; reclaimer: reclaimer
+                rows, nodes, foundation, tenants, branches, memberships, cleaner, leases;
+                reclaimer: reclaimer
             })),
             node,
             rows,

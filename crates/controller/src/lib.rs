@@ -27,6 +27,7 @@ mod options;
 mod rows;
 mod tenants;
 mod tokens;
+mod transfers;
 mod upkeep;
 
 use std::sync::Arc;

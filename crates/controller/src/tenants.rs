@@ -6,12 +6,14 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use silt_api::{CreateTenant, FIRST_BRANCH, Timestamp, check_tenant_name};
 use silt_base::{Error, Result, TenantId};
+use silt_postgres::image::APP_DATABASE;
 
 use crate::branches::{Branches, new_branch};
 use crate::cluster::{Shards, set_owners};
 use crate::rows::{
     Branch, Image, Receipt, RequestId, Row, Rows, Tenant, TenantFacts, Timeline, Transaction, Work,
 };
+use crate::transfers;
 
 const HISTORY_DEFAULT: Duration = Duration::from_secs(7 * 24 * 3600);
 const SHARDS_MAX: u8 = 64;
@@ -19,10 +21,18 @@ const DELETIONS_AT_ONCE: usize = 64;
 
 /// What a tenant's first timeline forks from.
 #[derive(Clone, Copy)]
-pub struct Origin {
-    pub image: Image,
-    /// Whether the image was made for this tenant alone, and goes with it.
-    pub is_own: bool,
+pub enum Origin<'a> {
+    /// The empty database that tenants share.
+    Empty(Image),
+    /// An image made for this tenant alone, which takes it over from the import's lease.
+    Import { image: Image, database: &'a str },
+}
+
+impl Origin<'_> {
+    fn image(self) -> Image {
+        let (Self::Empty(image) | Self::Import { image, .. }) = self;
+        image
+    }
 }
 
 pub struct Tenants {
@@ -40,7 +50,7 @@ impl Tenants {
     pub async fn create(
         &self,
         wanted: &CreateTenant,
-        origin: Origin,
+        origin: Origin<'_>,
         request: RequestId,
     ) -> Result<Tenant> {
         let tenant = &new_tenant(wanted, origin)?;
@@ -51,8 +61,11 @@ impl Tenants {
                 (None, Some(other)) => return Err(taken(&other)),
                 (None, None) => {}
             }
+            if let Origin::Import { image, .. } = origin {
+                transfers::complete(&transaction, image.id.0).await?;
+            }
             let owners = self.shards.place(tenant.facts.id, tenant.facts.shard_count)?;
-            let timeline = Timeline::new(tenant.facts.clone(), None, origin.image.position);
+            let timeline = Timeline::new(tenant.facts.clone(), None, origin.image().position);
             set_owners(&transaction, None, Some(&owners));
             transaction.put(&new_branch(FIRST_BRANCH, &timeline, tenant.created_at));
             transaction.put(&timeline);
@@ -131,16 +144,27 @@ pub async fn check_alive(transaction: &Transaction, tenant: &Tenant) -> Result<T
         .ok_or_else(|| not_found(&tenant.facts.name))
 }
 
-fn new_tenant(wanted: &CreateTenant, origin: Origin) -> Result<Tenant> {
+/// Returns the number of shards.
+pub fn check_request(wanted: &CreateTenant) -> Result<u8> {
     check_tenant_name(&wanted.name)?;
     let shard_count = wanted.shards.unwrap_or(1);
     if !(1..=SHARDS_MAX).contains(&shard_count) {
         return Err(Error::invalid(format_args!("a tenant has 1 to {SHARDS_MAX} shards")));
     }
+    Ok(shard_count)
+}
+
+fn new_tenant(wanted: &CreateTenant, origin: Origin) -> Result<Tenant> {
+    let shard_count = check_request(wanted)?;
+    let (owns_image, database) = match origin {
+        Origin::Empty(_) => (false, APP_DATABASE.into()),
+        Origin::Import { database, .. } => (true, database.into()),
+    };
     let (id, name) = (TenantId::generate(), wanted.name.clone());
     Ok(Tenant {
-        facts: TenantFacts { id, name, shard_count, image: origin.image.id },
-        owns_image: origin.is_own,
+        facts: TenantFacts { id, name, shard_count, image: origin.image().id },
+        owns_image,
+        database,
         history: wanted.history_seconds.map_or(HISTORY_DEFAULT, Duration::from_secs),
         created_at: Timestamp::now(),
         is_being_deleted: false,

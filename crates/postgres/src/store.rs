@@ -7,6 +7,15 @@ use silt_base::{Key, KeyRange, Lsn, Result};
 pub trait Store: Sync {
     fn get(&self, key: Key, at: Lsn) -> impl Future<Output = Result<Option<Bytes>>> + Send;
 
+    /// The values of `keys`, in order.
+    fn get_many(
+        &self,
+        keys: &[Key],
+        at: Lsn,
+    ) -> impl Future<Output = Result<Vec<Option<Bytes>>>> + Send {
+        futures::future::try_join_all(keys.iter().map(|key| self.get(*key, at)))
+    }
+
     /// The first `limit` present keys of `range`, ascending; fewer only if there are no more.
     ///
     /// Only ingest scans striped keys, and it wants just those of its own shard.

@@ -2,8 +2,10 @@
 
 mod commands;
 mod context;
+mod interruption;
 mod local;
 mod output;
+mod progress;
 mod serve;
 
 use std::process::ExitCode;

@@ -1,6 +1,7 @@
 //! Sends requests to whichever controller answers, and repeats those that may be repeated.
 
 mod calls;
+mod transfer;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use reqwest::{Certificate, Method, RequestBuilder, Response, Url};
 use serde::de::DeserializeOwned;
 use silt_base::{Context, Error, Result};
 
+pub use self::transfer::Download;
 use crate::{Failure, IDEMPOTENCY_KEY};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);

@@ -10,6 +10,7 @@ mod storage;
 mod tenant;
 mod time;
 mod token;
+mod transfer;
 
 pub use branch::*;
 pub use compute::*;
@@ -21,6 +22,7 @@ pub use storage::*;
 pub use tenant::*;
 pub use time::*;
 pub use token::*;
+pub use transfer::*;
 
 /// Gives a type that parses from text and prints as text the same form in every serde format.
 macro_rules! serde_as_text {

@@ -13,6 +13,8 @@ pub struct Tenant {
     #[schema(value_type = String)]
     pub id: TenantId,
     pub shards: u8,
+    /// The database that its URLs name: `app`, unless it was imported.
+    pub database: String,
     /// How far back every position can be read and forked.
     pub history_seconds: u64,
     pub created_at: Timestamp,

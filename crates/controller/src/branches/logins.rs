@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use silt_base::{Error, Lsn, Result};
 use silt_wire::protocol::control::{Login, Password};
 use silt_wire::{Node, Role};
 
 use crate::cluster::Nodes;
-use crate::rows::Branch;
+use crate::rows::{Branch, Tenant};
 
 const PASSWORD_BYTES: usize = 16;
+const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'_').remove(b'-');
 
 pub struct Logins {
     pub node: Node,
@@ -28,15 +30,19 @@ impl Logins {
 
     pub fn url(
         &self,
-        tenant: &str,
+        tenant: &Tenant,
         branch: &Branch,
         role: &str,
         at: Option<Lsn>,
     ) -> Result<String> {
-        let login =
-            Login { role: role.into(), tenant: tenant.into(), branch: branch.name.clone(), at };
+        let login = Login {
+            role: role.into(),
+            tenant: tenant.facts.name.clone(),
+            branch: branch.name.clone(),
+            at,
+        };
         let Password(password) = self.password(branch, role)?;
-        let (gateway, database) = (self.gateway()?, silt_postgres::image::APP_DATABASE);
+        let (gateway, database) = (self.gateway()?, utf8_percent_encode(&tenant.database, ESCAPED));
         let settings = if self.node.tls().is_some() { "?sslmode=require" } else { "" };
         Ok(format!("postgresql://{login}:{password}@{gateway}/{database}{settings}"))
     }

@@ -123,7 +123,7 @@ async fn get_url(
     } else {
         (controller.branches.get(on.path()).await?, None)
     };
-    let url = controller.logins.url(&on.tenant.facts.name, &branch, role, position)?;
+    let url = controller.logins.url(&on.tenant, &branch, role, position)?;
     Ok(Json(BranchUrl { url, position }))
 }
 
@@ -140,7 +140,7 @@ async fn get_lsn(
 }
 
 fn show_with_url(controller: &Shared, tenant: &Tenant, branch: rows::Branch) -> Branch {
-    let url = controller.logins.url(&tenant.facts.name, &branch, Login::OWNER_ROLE, None).ok();
+    let url = controller.logins.url(tenant, &branch, Login::OWNER_ROLE, None).ok();
     Branch { url, ..show(tenant, branch) }
 }
 

@@ -7,6 +7,7 @@ mod nodes;
 mod storage;
 mod tenants;
 mod tokens;
+mod transfers;
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -72,6 +73,7 @@ pub fn router(controller: Shared) -> Router {
         .merge(branches::routes())
         .merge(computes::routes())
         .merge(storage::routes())
+        .merge(transfers::routes())
         .split_for_parts();
     complete(&mut document);
     let document = Json(document);

@@ -42,7 +42,7 @@ async fn create_tenant(
     Operator(call): Operator,
     Body(wanted): Body<CreateTenant>,
 ) -> Reply<Tenant> {
-    let origin = Origin { image: controller.foundation.empty_image().await?, is_own: false };
+    let origin = Origin::Empty(controller.foundation.empty_image().await?);
     Ok(Json(show(controller.tenants.create(&wanted, origin, call.request).await?)))
 }
 
@@ -109,6 +109,7 @@ pub fn show(tenant: rows::Tenant) -> Tenant {
         name: tenant.facts.name,
         id: tenant.facts.id,
         shards: tenant.facts.shard_count,
+        database: tenant.database,
         history_seconds: tenant.history.as_secs(),
         created_at: tenant.created_at,
     }

@@ -10,6 +10,7 @@ mod store;
 mod task;
 mod tenant;
 mod timeline;
+mod transfer;
 
 use std::fmt::Display;
 use std::marker::PhantomData;
@@ -25,6 +26,7 @@ pub use store::{Rows, Transaction};
 pub use task::*;
 pub use tenant::*;
 pub use timeline::*;
+pub use transfer::*;
 
 /// The first byte of every value.
 const FORMAT_VERSION: u8 = 1;

@@ -34,6 +34,8 @@ pub enum Work {
     Clean(TimelineRef),
     /// Queues a cleanup of each of a tenant's timelines, after its window has changed.
     CleanTenant(TenantId),
+    /// Releases what an import or an export held, should its request not have.
+    ExpireTransfer(u128),
 }
 
 /// Keeps work that takes minutes from holding up work that takes milliseconds.
@@ -87,6 +89,7 @@ impl fmt::Display for Work {
             Self::FinishMove(timeline) => write!(formatter, "move/{timeline}"),
             Self::Clean(timeline) => write!(formatter, "clean/{timeline}"),
             Self::CleanTenant(tenant) => write!(formatter, "clean-tenant/{tenant}"),
+            Self::ExpireTransfer(id) => write!(formatter, "expire-transfer/{id:032x}"),
         }
     }
 }

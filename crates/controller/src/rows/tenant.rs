@@ -45,6 +45,8 @@ pub struct Tenant {
     pub facts: TenantFacts,
     /// Whether its image is its own import, to be deleted with it.
     pub owns_image: bool,
+    /// The database that its URLs name.
+    pub database: String,
     pub history: Duration,
     pub created_at: Timestamp,
     /// Once set, no branch is made or woken. The row goes after the last branch.

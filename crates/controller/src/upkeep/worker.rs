@@ -15,6 +15,7 @@ use crate::cluster::{Memberships, Nodes};
 use crate::metrics::METRICS;
 use crate::rows::{Branch, Key, Lane, Receipt, Row, Rows, Task, Work};
 use crate::tenants::Tenants;
+use crate::transfers::Leases;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const QUICK_TASKS_AT_ONCE: usize = 64;
@@ -33,6 +34,7 @@ pub struct Worker {
     pub branches: Arc<Branches>,
     pub memberships: Arc<Memberships>,
     pub cleaner: Arc<Cleaner>,
+    pub leases: Leases,
     pub reclaimer: Reclaimer,
 }
 
@@ -116,6 +118,7 @@ impl Worker {
             Work::FinishMove(timeline) => self.memberships.repair(*timeline).await,
             Work::ReclaimTenant(tenant) => self.reclaimer.reclaim_tenant(tenant).await,
             Work::Reclaim(timeline) => self.reclaimer.reclaim(*timeline).await,
+            Work::ExpireTransfer(id) => self.leases.expire(*id).await,
             Work::Sweep(timeline) => self.reclaimer.sweep(*timeline).await,
             Work::Clean(timeline) => self.cleaner.clean_queued(*timeline).await,
             Work::CleanTenant(tenant) => self.cleaner.queue_tenant(*tenant).await,

@@ -98,10 +98,10 @@ impl Export {
         start: u64,
         end: u64,
     ) -> Result<Bytes> {
-        let keys = (start..end).step_by(PAGE_BYTES).map(|offset| file.key_at(offset));
-        let pages = futures::future::try_join_all(keys.map(|key| store.get(key, self.position)));
+        let keys: Vec<_> = (start..end).step_by(PAGE_BYTES).map(|at| file.key_at(at)).collect();
+        let pages = store.get_many(&keys, self.position).await?;
         let mut chunk = BytesMut::zeroed((end - start) as usize);
-        for (target, page) in chunk.chunks_mut(PAGE_BYTES).zip(pages.await?) {
+        for (target, page) in chunk.chunks_mut(PAGE_BYTES).zip(pages) {
             match page {
                 Some(page) if page.len() == PAGE_BYTES => target.copy_from_slice(&page),
                 Some(_) => {

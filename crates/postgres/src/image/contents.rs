@@ -21,8 +21,8 @@ use crate::{Fork, RelationFile};
 /// Where a page's header says that its special space, which only indexes have, begins.
 const SPECIAL_OFFSET_AT: u64 = 16;
 
-pub enum Source {
-    Value(Bytes),
+pub enum Values {
+    One(Bytes),
     /// The values of consecutive keys.
     File {
         path: PathBuf,
@@ -30,10 +30,10 @@ pub enum Source {
     },
 }
 
-impl Source {
+impl Values {
     pub fn length(&self) -> u64 {
         match self {
-            Self::Value(value) => value.len() as u64,
+            Self::One(value) => value.len() as u64,
             Self::File { pages, .. } => u64::from(*pages) * PAGE_BYTES as u64,
         }
     }
@@ -43,7 +43,7 @@ pub struct Contents {
     root: PathBuf,
     pub position: Lsn,
     /// By first key, ascending.
-    pub sources: Vec<(Key, Source)>,
+    pub sources: Vec<(Key, Values)>,
 }
 
 impl Contents {
@@ -79,7 +79,7 @@ impl Contents {
     }
 
     fn add(&mut self, key: Key, value: impl Into<Bytes>) {
-        self.sources.push((key, Source::Value(value.into())));
+        self.sources.push((key, Values::One(value.into())));
     }
 
     fn add_item<T: Item>(&mut self, item: &T) {
@@ -104,7 +104,7 @@ impl Contents {
         let path = self.root.join(area.directory()).join(path::status_segment_name(segment));
         if path.try_exists()? {
             let pages = count_pages(&path, SEGMENT_PAGES)?;
-            self.sources.push((area.key(segment * SEGMENT_PAGES), Source::File { path, pages }));
+            self.sources.push((area.key(segment * SEGMENT_PAGES), Values::File { path, pages }));
         }
         Ok(())
     }
@@ -173,7 +173,7 @@ impl Contents {
         if pages == 0 {
             return Ok(0);
         }
-        self.sources.push((first.key(), Source::File { path, pages }));
+        self.sources.push((first.key(), Values::File { path, pages }));
         Ok(first.block + pages)
     }
 

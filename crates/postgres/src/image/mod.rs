@@ -1,6 +1,8 @@
 //! Turns a data directory into the image that a tenant's first timeline forks from.
 
+mod adoption;
 mod contents;
+mod source;
 mod workshop;
 
 use std::fs::File;
@@ -10,7 +12,8 @@ use std::path::Path;
 use bytes::Bytes;
 use silt_base::{Context, Key, Lsn, Result};
 
-use self::contents::{Contents, Source};
+use self::contents::{Contents, Values};
+pub use self::source::{Progress, Source};
 use self::workshop::Workshop;
 use crate::page::PAGE_BYTES;
 
@@ -25,7 +28,7 @@ pub const APP_DATABASE: &str = "app";
 pub struct DirectoryImage {
     position: Lsn,
     bytes: u64,
-    sources: std::vec::IntoIter<(Key, Source)>,
+    sources: std::vec::IntoIter<(Key, Values)>,
     reading: Option<OpenFile>,
     /// Keeps a directory of our own making until it has been read.
     _workshop: Option<Workshop>,
@@ -58,6 +61,21 @@ impl DirectoryImage {
         Self::of_workshop(workshop)
     }
 
+    /// A private copy of `source`, made under `work_directory`, with Silt's roles. Also returns
+    /// the database for the tenant's URLs, which is `database` if that is given.
+    pub fn import(
+        source: &Source,
+        database: Option<&str>,
+        work_directory: &Path,
+        progress: Progress,
+    ) -> Result<(Self, String)> {
+        let workshop = Workshop::new(work_directory)?;
+        let landed = source.copy(&workshop, progress)?;
+        let databases = adoption::adopt(&workshop)?;
+        let database = adoption::choose_database(databases, database, landed.as_deref())?;
+        Ok((Self::of_workshop(workshop)?, database))
+    }
+
     fn of_workshop(workshop: Workshop) -> Result<Self> {
         let image = Self::open(&workshop.data())?;
         Ok(Self { _workshop: Some(workshop), ..image })
@@ -84,8 +102,8 @@ impl DirectoryImage {
             }
             match self.sources.next() {
                 None => return Ok(None),
-                Some((key, Source::Value(value))) => return Ok(Some((key, value))),
-                Some((first, Source::File { path, pages })) => {
+                Some((key, Values::One(value))) => return Ok(Some((key, value))),
+                Some((first, Values::File { path, pages })) => {
                     let file = File::open(&path).context(path.display())?;
                     self.reading = Some(OpenFile { file, first, pages: 0..pages });
                 }

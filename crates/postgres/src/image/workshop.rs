@@ -12,7 +12,7 @@ use super::{ADMIN_ROLE, APP_DATABASE};
 use crate::Binaries;
 use crate::directory::settings;
 
-const ROLES: &str = include_str!("roles.sql");
+pub const ROLES: &str = include_str!("sql/roles.sql");
 const CREATE_DATABASE: &str = "CREATE DATABASE app OWNER app TEMPLATE template0;\n\n";
 /// Frozen pages need no transaction status and no hint bits, so reading them dirties nothing.
 const SETTLE: &str = "VACUUM (FREEZE, ANALYZE);\n\n";
@@ -26,7 +26,8 @@ pub struct Workshop {
 impl Workshop {
     pub fn new(parent: &Path) -> Result<Self> {
         let binaries = Binaries::find()?;
-        let root = tempfile::Builder::new().prefix("silt-image-").tempdir_in(parent);
+        let root =
+            tempfile::Builder::new().prefix("silt-image-").tempdir_in(std::path::absolute(parent)?);
         let root = root.context(format_args!("making a directory in {}", parent.display()))?;
         binaries.account().take(root.path())?;
         Ok(Self { binaries, root })
@@ -55,10 +56,12 @@ impl Workshop {
             "{pinned}max_prepared_transactions = {prepared_transactions}\n\
              track_commit_timestamp = {tracks_commit_times}\n\
              allow_in_place_tablespaces = on\nexit_on_error = on\nlog_checkpoints = off\n\
-             log_line_prefix = ''\nlog_min_error_statement = panic\nlog_error_verbosity = default\n"
+             log_line_prefix = ''\nlog_min_error_statement = panic\nlog_min_messages = error\n"
         );
         for (name, text) in [("postgresql.conf", &*configuration), ("postgresql.auto.conf", "")] {
             let path = self.data().join(name);
+            // A copied file may be read-only.
+            fs::remove_file(&path).ok();
             fs::write(&path, text)?;
             self.binaries.account().take(&path)?;
         }
@@ -74,6 +77,23 @@ impl Workshop {
         let mut postgres = self.binaries.command("postgres");
         postgres.args(["--single", "-j", "-c", "default_transaction_read_only=off", "-D"]);
         run(postgres.arg(self.data()).arg("--").arg(database).stdin(input))
+    }
+
+    /// The rows of a query of one column.
+    pub fn query(&self, database: &str, query: &str) -> Result<Vec<String>> {
+        // Single-user mode prints for people, so each value is marked and spelled in digits.
+        const MARK: &str = "value=";
+        let script = format!(
+            "SET search_path = pg_catalog;\n\n\
+             SELECT '{MARK}' || encode(textsend(it::text), 'hex') FROM ({query}) AS rows (it);\n"
+        );
+        let printed = self.execute(database, &script)?;
+        let values = printed.split(MARK).skip(1).map(|rest| {
+            let bytes = hex::decode(rest.split('"').next().unwrap_or_default());
+            String::from_utf8(bytes.map_err(Error::internal)?)
+                .map_err(|_| Error::invalid("the name of a role or a database is not UTF-8"))
+        });
+        values.collect()
     }
 }
 

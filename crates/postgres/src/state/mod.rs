@@ -76,6 +76,11 @@ pub struct Parameters {
 impl Parameters {
     /// The lowest `wal_level` at which every change is logged.
     pub const REPLICA: u32 = 1;
+
+    pub fn prepared_transactions_max(&self) -> u32 {
+        let [_connections, _workers, _senders, prepared_transactions, _locks] = self.limits;
+        prepared_transactions
+    }
 }
 
 /// The latest time in any commit record so far, in microseconds since 2000. It never decreases,

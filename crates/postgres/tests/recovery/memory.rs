@@ -5,12 +5,12 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::SystemTime;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use futures::executor::block_on;
 use silt_base::{Change, Error, Key, KeyRange, Lsn, Replay, Result, Shard, Value};
 use silt_postgres::directory::Export;
 use silt_postgres::image::DirectoryImage;
-use silt_postgres::{Ingest, Replayer, Store};
+use silt_postgres::{Ingest, Replayer, Store, key};
 
 /// `None` is an erasure.
 type Versions = Vec<(Lsn, Option<Value>)>;
@@ -109,6 +109,16 @@ impl Memory {
 
     fn present(&self, range: KeyRange, at: Lsn) -> impl Iterator<Item = (Key, Bytes)> {
         self.keys.range(range).filter_map(move |(key, _)| Some((*key, self.read(*key, at)?)))
+    }
+
+    /// A page beyond its fork's end would come back when the fork grows past it.
+    pub fn check_pages_lie_within_sizes(&self, at: Lsn) {
+        for (key, _) in self.present(Key::MIN..=Key { kind: Key::STRIPED, ..Key::MAX }, at) {
+            let name = key::describe(key);
+            let size = key::parse(&format!("{}/size", name.rsplit_once('/').unwrap().0)).unwrap();
+            let size = self.read(size, at).map_or(0, |mut size| size.get_u32_le());
+            assert!(key.block < size, "{name} is beyond {size} blocks at {at}");
+        }
     }
 
     /// Writes the data directory as of `at`.

@@ -127,6 +127,8 @@ fn files_and_counters_equal_those_of_crash_recovery() {
     in_parallel(&positions, |at| {
         let snapshot = block_on(Snapshot::read(&memory, at)).unwrap();
         let (ours, theirs) = (Stock::exported(&memory, at), history.crashed(snapshot.position()));
+        check_next_offset(&ours);
+        memory.check_pages_lie_within_sizes(at);
         for stock in [&ours, &theirs] {
             stock.alone("postgres", "");
         }
@@ -181,6 +183,19 @@ fn shards_cuts_and_failed_reads_change_nothing() {
     let mut hard = history.image.clone();
     hard.ingest_the_hard_way(&history.log, 3);
     assert!(hard == history.ingested());
+}
+
+/// A start fills this entry in, but only for the last multixact: when two are logged out of order,
+/// the earlier one's record is all that says where it ends.
+fn check_next_offset(stock: &Stock) {
+    const ENTRIES_PER_SEGMENT: usize = STATUS_SEGMENT_BYTES / 4;
+    let [multi, offset] = ["NextMultiXactId", "NextMultiOffset"].map(|name| {
+        stock.control(&format!("Latest checkpoint's {name}")).parse::<u32>().unwrap().max(1)
+    });
+    let (segment, entry) =
+        (multi as usize / ENTRIES_PER_SEGMENT, multi as usize % ENTRIES_PER_SEGMENT);
+    let file = fs::read(stock.data().join(format!("pg_multixact/offsets/{segment:04X}"))).unwrap();
+    assert_eq!(file[entry * 4..][..4], offset.to_le_bytes());
 }
 
 fn in_parallel(positions: &[Lsn], check: impl Fn(Lsn) + Sync) {

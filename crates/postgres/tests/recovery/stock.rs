@@ -30,6 +30,7 @@ impl Stock {
         memory.export(at, &stock.data());
         fs::set_permissions(stock.data(), Permissions::from_mode(0o700)).unwrap();
         stock.configure(SETTINGS);
+        stock.hand_over();
         stock
     }
 

@@ -7,6 +7,8 @@ mod compute;
 mod connect;
 mod diff;
 mod doctor;
+mod export;
+mod import;
 mod names;
 mod node;
 mod run;

@@ -6,6 +6,8 @@ use serde_json::json;
 use silt_api::{CreateTenant, FIRST_BRANCH, Tenant, UpdateTenant};
 use silt_base::Result;
 
+use super::export::Export;
+use super::import::Import;
 use super::names::seconds;
 use crate::context::Context;
 use crate::output::{table, time};
@@ -22,6 +24,10 @@ pub enum Command {
         #[arg(long, value_name = "DURATION", value_parser = seconds)]
         history: Option<u64>,
     },
+    /// Make a tenant of a copy of your own Postgres
+    Import(Import),
+    /// Write a branch out as a data directory that plain Postgres starts from
+    Export(Export),
     /// List tenants
     List {
         /// Only names that start with this
@@ -50,6 +56,8 @@ impl Command {
                 let tenant = client.create_tenant(&request).await?;
                 output.show(&tenant, format_args!("Created {}/{FIRST_BRANCH}.", tenant.name))
             }
+            Self::Import(import) => import.run(context).await,
+            Self::Export(export) => export.run(context).await,
             Self::List { prefix } => {
                 let tenants = client.all_tenants(&prefix).await?;
                 output.show(&json!({ "tenants": tenants }), listing(&tenants))

@@ -1,0 +1,99 @@
+//! Streams a branch's data directory, with its position pinned meanwhile.
+
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use silt_api::At;
+use silt_base::{Error, Key, KeyRange, Lsn, Result};
+use silt_page_client::PageClient;
+use silt_postgres::Store;
+use silt_postgres::directory::Export;
+use tokio::sync::mpsc;
+
+use super::{Leases, STALL_MAX, Transfers};
+use crate::branches::BranchPath;
+use crate::history::Point;
+use crate::rows::{Held, Transfer};
+
+const CHUNKS_AHEAD: usize = 4;
+
+/// A tar archive that is being read from page servers.
+pub struct Archive {
+    pub length: u64,
+    pub chunks: mpsc::Receiver<Result<Bytes>>,
+}
+
+impl Transfers {
+    pub async fn export(&self, path: BranchPath<'_>, at: Option<At>) -> Result<Archive> {
+        let place = self.places.take()?;
+        let id = rand::random();
+        let pin = self.rows.transact(|transaction| async move {
+            let (_, timeline) = self.branches.open(&transaction, path).await?;
+            let point = self.history.resolve(&transaction, &timeline, at).await?;
+            transaction.put(&point.pin(id));
+            let lease =
+                Leases::take(&transaction, id, Held::Position(timeline.tenant.id, point.pin(id)));
+            Ok((point, lease))
+        });
+        let (point, lease) = pin.await?;
+        let (pages, export) = match self.begin(&point).await {
+            Ok(begun) => begun,
+            Err(error) => {
+                self.leases.give_up(id).await;
+                return Err(error);
+            }
+        };
+
+        let (length, leases) = (export.length(), self.leases.clone());
+        let (sender, chunks) = mpsc::channel(CHUNKS_AHEAD);
+        tokio::spawn(async move {
+            let outcome = pump(export, &pages, &sender, &leases, lease).await;
+            leases.give_up(id).await;
+            drop(place);
+            if let Err(error) = outcome {
+                tracing::warn!(%error, "an export broke off");
+                sender.try_send(Err(error)).ok();
+            }
+        });
+        Ok(Archive { length, chunks })
+    }
+
+    async fn begin(&self, point: &Point) -> Result<(Pages, Export)> {
+        let routes = self.shards.routes(point.timeline.tenant.id);
+        let (ancestry, routes) = tokio::try_join!(self.history.ancestry(&point.timeline), routes)?;
+        let pages = Pages(PageClient::for_node(self.servers.clone(), ancestry.lineage(), routes));
+        let export = Export::begin(&pages, point.position, SystemTime::now()).await?;
+        Ok((pages, export))
+    }
+}
+
+async fn pump(
+    mut export: Export,
+    pages: &Pages,
+    sender: &mpsc::Sender<Result<Bytes>>,
+    leases: &Leases,
+    mut lease: Transfer,
+) -> Result<()> {
+    while let Some(chunk) = export.next(pages).await? {
+        let sent = sender.send_timeout(Ok(chunk), STALL_MAX).await;
+        sent.map_err(|_| Error::unavailable("the client stopped reading"))?;
+        leases.renew(&mut lease).await?;
+    }
+    Ok(())
+}
+
+struct Pages(PageClient);
+
+impl Store for Pages {
+    async fn get(&self, key: Key, at: Lsn) -> Result<Option<Bytes>> {
+        Ok(self.0.get(key, at).await?.value)
+    }
+
+    async fn get_many(&self, keys: &[Key], at: Lsn) -> Result<Vec<Option<Bytes>>> {
+        Ok(self.0.read(keys, at).await?.into_iter().map(|page| page.value).collect())
+    }
+
+    async fn scan(&self, range: KeyRange, at: Lsn, limit: usize) -> Result<Vec<(Key, Bytes)>> {
+        self.0.scan(range, at, limit).await
+    }
+}

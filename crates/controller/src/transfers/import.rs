@@ -1,0 +1,64 @@
+//! Writes an uploaded image to object storage, and only then makes a tenant of it.
+
+use bytes::{Bytes, BytesMut};
+use futures::{Stream, StreamExt};
+use silt_api::{CreateTenant, ImageFrame, ImportTenant};
+use silt_base::{Error, ImageId, Result};
+use silt_layers::ImageWriter;
+
+use super::{Leases, STALL_MAX, Transfers};
+use crate::rows::{Held, Image, RequestId, Tenant, Transfer};
+use crate::tenants::{self, Origin};
+
+impl Transfers {
+    /// If this is cancelled, the image's objects stay until its lease expires.
+    pub async fn import(
+        &self,
+        request: ImportTenant,
+        body: impl Stream<Item = Result<Bytes>> + Unpin,
+        id: RequestId,
+    ) -> Result<Tenant> {
+        let ImportTenant { name, database, shards, history_seconds } = request;
+        let wanted = CreateTenant { name, shards, history_seconds };
+        tenants::check_request(&wanted)?;
+        let _place = self.places.take()?;
+        let image = ImageId::generate();
+        let take = |transaction| async move {
+            Ok(Leases::take(&transaction, image.0, Held::Image(image)))
+        };
+        let lease = self.rows.transact(take).await?;
+
+        let import = async {
+            let image = self.write_image(image, body, lease).await?;
+            self.tenants.create(&wanted, Origin::Import { image, database: &database }, id).await
+        };
+        let outcome = import.await;
+        // The lease is gone if the tenant was made of this image, even if `outcome` says otherwise.
+        self.leases.give_up(lease.id).await;
+        outcome
+    }
+
+    async fn write_image(
+        &self,
+        id: ImageId,
+        mut body: impl Stream<Item = Result<Bytes>> + Unpin,
+        mut lease: Transfer,
+    ) -> Result<Image> {
+        let mut writer = ImageWriter::new(self.objects.clone(), id);
+        let mut received = BytesMut::new();
+        loop {
+            match ImageFrame::decode(&mut received)? {
+                Some(ImageFrame::Entry(key, value)) => writer.put(key, &value).await?,
+                Some(ImageFrame::End { position }) => {
+                    return writer.finish(position).await.map(|()| Image { id, position });
+                }
+                None => {
+                    let next = tokio::time::timeout(STALL_MAX, body.next()).await.ok().flatten();
+                    let cut_short = || Error::invalid("the image stopped before its end");
+                    received.extend_from_slice(&next.ok_or_else(cut_short)??);
+                    self.leases.renew(&mut lease).await?;
+                }
+            }
+        }
+    }
+}

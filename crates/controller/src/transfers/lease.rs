@@ -1,0 +1,91 @@
+//! Takes, renews and ends the leases of transfers.
+
+use std::time::Duration;
+
+use silt_api::Timestamp;
+use silt_base::{Error, Result};
+use silt_objects::Objects;
+
+use crate::history;
+use crate::rows::{Held, Row, Rows, Transaction, Transfer, Work};
+
+const RENEWED_EVERY: Duration = Duration::from_secs(30);
+const EXPIRES_AFTER: Duration = Duration::from_secs(600);
+
+#[derive(Clone)]
+pub struct Leases {
+    pub rows: Rows,
+    pub objects: Objects,
+}
+
+impl Leases {
+    /// `transaction` also makes sure of what is held.
+    pub fn take(transaction: &Transaction, id: u128, holds: Held) -> Transfer {
+        let now = Timestamp::now();
+        let transfer = Transfer { id, holds, renewed_at: Some(now) };
+        transaction.put(&transfer);
+        transaction.put(&Work::ExpireTransfer(id).at(now + EXPIRES_AFTER));
+        transfer
+    }
+
+    /// Does nothing until a renewal is due. The transfer goes on while the catalog is away.
+    pub async fn renew(&self, transfer: &mut Transfer) -> Result<()> {
+        let now = Timestamp::now();
+        if transfer.renewed_at > Some(now - RENEWED_EVERY) {
+            return Ok(());
+        }
+        transfer.renewed_at = Some(now);
+        let renewed = *transfer;
+        let renew = self.rows.transact(|transaction| async move {
+            check_live(&transaction, renewed.id).await.map(|()| transaction.put(&renewed))
+        });
+        renew.await.or_else(|error| if error.is_retryable() { Ok(()) } else { Err(error) })
+    }
+
+    /// For the request that took the lease. If this fails, the lease expires later.
+    pub async fn give_up(&self, id: u128) {
+        if let Err(error) = self.end_if(id, |_| true).await {
+            tracing::warn!(%error, "cannot yet release what a transfer held");
+        }
+    }
+
+    /// Fails as busy while the transfer is still being renewed.
+    pub async fn expire(&self, id: u128) -> Result<()> {
+        self.end_if(id, |renewed| renewed + EXPIRES_AFTER <= Timestamp::now()).await
+    }
+
+    /// Marks the row first, so that no tenant can be made of an image that is being deleted.
+    async fn end_if(&self, id: u128, is_over: impl Fn(Timestamp) -> bool + Copy) -> Result<()> {
+        let mark = self.rows.transact(|transaction| async move {
+            let Some(transfer) = transaction.get(&Transfer::at(id)).await? else { return Ok(None) };
+            if !transfer.renewed_at.is_none_or(is_over) {
+                return Err(Error::busy("the transfer is still running"));
+            }
+            match transfer.holds {
+                Held::Image(image) => {
+                    transaction.put(&Transfer { renewed_at: None, ..transfer });
+                    Ok(Some(image))
+                }
+                Held::Position(tenant, pin) => {
+                    transaction.delete(transfer.key());
+                    history::release_pin(&transaction, tenant, pin).await.map(|()| None)
+                }
+            }
+        });
+        let Some(image) = mark.await? else { return Ok(()) };
+        silt_layers::delete_image(&self.objects, image).await?;
+        self.rows.write(|transaction| transaction.delete(Transfer::at(id))).await
+    }
+}
+
+/// Ends a lease without releasing what it held, which `transaction` gives another owner.
+pub async fn complete(transaction: &Transaction, id: u128) -> Result<()> {
+    check_live(transaction, id).await.map(|()| transaction.delete(Transfer::at(id)))
+}
+
+async fn check_live(transaction: &Transaction, id: u128) -> Result<()> {
+    match transaction.get(&Transfer::at(id)).await? {
+        Some(Transfer { renewed_at: Some(_), .. }) => Ok(()),
+        _ => Err(Error::superseded("the transfer stood still for too long, and was given up")),
+    }
+}

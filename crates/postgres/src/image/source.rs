@@ -1,0 +1,215 @@
+//! Copies someone's own Postgres into a workshop. The source is only ever read.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::str::FromStr;
+
+use nix::errno::Errno;
+use nix::unistd::Pid;
+use percent_encoding::percent_decode_str;
+use silt_base::{Context, Error, Result};
+
+use super::workshop::{self, Workshop};
+use crate::MAJOR_VERSION;
+use crate::directory::control::ControlFile;
+use crate::directory::path::{CONTROL_FILE, TABLESPACES, VERSION_FILE};
+
+const PID_FILE: &str = "postmaster.pid";
+/// Present in a directory that is itself a base backup.
+const BACKUP_LABEL: &str = "backup_label";
+const TABLESPACES_QUERY: &str = "SELECT oid, pg_tablespace_location(oid) FROM pg_tablespace
+    WHERE pg_tablespace_location(oid) LIKE '/%' ORDER BY oid";
+
+/// Hears how many bytes have been copied, and of how many.
+pub type Progress<'a> = &'a mut dyn FnMut(u64, u64);
+
+/// A Postgres to import.
+#[derive(Clone)]
+pub enum Source {
+    /// A running server, as a URL or as libpq's `key=value` settings.
+    Server(String),
+    /// The data directory of a server that is not running. It may have crashed.
+    Directory(PathBuf),
+}
+
+impl FromStr for Source {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let is_server = text.contains("://") || text.contains('=') && !Path::new(text).exists();
+        Ok(if is_server { Self::Server(text.into()) } else { Self::Directory(text.into()) })
+    }
+}
+
+impl Source {
+    /// Returns the database that a connection to the source lands in, if it is a server.
+    pub(super) fn copy(&self, workshop: &Workshop, progress: Progress) -> Result<Option<String>> {
+        match self {
+            Self::Server(connection) => Server { connection, workshop }.copy(progress).map(Some),
+            Self::Directory(directory) => copy_directory(directory, &workshop.data(), progress)
+                .context(directory.display())
+                .map(|()| None),
+        }
+    }
+}
+
+fn check_version(found: &str) -> Result<()> {
+    if found.split(['.', ' ']).next() == Some(&MAJOR_VERSION.to_string()) {
+        return Ok(());
+    }
+    Err(Error::invalid(format_args!(
+        "this is PostgreSQL {found}, and Silt runs only version {MAJOR_VERSION}: \
+         create a tenant, and load a pg_dump into it"
+    )))
+}
+
+fn copy_directory(source: &Path, target: &Path, progress: Progress) -> Result<()> {
+    let version = fs::read_to_string(source.join(VERSION_FILE)).map_err(|error| {
+        Error::invalid(format_args!("this is no data directory: {VERSION_FILE}: {error}"))
+    })?;
+    check_version(version.trim())?;
+    let control = stopped_control(source)?;
+    ControlFile::decode(&control)?;
+
+    let mut files = Vec::new();
+    fs::create_dir(target)?;
+    for entry in fs::read_dir(source)? {
+        let name = entry?.file_name();
+        let is_data =
+            ["base", "global", VERSION_FILE, BACKUP_LABEL].iter().any(|kept| name == *kept)
+                || name.as_encoded_bytes().starts_with(b"pg_") && source.join(&name).is_dir();
+        if is_data {
+            mirror_directories(&source.join(&name), &target.join(&name), &mut files)?;
+        }
+    }
+    let (mut done, total) = (0, files.iter().map(|(_, _, length)| length).sum());
+    for (from, to, _) in files {
+        done += fs::copy(&from, to).context(from.display())?;
+        progress(done, total);
+    }
+    if stopped_control(source)? != control {
+        return Err(Error::conflict("Postgres ran there while it was being copied"));
+    }
+    Ok(())
+}
+
+/// The control file of a directory in which no server is running.
+fn stopped_control(directory: &Path) -> Result<Vec<u8>> {
+    let lock = fs::read_to_string(directory.join(PID_FILE)).unwrap_or_default();
+    // The number is negative for single-user mode.
+    let pid = lock.lines().next().and_then(|line| line.trim_start_matches('-').parse().ok());
+    if let Some(pid) = pid
+        && nix::sys::signal::kill(Pid::from_raw(pid), None) != Err(Errno::ESRCH)
+    {
+        return Err(Error::conflict(format_args!(
+            "Postgres is running there, as process {pid}: stop it, or import from its URL"
+        )));
+    }
+    fs::read(directory.join(CONTROL_FILE)).context(CONTROL_FILE)
+}
+
+/// Makes the directories of a tree and lists its files. Links are followed, so the copy has none
+/// through which Postgres could reach the source.
+fn mirror_directories(
+    from: &Path,
+    to: &Path,
+    files: &mut Vec<(PathBuf, PathBuf, u64)>,
+) -> Result<()> {
+    let metadata = fs::metadata(from).context(from.display())?;
+    if metadata.is_dir() {
+        fs::create_dir(to)?;
+        for entry in fs::read_dir(from)? {
+            let name = entry?.file_name();
+            if name != "lost+found" {
+                mirror_directories(&from.join(&name), &to.join(&name), files)?;
+            }
+        }
+    } else if metadata.is_file() {
+        files.push((from.into(), to.into(), metadata.len()));
+    }
+    Ok(())
+}
+
+struct Server<'a> {
+    connection: &'a str,
+    workshop: &'a Workshop,
+}
+
+impl Server<'_> {
+    fn copy(&self, progress: Progress) -> Result<String> {
+        check_version(&self.ask("SHOW server_version")?)?;
+        let (data, tablespaces) = (self.workshop.data(), self.ask(TABLESPACES_QUERY)?);
+        let outside = || tablespaces.lines().filter_map(|line| line.split_once('|'));
+        let escape = |path: &str| path.replace('=', "\\=");
+
+        let mut backup = self.client("pg_basebackup");
+        backup.args(["--checkpoint=fast", "--no-sync", "--no-manifest", "--progress", "--pgdata"]);
+        backup.arg(&data);
+        for (id, location) in outside() {
+            let landing = data.with_file_name(id).display().to_string();
+            backup.arg(format!("--tablespace-mapping={}={}", escape(location), escape(&landing)));
+        }
+        run_backup(backup, progress)?;
+
+        // Recovery would follow a new tablespace's record to the source's own files.
+        if self.ask(TABLESPACES_QUERY)? != tablespaces {
+            return Err(Error::conflict("the source's tablespaces changed while it was copied"));
+        }
+        for (id, _) in outside() {
+            let link = data.join(TABLESPACES).join(id);
+            fs::remove_file(&link)?;
+            fs::rename(data.with_file_name(id), link)?;
+        }
+        self.ask("SELECT current_database()")
+    }
+
+    fn ask(&self, query: &str) -> Result<String> {
+        let mut psql = self.client("psql");
+        psql.args(["--no-psqlrc", "--no-align", "--tuples-only", "--command", query]);
+        Ok(workshop::run(&mut psql)?.trim_end().into())
+    }
+
+    /// Runs as the caller, whose environment and files may hold the credentials. A URL's password
+    /// is kept out of the list of processes.
+    fn client(&self, program: &str) -> Command {
+        let mut command = Command::new(self.workshop.binaries.path(program));
+        command.stdin(Stdio::null()).args(["--no-password", "--dbname"]);
+        let split = || {
+            let (scheme, rest) = self.connection.split_once("://")?;
+            let (credentials, place) = rest.split_once('@').filter(|(it, _)| !it.contains('/'))?;
+            let (user, password) = credentials.split_once(':')?;
+            Some((format!("{scheme}://{user}@{place}"), percent_decode_str(password)))
+        };
+        match split() {
+            Some((url, password)) => {
+                command.arg(url).env("PGPASSWORD", &*password.decode_utf8_lossy())
+            }
+            None => command.arg(self.connection),
+        };
+        command
+    }
+}
+
+/// Passes on lines such as `1024/8192 kB (12%), 0/1 tablespace`, and keeps others for an error.
+fn run_backup(mut backup: Command, progress: Progress) -> Result<()> {
+    let mut child =
+        backup.env("LC_ALL", "C").stderr(Stdio::piped()).spawn().context("pg_basebackup")?;
+    let mut complaint = String::new();
+    for line in BufReader::new(child.stderr.take().expect("it is piped")).split(b'\n') {
+        let line = String::from_utf8_lossy(&line?).into_owned();
+        let kilobytes = || -> Option<(u64, u64)> {
+            let (done, total) = line.split_once(" kB")?.0.trim().split_once('/')?;
+            Some((done.parse().ok()?, total.parse().ok()?))
+        };
+        match kilobytes() {
+            Some((done, total)) => progress(done << 10, total << 10),
+            None => complaint += &format!("\n{line}"),
+        }
+    }
+    match child.wait()?.success() {
+        true => Ok(()),
+        false => Err(Error::invalid(format_args!("the base backup failed:{complaint}"))),
+    }
+}

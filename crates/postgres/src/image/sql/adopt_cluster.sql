@@ -1,0 +1,13 @@
+-- The first superuser owns the catalogs, so it must stay a superuser. It gives up its name to an
+-- ordinary role, the heir, which takes over its other objects: a dump then names the same owners.
+DO $$
+DECLARE
+    former name := (SELECT rolname FROM pg_authid WHERE oid = 10);
+BEGIN
+    IF former <> 'admin' THEN
+        UPDATE pg_authid
+        SET rolname = CASE WHEN to_regrole('admin') IS NULL THEN 'admin' ELSE 'first_admin' END
+        WHERE oid = 10;
+        EXECUTE format('CREATE ROLE %I LOGIN', former);
+    END IF;
+END $$;

@@ -1,0 +1,15 @@
+-- Lets `app` act as every ordinary role that owns something.
+SET search_path = pg_catalog;
+
+DO $$
+DECLARE
+    owner name;
+BEGIN
+    FOR owner IN
+        SELECT rolname FROM pg_authid
+        WHERE oid IN (SELECT refobjid FROM pg_shdepend WHERE deptype = 'o')
+            AND NOT rolsuper AND NOT pg_has_role(oid, 'app', 'member')
+    LOOP
+        EXECUTE format('GRANT %I TO app', owner);
+    END LOOP;
+END $$;

@@ -1,0 +1,108 @@
+//! `silt tenant import`.
+
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use futures::stream;
+use silt_api::{Client, FIRST_BRANCH, ImageFrame, ImportTenant, Tenant};
+use silt_base::{Context as _, Error, Result};
+use silt_postgres::image::{DirectoryImage, Source};
+use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
+
+use super::names::seconds;
+use crate::context::Context;
+use crate::interruption::unless_interrupted;
+use crate::progress::Progress;
+
+const CHUNK_BYTES: usize = 1 << 20;
+const CHUNKS_AHEAD: usize = 4;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  silt tenant import shop --from postgresql://postgres@db.internal/shop
+  silt tenant import shop --from /var/lib/postgresql/15/main
+
+All databases and roles are imported. The source is only read; a server must allow a replication
+connection. Unlogged tables arrive empty.")]
+pub struct Import {
+    name: String,
+    /// The URL of a running PostgreSQL 15, or the data directory of a stopped one
+    #[arg(long, value_name = "URL|DIRECTORY")]
+    from: Source,
+    /// The database that the tenant's URLs name [default: the source URL's, or the one with the
+    /// most tables]
+    #[arg(long)]
+    database: Option<String>,
+    /// How many page servers to stripe it over [default: 1]
+    #[arg(long)]
+    shards: Option<u8>,
+    /// How far back any moment can be read and forked [default: 7days]
+    #[arg(long, value_name = "DURATION", value_parser = seconds)]
+    history: Option<u64>,
+    /// Where to keep a copy of the source meanwhile [default: the temporary directory]
+    #[arg(long, value_name = "DIRECTORY")]
+    work_dir: Option<PathBuf>,
+}
+
+impl Import {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let client = context.client()?;
+        client.check_name_is_free(&self.name).await?;
+        // Made here, so that it is removed even if the thread that fills it is cut short.
+        let parent = self.work_dir.clone().unwrap_or_else(std::env::temp_dir);
+        let work = tempfile::Builder::new().prefix("silt-import-").tempdir_in(&parent);
+        let work = work.context(parent.display())?;
+        // Postgres may run as another user.
+        std::fs::set_permissions(work.path(), Permissions::from_mode(0o711))?;
+
+        let tenant = unless_interrupted(self.import(&client, work.path())).await?;
+        let Tenant { name, database, .. } = &tenant;
+        let text =
+            format_args!("Imported {name}/{FIRST_BRANCH}. Its URLs name the database {database}.");
+        context.output.show(&tenant, text)
+    }
+
+    async fn import(self, client: &Client, work: &Path) -> Result<Tenant> {
+        let Self { name, from, database, shards, history, .. } = self;
+        let work = work.to_owned();
+        let copy = spawn_blocking(move || {
+            let mut progress = Progress::new("Copying");
+            let mut report = |done, total| progress.report(done, total);
+            DirectoryImage::import(&from, database.as_deref(), &work, &mut report)
+        });
+        let (image, database) = copy.await.map_err(Error::internal)??;
+
+        let (sender, mut chunks) = mpsc::channel(CHUNKS_AHEAD);
+        let read = spawn_blocking(move || encode(image, &sender));
+        let request = ImportTenant { name, database, shards, history_seconds: history };
+        let body = stream::poll_fn(move |waker| chunks.poll_recv(waker));
+        let tenant = client.import_tenant(&request, body).await;
+        // A failure to read says more than the controller's complaint of a short image.
+        read.await.map_err(Error::internal)?.and(tenant)
+    }
+}
+
+/// Stops quietly when the request has ended, since that has its own error.
+fn encode(image: DirectoryImage, sender: &mpsc::Sender<Result<Vec<u8>>>) -> Result<()> {
+    let (position, total) = (image.position(), image.bytes());
+    let (mut progress, mut done, mut chunk) = (Progress::new("Uploading"), 0, Vec::new());
+    for entry in image {
+        let (key, value) = entry?;
+        done += value.len() as u64;
+        ImageFrame::Entry(key, value).encode(&mut chunk);
+        if chunk.len() >= CHUNK_BYTES {
+            if sender.blocking_send(Ok(std::mem::take(&mut chunk))).is_err() {
+                return Ok(());
+            }
+            progress.report(done, total);
+        }
+    }
+    ImageFrame::End { position }.encode(&mut chunk);
+    if sender.blocking_send(Ok(chunk)).is_ok() {
+        progress.report(total, total);
+    }
+    Ok(())
+}

@@ -1,0 +1,291 @@
+//! Databases come in from plain Postgres, and go out to it.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+
+use futures::{StreamExt, stream};
+use silt_api::{ImageFrame, ImportTenant};
+use silt_base::{Error, Key};
+use silt_postgres::Binaries;
+use silt_testkit::{Cluster, Session, postgres_program, run, until};
+use tempfile::TempDir;
+use tokio::process::Command;
+
+/// Owned partly by the superuser and partly by another role, with a table in another tablespace.
+const SHOP: &str = "
+    CREATE EXTENSION pgcrypto;
+    CREATE TYPE mood AS ENUM ('calm', 'cross');
+    CREATE TABLE orders (id serial PRIMARY KEY, mood mood, note text) TABLESPACE outside;
+    INSERT INTO orders (mood, note) SELECT 'calm', md5(n::text) FROM generate_series(1, 50000) n;
+    CREATE TABLE events (id int GENERATED ALWAYS AS IDENTITY, day int) PARTITION BY LIST (day);
+    CREATE TABLE events_1 PARTITION OF events FOR VALUES IN (1);
+    CREATE VIEW totals AS SELECT count(*) FROM orders;
+    CREATE FUNCTION whoami() RETURNS name SECURITY DEFINER RETURN current_user;
+    CREATE DOMAIN positive AS int CHECK (VALUE > 0);
+    CREATE STATISTICS moods ON id, mood FROM orders;
+    SELECT lo_from_bytea(0, 'large');
+    CREATE ROLE clerk;
+    GRANT pg_read_server_files TO clerk;
+    CREATE SCHEMA books AUTHORIZATION clerk CREATE TABLE ledger (amount int);
+    GRANT SELECT ON orders TO clerk;";
+const DIGEST: &str = "SELECT count(*), md5(string_agg(orders::text, '' ORDER BY id)) FROM orders";
+
+/// Plain Postgres, on a socket of its own.
+struct Plain(TempDir);
+
+impl Plain {
+    fn empty() -> Self {
+        let plain = Self(TempDir::new().unwrap());
+        fs::create_dir(plain.0.path().join("outside")).unwrap();
+        fs::create_dir(plain.data()).unwrap();
+        Binaries::find().unwrap().account().take(plain.0.path()).unwrap();
+        plain
+    }
+
+    /// A running server, unlike Silt's own in all that `initdb` can choose.
+    async fn with_shop() -> (Self, Session) {
+        let plain = Self::empty();
+        plain
+            .run("initdb -N -U postgres --data-checksums --wal-segsize=1 -E LATIN1 --locale=C")
+            .await;
+        plain.start().await;
+        let maintenance = Session::connect(&plain.url("postgres", "postgres")).await;
+        let outside = plain.0.path().join("outside");
+        maintenance
+            .execute(&format!("CREATE TABLESPACE outside LOCATION '{}'", outside.display()))
+            .await;
+        maintenance.execute("CREATE DATABASE \"my shop\"").await;
+        let shop = Session::connect(&plain.url("postgres", "my%20shop")).await;
+        shop.execute(SHOP).await;
+        (plain, shop)
+    }
+
+    fn data(&self) -> PathBuf {
+        self.0.path().join("data")
+    }
+
+    fn url(&self, user: &str, database: &str) -> String {
+        format!("postgresql:///{database}?user={user}&host={}", self.0.path().display())
+    }
+
+    fn command(&self, line: &str) -> std::process::Command {
+        let mut words = line.split(' ');
+        let mut command = Binaries::find().unwrap().command(words.next().unwrap());
+        command.args(words).env("PGDATA", self.data());
+        command
+    }
+
+    async fn run(&self, line: &str) {
+        run(&mut Command::from(self.command(line))).await.success();
+    }
+
+    async fn start(&self) {
+        let root = self.0.path().display();
+        let mut start =
+            Command::from(self.command(&format!("pg_ctl start -t 600 -l {root}/log -o")));
+        run(start.arg(format!("-h '' -k {root} -F -c max_prepared_transactions=5")))
+            .await
+            .success();
+    }
+
+    /// The contents of every file.
+    fn files(&self) -> BTreeMap<PathBuf, u32> {
+        files_under(self.0.path())
+            .into_iter()
+            .map(|path| (path.clone(), silt_base::checksum(&fs::read(path).unwrap())))
+            .collect()
+    }
+}
+
+impl Drop for Plain {
+    fn drop(&mut self) {
+        self.command("pg_ctl stop -m immediate").output().ok();
+    }
+}
+
+fn files_under(path: &Path) -> Vec<PathBuf> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().flat_map(|entry| files_under(&entry.path())).collect(),
+        Err(_) => path.is_file().then(|| path.to_owned()).into_iter().collect(),
+    }
+}
+
+async fn dump(url: &str) -> String {
+    let text = run(postgres_program("pg_dump").arg(url)).await.success();
+    // These lines hold a random key.
+    text.lines().filter(|line| !line.contains("restrict ")).collect::<Vec<_>>().join("\n")
+}
+
+fn images(cluster: &Cluster) -> usize {
+    let paths = files_under(&cluster.dir().join("objects"));
+    paths.iter().filter(|path| path.to_string_lossy().contains("/images/")).count()
+}
+
+#[tokio::test]
+async fn a_running_server_is_imported_used_and_exported_again() {
+    let (cluster, (source, shop)) = tokio::join!(Cluster::start(), Plain::with_shop());
+    let from = source.url("postgres", "postgres");
+    let imported = cluster.try_silt(&format!("tenant import shop --shards 2 --from {from}")).await;
+    assert!(
+        imported.stderr.contains("Copying") && imported.stderr.contains("(100%)"),
+        "{imported:?}"
+    );
+    assert!(imported.success().contains("my shop"));
+    let original = dump(&source.url("postgres", "my%20shop")).await;
+    assert_eq!(dump(&cluster.url("shop/main --admin").await).await, original);
+    assert_eq!(shop.value("SELECT rolname FROM pg_roles WHERE oid = 10").await, "postgres");
+
+    // The ordinary URL can migrate everything, and is no way to a superuser.
+    let app = cluster.connect("shop/main").await;
+    let (before, then) = (app.value(DIGEST).await, cluster.lsn("shop/main").await);
+    app.execute(
+        "ALTER TABLE orders ADD paid bool; ALTER TYPE mood ADD VALUE 'glad'; DROP TABLE events;
+         ALTER TABLE books.ledger ADD day date; INSERT INTO orders DEFAULT VALUES;
+         CREATE TABLE fresh AS SELECT 1; DROP DOMAIN positive",
+    )
+    .await;
+    assert_eq!(app.value("SELECT rolsuper FROM pg_roles WHERE rolname = whoami()").await, "f");
+    for attack in
+        ["GRANT admin TO app", "COPY fresh FROM '/etc/passwd'", "GRANT pg_read_server_files TO app"]
+    {
+        let refusal = app.try_rows(attack).await.unwrap_err();
+        assert!(refusal.contains("superuser"), "{refusal}");
+    }
+    cluster.amcheck("shop/main").await;
+
+    for (at, expected) in
+        [(format!("--at {then}"), before), (String::new(), app.value(DIGEST).await)]
+    {
+        let plain = Plain::empty();
+        let export = format!("tenant export shop/main {at} --to {}", plain.data().display());
+        cluster.silt(&export).await;
+        assert!(cluster.try_silt(&export).await.failure().contains("not empty"));
+        plain.start().await;
+        let url = plain.url("admin", "my%20shop");
+        assert_eq!(Session::connect(&url).await.value(DIGEST).await, expected);
+        let checks = ["--install-missing", "--heapallindexed", &url];
+        run(postgres_program("pg_amcheck").args(checks)).await.success();
+    }
+}
+
+#[tokio::test]
+async fn a_crashed_directory_is_recovered_and_left_untouched() {
+    let (cluster, (source, shop)) = tokio::join!(Cluster::start(), Plain::with_shop());
+    let expected = shop.value(DIGEST).await;
+    shop.execute("CHECKPOINT").await;
+    shop.execute("INSERT INTO books.ledger VALUES (1)").await;
+    shop.execute("BEGIN; INSERT INTO events (day) VALUES (1); PREPARE TRANSACTION 'open'").await;
+    let import = format!("tenant import shop --from {}", source.data().display());
+    assert!(cluster.try_silt(&import).await.failure().contains("is running"));
+
+    source.run("pg_ctl stop -m immediate").await;
+    let files = source.files();
+    cluster.silt(&import).await;
+    assert!(source.files() == files);
+    assert!(cluster.try_silt(&import).await.failure().contains("already a tenant"));
+
+    let app = cluster.connect("shop/main").await;
+    assert_eq!(app.value(DIGEST).await, expected);
+    assert_eq!(app.number("SELECT count(*) FROM books.ledger").await, 1);
+    assert_eq!(app.number("SELECT count(*) FROM events").await, 0);
+    cluster.connect("shop/main --admin").await.execute("COMMIT PREPARED 'open'").await;
+    assert_eq!(app.number("SELECT count(*) FROM events").await, 1);
+
+    // An export is itself a source.
+    let exported = Plain::empty();
+    cluster.silt(&format!("tenant export shop/main --to {}", exported.data().display())).await;
+    cluster.silt(&format!("tenant import twin --from {}", exported.data().display())).await;
+    let [shop, twin] = ["shop/main --admin", "twin/main --admin"].map(|branch| cluster.url(branch));
+    assert_eq!(dump(&twin.await).await, dump(&shop.await).await);
+}
+
+#[tokio::test]
+async fn what_cannot_be_imported_is_named() {
+    let (cluster, (source, shop)) = tokio::join!(Cluster::start(), Plain::with_shop());
+    let refusal = async |options: &str| {
+        let import = format!("tenant import shop --from {} {options}", source.data().display());
+        cluster.try_silt(&import).await.failure()
+    };
+    let table = source.data().join(shop.value("SELECT pg_relation_filepath('orders')").await);
+    source.run("pg_ctl stop").await;
+    assert!(refusal("--database nowhere").await.contains("no database \"nowhere\""));
+
+    source.start().await;
+    let shop = Session::connect(&source.url("postgres", "my%20shop")).await;
+    shop.execute("UPDATE pg_extension SET extname = 'exotic' WHERE extname = 'pgcrypto'").await;
+    source.run("pg_ctl stop").await;
+    assert!(refusal("").await.contains("not installed here: exotic"));
+
+    let mut pages = fs::read(&table).unwrap();
+    pages[8000] ^= 1;
+    fs::write(&table, pages).unwrap();
+    assert!(refusal("").await.contains("checksum verification failed"));
+
+    fs::write(source.data().join("PG_VERSION"), "16\n").unwrap();
+    assert!(refusal("").await.contains("PostgreSQL 16"));
+    assert!(cluster.api().await.all_tenants("").await.unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn an_interrupted_import_leaves_nothing() {
+    let (cluster, (source, _shop)) = tokio::join!(Cluster::start(), Plain::with_shop());
+    cluster.silt("tenant create other").await;
+    let (api, images_before) = (cluster.api().await, images(&cluster));
+
+    // An upload that breaks off once some of its layers are stored.
+    let page = |block| {
+        let (key, mut frame) = (Key { block, ..Key::MIN }, Vec::new());
+        let mut noise = vec![0; 8192];
+        rand::fill(&mut noise[..]);
+        ImageFrame::Entry(key, noise.into()).encode(&mut frame);
+        Ok(frame)
+    };
+    let (cut, is_cut) = tokio::sync::oneshot::channel::<()>();
+    let body = stream::iter(0..).map(page).take_until(is_cut);
+    let body = body.chain(stream::iter([Err(Error::unavailable("the line is down"))]));
+    let request = ImportTenant {
+        name: "shop".into(),
+        database: "app".into(),
+        shards: None,
+        history_seconds: None,
+    };
+    let cut_when_stored = async {
+        until("a layer is stored", async || images(&cluster) > images_before).await;
+        drop(cut);
+    };
+    tokio::join!(api.import_tenant(&request, body), cut_when_stored).0.unwrap_err();
+    until("its layers are deleted", async || images(&cluster) == images_before).await;
+
+    // A command that is told to stop while the source keeps it waiting.
+    let work = Plain::empty();
+    let postmaster = fs::read_to_string(source.data().join("postmaster.pid")).unwrap();
+    let signal = async |name: &str, pid: &str| {
+        run(Command::new("sh").arg("-c").arg(format!("kill -{name} {pid}"))).await.success()
+    };
+    let postmaster = postmaster.lines().next().unwrap();
+    signal("STOP", postmaster).await;
+    let line = format!(
+        "tenant import shop --from {} --work-dir {}",
+        source.url("postgres", "postgres"),
+        work.data().display()
+    );
+    let mut import = cluster.command(&line).stderr(Stdio::null()).spawn().unwrap();
+    let entries = |path: &Path| {
+        fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()).collect::<Vec<_>>()
+    };
+    until("it has begun", async || {
+        entries(&work.data()).iter().any(|inner| !entries(inner).is_empty())
+    })
+    .await;
+    signal("TERM", &import.id().unwrap().to_string()).await;
+    assert_eq!(import.wait().await.unwrap().code(), Some(1));
+    signal("CONT", postmaster).await;
+    assert_eq!(entries(&work.data()), [""; 0].map(PathBuf::from));
+
+    assert_eq!(api.all_tenants("").await.unwrap().len(), 1);
+    cluster.silt(&line).await;
+    cluster.silt("tenant delete shop").await;
+    until("the image goes with its tenant", async || images(&cluster) == images_before).await;
+}
