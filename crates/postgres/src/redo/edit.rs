@@ -29,7 +29,7 @@ pub(super) enum Edit<'a> {
         #[serde(with = "serde_bytes")]
         end: &'a [u8],
     },
-    /// Sets the page's position to the record's.
+    /// Sets the page's position to the record's. The page must exist by then.
     Stamp,
     /// Writes the record's position somewhere else.
     StampAt {
@@ -100,6 +100,7 @@ impl Edit<'_> {
         match self {
             Self::Initialize { special_bytes } => *page = Page::empty(special_bytes),
             Self::Restore { start, end } => restore(page, start, end, position)?,
+            Self::Stamp if page.is_new() => return Err(Error::damaged("the page is absent")),
             Self::Stamp => page.set(header::LSN, position),
             Self::StampAt { at } => position.store(scalar_at::<Lsn>(page, at)?),
             Self::Write { at, bytes } => page.write(at.into(), bytes)?,

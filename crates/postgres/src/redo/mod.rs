@@ -21,6 +21,8 @@ mod index_tuple;
 mod sequence;
 mod slots;
 mod spgist;
+#[cfg(test)]
+mod tests;
 mod translation;
 pub mod visibility;
 

@@ -7,6 +7,8 @@ mod directory;
 mod image;
 mod manager;
 mod pglz;
+#[cfg(test)]
+mod tests;
 
 use arrayvec::ArrayVec;
 use silt_base::{Error, Lsn, Result};

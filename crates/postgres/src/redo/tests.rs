@@ -1,0 +1,93 @@
+//! What a running Postgres cannot be made to show. The rest is in `tests/replay.rs`.
+
+use silt_base::ErrorKind;
+
+use super::delta::Delta;
+use super::edit::Edit;
+use super::gin::GinEdit;
+use super::visibility::{BOTH_BITS, VisibilityEdit};
+use super::*;
+use crate::page::{HEADER_BYTES, PAGE_BYTES, header};
+
+fn bytes_of(value: Value) -> Bytes {
+    let (Value::Delta(bytes) | Value::Seed(bytes) | Value::Image(bytes)) = value;
+    bytes
+}
+
+fn delta_of<'a>(edits: impl IntoIterator<Item = Edit<'a>>) -> Bytes {
+    let mut delta = Delta::default();
+    edits.into_iter().for_each(|edit| delta.push(edit).unwrap());
+    bytes_of(delta.to_value())
+}
+
+/// Decodes each pair of leading bytes, followed by ones. That shows every tag and the order of
+/// every field. A line of `edits.txt` may be added, but never changed.
+#[test]
+fn stored_edits_keep_their_meaning() {
+    let mut lines = String::new();
+    for tag in 0..0x7F {
+        let decode = |second| {
+            let bytes = [&[tag, second][..], &[1; 0x100]].concat();
+            let (edit, rest) = postcard::take_from_bytes::<Edit>(&bytes).ok()?;
+            Some(format!("{tag} {second}, {} bytes: {edit:?}\n", bytes.len() - rest.len()))
+        };
+        let has_inner_tag = decode(0x7F).is_none();
+        lines.extend(if has_inner_tag { 0..0x7F } else { 1..2 }.filter_map(decode));
+    }
+    assert!(lines == include_str!("edits.txt"), "the format is now:\n{lines}");
+}
+
+#[test]
+fn an_unknown_format_is_refused() {
+    let error = replay(None, &[(Lsn(8), Bytes::from_static(&[2]))]).unwrap_err();
+    assert!(error.to_string().contains("unknown delta format"), "{error}");
+}
+
+#[test]
+fn a_change_to_an_absent_page_is_an_error() {
+    let delta = delta_of([Edit::SetFlags { at: 8188, flags: 1 }, Edit::Stamp]);
+    let chain = [(Lsn(8), delta)];
+    assert_eq!(replay(None, &chain).unwrap_err().kind(), ErrorKind::Damaged);
+    assert!(replay(Some(Page::empty(16).bytes()), &chain).is_ok());
+}
+
+#[test]
+fn an_absent_visibility_map_page_is_empty() {
+    let delta = delta_of([VisibilityEdit::Clear { entry: 5, bits: BOTH_BITS }.into()]);
+    assert_eq!(replay(None, &[(Lsn(8), delta)]).unwrap(), Page::empty(0).as_ref());
+}
+
+#[test]
+fn truncation_clears_the_map_from_the_first_lost_block() {
+    const ENTRIES_PER_PAGE: u32 = 32_672;
+    assert_eq!(visibility::truncate(2 * ENTRIES_PER_PAGE), None);
+    assert_eq!(visibility::pages_for(2 * ENTRIES_PER_PAGE), 2);
+    assert_eq!(visibility::pages_for(2 * ENTRIES_PER_PAGE + 5), 3);
+
+    let mut page = Page::empty(0);
+    page.bytes_mut()[HEADER_BYTES..].fill(0xFF);
+    let (block, value) = visibility::truncate(2 * ENTRIES_PER_PAGE + 5).unwrap();
+    apply(&mut page, Lsn(8), &bytes_of(value)).unwrap();
+    let mut expected = Page::empty(0);
+    expected.write(HEADER_BYTES, &[0xFF, 0b11]).unwrap();
+    assert_eq!((block, page.bytes()), (2, expected.bytes()));
+}
+
+/// Only an index that came through `pg_upgrade` from before PostgreSQL 9.4 has such a leaf.
+#[test]
+fn a_gin_leaf_of_plain_rows_is_compressed_by_its_first_change() {
+    let mut page = Page::empty(8);
+    let (first, second, added) = ([0, 0, 1, 0, 2, 0], [0, 0, 2, 0, 3, 0], [0, 0, 1, 0, 7, 0]);
+    page.write(32, &[first, second].concat()).unwrap();
+    let (two_rows, posting_leaf, compressed) = (2, 0x03, 0x80);
+    page.write(PAGE_BYTES - 4, &[two_rows, 0, posting_leaf, 0]).unwrap();
+
+    let add_one_row_to_first_segment = [&[0, 4, 1, 0][..], &added].concat();
+    let delta = delta_of([GinEdit::ChangeSegments(&add_one_row_to_first_segment).into()]);
+    apply(&mut page, Lsn(8), &delta).unwrap();
+
+    // From row (1, 2) it is 5 to row (1, 7), and then 2044 to row (2, 3).
+    let segment = [&first[..], &[3, 0], &[5, 0xFC, 0x0F], &[0]].concat();
+    assert_eq!(page.bytes()[32..page.get(header::LOWER).into()], segment);
+    assert_eq!(page.bytes()[PAGE_BYTES - 4..], [0, 0, posting_leaf | compressed, 0]);
+}

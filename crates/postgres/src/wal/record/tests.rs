@@ -1,0 +1,81 @@
+use silt_base::ErrorKind;
+
+use super::*;
+use crate::redo::Translator;
+use crate::{Fork, RelationFile};
+
+const HEAP: u8 = Manager::Heap as u8;
+/// Block 0 with two bytes of data: block 4 of the relation 1/2/3.
+const BLOCK: [u8; 20] = [0, 0x20, 2, 0, 1, 0, 0, 0, 2, 0, 0, 0, 3, 0, 0, 0, 4, 0, 0, 0];
+/// Block 1 without data: block 9 of the same relation's visibility map.
+const MAP_BLOCK: [u8; 8] = [1, 0x82, 0, 0, 9, 0, 0, 0];
+
+fn record(manager: u8, info: u8, parts: &[&[u8]]) -> Vec<u8> {
+    let mut bytes = [vec![0; HEADER_BYTES], parts.concat()].concat();
+    let length = bytes.len() as u32;
+    bytes[..4].copy_from_slice(&length.to_le_bytes());
+    bytes[16..18].copy_from_slice(&[info, manager]);
+    let checksum = checksum(&bytes);
+    bytes[CHECKSUM_AT..HEADER_BYTES].copy_from_slice(&checksum.to_le_bytes());
+    bytes
+}
+
+fn refusal(bytes: &[u8]) -> Error {
+    let translate = |record| Translator::default().translate(&record).map(drop);
+    Record::decode(bytes).and_then(translate).unwrap_err()
+}
+
+#[test]
+fn finds_every_part() {
+    let (origin, top_xid, main) = ([253, 7, 0], [252, 8, 0, 0, 0], [255, 3]);
+    let bytes = record(HEAP, 0x12, &[&BLOCK, &MAP_BLOCK, &origin, &top_xid, &main, b"ab", b"xyz"]);
+    let record = Record::decode(&bytes).unwrap();
+    assert_eq!((record.operation, record.origin, record.top_xid), (0x10, 7, 8));
+    assert_eq!((record.blocks[0].data, record.main), (&b"ab"[..], &b"xyz"[..]));
+    let relation = RelationFile { tablespace: 1, database: 2, number: 3 };
+    assert_eq!(record.blocks[1].page, PageId { relation, fork: Fork::Visibility, block: 9 });
+}
+
+#[test]
+fn any_changed_bit_or_missing_byte_is_noticed() {
+    let bytes = record(HEAP, 0, &[&BLOCK, b"ab"]);
+    assert!(is_intact(&bytes));
+    for at in 0..bytes.len() {
+        assert!(Record::decode(&bytes[..at]).is_err());
+        let mut changed = bytes.clone();
+        changed[at] ^= 1 << (at % 8);
+        assert!(Record::decode(&changed).is_err());
+    }
+}
+
+#[test]
+fn a_malformed_record_is_refused_with_the_reason() {
+    let [commit, btree, xlog] =
+        [Manager::Transaction, Manager::Btree, Manager::Xlog].map(|id| id as u8);
+    for (bytes, reason) in [
+        (record(22, 0, &[]), "no resource manager 22"),
+        (record(HEAP, 0, &[&[255, 3], b"toolong"]), "do not add up"),
+        (record(HEAP, 0, &[&BLOCK, &BLOCK, b"abab"]), "out of range or order"),
+        (record(HEAP, 0, &[&MAP_BLOCK]), "names no relation"),
+        (record(HEAP, 0, &[&[255, 3], b"xyz"]), "lacks block 0"),
+        (record(HEAP, 0, &[&BLOCK, &[255, 3], b"ab", b"xyz"]), "cut short"),
+        (record(btree, 0xF0, &[]), "no such type"),
+        (record(commit, 0, &[&BLOCK, b"ab"]), "its type changes none"),
+        (record(xlog, 0xB0, &[&BLOCK, b"ab"]), "has no image"),
+    ] {
+        let error = refusal(&bytes);
+        assert!(
+            error.kind() == ErrorKind::Damaged && error.to_string().contains(reason),
+            "{error}"
+        );
+    }
+}
+
+#[test]
+fn the_record_of_an_extension_is_refused_as_such() {
+    let error = refusal(&record(128, 0, &[]));
+    assert!(
+        error.kind() == ErrorKind::Invalid && error.to_string().contains("extension"),
+        "{error}"
+    );
+}
