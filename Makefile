@@ -1,5 +1,6 @@
 export PATH := $(HOME)/.cargo/bin:$(PATH)
 NEXTEST := cargo nextest run --workspace --locked
+CONFORMANCE := binary(/^conformance/)
 
 .PHONY: demo build test conformance lint setup setup-tests
 
@@ -10,10 +11,10 @@ build: setup ## Build target/release/silt
 	cargo build --release --locked
 
 test: setup-tests ## Run the unit, simulation and end-to-end tests
-	$(NEXTEST)
+	$(NEXTEST) --filterset 'not $(CONFORMANCE)'
 
 conformance: setup-tests ## Hold Silt against Postgres's own suites and its own recovery
-	$(NEXTEST) --profile conformance
+	$(NEXTEST) --profile conformance --filterset '$(CONFORMANCE)'
 
 lint: setup ## Check the formatting, and run clippy
 	cargo fmt --all --check
