@@ -10,7 +10,7 @@ use silt_objects::Objects;
 use crate::background::{Budget, Threads, Turns};
 use crate::metrics::METRICS;
 use crate::storage::{Cache, Spill, layers_of};
-use crate::timeline::{Core, Writers};
+use crate::timeline::{Core, Tenures, Writers};
 use crate::{Image, Options, Origin, Timeline, TimelineName, Tuning};
 
 /// Opens timelines and images. It keeps nothing of one that nobody holds.
@@ -27,6 +27,7 @@ pub struct Shared {
     pub spill: Spill,
     pub unflushed: Arc<Budget>,
     pub writers: Writers,
+    pub tenures: Arc<Tenures>,
     pub threads: Threads,
     /// For flushes and merges of spilled runs, which must go on while object storage is down.
     pub local_turns: Turns,
@@ -48,6 +49,7 @@ impl Store {
             spill: Spill::new(options.directory.join("spill"), options.spill_bytes)?,
             unflushed: Budget::new(options.unflushed_bytes, &METRICS.unflushed_bytes),
             writers: Writers::default(),
+            tenures: Arc::default(),
             threads: Threads::new(options.background_threads)?,
             local_turns: Turns::new(options.background_threads),
             upload_turns: Turns::new(2 * options.background_threads),

@@ -1,9 +1,9 @@
 //! The metadata of a large shard without its data, for measuring how long it takes to open.
 
-use silt_base::{Generation, Key, Lsn, Result};
+use silt_base::{Key, Lsn, Result};
 use silt_objects::Objects;
 
-use crate::format::{Extent, LayerId, LayerRecord, Manifest, RunRecord};
+use crate::format::{Extent, LayerId, LayerRecord, Manifest, RunRecord, Tenure};
 use crate::storage::{Home, ManifestName};
 use crate::{TimelineName, Tuning};
 
@@ -37,7 +37,7 @@ fn layer(name: TimelineName, object: u32, newest: Lsn, bytes: u64) -> LayerRecor
     LayerRecord {
         id: LayerId::generate(),
         shard: name.shard,
-        generation: Generation::default(),
+        tenure: Tenure::default(),
         first: Key { object, block: block / 2, ..Key::MIN },
         last: Key { object, block, ..Key::MIN },
         resumes_at: Lsn::ZERO,

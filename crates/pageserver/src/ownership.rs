@@ -4,10 +4,10 @@
 //! Nothing here is trusted for safety: each manifest is confirmed with the catalog before anything
 //! is deleted or trimmed, and a server whose claim is stale merely finds that out then.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 
-use silt_base::{ErrorKind, Generation, Lsn, Result, Retention, Shard, TimelineId};
+use silt_base::{ErrorKind, Generation, Lsn, Result, Retention, Shard};
 use silt_layers::{Confirm, Owner, Timeline, TimelineName};
 use silt_wire::Node;
 use tokio::sync::Mutex;
@@ -15,37 +15,31 @@ use tokio::sync::Mutex;
 use crate::metrics::METRICS;
 use crate::tenants::Tenant;
 
-/// Timelines owned under one generation before a new one is claimed, so that the list stays small.
-const USERS_MAX: usize = 10_000;
 /// A sibling's new claim supersedes ours too, so losing one does not yet mean that the shard moved.
 const CLAIMS_PER_CHORE_MAX: usize = 4;
 
 /// One tenant's claims.
 #[derive(Default)]
-pub(crate) struct Claims(Mutex<HashMap<Shard, Claim>>);
-
-struct Claim {
-    generation: Generation,
-    /// A timeline is owned at most once under a generation. One that left memory and came back
-    /// could otherwise reuse the names of objects that its former self is still writing.
-    users: HashSet<TimelineId>,
-}
+pub(crate) struct Claims(Mutex<HashMap<Shard, Generation>>);
 
 impl Claims {
-    /// A generation that `name` has never been owned under.
-    async fn take(&self, node: &Node, name: TimelineName) -> Result<Generation> {
+    /// A generation above `lost`. A new claim deposes the owners of the tenant's other timelines,
+    /// and aborts their merges, so the present one serves for as long as it can.
+    async fn take(
+        &self,
+        node: &Node,
+        name: TimelineName,
+        lost: Option<Generation>,
+    ) -> Result<Generation> {
         let mut claims = self.0.lock().await;
-        if let Some(claim) = claims.get_mut(&name.shard)
-            && claim.users.len() < USERS_MAX
-            && claim.users.insert(name.timeline)
-        {
-            return Ok(claim.generation);
+        if let Some(&generation) = claims.get(&name.shard).filter(|&&held| Some(held) > lost) {
+            return Ok(generation);
         }
         claims.remove(&name.shard);
         let generation = node.control().claim_shard(node.name(), name.tenant, name.shard).await?;
         tracing::info!(tenant = %name.tenant, shard = %name.shard, %generation, "claimed a shard");
         METRICS.generations_claimed.inc();
-        claims.insert(name.shard, Claim { generation, users: HashSet::from([name.timeline]) });
+        claims.insert(name.shard, generation);
         Ok(generation)
     }
 }
@@ -66,16 +60,20 @@ impl Ownership {
 
     /// Fails with `Superseded` if the shard is another server's. This one then stays a reader.
     pub async fn acquire(&self) -> Result<Owner> {
-        let lost = self.lost.lock().await;
+        let mut lost = self.lost.lock().await;
         if let Some(owner) = self.layers.owner().filter(|owner| Some(owner.generation()) > *lost) {
             return Ok(owner);
         }
-        let generation = self.tenant.claims.take(&self.node, self.layers.name()).await?;
+        let generation = self.tenant.claims.take(&self.node, self.layers.name(), *lost).await?;
         let (node, name) = (self.node.clone(), self.layers.name());
         let still_stands: Confirm = Arc::new(move |generation| {
             Box::pin(confirm(node.clone(), name, generation, Lsn::ZERO))
         });
-        self.layers.own(generation, still_stands).await
+        let owner = self.layers.own(generation, still_stands).await;
+        if is_superseded(&owner) {
+            *lost = Some(generation);
+        }
+        owner
     }
 
     /// Uploads all that is ingested, and returns the position up to which log may now be trimmed.

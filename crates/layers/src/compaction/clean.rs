@@ -143,7 +143,8 @@ impl Owner {
         let core = &self.core;
         let mut uploads = self.uploads();
         let needed = thin_erasures(core, erasures, readers).await;
-        let mut output = Output::new(core, input, needed, Destination::Objects(&mut uploads)).await;
+        let mut output =
+            Output::new(core, &input.runs, needed, Destination::Objects(&mut uploads)).await;
         let merged = Merged::open(core, &input.runs).await?;
         let mut thinned = Thinned::new(core, merged, readers, erasures).await?;
         let mut span = Vec::new();

@@ -11,6 +11,7 @@ use super::plan;
 use super::rewrite::{Claimed, Destination, Output};
 use crate::metrics::METRICS;
 use crate::run::Run;
+use crate::storage::Layer;
 use crate::timeline::Core;
 use crate::{Owner, Tuning};
 
@@ -23,8 +24,7 @@ impl Core {
     pub async fn merge_spilled(self: &Arc<Self>) -> Result<()> {
         let _publishing = self.publishing.lock().await;
         while let Some(input) = claim_due(&self.snapshot().spilled.clone(), self.shared.tuning) {
-            let mut layers = Vec::new();
-            self.merge(&input, Destination::Spill(&mut layers)).await?;
+            let layers = self.merge_locally(input.runs.clone()).await?;
             let (after, upto) = input.span();
             let run = Run::new(after, upto, layers);
             self.update(|snapshot| input.replace(&mut snapshot.spilled, Some(run)));
@@ -32,10 +32,16 @@ impl Core {
         Ok(())
     }
 
-    async fn merge(self: &Arc<Self>, input: &Claimed, to: Destination<'_, '_>) -> Result<()> {
-        let erasures = erasures_of(self, &input.runs).await?;
-        let mut output = Output::new(self, input, erasures, to).await;
-        let mut merged = Merged::open(self, &input.runs).await?;
+    pub async fn merge_locally(self: &Arc<Self>, runs: Vec<Arc<Run>>) -> Result<Vec<Arc<Layer>>> {
+        let mut layers = Vec::new();
+        self.merge(&runs, Destination::Spill(&mut layers)).await?;
+        Ok(layers)
+    }
+
+    async fn merge(self: &Arc<Self>, runs: &[Arc<Run>], to: Destination<'_, '_>) -> Result<()> {
+        let erasures = erasures_of(self, runs).await?;
+        let mut output = Output::new(self, runs, erasures, to).await;
+        let mut merged = Merged::open(self, runs).await?;
         while let Some(entry) = merged.next().await? {
             output.push(&entry).await?;
         }
@@ -65,7 +71,7 @@ impl Owner {
 
     async fn merge_stored(&self, input: Claimed) -> Result<()> {
         let mut uploads = self.uploads();
-        self.core.merge(&input, Destination::Objects(&mut uploads)).await?;
+        self.core.merge(&input.runs, Destination::Objects(&mut uploads)).await?;
         let (after, upto) = input.span();
         self.update(|snapshot| input.replace(&mut snapshot.stored, uploads.run(after, upto)))?;
         drop((uploads, input));

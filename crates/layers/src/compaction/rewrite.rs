@@ -52,11 +52,11 @@ pub struct Output<'a, 'owner> {
 impl<'a, 'owner> Output<'a, 'owner> {
     pub async fn new(
         core: &'a Arc<Core>,
-        input: &Claimed,
+        input: &[Arc<Run>],
         erasures: Erasures,
         destination: Destination<'a, 'owner>,
     ) -> Self {
-        let bytes: u64 = input.runs.iter().map(|run| run.bytes).sum();
+        let bytes: u64 = input.iter().map(|run| run.bytes).sum();
         Self {
             turn: Some(destination.take_turn(core).await),
             core,

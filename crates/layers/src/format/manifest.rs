@@ -27,6 +27,14 @@ pub struct RunRecord {
     pub layers: Vec<LayerRecord>,
 }
 
+/// One owner's time with a shard. It is part of the name of every object that the owner writes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Tenure {
+    pub generation: Generation,
+    /// Orders the owners that one process has under one generation.
+    pub serial: u64,
+}
+
 /// Names a layer's contents for good, wherever they are. Caches rely on that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LayerId(pub [u8; 16]);
@@ -36,7 +44,7 @@ pub struct LayerRecord {
     pub id: LayerId,
     /// Who stored it. Naming the shard lets both halves of a split list the old shard's layers.
     pub shard: Shard,
-    pub generation: Generation,
+    pub tenure: Tenure,
     /// The bounds of its keys and erasures.
     pub first: Key,
     pub last: Key,
@@ -74,6 +82,22 @@ impl Manifest {
             Some((body, sum)) if checksum(body).to_le_bytes() == *sum => decode_versioned(body),
             _ => Err(Error::damaged("it fails its checksum")),
         }
+    }
+}
+
+impl fmt::Display for Tenure {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}.{}", self.generation, self.serial)
+    }
+}
+
+impl Tenure {
+    pub fn parse(text: &str) -> Option<Self> {
+        let (generation, serial) = text.split_once('.')?;
+        Some(Self {
+            generation: Generation(generation.parse().ok()?),
+            serial: serial.parse().ok()?,
+        })
     }
 }
 

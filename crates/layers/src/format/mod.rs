@@ -17,7 +17,7 @@ use silt_base::{Error, Result, checksum};
 
 pub use block::Block;
 pub use directory::Directory;
-pub use manifest::{LayerId, LayerRecord, Manifest, RunRecord, Survey};
+pub use manifest::{LayerId, LayerRecord, Manifest, RunRecord, Survey, Tenure};
 pub use writer::{NewLayer, RunWriter, raw_size};
 
 /// Starts every manifest and every directory. A directory's version covers its blocks.

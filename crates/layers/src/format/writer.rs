@@ -1,11 +1,11 @@
 //! Turns an ordered stream of versions into the layers of a run.
 
 use bytes::Bytes;
-use silt_base::{Generation, Key, KeyRange, Lsn, Shard};
+use silt_base::{Key, KeyRange, Lsn, Shard};
 
 use super::block::BlockBuilder;
 use super::directory::{BlockStart, Directory, Links};
-use super::{Extent, LayerId, LayerRecord};
+use super::{Extent, LayerId, LayerRecord, Tenure};
 use crate::Tuning;
 use crate::erasures::{Erasures, successor};
 use crate::version::{Entry, Tag};
@@ -93,7 +93,7 @@ impl RunWriter {
         let record = LayerRecord {
             id: LayerId::generate(),
             shard: self.shard,
-            generation: Generation::default(),
+            tenure: Tenure::default(),
             first: ranges().map(|range| *range.start()).min()?,
             last: ranges().map(|range| *range.end()).max()?,
             resumes_at: layer.resumes_at,

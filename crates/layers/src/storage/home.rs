@@ -1,8 +1,8 @@
 //! The names of objects, and the requests that concern all objects of one shard or image.
 //!
 //! ```text
-//! <home>/manifests/<generation>-<sequence>
-//! <home>/layers/<generation>-<layer id>
+//! <home>/manifests/<generation>.<serial>-<sequence>
+//! <home>/layers/<generation>.<serial>-<layer id>
 //! ```
 //!
 //! No name ever holds two different contents, so a request that lands late changes nothing.
@@ -12,12 +12,10 @@ use std::fmt;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutMode};
-use silt_base::{
-    Context, Error, ErrorKind, Generation, ImageId, Result, Shard, TenantId, TimelineId,
-};
+use silt_base::{Context, Error, ErrorKind, ImageId, Result, Shard, TenantId, TimelineId};
 use silt_objects::{Objects, classify};
 
-use crate::format::{LayerId, LayerRecord, Manifest};
+use crate::format::{LayerId, LayerRecord, Manifest, Tenure};
 
 /// How often to list again when the newest manifest is replaced before it can be fetched.
 const LISTINGS_MAX: usize = 8;
@@ -31,7 +29,7 @@ pub struct TimelineName {
 }
 
 /// What a set of objects belongs to.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Home {
     Image(ImageId),
     Timeline(TimelineName),
@@ -40,7 +38,7 @@ pub enum Home {
 /// The greatest name is the newest manifest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ManifestName {
-    pub generation: Generation,
+    pub tenure: Tenure,
     pub sequence: u64,
 }
 
@@ -59,12 +57,12 @@ impl Home {
             Self::Image(_) => self,
             Self::Timeline(name) => Self::Timeline(TimelineName { shard: layer.shard, ..name }),
         };
-        writer.prefix().join("layers").join(format!("{:016x}-{}", layer.generation.0, layer.id))
+        writer.prefix().join("layers").join(format!("{}-{}", layer.tenure, layer.id))
     }
 
     pub fn manifest_path(self, name: ManifestName) -> Path {
-        let ManifestName { generation, sequence } = name;
-        self.prefix().join("manifests").join(format!("{:016x}-{sequence:016x}", generation.0))
+        let ManifestName { tenure, sequence } = name;
+        self.prefix().join("manifests").join(format!("{tenure}-{sequence}"))
     }
 
     /// Fails with [`ErrorKind::Conflict`] if the name is taken.
@@ -103,14 +101,10 @@ impl Home {
         Err(Error::unavailable(format_args!("the manifest of {self} keeps being replaced")))
     }
 
-    /// The manifests and layers of generations before `generation`.
-    pub async fn objects_before(
-        self,
-        objects: &Objects,
-        generation: Generation,
-    ) -> Result<Vec<Path>> {
+    /// The manifests and layers of tenures before `tenure`.
+    pub async fn objects_before(self, objects: &Objects, tenure: Tenure) -> Result<Vec<Path>> {
         let mut paths = list(objects, &self.prefix()).await?;
-        paths.retain(|path| split_name(path).is_some_and(|(writer, _)| writer < generation));
+        paths.retain(|path| split_name(path).is_some_and(|(writer, _)| writer < tenure));
         Ok(paths)
     }
 
@@ -123,8 +117,8 @@ impl Home {
 
 impl ManifestName {
     fn parse(path: &Path) -> Option<Self> {
-        let (generation, sequence) = split_name(path)?;
-        Some(Self { generation, sequence: u64::from_str_radix(sequence, 16).ok()? })
+        let (tenure, sequence) = split_name(path)?;
+        Some(Self { tenure, sequence: sequence.parse().ok()? })
     }
 }
 
@@ -139,9 +133,9 @@ pub async fn layers_of(objects: &Objects, tenant: TenantId) -> Result<Vec<(Timel
     Ok(paths.iter().filter_map(identify).collect())
 }
 
-fn split_name(path: &Path) -> Option<(Generation, &str)> {
-    let (generation, rest) = path.filename()?.split_once('-')?;
-    Some((Generation(u64::from_str_radix(generation, 16).ok()?), rest))
+fn split_name(path: &Path) -> Option<(Tenure, &str)> {
+    let (tenure, rest) = path.filename()?.split_once('-')?;
+    Some((Tenure::parse(tenure)?, rest))
 }
 
 async fn list(objects: &Objects, prefix: &Path) -> Result<Vec<Path>> {

@@ -37,7 +37,7 @@ impl Core {
     }
 
     fn insert(self: &Arc<Self>, snapshot: &Snapshot, batch: &Batch) -> Result<()> {
-        let (shard, chain_max) = (self.shard(), self.shared.tuning.chain_max);
+        let chain_max = self.shared.tuning.chain_max;
         let was_weightless = snapshot.open.weight() == 0;
         let mut contents = snapshot.open.contents.write();
         let mut changes = batch.changes_after(contents.written)?;
@@ -49,7 +49,7 @@ impl Core {
         }
         for some in changes.chunks(CHANGES_PER_LOCK) {
             for (position, change) in some {
-                if !matches!(change, Change::Write(key, _) if !shard.holds(*key)) {
+                if self.concerns(change) {
                     contents.insert(*position, change, chain_max);
                 }
             }
@@ -62,6 +62,13 @@ impl Core {
             self.shared.writers.add(self, &snapshot.open);
         }
         Ok(())
+    }
+
+    pub(super) fn concerns(&self, change: &Change) -> bool {
+        match change {
+            Change::Write(key, _) => self.shard().holds(*key),
+            Change::Erase(_) => true,
+        }
     }
 
     /// Bounds the chain of every version inserted, then raises the ingested position. If it fails

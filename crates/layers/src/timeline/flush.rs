@@ -55,7 +55,8 @@ impl Core {
         Ok(())
     }
 
-    fn write_run(&self, memtable: &Memtable) -> Result<Arc<Run>> {
+    /// Blocks.
+    pub(super) fn write_run(&self, memtable: &Memtable) -> Result<Arc<Run>> {
         let contents = memtable.contents.read();
         let mut writer =
             RunWriter::new(self.shared.tuning, self.shard(), contents.erasures.clone());

@@ -5,11 +5,13 @@
 //! wait. A read may take `publishing`, to reload.
 
 mod append;
+mod draft;
 mod flush;
 mod owner;
 mod pressure;
 mod reload;
 mod snapshot;
+mod tenure;
 mod upkeep;
 
 use std::sync::Arc;
@@ -20,9 +22,11 @@ use silt_base::{Error, Generation, Key, KeyRange, Lsn, Result, Shard, TenantId};
 use silt_objects::Objects;
 use tokio::sync::{Mutex, watch};
 
+pub use self::draft::Draft;
 pub use self::owner::{Confirm, Owner, Ownership, Uploads};
 pub use self::pressure::{Backlog, Writers};
 pub use self::snapshot::Snapshot;
+pub use self::tenure::Tenures;
 use crate::background::Chore;
 use crate::format::Manifest;
 use crate::storage::{Home, ManifestName};
@@ -122,6 +126,12 @@ impl Timeline {
         self.core.append(batch).await
     }
 
+    /// Starts the record at `position`, if it is too large for a batch. It must come right after
+    /// `after`, which must be ingested by the time of the commit.
+    pub fn draft(&self, after: Lsn, position: Lsn) -> Draft {
+        Draft::new(self.core.clone(), after, position)
+    }
+
     /// Reads a key, without suspending if all that it needs is in memory.
     ///
     /// A position that is not ingested, here or in an ancestor, is `Unavailable`. One that cleanup
@@ -165,8 +175,9 @@ impl Timeline {
 
     /// Starts to upload, merge and delete, from the newest manifest.
     ///
-    /// `generation` must have just been claimed, and never been used. The owner has it confirmed
-    /// after each manifest, and uploads by itself whenever a memtable is flushed.
+    /// `generation` must have been claimed by this process. It may be used again for a timeline
+    /// once the earlier owner and its work are gone; until then this fails with `Superseded`. The
+    /// owner has it confirmed after each manifest, and uploads by itself after each flush.
     pub async fn own(&self, generation: Generation, confirm: Confirm) -> Result<Owner> {
         self.core.own(generation, confirm).await
     }

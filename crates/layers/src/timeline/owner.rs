@@ -15,8 +15,9 @@ use object_store::path::Path;
 use parking_lot::Mutex;
 use silt_base::{Error, Generation, Lsn, Result, planted};
 
+use super::tenure::HeldTenure;
 use super::{Core, Snapshot};
-use crate::format::{LayerId, LayerRecord};
+use crate::format::{LayerId, LayerRecord, Tenure};
 use crate::metrics::METRICS;
 use crate::run::Run;
 use crate::storage::{Layer, ManifestName, delete_all};
@@ -33,7 +34,7 @@ pub struct Owner {
 }
 
 pub struct Ownership {
-    pub generation: Generation,
+    held: HeldTenure,
     confirm: Confirm,
     ledger: Mutex<Ledger>,
 }
@@ -43,11 +44,11 @@ struct Ledger {
     /// Layers that may exist, and are either in the snapshot or never will be again. Those of a
     /// job under way are entered when it ends.
     layers: HashMap<LayerId, Arc<Layer>>,
-    /// The manifests of this generation that may exist, ascending.
+    /// The manifests of this tenure that may exist, ascending.
     manifests: Vec<ManifestName>,
     /// Whether the last of them is known to exist and to match the snapshot.
     is_current: bool,
-    /// Whether earlier generations' orphans were collected.
+    /// Whether earlier tenures' orphans were collected.
     is_swept: bool,
 }
 
@@ -64,17 +65,19 @@ impl Core {
         confirm: Confirm,
     ) -> Result<Owner> {
         let _publishing = self.publishing.lock().await;
+        // Before the listing, which must see all that an earlier user of the generation did.
+        let held = self.shared.tenures.begin(self.home, generation)?;
         let newest = self.home.newest_manifest(&self.shared.objects, None).await?;
-        let present = self.snapshot().ownership.as_ref().map(|ownership| ownership.generation);
-        let stored = newest.as_ref().map(|(name, _)| name.generation);
-        if let Some(used) = present.max(stored).filter(|used| *used >= generation) {
+        let present = self.snapshot().ownership.as_ref().map(|ownership| ownership.tenure());
+        let stored = newest.as_ref().map(|(name, _)| name.tenure);
+        if let Some(later) = present.max(stored).filter(|other| *other >= held.tenure) {
             return Err(Error::superseded(format_args!(
-                "generation {generation} cannot own {}, which generation {used} has owned",
-                self.home
+                "generation {generation} cannot own {}, which generation {} has owned",
+                self.home, later.generation
             )));
         }
         let mut snapshot = Snapshot::new(&self.shared, self.home, self.start, newest)?;
-        let ownership = Arc::new(Ownership { generation, confirm, ledger: Mutex::default() });
+        let ownership = Arc::new(Ownership { held, confirm, ledger: Mutex::default() });
         let inherited = snapshot.stored.iter().flat_map(|run| &run.layers);
         ownership.enter(inherited.filter(|layer| layer.record.shard == self.shard()).cloned());
         snapshot.ownership = Some(ownership.clone());
@@ -100,6 +103,10 @@ impl Core {
 }
 
 impl Ownership {
+    pub fn tenure(&self) -> Tenure {
+        self.held.tenure
+    }
+
     fn enter(&self, layers: impl Iterator<Item = Arc<Layer>>) {
         self.ledger.lock().layers.extend(layers.map(|layer| (layer.record.id, layer)));
     }
@@ -107,7 +114,7 @@ impl Ownership {
 
 impl Owner {
     pub fn generation(&self) -> Generation {
-        self.ownership.generation
+        self.ownership.tenure().generation
     }
 
     /// Uploads all that is ingested. Returns the position up to which the log may be trimmed.
@@ -199,7 +206,7 @@ impl Owner {
         Ok(())
     }
 
-    /// Returns a snapshot whose stored part is what this generation's newest manifest says.
+    /// Returns a snapshot whose stored part is what this tenure's newest manifest says.
     ///
     /// Even an owner that changed nothing writes one. Otherwise a predecessor could still add a
     /// manifest that ranks above the one on which this owner let the log be trimmed.
@@ -212,7 +219,7 @@ impl Owner {
                 return Ok(snapshot.clone());
             }
             let sequence = ledger.manifests.last().map_or(0, |last| last.sequence + 1);
-            let name = ManifestName { generation: self.generation(), sequence };
+            let name = ManifestName { tenure: self.ownership.tenure(), sequence };
             ledger.manifests.push(name);
             (snapshot.clone(), name)
         };
@@ -253,7 +260,7 @@ impl Owner {
         manifests.pop();
         let mut paths: HashSet<Path> = HashSet::new();
         if !is_swept {
-            paths.extend(home.objects_before(&shared.objects, self.generation()).await?);
+            paths.extend(home.objects_before(&shared.objects, self.ownership.tenure()).await?);
             for layer in confirmed.stored.iter().flat_map(|run| &run.layers) {
                 paths.remove(&layer.path());
             }
@@ -277,7 +284,7 @@ impl Uploads<'_> {
     pub async fn put(&mut self, record: LayerRecord, bytes: Bytes, is_hot: bool) -> Result<()> {
         let Owner { core, ownership } = self.owner;
         self.owner.snapshot()?;
-        let record = LayerRecord { generation: ownership.generation, ..record };
+        let record = LayerRecord { tenure: ownership.tenure(), ..record };
         let layer = Layer::stored(core.home, record);
         self.layers.push(layer.clone());
         layer.put(&core.shared.objects, bytes.clone()).await?;

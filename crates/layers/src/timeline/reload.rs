@@ -12,14 +12,13 @@ use crate::storage::{Home, Layer};
 impl Core {
     pub(super) async fn refresh(&self) -> Result<()> {
         let _publishing = self.publishing.lock().await;
-        let (known, generation) = {
+        let (known, tenure) = {
             let snapshot = self.snapshot();
-            (snapshot.manifest, snapshot.ownership.as_ref().map(|it| it.generation))
+            (snapshot.manifest, snapshot.ownership.as_ref().map(|it| it.tenure()))
         };
         let newest = self.home.newest_manifest(&self.shared.objects, known).await?;
         // An owner is ahead of every manifest but a successor's.
-        let news =
-            newest.filter(|(name, _)| Some(*name) > known && Some(name.generation) > generation);
+        let news = newest.filter(|(name, _)| Some(*name) > known && Some(name.tenure) > tenure);
         if news.is_some() {
             self.adopt(Snapshot::new(&self.shared, self.home, self.start, news)?);
         }
@@ -63,7 +62,7 @@ impl Core {
 
     fn needs(&self, layer: &Layer) -> bool {
         let is_it = |other: &Arc<Layer>| {
-            (other.record.id, other.record.generation) == (layer.record.id, layer.record.generation)
+            (other.record.id, other.record.tenure) == (layer.record.id, layer.record.tenure)
         };
         self.snapshot().runs().any(|run| run.layers.iter().any(is_it))
     }

@@ -145,3 +145,22 @@ async fn deleting_a_timeline_waits_for_its_merges_and_leaves_no_object() {
     quiesce().await;
     assert_eq!(world.list("tenants").await, []);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_generation_serves_a_reopened_timeline_only_once_its_earlier_owner_is_gone() {
+    let world = World::new().await;
+    let node = world.node();
+    let closed = node.root(name(1)).await;
+    write_pages(&closed, 0..9, 1).await;
+    let earlier = node.own(&closed).await;
+    earlier.upload().await.unwrap();
+    let reopened = node.root(name(1)).await;
+    assert_eq!(node.own_again(&reopened).await.err().unwrap().kind(), ErrorKind::Superseded);
+
+    drop((closed, earlier));
+    let owner = node.own_again(&reopened).await.unwrap();
+    let head = write_pages(&reopened, 0..9, 2).await;
+    let listed = owner.clean(&only(head)).await.unwrap().stored_bytes_after;
+    assert_eq!(world.stored_bytes(name(1)).await, listed);
+    assert_pages(&world.node().root(name(1)).await, 0..9, 2, head).await;
+}

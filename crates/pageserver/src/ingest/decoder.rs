@@ -1,7 +1,7 @@
 //! Decodes log into changes, and appends them to the layers in batches of whole records.
 
 use bytes::Bytes;
-use silt_base::{Change, Error, Key, KeyRange, Lsn, Result, Value};
+use silt_base::{Change, Error, Key, KeyRange, Lsn, Result};
 use silt_layers::{Batch, Timeline};
 use silt_postgres::Ingest;
 use tokio::sync::Mutex;
@@ -10,8 +10,6 @@ use crate::metrics::METRICS;
 
 /// After this many records a batch is appended and the thread offered to other timelines.
 const RECORDS_PER_BATCH: u64 = 1024;
-/// A record's changes are held in memory until its last. Only copying a database comes near this.
-const RECORD_CHANGES_BYTES_MAX: usize = 1 << 30;
 
 /// After any error it is discarded, and a new one resumes from what the layers hold.
 pub(super) struct Decoder<'a> {
@@ -59,24 +57,28 @@ impl<'a> Decoder<'a> {
             && let Some(step) = self.ingest.next(&self.pending, &mut changes).await?
         {
             if step.ends_record {
-                let batch = self.pending.batch.get_mut();
-                batch.extend(step.position, changes.drain(..));
-                batch.advance(step.position);
-                records += 1;
-            } else if changes.iter().map(size).sum::<usize>() > RECORD_CHANGES_BYTES_MAX {
-                return Err(Error::invalid("one record changes more than fits in memory"));
+                self.pending.batch.get_mut().extend(step.position, changes.drain(..));
+            } else {
+                self.ingest_large_record(step.position, &mut changes).await?;
             }
+            records += 1;
         }
         Ok(records)
     }
-}
 
-fn size(change: &Change) -> usize {
-    match change {
-        Change::Write(_, Value::Image(bytes) | Value::Delta(bytes) | Value::Seed(bytes)) => {
-            bytes.len()
+    /// Takes a record whose changes come in many steps, such as the copy of a database.
+    async fn ingest_large_record(&mut self, end: Lsn, changes: &mut Vec<Change>) -> Result<()> {
+        self.pending.append().await?;
+        let mut draft = self.pending.layers.draft(self.ingest.position(), end);
+        while self.ingest.position() < end {
+            draft.add(&std::mem::take(changes)).await?;
+            let step = self.ingest.next(&self.pending, changes).await?;
+            step.ok_or_else(|| Error::internal("a record ended before its last change"))?;
         }
-        Change::Erase(_) => 0,
+        draft.add(&std::mem::take(changes)).await?;
+        draft.commit().await?;
+        *self.pending.batch.get_mut() = Batch::new(end);
+        Ok(())
     }
 }
 

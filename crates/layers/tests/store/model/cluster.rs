@@ -86,6 +86,15 @@ impl Cluster {
             }
             let mut batch = Batch::new(timeline.ingested());
             let next = branch.log.partition_point(|(position, _)| *position <= batch.end());
+            if self.random.random_bool(0.03) {
+                let (position, changes) = &branch.log[next];
+                let mut draft = timeline.draft(batch.end(), *position);
+                for part in changes.chunks(1) {
+                    draft.add(part).await?;
+                }
+                draft.commit().await?;
+                continue;
+            }
             for (position, changes) in
                 branch.log[next..].iter().take(self.random.random_range(1..40))
             {
@@ -99,9 +108,14 @@ impl Cluster {
     pub async fn owner(&mut self, server: usize, branch: usize) -> Result<Owner> {
         let head = self.truth.branches[branch].head();
         let timeline = self.prepare(server, branch, head).await?;
-        let owner = match timeline.owner() {
+        let node = &self.servers[server].node;
+        let mut owner = timeline.owner();
+        if owner.is_none() && self.random.random_bool(0.3) {
+            owner = node.own_again(&timeline).await.ok();
+        }
+        let owner = match owner {
             Some(owner) => owner,
-            None => self.servers[server].node.try_own(&timeline).await?,
+            None => node.try_own(&timeline).await?,
         };
         self.ingest(&timeline, branch, head).await?;
         Ok(owner)

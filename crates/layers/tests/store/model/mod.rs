@@ -36,7 +36,7 @@ fn ignoring_one_branch_point_is_caught() {
 }
 
 #[test]
-#[should_panic]
+#[should_panic(expected = "log was trimmed that no manifest holds")]
 fn an_owner_that_trusts_its_own_generation_is_caught() {
     planted::with("trust-own-generation", || run_seeds(0..40));
 }

@@ -120,6 +120,7 @@ pub struct Node {
     pub link: Link,
     pub directory: TempDir,
     world: World,
+    claims: Mutex<HashMap<TimelineName, Generation>>,
 }
 
 impl World {
@@ -153,7 +154,7 @@ impl World {
         adjust(&mut options);
         let link = Link::new(self.objects.clone(), seed);
         let store = Store::new(Arc::new(link.clone()), Arc::new(Hashing), options).unwrap();
-        Node { store, link, directory, world: self.clone() }
+        Node { store, link, directory, world: self.clone(), claims: Mutex::default() }
     }
 
     /// The objects whose paths contain `part`.
@@ -198,10 +199,18 @@ impl Node {
 
     /// Claims a generation, which supersedes any other owner without its knowledge.
     pub async fn try_own(&self, timeline: &Timeline) -> Result<Owner> {
-        let (name, link) = (timeline.name(), self.link.clone());
-        let generations = self.world.generations.clone();
+        let (name, generations) = (timeline.name(), &self.world.generations);
         let claim = |generation: &mut Generation| *generation = generation.next();
         let claimed = *generations.lock().entry(name).and_modify(claim).or_insert(Generation(1));
+        self.claims.lock().insert(name, claimed);
+        self.own_again(timeline).await
+    }
+
+    /// Owns a timeline under the generation that this node last claimed for it, if any.
+    pub async fn own_again(&self, timeline: &Timeline) -> Result<Owner> {
+        let (name, link) = (timeline.name(), self.link.clone());
+        let generations = self.world.generations.clone();
+        let claimed = *self.claims.lock().get(&name).ok_or(Error::superseded("never claimed"))?;
         let confirm: Confirm = Arc::new(move |generation| {
             let (link, generations) = (link.clone(), generations.clone());
             async move {
