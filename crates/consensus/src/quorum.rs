@@ -25,6 +25,10 @@ pub struct Mandate {
     pub sealed: bool,
 }
 
+fn lists(membership: &Membership) -> impl Iterator<Item = &Vec<Member>> {
+    std::iter::once(&membership.members).chain(&membership.successors)
+}
+
 /// The greatest value that a majority of `members` reach.
 fn majority_value<V: Ord + Copy>(members: &[Member], value: impl Fn(&Member) -> V) -> Option<V> {
     let mut values: Vec<V> = members.iter().map(value).collect();
@@ -37,8 +41,7 @@ pub(crate) fn quorum_value<V: Ord + Copy>(
     membership: &Membership,
     value: impl Fn(&Member) -> Option<V>,
 ) -> Option<V> {
-    let lists = std::iter::once(&membership.members).chain(&membership.successors);
-    lists.map(|members| majority_value(members, &value).flatten()).min().flatten()
+    lists(membership).map(|members| majority_value(members, &value).flatten()).min().flatten()
 }
 
 /// The election rule: once a quorum has voted for `term`, continue the most advanced voter's log.
@@ -81,7 +84,8 @@ pub fn saved(membership: &Membership, statuses: &Statuses) -> Option<Saved> {
 /// A position that nothing committed before the statuses were asked for lies beyond.
 ///
 /// A commit is on a majority, so it is at most what a majority reaches, supposing the worst of the
-/// silent. Only `members` are ranked, because successors may not have the log yet.
+/// silent. In a joint membership either list may have committed alone: the members before it, and
+/// the successors after it, for a client that knows more than the acceptors have been told.
 pub fn ceiling(membership: &Membership, statuses: &Statuses) -> Option<Lsn> {
     const UNKNOWN: Reach = Reach { term: Term(u64::MAX), end: Lsn::MAX };
     if !membership.is_quorum(|member| statuses.contains_key(member)) {
@@ -92,7 +96,7 @@ pub fn ceiling(membership: &Membership, statuses: &Statuses) -> Option<Lsn> {
         cut_off.unwrap_or(status.reach())
     };
     let reach = |member: &Member| statuses.get(member).map_or(UNKNOWN, once_reached);
-    majority_value(&membership.members, reach).map(|reach| reach.end)
+    Some(lists(membership).filter_map(|members| majority_value(members, reach)).max()?.end)
 }
 
 /// The hand-over rule: whether the successors can do without the members.

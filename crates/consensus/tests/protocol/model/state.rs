@@ -264,12 +264,13 @@ impl State {
         (0..offset(history.term_start())).map(run).collect()
     }
 
+    /// Clients may still act on any membership that the catalog has held.
     pub fn is_safe(&self, memberships: &[Arc<Membership>]) -> bool {
-        let membership = &memberships[self.catalog];
-        let lasts = || {
+        let lasts = |membership| {
             self.any_election_keeps_commits(membership) && self.any_head_sees_commits(membership)
         };
-        !self.has_contradiction && (self.committed.is_empty() || lasts())
+        !self.has_contradiction
+            && (self.committed.is_empty() || memberships[..=self.catalog].iter().all(lasts))
     }
 
     /// Holds one more election with each set of voters, as if every writer had died.
