@@ -113,7 +113,7 @@ async fn ingest(timeline: &Timeline) -> Result<()> {
         timeline.append(&batch).await?;
         spent += thread_time() - started;
     }
-    println!("append: {:.0?} a record", spent / RECORDS as u32);
+    println!("append: {} ns a record", (spent / RECORDS as u32).as_nanos());
     Ok(())
 }
 
