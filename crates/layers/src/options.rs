@@ -58,7 +58,7 @@ impl Default for Tuning {
         Self {
             chain_max: 64,
             memtable_bytes: 64 * MIB,
-            block_bytes: 32 * KIB,
+            block_bytes: 16 * KIB,
             layer_bytes: 16 * MIB,
             chunk_bytes: 128 * KIB,
             merge_width: 6,
