@@ -65,9 +65,7 @@ impl Reads {
         match moment {
             Moment::Position(_) => Ok(history::last_record(store, moment.bound(head)).await?.end),
             Moment::Time(time) => {
-                let resident = self.residents.open(target, target.holder_of(head)?).await?;
-                history::position_at(store, time, unbroken_since(&resident.layers, head)..=head)
-                    .await
+                history::position_at(store, time, target.eldest().start..=head).await
             }
         }
     }
@@ -107,18 +105,6 @@ impl Reads {
         let _room = self.keys_in_flight.acquire_many(keys as u32).await.map_err(Error::internal)?;
         read.await
     }
-}
-
-/// The earliest position from which all up to `head` are kept.
-fn unbroken_since(layers: &Timeline, head: Lsn) -> Lsn {
-    let mut oldest = head;
-    for timeline in std::iter::successors(Some(layers.clone()), Timeline::parent) {
-        if timeline.horizon() > timeline.start() {
-            return oldest.min(timeline.horizon());
-        }
-        oldest = timeline.start();
-    }
-    oldest
 }
 
 /// A whole lineage as one history, for searches that may cross a fork.

@@ -95,11 +95,6 @@ impl Timeline {
         self.core.start
     }
 
-    /// Every position from here on is kept, as far as the last manifest adopted says.
-    pub fn horizon(&self) -> Lsn {
-        self.core.snapshot().kept.horizon
-    }
-
     pub fn parent(&self) -> Option<Self> {
         let core = self.core.parent.as_ref()?;
         let Home::Timeline(name) = core.home else { return None };
