@@ -164,6 +164,7 @@ impl Residents {
             None => Origin::Image(self.store.image(target.lineage().image).await?),
         };
         let layers = self.store.timeline(target.name_of(timeline), origin).await?;
+        tracing::debug!(timeline = %timeline.id, ingested = %layers.ingested(), "opened");
         let tenant = self.tenants.get(target.lineage().tenant);
         let parent_feed = parent.as_ref().map(|parent| Arc::clone(&parent.feed));
         let (feed, _stop_ingest) = Feed::new(&self.workshop, &tenant, &layers, parent_feed);

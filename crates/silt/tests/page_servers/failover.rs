@@ -1,0 +1,116 @@
+//! Page servers that freeze, die, restart or come back after being replaced.
+
+use std::fs;
+
+use silt_testkit::{Cluster, until};
+
+use crate::support::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replaced_owner_that_wakes_deletes_nothing_and_serves_nothing_stale() {
+    let cluster = Cluster::builder().setting("SILT_CLEANUP_PERIOD", "1h").start().await;
+    let api = cluster.api().await;
+    cluster.silt("tenant create shop --history 0s").await;
+    let session = cluster.connect("shop/main").await;
+    create_table(&session, 20_000).await;
+    cluster.silt("branch create shop/old --from main").await;
+    set_version(&session, 1).await;
+    let (zombie, successor) = owner_and_other(&cluster, "shop").await;
+    set_version(&session, 2).await;
+    assert_eq!(stored_version(&cluster, "shop/main").await, 2);
+
+    // These calls reach the owner's socket, and it will act on them when it wakes.
+    cluster.pause_node(zombie);
+    let _ = tokio::join!(api.upload("shop", "main"), api.cleanup("shop", "main"));
+    set_version(&cluster.connect("shop/main").await, 3).await;
+    cluster.silt("compute stop shop/main").await;
+    api.upload("shop", "main").await.unwrap();
+    api.cleanup("shop", "main").await.unwrap();
+
+    // With the successor gone too, whatever happens to the objects is the zombie's doing.
+    cluster.pause_node(successor);
+    let read = |path| fs::read(&path).map(|bytes| (path, bytes)).unwrap();
+    let before: Vec<_> = tenant_objects(&cluster).into_iter().map(read).collect();
+    cluster.resume_node(zombie);
+    until("the zombie is refused", async || cluster.log_of(zombie).contains("Superseded")).await;
+    for (path, bytes) in before {
+        assert!(fs::read(&path).is_ok_and(|now| now == bytes), "{} was touched", path.display());
+    }
+    assert_eq!(stored_version(&cluster, "shop/main").await, 3);
+    assert_eq!(stored_version(&cluster, "shop/old").await, 0);
+
+    cluster.kill_node(zombie).await;
+    cluster.kill_node(successor).await;
+    cluster.start_node(successor).await;
+    assert_eq!(stored_version(&cluster, "shop/main").await, 3);
+    assert_eq!(stored_version(&cluster, "shop/old").await, 0);
+    cluster.silt("scrub").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_compute_outlives_every_page_server_without_a_controller() {
+    let cluster = Cluster::start().await;
+    create_table(&cluster.create_tenant("shop").await, 20_000).await;
+    let (owner, other) = owner_and_other(&cluster, "shop").await;
+    // Each of these computes shows a version that nobody has read yet.
+    let mut sessions = Vec::new();
+    for (version, name) in (1..).zip(["frozen", "killed", "restarted"]) {
+        set_version(&cluster.connect("shop/main").await, version).await;
+        cluster.silt(&format!("branch create shop/{name} --from main")).await;
+        sessions.push(cluster.connect(&format!("shop/{name}")).await);
+    }
+    cluster.kill_node("controller-1").await;
+
+    cluster.pause_node(owner);
+    assert_eq!(try_version(&sessions[0]).await, Ok(1));
+    cluster.kill_node(owner).await;
+    assert_eq!(try_version(&sessions[1]).await, Ok(2));
+
+    cluster.kill_node(other).await;
+    let restart = async {
+        fs::remove_dir_all(cluster.dir_of(other).join("cache")).unwrap();
+        cluster.start_node(other).await;
+    };
+    assert_eq!(tokio::join!(try_version(&sessions[2]), restart).0, Ok(3));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_restart_a_child_waits_for_ancestors_that_were_never_uploaded() {
+    let cluster = Cluster::start().await;
+    create_table(&cluster.create_tenant("shop").await, 2000).await;
+    let line = ["main", "child", "grandchild", "great-grandchild"];
+    for (version, pair) in (1..).zip(line.windows(2)) {
+        cluster.silt(&format!("branch create shop/{} --from {}", pair[1], pair[0])).await;
+        set_version(&cluster.connect(&format!("shop/{}", pair[1])).await, version).await;
+        // What a parent writes after the fork must not reach its descendants.
+        set_version(&cluster.connect(&format!("shop/{}", pair[0])).await, 100 + version).await;
+    }
+    cluster.silt("branch delete shop/child").await;
+
+    for server in SERVERS {
+        cluster.kill_node(server).await;
+        cluster.start_node(server).await;
+    }
+    assert_eq!(stored_version(&cluster, "shop/great-grandchild").await, 3);
+    assert_eq!(stored_version(&cluster, "shop/grandchild").await, 103);
+    assert_eq!(stored_version(&cluster, "shop/main").await, 101);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_that_fell_behind_the_trimmed_log_catches_up_from_a_manifest() {
+    let cluster = Cluster::builder().setting("SILT_LOG_UPLOAD_AGE", "100ms").start().await;
+    create_table(&cluster.create_tenant("shop").await, 20_000).await;
+    let (first, second) = owner_and_other(&cluster, "shop").await;
+    assert_eq!(stored_version(&cluster, "shop/main").await, 0);
+
+    cluster.pause_node(first);
+    for version in 1..=3 {
+        set_version(&cluster.connect("shop/main").await, version).await;
+    }
+    cluster.silt("compute stop shop/main").await;
+    until_the_log_is_trimmed(&cluster).await;
+
+    cluster.kill_node(second).await;
+    cluster.resume_node(first);
+    assert_eq!(stored_version(&cluster, "shop/main").await, 3);
+}

@@ -1,0 +1,65 @@
+//! What cleanup keeps, and what is said of the rest.
+
+use silt_api::Timestamp;
+use silt_testkit::Cluster;
+
+use crate::support::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cleanup_keeps_branch_points_and_leases_and_names_the_oldest_position_left() {
+    let cluster = Cluster::start().await;
+    let api = cluster.api().await;
+    let session = cluster.create_tenant("shop").await;
+    create_table(&session, 10_000).await;
+    let mut positions = vec![cluster.lsn("shop/main").await];
+    for version in 1..=9 {
+        set_version(&session, version).await;
+        positions.push(cluster.lsn("shop/main").await);
+    }
+    cluster.silt(&format!("branch create shop/kept --from main --at {}", positions[2])).await;
+    let leased = cluster.connect(&format!("shop/main --at {}", positions[5])).await;
+    // A restarted writer leases nothing of the past.
+    api.start_compute("shop", "main", silt_api::StartCompute { takeover: true }).await.unwrap();
+    assert!(session.try_rows("insert into notes values (0)").await.is_err());
+    api.upload("shop", "main").await.unwrap();
+    let before = api.storage("shop").await.unwrap().bytes;
+
+    let no_history = silt_api::UpdateTenant { history_seconds: Some(0) };
+    api.update_tenant("shop", &no_history).await.unwrap();
+    silt_testkit::until("cleanup has returned the space", async || {
+        api.cleanup("shop", "main").await.unwrap();
+        api.storage("shop").await.unwrap().bytes < before * 3 / 4
+    })
+    .await;
+    api.evict("shop").await.unwrap();
+
+    assert_eq!(try_version(&leased).await, Ok(5));
+    assert_eq!(stored_version(&cluster, "shop/kept").await, 2);
+    assert_eq!(stored_version(&cluster, "shop/main").await, 9);
+    for command in ["branch create shop/late --from main", "page get shop/main pg_xact/0"] {
+        let refusal = cluster.try_silt(&format!("{command} --at {}", positions[3])).await.failure();
+        assert!(refusal.contains("oldest"), "{refusal}");
+    }
+    cluster.silt("scrub").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_time_is_found_in_a_branch_or_in_its_ancestors() {
+    let cluster = Cluster::start().await;
+    let mut session = cluster.create_tenant("shop").await;
+    create_table(&session, 100).await;
+    let mut times = vec![Timestamp::now()];
+    for version in 1..=4 {
+        if version == 3 {
+            cluster.silt("branch create shop/child --from main").await;
+            set_version(&session, 100).await;
+            session = cluster.connect("shop/child").await;
+        }
+        set_version(&session, version).await;
+        times.push(Timestamp::now());
+    }
+    for (version, time) in (0..).zip(times) {
+        let past = cluster.connect(&format!("shop/child --at {time}")).await;
+        assert_eq!(try_version(&past).await, Ok(version));
+    }
+}

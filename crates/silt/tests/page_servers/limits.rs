@@ -1,0 +1,93 @@
+//! Tenants larger than a page server, and timelines that should cost it nothing.
+
+use silt_testkit::{Cluster, until};
+
+use crate::support::*;
+
+const MIB: u64 = 1 << 20;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sharded_tenant_far_larger_than_the_caches_reads_right() {
+    let settings = [
+        ("SILT_MEMORY_CACHE", 2 * MIB),
+        ("SILT_DISK_CACHE", 4 * MIB),
+        ("SILT_UNFLUSHED_MEMORY", 16 * MIB),
+        ("SILT_SPILL_DISK", 64 * MIB),
+    ];
+    let builder = Cluster::builder();
+    let builder = settings.iter().fold(builder, |with, (name, size)| with.setting(name, size));
+    let cluster = builder.start().await;
+    cluster.silt("tenant create shop --shards 4").await;
+    let session = cluster.connect("shop/main").await;
+    create_table(&session, 250_000).await;
+    cluster.silt("branch create shop/before --from main").await;
+    set_version(&session, 1).await;
+    session.execute("delete from notes where id > 100000").await;
+    session.execute("vacuum notes").await;
+    cluster.silt("compute stop shop/main").await;
+    cluster.api().await.upload("shop", "main").await.unwrap();
+
+    let objects = tenant_objects(&cluster);
+    for shard in ["0-of-4", "1-of-4", "2-of-4", "3-of-4"] {
+        let own = objects.iter().filter(|path| path.iter().any(|part| part == shard));
+        assert!(own.map(|path| bytes_under(path)).sum::<u64>() > 8 * MIB, "{shard} holds little");
+    }
+    assert_eq!(stored_version(&cluster, "shop/before").await, 0);
+    assert_eq!(stored_version(&cluster, "shop/main").await, 1);
+    for server in SERVERS {
+        assert!(cluster.log_of(server).contains("claimed a shard"), "{server} owns no shard");
+        assert!(bytes_under(&cluster.dir_of(server)) <= (4 + 64 + 1) * MIB);
+    }
+    cluster.kill_node(SERVERS[0]).await;
+    cluster.amcheck("shop/main").await;
+    cluster.silt("scrub").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_branch_that_dies_young_is_never_opened_or_uploaded() {
+    let builder = Cluster::builder().setting("SILT_LOG", "info,silt_pageserver=debug");
+    let cluster = builder.setting("SILT_LOG_UPLOAD_AGE", "1h").start().await;
+    create_table(&cluster.create_tenant("shop").await, 1000).await;
+    cluster.silt("branch create shop/pr --from main").await;
+    let session = cluster.connect("shop/pr").await;
+    set_version(&session, 1).await;
+    assert_eq!(try_version(&session).await, Ok(1));
+
+    let api = cluster.api().await;
+    let id = async |branch| api.branch("shop", branch).await.unwrap().timeline.to_string();
+    let (parent, young) = (id("main").await, id("pr").await);
+    cluster.silt("branch delete shop/pr").await;
+    api.upload("shop", "main").await.unwrap();
+    let logs = SERVERS.map(|server| cluster.log_of(server)).concat();
+    let objects = format!("{:?}", tenant_objects(&cluster));
+    for traces in [logs, objects] {
+        assert!(traces.contains(&parent) && !traces.contains(&young), "{traces}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn timelines_leave_memory_when_idle_or_crowded_and_come_back_whole() {
+    let builder = Cluster::builder().setting("SILT_TIMELINE_IDLE", "2s");
+    let cluster = builder.setting("SILT_TIMELINES_MAX", 3).start().await;
+    let api = cluster.api().await;
+    create_table(&cluster.create_tenant("shop").await, 1000).await;
+    for version in 1..=6 {
+        cluster.silt(&format!("branch create shop/{version} --from main")).await;
+        set_version(&cluster.connect(&format!("shop/{version}")).await, version).await;
+        cluster.silt(&format!("compute stop shop/{version}")).await;
+    }
+    for _round in 0..2 {
+        for version in 1..=6 {
+            assert_eq!(stored_version(&cluster, &format!("shop/{version}")).await, version);
+            cluster.silt(&format!("compute stop shop/{version}")).await;
+            api.upload("shop", &version.to_string()).await.unwrap();
+        }
+    }
+    cluster.silt("compute stop shop/main").await;
+    for server in SERVERS {
+        until("nothing is in memory", async || figure(&cluster, server, "timelines").await == 0)
+            .await;
+    }
+    assert_eq!(stored_version(&cluster, "shop/3").await, 3);
+    cluster.silt("scrub").await;
+}

@@ -1,0 +1,8 @@
+//! Page servers on a running cluster: what they serve, what they keep, and how they fail.
+
+mod damage;
+mod failover;
+mod history;
+mod insider;
+mod limits;
+mod support;

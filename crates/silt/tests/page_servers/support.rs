@@ -1,0 +1,89 @@
+//! A table whose contents a test can name, and a look at what page servers hold.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use silt_testkit::{Cluster, Session, eventually, until};
+
+pub const SERVERS: [&str; 2] = ["pageserver-1", "pageserver-2"];
+
+/// Makes a table of about 300 bytes a row that compresses poorly, at version 0.
+pub async fn create_table(session: &Session, rows: u32) {
+    let create = format!(
+        "create table notes (id int primary key, version int, text text);
+         insert into notes select id, 0, {} from generate_series(1, {rows}) id",
+        text("0")
+    );
+    session.execute(&create).await;
+}
+
+/// Rewrites every row.
+pub async fn set_version(session: &Session, version: u32) {
+    let text = text(&version.to_string());
+    session.execute(&format!("update notes set version = {version}, text = {text}")).await;
+}
+
+/// The table's version, after checking that every row is there, whole and of that version.
+pub async fn try_version(session: &Session) -> Result<u32, String> {
+    let sql = format!(
+        "select version, count(*) = max(id) and count(distinct id) = max(id) and bool_and(text = {})
+         from notes group by version",
+        text("version")
+    );
+    let rows = session.try_rows(&sql).await?;
+    let [row] = &rows[..] else { panic!("the table mixes versions: {rows:?}") };
+    Ok(row.strip_suffix("|t").expect("rows are missing or wrong").parse().unwrap())
+}
+
+/// As a new compute reads it, which has no page of its own.
+pub async fn stored_version(cluster: &Cluster, branch: &str) -> u32 {
+    cluster.silt(&format!("compute stop {branch}")).await;
+    try_version(&cluster.connect(branch).await).await.unwrap()
+}
+
+fn text(version: &str) -> String {
+    let part = |salt| format!("sha512((id || '{salt}' || {version})::bytea)");
+    format!("encode({} || {} || {}, 'base64')", part("a"), part("b"), part("c"))
+}
+
+/// One figure of a node's last heartbeat.
+pub async fn figure(cluster: &Cluster, server: &str, name: &str) -> u64 {
+    let nodes = cluster.api().await.nodes().await.unwrap();
+    let node = nodes.into_iter().find(|node| node.name.as_str() == server).unwrap();
+    node.load.get(name).copied().unwrap_or(0)
+}
+
+/// The page server that owns a cluster's only shard, and the other one.
+pub async fn owner_and_other(cluster: &Cluster, tenant: &str) -> (&'static str, &'static str) {
+    cluster.api().await.upload(tenant, "main").await.unwrap();
+    eventually("a page server has claimed the shard", async || {
+        let mut pairs = [(SERVERS[0], SERVERS[1]), (SERVERS[1], SERVERS[0])].into_iter();
+        pairs.find(|(server, _)| cluster.log_of(server).contains("claimed a shard"))
+    })
+    .await
+}
+
+/// For a cluster without computes, whose `SILT_LOG_UPLOAD_AGE` is short.
+pub async fn until_the_log_is_trimmed(cluster: &Cluster) {
+    // Figures travel in heartbeats, so one that is zero now may be from before the writes.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    for acceptor in ["acceptor-1", "acceptor-2", "acceptor-3"] {
+        until("the log is trimmed", async || figure(cluster, acceptor, "log_bytes").await == 0)
+            .await;
+    }
+}
+
+pub fn tenant_objects(cluster: &Cluster) -> Vec<PathBuf> {
+    files_under(&cluster.dir().join("objects/tenants"))
+}
+
+pub fn files_under(path: &Path) -> Vec<PathBuf> {
+    match std::fs::read_dir(path) {
+        Ok(entries) => entries.flatten().flat_map(|entry| files_under(&entry.path())).collect(),
+        Err(_) => Vec::from_iter(path.is_file().then(|| path.to_owned())),
+    }
+}
+
+pub fn bytes_under(path: &Path) -> u64 {
+    files_under(path).iter().filter_map(|file| Some(file.metadata().ok()?.len())).sum()
+}
