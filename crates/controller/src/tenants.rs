@@ -65,7 +65,7 @@ impl Tenants {
                 transfers::complete(&transaction, image.id.0).await?;
             }
             let owners = self.shards.place(tenant.facts.id, tenant.facts.shard_count)?;
-            let timeline = Timeline::new(tenant.facts.clone(), None, origin.image().position);
+            let timeline = Timeline::first(tenant.facts.clone(), origin.image().position);
             set_owners(&transaction, None, Some(&owners));
             transaction.put(&new_branch(FIRST_BRANCH, &timeline, tenant.created_at));
             transaction.put(&timeline);

@@ -62,11 +62,11 @@ impl Reads {
 
     pub async fn resolve(&self, target: &Target, moment: Moment, head: Lsn) -> Result<Lsn> {
         let store = &AcrossLineage { reads: self, target };
+        let all = target.eldest().start..=head;
         match moment {
             Moment::Position(_) => Ok(history::last_record(store, moment.bound(head)).await?.end),
-            Moment::Time(time) => {
-                history::position_at(store, time, target.eldest().start..=head).await
-            }
+            Moment::Time(time) => history::position_at(store, time, all).await,
+            Moment::LastCommitBy(time) => history::last_commit_by(store, time, all).await,
         }
     }
 

@@ -46,6 +46,26 @@ pub async fn position_at(
     )))
 }
 
+/// The end of the last commit made at or before `time`, or the first kept position of `range` if
+/// that is later. No position that was the head after `time` lies before it.
+pub async fn last_commit_by(
+    store: &impl Store,
+    time: SystemTime,
+    range: RangeInclusive<Lsn>,
+) -> Result<Lsn> {
+    let (mut low, mut high) = (*range.start(), position_at(store, time, range).await?);
+    let last_commit = time_at(store, high).await?;
+    while low < high {
+        let middle = low + high.since(low) / 2;
+        if time_at(store, middle).await? < last_commit {
+            low = middle + 1;
+        } else {
+            high = middle;
+        }
+    }
+    Ok(last_record(store, high).await?.end)
+}
+
 async fn time_at(store: &impl Store, position: Lsn) -> Result<Option<CommitTime>> {
     match state::read(store, position).await {
         Err(error) if error.kind() == ErrorKind::NotKept => Ok(None),

@@ -54,7 +54,7 @@ impl Branches {
             if transaction.get(&Receipt::at(request)).await?.is_none() {
                 let (branch, _) = self.open(&transaction, path).await?;
                 let parent = self.parent_timeline(&transaction, path, &branch).await?;
-                let head = self.history.resolve(&transaction, &parent, None).await?;
+                let head = self.history.fork_point(&transaction, &parent, None).await?;
                 let timeline = history::add_fork(&transaction, &head).id;
                 let change = Change::Replace { timeline, forked_at: head.position, keep_as: None };
                 record(&transaction, branch, change);
@@ -84,7 +84,7 @@ impl Branches {
                 return Err(taken(kept));
             }
             let (branch, timeline) = self.open(&transaction, path).await?;
-            let point = self.history.resolve(&transaction, &timeline, Some(wanted.at)).await?;
+            let point = self.history.fork_point(&transaction, &timeline, Some(wanted.at)).await?;
             record_restore(&transaction, branch, &point, kept.name);
             transaction.put(&Receipt { made: Some(kept.name.into()), ..Receipt::new(request) });
             Ok(kept.name.to_owned())

@@ -87,7 +87,7 @@ impl Branches {
                 (None, None) => {}
             }
             let (parent, timeline) = self.open(&transaction, from).await?;
-            let point = self.history.resolve(&transaction, &timeline, wanted.at).await?;
+            let point = self.history.fork_point(&transaction, &timeline, wanted.at).await?;
             let created_at = Timestamp::now();
             let branch = Branch {
                 parent: Some((parent.id, parent.name)),

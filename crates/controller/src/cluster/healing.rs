@@ -2,6 +2,7 @@
 //!
 //! Each pass reads only the index rows of such nodes, so a healthy cluster costs next to nothing.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +16,8 @@ use crate::computes::Computes;
 use crate::rows::{Compute, Owned, Rows, Seat};
 
 const PASS_INTERVAL: Duration = Duration::from_millis(500);
+/// Another controller, with an old view, may have given a seat to a disk that is no more.
+const PASSES_PER_RECHECK: u64 = 20;
 const MOVES_AT_ONCE: usize = 32;
 
 pub struct Healer {
@@ -44,24 +47,29 @@ impl Healer {
     }
 
     async fn heal_for_ever(&self, role: Role) {
-        loop {
+        // The acceptors that were found with seats of no earlier disk.
+        let mut settled = HashSet::new();
+        for pass in 0_u64.. {
             tokio::time::sleep(PASS_INTERVAL).await;
+            if pass.is_multiple_of(PASSES_PER_RECHECK) {
+                settled.clear();
+            }
             if !self.nodes.is_leader() || !self.nodes.roster().hears_most() {
                 continue;
             }
             let nodes = Vec::from_iter(self.nodes.roster().of(role).cloned());
             for node in nodes {
-                if let Err(error) = self.heal(&node).await {
+                if let Err(error) = self.heal(&node, &mut settled).await {
                     tracing::warn!(node = %node.row.name, %error, "cannot move a node's work yet");
                 }
             }
         }
     }
 
-    async fn heal(&self, node: &Known) -> Result<()> {
+    async fn heal(&self, node: &Known, settled: &mut HashSet<Member>) -> Result<()> {
         let (name, is_draining) = (node.row.name, node.row.is_draining);
         match node.row.role {
-            Role::Acceptor => self.replace_members(node).await,
+            Role::Acceptor => self.replace_members(node, settled).await,
             Role::PageServer if is_draining || node.is_down() => self.move_shards(name).await,
             Role::Compute if is_draining || node.health == Health::Gone => {
                 let computes = self.rows.scan(Compute::on(name));
@@ -81,14 +89,22 @@ impl Healer {
     }
 
     /// Visits each life of the node's disk that still has seats.
-    async fn replace_members(&self, node: &Known) -> Result<()> {
-        let seats = Seat::on(node.row.name);
-        let mut after = None;
+    async fn replace_members(&self, node: &Known, settled: &mut HashSet<Member>) -> Result<()> {
+        let Some(current) = node.row.member() else { return Ok(()) };
+        if settled.contains(&current) && !placement::is_retired(&self.nodes.roster(), current) {
+            return Ok(());
+        }
+        let seats = Seat::on(current.node);
+        let (mut after, mut has_earlier_life) = (None, false);
         while let Some(seat) = self.rows.page(&seats, after.as_ref(), 1).await?.pop() {
             if placement::may_be_replaced(&self.nodes.roster(), seat.member) {
                 self.replace(seat.member).await?;
             }
+            has_earlier_life |= seat.member != current;
             after = Some(Seat::past(seat.member));
+        }
+        if !has_earlier_life {
+            settled.insert(current);
         }
         Ok(())
     }

@@ -41,6 +41,16 @@ impl Computes {
         self.nodes.unless_down(compute.host, host.inspect(compute.id)).await
     }
 
+    /// Whether the process that the compute was given to is down, or has been followed by another.
+    fn has_lost_host(&self, compute: &Compute) -> bool {
+        let roster = self.nodes.roster();
+        roster.get(compute.host).is_none_or(|host| {
+            let has_restarted =
+                host.row.boot != compute.host_boot && host.row.booted_at > compute.created_at;
+            host.is_down() || has_restarted
+        })
+    }
+
     pub async fn writer(&self, timeline: TimelineId) -> Result<Option<Compute>> {
         Ok(self.rows.get(&Slot::at(timeline, None)).await?.and_then(|slot| slot.current))
     }

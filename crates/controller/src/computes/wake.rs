@@ -19,6 +19,7 @@ use crate::rows::{Compute, Receipt, RequestId, Slot, Timeline, Transaction};
 /// Long enough for a silent host to be found down, and shorter than a gateway waits.
 const PATIENCE: Duration = Duration::from_secs(15);
 const PAUSE: Duration = Duration::from_millis(50);
+const PAUSE_FOR_HOST: Duration = Duration::from_millis(250);
 const DEPOSED_MAX: usize = 8;
 
 /// Why a branch is woken.
@@ -47,7 +48,7 @@ enum Attempt {
     Running(ComputeInfo),
     /// It could not start, for a reason that another attempt would meet too.
     Refused(Error),
-    /// Its host is full or does not answer, so the next attempt should pick another.
+    /// Its host is full or does not answer, so the next attempt should pick another if it can.
     Elsewhere(Error),
     Again(Error),
 }
@@ -78,6 +79,14 @@ impl Waker {
                 Attempt::Refused(error) => return Err(error.context(format_args!("start {path}"))),
                 Attempt::Elsewhere(error) => {
                     avoid.push(reserved.compute.host);
+                    if placement::host(&self.computes.nodes.roster(), &avoid).is_err() {
+                        if error.kind() == ErrorKind::Busy {
+                            return Err(error);
+                        }
+                        // The only host may be restarting.
+                        avoid.clear();
+                        tokio::time::sleep(PAUSE_FOR_HOST).await;
+                    }
                     error
                 }
                 Attempt::Again(error) => error,
@@ -198,12 +207,11 @@ impl Waker {
             Ok(info) => return Ok(Attempt::Running(info)),
             Err(error) => error,
         };
-        if error.kind() == ErrorKind::NotFound {
-            return self.join(path, compute).await;
-        }
         // A host that misses one call may be serving clients, so it is given until it is down.
-        if self.computes.nodes.roster().is_down(compute.host) {
+        if self.computes.has_lost_host(compute) {
             self.computes.record_gone(compute).await?;
+        } else if error.kind() == ErrorKind::NotFound {
+            return self.join(path, compute).await;
         } else {
             tokio::time::sleep(PAUSE).await;
         }

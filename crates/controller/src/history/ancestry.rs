@@ -1,8 +1,9 @@
 //! A timeline and its ancestors.
 
+use std::fmt::Display;
 use std::sync::Arc;
 
-use silt_base::{Lineage, Lsn, Shard};
+use silt_base::{Error, Lineage, Lsn, Shard};
 use silt_wire::protocol::pages::Subject;
 
 use crate::rows::{Timeline, TimelineRef};
@@ -35,8 +36,12 @@ impl Ancestry {
         self.0.push(parent);
     }
 
+    pub fn not_kept(&self, why: impl Display) -> Error {
+        Error::not_kept(format_args!("{why}; the oldest position kept is {}", self.oldest_kept()))
+    }
+
     /// The position from which every later one is kept.
-    pub fn oldest_kept(&self) -> Lsn {
+    fn oldest_kept(&self) -> Lsn {
         let mut oldest = Lsn::MAX;
         for timeline in &self.0 {
             oldest = oldest.min(timeline.horizon);
@@ -75,7 +80,7 @@ mod tests {
             TenantFacts { id: TenantId(1), name: "t".into(), shard_count: 1, image: ImageId(1) };
         let timelines = starts_and_horizons.iter().map(|&(start, horizon)| Timeline {
             horizon: Lsn(horizon),
-            ..Timeline::new(tenant.clone(), None, Lsn(start))
+            ..Timeline::first(tenant.clone(), Lsn(start))
         });
         Ancestry(timelines.collect()).oldest_kept().0
     }

@@ -11,7 +11,7 @@ pub use pins::{add_fork, release_pin};
 use silt_api::{At, Timestamp};
 use silt_base::{Error, ErrorKind, Lsn, Result, Shard};
 use silt_log_client::{Acceptors, Log};
-use silt_wire::protocol::pages::{Moment, Subject};
+use silt_wire::protocol::pages::Moment;
 
 use crate::cluster::Shards;
 use crate::rows::{Pin, Row, Rows, Timeline, TimelineRef, Transaction, Uploads};
@@ -20,6 +20,8 @@ use crate::rows::{Pin, Row, Rows, Timeline, TimelineRef, Transaction, Uploads};
 const LOG_PATIENCE: Duration = Duration::from_secs(5);
 /// How far ahead of this controller's clock a caller's may run.
 const CLOCK_SLACK: Duration = Duration::from_secs(5);
+/// A lineage travels in a compute's credentials, which must fit in a greeting.
+const DEPTH_MAX: u32 = 2000;
 
 /// A record's end, with the timeline in whose own history it lies.
 #[derive(Clone, Debug)]
@@ -86,6 +88,22 @@ impl History {
         self.kept_point(transaction, timeline, position).await
     }
 
+    /// Like [`History::resolve`], for a point that is to be forked.
+    pub async fn fork_point(
+        &self,
+        transaction: &Transaction,
+        timeline: &Timeline,
+        at: Option<At>,
+    ) -> Result<Point> {
+        let point = self.resolve(transaction, timeline, at).await?;
+        if point.timeline.depth >= DEPTH_MAX {
+            return Err(Error::conflict(format_args!(
+                "a branch can have at most {DEPTH_MAX} ancestors; fork an earlier one"
+            )));
+        }
+        Ok(point)
+    }
+
     /// Like [`History::resolve`], for a position that is known to be saved.
     pub async fn kept_point(
         &self,
@@ -102,7 +120,8 @@ impl History {
                 None => None,
             };
             if pin.is_none() {
-                return Err(self.not_kept(timeline, At::Position(position)).await);
+                let ancestry = self.ancestry(timeline).await?;
+                return Err(ancestry.not_kept(format_args!("{position} is not kept")));
             }
         }
         Ok(Point { timeline: holder, position })
@@ -127,7 +146,7 @@ impl History {
         if position == saved {
             return Ok(position);
         }
-        self.ask_page_server(timeline, At::Position(position), saved).await
+        self.locate(timeline, Moment::Position(position), saved).await
     }
 
     /// A saved record's end at or after `position`. It needs no majority if any node knows one.
@@ -155,44 +174,29 @@ impl History {
         if time > Timestamp::now() + CLOCK_SLACK {
             return Err(Error::invalid(format_args!("{time} is in the future")));
         }
-        let log = self.log(timeline);
+        let (log, moment) = (self.log(timeline), Moment::Time(time.into()));
         let no_head = match log.head().await {
-            Ok(head) => return self.ask_page_server(timeline, At::Time(time), head).await,
+            Ok(head) => return self.locate(timeline, moment, head).await,
             Err(error) => error,
         };
         // With no majority the answer is still certain if a later commit is known to be saved.
         let Ok(saved) = log.last_known_saved(Lsn::MAX).await else { return Err(no_head) };
-        let position = self.ask_page_server(timeline, At::Time(time), saved).await?;
+        let position = self.locate(timeline, moment, saved).await?;
         if position < saved { Ok(position) } else { Err(no_head) }
     }
 
-    /// The record's end that `at` names, at or before `saved`. Only ingest knows where records end.
-    pub async fn ask_page_server(&self, timeline: &Timeline, at: At, saved: Lsn) -> Result<Lsn> {
-        let moment = match at {
-            At::Position(position) => Moment::Position(position),
-            At::Time(time) => Moment::Time(time.into()),
-        };
+    /// The record's end that `moment` names, at or before `saved`. Only ingest knows where records
+    /// end and when commits were made.
+    pub async fn locate(&self, timeline: &Timeline, moment: Moment, saved: Lsn) -> Result<Lsn> {
         let first = Shard { number: 0, count: timeline.tenant.shard_count };
-        let subject = &self.ancestry(timeline).await?.subject(first);
+        let ancestry = &self.ancestry(timeline).await?;
         let resolve = self.shards.ask_any(timeline.tenant.id, first, |server| async move {
-            server.resolve(Subject::clone(subject), moment, saved).await
+            server.resolve(ancestry.subject(first), moment, saved).await
         });
-        match resolve.await {
-            Err(error) if error.kind() == ErrorKind::NotKept => {
-                Err(self.not_kept(timeline, at).await)
-            }
-            outcome => outcome,
-        }
-    }
-
-    async fn not_kept(&self, timeline: &Timeline, at: At) -> Error {
-        match self.ancestry(timeline).await {
-            Ok(ancestry) => Error::not_kept(format_args!(
-                "{at} is not kept; the oldest position kept is {}",
-                ancestry.oldest_kept()
-            )),
-            Err(error) => error,
-        }
+        resolve.await.map_err(|error| match error.kind() {
+            ErrorKind::NotKept => ancestry.not_kept(error),
+            _ => error,
+        })
     }
 }
 

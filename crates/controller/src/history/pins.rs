@@ -16,8 +16,7 @@ const RELEASES_GATHERED_FOR: Duration = Duration::from_secs(2);
 /// The parent's row is read but not written, so forks of one parent do not conflict with each
 /// other, and each conflicts with a rise of its horizon.
 pub fn add_fork(transaction: &Transaction, point: &Point) -> Timeline {
-    let parent = &point.timeline;
-    let child = Timeline::new(parent.tenant.clone(), Some(parent.id), point.position);
+    let child = point.timeline.child(point.position);
     transaction.put(&child);
     transaction.put(&point.pin(child.id.0));
     child

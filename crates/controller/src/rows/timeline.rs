@@ -3,6 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use silt_api::Timestamp;
 use silt_base::{Lsn, Member, Membership, NodeName, TenantId, TimelineId, TimelineSpec};
 
 use super::{Key, Row, TenantFacts};
@@ -27,6 +28,8 @@ pub struct Timeline {
     pub id: TimelineId,
     /// It holds a [`Pin`] on this parent at `start`. With none, it forks from the tenant's image.
     pub parent: Option<TimelineId>,
+    /// How many ancestors it has.
+    pub depth: u32,
     pub start: Lsn,
     /// Set before its first writer starts, and never unset.
     pub membership: Option<Membership>,
@@ -37,9 +40,26 @@ pub struct Timeline {
 }
 
 impl Timeline {
-    pub fn new(tenant: TenantFacts, parent: Option<TimelineId>, start: Lsn) -> Self {
-        let id = TimelineId::generate();
-        Self { tenant, id, parent, start, membership: None, horizon: start, is_ended: false }
+    /// A fork of the tenant's image, whose position is `start`.
+    pub fn first(tenant: TenantFacts, start: Lsn) -> Self {
+        Self {
+            tenant,
+            id: TimelineId::generate(),
+            parent: None,
+            depth: 0,
+            start,
+            membership: None,
+            horizon: start,
+            is_ended: false,
+        }
+    }
+
+    pub fn child(&self, start: Lsn) -> Self {
+        Self {
+            parent: Some(self.id),
+            depth: self.depth + 1,
+            ..Self::first(self.tenant.clone(), start)
+        }
     }
 
     pub fn at(timeline: TimelineRef) -> Key<Self> {
@@ -119,6 +139,8 @@ pub struct Uploads {
     pub timeline: TimelineId,
     /// For each shard, the furthest upload that was confirmed. Each only rises.
     pub shards: Vec<Lsn>,
+    /// When one of them last rose. All that is uploaded was saved before then.
+    pub advanced_at: Timestamp,
     /// The horizon and the number of points of the last retention that every shard applied. Points
     /// only ever go while the horizon stays, so these two tell whether the retention has changed.
     pub cleaned: Option<(Lsn, usize)>,
@@ -131,7 +153,7 @@ impl Uploads {
 
     pub fn none(timeline: &Timeline) -> Self {
         let shards = vec![timeline.start; timeline.tenant.shard_count.into()];
-        Self { timeline: timeline.id, shards, cleaned: None }
+        Self { timeline: timeline.id, shards, advanced_at: Timestamp::default(), cleaned: None }
     }
 
     /// The position before which no shard needs the log.

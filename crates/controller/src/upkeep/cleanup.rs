@@ -12,8 +12,9 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::future::try_join_all;
-use silt_api::{At, Timestamp};
+use silt_api::Timestamp;
 use silt_base::{ErrorKind, Lsn, Result, Retention, Shard, TenantId, TimelineId, planted};
+use silt_wire::protocol::pages::Moment;
 
 use super::LONG_CALL;
 use crate::cluster::Shards;
@@ -78,7 +79,7 @@ impl Cleaner {
     /// Unless `insists`, page servers are left alone if they have applied this retention before.
     pub async fn clean(&self, timeline: &Timeline, insists: bool) -> Result<Retention> {
         let uploads = self.history.uploads(timeline).await?;
-        let wanted = self.horizon_for(timeline, uploads.everywhere()).await?;
+        let wanted = self.horizon_for(timeline, &uploads).await?;
         let horizon = self.raise_horizon(timeline.reference(), wanted).await?;
         let retention =
             Retention { horizon, points: self.points_below(timeline.id, horizon).await? };
@@ -98,16 +99,25 @@ impl Cleaner {
         Ok(retention)
     }
 
-    async fn horizon_for(&self, timeline: &Timeline, uploaded: Lsn) -> Result<Lsn> {
-        if uploaded <= timeline.horizon {
+    /// Keeps every position that was the head within the window. Records between two commits have
+    /// no time of their own, so they stay until the later commit, or the last upload, is too old.
+    async fn horizon_for(&self, timeline: &Timeline, uploads: &Uploads) -> Result<Lsn> {
+        let mut wanted = uploads.everywhere();
+        if wanted <= timeline.horizon {
             return Ok(timeline.horizon);
         }
-        let edge = At::Time(Timestamp::now() - window(&self.rows, timeline).await?);
-        match self.history.ask_page_server(timeline, edge, uploaded).await {
-            Ok(position) => Ok(position.min(self.computes.lowest_floor(timeline.id).await?)),
-            Err(error) if error.kind() == ErrorKind::NotKept => Ok(timeline.horizon),
-            Err(error) => Err(error),
+        let edge = Timestamp::now() - window(&self.rows, timeline).await?;
+        if uploads.advanced_at > edge {
+            wanted = match self
+                .history
+                .locate(timeline, Moment::LastCommitBy(edge.into()), wanted)
+                .await
+            {
+                Err(error) if error.kind() == ErrorKind::NotKept => timeline.horizon,
+                found => found?,
+            };
         }
+        Ok(wanted.min(self.computes.lowest_floor(timeline.id).await?))
     }
 
     /// Returns the horizon as the catalog then has it.

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use silt_api::Timestamp;
 use silt_base::{Error, Generation, Lsn, Result, Shard};
 use silt_log_client::archive;
 use silt_objects::Objects;
@@ -103,6 +104,7 @@ impl Uploader {
             let furthest = &mut uploads.shards[usize::from(shard.number)];
             if uploaded > *furthest {
                 *furthest = uploaded;
+                uploads.advanced_at = Timestamp::now();
                 transaction.put(&uploads);
                 transaction.put(&self.pace.next_cleanup(&self.rows, &timeline).await?);
             }

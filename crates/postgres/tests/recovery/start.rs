@@ -72,7 +72,10 @@ fn a_time_finds_the_last_position_before_the_next_commit() {
     });
     let find = |time| block_on(history::position_at(&memory, time, memory.start..=memory.end()));
     for pair in commits.windows(2) {
-        let [(_, _, time), (next_begun, next_committed, _)] = *pair else { unreachable!() };
+        let [(begun, _, time), (next_begun, next_committed, _)] = *pair else { unreachable!() };
+        let commit = history::last_commit_by(&memory, time, memory.start..=memory.end());
+        let commit = block_on(commit).unwrap();
+        assert!(memory.positions.contains(&commit) && begun < commit && commit <= next_begun);
         let found = find(time).unwrap();
         assert!(memory.positions.contains(&found) && next_begun < found && found < next_committed);
     }

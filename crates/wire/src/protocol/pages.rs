@@ -47,7 +47,10 @@ pub struct Pages {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Moment {
     Position(Lsn),
+    /// As late as can be without a commit made after this time.
     Time(SystemTime),
+    /// As early as can be with every commit made by this time.
+    LastCommitBy(SystemTime),
 }
 
 impl Moment {
@@ -55,7 +58,7 @@ impl Moment {
     pub fn bound(self, head: Lsn) -> Lsn {
         match self {
             Self::Position(position) => position.min(head),
-            Self::Time(_) => head,
+            Self::Time(_) | Self::LastCommitBy(_) => head,
         }
     }
 }
