@@ -28,7 +28,11 @@ pub struct Embedded {
 
 impl Embedded {
     pub fn open(path: &Path) -> Result<Self> {
-        let database = Database::builder().set_cache_size(CACHE_BYTES).create(path);
+        // Walking the file at each start spares each commit the second flush of redb's quick
+        // repair, and turns damage into a clear error.
+        let mut builder = Database::builder();
+        let database =
+            builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(path);
         let database = database.map_err(failed).context(format_args!("open {}", path.display()))?;
         // Creates the tables, so that no read has to allow for their absence.
         write_group(&database, &[]).map_err(failed)?;
@@ -103,9 +107,7 @@ fn write_until_closed(database: &Database, mut receiver: mpsc::Receiver<Waiting>
 
 /// Applies each commit whose checks hold after those before it, and says which did.
 fn write_group(database: &Database, group: &[Waiting]) -> Result<Vec<bool>, redb::Error> {
-    let mut transaction = database.begin_write()?;
-    // Without this, opening after a crash walks the whole file.
-    transaction.set_quick_repair(true);
+    let transaction = database.begin_write()?;
     let mut entries = transaction.open_table(ENTRIES)?;
     let mut last_revision = transaction.open_table(LAST_REVISION)?;
     let mut revision = last_revision.get(())?.map_or(0, |stored| stored.value());
