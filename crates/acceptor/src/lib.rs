@@ -44,6 +44,7 @@ const GIVEN_UP_DIRECTORY: &str = "given-up";
 
 /// Runs until the node is asked to stop, or its disk fails.
 pub async fn run(node: Node, options: Options) -> Result<()> {
+    node.object_store()?;
     let server = Arc::new(Server::default());
     let lives = async {
         loop {
@@ -71,7 +72,7 @@ async fn live(node: &Node, options: &Options, server: &Server) -> Result<()> {
     let engine = engine.await?;
     // The threads must not outlive this future, even if it is dropped.
     let _halt = engine.halt_on_drop();
-    let duties = Duties::new(node, options, &engine)?;
+    let duties = Duties::new(node, options, &engine);
 
     server.testify_from(&engine);
     let serving = async {

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use silt_base::{Error, Result, planted};
+use silt_base::{Error, Result};
 use silt_wire::Role;
 use silt_wire::protocol::log;
 use tokio::time::sleep;
@@ -21,7 +21,7 @@ impl Duties {
     /// Waits until the catalog, or failing that a peer, has been asked whether it has seen this
     /// disk further on. Fails as `Damaged` if anyone has.
     pub async fn prove_disk_is_current(&self) -> Result<()> {
-        if self.engine.store.is_new() || planted::is_on("old-disk-votes") {
+        if self.engine.store.is_new() {
             return Ok(());
         }
         let began = Instant::now();

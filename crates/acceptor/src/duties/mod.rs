@@ -6,7 +6,7 @@ mod offload;
 mod repair;
 mod reports;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use silt_base::{Member, Membership, Result};
 use silt_objects::Objects;
@@ -19,13 +19,13 @@ pub struct Duties {
     node: Node,
     options: Options,
     engine: Arc<Engine>,
-    objects: Objects,
+    objects: OnceLock<Objects>,
 }
 
 impl Duties {
-    pub fn new(node: &Node, options: &Options, engine: &Arc<Engine>) -> Result<Self> {
-        let objects = silt_objects::open(node.object_store()?)?;
-        Ok(Self { node: node.clone(), options: options.clone(), engine: engine.clone(), objects })
+    pub fn new(node: &Node, options: &Options, engine: &Arc<Engine>) -> Self {
+        let objects = OnceLock::new();
+        Self { node: node.clone(), options: options.clone(), engine: engine.clone(), objects }
     }
 
     /// Returns only with a reason to give up the disk.
@@ -37,6 +37,15 @@ impl Duties {
             never = self.offload_when_cramped() => never,
             never = self.catch_up_laggards() => never,
         }
+    }
+
+    /// Opened on first use, because an acceptor must start and vote while object storage is down.
+    fn objects(&self) -> Result<&Objects> {
+        if let Some(objects) = self.objects.get() {
+            return Ok(objects);
+        }
+        let opened = silt_objects::open(self.node.object_store()?)?;
+        Ok(self.objects.get_or_init(|| opened))
     }
 
     fn me(&self) -> Member {

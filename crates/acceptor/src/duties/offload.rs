@@ -18,6 +18,9 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// a step later, and so mostly finds the work done.
 const START_PERCENT: u64 = 40;
 const STEP_PERCENT: u64 = 5;
+const STEPS_MAX: u64 = 2;
+/// From this share on, even small logs go, since they may be what pins the segments.
+const EVERYTHING_PERCENT: u64 = 80;
 const OBJECT_BYTES: usize = 8 << 20;
 const OBJECTS_AT_ONCE: usize = 4;
 const TIMELINES_AT_ONCE: usize = 2;
@@ -48,7 +51,7 @@ impl Duties {
         }
     }
 
-    /// The timelines with the most committed log, as many as bring the log held below the start.
+    /// The timelines with the most committed log, until what is left is half of where we start.
     fn choose_to_offload(&self) -> Vec<Holding> {
         let space = self.engine.store.space();
         if space.percent_used() < START_PERCENT {
@@ -57,17 +60,18 @@ impl Duties {
         let committed = |holding: &Holding| holding.status.commit.since(holding.status.trimmed);
         let mut holdings = self.engine.store.holdings(Instant::now());
         holdings.sort_unstable_by_key(|holding| Reverse(committed(holding)));
-        // Dead entries count as used too, but it is the reclaimer that removes those.
+
+        let may_stay = match space.percent_used() {
+            ..EVERYTHING_PERCENT => space.limit / 100 * START_PERCENT / 2,
+            _ => 0,
+        };
         let mut held: u64 = holdings.iter().map(Holding::bytes).sum();
-        let is_cramped = space.percent_used() >= 2 * START_PERCENT;
         holdings.retain(|holding| {
-            let rank = u64::from(self.rank(&holding.status.membership).min(2));
-            let start = START_PERCENT + rank * STEP_PERCENT;
-            let is_over = space.percent_used() >= start
-                && 200 * u128::from(held) > u128::from(start) * u128::from(space.limit);
-            let is_chosen = committed(holding) > 0 && (is_over || is_cramped);
-            held -= if is_chosen { committed(holding) } else { 0 };
-            is_chosen
+            let rank = u64::from(self.rank(&holding.status.membership)).min(STEPS_MAX);
+            let is_our_turn = space.percent_used() >= START_PERCENT + rank * STEP_PERCENT;
+            let is_needed = held > may_stay && committed(holding) > 0;
+            held -= committed(holding);
+            is_needed && is_our_turn
         });
         holdings
     }
@@ -76,7 +80,7 @@ impl Duties {
     async fn offload(&self, Holding { id, status, .. }: Holding) -> Result<()> {
         let mut archived = status.trimmed;
         while archived < status.commit {
-            archived = archive::reach(&self.objects, id.tenant, id.timeline, archived).await?;
+            archived = archive::reach(self.objects()?, id.tenant, id.timeline, archived).await?;
             let readings = self.next_objects(id, archived, status.commit)?;
             let end = readings.last().map(|last| last.range().end);
             futures::future::try_join_all(
@@ -114,7 +118,7 @@ impl Duties {
     async fn upload(&self, id: LogId, reading: Reading) -> Result<()> {
         let (start, bytes) = (reading.range().start, self.engine.read(reading).await?);
         let length = bytes.len() as u64;
-        archive::put(&self.objects, id.tenant, id.timeline, start, bytes).await?;
+        archive::put(self.objects()?, id.tenant, id.timeline, start, bytes).await?;
         METRICS.offloaded_bytes.inc_by(length);
         Ok(())
     }

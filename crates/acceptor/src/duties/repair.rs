@@ -56,8 +56,8 @@ impl Duties {
         loop {
             let rest =
                 |status: &silt_consensus::Status| from.max(status.trimmed)..holding.status.end;
-            let (status, reading) =
-                self.engine.store.locate(holding.id, BATCH_BYTES, Instant::now(), rest)?;
+            let located = self.engine.store.locate(holding.id, BATCH_BYTES, Instant::now(), rest);
+            let (status, reading) = self.engine.check(located)?;
             if reading.is_empty() {
                 return Ok(worst);
             }

@@ -119,9 +119,9 @@ impl Duties {
 
     /// The controller deletes archived log after each upload, but ours may have arrived later.
     fn drop_archive(&self, &Holding { id, offloaded, .. }: &Holding) -> Task {
-        let objects = self.objects.clone();
+        let objects = self.objects().cloned();
         tokio::spawn(async move {
-            archive::discard_before(&objects, id.tenant, id.timeline, offloaded).await
+            archive::discard_before(&objects?, id.tenant, id.timeline, offloaded).await
         });
         Task::ForgetOffloaded(offloaded)
     }

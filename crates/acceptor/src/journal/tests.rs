@@ -155,3 +155,12 @@ fn a_full_disk_refuses_a_batch_without_harm() {
 fn the_crashes_catch_a_journal_that_does_not_sync() {
     silt_base::planted::with("journal-skips-sync", || (0..100).for_each(crash_repeatedly));
 }
+
+#[test]
+#[should_panic(expected = "Damaged")]
+fn the_flipped_bits_catch_damage_that_passes_for_a_torn_tail() {
+    silt_base::planted::with(
+        "damage-passes-for-a-torn-tail",
+        any_flipped_bit_in_a_synced_batch_is_damage_and_never_a_torn_tail,
+    );
+}

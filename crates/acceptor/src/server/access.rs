@@ -9,6 +9,8 @@ use crate::store::LogId;
 
 /// Far more members than any membership has. What a request names is stored, so it needs a limit.
 const MEMBERS_MAX: usize = 32;
+/// Room for some ten thousand elections in a row with no commit between them.
+const HISTORY_BYTES_MAX: usize = 128 << 10;
 
 pub fn check_step(caller: &Principal, envelope: &Envelope) -> Result<()> {
     let Envelope { tenant, timeline, request } = envelope;
@@ -31,6 +33,11 @@ pub fn check_step(caller: &Principal, envelope: &Envelope) -> Result<()> {
     let successors = request.membership.successors.as_ref().map_or(0, Vec::len);
     if request.membership.members.len().max(successors).max(request.marks.len()) > MEMBERS_MAX {
         return Err(Error::invalid("the request names too many members"));
+    }
+    if let Action::Adopt { history, .. } = &request.action
+        && postcard::to_stdvec(history).is_ok_and(|bytes| bytes.len() > HISTORY_BYTES_MAX)
+    {
+        return Err(Error::invalid("the request's history is too long"));
     }
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use silt_base::Member;
+use silt_base::{Member, planted};
 use silt_consensus::{Boot, Mark};
 use siphasher::sip::SipHasher24;
 
@@ -52,6 +52,9 @@ impl Identity {
     }
 
     pub(super) fn has_lost(&self, sequence: u64) -> bool {
+        if planted::is_on("old-disk-votes") {
+            return false;
+        }
         let mark = Mark { member: self.member, sequence, proof: 0 };
         let boot = self.boots.iter().rfind(|&&(found, _)| found < sequence);
         boot.is_some_and(|&(found, first)| {

@@ -72,7 +72,8 @@ impl Index {
 
     /// Checks every page first: a flipped bit that hid a timeline would undo its votes.
     pub fn open(disk: Arc<dyn Disk>) -> Result<(Self, Summary)> {
-        let (file, ballast) = (disk.open(NAME)?, disk.create(BALLAST)?);
+        let file = disk.open(NAME)?;
+        let ballast = disk.open(BALLAST).or_else(|_| disk.create(BALLAST))?;
         let database = Some(open_database(file.clone())?).into();
         let index = Self { disk, file, ballast, database };
         index.restore_ballast()?;

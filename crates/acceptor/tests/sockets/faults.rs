@@ -64,7 +64,8 @@ async fn an_empty_disk_answers_for_no_old_member() {
     group.stop_node(0).await;
     group.stop_node(1).await;
     fs::remove_dir_all(group.journal_of(0)).unwrap();
-    [0, 2].map(|index| group.start_node(index));
+    group.start_node(0);
+    group.start_node(2);
     assert_ne!(group.member(0).await, group.members[0]);
     group.member(2).await;
 

@@ -67,6 +67,7 @@ impl Group {
             running: Default::default(),
             members: Vec::new(),
         };
+        std::fs::create_dir(group.objects_dir()).unwrap();
         (0..3).for_each(|index| group.start_node(index));
         for index in 0..3 {
             let member = group.member(index).await;
