@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
@@ -288,4 +289,33 @@ async fn an_interrupted_import_leaves_nothing() {
     cluster.silt(&line).await;
     cluster.silt("tenant delete shop").await;
     until("the image goes with its tenant", async || images(&cluster) == images_before).await;
+}
+
+#[tokio::test]
+async fn an_export_keeps_its_position_from_cleanup_until_it_ends() {
+    let cluster = Cluster::start().await;
+    cluster.silt("tenant create shop --history 1s").await;
+    let (api, app) = (cluster.api().await, cluster.connect("shop/main").await);
+    // Far more than the sockets between here and the controller hold.
+    app.execute("CREATE TABLE t AS SELECT n, repeat('x', 1000) FROM generate_series(1, 60000) n")
+        .await;
+    let (position, mut download) = api.export("shop", "main", None).await.unwrap();
+    app.execute("DROP TABLE t").await;
+    cluster.silt("compute stop shop/main").await;
+    let clean = async || api.cleanup("shop", "main").await.unwrap();
+    until("cleanup has passed the export", async || clean().await.horizon > position).await;
+    assert_eq!(clean().await.points, 1);
+
+    let mut archive = Vec::new();
+    while let Some(chunk) = download.next().await.unwrap() {
+        archive.extend_from_slice(&chunk);
+    }
+    let plain = Plain::empty();
+    tar::Archive::new(&archive[..]).unpack(plain.data()).unwrap();
+    fs::set_permissions(plain.data(), fs::Permissions::from_mode(0o700)).unwrap();
+    Binaries::find().unwrap().account().take(&plain.data()).unwrap();
+    plain.start().await;
+    let exported = Session::connect(&plain.url("admin", "app")).await;
+    assert_eq!(exported.number("SELECT count(*) FROM t").await, 60_000);
+    until("the position is released", async || clean().await.points == 0).await;
 }

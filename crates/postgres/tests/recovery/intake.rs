@@ -21,8 +21,8 @@ const MIXED: &str = "CREATE TABLE t (id serial PRIMARY KEY, body text);
     CREATE TABLESPACE s LOCATION ''; DROP TABLESPACE s; DROP TABLE t;
     SELECT pg_logical_emit_message(false, '', repeat('x', 50000));";
 
-/// Each record's boundary and bytes, for the records that lie on one page.
-fn short_records(memory: &Memory, log: &[u8]) -> Vec<(Boundary, Boundary, Vec<u8>)> {
+/// The records that lie on one page, each with the boundary before it.
+fn short_records(memory: &Memory, log: &[u8]) -> Vec<(Boundary, Vec<u8>)> {
     let boundary = |at| block_on(history::last_record(memory, at)).unwrap();
     let pairs = memory.positions.windows(2).map(|pair| (boundary(pair[0]), boundary(pair[1])));
     pairs
@@ -30,7 +30,7 @@ fn short_records(memory: &Memory, log: &[u8]) -> Vec<(Boundary, Boundary, Vec<u8
         .filter(|(_, this)| this.last_start.0 / PAGE as u64 == this.end.0 / PAGE as u64)
         .map(|(before, this)| {
             let bytes = &log[this.last_start.since(memory.start) as usize..];
-            (before, this, bytes[..Header::decode(bytes).unwrap().length as usize].to_vec())
+            (before, bytes[..Header::decode(bytes).unwrap().length as usize].to_vec())
         })
         .collect()
 }
@@ -90,9 +90,15 @@ fn only_changes_to_pages_skip_the_wait() {
     let (mut memory, log) = record(|stock| drop(stock.sql(MIXED)));
     memory.ingest(&log);
     let mut waits = std::collections::BTreeMap::<_, Vec<_>>::new();
-    for (before, _, bytes) in short_records(&memory, &log) {
-        let manager = Manager::from_id(Header::decode(&bytes).unwrap().manager).unwrap();
-        waits.entry(manager).or_default().push(offer(before, &bytes).unwrap().unwrap().must_wait);
+    let boundary = |at| block_on(history::last_record(&memory, at)).unwrap();
+    let offset = |position: Lsn| position.since(memory.start) as usize;
+    for pair in memory.positions.windows(2) {
+        let outside_page_headers =
+            (offset(boundary(pair[1]).last_start)..).filter(|at| at % PAGE >= 24);
+        let header: Vec<_> = outside_page_headers.take(HEADER_BYTES).map(|at| log[at]).collect();
+        let manager = Manager::from_id(Header::decode(&header).unwrap().manager).unwrap();
+        let run = offer(boundary(pair[0]), &log[offset(pair[0])..offset(pair[1])]);
+        waits.entry(manager).or_default().push(run.unwrap().unwrap().must_wait);
     }
     for manager in
         [Manager::Transaction, Manager::Sequence, Manager::RelationMap, Manager::Tablespace]
@@ -148,7 +154,7 @@ fn any_record_that_is_accepted_can_be_ingested() {
     let (mut memory, log) = record(|stock| drop(stock.sql(MIXED)));
     memory.ingest(&log);
     // One of each kind, so that the rare ones get their share.
-    let kinds = short_records(&memory, &log).into_iter().map(|(before, _, bytes)| {
+    let kinds = short_records(&memory, &log).into_iter().map(|(before, bytes)| {
         let header = Header::decode(&bytes).unwrap();
         ((header.manager, header.info), (before, bytes))
     });

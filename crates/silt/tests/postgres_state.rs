@@ -1,0 +1,86 @@
+//! What Postgres keeps outside its tables survives a killed compute, and follows a fork.
+
+use silt_testkit::{Cluster, Session};
+
+async fn restarted(cluster: &Cluster, branch: &str) -> Session {
+    cluster.silt(&format!("compute stop {branch} --kill")).await;
+    cluster.connect(branch).await
+}
+
+#[tokio::test]
+async fn a_prepared_transaction_is_decided_apart_on_each_branch() {
+    let cluster = Cluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    main.execute("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)").await;
+    // The two locks on one row make a multixact.
+    main.execute("BEGIN; SELECT FROM t FOR KEY SHARE; PREPARE TRANSACTION 'locker'").await;
+    main.execute("BEGIN; SAVEPOINT s; UPDATE t SET n = 1; PREPARE TRANSACTION 'writer'").await;
+    let in_doubt = cluster.lsn("shop/main").await;
+    cluster.silt("branch create shop/fork --from main").await;
+
+    let (main, fork) = (restarted(&cluster, "shop/main").await, cluster.connect("shop/fork").await);
+    for session in [&main, &fork] {
+        assert_eq!(session.number("SELECT count(*) FROM pg_prepared_xacts").await, 2);
+        let refusal = session.try_rows("SELECT FROM t FOR UPDATE NOWAIT").await.unwrap_err();
+        assert!(refusal.contains("could not obtain lock"), "{refusal}");
+    }
+    main.execute("COMMIT PREPARED 'writer'").await;
+    fork.execute("ROLLBACK PREPARED 'writer'").await;
+
+    for (branch, value) in [("shop/main", 1), ("shop/fork", 0)] {
+        let session = restarted(&cluster, branch).await;
+        assert_eq!(session.rows("SELECT gid FROM pg_prepared_xacts").await, ["locker"]);
+        assert_eq!(session.number("SELECT n FROM t").await, value);
+    }
+    let past = cluster.connect(&format!("shop/main --at {in_doubt}")).await;
+    assert_eq!(past.number("SELECT n FROM t").await, 0);
+}
+
+#[tokio::test]
+async fn databases_tablespaces_and_unlogged_tables_come_back_from_all_shards() {
+    let cluster = Cluster::start().await;
+    cluster.silt("tenant create shop --shards 3").await;
+    let admin = cluster.connect("shop/main --admin").await;
+    admin.execute("SET allow_in_place_tablespaces = on").await;
+    admin.execute("CREATE TABLESPACE inside LOCATION ''").await;
+    admin
+        .execute(
+            "CREATE TABLE kept TABLESPACE inside AS SELECT generate_series(1, 100000) n;
+             CREATE UNLOGGED TABLE lost (id serial PRIMARY KEY); INSERT INTO lost DEFAULT VALUES",
+        )
+        .await;
+    for strategy in ["file_copy", "wal_log"] {
+        admin
+            .execute(&format!("CREATE DATABASE {strategy} TEMPLATE app STRATEGY {strategy}"))
+            .await;
+    }
+    admin.execute("DROP TABLE kept").await;
+    let written = cluster.lsn("shop/main").await;
+
+    cluster.silt("compute stop shop/main --kill").await;
+    for database in ["file_copy", "wal_log"] {
+        let connect = async |branch: &str| {
+            let url = cluster.url(&format!("{branch} --admin")).await;
+            Session::connect(&url.replace("/app", &format!("/{database}"))).await
+        };
+        let (writer, reader) =
+            (connect("shop/main").await, connect(&format!("shop/main --at {written}")).await);
+        for session in [&writer, &reader] {
+            assert_eq!(session.number("SELECT sum(n) FROM kept").await, 5_000_050_000);
+        }
+        assert_eq!(writer.number("SELECT count(*) FROM lost").await, 0);
+        assert_eq!(writer.number("INSERT INTO lost DEFAULT VALUES RETURNING id").await, 1);
+    }
+}
+
+#[tokio::test]
+async fn commit_times_survive_a_restart() {
+    let setting = "track_commit_timestamp=on";
+    let cluster = Cluster::builder().setting("SILT_POSTGRES_SETTINGS", setting).start().await;
+    let session = cluster.create_tenant("shop").await;
+    session.execute("CREATE TABLE t AS SELECT 1").await;
+    let query = "SELECT pg_xact_commit_timestamp(xmin) FROM t";
+    let time = session.value(query).await;
+    assert!(!time.is_empty());
+    assert_eq!(restarted(&cluster, "shop/main").await.value(query).await, time);
+}
