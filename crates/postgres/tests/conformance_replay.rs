@@ -40,6 +40,7 @@ fn run_everything(server: &Server) {
     run_suite(server, REGRESSION);
     run_suite(server, ISOLATION);
     run_workloads(server);
+    server.psql(include_str!("oracle/workloads/long_table.sql"));
 }
 
 #[test]

@@ -86,10 +86,7 @@ impl Delta {
 
     pub fn push<'a>(&mut self, edit: impl Into<Edit<'a>>) -> Result<()> {
         let edit = edit.into();
-        if edit.replaces_page() {
-            self.clear();
-            self.is_seed = true;
-        }
+        self.is_seed |= edit.replaces_page();
         postcard::serialize_with_flavor(&edit, Bounded(&mut self.bytes))
             .map_err(|_| Error::damaged("it holds more than could fit on a page"))
     }

@@ -20,22 +20,20 @@ pub use self::model::Model;
 pub use self::server::Server;
 
 /// Between them, these write every type of record that changes a page.
-pub const WORKLOADS: [(&str, &str); 8] = [
-    ("heap", include_str!("workloads/heap.sql")),
-    ("btree", include_str!("workloads/btree.sql")),
-    ("hash", include_str!("workloads/hash.sql")),
-    ("gin", include_str!("workloads/gin.sql")),
-    ("gist", include_str!("workloads/gist.sql")),
-    ("spgist", include_str!("workloads/spgist.sql")),
-    ("brin", include_str!("workloads/brin.sql")),
-    ("bloom", include_str!("workloads/bloom.sql")),
+const WORKLOADS: [&str; 9] = [
+    include_str!("workloads/prelude.sql"),
+    include_str!("workloads/heap.sql"),
+    include_str!("workloads/btree.sql"),
+    include_str!("workloads/hash.sql"),
+    include_str!("workloads/gin.sql"),
+    include_str!("workloads/gist.sql"),
+    include_str!("workloads/spgist.sql"),
+    include_str!("workloads/brin.sql"),
+    include_str!("workloads/bloom.sql"),
 ];
 
 pub fn run_workloads(server: &Server) {
-    server.psql(include_str!("workloads/prelude.sql"));
-    for (_, sql) in WORKLOADS {
-        server.psql(sql);
-    }
+    WORKLOADS.into_iter().for_each(|sql| server.psql(sql));
 }
 
 /// Where two pages differ, if they do.

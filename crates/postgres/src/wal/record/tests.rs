@@ -1,7 +1,8 @@
-use silt_base::ErrorKind;
+use silt_base::{ErrorKind, Value};
 
 use super::*;
-use crate::redo::Translator;
+use crate::page::Page;
+use crate::redo::{self, Translator};
 use crate::{Fork, RelationFile};
 
 const HEAP: u8 = Manager::Heap as u8;
@@ -78,4 +79,26 @@ fn the_record_of_an_extension_is_refused_as_such() {
         error.kind() == ErrorKind::Invalid && error.to_string().contains("extension"),
         "{error}"
     );
+}
+
+/// It takes a checkpoint between the split of a GiST page and the update of its parent.
+#[test]
+fn a_gist_child_gets_the_position_of_its_split_even_from_an_image() {
+    const FLAGS_AT: usize = 8188;
+    const LEAF: u8 = 0x01;
+    const FOLLOW_RIGHT: u8 = 0x08;
+
+    let mut child = *Page::empty(16).bytes();
+    child[FLAGS_AT] = LEAF | FOLLOW_RIGHT;
+    let child_entry = [1, 0x90, 0, 0, 0x00, 0x20, 0, 0, 0x02, 9, 0, 0, 0];
+    let (remove_one, slot) = ([1, 0, 0, 0], [1, 0]);
+    let parts = [&BLOCK[..], &child_entry, &[255, 4], &slot, &child, &remove_one];
+    let bytes = record(Manager::Gist as u8, 0, &parts);
+
+    let values: Vec<_> =
+        Translator::default().translate(&Record::decode(&bytes).unwrap()).unwrap().collect();
+    let (_, Value::Seed(seed)) = &values[1] else { panic!("{values:?}") };
+    let page = redo::replay(None, &[(Lsn(0x77), seed.clone())]).unwrap();
+    assert_eq!(page[FLAGS_AT - 12..FLAGS_AT - 4], [0, 0, 0, 0, 0x77, 0, 0, 0]);
+    assert_eq!(page[FLAGS_AT], LEAF);
 }

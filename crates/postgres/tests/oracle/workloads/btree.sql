@@ -28,3 +28,9 @@ INSERT INTO duplicates SELECT i, scatter(i, 40) FROM generate_series(16001, 2000
 CREATE INDEX ON duplicates (other);
 UPDATE duplicates SET other = 1 WHERE key < 3;
 UPDATE duplicates SET other = 2 WHERE key < 3;
+
+-- Posting lists shrink to a single row.
+CREATE TABLE twins AS SELECT i AS id, i / 2 AS key FROM generate_series(1, 500) i;
+CREATE INDEX ON twins (key);
+DELETE FROM twins WHERE id % 2 = 0;
+VACUUM twins;

@@ -18,3 +18,11 @@ INSERT INTO tagged SELECT i, '{1}' FROM generate_series(1, 1500) i;
 -- One row can fill several pages of the pending list.
 ALTER INDEX tagged_tags_idx SET (fastupdate = on);
 INSERT INTO tagged SELECT i, ARRAY(SELECT generate_series(i, 1000)) FROM generate_series(1, 3) i;
+
+-- Segments in the middle of a leaf are emptied, refilled and split, with others after them.
+CREATE TABLE labelled WITH (autovacuum_enabled = off) AS
+  SELECT i AS id, ARRAY[1] AS labels FROM generate_series(1, 5000) i;
+CREATE INDEX ON labelled USING gin (labels) WITH (fastupdate = off);
+DELETE FROM labelled WHERE id BETWEEN 1000 AND 2500;
+VACUUM labelled;
+INSERT INTO labelled SELECT i, '{1}' FROM generate_series(1, 1000) i;

@@ -22,3 +22,21 @@ INSERT INTO overrated VALUES (1);
 SELECT format('UPDATE pg_class SET relpages = 10, reltuples = %s WHERE relname = ''overrated''', rows),
        'CREATE INDEX ON overrated USING hash (id) WITH (fillfactor = 10)'
   FROM unnest(ARRAY[1000, 204800, 205200, 260000, 410000]) rows \gexec
+
+-- A second bitmap page would take 13 million rows. So shrink the bitmaps to 32 bits in the
+-- metapage's file, and have the move to another tablespace read that file and log it.
+CREATE TABLE crowded (key int) WITH (autovacuum_enabled = off);
+CREATE INDEX crowded_index ON crowded USING hash (key);
+CHECKPOINT;
+SELECT format('COPY (SELECT WHERE false) TO PROGRAM %L',
+  'printf "\004\000\005\000" | dd conv=notrunc bs=1 seek=44 of=' || pg_relation_filepath('crowded_index')) \gexec
+SET allow_in_place_tablespaces = on;
+CREATE TABLESPACE elsewhere LOCATION '';
+ALTER INDEX crowded_index SET TABLESPACE elsewhere;
+INSERT INTO crowded SELECT i % 3 FROM generate_series(1, 15000) i;
+
+-- Another move logs the marks of dead rows, so that vacuum has them to clear in replay too.
+DELETE FROM crowded WHERE key = 1 OR (key = 2 AND (ctid::text::point)[1] > 100);
+SELECT count(*) FROM crowded WHERE key = 2;
+ALTER INDEX crowded_index SET TABLESPACE pg_default;
+VACUUM crowded;

@@ -76,3 +76,10 @@ CREATE INDEX ON fleeting USING hash (id);
 INSERT INTO fleeting SELECT generate_series(1, 100);
 SELECT setval('accounts_id_seq', 10000), nextval('accounts_id_seq');
 VACUUM FULL parted;
+
+-- Nothing follows these, so that their traces last: a lock is frozen away, and a row leaves a page
+-- that was all visible.
+CREATE TABLE settled WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 1000) AS id;
+SELECT FROM settled WHERE id = 500 FOR UPDATE;
+VACUUM (FREEZE) settled;
+UPDATE settled SET id = 0 WHERE id = 1;
