@@ -10,7 +10,7 @@ use silt_postgres::wal::record::{Compression, Manager, Record};
 
 #[test]
 fn every_block_equals_its_after_image() {
-    after_images::check(&["autovacuum=off"], run_workloads).assert_complete();
+    after_images::check(&[], run_workloads).assert_complete();
 }
 
 #[test]

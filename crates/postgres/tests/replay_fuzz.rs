@@ -29,7 +29,7 @@ struct Sample {
 }
 
 fn collect_samples(random: &mut impl Rng) -> Vec<Sample> {
-    let mut server = Server::start(&["autovacuum=off"]);
+    let mut server = Server::start(&[]);
     run_workloads(&server);
     for method in ["pglz", "lz4", "zstd"] {
         server.psql(&format!("SET wal_compression = {method}; REINDEX TABLE duplicates"));

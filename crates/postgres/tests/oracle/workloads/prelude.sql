@@ -12,3 +12,8 @@ $$;
 -- A plain index scan marks the entries of dead rows, which later inserts then remove.
 ALTER DATABASE postgres SET enable_seqscan = off;
 ALTER DATABASE postgres SET enable_bitmapscan = off;
+
+-- Another session's snapshot would keep the dead rows that the workloads count on losing.
+ALTER SYSTEM SET autovacuum = off;
+SELECT pg_reload_conf();
+SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE backend_type = 'autovacuum worker';
