@@ -22,6 +22,8 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// A server stops reading a connection that has this many calls running, or this much unsent.
 const RUNNING_CALLS_MAX: usize = 1024;
 const UNSENT_BYTES_MAX: usize = 8 << 20;
+/// Calls that were running by then still end. Past this much unsent, their answers are dropped.
+const HOARDED_BYTES_MAX: usize = 64 << 20;
 
 /// Declares a protocol's calls: a `Client` that makes them, a `Service` trait that answers them,
 /// and `serve`, which connects that trait to an [`Incoming`](crate::Incoming).
@@ -93,7 +95,11 @@ impl Reply {
     pub fn with<T: Serialize>(self, answer: impl Future<Output = Result<T>> + Send + 'static) {
         tokio::spawn(async move {
             let reply = self;
-            if let Err(error) = reply.sender.send_any(&(reply.id, answer.await)) {
+            let mut answer = answer.await;
+            if reply.sender.queued_bytes() > HOARDED_BYTES_MAX {
+                answer = Err(Error::unavailable("earlier answers have not been read yet"));
+            }
+            if let Err(error) = reply.sender.send_any(&(reply.id, answer)) {
                 // An oversized answer becomes an error. On a closed connection this fails too.
                 let _ = reply.sender.send_any(&(reply.id, Err::<(), _>(error)));
             }
@@ -246,4 +252,38 @@ async fn deliver_replies(mut receiver: Receiver<()>, waiting: Arc<Mutex<Waiting>
     }
     // The channel is closed by now, so a call that registers later fails when it sends.
     waiting.lock().replies.clear();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_caller_that_does_not_read_pins_only_so_much_memory() {
+        const ANSWER_BYTES: usize = 1 << 20;
+        const CALLS: usize = 4 * HOARDED_BYTES_MAX / ANSWER_BYTES;
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let caller = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (mut caller, server) = (Stream::Left(caller), listener.accept().await.unwrap().0);
+        let all_running = Arc::new(tokio::sync::Barrier::new(CALLS + 1));
+        let barrier = all_running.clone();
+        tokio::spawn(serve(Stream::Left(server), move |(), reply| {
+            let barrier = barrier.clone();
+            reply.with(async move {
+                barrier.wait().await;
+                Ok(Bytes::from(vec![0; ANSWER_BYTES]))
+            });
+        }));
+        for id in 0..CALLS as u64 {
+            frame::write_message(&mut caller, &(id, ())).await.unwrap();
+        }
+        all_running.wait().await;
+
+        let (_sender, mut replies) = channel::<(), (u64, Result<Bytes>)>(caller);
+        let mut answered = 0;
+        for _ in 0..CALLS {
+            answered += usize::from(replies.receive().await.unwrap().1.is_ok());
+        }
+        assert!((1..CALLS / 2).contains(&answered), "{answered} of {CALLS}");
+    }
 }
