@@ -83,18 +83,18 @@ pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
     main.upload().await?;
     report.figure("stored_bytes_before", stored().await?);
 
-    primary.measure().await?;
+    primary.measure().await;
     tokio::time::sleep(QUIET).await;
-    let quiet = Samples::of_durations(primary.measure().await?.commits);
+    let quiet = Samples::of_durations(primary.measure().await.commits);
 
     progress("deleting nine in ten, and cleaning up");
     let (survivors, doomed): (Vec<_>, Vec<_>) =
         forks.into_iter().partition(|_| random.random_bool(SURVIVING_SHARE));
     let deletions = stream::iter(&doomed).map(|fork| fork.branch.delete());
     deletions.buffer_unordered(CALLS_AT_ONCE).try_collect::<()>().await?;
-    primary.measure().await?;
+    primary.measure().await;
     let (_, window) = Window::around(clean()).await?;
-    let busy = Samples::of_durations(primary.measure().await?.commits);
+    let busy = Samples::of_durations(primary.measure().await.commits);
     report.figure("cleanup_seconds", (window.closed - window.opened).as_secs_f64());
     report.goal(
         "commit_p99_during_cleanup_over_without",

@@ -83,15 +83,17 @@ impl Primary {
         Ok(Self { shared, monitor, measured_since, tasks })
     }
 
-    /// The traffic since the last call, or since the start.
-    pub async fn measure(&mut self) -> Result<Traffic> {
-        let now = (Instant::now(), self.monitor.number(COUNT_RECORDS).await?);
+    /// The traffic since the last call, or since the start. A primary that has died counts no more
+    /// records, and [`Self::stop`] says why.
+    pub async fn measure(&mut self) -> Traffic {
+        let counted = self.monitor.number(COUNT_RECORDS).await.unwrap_or(self.measured_since.1);
+        let now = (Instant::now(), counted);
         let before = std::mem::replace(&mut self.measured_since, now);
         let records = now.1.saturating_sub(before.1);
-        Ok(Traffic {
+        Traffic {
             records_per_second: records as f64 / (now.0 - before.0).as_secs_f64(),
             commits: std::mem::take(&mut self.shared.commits.lock()),
-        })
+        }
     }
 
     /// Lets open transactions finish. Fails if any transaction has.

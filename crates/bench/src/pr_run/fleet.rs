@@ -160,20 +160,20 @@ impl Fleet {
     }
 
     /// Runs `work`, and says what went on meanwhile.
-    pub async fn measure<T>(&mut self, work: impl Future<Output = T>) -> Result<(Phase, T)> {
+    pub async fn measure<T>(&mut self, work: impl Future<Output = T>) -> (Phase, T) {
         let busiest = &mut self.primaries[0];
-        busiest.measure().await?;
+        busiest.measure().await;
         let (started, used_before) = (Instant::now(), self.cluster.processor_time());
         let outcome = work.await;
         let (duration, used_after) = (started.elapsed(), self.cluster.processor_time());
-        let traffic = busiest.measure().await?;
+        let traffic = busiest.measure().await;
         let phase = Phase {
             duration,
             records: traffic.records_per_second * duration.as_secs_f64(),
             commits: traffic.commits,
             processor_time: used_after.zip(used_before).map(|(a, b)| a.saturating_sub(b)),
         };
-        Ok((phase, outcome))
+        (phase, outcome)
     }
 
     pub async fn stop_primaries(&mut self) -> Result<()> {

@@ -77,24 +77,27 @@ pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
     tokio::time::sleep(WARM_UP).await;
 
     progress("measuring the primaries alone");
-    let (before, ()) = fleet.measure(tokio::time::sleep(options.quiet)).await?;
+    let (before, ()) = fleet.measure(tokio::time::sleep(options.quiet)).await;
     progress(format_args!("{} runs at {} an hour", options.runs, options.runs_per_hour()));
-    let (during, finished) = fleet.measure(launch(&runs)).await?;
+    let (during, finished) = fleet.measure(launch(&runs)).await;
     progress("measuring the primaries alone again");
-    let (after, ()) = fleet.measure(tokio::time::sleep(options.quiet)).await?;
+    let (after, ()) = fleet.measure(tokio::time::sleep(options.quiet)).await;
 
     let mut report = Report::new("pr-run");
     report.figure("seed", seed as f64);
     if let Err(error) = fleet.stop_primaries().await {
         report.problem(error.context("a primary failed"));
     }
-    let stored_per_live_byte = fleet.stored_bytes_per_live_byte().await?;
+    let stored_per_live_byte = fleet.stored_bytes_per_live_byte().await;
 
     progress("checking the answers, and timing the same SQL on stock Postgres");
     let stock_times = baseline::time(&options.stock, &plan, &runs).await?;
     summary::of_runs(&mut report, &options, &runs, finished, &stock_times);
     summary::of_fleet(&mut report, &options, &Phase::join(before, after), &during);
-    report.figure("stored_bytes_per_live_byte", stored_per_live_byte);
+    match stored_per_live_byte {
+        Ok(ratio) => report.figure("stored_bytes_per_live_byte", ratio),
+        Err(error) => report.problem(error.context("measure the stored bytes")),
+    }
     Ok(report)
 }
 

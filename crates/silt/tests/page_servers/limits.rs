@@ -85,8 +85,10 @@ async fn timelines_leave_memory_when_idle_or_crowded_and_come_back_whole() {
     }
     cluster.silt("compute stop shop/main").await;
     for server in SERVERS {
-        until("nothing is in memory", async || figure(&cluster, server, "timelines").await == 0)
-            .await;
+        until("nothing is in memory", async || {
+            figure(&cluster, server, "timelines").await == Some(0)
+        })
+        .await;
     }
     assert_eq!(stored_version(&cluster, "shop/3").await, 3);
     cluster.silt("scrub").await;

@@ -47,10 +47,10 @@ fn text(version: &str) -> String {
 }
 
 /// One figure of a node's last heartbeat.
-pub async fn figure(cluster: &Cluster, server: &str, name: &str) -> u64 {
+pub async fn figure(cluster: &Cluster, server: &str, name: &str) -> Option<u64> {
     let nodes = cluster.api().await.nodes().await.unwrap();
     let node = nodes.into_iter().find(|node| node.name.as_str() == server).unwrap();
-    node.load.get(name).copied().unwrap_or(0)
+    node.load.get(name).copied()
 }
 
 /// The page server that owns a cluster's only shard, and the other one.
@@ -68,8 +68,10 @@ pub async fn until_the_log_is_trimmed(cluster: &Cluster) {
     // Figures travel in heartbeats, so one that is zero now may be from before the writes.
     tokio::time::sleep(Duration::from_secs(2)).await;
     for acceptor in ["acceptor-1", "acceptor-2", "acceptor-3"] {
-        until("the log is trimmed", async || figure(cluster, acceptor, "log_bytes").await == 0)
-            .await;
+        until("the log is trimmed", async || {
+            figure(cluster, acceptor, "upload_lag_bytes").await == Some(0)
+        })
+        .await;
     }
 }
 
