@@ -8,6 +8,7 @@
 //!
 //! `host` answers the controller and owns the computes, and `compute` joins the parts of one.
 
+mod allocator;
 mod compute;
 mod fate;
 mod files;
@@ -21,6 +22,7 @@ mod sandbox;
 mod session;
 mod storage;
 
+pub use allocator::LazyBuffers;
 pub use host::run;
 pub use options::Options;
 pub use sandbox::run_launcher_if_asked;

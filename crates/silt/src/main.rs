@@ -11,14 +11,16 @@ mod serve;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
+use mimalloc::MiMalloc;
 use silt_base::Result;
+use silt_compute::LazyBuffers;
 
 use commands::Command;
 use context::Context;
 use output::Output;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: LazyBuffers<MiMalloc> = LazyBuffers(MiMalloc);
 
 const EXAMPLES: &str = "\
 Examples:

@@ -43,6 +43,8 @@ struct Calls(Arc<Host>);
 /// Runs a compute host until `node` stops, and then stops its computes in good order.
 pub async fn run(node: Node, options: Options) -> Result<()> {
     options.check()?;
+    // A huge page for each small thread and each launcher would outweigh the computes themselves.
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
     let options = Arc::new(options);
     let spares = Spares::new(Yard::open(node.dir().join(COMPUTES_DIRECTORY), options.clone())?);
     let dialer = node.dialer().clone();
