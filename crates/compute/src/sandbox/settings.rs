@@ -35,6 +35,9 @@ const DEFAULTS: &[(&str, &str)] = &[
     ("checkpoint_timeout", "10min"),
     ("max_wal_size", "16GB"),
     ("log_checkpoints", "off"),
+    // A backend that finds the log's buffers full writes them out a page at a time, each a request
+    // to the host. An eager log writer gets there first, with long writes.
+    ("wal_writer_delay", "5ms"),
     // Each prefetch becomes a read that runs beside the others.
     ("effective_io_concurrency", "32"),
     ("maintenance_io_concurrency", "32"),
