@@ -1,6 +1,6 @@
 //! Tenants larger than a page server, and timelines that should cost it nothing.
 
-use silt_testkit::{Cluster, until};
+use silt_testkit::{Cluster, Session, until};
 
 use crate::support::*;
 
@@ -41,6 +41,26 @@ async fn a_sharded_tenant_far_larger_than_the_caches_reads_right() {
     cluster.kill_node(SERVERS[0]).await;
     cluster.amcheck("shop/main").await;
     cluster.silt("scrub").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_record_may_copy_a_database_larger_than_memory() {
+    let cluster = Cluster::builder().setting("SILT_UNFLUSHED_MEMORY", 4 * MIB).start().await;
+    cluster.silt("tenant create shop --shards 2").await;
+    let connect = async |database: &str| {
+        let url = cluster.url("shop/main").await;
+        let separator = if url.contains('?') { '&' } else { '?' };
+        Session::connect(&format!("{url}{separator}dbname={database}")).await
+    };
+    let session = cluster.connect("shop/main").await;
+    session.execute("create database original").await;
+    create_table(&connect("original").await, 80_000).await;
+    session.execute("create database copy template original strategy file_copy").await;
+    set_version(&connect("original").await, 1).await;
+    cluster.silt("compute stop shop/main --kill").await;
+
+    assert_eq!(try_version(&connect("copy").await).await, Ok(0));
+    assert_eq!(try_version(&connect("original").await).await, Ok(1));
 }
 
 #[tokio::test(flavor = "multi_thread")]
