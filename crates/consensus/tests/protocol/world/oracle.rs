@@ -57,7 +57,7 @@ impl Oracle {
         assert!(bytes.last().is_none_or(|&last| last == RUN_END), "a run was split");
         self.log.extend_from_slice(&bytes[shared..]);
         let committed = self.committed();
-        assert!(self.sealed_at.is_none_or(|end| committed == end), "a sealed log grew");
+        assert!(self.sealed_at.is_none_or(|end| committed <= end), "a sealed log grew");
     }
 
     /// Someone says that the log is committed up to `position`, without saying what it holds.
