@@ -14,7 +14,7 @@ die at particular moments and a fourth to overwrite the log, which uniform fault
 | Candidates lose two acceptors, one after the other | 427 |
 
 A first seed is one sample, so only the order of magnitude means anything. As the simulation now
-stands the four bugs fall to seeds 0 (flush), 212 (donor), 50 (term start) and 86 (empty disk).
+stands the four bugs fall to seeds 0 (flush), 212 (donor), 50 (term start) and 88 (empty disk).
 
 ## The long run
 
