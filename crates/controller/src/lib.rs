@@ -26,6 +26,8 @@ mod metrics;
 mod options;
 mod rows;
 mod tenants;
+#[cfg(test)]
+mod tests;
 mod tokens;
 mod transfers;
 mod upkeep;

@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use silt_api::Timestamp;
-use silt_base::{ErrorKind, Lsn, Result, Retention, Shard, TenantId, TimelineId, planted};
+use silt_base::{ErrorKind, Lsn, Result, Retention, Shard, TenantId, TimelineId};
 use silt_wire::protocol::pages::Moment;
 
 use super::LONG_CALL;
@@ -146,9 +146,6 @@ impl Cleaner {
                 Some(&last) => after = Some(Pin { holder: u128::MAX, ..last }.key()),
                 None => break,
             }
-        }
-        if planted::is_on("cleanup-forgets-a-pin") {
-            points.pop();
         }
         Ok(points)
     }

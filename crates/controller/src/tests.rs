@@ -1,0 +1,191 @@
+//! The races that the catalog's transactions order, each played out step by step on a controller
+//! that has no other node to talk to.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use clap::{Args, FromArgMatches};
+use silt_api::{CreateBranch, CreateTenant, FIRST_BRANCH};
+use silt_base::{
+    ComputeId, ErrorKind, Generation, ImageId, Incarnation, Lsn, Member, NodeName, Result, Shard,
+};
+use silt_wire::protocol::control::{Heartbeat, Login, NodeStatus, Password, Service};
+use silt_wire::security::ClusterSecrets;
+use silt_wire::{Access, Node, NodeOptions, Principal, Role};
+use tempfile::TempDir;
+
+use crate::branches::BranchPath;
+use crate::rows::{Image, Pin, RequestId, Row, Rows, Tenant, Timeline};
+use crate::tenants::Origin;
+use crate::{Controller, Options, history};
+
+const START: Lsn = Lsn(100);
+
+struct Bench {
+    controller: Controller,
+    tenant: Tenant,
+    main: Timeline,
+    _dir: TempDir,
+}
+
+fn name(text: &str) -> NodeName {
+    text.parse().unwrap()
+}
+
+fn heartbeat(role: Role, node: &str) -> Heartbeat {
+    let (address, status) = ("127.0.0.1:1".to_owned(), NodeStatus::default());
+    Heartbeat { name: name(node), role, address, zone: None, boot: 1, is_serving: true, status }
+}
+
+fn kind<T>(outcome: Result<T>) -> Option<ErrorKind> {
+    outcome.err().map(|error| error.kind())
+}
+
+impl Bench {
+    /// One tenant, whose only shard belongs to the page server `first`.
+    async fn new() -> Self {
+        let dir = TempDir::new().unwrap();
+        let matches = Options::augment_args(clap::Command::new("test")).get_matches_from(["test"]);
+        let options = Options { etcd: Vec::new(), ..Options::from_arg_matches(&matches).unwrap() };
+        let secrets = ClusterSecrets::generate(&[]).unwrap().of(Role::Controller);
+        let place = NodeOptions::on_loopback(name("controller"), dir.path().into());
+        let node = Node::start(Role::Controller, place, secrets).unwrap();
+        let rows = Rows::new(options.open_catalog(dir.path()).await.unwrap());
+        let objects = silt_objects::open(dir.path().join("objects").to_str().unwrap()).unwrap();
+        let controller = Controller::new(node, rows, objects, &options);
+
+        controller.nodes.hear(&heartbeat(Role::PageServer, "first")).unwrap();
+        let origin = Origin::Empty(Image { id: ImageId(1), position: START });
+        let wanted = CreateTenant::named("shop");
+        let tenant = controller.tenants.create(&wanted, origin, RequestId(1)).await.unwrap();
+        let path = BranchPath { tenant: &tenant, name: FIRST_BRANCH };
+        let main = controller.branches.timeline(path).await.unwrap();
+        Self { controller, tenant, main, _dir: dir }
+    }
+
+    async fn put(&self, row: &impl Row) {
+        self.controller.rows.write(|transaction| transaction.put(row)).await.unwrap();
+    }
+
+    /// Forks `main` at `position`, with `meanwhile` done between the first check and its commit.
+    async fn fork_around(&self, position: Lsn, meanwhile: impl AsyncFn()) -> Result<Timeline> {
+        let (is_first, meanwhile) = (&AtomicBool::new(true), &meanwhile);
+        let fork = self.controller.rows.transact(|transaction| async move {
+            let point =
+                self.controller.history.kept_point(&transaction, &self.main, position).await?;
+            if is_first.swap(false, Ordering::Relaxed) {
+                meanwhile().await;
+            }
+            Ok(history::add_fork(&transaction, &point))
+        });
+        fork.await
+    }
+
+    async fn raise_horizon(&self, horizon: u64) {
+        self.put(&Timeline { horizon: Lsn(horizon), ..self.main.clone() }).await;
+    }
+}
+
+#[tokio::test]
+async fn a_fork_loses_to_a_horizon_that_passes_it_before_it_commits() {
+    let bench = Bench::new().await;
+    let overtaken = bench.fork_around(Lsn(150), async || bench.raise_horizon(200).await).await;
+    assert_eq!(kind(overtaken), Some(ErrorKind::NotKept));
+    bench.fork_around(Lsn(300), async || bench.raise_horizon(300).await).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_fork_below_the_horizon_loses_to_the_release_of_the_last_pin_there() {
+    let bench = Bench::new().await;
+    let pin = Pin { timeline: bench.main.id, position: Lsn(150), holder: 1 };
+    bench.put(&pin).await;
+    bench.raise_horizon(200).await;
+    let release = async || bench.controller.rows.write(|it| it.delete(pin.key())).await.unwrap();
+    assert_eq!(kind(bench.fork_around(pin.position, release).await), Some(ErrorKind::NotKept));
+}
+
+#[tokio::test]
+async fn cleanup_sees_every_pin_below_the_horizon_however_many_share_a_position() {
+    let bench = Bench::new().await;
+    let positions = (0..2500).map(|index| Lsn(101 + index / 7));
+    let pins =
+        positions.map(|position| Pin { timeline: bench.main.id, position, holder: rand::random() });
+    futures::future::join_all(pins.map(async |pin| bench.put(&pin).await)).await;
+    bench.raise_horizon(450).await;
+    let retention = bench.controller.cleaner.clean(&bench.main, false).await.unwrap();
+    assert_eq!(retention.horizon, Lsn(450));
+    assert_eq!(retention.points, Vec::from_iter((101..450).map(Lsn)));
+}
+
+#[tokio::test]
+async fn a_fork_of_an_unwritten_branch_is_its_sibling() {
+    let Bench { controller, tenant, main, .. } = &Bench::new().await;
+    for (request, (name, from)) in
+        [("child", FIRST_BRANCH), ("grandchild", "child")].into_iter().enumerate()
+    {
+        let wanted = CreateBranch::fork(name, from);
+        controller.branches.create(tenant, &wanted, RequestId(10 + request as u128)).await.unwrap();
+        let timeline = controller.branches.timeline(BranchPath { tenant, name }).await.unwrap();
+        assert_eq!((timeline.parent, timeline.start), (Some(main.id), START));
+    }
+}
+
+#[tokio::test]
+async fn a_replaced_owner_can_neither_claim_nor_let_log_be_trimmed() {
+    let Bench { controller, main, .. } = &Bench::new().await;
+    let claim =
+        async |node| controller.shards.claim(name(node), main.tenant.id, Shard::WHOLE).await;
+    let confirm = async |generation, uploaded| {
+        controller.uploader.confirm(main.reference(), Shard::WHOLE, generation, Lsn(uploaded)).await
+    };
+    let before_restart = claim("first").await.unwrap();
+    let after_restart = claim("first").await.unwrap();
+    assert_eq!(kind(confirm(before_restart, 900).await), Some(ErrorKind::Superseded));
+    confirm(after_restart, 200).await.unwrap();
+
+    controller.nodes.hear(&heartbeat(Role::PageServer, "second")).unwrap();
+    controller.nodes.set_draining(name("first"), true).await.unwrap();
+    controller.shards.owners(main.tenant.id).await.unwrap();
+    assert_eq!(kind(confirm(after_restart, 900).await), Some(ErrorKind::Superseded));
+    assert_eq!(kind(claim("first").await), Some(ErrorKind::Superseded));
+    confirm(claim("second").await.unwrap(), 150).await.unwrap();
+    assert_eq!(controller.history.uploads(main).await.unwrap().everywhere(), Lsn(200));
+}
+
+#[tokio::test]
+async fn users_computes_and_other_roles_cannot_make_a_role_s_calls() {
+    let Bench { controller, main, .. } = &Bench::new().await;
+    let (tenant, node, shard) = (main.tenant.id, name("first"), Shard::WHOLE);
+    let member = Member { node, incarnation: Incarnation(1) };
+    let login: Login = "app.shop.main".parse().unwrap();
+    let lineage = controller.history.ancestry(main).await.unwrap().lineage();
+    let strangers = [
+        Principal::Api { id: 0, tenant: None },
+        Principal::Compute { id: ComputeId(1), lineage, access: Access::Write },
+    ];
+    for caller in strangers.iter().chain(&Role::ALL.map(Principal::Node)) {
+        let beat = heartbeat(Role::Acceptor, "other");
+        let confirm =
+            controller.confirm_upload(caller, tenant, shard, Generation(9), main.id, START);
+        let wake = controller.wake(caller, login.clone(), Password(String::new()), None);
+        let outcomes = [
+            (Role::Acceptor, kind(controller.heartbeat(caller, beat, None).await)),
+            (Role::Acceptor, kind(controller.mark_disk(caller, member, 1).await)),
+            (Role::Acceptor, kind(controller.report_logs(caller, member, vec![]).await)),
+            (Role::PageServer, kind(controller.claim_shard(caller, node, tenant, shard).await)),
+            (Role::PageServer, kind(confirm.await)),
+            (
+                Role::Compute,
+                kind(controller.report_computes(caller, node, 1, vec![], vec![]).await),
+            ),
+            (Role::Gateway, kind(controller.password(caller, login.clone()).await)),
+        ];
+        for (role, outcome) in outcomes {
+            assert_eq!(outcome == Some(ErrorKind::Denied), *caller != Principal::Node(role));
+        }
+        assert_eq!(
+            kind(wake.await),
+            Some(ErrorKind::Denied),
+            "not even a gateway has the password"
+        );
+    }
+}
