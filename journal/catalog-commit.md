@@ -27,3 +27,18 @@ The suspect was redb's integrity check, but that is off by default. The time wen
 built without debug assertions.
 
 Commits that arrive during a flush share the next. 250 callers at once made 6,600 commits a second.
+
+## Through the API
+
+A release build on the same shared machine, at a load average of 100 to 135, forking at the head of
+a parent that commits 200 times a second; 1,000 forks in a row for each figure.
+
+| Catalog | Fork p50 / p99 | Of which the head (`lsn` alone), p50 | Delete p50 |
+|---|---|---|---|
+| one tenant | 2.7 / 12 ms, 3.3 / 16 ms | 1.0, 0.9 ms | 5.8, 4.8 ms |
+| 40,000 tenants and 100,000 branches | 3.8 / 16 ms, 3.7 / 19 ms | 1.0, 1.0 ms | 7.8, 6.8 ms |
+
+That misses the goal of 2 / 10 ms, and says little about a quiet machine. With 64 callers, the
+tenants took 13 s to create and the branches 36 s. The file was then 214 MB, and a killed controller
+answered again 0.3 s after it was started. The 19,994 shards of a killed page server had all moved
+within 8 s.

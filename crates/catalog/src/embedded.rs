@@ -14,7 +14,7 @@ use crate::{Commit, Entry, Revision};
 const ENTRIES: TableDefinition<&str, (u64, &[u8])> = TableDefinition::new("entries");
 const LAST_REVISION: TableDefinition<(), u64> = TableDefinition::new("last_revision");
 
-const CACHE_BYTES: usize = 256 << 20;
+const CACHE_BYTES: usize = 64 << 20;
 const WAITING_MAX: usize = 4096;
 const GROUP_MAX: usize = 512;
 

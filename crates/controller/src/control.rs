@@ -6,8 +6,8 @@ use silt_base::{
     TimelineId,
 };
 use silt_wire::protocol::control::{
-    ComputeAdvice, ComputeReport, DirectoryNews, Heartbeat, LogAdvice, LogReport, Login, Password,
-    Placement, Service,
+    ComputeAdvice, DirectoryNews, Heartbeat, LogAdvice, LogReport, Login, Password, Placement,
+    Service,
 };
 use silt_wire::{Principal, Role};
 
@@ -96,11 +96,10 @@ impl Service for Controller {
         caller: &Principal,
         host: NodeName,
         boot: u128,
-        running: Vec<ComputeReport>,
+        running: Vec<ComputeId>,
         ended: Vec<ComputeId>,
     ) -> Result<Vec<ComputeAdvice>> {
         caller.require(&[Role::Compute])?;
-        let running = Vec::from_iter(running.iter().map(|report| report.id));
         self.computes.hear_report(host, boot, &running, &ended).await
     }
 
@@ -112,14 +111,7 @@ impl Service for Controller {
         self.logins.password(&branch, &login.role)
     }
 
-    /// The host is asked about the compute in any case, so a gateway's failure adds nothing.
-    async fn wake(
-        &self,
-        caller: &Principal,
-        login: Login,
-        proven: Password,
-        _failed: Option<ComputeId>,
-    ) -> Result<Placement> {
+    async fn wake(&self, caller: &Principal, login: Login, proven: Password) -> Result<Placement> {
         caller.require(&[Role::Gateway])?;
         let _admitted = self.admission.admit(&login.tenant)?;
         let tenant = &self.tenants.get(&login.tenant).await?;

@@ -166,7 +166,7 @@ async fn users_computes_and_other_roles_cannot_make_a_role_s_calls() {
         let beat = heartbeat(Role::Acceptor, "other");
         let confirm =
             controller.confirm_upload(caller, tenant, shard, Generation(9), main.id, START);
-        let wake = controller.wake(caller, login.clone(), Password(String::new()), None);
+        let wake = controller.wake(caller, login.clone(), Password(String::new()));
         let outcomes = [
             (Role::Acceptor, kind(controller.heartbeat(caller, beat, None).await)),
             (Role::Acceptor, kind(controller.mark_disk(caller, member, 1).await)),

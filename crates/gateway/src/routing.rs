@@ -88,10 +88,10 @@ impl Router {
             return Ok((placement, stream));
         }
         let deadline = Instant::now() + ATTACH_PATIENCE;
-        let mut failed = None;
+        let mut is_first = true;
         loop {
             let (login, password) = (proven.login.clone(), proven.password.clone());
-            let placement = self.node.control().wake(login, password, failed).await?;
+            let placement = self.node.control().wake(login, password).await?;
             match self.open(placement).await {
                 Ok(stream) => {
                     let (password, salted) = (proven.password.clone(), proven.salted.clone());
@@ -104,7 +104,7 @@ impl Router {
                 }
                 Err(error) => tracing::debug!(%error, "cannot reach a compute"),
             }
-            if failed.replace(placement.compute).is_some() {
+            if !std::mem::take(&mut is_first) {
                 tokio::time::sleep(ATTACH_PAUSE).await;
             }
         }

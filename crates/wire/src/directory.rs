@@ -5,7 +5,7 @@ use std::fmt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use silt_base::{Error, NodeName, Result};
 
@@ -68,14 +68,15 @@ pub struct NodeEntry {
 #[derive(Clone, Default)]
 pub struct Directory {
     entries: Arc<RwLock<BTreeMap<NodeName, NodeEntry>>>,
-    file: Option<Arc<PathBuf>>,
+    /// Locked throughout a change, so that two never write the file at once.
+    file: Arc<Mutex<Option<PathBuf>>>,
 }
 
 impl Directory {
     pub(crate) fn stored_in(file: PathBuf) -> Self {
         let stored = std::fs::read_to_string(&file).ok();
         let entries = stored.and_then(|text| toml::from_str(&text).ok()).unwrap_or_default();
-        Self { entries: Arc::new(RwLock::new(entries)), file: Some(Arc::new(file)) }
+        Self { entries: Arc::new(RwLock::new(entries)), file: Arc::new(Mutex::new(Some(file))) }
     }
 
     pub fn address_of(&self, node: NodeName) -> Result<String> {
@@ -90,15 +91,16 @@ impl Directory {
 
     /// Adds or updates entries, keeping the rest.
     pub fn learn(&self, news: impl IntoIterator<Item = (NodeName, NodeEntry)>) {
+        let file = self.file.lock();
         let mut entries = self.entries.write();
         let mut changed = false;
         for (name, entry) in news {
             changed |= entries.insert(name, entry.clone()) != Some(entry);
         }
-        if let (true, Some(file), Ok(text)) = (changed, &self.file, toml::to_string(&*entries)) {
+        if let (true, Some(file), Ok(text)) = (changed, &*file, toml::to_string(&*entries)) {
             drop(entries);
             let draft = file.with_extension("new");
-            let saved = std::fs::write(&draft, text).and_then(|()| std::fs::rename(draft, &**file));
+            let saved = std::fs::write(&draft, text).and_then(|()| std::fs::rename(draft, file));
             if let Err(error) = saved {
                 tracing::warn!(%error, "cannot store the list of nodes");
             }

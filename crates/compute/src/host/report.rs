@@ -3,8 +3,8 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use silt_base::{Error, Lsn, Result};
-use silt_wire::protocol::control::{ComputeAdvice, ComputeReport};
+use silt_base::{Error, Result};
+use silt_wire::protocol::control::ComputeAdvice;
 use tokio::time::{sleep, timeout};
 
 use super::{Host, IDLE_ENOUGH_TO_YIELD};
@@ -37,10 +37,7 @@ impl Host {
             let roster = self.roster.lock();
             (roster.entries.clone().into_iter().collect(), roster.unreported.clone().into())
         };
-        let running = entries.iter().map(|(id, entry)| ComputeReport {
-            id: *id,
-            floor: entry.compute().map_or(Lsn::ZERO, |compute| compute.storage.floor()),
-        });
+        let running = entries.iter().map(|(id, _)| *id);
         let (control, name) = (self.node.control().with_timeout(REPORT_TIMEOUT), self.node.name());
         let advice = control
             .report_computes(name, self.node.boot(), running.collect(), ended.clone())

@@ -25,6 +25,7 @@ pub fn routes() -> Routes {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
 struct Named {
+    #[param(pattern = "^[A-Za-z0-9-]{1,32}$")]
     node: String,
 }
 

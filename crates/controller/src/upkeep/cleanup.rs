@@ -117,7 +117,12 @@ impl Cleaner {
                 found => found?,
             };
         }
-        Ok(wanted.min(self.computes.lowest_floor(timeline.id).await?))
+        match self.computes.lowest_floor(timeline.id).await? {
+            floor if floor >= wanted => Ok(wanted),
+            floor if floor <= timeline.horizon => Ok(timeline.horizon),
+            // Users may fork at the horizon, and a floor need not be a record's end.
+            floor => self.history.locate(timeline, Moment::Position(floor), wanted).await,
+        }
     }
 
     /// Returns the horizon as the catalog then has it.

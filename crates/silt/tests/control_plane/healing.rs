@@ -147,3 +147,25 @@ async fn a_branch_leaves_a_compute_host_that_is_paused_killed_or_drained() {
     assert_ne!(host().await, drained);
     assert_eq!(shop.steps("main").await, "1,2,3");
 }
+
+#[tokio::test]
+async fn a_page_server_that_starts_takes_awake_tenants_from_a_busy_one() {
+    let shop = Shop::start().await;
+    shop.cluster.kill_node("pageserver-2").await;
+    shop.until_node_is("pageserver-2", NodeState::Down).await;
+    shop.api.upload("shop", "main").await.unwrap();
+    let mut sessions = Vec::new();
+    for number in 0..12 {
+        let session = shop.cluster.create_tenant(&format!("tenant-{number}")).await;
+        session.execute(&format!("create table steps as select {number} step")).await;
+        sessions.push(session);
+    }
+    let moves = async || shop.cluster.figure("controller-1", "shards_moved").await;
+    let before = moves().await;
+    shop.cluster.start_node("pageserver-2").await;
+    until("shards move to it", async || moves().await >= before + 2).await;
+    for (number, session) in sessions.iter().enumerate() {
+        shop.api.upload(&format!("tenant-{number}"), "main").await.unwrap();
+        assert_eq!(steps(session).await, number.to_string());
+    }
+}

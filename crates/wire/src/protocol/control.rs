@@ -74,13 +74,6 @@ pub enum LogAdvice {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ComputeReport {
-    pub id: ComputeId,
-    /// The compute will never read below this again. Zero while it is starting.
-    pub floor: Lsn,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ComputeAdvice {
     Continue {
         routes: Routes,
@@ -178,7 +171,7 @@ crate::service! {
     fn report_computes(
         host: NodeName,
         boot: u128,
-        running: Vec<ComputeReport>,
+        running: Vec<ComputeId>,
         ended: Vec<ComputeId>,
     ) -> Vec<ComputeAdvice>;
 
@@ -186,6 +179,6 @@ crate::service! {
     fn password(login: Login) -> Password;
 
     /// From a gateway: the compute for `login`, started if need be. Fails with `Denied` unless
-    /// `proven` is still the password. `failed` is a compute that the gateway could not reach.
-    fn wake(login: Login, proven: Password, failed: Option<ComputeId>) -> Placement;
+    /// `proven` is still the password.
+    fn wake(login: Login, proven: Password) -> Placement;
 }
