@@ -60,7 +60,12 @@ impl Controller {
         let shards = Arc::new(Shards::new(rows.clone(), nodes.clone(), dialer.clone()));
         let memberships =
             Arc::new(Memberships::new(rows.clone(), nodes.clone(), acceptors.clone()));
-        let history = Arc::new(History::new(rows.clone(), shards.clone(), acceptors));
+        let history = Arc::new(History::new(
+            rows.clone(),
+            shards.clone(),
+            acceptors,
+            Servers::new(dialer.clone()),
+        ));
         let computes = Arc::new(part!(Computes { rows, nodes, shards, dialer }));
         let logins = Arc::new(part!(Logins { node, nodes, gateway_address }));
         let branches = Arc::new(part!(Branches { rows, history, computes }));
@@ -73,8 +78,8 @@ impl Controller {
             admission: Admission::new(options.requests_max),
             tokens: part!(Tokens { rows, secrets }),
             transfers: part!(Transfers {
-                rows, objects, leases, shards, history, branches, tenants;
-                servers: Servers::new(dialer.clone()), places: Default::default()
+                rows, objects, leases, history, branches, tenants;
+                places: Default::default()
             }),
             waker: part!(Waker { computes, branches, history, logins, secrets }),
             uploader: Arc::new(part!(Uploader {

@@ -66,6 +66,11 @@ pub async fn last_commit_by(
     Ok(last_record(store, high).await?.end)
 }
 
+/// When the last commit at or before `at` was made.
+pub async fn last_commit_time(store: &impl Store, at: Lsn) -> Result<SystemTime> {
+    state::read(store, at).await.map(CommitTime::to_system_time)
+}
+
 async fn time_at(store: &impl Store, position: Lsn) -> Result<Option<CommitTime>> {
     match state::read(store, position).await {
         Err(error) if error.kind() == ErrorKind::NotKept => Ok(None),

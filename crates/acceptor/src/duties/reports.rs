@@ -1,5 +1,6 @@
 //! Tells a controller which timelines hold log here, and acts on its advice.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -21,6 +22,7 @@ const LARGE_INTERVAL: Duration = TICK;
 const OLD_INTERVAL: Duration = Duration::from_secs(1);
 const QUIET_INTERVAL: Duration = Duration::from_secs(15);
 const REPORTS_PER_CALL: usize = 1000;
+const LARGEST_SHOWN: usize = 5;
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Past this share of the disk limit, every timeline that holds more than most counts as large.
 const FILLING_PERCENT: u64 = 25;
@@ -31,10 +33,11 @@ impl Duties {
         loop {
             sleep(TICK).await;
             let now = Instant::now();
-            let holdings = self.engine.store.holdings(now);
+            let mut holdings = self.engine.store.holdings(now);
             let log_bytes = holdings.iter().map(Holding::bytes).sum();
             self.publish_figures(log_bytes);
             let large = self.large_bytes(log_bytes / holdings.len().max(1) as u64);
+            self.publish_largest(&mut holdings, large);
 
             let (before, mut due) = (std::mem::take(&mut last_reported), Vec::new());
             for holding in holdings {
@@ -70,17 +73,9 @@ impl Duties {
     }
 
     async fn report(&self, batch: &[(Holding, bool)]) -> Result<()> {
-        let report =
-            |&(Holding { id, ref status, .. }, wants_upload): &(Holding, bool)| LogReport {
-                tenant: id.tenant,
-                timeline: id.timeline,
-                trimmed: status.trimmed,
-                committed: status.commit,
-                flushed: status.end,
-                wants_upload,
-            };
+        let reports = batch.iter().map(|(holding, wants_upload)| describe(holding, *wants_upload));
         let control = self.node.control().with_timeout(CALL_TIMEOUT);
-        let advice = control.report_logs(self.me(), batch.iter().map(report).collect()).await?;
+        let advice = control.report_logs(self.me(), reports.collect()).await?;
         let tasks = batch.iter().zip(advice).flat_map(|((holding, _), advice)| {
             self.tasks_for(holding, advice).into_iter().flatten().map(|task| (holding.id, task))
         });
@@ -126,6 +121,14 @@ impl Duties {
         Task::ForgetOffloaded(offloaded)
     }
 
+    fn publish_largest(&self, holdings: &mut [Holding], large: u64) {
+        holdings.sort_unstable_by_key(|holding| Reverse(holding.bytes()));
+        let largest = holdings.iter().take(LARGEST_SHOWN).filter(|holding| holding.bytes() > 0);
+        let reports = largest.map(|holding| describe(holding, self.urgency(holding, large).1));
+        let reports = reports.collect();
+        self.node.update_status(|status| status.largest_logs = reports);
+    }
+
     fn publish_figures(&self, log_bytes: u64) {
         let (space, timelines) =
             (self.engine.store.space(), self.engine.store.timelines_in_memory() as u64);
@@ -141,5 +144,16 @@ impl Duties {
             ];
             status.figures = figures.map(|(name, figure)| (name.to_owned(), figure)).into();
         });
+    }
+}
+
+fn describe(Holding { id, status, .. }: &Holding, wants_upload: bool) -> LogReport {
+    LogReport {
+        tenant: id.tenant,
+        timeline: id.timeline,
+        trimmed: status.trimmed,
+        committed: status.commit,
+        flushed: status.end,
+        wants_upload,
     }
 }

@@ -19,6 +19,8 @@ pub struct Branch {
     /// Where it left its parent.
     #[schema(value_type = String)]
     pub forked_at: Lsn,
+    /// About when its parent was in the state that it started from.
+    pub moment: Timestamp,
     pub created_at: Timestamp,
     /// When it will be deleted.
     pub expires_at: Option<Timestamp>,

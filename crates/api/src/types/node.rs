@@ -1,7 +1,7 @@
 //! The cluster's processes.
 
 use serde::{Deserialize, Serialize};
-use silt_base::NodeName;
+use silt_base::{NodeName, TimelineId};
 use utoipa::ToSchema;
 
 /// Declares an enum whose variants are single words, the same in JSON and on a terminal.
@@ -60,4 +60,21 @@ pub struct Node {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Nodes {
     pub nodes: Vec<Node>,
+}
+
+/// Log of one timeline that an acceptor cannot trim yet.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct HeldLog {
+    pub tenant: String,
+    #[schema(value_type = String)]
+    pub timeline: TimelineId,
+    /// On the acceptor that holds the most of it.
+    pub bytes: u64,
+    pub reason: String,
+}
+
+/// The largest first.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct HeldLogs {
+    pub logs: Vec<HeldLog>,
 }

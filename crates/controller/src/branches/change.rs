@@ -124,11 +124,12 @@ impl Branches {
         let mut old = history::row_of(transaction, branch.timeline_ref()).await?;
         match branch.change.clone() {
             Some(Change::Replace { timeline, forked_at, keep_as }) => {
+                let mut branch = Branch { timeline, forked_at, change: None, ..branch };
                 match keep_as {
                     Some(name) => self.keep_old_state(transaction, &old, &name, end).await?,
-                    None => old.horizon = Lsn::MAX,
+                    None => (old.horizon, branch.moment) = (Lsn::MAX, Timestamp::now()),
                 }
-                put_branch(transaction, &Branch { timeline, forked_at, change: None, ..branch });
+                put_branch(transaction, &branch);
             }
             _ => {
                 old.horizon = Lsn::MAX;

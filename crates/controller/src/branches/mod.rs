@@ -88,8 +88,10 @@ impl Branches {
             }
             let (parent, timeline) = self.open(&transaction, from).await?;
             let point = self.history.fork_point(&transaction, &timeline, wanted.at).await?;
+            let moment = self.history.moment(&point, wanted.at).await;
             let created_at = Timestamp::now();
             let branch = Branch {
+                moment: moment.unwrap_or(created_at).max(tenant.created_at),
                 parent: Some((parent.id, parent.name)),
                 expires_at: wanted.ttl_seconds.map(|ttl| created_at + Duration::from_secs(ttl)),
                 ..new_branch(&wanted.name, &history::add_fork(&transaction, &point), created_at)
@@ -155,6 +157,7 @@ pub fn new_branch(name: &str, timeline: &Timeline, created_at: Timestamp) -> Bra
         timeline: timeline.id,
         parent: None,
         forked_at: timeline.start,
+        moment: created_at,
         created_at,
         expires_at: None,
         change: None,

@@ -1,16 +1,19 @@
 //! A timeline's past: its lineage, its head, the moments that users name, and the pins on them.
 
 mod ancestry;
+mod pages;
 mod pins;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 pub use ancestry::Ancestry;
+pub use pages::Pages;
 pub use pins::{add_fork, release_pin};
 use silt_api::{At, Timestamp};
 use silt_base::{Error, ErrorKind, Lsn, Result, Shard};
 use silt_log_client::{Acceptors, Log};
+use silt_page_client::{PageClient, Servers};
 use silt_wire::protocol::pages::Moment;
 
 use crate::cluster::Shards;
@@ -18,6 +21,8 @@ use crate::rows::{Pin, Row, Rows, Timeline, TimelineRef, Transaction, Uploads};
 
 /// How long to wait for a majority of acceptors. Longer than settling a log takes.
 const LOG_PATIENCE: Duration = Duration::from_secs(5);
+/// How long a fork waits to learn a time that is only shown to people.
+const MOMENT_PATIENCE: Duration = Duration::from_millis(20);
 /// How far ahead of this controller's clock a caller's may run.
 const CLOCK_SLACK: Duration = Duration::from_secs(5);
 /// A lineage travels in a compute's credentials, which must fit in a greeting.
@@ -40,15 +45,36 @@ pub struct History {
     rows: Rows,
     shards: Arc<Shards>,
     acceptors: Acceptors,
+    servers: Servers,
 }
 
 impl History {
-    pub fn new(rows: Rows, shards: Arc<Shards>, acceptors: Acceptors) -> Self {
-        Self { rows, shards, acceptors }
+    pub fn new(rows: Rows, shards: Arc<Shards>, acceptors: Acceptors, servers: Servers) -> Self {
+        Self { rows, shards, acceptors, servers }
     }
 
     pub fn log(&self, timeline: &Timeline) -> Log {
         self.acceptors.log(timeline.tenant.id, &timeline.spec()).with_patience(LOG_PATIENCE)
+    }
+
+    pub async fn pages(&self, timeline: &Timeline) -> Result<Pages> {
+        let routes = self.shards.routes(timeline.tenant.id);
+        let (ancestry, routes) = tokio::try_join!(self.ancestry(timeline), routes)?;
+        Ok(Pages(PageClient::for_node(self.servers.clone(), ancestry.lineage(), routes)))
+    }
+
+    /// The time that `at` stands for, if it is a past one and can be told quickly.
+    pub async fn moment(&self, point: &Point, at: Option<At>) -> Option<Timestamp> {
+        let last_commit = async {
+            let pages = self.pages(&point.timeline).await.ok()?;
+            silt_postgres::history::last_commit_time(&pages, point.position).await.ok()
+        };
+        match at? {
+            At::Time(time) => Some(time),
+            At::Position(_) => {
+                tokio::time::timeout(MOMENT_PATIENCE, last_commit).await.ok()?.map(Into::into)
+            }
+        }
     }
 
     /// The timeline with all its ancestors.

@@ -151,6 +151,7 @@ fn show(tenant: &Tenant, branch: rows::Branch) -> Branch {
         timeline: branch.timeline,
         parent: branch.parent.map(|(_, name)| name),
         forked_at: branch.forked_at,
+        moment: branch.moment,
         created_at: branch.created_at,
         expires_at: branch.expires_at,
         url: None,

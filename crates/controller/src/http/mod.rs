@@ -2,7 +2,9 @@
 
 mod branches;
 mod computes;
+mod console;
 mod extract;
+mod held_logs;
 mod nodes;
 mod storage;
 mod tenants;
@@ -68,6 +70,7 @@ struct Schemas;
 pub fn router(controller: Shared) -> Router {
     let (api, mut document) = OpenApiRouter::with_openapi(<Schemas as utoipa::OpenApi>::openapi())
         .merge(nodes::routes())
+        .merge(held_logs::routes())
         .merge(tokens::routes())
         .merge(tenants::routes())
         .merge(branches::routes())
@@ -82,6 +85,7 @@ pub fn router(controller: Shared) -> Router {
         (StatusCode::METHOD_NOT_ALLOWED, refusal)
     };
     api.route("/openapi.json", get(async move || document))
+        .merge(console::routes())
         .fallback(async || Refusal(Error::not_found("there is no such path; see /openapi.json")))
         .method_not_allowed_fallback(wrong_method)
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))

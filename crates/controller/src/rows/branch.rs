@@ -24,6 +24,8 @@ pub struct Branch {
     pub timeline: TimelineId,
     pub parent: Option<(BranchId, String)>,
     pub forked_at: Lsn,
+    /// The time of the parent that it shows. Only for people.
+    pub moment: Timestamp,
     pub created_at: Timestamp,
     pub expires_at: Option<Timestamp>,
     /// While set, the timeline may be sealed at any moment, and nothing may start on it.

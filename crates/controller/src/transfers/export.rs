@@ -4,15 +4,13 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use silt_api::At;
-use silt_base::{Error, Key, KeyRange, Lsn, Result};
-use silt_page_client::PageClient;
-use silt_postgres::Store;
+use silt_base::{Error, Result};
 use silt_postgres::directory::Export;
 use tokio::sync::mpsc;
 
 use super::{Leases, STALL_MAX, Transfers};
 use crate::branches::BranchPath;
-use crate::history::Point;
+use crate::history::{Pages, Point};
 use crate::rows::{Held, Transfer};
 
 const CHUNKS_AHEAD: usize = 4;
@@ -59,9 +57,7 @@ impl Transfers {
     }
 
     async fn begin(&self, point: &Point) -> Result<(Pages, Export)> {
-        let routes = self.shards.routes(point.timeline.tenant.id);
-        let (ancestry, routes) = tokio::try_join!(self.history.ancestry(&point.timeline), routes)?;
-        let pages = Pages(PageClient::for_node(self.servers.clone(), ancestry.lineage(), routes));
+        let pages = self.history.pages(&point.timeline).await?;
         let export = Export::begin(&pages, point.position, SystemTime::now()).await?;
         Ok((pages, export))
     }
@@ -80,20 +76,4 @@ async fn pump(
         leases.renew(&mut lease).await?;
     }
     Ok(())
-}
-
-struct Pages(PageClient);
-
-impl Store for Pages {
-    async fn get(&self, key: Key, at: Lsn) -> Result<Option<Bytes>> {
-        Ok(self.0.get(key, at).await?.value)
-    }
-
-    async fn get_many(&self, keys: &[Key], at: Lsn) -> Result<Vec<Option<Bytes>>> {
-        Ok(self.0.read(keys, at).await?.into_iter().map(|page| page.value).collect())
-    }
-
-    async fn scan(&self, range: KeyRange, at: Lsn, limit: usize) -> Result<Vec<(Key, Bytes)>> {
-        self.0.scan(range, at, limit).await
-    }
 }

@@ -10,11 +10,9 @@ use std::time::Duration;
 pub use lease::{Leases, complete};
 use silt_base::{Error, Result};
 use silt_objects::Objects;
-use silt_page_client::Servers;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::branches::Branches;
-use crate::cluster::Shards;
 use crate::history::History;
 use crate::rows::Rows;
 use crate::tenants::Tenants;
@@ -28,11 +26,9 @@ pub struct Transfers {
     pub rows: Rows,
     pub objects: Objects,
     pub leases: Leases,
-    pub shards: Arc<Shards>,
     pub history: Arc<History>,
     pub branches: Arc<Branches>,
     pub tenants: Arc<Tenants>,
-    pub servers: Servers,
     pub places: Places,
 }
 

@@ -44,6 +44,8 @@ pub struct NodeStatus {
     pub capacity: Option<u64>,
     /// Figures for operators, such as `disk_bytes` or `ingest_lag_bytes`.
     pub figures: BTreeMap<String, u64>,
+    /// The few timelines of which an acceptor holds the most log, for operators.
+    pub largest_logs: Vec<LogReport>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,6 +65,12 @@ pub struct LogReport {
     pub flushed: Lsn,
     /// The log is old or large enough that page servers should upload it.
     pub wants_upload: bool,
+}
+
+impl LogReport {
+    pub fn bytes(&self) -> u64 {
+        self.flushed.since(self.trimmed)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,0 +1,22 @@
+//! A timeline's stored values, read from page servers.
+
+use bytes::Bytes;
+use silt_base::{Key, KeyRange, Lsn, Result};
+use silt_page_client::PageClient;
+use silt_postgres::Store;
+
+pub struct Pages(pub(super) PageClient);
+
+impl Store for Pages {
+    async fn get(&self, key: Key, at: Lsn) -> Result<Option<Bytes>> {
+        Ok(self.0.get(key, at).await?.value)
+    }
+
+    async fn get_many(&self, keys: &[Key], at: Lsn) -> Result<Vec<Option<Bytes>>> {
+        Ok(self.0.read(keys, at).await?.into_iter().map(|page| page.value).collect())
+    }
+
+    async fn scan(&self, range: KeyRange, at: Lsn, limit: usize) -> Result<Vec<(Key, Bytes)>> {
+        self.0.scan(range, at, limit).await
+    }
+}

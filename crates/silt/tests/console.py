@@ -1,0 +1,77 @@
+"""Uses the console as an operator would, in a real browser. Run by console.rs.
+
+Saves what it sees into the directory SCREENSHOTS, if that is set.
+"""
+
+import os
+import shutil
+
+from selenium.webdriver import Chrome, ChromeOptions
+from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.support.ui import WebDriverWait
+
+options = ChromeOptions()
+options.binary_location = shutil.which("chromium")
+for flag in ["headless", "disable-gpu", "disable-quic", "no-first-run", "window-size=1280,800"]:
+    options.add_argument(f"--{flag}")
+for feature in ["background-networking", "component-update", "sync"]:
+    options.add_argument(f"--disable-{feature}")
+if os.geteuid() == 0:
+    options.add_argument("--no-sandbox")
+
+
+def until(condition):
+    return WebDriverWait(browser, 120, poll_frequency=0.05).until(lambda _: condition())
+
+
+def every(selector):
+    return browser.find_elements("css selector", selector)
+
+
+def the(selector):
+    return until(lambda: every(selector))[0]
+
+
+def text():
+    return browser.execute_script("return document.body.innerText")
+
+
+def type_into(selector, words):
+    the(selector).clear()
+    the(selector).send_keys(words)
+
+
+def photograph(name):
+    if directory := os.environ.get("SCREENSHOTS"):
+        browser.save_screenshot(f"{directory}/{name}.png")
+
+
+with Chrome(options=options, service=Service(shutil.which("chromedriver"))) as browser:
+    browser.get(os.environ["SILT_URL"])
+    type_into("#token", "forged\n")
+    until(lambda: "token" in the("#notice").text)
+    type_into("#token", os.environ["SILT_TOKEN"] + "\n")
+
+    until(lambda: "other" in text())
+    type_into("#search", "sh")
+    until(lambda: "other" not in text())
+    photograph("tenants")
+    the("a[href='#/tenants/shop']").click()
+
+    the("[data-branch=main]").click()
+    assert the("#moment").get_attribute("value").endswith("Z"), "a click picks a time"
+    photograph("branches")
+    assert len(every("[data-branch]")) < 50, "only the rows in view are drawn"
+    type_into("#moment", os.environ["FORK_AT"])
+    type_into("#name", "from-console\n")
+    until(lambda: "Created shop/from-console" in text())
+    type_into("#filter", "from-")
+    until(lambda: len(every("[data-branch]")) == 1)
+    the("#copy").click()
+    print(until(lambda: the("#url").get_attribute("value")))
+
+    the("a[href='#/nodes']").click()
+    until(lambda: "acceptor-3" in text() and "too young" in text())
+    photograph("nodes")
+    the("#sign-out").click()
+    the("#token")

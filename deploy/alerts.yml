@@ -1,0 +1,47 @@
+# Prometheus alert rules. Each alert has a section of the same name in docs/runbook.md.
+groups:
+  - name: silt
+    rules:
+      - alert: SiltQuorumLost
+        # One acceptor down is survivable. A second can leave some timelines without a majority.
+        expr: >
+          count(max_over_time(silt_node_serving{role="acceptor"}[1h]))
+          - (sum(silt_node_serving{role="acceptor"}) or vector(0)) >= 2
+        for: 15s
+        labels: { severity: page }
+        annotations: { summary: "Two or more acceptors are not serving, so commits may be refused" }
+
+      - alert: SiltNodeDown
+        expr: max(silt_controller_nodes_down) > 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $value }} nodes are silent" }
+
+      - alert: SiltComputesDiscarded
+        expr: increase(silt_computes_discarded_total[10m]) > 5
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} keeps throwing computes away" }
+
+      - alert: SiltIngestLag
+        expr: silt_node_ingest_lag_bytes > 128 * 1024 * 1024
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.node }} is {{ $value | humanize1024 }}B of log behind" }
+
+      - alert: SiltTimelineFailed
+        expr: silt_node_failed_timelines > 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.node }} cannot ingest a timeline" }
+
+      - alert: SiltUploadLag
+        expr: increase(silt_acceptor_offloaded_bytes_total[10m]) > 0 or silt_node_upload_lag_bytes{role="pageserver"} > 4 * 1024 * 1024 * 1024
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "Page servers are not getting log into object storage" }
+
+      - alert: SiltDiskFilling
+        expr: silt_node_disk_bytes / silt_node_disk_limit_bytes > 0.6 and silt_node_serving{role="acceptor"}
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.node }} is at {{ $value | humanizePercentage }} of its disk limit" }
