@@ -14,18 +14,29 @@ use silt_base::Lsn;
 use tempfile::TempDir;
 use tokio::process::Command;
 
-use crate::{Outcome, Session, postgres_program, run};
+use crate::{Etcd, Outcome, S3, Session, own_loopback, postgres_program, run};
 
 const LOG_LINES_SHOWN: usize = 25;
 
 /// Sets up a [`Cluster`].
-#[derive(Default)]
 pub struct Builder {
     settings: BTreeMap<String, String>,
     arguments: String,
+    is_distributed: bool,
 }
 
 impl Builder {
+    /// Runs on etcd, S3 and two controllers, as every test does if `TEST_DISTRIBUTED` is set. The
+    /// objects are still files under `objects` in the cluster's directory.
+    pub fn distributed(self) -> Self {
+        Self { is_distributed: true, ..self }
+    }
+
+    /// Never adds etcd, S3 or a second controller, for a test that sets these up or depends on them.
+    pub fn embedded(self) -> Self {
+        Self { is_distributed: false, ..self }
+    }
+
     /// Sets one of the nodes' options by its variable, such as `SILT_SCRATCH_LIMIT`.
     pub fn setting(mut self, name: &str, value: impl ToString) -> Self {
         self.settings.insert(name.to_owned(), value.to_string());
@@ -38,7 +49,7 @@ impl Builder {
         self
     }
 
-    pub async fn start(self) -> Cluster {
+    pub async fn start(mut self) -> Cluster {
         let dir = tempfile::Builder::new().prefix("silt-test-").tempdir().unwrap();
         // Stops the cluster when its input closes, which happens even if the test is killed.
         let janitor = std::process::Command::new("sh")
@@ -51,11 +62,14 @@ impl Builder {
             .process_group(0)
             .spawn()
             .unwrap();
-        let cluster = Cluster { dir, janitor };
+        let services = self.is_distributed.then(|| (Etcd::start(), S3::start(dir.path())));
+        if let Some((etcd, s3)) = &services {
+            self = self.arguments("--controllers 2").setting("SILT_ETCD", etcd.url());
+            self.settings.extend(s3.settings("objects"));
+        }
+        let cluster = Cluster { services, dir, janitor };
 
-        // On a loopback address of its own, no other test can take a stopped node's port.
-        let [first, second, third] = [(); 3].map(|()| rand::random_range(1..255));
-        let up = format!("up --detach --address 127.{first}.{second}.{third} {}", self.arguments);
+        let up = format!("up --detach --address {} {}", own_loopback(), self.arguments);
         run(cluster.command(&up).envs(self.settings)).await.success();
         cluster
     }
@@ -64,13 +78,15 @@ impl Builder {
 /// Three acceptors, two page servers, a controller, a compute host and a gateway. Dropping it stops
 /// them and deletes their files, which a failed test keeps if `KEEP_FAILED_CLUSTERS` is set.
 pub struct Cluster {
+    services: Option<(Etcd, S3)>,
     dir: TempDir,
     janitor: Child,
 }
 
 impl Cluster {
     pub fn builder() -> Builder {
-        Builder::default()
+        let is_distributed = std::env::var_os("TEST_DISTRIBUTED").is_some();
+        Builder { settings: BTreeMap::new(), arguments: String::new(), is_distributed }
     }
 
     pub async fn start() -> Self {
@@ -85,6 +101,16 @@ impl Cluster {
 
     pub fn dir(&self) -> &Path {
         self.dir.path()
+    }
+
+    /// The catalog of a [distributed](Builder::distributed) cluster.
+    pub fn etcd(&mut self) -> &mut Etcd {
+        &mut self.services.as_mut().expect("the cluster is distributed").0
+    }
+
+    /// The object storage of a [distributed](Builder::distributed) cluster.
+    pub fn s3(&mut self) -> &mut S3 {
+        &mut self.services.as_mut().expect("the cluster is distributed").1
     }
 
     /// `silt` with the words of `line`, aimed at this cluster.

@@ -5,6 +5,8 @@ use std::process::{Child, Command, Stdio};
 
 use tempfile::TempDir;
 
+use crate::own_loopback;
+
 pub struct Etcd {
     dir: TempDir,
     client_url: String,
@@ -57,9 +59,7 @@ impl Drop for Etcd {
     }
 }
 
-/// On a loopback address of its own, no other test can take the port.
 fn unused_url() -> String {
-    let [first, second, third] = [(); 3].map(|()| rand::random_range(1..255));
-    let listener = TcpListener::bind(format!("127.{first}.{second}.{third}:0")).unwrap();
+    let listener = TcpListener::bind((own_loopback(), 0)).unwrap();
     format!("http://{}", listener.local_addr().unwrap())
 }

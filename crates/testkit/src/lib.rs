@@ -6,14 +6,17 @@
 mod cluster;
 mod etcd;
 mod program;
+mod s3;
 mod session;
 
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 pub use cluster::{Builder, Cluster};
 pub use etcd::Etcd;
 pub use program::{Outcome, postgres_program, run};
+pub use s3::S3;
 pub use session::Session;
 
 /// Far longer than anything should take, since no test asserts a speed.
@@ -22,6 +25,12 @@ pub const PATIENCE: Duration = Duration::from_secs(120);
 /// A file of this repository.
 pub fn repository_file(path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
+}
+
+/// On a loopback address of its own, no other test can take a stopped server's port.
+fn own_loopback() -> Ipv4Addr {
+    let [first, second, third] = [(); 3].map(|()| rand::random_range(1..255));
+    Ipv4Addr::new(127, first, second, third)
 }
 
 /// Polls `check` until it gives a value.

@@ -5,13 +5,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use silt_api::{Client, ClientOptions, CreateBranch, CreateTenant, StartCompute};
 use silt_base::ErrorKind::Unavailable;
-use silt_testkit::{Cluster, Etcd, PATIENCE, until};
+use silt_testkit::{Cluster, PATIENCE, until};
 
 use crate::{Shop, assert_fails, steps};
 
-async fn start_on(etcd: &Etcd) -> Shop {
-    let builder = Cluster::builder().arguments("--controllers 2").setting("SILT_ETCD", etcd.url());
-    Shop::start_with(builder, CreateTenant::named("shop")).await
+async fn start_distributed() -> Shop {
+    Shop::start_with(Cluster::builder().distributed(), CreateTenant::named("shop")).await
 }
 
 /// A client for each controller alone.
@@ -26,8 +25,7 @@ async fn clients(cluster: &Cluster) -> Vec<Client> {
 
 #[tokio::test]
 async fn controllers_agree_and_either_does_the_work_of_both() {
-    let etcd = Etcd::start();
-    let shop = start_on(&etcd).await;
+    let shop = start_distributed().await;
     let both = clients(&shop.cluster).await;
     assert_eq!(both.len(), 2);
     let wanted = CreateBranch::fork("work", "main");
@@ -49,10 +47,9 @@ async fn controllers_agree_and_either_does_the_work_of_both() {
 
 #[tokio::test]
 async fn without_etcd_computes_go_on_and_a_creation_can_be_retried() {
-    let mut etcd = Etcd::start();
-    let shop = start_on(&etcd).await;
+    let mut shop = start_distributed().await;
     let writer = shop.connect("main").await;
-    etcd.kill();
+    shop.cluster.etcd().kill();
 
     let impatient = shop.api.retrying_for(Duration::ZERO);
     let wanted = CreateBranch::fork("work", "main");
@@ -62,7 +59,7 @@ async fn without_etcd_computes_go_on_and_a_creation_can_be_retried() {
     writer.execute("insert into steps values (1); select from pg_description limit 1").await;
     assert_eq!(steps(&writer).await, "1");
 
-    etcd.restart();
+    shop.cluster.etcd().restart();
     shop.api.create_branch("shop", &wanted).await.unwrap();
     assert_eq!(shop.steps("work").await, "1");
     writer.execute("insert into steps values (2)").await;
@@ -70,7 +67,7 @@ async fn without_etcd_computes_go_on_and_a_creation_can_be_retried() {
 
 #[tokio::test]
 async fn a_controller_that_has_lost_its_catalog_stops_before_it_discards_a_log() {
-    let shop = Shop::start().await;
+    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
     shop.write("main", 1).await;
     shop.cool(&["main"]).await;
     shop.cluster.kill_node("controller-1").await;

@@ -1,0 +1,58 @@
+//! An S3 server that lives as long as one test.
+
+use std::net::{SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+
+use tokio::runtime::{Builder, Runtime};
+
+use crate::own_loopback;
+
+pub struct S3 {
+    root: PathBuf,
+    address: SocketAddr,
+    /// Its own, so that the server goes on while the test blocks, and can be stopped whole.
+    runtime: Option<Runtime>,
+}
+
+impl S3 {
+    /// Serves each folder of `root` as a bucket.
+    pub fn start(root: &Path) -> Self {
+        let address = TcpListener::bind((own_loopback(), 0)).unwrap().local_addr().unwrap();
+        let mut s3 = Self { root: root.to_owned(), address, runtime: None };
+        s3.resume();
+        s3
+    }
+
+    /// The variables that make a node keep its objects in `bucket`.
+    pub fn settings(&self, bucket: &str) -> Vec<(String, String)> {
+        let (url, location) = (format!("http://{}", self.address), format!("s3://{bucket}"));
+        let client = silt_test_s3::client_settings(&url).into_iter();
+        let all = client.chain([("SILT_OBJECT_STORE", location.as_str())]);
+        all.map(|(name, value)| (name.to_owned(), value.to_owned())).collect()
+    }
+
+    /// Breaks every connection, and refuses new ones until [`Self::resume`].
+    pub fn stop(&mut self) {
+        if let Some(runtime) = self.runtime.take() {
+            // Dropping a runtime waits for it, which the test's own runtime does not allow.
+            std::thread::spawn(move || drop(runtime)).join().unwrap();
+        }
+    }
+
+    pub fn resume(&mut self) {
+        let listener = TcpListener::bind(self.address).unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let root = self.root.clone();
+        let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+        runtime.spawn(async move {
+            silt_test_s3::serve(listener.try_into().unwrap(), &root).await.unwrap();
+        });
+        self.runtime = Some(runtime);
+    }
+}
+
+impl Drop for S3 {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
