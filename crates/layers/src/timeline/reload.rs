@@ -55,8 +55,21 @@ impl Core {
             _ => return Err(error),
         }
         match self.needs(layer) {
-            true => Err(Error::damaged(format_args!("{layer} is missing"))),
+            true => Err(self.explain_loss(layer).await),
             false => Ok(()),
+        }
+    }
+
+    /// A missing layer is damage only while the manifest that lists it exists. Otherwise the
+    /// timeline was deleted, or the listing missed a manifest that was being replaced.
+    async fn explain_loss(&self, layer: &Layer) -> Error {
+        let name = self.snapshot().manifest.unwrap_or_default();
+        match self.home.manifest(&self.shared.objects, name).await {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                Error::unavailable(format_args!("{} was deleted, or is being rewritten", self.home))
+            }
+            Err(error) => error,
+            Ok(_) => Error::damaged(format_args!("{layer} is missing")),
         }
     }
 

@@ -164,3 +164,15 @@ async fn a_generation_serves_a_reopened_timeline_only_once_its_earlier_owner_is_
     assert_eq!(world.stored_bytes(name(1)).await, listed);
     assert_pages(&world.node().root(name(1)).await, 0..9, 2, head).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_timeline_deleted_under_its_cleanup_is_not_reported_as_damaged() {
+    let world = World::new().await;
+    let node = world.node();
+    let timeline = node.root(name(1)).await;
+    let owner = node.own(&timeline).await;
+    let head = write_pages(&timeline, 0..50, 1).await;
+    owner.upload().await.unwrap();
+    silt_layers::delete_timeline(&world.objects, name(1)).await.unwrap();
+    assert_eq!(owner.clean(&only(head)).await.unwrap_err().kind(), ErrorKind::Unavailable);
+}

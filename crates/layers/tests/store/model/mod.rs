@@ -30,15 +30,23 @@ fn every_read_matches_the_model() {
 }
 
 #[test]
-#[should_panic(expected = "wrong answer")]
 fn ignoring_one_branch_point_is_caught() {
-    planted::with("ignore-one-branch-point", || run_seeds(0..40));
+    assert_caught("ignore-one-branch-point", &["wrong answer", "does not follow"]);
 }
 
 #[test]
-#[should_panic(expected = "log was trimmed that no manifest holds")]
 fn an_owner_that_trusts_its_own_generation_is_caught() {
-    planted::with("trust-own-generation", || run_seeds(0..40));
+    let symptoms = ["log was trimmed", "is missing", "was deleted", "stays unreadable"];
+    assert_caught("trust-own-generation", &symptoms);
+}
+
+/// A seed fixes the history but not the order of background work, so a bug shows in several ways.
+fn assert_caught(bug: &'static str, symptoms: &[&str]) {
+    let outcome = std::panic::catch_unwind(|| planted::with(bug, || run_seeds(0..40)));
+    let panic = outcome.expect_err("the bug went unnoticed");
+    let literal = panic.downcast_ref::<&str>().copied();
+    let message = literal.or(panic.downcast_ref::<String>().map(String::as_str)).unwrap();
+    assert!(symptoms.iter().any(|symptom| message.contains(symptom)), "{message}");
 }
 
 fn run_seeds(seeds: Range<u64>) {
