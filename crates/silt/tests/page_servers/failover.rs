@@ -2,40 +2,48 @@
 
 use std::fs;
 
+use silt_base::{ErrorKind, Retention};
 use silt_testkit::{Cluster, until};
+use silt_wire::protocol::pages::Subject;
 
+use crate::credentials::Credentials;
 use crate::support::*;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replaced_owner_that_wakes_deletes_nothing_and_serves_nothing_stale() {
     let cluster = Cluster::builder().setting("SILT_CLEANUP_PERIOD", "1h").start().await;
     let api = cluster.api().await;
-    cluster.silt("tenant create shop --history 0s").await;
-    let session = cluster.connect("shop/main").await;
+    let session = cluster.create_tenant("shop").await;
     create_table(&session, 20_000).await;
     cluster.silt("branch create shop/old --from main").await;
     set_version(&session, 1).await;
-    let (zombie, successor) = owner_and_other(&cluster, "shop").await;
     set_version(&session, 2).await;
-    assert_eq!(stored_version(&cluster, "shop/main").await, 2);
+    cluster.silt("compute stop shop/main").await;
+    let (zombie, successor) = owner_and_other(&cluster, "shop").await;
+    let points = vec![api.branch("shop", "old").await.unwrap().forked_at];
+    let retention = Retention { horizon: cluster.lsn("shop/main").await, points };
 
-    // These calls reach the owner's socket, and it will act on them when it wakes.
     cluster.pause_node(zombie);
-    let _ = tokio::join!(api.upload("shop", "main"), api.cleanup("shop", "main"));
     set_version(&cluster.connect("shop/main").await, 3).await;
     cluster.silt("compute stop shop/main").await;
-    api.upload("shop", "main").await.unwrap();
-    api.cleanup("shop", "main").await.unwrap();
+    until("the successor has uploaded", async || api.upload("shop", "main").await.is_ok()).await;
 
-    // With the successor gone too, whatever happens to the objects is the zombie's doing.
-    cluster.pause_node(successor);
+    // The zombie is told to clean layers that it wrote, and that the successor still lists.
+    let controller = Credentials::of_controller(&cluster, "shop").await;
+    let subject = Subject { lineage: Some(controller.lineage.clone()), shard: 0 };
     let read = |path| fs::read(&path).map(|bytes| (path, bytes)).unwrap();
     let before: Vec<_> = tenant_objects(&cluster).into_iter().map(read).collect();
     cluster.resume_node(zombie);
-    until("the zombie is refused", async || cluster.log_of(zombie).contains("Superseded")).await;
+    let (server, horizon) = (controller.server(zombie), retention.horizon);
+    let cleaned = server.clean(subject.clone(), retention).await;
+    let uploaded = server.upload(subject, horizon).await;
     for (path, bytes) in before {
         assert!(fs::read(&path).is_ok_and(|now| now == bytes), "{} was touched", path.display());
     }
+    assert_eq!(cleaned.unwrap_err().kind(), ErrorKind::Superseded);
+    assert_eq!(uploaded.unwrap_err().kind(), ErrorKind::Superseded);
+
+    cluster.pause_node(successor);
     assert_eq!(stored_version(&cluster, "shop/main").await, 3);
     assert_eq!(stored_version(&cluster, "shop/old").await, 0);
 

@@ -1,0 +1,59 @@
+//! Real credentials, for calling nodes directly.
+
+use std::sync::Arc;
+
+use silt_base::{ComputeId, Lineage, TimelineSpec};
+use silt_testkit::Cluster;
+use silt_wire::protocol::{control, pages};
+use silt_wire::{Access, Dialer, Directory, NodeEntry, Principal, Role, Secrets};
+
+/// For calls about a tenant's first branch.
+pub struct Credentials {
+    pub dialer: Dialer,
+    pub lineage: Arc<Lineage>,
+}
+
+impl Credentials {
+    pub async fn of_controller(cluster: &Cluster, tenant: &str) -> Self {
+        let api = cluster.api().await;
+        let directory = Directory::default();
+        directory.learn(api.nodes().await.unwrap().into_iter().map(|node| {
+            let role = Role::ALL.into_iter().find(|role| role.as_str() == node.role.to_string());
+            (node.name, NodeEntry { role: role.unwrap(), address: node.address })
+        }));
+        let dialer = Dialer::new(directory, &secrets(cluster, Role::PageServer), false).unwrap();
+
+        let branch = api.branch(tenant, "main").await.unwrap();
+        let tenant = api.tenant(tenant).await.unwrap().id;
+        let controller = control::Client::new(&dialer, "controller-1".parse().unwrap());
+        let membership = controller.membership(tenant, branch.timeline).await.unwrap();
+        let image = cluster.dir().join("objects/images").read_dir().unwrap().next().unwrap();
+        let lineage = Arc::new(Lineage {
+            tenant,
+            shard_count: 1,
+            timeline: TimelineSpec { id: branch.timeline, start: branch.forked_at, membership },
+            ancestors: Vec::new(),
+            image: image.unwrap().file_name().to_str().unwrap().parse().unwrap(),
+        });
+        Self {
+            dialer: dialer.with_token(secrets(cluster, Role::Controller).token().clone()),
+            lineage,
+        }
+    }
+
+    pub async fn of_writer(cluster: &Cluster, tenant: &str) -> Self {
+        let Self { dialer, lineage } = Self::of_controller(cluster, tenant).await;
+        let (id, access) = (ComputeId::generate(), Access::Write);
+        let compute = Principal::Compute { id, lineage: lineage.clone(), access };
+        let token = secrets(cluster, Role::Controller).sign(&compute).unwrap();
+        Self { dialer: dialer.with_token(token), lineage }
+    }
+
+    pub fn server(&self, name: &str) -> pages::Client {
+        pages::Client::new(&self.dialer, name.parse().unwrap())
+    }
+}
+
+fn secrets(cluster: &Cluster, role: Role) -> Secrets {
+    Secrets::load(&cluster.dir().join("secrets"), role).unwrap()
+}
