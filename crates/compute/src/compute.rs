@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
 
-use silt_base::{Context, Error, Lsn, Result};
+use silt_base::{Context, Error, ErrorKind, Lsn, Result};
 use silt_log_client::{Acceptors, Writer, WriterOptions};
 use silt_page_client::{PageClient, Servers};
 use silt_postgres::directory::{self, Snapshot};
@@ -17,6 +17,7 @@ use crate::fate::Fate;
 use crate::files::{self, Files, Scratch, Tree};
 use crate::keeper::{self, Monitor};
 use crate::log::Log;
+use crate::metrics::METRICS;
 use crate::pace::Pace;
 use crate::sandbox::{Order, Sandbox, Socket, Spares};
 use crate::session::Sessions;
@@ -79,6 +80,7 @@ impl Compute {
         let files =
             Files::new(tree, storage.clone(), snapshot, pace.clone(), fate, options.clone());
         let files = Arc::new(files);
+        sandbox.offer_to_memory_killer(!spec.lineage.ancestors.is_empty());
         files::serve(device, files.clone(), log.clone(), sandbox.user())?;
         let is_backlog_bound = sandbox.tune(options.unwritten_bytes_max());
         let socket = sandbox.ready().await.context("start Postgres")?;
@@ -152,6 +154,9 @@ impl Compute {
         self.fate().end(reason);
         let close = async {
             if let Some(writer) = self.log.writer() {
+                let is_cut_off =
+                    writer.check().is_err_and(|it| it.kind() == ErrorKind::Unavailable);
+                METRICS.quorum_losses.inc_by(is_cut_off.into());
                 writer.close().await;
             }
         };

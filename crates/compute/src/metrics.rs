@@ -2,12 +2,12 @@
 
 use std::sync::LazyLock;
 
-use silt_base::metrics::{Counter, Gauge, Histogram, latency_histogram, register};
+use silt_base::metrics::{Counter, Histogram, latency_histogram, register};
 
 pub struct Metrics {
-    pub running: Gauge,
     pub start_seconds: Histogram,
     pub discarded: Counter,
+    pub quorum_losses: Counter,
     pub commit_seconds: Histogram,
     pub log_bytes: Counter,
     pub slowed_writes: Counter,
@@ -16,18 +16,16 @@ pub struct Metrics {
     pub pages_anticipated: Counter,
     pub pages_refetched: Counter,
     pub pages_dropped: Counter,
-    pub scratch_bytes: Gauge,
     pub transactions_ended: Counter,
 }
 
 pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
     let counter = |name, help| register(name, help, Counter::default());
-    let gauge = |name, help| register(name, help, Gauge::default());
     let latency = |name, help| register(name, help, latency_histogram());
     Metrics {
-        running: gauge("computes", "Computes that are running or starting"),
         start_seconds: latency("compute_start_seconds", "From a start to accepting connections"),
         discarded: counter("computes_discarded", "Computes thrown away after a failure"),
+        quorum_losses: counter("compute_quorum_losses", "Computes that lost their majority"),
         commit_seconds: latency("compute_commit_seconds", "Waits for a majority of acceptors"),
         log_bytes: counter("compute_log_bytes", "Log handed to acceptors"),
         slowed_writes: counter("compute_slowed_writes", "Log writes delayed by back-pressure"),
@@ -36,7 +34,6 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
         pages_anticipated: counter("compute_pages_anticipated", "Pages fetched before their read"),
         pages_refetched: counter("compute_pages_refetched", "Pages read again after a drop"),
         pages_dropped: counter("compute_pages_dropped", "Pages dropped from a scratch"),
-        scratch_bytes: gauge("compute_scratch_bytes", "Bytes held in scratches"),
         transactions_ended: counter("compute_transactions_ended", "Ended for pinning a scratch"),
     }
 });

@@ -36,9 +36,8 @@ async fn a_primary_writes_many_times_its_limit_while_a_reader_keeps_a_snapshot()
         let old = round * 379;
         session.execute(&format!("update rows set n = n + 1 where id in ({old}, {old} + 1)")).await;
     }
-    let summary = &format!(
-        "select count(*), max(id), sum(n), sum((filler = repeat(md5(((id - 1) % 1000 + 1)::text), 30))::int) from rows"
-    );
+    let summary = "select count(*), max(id), sum(n),
+        sum((filler = repeat(md5(((id - 1) % 1000 + 1)::text), 30))::int) from rows";
     assert_eq!(session.value(summary).await, "250000|250000|498|250000");
     assert_eq!(reader.value(summary).await, "1000|1000|0|1000");
     assert!(session.number("select pg_table_size('rows')").await as u64 > 7 * LIMIT);

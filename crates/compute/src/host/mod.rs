@@ -1,5 +1,6 @@
 //! The computes of one host, and the calls that start, stop and reach them.
 
+mod admission;
 mod report;
 mod roster;
 
@@ -12,9 +13,10 @@ use silt_page_client::Servers;
 use silt_wire::protocol::compute::{self, ComputeInfo, ComputeSpec};
 use silt_wire::transport::{read_message, write_message};
 use silt_wire::{Incoming, Node, Principal, Role};
-use tokio::sync::{Notify, Semaphore, SemaphorePermit};
+use tokio::sync::Notify;
 use tokio::time::timeout;
 
+use self::admission::Admission;
 use self::roster::{Entry, Roster};
 use crate::compute::{Compute, Facilities};
 use crate::metrics::METRICS;
@@ -22,17 +24,13 @@ use crate::sandbox::{Spares, Yard};
 use crate::{Options, session};
 
 const COMPUTES_DIRECTORY: &str = "computes";
-/// How long a start waits for room on a full host.
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
-/// A full host stops a compute that has been idle for this long, to make room.
-const IDLE_ENOUGH_TO_YIELD: Duration = Duration::from_secs(10);
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 
 struct Host {
     node: Node,
     facilities: Facilities,
     roster: Mutex<Roster>,
-    room: Semaphore,
+    admission: Admission,
     /// Signalled when the controller should hear from this host soon.
     has_news: Notify,
 }
@@ -50,7 +48,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     let dialer = node.dialer().clone();
     let host = Arc::new(Host {
         node: node.clone(),
-        room: Semaphore::new(options.computes_max),
+        admission: Admission::new(options.computes_max),
         facilities: Facilities {
             options,
             servers: Servers::new(dialer.clone()),
@@ -100,7 +98,7 @@ impl Host {
     async fn tend(self: Arc<Self>, spec: ComputeSpec, entry: Arc<Entry>) {
         let began = Instant::now();
         let start = async {
-            let room = self.wait_for_room().await?;
+            let room = self.admission.admit(|| self.roster.lock().running()).await?;
             Ok((room, Compute::start(&spec, &self.facilities, entry.closing.clone()).await?))
         };
         let started = entry.closing.guard(start).await.flatten();
@@ -119,19 +117,6 @@ impl Host {
         };
         self.roster.lock().retire(spec.id, reason);
         self.has_news.notify_one();
-    }
-
-    async fn wait_for_room(&self) -> Result<SemaphorePermit<'_>> {
-        if self.room.available_permits() == 0 {
-            let running = self.roster.lock().running();
-            let open = running.iter().filter(|compute| compute.sessions.closing.check().is_ok());
-            if let Some(idlest) = open.max_by_key(|compute| compute.sessions.idle_for()) {
-                idlest.sessions.close_if_idle(IDLE_ENOUGH_TO_YIELD);
-            }
-        }
-        let room = timeout(QUEUE_TIMEOUT, self.room.acquire()).await.ok().and_then(Result::ok);
-        let (name, most) = (self.node.name(), self.facilities.options.computes_max);
-        room.ok_or_else(|| Error::busy(format!("{name} already runs {most} computes: retry later")))
     }
 
     async fn shut_down(&self) {

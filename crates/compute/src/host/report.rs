@@ -7,7 +7,8 @@ use silt_base::{Error, Result};
 use silt_wire::protocol::control::ComputeAdvice;
 use tokio::time::{sleep, timeout};
 
-use super::{Host, IDLE_ENOUGH_TO_YIELD};
+use super::Host;
+use super::admission::IDLE_ENOUGH_TO_YIELD;
 use crate::metrics::METRICS;
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -68,9 +69,8 @@ impl Host {
         // These would make room for a start, so the controller should not count them.
         let yielding =
             running.iter().filter(|it| it.sessions.idle_for() >= IDLE_ENOUGH_TO_YIELD).count();
-        METRICS.running.set(load as i64);
-        METRICS.scratch_bytes.set(scratch_bytes as i64);
         let figures = [
+            ("computes", load as u64),
             ("scratch_bytes", scratch_bytes),
             ("pages_fetched", METRICS.pages_fetched.get()),
             ("pages_dropped", METRICS.pages_dropped.get()),

@@ -23,6 +23,8 @@ use super::data_directory::{self, DATA, MOUNT};
 use super::enclosure::Enclosure;
 
 pub const SUBCOMMAND: &str = "compute-launcher";
+/// Every backend waits on the host, so the host goes first.
+const NICENESS_BELOW_HOST: i32 = 5;
 
 #[derive(Parser)]
 struct Arguments {
@@ -118,6 +120,7 @@ fn start_postgres(arguments: &Arguments, user: Option<u32>) -> std::io::Result<C
     let memory = process::getrlimit(Resource::Data).maximum.unwrap_or(u64::MAX);
     process::setrlimit(Resource::Data, limit(arguments.memory_limit.min(memory)))?;
     process::setrlimit(Resource::Core, limit(0))?;
+    let _ = process::nice(NICENESS_BELOW_HOST);
 
     let mut command = Command::new(&arguments.postgres);
     command.arg("-D").arg(fs::canonicalize(DATA)?).args(&arguments.postgres_arguments);

@@ -149,6 +149,13 @@ impl Sandbox {
         enclosure::user_of(self.launcher).unwrap_or_else(|| rustix::process::geteuid().as_raw())
     }
 
+    /// Should the machine run out of memory, forks go first, then other computes, then nodes.
+    /// Backends inherit this, so it must come before the mount is served.
+    pub fn offer_to_memory_killer(&self, is_fork: bool) {
+        let score = if is_fork { "900" } else { "500" };
+        let _ = fs::write(format!("/proc/{}/oom_score_adj", self.postmaster()), score);
+    }
+
     /// Sizes the kernel's read-ahead and its backlog of writes, which only root may do. The
     /// mount's handshake resets them, so this comes after it. Returns whether the backlog is bound.
     pub fn tune(&self, unwritten_bytes_max: u64) -> bool {

@@ -19,6 +19,7 @@ use crate::fate::Fate;
 
 const BUFFER_BYTES: usize = 32 << 10;
 const EVICTIONS_REMEMBERED: usize = 256;
+const THINKING_TIME: Duration = Duration::from_millis(250);
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Postgres's codes for `admin_shutdown`, `crash_shutdown` and `disk_full`.
@@ -36,6 +37,8 @@ pub struct Sessions {
 struct State {
     open: usize,
     last_closed: Instant,
+    /// When Postgres last sent something, unless a client has sent something since.
+    answered_at: Option<Instant>,
     /// The backends most recently ended for pinning the scratch.
     evicted: VecDeque<i32>,
 }
@@ -45,7 +48,12 @@ struct Presence<'a>(&'a Sessions);
 
 impl Sessions {
     pub fn new(closing: Fate) -> Self {
-        let state = State { open: 0, last_closed: Instant::now(), evicted: VecDeque::new() };
+        let state = State {
+            open: 0,
+            last_closed: Instant::now(),
+            answered_at: None,
+            evicted: VecDeque::new(),
+        };
         Self { closing, state: Mutex::new(state) }
     }
 
@@ -53,6 +61,12 @@ impl Sessions {
     pub fn idle_for(&self) -> Duration {
         let state = self.state.lock();
         if state.open == 0 { state.last_closed.elapsed() } else { Duration::ZERO }
+    }
+
+    /// Whether Postgres is likely to be running a query, or to be sent the next at once.
+    pub fn are_active(&self) -> bool {
+        let state = self.state.lock();
+        state.open > 0 && state.answered_at.is_none_or(|at| at.elapsed() < THINKING_TIME)
     }
 
     /// Closes the compute if it has been idle for `limit`. No session can begin in between.
@@ -130,6 +144,7 @@ async fn relay_requests(
     let mut buffer = Vec::with_capacity(BUFFER_BYTES);
     while client.read_buf(&mut buffer).await.unwrap_or(0) > 0 {
         compute.log.confirm_recently().await?;
+        compute.sessions.state.lock().answered_at = None;
         backend.write_all(&buffer).await?;
         buffer.clear();
     }
@@ -146,7 +161,7 @@ async fn relay_replies(
     let farewell = loop {
         buffer.reserve(BUFFER_BYTES);
         match while_open(compute, backend.read_buf(&mut buffer)).await {
-            Ok(Ok(1..)) => {}
+            Ok(Ok(1..)) => compute.sessions.state.lock().answered_at = Some(Instant::now()),
             Ok(_) => break None,
             Err(farewell) => break replies.is_between_messages().then_some(farewell),
         }

@@ -84,9 +84,14 @@ impl LocalCluster {
             .env("SILT_MONITOR_LISTEN", for_monitors)
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
-            .stderr(log)
-            // Out of reach of the terminal's Ctrl-C, so that nodes stop in order.
-            .process_group(0);
+            .stderr(log);
+        // A session of its own is out of reach of the terminal's Ctrl-C, so that nodes stop in
+        // order, and gets its own share of the processors.
+        #[allow(unsafe_code)]
+        // SAFETY: the closure makes one system call and touches no memory.
+        unsafe {
+            command.pre_exec(|| Ok(nix::unistd::setsid().map(drop)?));
+        }
         Ok(command)
     }
 

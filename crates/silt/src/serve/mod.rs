@@ -3,6 +3,7 @@
 mod config_file;
 mod monitor;
 mod pid_file;
+mod priority;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -80,6 +81,7 @@ impl<RoleOptions: clap::Args> Settings<RoleOptions> {
         run: impl AsyncFnOnce(Node, RoleOptions) -> Result<()>,
     ) -> Result<()> {
         start_logging(&self.log, self.log_json)?;
+        priority::raise();
         let (_, files_max) = getrlimit(Resource::RLIMIT_NOFILE).map_err(Error::internal)?;
         setrlimit(Resource::RLIMIT_NOFILE, files_max, files_max).map_err(Error::internal)?;
         std::fs::create_dir_all(&self.node.dir).context(self.node.dir.display())?;

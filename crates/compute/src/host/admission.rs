@@ -1,0 +1,156 @@
+//! Decides when a compute may start. Overload costs new computes time, and running ones nothing.
+
+use std::fs;
+use std::sync::Arc;
+use std::time::Duration;
+
+use silt_base::{Error, Result};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
+use tokio::time::{sleep, timeout};
+
+use crate::compute::Compute;
+
+/// A host that is short of room stops a compute that has been idle for this long.
+pub const IDLE_ENOUGH_TO_YIELD: Duration = Duration::from_secs(10);
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(8);
+const RECHECK_INTERVAL: Duration = Duration::from_millis(10);
+/// Processors are short when each has this many threads waiting, and this many computes in use.
+const RUNNABLE_PER_CORE: usize = 3;
+const IN_USE_PER_CORE: usize = 4;
+/// Memory is short when less than this part of it is available.
+const MEMORY_RESERVE: u64 = 10;
+
+pub struct Admission {
+    places: Arc<Semaphore>,
+    computes_max: usize,
+    cores: usize,
+    /// Held by the first start in line.
+    queue: Mutex<()>,
+    /// What the host was last seen to lack.
+    shortage: parking_lot::Mutex<Shortage>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Shortage {
+    Places,
+    Memory,
+    Processors,
+}
+
+/// What the machine and the host are doing at one instant.
+#[derive(Clone, Copy, Default)]
+struct Load {
+    free_places: usize,
+    is_hosting: bool,
+    /// Computes that are starting or answering queries.
+    in_use: usize,
+    runnable_threads: usize,
+    memory_total: u64,
+    memory_available: u64,
+}
+
+impl Load {
+    /// Other programs' load alone never keeps out a compute, since waiting would not help it.
+    fn shortage(self, cores: usize) -> Option<Shortage> {
+        if self.free_places == 0 {
+            Some(Shortage::Places)
+        } else if self.memory_available < self.memory_total / MEMORY_RESERVE && self.is_hosting {
+            Some(Shortage::Memory)
+        } else {
+            let is_crowded = self.runnable_threads >= RUNNABLE_PER_CORE * cores;
+            (is_crowded && self.in_use >= IN_USE_PER_CORE * cores).then_some(Shortage::Processors)
+        }
+    }
+}
+
+impl Admission {
+    pub fn new(computes_max: usize) -> Self {
+        Self {
+            places: Arc::new(Semaphore::new(computes_max)),
+            computes_max,
+            cores: std::thread::available_parallelism().map_or(1, usize::from),
+            queue: Mutex::new(()),
+            shortage: Shortage::Places.into(),
+        }
+    }
+
+    /// Waits in line for a place, which is given back when it is dropped.
+    pub async fn admit(
+        &self,
+        running: impl Fn() -> Vec<Arc<Compute>>,
+    ) -> Result<OwnedSemaphorePermit> {
+        let wait = async {
+            let _first = self.queue.lock().await;
+            loop {
+                let running = running();
+                let Some(shortage) = self.measure(&running).shortage(self.cores) else {
+                    return self.places.clone().acquire_owned().await.map_err(Error::internal);
+                };
+                *self.shortage.lock() = shortage;
+                if shortage != Shortage::Processors {
+                    make_room(&running);
+                }
+                sleep(RECHECK_INTERVAL).await;
+            }
+        };
+        timeout(QUEUE_TIMEOUT, wait).await.map_err(|_| self.refusal())?
+    }
+
+    fn measure(&self, running: &[Arc<Compute>]) -> Load {
+        let free_places = self.places.available_permits();
+        let idle = running.iter().filter(|compute| !compute.sessions.are_active()).count();
+        let memory = fs::read_to_string("/proc/meminfo").unwrap_or_default();
+        let kibibytes = |name| {
+            let line = memory.lines().find_map(|line| line.strip_prefix(name))?;
+            line.split_whitespace().next()?.parse().ok()
+        };
+        let averages = fs::read_to_string("/proc/loadavg").unwrap_or_default();
+        let runnable = averages.split([' ', '/']).nth(3).and_then(|count| count.parse().ok());
+        Load {
+            free_places,
+            is_hosting: free_places < self.computes_max,
+            in_use: (self.computes_max - free_places).saturating_sub(idle),
+            runnable_threads: runnable.unwrap_or(0),
+            memory_total: kibibytes("MemTotal:").unwrap_or(0),
+            memory_available: kibibytes("MemAvailable:").unwrap_or(u64::MAX),
+        }
+    }
+
+    fn refusal(&self) -> Error {
+        let problem = match *self.shortage.lock() {
+            Shortage::Places => format!("already runs {} computes", self.computes_max),
+            Shortage::Memory => "is short of memory".into(),
+            Shortage::Processors => "is short of processors".into(),
+        };
+        Error::busy(format_args!("the compute host {problem}: retry later"))
+    }
+}
+
+/// Stops the compute that has been idle longest, unless one is stopping already.
+fn make_room(running: &[Arc<Compute>]) {
+    if running.iter().all(|compute| compute.sessions.closing.check().is_ok())
+        && let Some(idlest) = running.iter().max_by_key(|compute| compute.sessions.idle_for())
+    {
+        idlest.sessions.close_if_idle(IDLE_ENOUGH_TO_YIELD);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_host_is_short_only_of_what_its_own_computes_use() {
+        let calm =
+            Load { free_places: 1, memory_total: 100, memory_available: 50, ..Load::default() };
+        let shortage = |load: Load| load.shortage(2);
+        assert_eq!(shortage(Load { in_use: 400, ..calm }), None);
+        assert_eq!(shortage(Load { free_places: 0, ..calm }), Some(Shortage::Places));
+        let crowded = Load { runnable_threads: 90, ..calm };
+        assert_eq!(shortage(Load { in_use: 7, ..crowded }), None);
+        assert_eq!(shortage(Load { in_use: 8, ..crowded }), Some(Shortage::Processors));
+        let cramped = Load { memory_available: 9, ..calm };
+        assert_eq!(shortage(cramped), None);
+        assert_eq!(shortage(Load { is_hosting: true, ..cramped }), Some(Shortage::Memory));
+    }
+}
