@@ -39,8 +39,8 @@ and forked again. Nine in ten were then deleted at random.
 
 The first goal turned out to be too easy: versions are stored as compressed records, so even the 260
 MB before cleanup would have met it. The honest figure is that deleting 90% of the branches freed 37%
-of the bytes. With a survivor every fifth of a second, most pages change little between two of them,
-and keeping the records is then cheaper than keeping a page for each. The commit figure rests on only
+of the bytes. The likely reason is that survivors lie a fraction of a second apart, so that the
+records between two of them take less room than a page for each. The commit figure rests on only
 542 commits, as the cleanup took 1.2 s.
 
 ## `silt bench large`
