@@ -4,6 +4,8 @@
 //! the [`harness`], and the [`application`] whose data and traffic they use.
 
 pub mod application;
+mod failover;
+mod fleet;
 pub mod harness;
 mod history;
 mod hot_page;
@@ -19,6 +21,8 @@ pub use crate::harness::{Cluster, LocalNode, Report};
 pub enum Benchmark {
     /// Fork, connect, migrate, test and drop, while primaries commit
     PrRun(pr_run::Options),
+    /// Keep many pull-request runs going at once, to find the most an hour
+    Peak(pr_run::peak::Options),
     /// Read a page that was updated 50,000 times, at old positions through many branches
     HotPage(hot_page::Options),
     /// Pin history with thousands of branches, delete most, and clean up under load
@@ -27,6 +31,10 @@ pub enum Benchmark {
     Laggard(laggard::Options),
     /// Load and read a sharded tenant that is far larger than the caches
     Large(large::Options),
+    /// Make 40,000 tenants and 100,000 branches, and see what they cost while idle
+    Fleet(fleet::Options),
+    /// Kill and freeze each storage node during pull-request runs
+    Failover(pr_run::Options),
 }
 
 impl Benchmark {
@@ -35,10 +43,13 @@ impl Benchmark {
         let measure = async {
             match self {
                 Self::PrRun(options) => pr_run::run(cluster, options).await,
+                Self::Peak(options) => pr_run::peak::run(cluster, options).await,
                 Self::HotPage(options) => hot_page::run(cluster, options).await,
                 Self::History(options) => history::run(cluster, options).await,
                 Self::Laggard(options) => laggard::run(cluster, options).await,
                 Self::Large(options) => large::run(cluster, options).await,
+                Self::Fleet(options) => fleet::run(cluster, options).await,
+                Self::Failover(options) => failover::run(cluster, options).await,
             }
         };
         let report = tokio::select! {

@@ -31,13 +31,17 @@ impl Context {
     }
 
     pub fn client(&self) -> Result<Client> {
+        Client::new(self.client_options()?)
+    }
+
+    pub fn client_options(&self) -> Result<ClientOptions> {
         let mut options = match &self.remote_url {
             Some(url) => ClientOptions::new(url),
             None => self.local()?.client_options()?,
         };
         options.token = variable("SILT_TOKEN").or(options.token);
         options.ca_file = variable("SILT_CA_FILE").map(PathBuf::from).or(options.ca_file);
-        Client::new(options)
+        Ok(options)
     }
 }
 

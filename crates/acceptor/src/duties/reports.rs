@@ -138,6 +138,7 @@ impl Duties {
         self.node.update_status(|status| {
             status.load = timelines;
             let figures = [
+                ("timelines", timelines),
                 ("disk_bytes", space.used),
                 ("disk_limit_bytes", space.limit),
                 ("upload_lag_bytes", log_bytes),

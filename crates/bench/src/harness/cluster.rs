@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use silt_api::{
     At, Client, CreateBranch, CreateTenant, FIRST_BRANCH, NodeRole, StopCompute, UrlQuery,
 };
 use silt_base::{Context, Error, Lsn, Result};
 
 use super::{LocalNode, Session, processes};
+
+const DELETIONS_AT_ONCE: usize = 16;
 
 #[derive(Clone)]
 pub struct Cluster {
@@ -31,11 +34,20 @@ impl Cluster {
         Ok(Branch { api: self.api.clone(), tenant, name: FIRST_BRANCH.to_owned(), url })
     }
 
+    /// The same cluster, for a part of the benchmark whose tenants are named and deleted apart.
+    pub fn part(&self, name: &str) -> Self {
+        Self { prefix: format!("{}{name}-", self.prefix), ..self.clone() }
+    }
+
+    /// The names of the tenants that were made here, in order.
+    pub async fn tenants(&self) -> Result<Vec<String>> {
+        Ok(self.api.all_tenants(&self.prefix).await?.into_iter().map(|it| it.name).collect())
+    }
+
     pub(crate) async fn delete_tenants(&self) -> Result<()> {
-        for tenant in self.api.all_tenants(&self.prefix).await? {
-            self.api.delete_tenant(&tenant.name).await?;
-        }
-        Ok(())
+        let delete = async |tenant: String| self.api.delete_tenant(&tenant).await;
+        let deletions = stream::iter(self.tenants().await?).map(delete);
+        deletions.buffer_unordered(DELETIONS_AT_ONCE).try_collect().await
     }
 
     /// The nodes of `role` that were running on this machine when the benchmark began.
@@ -45,14 +57,14 @@ impl Cluster {
 
     /// The processor time that a local cluster has used so far, Postgres's included.
     pub fn processor_time(&self) -> Option<Duration> {
-        let nodes: Vec<u32> = self.local_nodes.iter().map(|node| node.process).collect();
+        let nodes: Vec<u32> = self.local_nodes.iter().map(LocalNode::process).collect();
         (!nodes.is_empty()).then(|| processes::processor_time(&nodes))
     }
 
     /// The most bytes of memory that any local node of `role` has held since it started.
     pub fn peak_memory(&self, role: NodeRole) -> Option<u64> {
         let nodes = self.local_nodes(role).into_iter();
-        nodes.filter_map(|node| processes::peak_memory(node.process)).max()
+        nodes.filter_map(|node| processes::peak_memory(node.process())).max()
     }
 }
 

@@ -1,42 +1,95 @@
 //! A node of the local cluster, which a benchmark can measure, stop and start.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use serde_json::Value;
 use silt_base::{Error, NodeName, Result};
+
+use super::processes;
 
 #[derive(Clone, Debug)]
 pub struct LocalNode {
     pub name: NodeName,
     /// As `silt status` names it.
     pub role: &'static str,
-    /// As it was when the benchmark began.
-    pub process: u32,
     pub dir: PathBuf,
+    process: Arc<AtomicU32>,
+}
+
+/// Keeps a node frozen until it is dropped.
+pub struct Frozen(Pid);
+
+impl Drop for Frozen {
+    fn drop(&mut self) {
+        // Someone may have killed it meanwhile.
+        let _ = kill(self.0, Signal::SIGCONT);
+    }
 }
 
 impl LocalNode {
+    pub fn new(name: NodeName, role: &'static str, dir: PathBuf, process: u32) -> Self {
+        Self { name, role, dir, process: Arc::new(process.into()) }
+    }
+
+    pub fn process(&self) -> u32 {
+        self.process.load(Relaxed)
+    }
+
     /// Kills the node, as a crash would.
     pub async fn kill(&self) -> Result<()> {
-        silt(&["node", "stop", self.name.as_str(), "--kill"]).await
+        silt(&["node", "stop", self.name.as_str(), "--kill"]).await.map(drop)
+    }
+
+    /// Stops the node in its tracks, with its connections open.
+    pub fn freeze(&self) -> Result<Frozen> {
+        let process = Pid::from_raw(self.process().cast_signed());
+        kill(process, Signal::SIGSTOP).map_err(Error::internal)?;
+        Ok(Frozen(process))
     }
 
     /// Returns once the node serves.
     pub async fn start(&self) -> Result<()> {
-        silt(&["node", "start", self.name.as_str()]).await
+        silt(&["node", "start", self.name.as_str()]).await?;
+        let status = silt(&["--json", "status"]).await?;
+        let status: Value = serde_json::from_slice(&status).map_err(Error::internal)?;
+        let mut nodes = status["nodes"].as_array().into_iter().flatten();
+        let own = nodes.find(|node| node["name"] == self.name.as_str());
+        let process = own.and_then(|node| node["pid"].as_u64()?.try_into().ok());
+        let stopped = || Error::unavailable(format_args!("{} has stopped again", self.name));
+        self.process.store(process.ok_or_else(stopped)?, Relaxed);
+        Ok(())
     }
 
     /// The size of all its files.
     pub fn disk_bytes(&self) -> u64 {
         bytes_under(&self.dir)
     }
+
+    /// The memory that it holds now, apart from its program.
+    pub fn memory_bytes(&self) -> Result<u64> {
+        processes::memory(self.process()).ok_or_else(|| self.unreadable())
+    }
+
+    /// What it has read from and written to disks since it started.
+    pub fn input_output_bytes(&self) -> Result<u64> {
+        processes::input_output(self.process()).ok_or_else(|| self.unreadable())
+    }
+
+    fn unreadable(&self) -> Error {
+        Error::unavailable(format_args!("cannot read what {} uses from /proc", self.name))
+    }
 }
 
-/// Runs the program that this benchmark is part of, on the same cluster.
-async fn silt(arguments: &[&str]) -> Result<()> {
+/// Runs the program that this benchmark is part of, on the same cluster, and returns its output.
+async fn silt(arguments: &[&str]) -> Result<Vec<u8>> {
     let output =
         tokio::process::Command::new(std::env::current_exe()?).args(arguments).output().await?;
     match output.status.success() {
-        true => Ok(()),
+        true => Ok(output.stdout),
         false => Err(Error::unavailable(String::from_utf8_lossy(&output.stderr).trim())),
     }
 }

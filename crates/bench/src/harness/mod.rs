@@ -7,6 +7,7 @@ mod report;
 mod session;
 mod statistics;
 mod stock;
+mod tls;
 
 pub use cluster::{Branch, Cluster};
 pub use local_node::LocalNode;
@@ -14,6 +15,7 @@ pub use report::Report;
 pub use session::{Session, abbreviated, sql_error};
 pub use statistics::{Samples, Zipf, exponential, milliseconds};
 pub use stock::{StockOptions, StockPostgres};
+pub use tls::trust;
 
 /// Tells the person who is waiting what is going on. Standard output is for the report alone.
 pub fn progress(doing: impl std::fmt::Display) {

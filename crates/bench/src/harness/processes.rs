@@ -26,9 +26,23 @@ pub fn processor_time(roots: &[u32]) -> Duration {
 
 /// The most memory that the process has held at once, in bytes.
 pub fn peak_memory(process: u32) -> Option<u64> {
-    let status = std::fs::read_to_string(format!("/proc/{process}/status")).ok()?;
-    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
-    Some(line.split_whitespace().next()?.parse::<u64>().ok()? * 1024)
+    Some(field(process, "status", "VmHWM:")? * 1024)
+}
+
+/// The bytes of memory that it holds now, apart from mapped files.
+pub fn memory(process: u32) -> Option<u64> {
+    Some(field(process, "status", "RssAnon:")? * 1024)
+}
+
+/// The bytes that it has had read from disks or written to them.
+pub fn input_output(process: u32) -> Option<u64> {
+    Some(field(process, "io", "read_bytes:")? + field(process, "io", "write_bytes:")?)
+}
+
+fn field(process: u32, file: &str, label: &str) -> Option<u64> {
+    let text = std::fs::read_to_string(format!("/proc/{process}/{file}")).ok()?;
+    let line = text.lines().find_map(|line| line.strip_prefix(label))?;
+    line.split_whitespace().next()?.parse().ok()
 }
 
 fn usage(process: u32) -> Option<Usage> {

@@ -69,6 +69,12 @@ impl Report {
         self.problems.push(description.to_string());
     }
 
+    /// One row of a table, for a benchmark that runs another. Empty if there is no such row.
+    pub fn samples(&self, table: &str, row: &str) -> Samples {
+        let mut rows = self.tables.iter().filter(|it| it.name == table).flat_map(|it| &it.rows);
+        rows.find(|(name, _)| name == row).map(|(_, samples)| samples.clone()).unwrap_or_default()
+    }
+
     pub fn problems(&self) -> &[String] {
         &self.problems
     }

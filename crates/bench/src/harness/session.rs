@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use futures::SinkExt;
 use silt_base::{Error, Result};
-use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
+use tokio_postgres::tls::MakeTlsConnect;
+use tokio_postgres::{Client, NoTls, SimpleQueryMessage, Socket};
 
 pub struct Session {
     client: Client,
@@ -11,7 +12,17 @@ pub struct Session {
 
 impl Session {
     pub async fn connect(url: &str) -> Result<Self> {
-        let (client, connection) = tokio_postgres::connect(url, NoTls).await.map_err(sql_error)?;
+        match super::tls::connector() {
+            Some(tls) => Self::connect_with(url, tls).await,
+            None => Self::connect_with(url, NoTls).await,
+        }
+    }
+
+    async fn connect_with(
+        url: &str,
+        tls: impl MakeTlsConnect<Socket, Stream: Send + 'static>,
+    ) -> Result<Self> {
+        let (client, connection) = tokio_postgres::connect(url, tls).await.map_err(sql_error)?;
         tokio::spawn(connection);
         Ok(Self { client })
     }

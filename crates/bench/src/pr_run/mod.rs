@@ -9,6 +9,7 @@
 
 mod baseline;
 mod fleet;
+pub mod peak;
 mod plan;
 mod run;
 mod summary;
@@ -16,6 +17,7 @@ mod summary;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::{join, join_all};
 use humantime::parse_duration;
 use silt_base::{Error, Result};
 
@@ -28,7 +30,7 @@ const BURST_FACTOR: f64 = 10.0;
 /// Lets primaries settle after the set-up, before anything is measured.
 const WARM_UP: Duration = Duration::from_secs(3);
 
-#[derive(Debug, clap::Args)]
+#[derive(Clone, Debug, clap::Args)]
 pub struct Options {
     /// How many runs; a recorded figure needs at least 1000
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
@@ -65,9 +67,28 @@ impl Options {
     fn runs_per_hour(&self) -> f64 {
         f64::from(self.rate) * if self.burst { BURST_FACTOR } else { 1.0 }
     }
+
+    /// About how long runs keep arriving.
+    pub fn expected_duration(&self) -> Duration {
+        Duration::from_hours(1).mul_f64(f64::from(self.runs) / self.runs_per_hour())
+    }
+
+    /// With its seed chosen, so that it is the same job each time that it is run.
+    pub fn seeded(self) -> Self {
+        Self { seed: Some(choose_seed(self.seed)), ..self }
+    }
 }
 
 pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
+    run_beside(cluster, options, async {}).await.map(|(report, ())| report)
+}
+
+/// Starts `other` with the first run, and keeps the primaries going until it has ended.
+pub async fn run_beside<T>(
+    cluster: &Cluster,
+    options: Options,
+    other: impl Future<Output = T>,
+) -> Result<(Report, T)> {
     let seed = choose_seed(options.seed);
     let plan = Plan::draw(&options, seed);
     progress(format_args!("loading {} tenants, and starting their primaries", options.tenants));
@@ -79,7 +100,7 @@ pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
     progress("measuring the primaries alone");
     let (before, ()) = fleet.measure(tokio::time::sleep(options.quiet)).await;
     progress(format_args!("{} runs at {} an hour", options.runs, options.runs_per_hour()));
-    let (during, finished) = fleet.measure(launch(&runs)).await;
+    let (during, (finished, outcome)) = fleet.measure(join(launch(&runs), other)).await;
     progress("measuring the primaries alone again");
     let (after, ()) = fleet.measure(tokio::time::sleep(options.quiet)).await;
 
@@ -98,7 +119,7 @@ pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
         Ok(ratio) => report.figure("stored_bytes_per_live_byte", ratio),
         Err(error) => report.problem(error.context("measure the stored bytes")),
     }
-    Ok(report)
+    Ok((report, outcome))
 }
 
 /// Starts each run when it is due, and waits for all.
@@ -111,6 +132,6 @@ async fn launch(runs: &[Arc<Run>]) -> Vec<Result<Finished>> {
         let task = tokio::spawn(async move { run.execute(due).await });
         tasks.push(tokio_util::task::AbortOnDropHandle::new(task));
     }
-    let ended = futures::future::join_all(tasks).await;
+    let ended = join_all(tasks).await;
     ended.into_iter().map(|run| run.map_err(Error::internal)?).collect()
 }

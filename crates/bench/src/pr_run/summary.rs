@@ -44,19 +44,7 @@ pub fn of_runs(
     finished: Vec<Result<Finished>>,
     stock_times: &[Duration],
 ) {
-    let mut judged = Vec::new();
-    for ((run, finished), &stock) in runs.iter().zip(finished).zip(stock_times) {
-        let planned = &*run.planned;
-        let checked = finished.and_then(|finished| run.check(&finished).map(|()| finished));
-        let finished = checked.map_err(|error| {
-            report.problem(format_args!(
-                "run {} ({}): {error}",
-                planned.number,
-                planned.kind.name()
-            ));
-        });
-        judged.push(Judged { planned, finished: finished.ok(), stock_ms: milliseconds(stock) });
-    }
+    let judged = judge(report, runs, finished, stock_times);
     by_class(report, "excess_ms", &judged, Judged::excess_ms);
     for (kind, _) in Kind::MIX {
         report.distribution("excess_ms", kind.name(), excess_of(&judged, kind));
@@ -72,6 +60,35 @@ pub fn of_runs(
     report.goal("cold_tenant_excess_p99_ms", cold.p99(), HARD_EXCESS_GOAL_MS);
     report.figure("runs", runs.len() as f64);
     report.figure("failed_runs", judged.iter().filter(|run| run.finished.is_none()).count() as f64);
+}
+
+/// For runs that were not timed on stock Postgres.
+pub fn of_waits(report: &mut Report, runs: &[Arc<Run>], finished: Vec<Result<Finished>>) {
+    let judged = judge(report, runs, finished, &vec![Duration::ZERO; runs.len()]);
+    by_class(report, "wait_ms", &judged, Judged::wait_ms);
+    by_step(report, &judged);
+}
+
+fn judge<'a>(
+    report: &mut Report,
+    runs: &'a [Arc<Run>],
+    finished: Vec<Result<Finished>>,
+    stock_times: &[Duration],
+) -> Vec<Judged<'a>> {
+    let mut judged = Vec::new();
+    for ((run, finished), &stock) in runs.iter().zip(finished).zip(stock_times) {
+        let planned = &*run.planned;
+        let checked = finished.and_then(|finished| run.check(&finished).map(|()| finished));
+        let finished = checked.map_err(|error| {
+            report.problem(format_args!(
+                "run {} ({}): {error}",
+                planned.number,
+                planned.kind.name()
+            ));
+        });
+        judged.push(Judged { planned, finished: finished.ok(), stock_ms: milliseconds(stock) });
+    }
+    judged
 }
 
 fn excess_of(judged: &[Judged], kind: Kind) -> Samples {

@@ -1,0 +1,32 @@
+//! The authority that sessions trust when a cluster's URLs ask for TLS.
+
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+
+use rustls::client::Resumption;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, RootCertStore};
+use silt_base::{Context, Error, Result};
+use tokio_postgres_rustls::MakeRustlsConnect;
+
+static CONNECTOR: OnceLock<MakeRustlsConnect> = OnceLock::new();
+
+/// Lets every later session of this process reach gateways that `authority` vouches for.
+pub fn trust(authority: &Path) -> Result<()> {
+    let certificate = CertificateDer::from_pem_file(authority).map_err(Error::invalid);
+    let mut roots = RootCertStore::empty();
+    roots.add(certificate.context(authority.display())?).map_err(Error::invalid)?;
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let builder =
+        ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+    let mut config =
+        builder.map_err(Error::internal)?.with_root_certificates(roots).with_no_client_auth();
+    // A real run is a new process, and pays for a whole handshake.
+    config.resumption = Resumption::disabled();
+    CONNECTOR.set(MakeRustlsConnect::new(config)).map_err(|_| Error::internal("trusted twice"))
+}
+
+pub(super) fn connector() -> Option<MakeRustlsConnect> {
+    CONNECTOR.get().cloned()
+}

@@ -1,0 +1,63 @@
+//! The most runs an hour that a cluster finishes: a fixed number are kept going, each starting when
+//! another ends. Waits mean little in such a closed loop, so stock Postgres is not timed.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use futures::{StreamExt, stream};
+use silt_base::{Error, Result};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::fleet::Fleet;
+use super::plan::Plan;
+use super::run::{Finished, Run};
+use super::{WARM_UP, summary};
+use crate::harness::{Cluster, Report, choose_seed, progress};
+
+#[derive(Debug, clap::Args)]
+#[group(id = "peak")]
+#[command(mut_arg("rate", hidden), mut_arg("burst", hidden))]
+pub struct Options {
+    /// How many runs are kept going
+    #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..))]
+    at_once: u16,
+    #[command(flatten)]
+    job: super::Options,
+}
+
+/// Arrivals are not scheduled here.
+fn hidden(option: clap::Arg) -> clap::Arg {
+    option.hide(true)
+}
+
+pub async fn run(cluster: &Cluster, Options { at_once, job }: Options) -> Result<Report> {
+    let plan = Plan::draw(&job, choose_seed(job.seed));
+    progress("loading tenants, and making what runs start from");
+    let mut fleet = Fleet::set_up(cluster, &plan).await?;
+    let runs = fleet.prepare(&plan).await?;
+    tokio::time::sleep(WARM_UP).await;
+
+    let (quiet, ()) = fleet.measure(tokio::time::sleep(job.quiet)).await;
+    progress(format_args!("{} runs, {at_once} at once", job.runs));
+    let (busy, finished) = fleet.measure(keep_going(&runs, at_once.into())).await;
+
+    progress("checking the answers");
+    let mut report = Report::new("peak");
+    if let Err(error) = fleet.stop_primaries().await {
+        report.problem(error.context("a primary failed"));
+    }
+    summary::of_waits(&mut report, &runs, finished);
+    summary::of_fleet(&mut report, &job, &quiet, &busy);
+    Ok(report)
+}
+
+/// The outcomes are in the order of `runs`.
+async fn keep_going(runs: &[Arc<Run>], at_once: usize) -> Vec<Result<Finished>> {
+    let started = stream::iter(runs.iter().cloned().enumerate()).map(async |(index, run)| {
+        let task = tokio::spawn(async move { run.execute(Instant::now()).await });
+        (index, AbortOnDropHandle::new(task).await.map_err(Error::internal).flatten())
+    });
+    let mut ended: Vec<_> = started.buffer_unordered(at_once).collect().await;
+    ended.sort_by_key(|(index, _)| *index);
+    ended.into_iter().map(|(_, outcome)| outcome).collect()
+}
