@@ -85,7 +85,7 @@ impl Service for Controller {
         generation: Generation,
         timeline: TimelineId,
         uploaded: Lsn,
-    ) -> Result<()> {
+    ) -> Result<Lsn> {
         caller.require(&[Role::PageServer])?;
         let timeline = TimelineRef { tenant, id: timeline };
         self.uploader.confirm(timeline, shard, generation, uploaded).await

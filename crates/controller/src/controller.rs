@@ -71,7 +71,7 @@ impl Controller {
         let branches = Arc::new(part!(Branches { rows, history, computes }));
         let tenants = Arc::new(part!(Tenants { rows, shards, branches }));
         let foundation = Arc::new(Foundation::new(rows.clone(), objects.clone()));
-        let cleaner = Arc::new(part!(Cleaner { rows, shards, history, computes, pace }));
+        let cleaner = Arc::new(part!(Cleaner { rows, shards, history, computes, objects, pace }));
         let reclaimer = part!(Reclaimer { rows, history, computes, objects, shards, pace });
         let leases = part!(Leases { rows, objects });
         Self {
@@ -83,7 +83,7 @@ impl Controller {
             }),
             waker: part!(Waker { computes, branches, history, logins, secrets }),
             uploader: Arc::new(part!(Uploader {
-                rows, shards, history, foundation, objects, pace; running: Default::default()
+                rows, shards, history, foundation, objects, pace; running: Uploader::places()
             })),
             auditor: part!(Auditor { rows, shards, history, objects }),
             healer: part!(Healer { rows, nodes, shards, memberships, computes }),

@@ -1,21 +1,26 @@
 //! The races that the catalog's transactions order, each played out step by step on a controller
 //! that has no other node to talk to.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use clap::{Args, FromArgMatches};
-use silt_api::{CreateBranch, CreateTenant, FIRST_BRANCH};
+use silt_api::{CreateBranch, CreateTenant, FIRST_BRANCH, Timestamp};
 use silt_base::{
     ComputeId, ErrorKind, Generation, ImageId, Incarnation, Lsn, Member, NodeName, Result, Shard,
+    TenantId, TimelineId,
 };
+use silt_log_client::archive;
 use silt_wire::protocol::control::{Heartbeat, Login, NodeStatus, Password, Service};
 use silt_wire::security::ClusterSecrets;
 use silt_wire::{Access, Node, NodeOptions, Principal, Role};
 use tempfile::TempDir;
 
 use crate::branches::BranchPath;
-use crate::rows::{Image, Pin, RequestId, Row, Rows, Tenant, Timeline};
+use crate::rows::{
+    Image, Lane, Pin, RequestId, Row, Rows, Task, Tenant, Timeline, TimelineRef, Uploads, Work,
+};
 use crate::tenants::Origin;
+use crate::upkeep::{Running, queue};
 use crate::{Controller, Options, history};
 
 const START: Lsn = Lsn(100);
@@ -149,6 +154,65 @@ async fn a_replaced_owner_can_neither_claim_nor_let_log_be_trimmed() {
     assert_eq!(kind(claim("first").await), Some(ErrorKind::Superseded));
     confirm(claim("second").await.unwrap(), 150).await.unwrap();
     assert_eq!(controller.history.uploads(main).await.unwrap().everywhere(), Lsn(200));
+}
+
+#[tokio::test]
+async fn a_task_that_is_asked_for_again_while_it_runs_is_not_lost() {
+    let bench = &Bench::new().await;
+    let (task, runs) = (&Work::Reclaim(bench.main.reference()).now(), &AtomicU32::new(0));
+    bench.put(task).await;
+    let perform = || async move {
+        if runs.fetch_add(1, Ordering::Relaxed) == 0 {
+            bench.put(task).await;
+        }
+        Ok(())
+    };
+    queue::attempt(&bench.controller.rows, task, perform).await.unwrap();
+    let is_queued = bench.controller.rows.get(&task.key()).await.unwrap().is_some();
+    assert!(is_queued || runs.load(Ordering::Relaxed) == 2);
+}
+
+#[tokio::test]
+async fn neither_repeats_of_a_long_task_nor_a_tenant_s_backlog_hold_up_another_tenant() {
+    let bench = Bench::new().await;
+    let clean = |tenant, id, due| {
+        let timeline = TimelineRef { tenant: TenantId(tenant), id: TimelineId(id) };
+        Work::Clean(timeline).at(Timestamp(due))
+    };
+    let repeats = (0..200).map(|due| clean(1, 1, due));
+    let backlog = (200..400).map(|due| clean(2, due.into(), due));
+    let tasks = repeats.chain(backlog).chain([clean(3, 3, 400), clean(4, 4, u64::MAX)]);
+    futures::future::join_all(tasks.map(async |task| bench.put(&task).await)).await;
+    let taken = queue::take_due(&bench.controller.rows, Lane::Slow, &mut Running::new(8, 4)).await;
+    let tenants = Vec::from_iter(taken.iter().map(|task| task.work.tenant().unwrap().0));
+    assert_eq!(tenants, [1, 2, 2, 2, 2, 3]);
+}
+
+#[tokio::test]
+async fn a_timeline_that_had_uploads_is_swept_again_after_it_is_reclaimed() {
+    let bench = Bench::new().await;
+    let Bench { controller, main, .. } = &bench;
+    bench.put(&Timeline { is_ended: true, horizon: Lsn::MAX, ..main.clone() }).await;
+    bench.put(&Uploads { shards: vec![Lsn(200)], ..Uploads::none(main) }).await;
+    controller.worker.reclaimer.reclaim(main.reference()).await.unwrap();
+    let tasks = controller.rows.all(Task::in_lane(Lane::Quick)).await.unwrap();
+    assert!(matches!(&tasks[..], [Task { work: Work::Sweep(_), .. }]), "{tasks:?}");
+}
+
+#[tokio::test]
+async fn cleanup_discards_the_archived_log_that_an_unasked_upload_covers() {
+    let bench = Bench::new().await;
+    let Bench { controller: Controller { cleaner, .. }, main, .. } = &bench;
+    let (objects, tenant, uploaded) = (&cleaner.objects, main.tenant.id, Lsn(200));
+    for start in [START, uploaded] {
+        archive::put(objects, tenant, main.id, start, vec![0; 100].into()).await.unwrap();
+    }
+    bench.raise_horizon(uploaded.0).await;
+    let cleaned = Some((uploaded, 0));
+    bench.put(&Uploads { shards: vec![uploaded], cleaned, ..Uploads::none(main) }).await;
+    cleaner.clean_queued(main.reference()).await.unwrap();
+    let reach = async |from| archive::reach(objects, tenant, main.id, from).await.unwrap();
+    assert_eq!([reach(START).await, reach(uploaded).await], [START, Lsn(300)]);
 }
 
 #[tokio::test]

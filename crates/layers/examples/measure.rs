@@ -47,7 +47,8 @@ async fn main() -> Result<()> {
     let store = Store::new(objects.clone(), Arc::new(Patching), options)?;
     let image = Origin::Image(store.image(write_image(&objects).await?).await?);
     let timeline = store.timeline(name(), image.clone()).await?;
-    let owner = timeline.own(Generation(1), Arc::new(|_| Box::pin(async { Ok(()) }))).await?;
+    let owner =
+        timeline.own(Generation(1), Lsn::ZERO, Arc::new(|_| Box::pin(async { Ok(()) }))).await?;
 
     ingest(&timeline).await?;
     owner.upload().await?;

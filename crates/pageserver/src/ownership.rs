@@ -7,6 +7,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use futures::{FutureExt, TryFutureExt};
 use silt_base::{ErrorKind, Generation, Lsn, Result, Retention, Shard};
 use silt_layers::{Confirm, Owner, Timeline, TimelineName};
 use silt_wire::Node;
@@ -59,21 +60,30 @@ impl Ownership {
     }
 
     /// Fails with `Superseded` if the shard is another server's. This one then stays a reader.
-    pub async fn acquire(&self) -> Result<Owner> {
+    pub async fn ensure(&self) -> Result<()> {
+        self.as_owner(|_| async { Ok(()) }).await
+    }
+
+    async fn acquire(&self) -> Result<Owner> {
         let mut lost = self.lost.lock().await;
         if let Some(owner) = self.layers.owner().filter(|owner| Some(owner.generation()) > *lost) {
             return Ok(owner);
         }
         let generation = self.tenant.claims.take(&self.node, self.layers.name(), *lost).await?;
-        let (node, name) = (self.node.clone(), self.layers.name());
-        let still_stands: Confirm = Arc::new(move |generation| {
-            Box::pin(confirm(node.clone(), name, generation, Lsn::ZERO))
-        });
-        let owner = self.layers.own(generation, still_stands).await;
+        let owner = self.own(generation).await;
         if is_superseded(&owner) {
             *lost = Some(generation);
         }
         owner
+    }
+
+    async fn own(&self, generation: Generation) -> Result<Owner> {
+        let (node, name) = (self.node.clone(), self.layers.name());
+        let uploaded = confirm(node.clone(), name, generation, Lsn::ZERO).await?;
+        let still_stands: Confirm = Arc::new(move |generation| {
+            confirm(node.clone(), name, generation, Lsn::ZERO).map_ok(drop).boxed()
+        });
+        self.layers.own(generation, uploaded, still_stands).await
     }
 
     /// Uploads all that is ingested, and returns the position up to which log may now be trimmed.
@@ -136,6 +146,6 @@ fn is_superseded<T>(outcome: &Result<T>) -> bool {
     outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::Superseded)
 }
 
-async fn confirm(node: Node, name: TimelineName, generation: Generation, to: Lsn) -> Result<()> {
+async fn confirm(node: Node, name: TimelineName, generation: Generation, to: Lsn) -> Result<Lsn> {
     node.control().confirm_upload(name.tenant, name.shard, generation, name.timeline, to).await
 }

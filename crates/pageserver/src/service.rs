@@ -115,7 +115,7 @@ impl Service for PageServer {
     async fn upload(&self, caller: &Principal, subject: Subject, through: Lsn) -> Result<Lsn> {
         let upload = move |resident: Arc<Resident>| async move {
             // Claim first: a server that is not the owner should not start to ingest.
-            resident.ownership.acquire().await?;
+            resident.ownership.ensure().await?;
             loop {
                 resident.feed.catch_up_within(through, UPLOAD_INGEST_WAIT).await?;
                 // Taking ownership anew can set ingest back to the newest manifest.

@@ -85,3 +85,18 @@ fn answer_with(
     tokio::spawn(async move { promised.set(fate.guard(request).await.ok().flatten()).ok() });
     answer
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_page_fetched_ahead_is_not_used_once_the_floor_has_risen() {
+        let (request, fetched_at) = (Request::Page(Key::MIN), Lsn(10));
+        for (floor, is_used) in [(fetched_at, true), (fetched_at + 8, false)] {
+            let mut head_start = HeadStart::new(fetched_at, 1);
+            head_start.answers.insert(request.clone(), Answer::default());
+            assert_eq!(head_start.claim(request.clone(), floor).is_some(), is_used);
+        }
+    }
+}

@@ -53,6 +53,23 @@ impl Work {
         }
     }
 
+    /// Whose work it is, if that can be told without the catalog.
+    pub fn tenant(&self) -> Option<TenantId> {
+        match self {
+            Self::Expire { tenant, .. }
+            | Self::FinishChange { tenant, .. }
+            | Self::CleanTenant(tenant) => Some(*tenant),
+            Self::FinishTenantDeletion(facts) | Self::ReclaimTenant(Tenant { facts, .. }) => {
+                Some(facts.id)
+            }
+            Self::Reclaim(timeline)
+            | Self::Sweep(timeline)
+            | Self::FinishMove(timeline)
+            | Self::Clean(timeline) => Some(timeline.tenant),
+            Self::ExpireTransfer(_) => None,
+        }
+    }
+
     pub fn at(self, due: Timestamp) -> Task {
         Task { due, work: self, failures: 0 }
     }

@@ -14,6 +14,8 @@ use futures::TryStreamExt;
 use futures::future::try_join_all;
 use silt_api::Timestamp;
 use silt_base::{ErrorKind, Lsn, Result, Retention, Shard, TenantId, TimelineId};
+use silt_log_client::archive;
+use silt_objects::Objects;
 use silt_wire::protocol::pages::Moment;
 
 use super::LONG_CALL;
@@ -52,6 +54,7 @@ pub struct Cleaner {
     pub shards: Arc<Shards>,
     pub history: Arc<History>,
     pub computes: Arc<Computes>,
+    pub objects: Objects,
     pub pace: Pace,
 }
 
@@ -61,6 +64,8 @@ impl Cleaner {
         let Some(timeline) = self.rows.get(&Timeline::at(reference)).await? else { return Ok(()) };
         let horizon = self.clean(&timeline, false).await?.horizon;
         let uploaded = self.history.uploads(&timeline).await?.everywhere();
+        // An upload that a page server made unasked has not discarded the log that it covers.
+        archive::discard_before(&self.objects, reference.tenant, reference.id, uploaded).await?;
         if horizon < uploaded {
             let next = self.pace.next_cleanup(&self.rows, &timeline).await?;
             self.rows.write(|transaction| transaction.put(&next)).await?;
@@ -79,8 +84,7 @@ impl Cleaner {
     /// Unless `insists`, page servers are left alone if they have applied this retention before.
     pub async fn clean(&self, timeline: &Timeline, insists: bool) -> Result<Retention> {
         let uploads = self.history.uploads(timeline).await?;
-        let wanted = self.horizon_for(timeline, &uploads).await?;
-        let horizon = self.raise_horizon(timeline.reference(), wanted).await?;
+        let horizon = self.advance_horizon(timeline, &uploads).await?;
         let retention =
             Retention { horizon, points: self.points_below(timeline.id, horizon).await? };
 
@@ -97,6 +101,26 @@ impl Cleaner {
             note.await?;
         }
         Ok(retention)
+    }
+
+    /// Raises the catalog's horizon, and returns the one that page servers may act on.
+    ///
+    /// Ingest reads the state at the position that it has reached. So while any log remains to be
+    /// uploaded, all from there on is kept, even if the timeline has lost its name.
+    async fn advance_horizon(&self, timeline: &Timeline, uploads: &Uploads) -> Result<Lsn> {
+        let uploaded = uploads.everywhere();
+        let is_finished = timeline.is_ended
+            && uploaded > timeline.start
+            && uploaded >= self.history.log(timeline).head().await?;
+        let wanted = match self.horizon_for(timeline, uploads).await? {
+            // After a restore the last state is read only by the branch that keeps it, with a pin.
+            wanted if is_finished && wanted >= uploaded => Lsn::MAX,
+            wanted => wanted,
+        };
+        Ok(match self.raise_horizon(timeline.reference(), wanted).await? {
+            Lsn::MAX if !is_finished => uploaded,
+            horizon => horizon,
+        })
     }
 
     /// Keeps every position that was the head within the window. Records between two commits have

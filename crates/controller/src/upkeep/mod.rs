@@ -3,7 +3,9 @@
 mod audit;
 mod cleanup;
 mod foundation;
+pub mod queue;
 mod reclaim;
+mod running;
 mod uploads;
 mod worker;
 
@@ -13,6 +15,7 @@ pub use audit::Auditor;
 pub use cleanup::{Cleaner, Pace};
 pub use foundation::Foundation;
 pub use reclaim::Reclaimer;
+pub use running::Running;
 pub use uploads::Uploader;
 pub use worker::Worker;
 

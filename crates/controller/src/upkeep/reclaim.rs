@@ -3,9 +3,11 @@
 //! The row goes last, so a crash at any step leaves the task with all that it needs to run again.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
+use silt_api::Timestamp;
 use silt_base::{Error, ErrorKind, Result};
 use silt_objects::{Objects, classify, tenant_prefix, timeline_prefix};
 
@@ -13,7 +15,10 @@ use super::Pace;
 use crate::cluster::{Shards, set_owners};
 use crate::computes::Computes;
 use crate::history::{self, History};
-use crate::rows::{Owners, Pin, Row, Rows, Tenant, Timeline, TimelineRef, Uploads};
+use crate::rows::{Owners, Pin, Row, Rows, Tenant, Timeline, TimelineRef, Uploads, Work};
+
+/// A merge or a cleanup under way may upload a layer after the sweep, before it finds its input gone.
+const LATE_UPLOADS_WITHIN: Duration = Duration::from_secs(60);
 
 pub struct Reclaimer {
     pub rows: Rows,
@@ -72,7 +77,10 @@ impl Reclaimer {
                 return Ok(());
             };
             transaction.delete(timeline.key());
-            transaction.delete(Uploads::at(timeline.id));
+            if transaction.get(&Uploads::at(timeline.id)).await?.is_some() {
+                transaction.delete(Uploads::at(timeline.id));
+                transaction.put(&Work::Sweep(reference).at(Timestamp::now() + LATE_UPLOADS_WITHIN));
+            }
             timeline.seats().for_each(|seat| transaction.delete(seat.key()));
             match timeline.pin() {
                 Some(pin) => history::release_pin(&transaction, reference.tenant, pin).await,

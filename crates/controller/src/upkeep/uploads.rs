@@ -1,6 +1,5 @@
 //! From an acceptor's report to its trim: asks for uploads, confirms them, and says how far they go.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -10,13 +9,15 @@ use silt_log_client::archive;
 use silt_objects::Objects;
 use silt_wire::protocol::control::{LogAdvice, LogReport};
 
-use super::{Foundation, LONG_CALL, Pace};
+use super::{Foundation, LONG_CALL, Pace, Running};
 use crate::cluster::Shards;
 use crate::history::History;
 use crate::rows::{Rows, Timeline, TimelineRef, Uploads, Work};
 
 /// Reports repeat, so a timeline that finds no room is uploaded on a later one.
 const UPLOADS_AT_ONCE: usize = 64;
+/// An upload that cannot ingest waits for minutes, so one tenant may not have every place.
+const UPLOADS_PER_TENANT: usize = UPLOADS_AT_ONCE / 2;
 
 pub struct Uploader {
     pub rows: Rows,
@@ -25,10 +26,14 @@ pub struct Uploader {
     pub foundation: Arc<Foundation>,
     pub objects: Objects,
     pub pace: Pace,
-    pub running: Mutex<HashSet<TimelineRef>>,
+    pub running: Mutex<Running<TimelineRef>>,
 }
 
 impl Uploader {
+    pub fn places() -> Mutex<Running<TimelineRef>> {
+        Mutex::new(Running::new(UPLOADS_AT_ONCE, UPLOADS_PER_TENANT))
+    }
+
     pub async fn advise(self: &Arc<Self>, report: &LogReport) -> Result<LogAdvice> {
         let reference = TimelineRef { tenant: report.tenant, id: report.timeline };
         let timeline = self.rows.get(&Timeline::at(reference)).await?;
@@ -48,8 +53,7 @@ impl Uploader {
     }
 
     fn upload_in_background(self: &Arc<Self>, timeline: Timeline, committed: Lsn) {
-        let mut running = self.running.lock();
-        if running.len() >= UPLOADS_AT_ONCE || !running.insert(timeline.reference()) {
+        if !self.running.lock().try_start(timeline.reference(), Some(timeline.tenant.id)) {
             return;
         }
         let uploader = self.clone();
@@ -60,7 +64,7 @@ impl Uploader {
             if let Err(error) = uploader.upload(&timeline, through).await {
                 tracing::warn!(timeline = %timeline.id, %error, "an upload failed");
             }
-            uploader.running.lock().remove(&timeline.reference());
+            uploader.running.lock().finish(&timeline.reference());
         });
     }
 
@@ -85,14 +89,15 @@ impl Uploader {
         Ok(uploaded)
     }
 
-    /// Records an upload, in the transaction that finds its generation to be the newest.
+    /// Records an upload, in the transaction that finds its generation to be the newest. Returns
+    /// the shard's furthest.
     pub async fn confirm(
         &self,
         reference: TimelineRef,
         shard: Shard,
         generation: Generation,
         uploaded: Lsn,
-    ) -> Result<()> {
+    ) -> Result<Lsn> {
         let confirm = self.rows.transact(|transaction| async move {
             let Some(timeline) = transaction.get(&Timeline::at(reference)).await? else {
                 transaction.put(&Work::Sweep(reference).backstop());
@@ -108,7 +113,7 @@ impl Uploader {
                 transaction.put(&uploads);
                 transaction.put(&self.pace.next_cleanup(&self.rows, &timeline).await?);
             }
-            Ok(Ok(()))
+            Ok(Ok(uploads.shards[usize::from(shard.number)]))
         });
         confirm.await?
     }

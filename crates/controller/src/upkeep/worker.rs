@@ -1,18 +1,16 @@
 //! Runs the catalog's queue of tasks, on the controller that leads.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
 use silt_api::Timestamp;
-use silt_base::{ErrorKind, Result};
+use silt_base::Result;
 
-use super::{Cleaner, Foundation, Reclaimer};
+use super::{Cleaner, Foundation, Reclaimer, Running, queue};
 use crate::branches::Branches;
 use crate::cluster::{Memberships, Nodes};
-use crate::metrics::METRICS;
 use crate::rows::{Branch, Key, Lane, Receipt, Row, Rows, Task, Work};
 use crate::tenants::Tenants;
 use crate::transfers::Leases;
@@ -20,8 +18,8 @@ use crate::transfers::Leases;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const QUICK_TASKS_AT_ONCE: usize = 64;
 const SLOW_TASKS_AT_ONCE: usize = 16;
-const RETRY_PAUSE_MIN: Duration = Duration::from_secs(1);
-const RETRY_PAUSE_MAX: Duration = Duration::from_secs(60);
+/// A slow task can take hours, so one tenant may not have every place.
+const SLOW_TASKS_PER_TENANT: usize = SLOW_TASKS_AT_ONCE / 2;
 const RECEIPTS_KEPT_FOR: Duration = Duration::from_secs(3600);
 const RECEIPT_SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 const RECEIPTS_PER_TRANSACTION: usize = 100;
@@ -41,31 +39,28 @@ pub struct Worker {
 impl Worker {
     pub async fn run(self: &Arc<Self>) {
         tokio::join!(
-            self.run_lane(Lane::Quick, QUICK_TASKS_AT_ONCE),
-            self.run_lane(Lane::Slow, SLOW_TASKS_AT_ONCE),
+            self.run_lane(Lane::Quick, Running::new(QUICK_TASKS_AT_ONCE, QUICK_TASKS_AT_ONCE)),
+            self.run_lane(Lane::Slow, Running::new(SLOW_TASKS_AT_ONCE, SLOW_TASKS_PER_TENANT)),
             self.sweep_receipts(),
         );
     }
 
-    async fn run_lane(self: &Arc<Self>, lane: Lane, at_once: usize) {
-        // The same work never runs twice at once on one controller.
-        let mut running = HashSet::new();
+    async fn run_lane(self: &Arc<Self>, lane: Lane, mut running: Running<String>) {
         let mut tasks = FuturesUnordered::new();
         loop {
-            for task in self.due(lane, 2 * at_once).await {
-                let name = task.work.to_string();
-                if running.len() < at_once && running.insert(name.clone()) {
-                    let worker = self.clone();
+            if self.nodes.is_leader() && self.foundation.is_laid() {
+                for task in queue::take_due(&self.rows, lane, &mut running).await {
+                    let (name, worker) = (task.work.to_string(), self.clone());
                     let attempt = tokio::spawn(async move { worker.attempt(task).await });
                     tasks.push(async move { (attempt.await, name).1 });
                 }
             }
             // Looks again once half are done, so that a long queue costs few reads.
-            let enough = running.len() / 2;
+            let enough = running.count() / 2;
             let drain = async {
                 while let Some(name) = tasks.next().await {
-                    running.remove(&name);
-                    if running.len() <= enough {
+                    running.finish(&name);
+                    if running.count() <= enough {
                         return;
                     }
                 }
@@ -75,34 +70,9 @@ impl Worker {
         }
     }
 
-    async fn due(&self, lane: Lane, limit: usize) -> Vec<Task> {
-        if !self.nodes.is_leader() || !self.foundation.is_laid() {
-            return Vec::new();
-        }
-        let earliest = self.rows.page(&Task::in_lane(lane), None, limit).await;
-        let earliest = earliest.inspect_err(|error| tracing::debug!(%error, "cannot read tasks"));
-        let now = Timestamp::now();
-        earliest.into_iter().flatten().take_while(|task| task.due <= now).collect()
-    }
-
-    /// Runs a task, and deletes it or puts it off.
     async fn attempt(&self, task: Task) {
-        let retry = self.perform(&task.work).await.err().map(|error| {
-            if error.kind() != ErrorKind::Busy {
-                METRICS.tasks_failed.inc();
-                tracing::warn!(work = %task.work, %error, "a task failed, and will run again");
-            }
-            let pause = RETRY_PAUSE_MIN.saturating_mul(2u32.saturating_pow(task.failures));
-            let due = Timestamp::now() + pause.min(RETRY_PAUSE_MAX);
-            Task { due, work: task.work.clone(), failures: task.failures.saturating_add(1) }
-        });
-        let recorded = self.rows.write(|transaction| {
-            transaction.delete(task.key());
-            retry.as_ref().inspect(|retry| transaction.put(*retry));
-        });
-        match recorded.await {
-            Ok(()) => drop(METRICS.tasks_done.inc_by(retry.is_none().into())),
-            Err(_) => tokio::time::sleep(RETRY_PAUSE_MIN).await,
+        if queue::attempt(&self.rows, &task, || self.perform(&task.work)).await.is_err() {
+            tokio::time::sleep(queue::RETRY_PAUSE_MIN).await;
         }
     }
 

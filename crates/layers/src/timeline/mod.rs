@@ -173,8 +173,16 @@ impl Timeline {
     /// `generation` must have been claimed by this process. It may be used again for a timeline
     /// once the earlier owner and its work are gone; until then this fails with `Superseded`. The
     /// owner has it confirmed after each manifest, and uploads by itself after each flush.
-    pub async fn own(&self, generation: Generation, confirm: Confirm) -> Result<Owner> {
-        self.core.own(generation, confirm).await
+    ///
+    /// `uploaded` is the furthest upload ever confirmed. If no manifest reaches it this fails with
+    /// `Damaged`, since the owner would take the layers of the missing one for orphans.
+    pub async fn own(
+        &self,
+        generation: Generation,
+        uploaded: Lsn,
+        confirm: Confirm,
+    ) -> Result<Owner> {
+        self.core.own(generation, uploaded, confirm).await
     }
 
     /// `None` for a reader, and once the generation is found to be superseded.

@@ -62,6 +62,7 @@ impl Core {
     pub(super) async fn own(
         self: &Arc<Self>,
         generation: Generation,
+        uploaded: Lsn,
         confirm: Confirm,
     ) -> Result<Owner> {
         let _publishing = self.publishing.lock().await;
@@ -77,6 +78,12 @@ impl Core {
             )));
         }
         let mut snapshot = Snapshot::new(&self.shared, self.home, self.start, newest)?;
+        if snapshot.stored_upto < uploaded {
+            return Err(Error::damaged(format_args!(
+                "the manifest of {} that reaches {uploaded} is missing",
+                self.home
+            )));
+        }
         let ownership = Arc::new(Ownership { held, confirm, ledger: Mutex::default() });
         let inherited = snapshot.stored.iter().flat_map(|run| &run.layers);
         ownership.enter(inherited.filter(|layer| layer.record.shard == self.shard()).cloned());

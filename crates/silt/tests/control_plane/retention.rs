@@ -1,7 +1,10 @@
 //! What is uploaded, what is kept, and what is dropped.
 
-use silt_api::{At, CreateTenant, Timestamp, UpdateTenant};
-use silt_base::ErrorKind::{Invalid, NotKept};
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use silt_api::{At, CreateTenant, RestoreBranch, Timestamp, UpdateTenant};
+use silt_base::ErrorKind::{Damaged, Invalid, NotKept};
 use silt_testkit::{Cluster, Session, until};
 
 use crate::{Shop, assert_fails, steps};
@@ -130,4 +133,71 @@ async fn scrub_finds_a_damaged_layer_and_a_lost_manifest() {
     assert_ne!(problems().await, "");
     manifests.iter().for_each(|path| std::fs::remove_file(path).unwrap());
     assert!(problems().await.contains("is missing"));
+}
+
+#[tokio::test]
+async fn a_parent_that_is_deleted_half_uploaded_can_still_be_ingested() {
+    let builder = Cluster::builder().setting("SILT_CLEANUP_PERIOD", "1s");
+    let shop = Shop::start_with(builder, with_no_history()).await;
+    shop.fork("parent", "main", None).await.unwrap();
+    shop.write("parent", 1).await;
+    shop.api.upload("shop", "parent").await.unwrap();
+    shop.api.evict("shop").await.unwrap();
+    shop.write("parent", 2).await;
+    shop.fork("child", "parent", None).await.unwrap();
+    let parent = shop.api.branch("shop", "parent").await.unwrap().timeline.to_string();
+    let manifests = || {
+        let is_parents = |path: &String| path.contains(&parent) && path.contains("manifests");
+        Vec::from_iter(shop.objects().into_iter().filter(is_parents))
+    };
+    let before = manifests();
+
+    shop.api.delete_branch("shop", "parent").await.unwrap();
+    until("the parent is cleaned", async || !manifests().iter().any(|it| before.contains(it)))
+        .await;
+    shop.api.evict("shop").await.unwrap();
+    assert_eq!(shop.steps("child").await, "1,2");
+    shop.api.cleanup("shop", "child").await.unwrap();
+    shop.cool(&["child"]).await;
+    assert_eq!(shop.steps("child").await, "1,2");
+}
+
+#[tokio::test]
+async fn the_state_before_a_restore_goes_with_the_branch_that_keeps_it() {
+    let shop = Shop::start_with(Cluster::builder(), with_no_history()).await;
+    let good = shop.write("main", 1).await;
+    let bulk = "create table bulk as select md5(n::text) from generate_series(1, 200000) n";
+    shop.connect("main").await.execute(bulk).await;
+    let restore = RestoreBranch { at: At::Position(good), keep_as: Some("before".into()) };
+    shop.api.restore_branch("shop", "main", &restore).await.unwrap();
+    shop.api.cleanup("shop", "main").await.unwrap();
+    shop.cool(&["main"]).await;
+    assert_eq!(shop.connect("before").await.number("select count(*) from bulk").await, 200_000);
+
+    shop.api.delete_branch("shop", "before").await.unwrap();
+    until("the table is dropped", async || {
+        shop.api.cleanup("shop", "main").await.unwrap();
+        shop.api.storage("shop").await.unwrap().bytes < 1 << 20
+    })
+    .await;
+    assert_eq!(shop.steps("main").await, "1");
+}
+
+#[tokio::test]
+async fn an_owner_that_cannot_see_the_manifest_does_not_take_the_layers_for_orphans() {
+    let shop = Shop::start().await;
+    shop.write("main", 1).await;
+    shop.cool(&["main"]).await;
+    shop.api.upload("shop", "main").await.unwrap();
+    let stored = shop.objects();
+    let manifest = Path::new(stored.iter().find(|path| path.contains("manifests")).unwrap());
+    let (place, aside) = (manifest.parent().unwrap(), shop.cluster.dir().join("aside"));
+    std::fs::rename(place, &aside).unwrap();
+    shop.api.evict("shop").await.unwrap();
+
+    assert_fails(shop.api.cleanup("shop", "main").await, Damaged, "is missing");
+    std::fs::rename(aside, place).unwrap();
+    assert_eq!(BTreeSet::from_iter(shop.objects()), BTreeSet::from_iter(stored));
+    shop.api.cleanup("shop", "main").await.unwrap();
+    assert_eq!(shop.steps("main").await, "1");
 }

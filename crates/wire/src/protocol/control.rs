@@ -166,13 +166,14 @@ crate::service! {
 
     /// From a page server that has uploaded a manifest reaching `uploaded`. Fails with `Superseded`
     /// unless `generation` is still the newest, and with `NotFound` if the timeline is gone.
+    /// Returns the furthest upload that was ever confirmed, so zero only asks.
     fn confirm_upload(
         tenant: TenantId,
         shard: Shard,
         generation: Generation,
         timeline: TimelineId,
         uploaded: Lsn,
-    ) -> ();
+    ) -> Lsn;
 
     /// From a compute host: all that it runs, and those that ended since its last report. Returns
     /// advice for each that runs, in order.

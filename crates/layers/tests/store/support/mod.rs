@@ -222,7 +222,7 @@ impl Node {
             }
             .boxed()
         });
-        timeline.own(claimed, confirm).await
+        timeline.own(claimed, START, confirm).await
     }
 
     /// Lets `steps` more steps of requests succeed, and no more after them.
