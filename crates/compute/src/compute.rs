@@ -110,8 +110,8 @@ impl Compute {
         if let Some(interval) = compute.options.drop_cache_every {
             fate.spawn(compute.clone().drop_kernel_cache(interval));
         }
+        keeper::start(&compute);
         if let Some(writer) = compute.log.writer() {
-            keeper::start(&compute, writer);
             if !is_backlog_bound {
                 fate.spawn(compute.clone().bound_backlog(writer.clone()));
             }

@@ -10,6 +10,7 @@ use silt_wire::Node;
 use tokio::task::JoinHandle;
 
 use crate::Options;
+use crate::metrics::METRICS;
 use crate::residents::{Resident, Residents};
 
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -72,6 +73,7 @@ fn publish(node: &Node, all: &[Arc<Resident>], options: &Options) {
         let figures = [
             ("timelines", all.len() as u64),
             ("ingest_lag_bytes", lag),
+            ("ingested_bytes", METRICS.ingested_bytes.get()),
             ("upload_lag_bytes", unuploaded),
             ("failed_timelines", failed as u64),
             ("cache_limit_bytes", options.memory_cache + options.disk_cache),

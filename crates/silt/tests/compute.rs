@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::{Pid, geteuid};
@@ -86,6 +87,21 @@ async fn an_ordinary_user_can_run_computes_from_a_long_path() {
     command.args(["killing_a_postmaster", "a_program_in_one_compute"]);
     let report = run(command.current_dir(path).env("TMPDIR", path)).await.success();
     assert!(report.contains("2 passed"), "{report}");
+}
+
+#[tokio::test]
+async fn a_compute_that_may_be_deposed_answers_no_read_after_a_second() {
+    let cluster = Cluster::start().await;
+    let session = cluster.create_tenant("shop").await;
+    session.execute("create table rows (n int); table rows").await;
+
+    // For all that the compute can tell, these two have elected another.
+    ["acceptor-1", "acceptor-2"].into_iter().for_each(|node| cluster.pause_node(node));
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let error = session.try_rows("table rows").await.unwrap_err();
+    assert!(error.contains("majority"), "{error}");
+    ["acceptor-1", "acceptor-2"].into_iter().for_each(|node| cluster.resume_node(node));
+    assert_eq!(cluster.connect("shop/main").await.rows("table rows").await, [""; 0]);
 }
 
 #[tokio::test]

@@ -140,7 +140,10 @@ async fn sequence_steps(session: &Session) -> BTreeMap<String, i64> {
 }
 
 async fn check_aftermath(cluster: &Cluster, database: &str) {
-    let steps = sequence_steps(&connect(cluster, "suite/main", database).await).await;
+    let session = connect(cluster, "suite/main", database).await;
+    session.execute("create extension pg_visibility").await;
+    assert_eq!(session.rows(UNSOUND_VISIBILITY).await, [""; 0]);
+    let steps = sequence_steps(&session).await;
     let original = Dump::of(cluster, "suite/main", database).await;
     cluster.silt("branch create suite/fork --from main").await;
     cluster.silt("compute stop suite/main --kill").await;
@@ -152,7 +155,6 @@ async fn check_aftermath(cluster: &Cluster, database: &str) {
         for table in session.rows(unlogged).await {
             assert_eq!(session.number(&format!("select count(*) from only {table}")).await, 0);
         }
-        session.execute("create extension pg_visibility").await;
         assert_eq!(session.rows(UNSOUND_VISIBILITY).await, [""; 0]);
         let mut amcheck = aim(cluster, branch, postgres_program("pg_amcheck")).await;
         amcheck.args(["--install-missing", "--heapallindexed", "--parent-check", database]);

@@ -100,3 +100,37 @@ async fn a_compute_that_cannot_store_a_page_is_discarded_and_loses_no_commit() {
     let found = session.number("select count(*) / 1000 from filler").await;
     assert!((committed..=committed + 1).contains(&found), "{found} of {committed}");
 }
+
+#[tokio::test]
+async fn a_read_only_compute_scans_many_times_its_limit() {
+    let (cluster, session) = small_cluster().await;
+    for _ in 0..80 {
+        session.execute(ADD_ROWS).await;
+    }
+    // The first reader of a row leaves a hint on its page, so this scan writes every page.
+    let past = format!("shop/main --at {}", cluster.lsn("shop/main").await);
+    let reader = cluster.connect(&past).await;
+    for _ in 0..2 {
+        assert_eq!(reader.number("select count(filler) from rows").await, 80_000);
+    }
+}
+
+#[tokio::test]
+async fn a_branch_is_ingested_only_once_its_floor_is_old() {
+    let ingested = async |cluster: &Cluster| {
+        cluster.figure("pageserver-1", "ingested_bytes").await
+            + cluster.figure("pageserver-2", "ingested_bytes").await
+    };
+    let write = async |floor_age| {
+        let cluster = Cluster::builder().setting("SILT_FLOOR_AGE", floor_age).start().await;
+        let session = cluster.create_tenant("shop").await;
+        session.execute("create table rows as select generate_series(1, 100000) n").await;
+        cluster.connect("shop/main --admin").await.execute("checkpoint").await;
+        assert_eq!(session.number("select count(*) from rows").await, 100_000);
+        cluster
+    };
+    let young = write("1h").await;
+    let old = write("2s").await;
+    until("the old floor rises", async || ingested(&old).await > 0).await;
+    assert_eq!(ingested(&young).await, 0);
+}

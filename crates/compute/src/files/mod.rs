@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use fuser::Errno;
 use parking_lot::{Mutex, MutexGuard};
-use silt_base::{Key, Result};
+use silt_base::{Error, Key, Result};
 use silt_postgres::directory::Snapshot;
 use tokio::sync::Notify;
 
@@ -82,10 +82,16 @@ impl Files {
     }
 
     /// Drops the pages last written before `epoch`. The floor must already cover them.
-    pub fn drop_before(&self, epoch: Epoch) {
-        let mut tree = self.tree.lock();
-        METRICS.pages_dropped.inc_by(tree.drop_before(epoch));
-        self.pace.follow_scratch(tree.scratch.used_bytes(), self.options.scratch_limit);
+    pub async fn drop_before(self: &Arc<Self>, epoch: Epoch) {
+        let files = self.clone();
+        let sweep = move || {
+            let mut tree = files.tree.lock();
+            METRICS.pages_dropped.inc_by(tree.drop_before(epoch));
+            files.pace.follow_scratch(tree.scratch.used_bytes(), files.options.scratch_limit);
+        };
+        if let Err(error) = tokio::task::spawn_blocking(sweep).await {
+            self.fate.end(Error::internal(error));
+        }
     }
 
     /// The paths of the files that were read or written since the last call.
@@ -156,7 +162,16 @@ impl Files {
     fn truncate(&self, inode: Inode, length: u64) -> Result<(), Errno> {
         let mut tree = self.tree()?;
         let (file, scratch) = tree.file(inode)?;
-        self.or_discard(file.truncate(scratch, length))
+        self.or_discard(file.truncate(scratch, length))?;
+        self.pace.follow_scratch(scratch.used_bytes(), self.options.scratch_limit);
+        Ok(())
+    }
+
+    /// Frees a removed file's pages, and with them the writers that they slowed.
+    fn forget(&self, inode: Inode, times: u64) {
+        let mut tree = self.tree.lock();
+        tree.forget(inode, times);
+        self.pace.follow_scratch(tree.scratch.used_bytes(), self.options.scratch_limit);
     }
 
     fn note_cached(&self, inode: Inode) {

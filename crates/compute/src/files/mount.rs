@@ -114,7 +114,7 @@ impl Filesystem for Mount {
     }
 
     fn forget(&self, _: &Request, inode: INodeNo, times: u64) {
-        self.files.tree.lock().forget(inode.into(), times);
+        self.files.forget(inode.into(), times);
     }
 
     fn getattr(&self, _: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {

@@ -12,11 +12,11 @@ use super::PAGE_BYTES;
 
 /// Numbers the stretches of time between the keeper's looks at Postgres's transactions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Epoch(pub u32);
+pub struct Epoch(pub u64);
 
 impl Epoch {
     /// The mark of pages that storage cannot give back.
-    pub const KEPT: Self = Self(u32::MAX);
+    pub const KEPT: Self = Self(u64::MAX);
 
     pub fn next(self) -> Self {
         Self(self.0 + 1)

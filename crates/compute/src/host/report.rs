@@ -75,6 +75,7 @@ impl Host {
             ("pages_fetched", METRICS.pages_fetched.get()),
             ("pages_dropped", METRICS.pages_dropped.get()),
             ("pages_refetched", METRICS.pages_refetched.get()),
+            ("slowed_writes", METRICS.slowed_writes.get()),
             ("computes_discarded", METRICS.discarded.get()),
         ];
         self.node.update_status(|status| {

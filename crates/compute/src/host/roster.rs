@@ -58,7 +58,7 @@ pub struct Roster {
     endings: HashMap<ComputeId, Error>,
     /// The keys of `endings`, oldest first.
     ending_order: VecDeque<ComputeId>,
-    /// Ended since the last report that a controller took. It also notes those that a report omits.
+    /// Ended since the last report that a controller took.
     pub unreported: VecDeque<ComputeId>,
     is_closed: bool,
 }

@@ -44,8 +44,7 @@ pub async fn follow(compute: Arc<Compute>, writer: Writer, mut releases: watch::
                 let release = *releases.borrow_and_update();
                 follower.reach(release.position).await;
                 follower.compute.storage.raise_floor(release.position);
-                let files = follower.compute.files.clone();
-                let _ = tokio::task::spawn_blocking(move || files.drop_before(release.epoch)).await;
+                follower.compute.files.drop_before(release.epoch).await;
             }
             Ok(Err(_)) => return,
             Err(_) if follower.ingested > start || follower.is_far_behind() => {

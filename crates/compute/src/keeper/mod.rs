@@ -1,4 +1,4 @@
-//! Keeps a writer's scratch within its limit, and its floor from growing old.
+//! Keeps a compute's scratch within its limit, and its floor from growing old.
 //!
 //! A page may leave the scratch once storage would give back one that is as good:
 //!
@@ -22,7 +22,7 @@ use self::follower::Release;
 pub use self::monitor::Monitor;
 use self::rule::Pins;
 use crate::compute::Compute;
-use crate::files::Epoch;
+use crate::files::{Epoch, Files};
 use crate::metrics::METRICS;
 
 /// The planted bug that drops a page as soon as its log is ingested.
@@ -45,7 +45,10 @@ struct Keeper {
     used_before: u64,
 }
 
-pub fn start(compute: &Arc<Compute>, writer: &Writer) {
+pub fn start(compute: &Arc<Compute>) {
+    let Some(writer) = compute.log.writer() else {
+        return compute.fate().spawn(drop_hints(compute.files.clone()));
+    };
     let position = compute.storage.floor();
     let (releases, released) = watch::channel(Release { epoch: Epoch::default(), position });
     let keeper = Keeper {
@@ -59,6 +62,16 @@ pub fn start(compute: &Arc<Compute>, writer: &Writer) {
     };
     compute.fate().spawn(keeper.run());
     compute.fate().spawn(follower::follow(compute.clone(), writer.clone(), released));
+}
+
+/// A read-only Postgres writes a stored page only to note hints on it, and those may go at once.
+async fn drop_hints(files: Arc<Files>) {
+    loop {
+        files.filling.notified().await;
+        let closed = files.with_scratch(|scratch| scratch.close_epoch());
+        files.drop_before(closed.next()).await;
+        sleep(PAUSE_MIN).await;
+    }
 }
 
 impl Keeper {

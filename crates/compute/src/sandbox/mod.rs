@@ -12,6 +12,7 @@ mod settings;
 mod spares;
 
 use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::io::ErrorKind::ConnectionRefused;
 use std::io::IoSliceMut;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -205,7 +206,10 @@ impl Drop for Sandbox {
 impl Socket {
     pub async fn connect(&self) -> Result<UnixStream> {
         let connected = UnixStream::connect(format!("/proc/self/fd/{}", self.0.as_raw_fd())).await;
-        connected.map_err(|error| Error::unavailable(format_args!("connect to Postgres: {error}")))
+        connected.map_err(|error| match error.kind() {
+            ConnectionRefused => Error::not_found("Postgres no longer accepts connections"),
+            _ => Error::busy(format_args!("cannot connect to Postgres: {error}: retry later")),
+        })
     }
 }
 

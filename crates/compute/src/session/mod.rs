@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use parking_lot::Mutex;
-use silt_base::{Error, Result};
+use silt_base::{Error, ErrorKind, Result};
 use silt_wire::Stream;
 use silt_wire::transport::write_message;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -115,7 +115,13 @@ pub async fn attach(compute: &Compute, mut client: Stream) -> Result<()> {
         // Postgres forks the backend while the acceptors answer.
         let backend = compute.socket.connect().await;
         compute.log.confirm().await.map_err(over)?;
-        Ok((presence, backend.map_err(over)?))
+        // A postmaster's end is reported only after that of its last backend, which may be stuck.
+        if let Err(error) = &backend
+            && error.kind() == ErrorKind::NotFound
+        {
+            compute.fate().end(error.clone());
+        }
+        Ok((presence, backend?))
     };
     let admitted: Result<_> = admitted.await;
     write_message(&mut client, &admitted.as_ref().map(drop)).await?;
