@@ -18,10 +18,10 @@ const SETTINGS: &str = "-c search_path=pg_catalog -c synchronous_commit=on -c ji
     -c statement_timeout=0 -c lock_timeout=0 -c force_parallel_mode=off -c role=none";
 
 /// Whoever changes a page holds, until its transaction ends, a lock on its transaction id or a lock
-/// on the relation that no reader takes. So a long `pg_dump` pins nothing.
+/// on the relation that no reader takes. So a long `pg_dump` or `pg_amcheck` pins nothing.
 const WRITERS: &str = "select distinct pid, virtualtransaction from pg_locks \
     where granted and pid <> pg_backend_pid() and locktype not in ('virtualxid', 'advisory') \
-    and mode not in ('AccessShareLock', 'RowShareLock', 'SIReadLock')";
+    and mode not in ('AccessShareLock', 'RowShareLock', 'ShareLock', 'SIReadLock')";
 
 /// Postgres has no call that flushes its log, but the commit of an empty message does.
 const FLUSH: &str = "select pg_logical_emit_message(true, 'silt', '') \
