@@ -11,16 +11,13 @@ use futures::future::try_join_all;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use silt_api::{CreateTenant, NodeRole};
-use silt_base::{Error, ImageId, Key, Lsn, Result, Shard, TenantId, TimelineId, parse_size};
+use silt_base::{ImageId, Key, Lsn, Result, Shard, TenantId, TimelineId, parse_size};
 use silt_layers::{ImageWriter, Origin, Store, TimelineName};
-use tokio_util::task::AbortOnDropHandle;
 
-use crate::application::Prose;
+use crate::application::Documents;
 use crate::harness::{Branch, Cluster, Report, Samples, choose_seed, milliseconds, progress};
 
 const TABLES: u64 = 4;
-const ROWS_PER_COMMIT: u64 = 50_000;
-const MEAN_WORDS: f64 = 60.0;
 const CACHE_SHARE_GOAL: f64 = 0.1;
 const SYNTHESIZED_BYTES: u64 = 2 << 40;
 const OPEN_GOAL_MS: f64 = 1000.0;
@@ -42,32 +39,15 @@ pub struct Options {
     seed: Option<u64>,
 }
 
-/// One table of documents, whose rows can be made again from their ids.
-#[derive(Clone)]
-struct Table {
-    name: String,
-    seed: u64,
-    prose: Arc<Prose>,
-    rows: u64,
-    text_bytes: u64,
-}
-
 pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
     let random = &mut SmallRng::seed_from_u64(choose_seed(options.seed));
     let request = CreateTenant { shards: Some(options.shards), ..CreateTenant::named("large") };
     let main = cluster.create_tenant(request).await?;
-    let prose = Arc::new(Prose::new(random));
     let mut report = Report::new("large");
 
     progress(format_args!("loading {:.0} MiB", options.size as f64 / MEBIBYTE));
     let started = Instant::now();
-    let loads = (0..TABLES).map(|number| {
-        let (name, seed, prose) = (format!("documents_{number}"), random.random(), prose.clone());
-        let table = Table { name, seed, prose, rows: 0, text_bytes: 0 };
-        AbortOnDropHandle::new(tokio::spawn(table.load(main.clone(), options.size / TABLES)))
-    });
-    let tables = try_join_all(loads).await.map_err(Error::internal)?;
-    let tables: Vec<Table> = tables.into_iter().collect::<Result<_>>()?;
+    let tables = Documents::load_many(&main.url, TABLES, options.size, random).await?;
     let size = main.connect().await?.number("select pg_database_size(current_database())").await?;
     let speed = |since: Instant| size as f64 / MEBIBYTE / since.elapsed().as_secs_f64();
     main.stop_compute().await?;
@@ -82,7 +62,7 @@ pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
     let selects = select_at_random(&main, &tables, options.selects, random).await?;
     report.distribution("select_ms", "a random row", selects);
     let started = Instant::now();
-    try_join_all(tables.iter().map(|table| table.check_every_row(&main))).await?;
+    try_join_all(tables.iter().map(|table| table.check_every_row(&main.url))).await?;
     report.figure("scan_mib_per_second", speed(started));
 
     report_limits(cluster, size, &mut report).await?;
@@ -91,62 +71,15 @@ pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
     Ok(report)
 }
 
-impl Table {
-    fn body(&self, id: u64) -> String {
-        self.prose.words(MEAN_WORDS, &mut SmallRng::seed_from_u64(self.seed ^ id))
-    }
-
-    async fn load(mut self, branch: Branch, bytes: u64) -> Result<Self> {
-        let (session, name) = (branch.connect().await?, self.name.clone());
-        let create = format!(
-            "create table {name} (id bigint primary key, body text,
-                hash int generated always as (hashtext(body)) stored)"
-        );
-        session.text(&create).await?;
-        while session.number(&format!("select pg_total_relation_size('{name}')")).await? < bytes {
-            let mut text_bytes = 0;
-            let lines = (self.rows..self.rows + ROWS_PER_COMMIT).map(|id| {
-                let body = self.body(id);
-                text_bytes += body.len() as u64;
-                format!("{id}\t{body}")
-            });
-            session.copy(&name, lines).await?;
-            self.rows += ROWS_PER_COMMIT;
-            self.text_bytes += text_bytes;
-        }
-        Ok(self)
-    }
-
-    async fn check_every_row(&self, branch: &Branch) -> Result<()> {
-        let Self { name, rows, text_bytes, .. } = self;
-        let sql = format!(
-            "select count(*), sum(id), sum(length(body)), bool_and(hash = hashtext(body)) from {name}"
-        );
-        let found = branch.connect().await?.text(&sql).await?;
-        let expected = format!("{rows}|{}|{text_bytes}|t", (0..*rows).sum::<u64>());
-        if found != expected {
-            return Err(Error::damaged(format_args!("{sql}: got {found}, not {expected}")));
-        }
-        Ok(())
-    }
-}
-
 async fn select_at_random(
     branch: &Branch,
-    tables: &[Table],
+    tables: &[Documents],
     count: usize,
     random: &mut impl Rng,
 ) -> Result<Samples> {
     let (session, mut times) = (branch.connect().await?, Vec::new());
-    for table in tables.iter().filter(|table| table.rows > 0).cycle().take(count) {
-        let id = random.random_range(0..table.rows);
-        let started = Instant::now();
-        let body =
-            session.text(&format!("select body from {} where id = {id}", table.name)).await?;
-        times.push(started.elapsed());
-        if body != table.body(id) {
-            return Err(Error::damaged(format_args!("row {id} of {} is wrong", table.name)));
-        }
+    for table in tables.iter().cycle().take(count) {
+        times.push(table.select(&session, random.random_range(0..table.rows())).await?);
     }
     Ok(Samples::of_durations(times))
 }

@@ -4,18 +4,23 @@
 //! the [`harness`], and the [`application`] whose data and traffic they use.
 
 pub mod application;
+mod cold;
+mod commit;
 mod failover;
 mod fleet;
 pub mod harness;
 mod history;
 mod hot_page;
+mod ingest;
 mod laggard;
 mod large;
+mod pages;
 mod pr_run;
+mod start;
 
 use silt_base::Result;
 
-pub use crate::harness::{Cluster, LocalNode, Report};
+pub use crate::harness::{Cluster, Credentials, LocalNode, Report};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Benchmark {
@@ -23,6 +28,16 @@ pub enum Benchmark {
     PrRun(pr_run::Options),
     /// Keep many pull-request runs going at once, to find the most an hour
     Peak(pr_run::peak::Options),
+    /// Fork and get a first answer, against a bare Postgres start
+    Start(start::Options),
+    /// Select and scan on a new compute, against a restarted Postgres
+    Cold(cold::Options),
+    /// Run pgbench, against Postgres alone and with synchronous standbys
+    Commit(commit::Options),
+    /// Read random pages from a page server, against a bare TCP server
+    Pages(pages::Options),
+    /// Ingest a log, against Postgres's crash recovery of the same bytes
+    Ingest(ingest::Options),
     /// Read a page that was updated 50,000 times, at old positions through many branches
     HotPage(hot_page::Options),
     /// Pin history with thousands of branches, delete most, and clean up under load
@@ -44,6 +59,11 @@ impl Benchmark {
             match self {
                 Self::PrRun(options) => pr_run::run(cluster, options).await,
                 Self::Peak(options) => pr_run::peak::run(cluster, options).await,
+                Self::Start(options) => start::run(cluster, options).await,
+                Self::Cold(options) => cold::run(cluster, options).await,
+                Self::Commit(options) => commit::run(cluster, options).await,
+                Self::Pages(options) => pages::run(cluster, options).await,
+                Self::Ingest(options) => ingest::run(cluster, options).await,
                 Self::HotPage(options) => hot_page::run(cluster, options).await,
                 Self::History(options) => history::run(cluster, options).await,
                 Self::Laggard(options) => laggard::run(cluster, options).await,

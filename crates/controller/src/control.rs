@@ -1,14 +1,17 @@
 //! Answers other nodes: checks who is asking, and passes each call to the part that it concerns.
 
+use std::sync::Arc;
+
 use futures::future::try_join_all;
 use silt_base::{
-    ComputeId, Error, Generation, Lsn, Member, Membership, NodeName, Result, Shard, TenantId,
-    TimelineId,
+    ComputeId, Error, Generation, Lineage, Lsn, Member, Membership, NodeName, Result, Shard,
+    TenantId, TimelineId,
 };
 use silt_wire::protocol::control::{
     ComputeAdvice, DirectoryNews, Heartbeat, LogAdvice, LogReport, Login, Password, Placement,
     Service,
 };
+use silt_wire::protocol::pages::Routes;
 use silt_wire::{Principal, Role};
 
 use crate::Controller;
@@ -119,5 +122,18 @@ impl Service for Controller {
         let (compute, _) =
             self.waker.wake(BranchPath { tenant, name: &login.branch }, occasion).await?;
         Ok(Placement { host: compute.host, compute: compute.id })
+    }
+
+    async fn locate(
+        &self,
+        caller: &Principal,
+        tenant: String,
+        branch: String,
+    ) -> Result<(Arc<Lineage>, Routes)> {
+        caller.require(&[Role::Controller])?;
+        let tenant = &self.tenants.get(&tenant).await?;
+        let timeline = self.branches.timeline(BranchPath { tenant, name: &branch }).await?;
+        let lineage = self.history.ancestry(&timeline).await?.lineage();
+        Ok((lineage, self.shards.routes(timeline.tenant.id).await?))
     }
 }

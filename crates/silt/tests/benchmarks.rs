@@ -19,3 +19,40 @@ async fn benchmarks_find_every_answer_right_and_leave_no_tenant_behind() {
     bench("large --size 1MiB --selects 100").await;
     assert!(cluster.api().await.all_tenants("").await.unwrap().is_empty());
 }
+
+/// Runs `silt bench` with `arguments`, which must report on each of `goals`.
+async fn reports(arguments: &str, goals: &[&str]) {
+    let report = Cluster::start().await.json(&format!("bench {arguments}")).await;
+    assert_eq!(report["problems"], serde_json::json!([]));
+    for goal in goals {
+        assert!(report["goals"][goal]["met"].is_boolean(), "{goal} is not in {report}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn start() {
+    let arguments = "start --large 20MB --tables 200 --starts 2 --forks 60 --turn 1s --rounds 1";
+    reports(arguments, &["first_answer_over_bare_start", "fork_p99_ms", "jobs_over_stock"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cold() {
+    let arguments = "cold --size 10MB --selects 300 --rounds 1";
+    reports(arguments, &["select_over_stock", "scan_over_stock"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commit() {
+    let arguments = "commit --scale 1 --clients 4 --seconds 1 --rounds 1";
+    reports(arguments, &["over_stock_with_4", "over_standbys_with_4"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pages() {
+    reports("pages --size 5MB --clients 4 --turn 300ms --rounds 1", &["over_bare_tcp"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ingest() {
+    reports("ingest --bytes 5MiB --scale 1 --rounds 1", &["over_crash_recovery"]).await;
+}

@@ -3,17 +3,22 @@
 //! A [`Dataset`] is loaded into a tenant. A [`Primary`] then commits to it, and its [`History`]
 //! can say what the database held at any [`Moment`]. A [`Script`] is a migration and a test suite
 //! in which every statement comes with the answer that a [`Model`] expects.
+//!
+//! Benchmarks that need only bulk use [`Documents`], and those of commits use [`pgbench`].
 
 mod dataset;
+mod documents;
 mod history;
 mod migrations;
 mod model;
+pub mod pgbench;
 mod primary;
 mod prose;
 mod script;
 mod suite;
 
 pub use dataset::Dataset;
+pub use documents::Documents;
 pub use history::{History, Moment, Window};
 pub use migrations::MigrationClass;
 pub use model::Model;

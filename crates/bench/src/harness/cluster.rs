@@ -8,7 +8,7 @@ use silt_api::{
 };
 use silt_base::{Context, Error, Lsn, Result};
 
-use super::{LocalNode, Session, processes};
+use super::{Credentials, Insider, LocalNode, Session, processes};
 
 const DELETIONS_AT_ONCE: usize = 16;
 
@@ -17,13 +17,29 @@ pub struct Cluster {
     pub api: Client,
     /// Empty for a remote cluster.
     local_nodes: Vec<LocalNode>,
+    /// Only benchmarks that call storage nodes directly need them.
+    credentials: Option<Credentials>,
     /// Begins the name of every tenant of this run, and of no other.
     prefix: String,
 }
 
 impl Cluster {
     pub fn new(api: Client, local_nodes: Vec<LocalNode>) -> Self {
-        Self { api, local_nodes, prefix: format!("bench-{:08x}-", rand::random::<u32>()) }
+        let prefix = format!("bench-{:08x}-", rand::random::<u32>());
+        Self { api, local_nodes, credentials: None, prefix }
+    }
+
+    #[must_use]
+    pub fn with_credentials(self, credentials: Option<Credentials>) -> Self {
+        Self { credentials, ..self }
+    }
+
+    /// Direct access to the storage of `branch`.
+    pub async fn insider(&self, branch: &Branch) -> Result<Insider> {
+        let credentials = self.credentials.as_ref().ok_or_else(|| {
+            Error::invalid("this benchmark calls storage nodes: set SILT_SECRETS as for a node")
+        })?;
+        Insider::new(&self.api, credentials, branch).await
     }
 
     /// Makes a tenant whose name ends in that of `request`, and returns its first branch.

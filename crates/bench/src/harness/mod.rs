@@ -1,6 +1,7 @@
 //! What every benchmark needs: a cluster, a stock Postgres, statistics and a report.
 
 mod cluster;
+mod insider;
 mod local_node;
 mod processes;
 mod report;
@@ -10,11 +11,12 @@ mod stock;
 mod tls;
 
 pub use cluster::{Branch, Cluster};
+pub use insider::{Credentials, Insider};
 pub use local_node::LocalNode;
 pub use report::Report;
 pub use session::{Session, abbreviated, sql_error};
 pub use statistics::{Samples, Zipf, exponential, milliseconds};
-pub use stock::{StockOptions, StockPostgres};
+pub use stock::{StockOptions, StockPostgres, output_of};
 pub use tls::trust;
 
 /// Tells the person who is waiting what is going on. Standard output is for the report alone.

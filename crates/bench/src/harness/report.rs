@@ -28,12 +28,21 @@ struct Table {
 struct Figure {
     name: String,
     value: f64,
-    at_most: Option<f64>,
+    goal: Option<Goal>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Goal {
+    AtMost(f64),
+    AtLeast(f64),
 }
 
 impl Figure {
     fn is_met(&self) -> Option<bool> {
-        self.at_most.map(|limit| self.value <= limit)
+        self.goal.map(|goal| match goal {
+            Goal::AtMost(limit) => self.value <= limit,
+            Goal::AtLeast(limit) => self.value >= limit,
+        })
     }
 }
 
@@ -56,12 +65,25 @@ impl Report {
     }
 
     pub fn figure(&mut self, name: impl Into<String>, value: f64) {
-        self.figures.push(Figure { name: name.into(), value, at_most: None });
+        self.figures.push(Figure { name: name.into(), value, goal: None });
     }
 
     /// Adds a figure that should not exceed `at_most`. A miss is reported, and is no failure.
     pub fn goal(&mut self, name: impl Into<String>, value: f64, at_most: f64) {
-        self.figures.push(Figure { name: name.into(), value, at_most: Some(at_most) });
+        self.figures.push(Figure { name: name.into(), value, goal: Some(Goal::AtMost(at_most)) });
+    }
+
+    /// The same for a figure that should reach `at_least`.
+    pub fn goal_at_least(&mut self, name: impl Into<String>, value: f64, at_least: f64) {
+        self.figures.push(Figure { name: name.into(), value, goal: Some(Goal::AtLeast(at_least)) });
+    }
+
+    /// Adds one figure for each round, in order, and returns their median.
+    pub fn rounds(&mut self, name: &str, values: &[f64]) -> f64 {
+        for (round, value) in (1..).zip(values) {
+            self.figure(format!("{name}_round_{round}"), *value);
+        }
+        values.iter().copied().collect::<Samples>().median()
     }
 
     /// Records a wrong answer or a failed operation, which fails the benchmark.
@@ -86,7 +108,10 @@ impl Report {
         });
         let figures = self.figures.iter().map(|figure| (figure.name.clone(), number(figure.value)));
         let goals = self.figures.iter().filter_map(|figure| {
-            let goal = json!({ "at_most": figure.at_most?, "met": figure.is_met()? });
+            let goal = match figure.goal? {
+                Goal::AtMost(limit) => json!({ "at_most": limit, "met": figure.is_met()? }),
+                Goal::AtLeast(limit) => json!({ "at_least": limit, "met": figure.is_met()? }),
+            };
             Some((figure.name.clone(), goal))
         });
         json!({
@@ -141,9 +166,13 @@ impl fmt::Display for Table {
 impl fmt::Display for Figure {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(out, "{:<46}{:>13}", self.name, rounded(self.value))?;
-        let Some(limit) = self.at_most else { return Ok(()) };
+        let (sign, limit) = match self.goal {
+            Some(Goal::AtMost(limit)) => ('≤', limit),
+            Some(Goal::AtLeast(limit)) => ('≥', limit),
+            None => return Ok(()),
+        };
         let verdict = if self.is_met() == Some(true) { "met" } else { "MISSED" };
-        write!(out, "   goal ≤ {}: {verdict}", rounded(limit))
+        write!(out, "   goal {sign} {}: {verdict}", rounded(limit))
     }
 }
 

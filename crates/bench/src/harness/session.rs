@@ -50,6 +50,16 @@ impl Session {
         text.parse().map_err(|_| Error::internal(format_args!("{sql} answered {text:?}")))
     }
 
+    /// Fails unless `sql` answers `expected`.
+    pub async fn expect(&self, sql: &str, expected: &str) -> Result<()> {
+        let found = self.text(sql).await?;
+        if found != expected {
+            let [sql, found, expected] = [sql, &found, expected].map(abbreviated);
+            return Err(Error::damaged(format_args!("{sql}: got {found}, not {expected}")));
+        }
+        Ok(())
+    }
+
     /// Fills `table` from lines in `COPY`'s text format, which lack their line ends.
     pub async fn copy(&self, table: &str, mut lines: impl Iterator<Item = String>) -> Result<()> {
         const LINES_PER_MESSAGE: usize = 1000;

@@ -1,19 +1,29 @@
 //! `silt bench NAME`: measures a running cluster.
 
 use silt_base::{Error, Result};
-use silt_bench::{Benchmark, Cluster, LocalNode};
+use silt_bench::{Benchmark, Cluster, Credentials, LocalNode};
 
 use crate::context::Context;
 
 pub async fn run(benchmark: Benchmark, context: &Context) -> Result<()> {
     context.client_options()?.ca_file.as_deref().map(silt_bench::harness::trust).transpose()?;
-    let cluster = Cluster::new(context.client()?, local_nodes(context)?);
+    let cluster = Cluster::new(context.client()?, local_nodes(context)?)
+        .with_credentials(credentials(context)?);
     let report = benchmark.run(&cluster).await?;
     context.output.show(&report.to_json(), &report)?;
     match report.problems().len() {
         0 => Ok(()),
         count => Err(Error::internal(format_args!("{count} operations failed or were wrong"))),
     }
+}
+
+fn credentials(context: &Context) -> Result<Option<Credentials>> {
+    if context.is_remote() {
+        let directory = std::env::var_os("SILT_SECRETS");
+        return Ok(directory.map(|path| Credentials { directory: path.into(), uses_tls: true }));
+    }
+    let cluster = context.local()?;
+    Ok(Some(Credentials { directory: cluster.secrets_dir(), uses_tls: cluster.uses_tls() }))
 }
 
 fn local_nodes(context: &Context) -> Result<Vec<LocalNode>> {

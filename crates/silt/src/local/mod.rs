@@ -100,7 +100,11 @@ impl LocalCluster {
         [node.port, node.public_port, node.monitor_port].map(|port| self.plan.socket(port))
     }
 
-    fn secrets_dir(&self) -> PathBuf {
+    pub fn uses_tls(&self) -> bool {
+        self.plan.tls
+    }
+
+    pub fn secrets_dir(&self) -> PathBuf {
         self.dir.join("secrets")
     }
 

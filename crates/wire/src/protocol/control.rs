@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use silt_base::{
-    ComputeId, Error, Generation, Incarnation, Lsn, Member, Membership, NodeName, Result, Shard,
-    TenantId, TimelineId,
+    ComputeId, Error, Generation, Incarnation, Lineage, Lsn, Member, Membership, NodeName, Result,
+    Shard, TenantId, TimelineId,
 };
 
 use super::pages::Routes;
@@ -190,4 +191,7 @@ crate::service! {
     /// From a gateway: the compute for `login`, started if need be. Fails with `Denied` unless
     /// `proven` is still the password.
     fn wake(login: Login, proven: Password) -> Placement;
+
+    /// With a controller's credentials: what it takes to call a branch's storage nodes directly.
+    fn locate(tenant: String, branch: String) -> (Arc<Lineage>, Routes);
 }

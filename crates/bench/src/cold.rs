@@ -1,0 +1,123 @@
+//! Key selects and a full scan on a compute that has just started, against a stock Postgres that
+//! has just been restarted.
+//!
+//! Both have empty buffers. Stock's files are in the kernel's cache, and Silt's layers on the page
+//! servers. Each round has a table that no compute has read before, so a cache on the compute
+//! host has next to nothing to offer.
+
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use silt_api::CreateTenant;
+use silt_base::{Result, parse_size};
+
+use crate::application::Documents;
+use crate::harness::{
+    Branch, Cluster, Report, Samples, Session, StockOptions, StockPostgres, Zipf, choose_seed,
+    milliseconds, progress,
+};
+
+const SELECT_GOAL: f64 = 2.0;
+const SCAN_GOAL: f64 = 1.5;
+/// Mild, so that most selects are the first of their page.
+const SKEW: f64 = 0.5;
+/// A prime that scatters the popular rows over the table.
+const SCATTER: u64 = 2_654_435_761;
+
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    /// The size of each table; the default is that of pgbench's at scale 50
+    #[arg(long, default_value = "750MB", value_parser = parse_size)]
+    size: u64,
+    /// Selects in each turn
+    #[arg(long, default_value_t = 5000)]
+    selects: usize,
+    /// How many turns each side has, each with new data
+    #[arg(long, default_value_t = 3)]
+    rounds: usize,
+    /// Fixes the data and the keys [default: a new one]
+    #[arg(long)]
+    seed: Option<u64>,
+    #[command(flatten)]
+    stock: StockOptions,
+}
+
+/// What one side measured.
+#[derive(Default)]
+struct Times {
+    selects: Vec<Duration>,
+    mean_select_ms: Vec<f64>,
+    scan_ms: Vec<f64>,
+}
+
+pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
+    let random = &mut SmallRng::seed_from_u64(choose_seed(options.seed));
+    let (mut silt, mut stock) = (Times::default(), Times::default());
+    for round in 1..=options.rounds {
+        progress(format_args!("round {round}: loading {} MB twice", options.size / 1_000_000));
+        let main = cluster.create_tenant(CreateTenant::named(format!("cold-{round}"))).await?;
+        take_turns(&main, &options, random, &mut silt, &mut stock).await?;
+        cluster.api.delete_tenant(&main.tenant).await?;
+    }
+
+    let mut report = Report::new("cold");
+    let mut medians = |side: &str, times: Times| {
+        report.distribution("select_ms", side, Samples::of_durations(times.selects));
+        let select = report.rounds(&format!("{side}_mean_select_ms"), &times.mean_select_ms);
+        (select, report.rounds(&format!("{side}_scan_ms"), &times.scan_ms))
+    };
+    let (silt, stock) = (medians("silt", silt), medians("stock", stock));
+    report.goal("select_over_stock", silt.0 / stock.0, SELECT_GOAL);
+    report.goal("scan_over_stock", silt.1 / stock.1, SCAN_GOAL);
+    Ok(report)
+}
+
+async fn take_turns(
+    main: &Branch,
+    options: &Options,
+    random: &mut impl Rng,
+    silt: &mut Times,
+    stock: &mut Times,
+) -> Result<()> {
+    let buffers = main.connect_as_admin().await?.text("show shared_buffers").await?;
+    let mut server =
+        StockPostgres::create(&options.stock, &[&format!("shared_buffers={buffers}")]).await?;
+    let (table, stock_url) = (Documents::new("documents", random), server.url("postgres"));
+    let load = async |url| {
+        let table = table.clone().load(url, options.size).await?;
+        table.vacuum(url).await.map(|()| table)
+    };
+    let (ours, theirs) = tokio::try_join!(load(&main.url), load(&stock_url))?;
+    main.stop_compute().await?;
+    main.upload().await?;
+    server.stop();
+    nix::unistd::sync();
+
+    let rows = ours.rows().min(theirs.rows());
+    let ranks = Zipf::new(rows as usize, SKEW);
+    let ids: Vec<u64> =
+        (0..options.selects).map(|_| ranks.choose(random) as u64 * SCATTER % rows).collect();
+
+    // The selects come first, since they leave nineteen pages in twenty unread.
+    silt.select(&ours, &main.fork("selects", None).await?.connect().await?, &ids).await?;
+    stock.select(&theirs, &server.start().await?, &ids).await?;
+    server.stop();
+    let fork = main.fork("scan", None).await?;
+    silt.scan_ms.push(milliseconds(ours.scan(&fork.connect().await?).await?));
+    stock.scan_ms.push(milliseconds(theirs.scan(&server.start().await?).await?));
+    ours.check_every_row(&fork.url).await
+}
+
+impl Times {
+    async fn select(&mut self, table: &Documents, session: &Session, ids: &[u64]) -> Result<()> {
+        let mut total = Duration::ZERO;
+        for &id in ids {
+            let time = table.select(session, id).await?;
+            self.selects.push(time);
+            total += time;
+        }
+        self.mean_select_ms.push(milliseconds(total) / ids.len() as f64);
+        Ok(())
+    }
+}

@@ -1,0 +1,127 @@
+//! pgbench's TPC-B on Silt, on stock Postgres alone, and on stock Postgres with two synchronous
+//! standbys of which one must answer. The three take turns.
+
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use silt_api::CreateTenant;
+use silt_base::{Context, Result};
+
+use crate::application::pgbench;
+use crate::harness::{
+    Cluster, Report, Session, StockOptions, StockPostgres, choose_seed, progress,
+};
+
+const ALONE_GOAL: f64 = 0.8;
+const STANDBYS_GOAL: f64 = 1.0;
+const WARM_UP_SECONDS: u32 = 2;
+const STANDBY_POLL: Duration = Duration::from_millis(10);
+
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    /// pgbench's scale, at 15 MB each
+    #[arg(long, default_value_t = 50)]
+    scale: u32,
+    /// The numbers of clients to measure
+    #[arg(long, default_value = "1,16", value_delimiter = ',')]
+    clients: Vec<u32>,
+    /// The length of each turn
+    #[arg(long, default_value_t = 10)]
+    seconds: u32,
+    /// How many turns each server has with each number of clients
+    #[arg(long, default_value_t = 3)]
+    rounds: usize,
+    /// Fixes the transactions [default: a new one]
+    #[arg(long)]
+    seed: Option<u64>,
+    #[command(flatten)]
+    stock: StockOptions,
+}
+
+struct Server {
+    name: &'static str,
+    url: String,
+    transactions: u64,
+}
+
+pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
+    let random = &mut SmallRng::seed_from_u64(choose_seed(options.seed));
+    let main = cluster.create_tenant(CreateTenant::named("commit")).await?;
+    let buffers = main.connect_as_admin().await?.text("show shared_buffers").await?;
+    // Silt logs no whole pages, and a stock Postgres would after every checkpoint. So that short
+    // turns do not measure mostly that, it is spared them too.
+    let buffers = format!("shared_buffers={buffers}");
+    let settings = [&buffers, "max_wal_size=16GB", "full_page_writes=off"];
+    let alone = StockPostgres::create(&options.stock, &settings).await?;
+    let primary = StockPostgres::create(&options.stock, &settings).await?;
+    let mut servers = [
+        ("silt", main.url.clone()),
+        ("stock", alone.url("postgres")),
+        ("standbys", primary.url("postgres")),
+    ]
+    .map(|(name, url)| Server { name, url, transactions: 0 });
+
+    progress(format_args!("loading scale {} three times", options.scale));
+    for server in &servers {
+        pgbench::initialize(&options.stock, &server.url, options.scale).await?;
+    }
+    let _standbys = synchronous_standbys(&primary, &options.stock).await?;
+    main.upload().await?;
+    // No side is to pay for writing back another's load.
+    nix::unistd::sync();
+
+    let mut report = Report::new("commit");
+    for &clients in &options.clients {
+        progress(format_args!("{clients} clients"));
+        let mut speeds = servers.each_ref().map(|_| Vec::new());
+        for server in &mut servers {
+            server
+                .turn(&options, clients, WARM_UP_SECONDS.min(options.seconds), random.random())
+                .await?;
+        }
+        for _ in 0..options.rounds {
+            let seed = random.random();
+            for (server, speeds) in servers.iter_mut().zip(&mut speeds) {
+                speeds.push(server.turn(&options, clients, options.seconds, seed).await?);
+            }
+        }
+        let [silt, stock, standbys] = std::array::from_fn(|side| {
+            report.rounds(&format!("{}_tps_with_{clients}", servers[side].name), &speeds[side])
+        });
+        report.goal_at_least(format!("over_stock_with_{clients}"), silt / stock, ALONE_GOAL);
+        let name = format!("over_standbys_with_{clients}");
+        report.goal_at_least(name, silt / standbys, STANDBYS_GOAL);
+    }
+
+    progress("checking every balance, on a new compute");
+    main.stop_compute().await?;
+    for Server { name, url, transactions } in servers {
+        pgbench::check(&Session::connect(&url).await?, transactions).await.context(name)?;
+    }
+    Ok(report)
+}
+
+impl Server {
+    /// Returns the transactions a second.
+    async fn turn(&mut self, with: &Options, clients: u32, seconds: u32, seed: u32) -> Result<f64> {
+        let done = pgbench::run(&with.stock, &self.url, clients, seconds, seed).await?;
+        self.transactions += done.transactions;
+        Ok(done.per_second)
+    }
+}
+
+async fn synchronous_standbys(
+    primary: &StockPostgres,
+    options: &StockOptions,
+) -> Result<[StockPostgres; 2]> {
+    const IN_QUORUM: &str = "select count(*) from pg_stat_replication where sync_state = 'quorum'";
+    let standbys = [primary.standby(options).await?, primary.standby(options).await?];
+    let session = primary.connect("postgres").await?;
+    session.text("alter system set synchronous_standby_names = 'any 1 (*)'").await?;
+    session.text("select pg_reload_conf()").await?;
+    while session.number(IN_QUORUM).await? < standbys.len() as u64 {
+        tokio::time::sleep(STANDBY_POLL).await;
+    }
+    Ok(standbys)
+}

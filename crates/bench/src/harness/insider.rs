@@ -1,0 +1,78 @@
+//! Calls a branch's page servers and acceptors directly, as the cluster's own nodes do.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use silt_api::{Client, NodeRole, NodeState};
+use silt_base::{ComputeId, Error, Lineage, Lsn, Result};
+use silt_log_client::Acceptors;
+use silt_page_client::{PageClient, Routes, Servers};
+use silt_wire::protocol::control;
+use silt_wire::{Access, Dialer, Directory, NodeEntry, Principal, Role, Secrets};
+
+use super::Branch;
+
+/// The secrets of the cluster's nodes.
+#[derive(Clone)]
+pub struct Credentials {
+    pub directory: PathBuf,
+    pub uses_tls: bool,
+}
+
+pub struct Insider {
+    secrets: Secrets,
+    /// Dials as a page server, which may read any log.
+    dialer: Dialer,
+    lineage: Arc<Lineage>,
+    routes: Routes,
+}
+
+impl Insider {
+    pub(super) async fn new(api: &Client, with: &Credentials, branch: &Branch) -> Result<Self> {
+        let nodes = api.nodes().await?;
+        let directory = Directory::default();
+        directory.learn(nodes.iter().filter_map(|node| {
+            let role = Role::ALL.into_iter().find(|role| role.as_str() == node.role.to_string())?;
+            Some((node.name, NodeEntry { role, address: node.address.clone() }))
+        }));
+        let controller = nodes
+            .iter()
+            .find(|node| node.role == NodeRole::Controller && node.state == NodeState::Up)
+            .ok_or_else(|| Error::unavailable("no controller is up"))?;
+
+        let secrets = Secrets::load(&with.directory, Role::Controller)?;
+        let dialer = Dialer::new(directory, &secrets, with.uses_tls)?;
+        let controller = control::Client::new(&dialer, controller.name);
+        let (lineage, routes) =
+            controller.locate(branch.tenant.clone(), branch.name.clone()).await?;
+        let dialer = dialer.with_token(secrets.sign(&Principal::Node(Role::PageServer))?);
+        Ok(Self { secrets, dialer, lineage, routes })
+    }
+
+    /// A client with the credentials of a new compute, and so with connections of its own.
+    pub fn compute(&self) -> Result<PageClient> {
+        let (id, lineage) = (ComputeId::generate(), self.lineage.clone());
+        let token =
+            self.secrets.sign(&Principal::Compute { id, lineage, access: Access::Write })?;
+        let servers = Servers::new(self.dialer.with_token(token));
+        Ok(PageClient::for_compute(servers, self.lineage.clone(), self.routes.clone()))
+    }
+
+    /// Where the branch's own log begins.
+    pub fn start(&self) -> Lsn {
+        self.lineage.timeline.start
+    }
+
+    /// The branch's own log up to `end`, all of which its acceptors must still hold.
+    pub async fn log(&self, end: Lsn) -> Result<Vec<u8>> {
+        let no_archive = tempfile::tempdir()?;
+        let objects = silt_objects::open(&no_archive.path().to_string_lossy())?;
+        let log = Acceptors::new(&self.dialer).log(self.lineage.tenant, &self.lineage.timeline);
+        let (mut reader, mut bytes) = (log.reader(self.start(), objects), Vec::new());
+        while reader.position() < end {
+            bytes.extend_from_slice(&reader.read(end).await?);
+        }
+        bytes.truncate(end.since(self.start()) as usize);
+        Ok(bytes)
+    }
+}
