@@ -67,7 +67,10 @@ impl Report {
         let tally = self.tallies.entry(kind).or_default();
         let Some(image) = block.image.filter(|image| !image.applies) else {
             tally.forced += 1;
-            self.copied_maps.extend(Some(block.page).filter(|page| page.fork == Fork::Visibility));
+            let is_bare = |id| model.page(id).bytes()[HEADER_BYTES..].iter().all(|&byte| byte == 0);
+            if block.page.fork == Fork::Visibility && is_bare(block.page) {
+                self.copied_maps.insert(block.page);
+            }
             return;
         };
         let after = Page::from_bytes(&image.restore().unwrap()).unwrap();
