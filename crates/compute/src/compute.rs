@@ -55,7 +55,7 @@ impl Compute {
     pub async fn start(spec: &ComputeSpec, host: &Facilities, closing: Fate) -> Result<Arc<Self>> {
         let options = host.options.clone();
         let dialer = host.dialer.with_token(spec.token.clone());
-        let (writer, started_at) = claim(spec, &dialer, options.quorum_patience).await?;
+        let (writer, started_at) = claim(spec, &dialer, &options).await?;
 
         let servers = host.servers.with_dialer(dialer);
         let client = PageClient::for_compute(servers, spec.lineage.clone(), spec.routes.clone());
@@ -197,13 +197,18 @@ impl Compute {
 async fn claim(
     spec: &ComputeSpec,
     dialer: &Dialer,
-    patience: Duration,
+    options: &Options,
 ) -> Result<(Option<Writer>, Lsn)> {
     match spec.access {
         Access::ReadAt(position) => Ok((None, position)),
         Access::Write => {
             let log = Acceptors::new(dialer).log(spec.lineage.tenant, &spec.lineage.timeline);
-            let (writer, end) = log.elect(WriterOptions { patience, ..Default::default() }).await?;
+            let patience = options.quorum_patience;
+            let (writer, end) = tokio::select! {
+                biased;
+                elected = log.elect(WriterOptions { patience, ..Default::default() }) => elected?,
+                outage = log.outage(options.connect_patience) => return Err(outage),
+            };
             Ok((Some(writer), end))
         }
     }

@@ -123,6 +123,14 @@ impl Log {
         Ok(())
     }
 
+    /// Returns if no majority answers for `patience`. The compute itself waits longer.
+    pub async fn outage(&self, patience: Duration) -> Error {
+        match &self.writer {
+            Some(writer) => writer.outage(patience).await,
+            None => std::future::pending().await,
+        }
+    }
+
     /// Like [`Log::confirm`], but content with a recent answer.
     pub async fn confirm_recently(&self) -> Result<()> {
         let is_recent = self.confirmed_at.lock().elapsed() < CONFIRMATION_LASTS;

@@ -33,6 +33,9 @@ pub struct Options {
     /// fails. A deposed compute that is cut off also stops answering within this time
     #[arg(long, env = "SILT_QUORUM_PATIENCE", default_value = "10s", value_parser = parse_duration)]
     pub quorum_patience: Duration,
+    /// How long a new connection waits while no majority of acceptors answers at all
+    #[arg(long, env = "SILT_CONNECT_PATIENCE", default_value = "3s", value_parser = parse_duration)]
+    pub connect_patience: Duration,
     /// Postgres's shared buffers; at most a quarter of the scratch limit is used
     #[arg(long, env = "SILT_SHARED_BUFFERS", default_value = "128MiB", value_parser = parse_size)]
     pub shared_buffers: u64,

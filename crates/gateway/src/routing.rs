@@ -92,17 +92,17 @@ impl Router {
         loop {
             let (login, password) = (proven.login.clone(), proven.password.clone());
             let placement = self.node.control().wake(login, password).await?;
-            match self.open(placement).await {
-                Ok(stream) => {
+            match self.ask_host(placement).await {
+                Ok(Ok(stream)) => {
                     let (password, salted) = (proven.password.clone(), proven.salted.clone());
                     let known = Remembered { password, salted, placement };
                     self.remembered.insert(proven.login.clone(), known);
                     return Ok((placement, stream));
                 }
-                Err(error) if Instant::now() > deadline || error.kind() == ErrorKind::Busy => {
-                    return Err(error);
-                }
-                Err(error) => tracing::debug!(%error, "cannot reach a compute"),
+                // The compute is there, so waking the branch again would only find it again.
+                Ok(Err(refusal)) if refusal.kind() != ErrorKind::NotFound => return Err(refusal),
+                Ok(Err(error)) | Err(error) if Instant::now() > deadline => return Err(error),
+                Ok(Err(error)) | Err(error) => tracing::debug!(%error, "cannot reach a compute"),
             }
             if !std::mem::take(&mut is_first) {
                 tokio::time::sleep(ATTACH_PAUSE).await;
@@ -111,6 +111,10 @@ impl Router {
     }
 
     pub async fn open(&self, placement: Placement) -> Result<Stream> {
+        self.ask_host(placement).await?
+    }
+
+    async fn ask_host(&self, placement: Placement) -> Result<Result<Stream>> {
         let session = open_session(self.node.dialer(), placement.host, placement.compute);
         let opened = tokio::time::timeout(ATTACH_PATIENCE, session).await;
         opened.map_err(|_| Error::unavailable(format_args!("{} is silent", placement.host)))?

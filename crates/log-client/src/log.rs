@@ -20,6 +20,7 @@ use crate::{PATIENCE, Reader, Writer, WriterOptions, instant, now};
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a silent acceptor is awaited when nothing depends on its answer.
 const COURTESY_TIMEOUT: Duration = Duration::from_secs(1);
+const OUTAGE_PAUSE: Duration = Duration::from_millis(250);
 const QUEUED_REPLIES_MAX: usize = 16;
 
 /// Connections to acceptors, shared by all timelines and by clones.
@@ -150,6 +151,35 @@ impl Log {
         }
     }
 
+    /// Returns once no majority has answered for `patience`, and otherwise never. It asks only what
+    /// needs no disk, so whoever races it against an operation tells an outage from a slow majority.
+    pub async fn outage(&self, patience: Duration) -> Error {
+        let (mut heard_at, mut saved) = (now(), None);
+        loop {
+            // An operation that goes well is over by then, and has cost nothing more.
+            tokio::time::sleep(OUTAGE_PAUSE).await;
+            let Some(membership) = self.membership() else { continue };
+            let mut replies =
+                self.ask_each(membership.everyone().collect(), &membership, Action::Poll);
+            let mut heard = Vec::new();
+            while !membership.is_quorum(|member| heard.contains(member))
+                && let Some(reply) = replies.next().await
+            {
+                let Some(Reply { from, status, .. }) = reply else { continue };
+                heard.push(from);
+                saved = saved.max(Some(status.commit));
+                if self.learn(&status.membership) {
+                    heard_at = now();
+                }
+            }
+            if membership.is_quorum(|member| heard.contains(member)) {
+                heard_at = now();
+            } else if now() >= heard_at + patience {
+                return no_majority(patience, saved);
+            }
+        }
+    }
+
     /// Deposes any writer and becomes the next. Returns the log's end, which is committed.
     pub async fn elect(&self, options: WriterOptions) -> Result<(Writer, Lsn)> {
         Writer::elect(self, options).await.context("elect a writer")
@@ -238,4 +268,12 @@ impl Log {
             }
         });
     }
+}
+
+fn no_majority(patience: Duration, saved: Option<Lsn>) -> Error {
+    let known = match saved {
+        Some(saved) => format!("the last position known to be saved is {saved}"),
+        None => "no acceptor says how far the log is saved".to_owned(),
+    };
+    Error::unavailable(format_args!("no majority of acceptors for {patience:?}; {known}"))
 }

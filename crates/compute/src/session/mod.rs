@@ -114,7 +114,11 @@ pub async fn attach(compute: &Compute, mut client: Stream) -> Result<()> {
         let presence = compute.sessions.enter().map_err(over)?;
         // Postgres forks the backend while the acceptors answer.
         let backend = compute.socket.connect().await;
-        compute.log.confirm().await.map_err(over)?;
+        tokio::select! {
+            biased;
+            confirmed = compute.log.confirm() => confirmed.map_err(over)?,
+            outage = compute.log.outage(compute.options.connect_patience) => return Err(outage),
+        }
         // A postmaster's end is reported only after that of its last backend, which may be stuck.
         if let Err(error) = &backend
             && error.kind() == ErrorKind::NotFound
@@ -195,6 +199,9 @@ async fn while_open<T>(compute: &Compute, work: impl Future<Output = T>) -> Resu
     const OUTCOME: &str = "Connect again. A commit that was under way may or may not be saved.";
     match compute.sessions.closing.guard(compute.fate().guard(work)).await {
         Ok(Ok(done)) => Ok(done),
+        Ok(Err(why)) if why.kind() == ErrorKind::Busy => {
+            Err(fatal_error(DISK_FULL, &format!("cannot save writes: {why}"), OUTCOME))
+        }
         Ok(Err(why)) => Err(fatal_error(CRASHED, &format!("the compute failed: {why}"), OUTCOME)),
         Err(why) => Err(fatal_error(STOPPED, &format!("the compute is stopping: {why}"), OUTCOME)),
     }

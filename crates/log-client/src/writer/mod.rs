@@ -128,6 +128,13 @@ impl Writer {
         outcome.await.map_err(Error::internal)?.map(|()| self.saved())
     }
 
+    /// See [`Log::outage`]. The writer goes on regardless.
+    pub async fn outage(&self, patience: Duration) -> Error {
+        let log = &self.shared().log;
+        log.learn(self.shared().state.lock().proposer.membership());
+        log.outage(patience).await
+    }
+
     pub fn saved(&self) -> Lsn {
         self.shared().state.lock().proposer.saved()
     }

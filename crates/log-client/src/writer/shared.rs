@@ -19,7 +19,7 @@ const CATCH_UP_PAUSE: Duration = Duration::from_millis(10);
 type Callback = Box<dyn FnOnce(Result<()>) + Send>;
 
 pub(super) struct Shared {
-    log: Log,
+    pub log: Log,
     pub state: Mutex<State>,
     /// Wakes appends that wait for room.
     pub progressed: Condvar,

@@ -1,7 +1,7 @@
 //! Who may write, and who keeps the log.
 
 use nix::sys::signal::{Signal, kill};
-use silt_testkit::{Cluster, until};
+use silt_testkit::{Cluster, Session, until};
 
 use crate::ledger::{Ledger, figure};
 
@@ -84,4 +84,21 @@ async fn commits_go_on_while_each_acceptor_in_turn_is_frozen_or_killed() {
     for node in ["acceptor-1", "acceptor-2", "acceptor-3"] {
         assert!(!cluster.log_of(node).contains("giving up"), "{node} took a crash for damage");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn without_a_majority_a_connection_is_refused_long_before_a_commit_would_be() {
+    let cluster = Cluster::builder().setting("SILT_QUORUM_PATIENCE", "1h").start().await;
+    let (awake, asleep) =
+        (Ledger::create(&cluster, "awake").await, Ledger::create(&cluster, "asleep").await);
+    let session = awake.connect(&cluster).await;
+    asleep.stop_compute(&cluster).await;
+    cluster.kill_node("acceptor-1").await;
+    cluster.pause_node("acceptor-2");
+    for branch in ["awake/main", "asleep/main"] {
+        let refusal = Session::try_connect(&cluster.url(branch).await).await.err().unwrap();
+        assert!(refusal.contains("no majority") && refusal.contains("saved is"), "{refusal}");
+    }
+    cluster.resume_node("acceptor-2");
+    awake.check_on(&session).await;
 }

@@ -117,7 +117,7 @@ async fn with_object_storage_down_the_heavy_tenant_is_refused_and_resumes_by_its
         }
         assert_within_limit(&cluster);
     };
-    assert!(refusal.contains("full"), "{refusal}");
+    assert!(refusal.contains("cannot save writes: the acceptors' disks are full"), "{refusal}");
     // Acceptors also start without object storage.
     for node in ["acceptor-1", "acceptor-2"] {
         cluster.kill_node(node).await;

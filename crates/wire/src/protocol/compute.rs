@@ -58,9 +58,13 @@ crate::service! {
 /// if that compute is over. From then on the stream carries Postgres's own protocol.
 pub const SESSION: Protocol = Protocol { role: Role::Compute, number: 1 };
 
-pub async fn open_session(dialer: &Dialer, host: NodeName, compute: ComputeId) -> Result<Stream> {
+/// The inner result is the host's own answer.
+pub async fn open_session(
+    dialer: &Dialer,
+    host: NodeName,
+    compute: ComputeId,
+) -> Result<Result<Stream>> {
     let mut stream = dialer.dial(host, SESSION).await?;
     write_message(&mut stream, &compute).await?;
-    read_message::<Result<()>>(&mut stream).await??;
-    Ok(stream)
+    Ok(read_message::<Result<()>>(&mut stream).await?.map(|()| stream))
 }

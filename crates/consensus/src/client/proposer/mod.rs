@@ -256,7 +256,9 @@ impl Proposer {
         let stalled = self.saved() < self.end() && now >= self.progress_at + self.patience;
         let unconfirmed = now >= self.lease_from + self.patience;
         let (patience, saved) = (self.patience, self.saved());
-        if stalled && !unconfirmed && self.room() == Room::Full {
+        // One full disk is enough to stall a majority that has no third member to turn to.
+        let is_full = self.peers.statuses().values().any(|status| status.room == Room::Full);
+        if stalled && !unconfirmed && is_full {
             return Some(Error::busy(format_args!(
                 "the acceptors' disks are full until page servers or object storage catch up; \
                  the last position known to be saved is {saved}"
