@@ -36,7 +36,7 @@ use crate::duties::Duties;
 use crate::engine::Engine;
 use crate::metrics::METRICS;
 use crate::server::Server;
-use crate::store::Store;
+use crate::store::{MarkKey, Store};
 
 const STORE_DIRECTORY: &str = "journal";
 /// The last disk that was given up. Only an operator reads it, should a majority have been lost.
@@ -45,7 +45,7 @@ const GIVEN_UP_DIRECTORY: &str = "given-up";
 /// Runs until the node is asked to stop, or its disk fails.
 pub async fn run(node: Node, options: Options) -> Result<()> {
     node.object_store()?;
-    let server = Arc::new(Server::default());
+    let server = Arc::new(Server::new(&node));
     let lives = async {
         loop {
             match live(&node, &options, &server).await {
@@ -63,10 +63,11 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
 async fn live(node: &Node, options: &Options, server: &Server) -> Result<()> {
     let (path, name, limit) =
         (node.dir().join(STORE_DIRECTORY), node.name(), options.log_disk_limit);
+    let key = MarkKey::new(node.secrets().derive_for_role(b"marks"));
     let engine = blocking(move || {
         let disk = Arc::new(Directory::open(&path).context(path.display())?);
         let unix_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        let (store, committer, reclaimer) = Store::open(disk, name, limit, unix_time)?;
+        let (store, committer, reclaimer) = Store::open(disk, name, key, limit, unix_time)?;
         Engine::start(store, committer, reclaimer)
     });
     let engine = engine.await?;
@@ -82,7 +83,8 @@ async fn live(node: &Node, options: &Options, server: &Server) -> Result<()> {
         node.update_status(|status| status.incarnation = Some(member.incarnation));
         node.announce_serving(true);
         tracing::info!(incarnation = %member.incarnation, "serving");
-        duties.run().await
+        let voting = async { duties.hear_catalog().await.map(|()| server.vote_from(&engine)) };
+        tokio::try_join!(voting, duties.run()).map(drop)
     };
     tokio::select! {
         Err(error) = serving => engine.fail(error),

@@ -14,7 +14,7 @@ use silt_base::Member;
 pub struct Mark {
     pub member: Member,
     pub sequence: u64,
-    /// Made and checked by the member alone, so that no client can forge a mark against it.
+    /// Made and checked by acceptors alone, so that no client can forge a mark.
     pub proof: u64,
 }
 

@@ -224,7 +224,12 @@ async fn users_computes_and_other_roles_cannot_make_a_role_s_calls() {
     let lineage = controller.history.ancestry(main).await.unwrap().lineage();
     let strangers = [
         Principal::Api { id: 0, tenant: None },
-        Principal::Compute { id: ComputeId(1), lineage, access: Access::Write },
+        Principal::Compute {
+            id: ComputeId(1),
+            lineage,
+            access: Access::Write,
+            issued_at: std::time::SystemTime::now(),
+        },
     ];
     for caller in strangers.iter().chain(&Role::ALL.map(Principal::Node)) {
         let beat = heartbeat(Role::Acceptor, "other");

@@ -110,7 +110,8 @@ mod tests {
     }
 
     fn compute(access: Access) -> Principal {
-        Principal::Compute { id: ComputeId(1), lineage: lineage(&[30, 20, 20, 10]), access }
+        let (lineage, issued_at) = (lineage(&[30, 20, 20, 10]), std::time::SystemTime::now());
+        Principal::Compute { id: ComputeId(1), lineage, access, issued_at }
     }
 
     const OWN: Subject = Subject { lineage: None, shard: 0 };

@@ -32,18 +32,27 @@ impl Duties {
                 return Ok(());
             }
             if a_peer_agrees && began.elapsed() >= CATALOG_PATIENCE {
-                tracing::warn!("no controller answers, so only peers vouch for this disk");
+                tracing::warn!(
+                    "no controller answers, so only peers vouch for this disk; it elects no new writer yet"
+                );
                 return Ok(());
             }
             sleep(MARK_INTERVAL).await;
         }
     }
 
-    pub(super) async fn report_marks(&self) -> Result<()> {
-        // Raising the catalog's mark would wipe out its evidence, which a start may not have heard.
-        while !self.mark_catalog(0).await? {
+    /// Like [`Self::prove_disk_is_current`], but no peer's word will do, if there is a catalog.
+    pub async fn hear_catalog(&self) -> Result<()> {
+        let is_needless = self.engine.store.is_new() || self.node.options().controllers.is_empty();
+        while !is_needless && !self.mark_catalog(0).await? {
             sleep(MARK_INTERVAL).await;
         }
+        Ok(())
+    }
+
+    pub(super) async fn report_marks(&self) -> Result<()> {
+        // Raising the catalog's mark would wipe out its evidence, which a start may not have heard.
+        self.hear_catalog().await?;
         let mut reported = 0;
         loop {
             let sequence = self.engine.store.mark().sequence;

@@ -9,8 +9,14 @@ use crate::disk::breakable::BreakableDisk;
 async fn a_failed_sync_is_never_acknowledged_and_never_retried() {
     let disk = BreakableDisk::new(0);
     let node = "acceptor-1".parse().unwrap();
-    let (store, committer, mut reclaimer) =
-        Store::open(Arc::new(disk.clone()), node, 1 << 20, Duration::ZERO).unwrap();
+    let (store, committer, mut reclaimer) = Store::open(
+        Arc::new(disk.clone()),
+        node,
+        crate::store::MarkKey::new([0; 32]),
+        1 << 20,
+        Duration::ZERO,
+    )
+    .unwrap();
     // Leaves the reclaimer nothing to sync for a long while.
     reclaimer.tick(Instant::now() + Duration::from_secs(3600)).unwrap();
     let engine = Engine::start(store, committer, reclaimer).unwrap();

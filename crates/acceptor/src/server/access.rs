@@ -1,6 +1,6 @@
 //! Who may ask what.
 
-use silt_base::{Error, Lsn, Result};
+use silt_base::{Error, Lsn, Result, Term};
 use silt_consensus::{Action, Intent};
 use silt_wire::protocol::log::Envelope;
 use silt_wire::{Access, Principal, Role};
@@ -11,6 +11,8 @@ use crate::store::LogId;
 const MEMBERS_MAX: usize = 32;
 /// Room for some ten thousand elections in a row with no commit between them.
 const HISTORY_BYTES_MAX: usize = 128 << 10;
+/// The terms above this are kept for those who must be able to fence any compute.
+const COMPUTE_TERM_MAX: Term = Term(u64::MAX / 2);
 
 pub fn check_step(caller: &Principal, envelope: &Envelope) -> Result<()> {
     let Envelope { tenant, timeline, request } = envelope;
@@ -22,7 +24,10 @@ pub fn check_step(caller: &Principal, envelope: &Envelope) -> Result<()> {
         Principal::Node(Role::Acceptor | Role::PageServer) => !ends_the_log && !request.from_writer,
         Principal::Compute { lineage, access, .. } => {
             let is_own = (lineage.tenant, lineage.timeline.id) == (*tenant, *timeline);
-            let may_write = *access == Access::Write && !ends_the_log;
+            let may_write = *access == Access::Write
+                && !ends_the_log
+                && request.start == lineage.timeline.start
+                && promise_asked(&request.action) <= COMPUTE_TERM_MAX;
             is_own && (may_write || request.action == Action::Poll)
         }
         _ => false,
@@ -40,6 +45,26 @@ pub fn check_step(caller: &Principal, envelope: &Envelope) -> Result<()> {
         return Err(Error::invalid("the request's history is too long"));
     }
     Ok(())
+}
+
+fn promise_asked(action: &Action) -> Term {
+    match action {
+        Action::Vote { term, .. } => *term,
+        Action::Adopt { history, .. } => history.term(),
+        _ => Term(0),
+    }
+}
+
+/// Whether a request must wait until the catalog has been asked if the disk is an old copy.
+///
+/// A peer's word is too little for deciding where a log ends: it may be the very one that missed
+/// the lost commits. A live writer need not wait, since it knows its log and carries marks of its
+/// own. Nobody else has work that could go on without the catalog.
+pub fn needs_the_catalog(caller: &Principal, envelope: &Envelope) -> bool {
+    match envelope.request.action {
+        Action::Vote { intent, .. } => !matches!(intent, Intent::Continue { .. }),
+        _ => *caller == Principal::Node(Role::Controller),
+    }
 }
 
 /// How much of a timeline's log `caller` may read.

@@ -2,34 +2,59 @@
 
 mod access;
 mod channel;
+mod claims;
+mod limits;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use silt_base::{Error, Lsn, Member, Result, TenantId, TimelineId};
-use silt_consensus::{Action, BATCH_BYTES, Fate, Mark, Outcome, Reply};
+use silt_consensus::{Action, BATCH_BYTES, Fate, Mark, Outcome, RUN_BYTES_MAX, Reply};
 use silt_wire::protocol::log::{self, Envelope, Excerpt};
-use silt_wire::{Incoming, Principal, Role};
-use tokio::sync::{oneshot, watch};
+use silt_wire::{Incoming, Node, Principal, Role};
+use tokio::sync::{Mutex, oneshot, watch};
 use tokio::time::{timeout, timeout_at};
 
+use self::limits::{Budget, Connections, weight};
 use crate::engine::Engine;
 use crate::store::{Answer, LogId, Task};
 
 /// How long a request waits for a starting acceptor.
 const START_PATIENCE: Duration = Duration::from_secs(1);
 const LONG_POLL_MAX: Duration = Duration::from_secs(30);
+/// The most that large requests of all writers may have waiting. Small ones are not held up.
+const BULK_BYTES_MAX: usize = 256 << 20;
+/// The most that a compute's calls on one connection may have waiting.
+const CALL_BYTES_MAX: usize = RUN_BYTES_MAX + 2 * BATCH_BYTES;
 
-#[derive(Default)]
 pub struct Server {
+    node: Node,
     /// Set once the disk is open. Peers that start together must be able to vouch for each other.
     witness: watch::Sender<Option<Arc<Engine>>>,
-    /// Set once the disk is known to be current.
+    /// Set once the catalog or a peer has found nothing against the disk.
     trusted: watch::Sender<Option<Arc<Engine>>>,
-    budget: channel::Budget,
+    /// Set once the catalog has.
+    confirmed: watch::Sender<Option<Arc<Engine>>>,
+    budget: Budget,
+    connections: Connections,
+}
+
+/// One connection that carries calls.
+struct Calls {
+    server: Arc<Server>,
+    /// Set for a compute. A node speaks for many timelines, and limits itself.
+    budget: Option<Budget>,
+    /// Held while others are asked about a request, so that one client cannot flood them.
+    asking: Mutex<()>,
 }
 
 impl Server {
+    pub fn new(node: &Node) -> Self {
+        let (witness, trusted, confirmed, connections) = Default::default();
+        let (node, budget) = (node.clone(), Budget::of(BULK_BYTES_MAX));
+        Self { node, witness, trusted, confirmed, budget, connections }
+    }
+
     pub fn testify_from(&self, engine: &Arc<Engine>) {
         self.witness.send_replace(Some(engine.clone()));
     }
@@ -38,26 +63,51 @@ impl Server {
         self.trusted.send_replace(Some(engine.clone()));
     }
 
+    pub fn vote_from(&self, engine: &Arc<Engine>) {
+        self.confirmed.send_replace(Some(engine.clone()));
+    }
+
     pub fn withdraw(&self) {
+        self.confirmed.send_replace(None);
         self.witness.send_replace(None);
         self.trusted.send_replace(None);
     }
 
     pub async fn serve(self: Arc<Self>, incoming: Incoming) {
-        if incoming.protocol == log::PROTOCOL {
-            log::serve(incoming, self).await;
-        } else if incoming.protocol == log::WRITER_PROTOCOL
-            && let Err(error) = channel::serve(incoming, &self).await
-        {
-            tracing::debug!(%error, "a writer's channel ended");
+        if let Err(error) = self.serve_within_limits(incoming).await {
+            tracing::debug!(%error, "a connection ended");
         }
+    }
+
+    async fn serve_within_limits(self: &Arc<Self>, incoming: Incoming) -> Result<()> {
+        let counted = match incoming.principal {
+            Principal::Compute { id, .. } => Some(self.connections.count(id)?),
+            _ => None,
+        };
+        if incoming.protocol == log::PROTOCOL {
+            let budget = counted.is_some().then(|| Budget::of(CALL_BYTES_MAX));
+            let calls = Calls { server: self.clone(), budget, asking: Mutex::default() };
+            log::serve(incoming, Arc::new(calls)).await;
+        } else if incoming.protocol == log::WRITER_PROTOCOL {
+            channel::serve(incoming, self).await?;
+        }
+        Ok(())
     }
 }
 
-impl log::Service for Server {
+impl log::Service for Calls {
     async fn step(&self, caller: &Principal, envelope: Envelope) -> Result<Option<Reply>> {
         access::check_step(caller, &envelope)?;
-        let engine = running(&self.trusted).await?;
+        let bytes = weight(&envelope.request.action);
+        let _held = self.budget.as_ref().map(|budget| budget.take_now(bytes)).transpose()?;
+        let engine = match access::needs_the_catalog(caller, &envelope) {
+            true => running(&self.server.confirmed).await?,
+            false => running(&self.server.trusted).await?,
+        };
+        if let Some(doubt) = claims::doubt(&engine, caller, &envelope)? {
+            let _turn = self.asking.lock().await;
+            doubt.resolve(&self.server.node).await?;
+        }
         let (done, answer) = oneshot::channel();
         begin(&engine, envelope, |answer| drop(done.send(answer)));
         complete(&engine, answer.await.map_err(|_| Error::unavailable("the acceptor stopped"))??)
@@ -75,7 +125,7 @@ impl log::Service for Server {
         let id = LogId { tenant, timeline };
         let limit = access::readable_up_to(caller, id)?;
         let deadline = tokio::time::Instant::now() + patience.min(LONG_POLL_MAX);
-        let engine = running(&self.trusted).await?;
+        let engine = running(&self.server.trusted).await?;
         let mut changes = engine.check(engine.store.watch(id, Instant::now()))?;
         let mut is_last_look = false;
         loop {
@@ -96,7 +146,7 @@ impl log::Service for Server {
 
     async fn mark_of(&self, caller: &Principal, member: Member) -> Result<Option<Mark>> {
         caller.require(&[Role::Acceptor])?;
-        Ok(running(&self.witness).await?.store.witnessed(member))
+        Ok(running(&self.server.witness).await?.store.witnessed(member))
     }
 }
 

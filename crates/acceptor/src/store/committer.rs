@@ -165,8 +165,9 @@ impl Committer {
         draft: &mut Draft,
         request: Request,
     ) -> Option<(Reply, Option<Lsn>)> {
-        let me = self.store.me;
-        self.new_marks.extend(request.marks.iter().filter(|mark| mark.member.node != me.node));
+        let Store { me, key, .. } = *self.store;
+        let is_a_peers = |mark: &&Mark| mark.member.node != me.node && key.has_signed(**mark);
+        self.new_marks.extend(request.marks.iter().filter(is_a_peers));
         let step = draft.acceptor.handle(request, &draft.surroundings);
         for record in step.records {
             let bytes = if matches!(record, Record::Append { .. }) { &step.bytes[..] } else { &[] };

@@ -1,6 +1,7 @@
 //! Which member this disk is, and how it recognizes that it is an old copy.
 
 use std::collections::VecDeque;
+use std::hash::Hasher;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -14,8 +15,6 @@ const BOOTS_REMEMBERED: usize = 256;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Identity {
     member: Member,
-    /// Signs marks. Clients carry them, and a forged one would make a sound disk give up.
-    key: [u8; 16],
     /// Rises with every durable promise, and jumps to the clock at every start.
     sequence: u64,
     /// For each start, the sequence that it found and the one that it jumped to.
@@ -24,7 +23,7 @@ pub struct Identity {
 
 impl Identity {
     pub(super) fn new(member: Member) -> Self {
-        Self { member, key: rand::random(), sequence: 0, boots: VecDeque::new() }
+        Self { member, sequence: 0, boots: VecDeque::new() }
     }
 
     pub(super) fn member(&self) -> Member {
@@ -47,8 +46,8 @@ impl Identity {
         self.sequence += 1;
     }
 
-    pub(super) fn mark(&self) -> Mark {
-        Mark { member: self.member, sequence: self.sequence, proof: self.sign(self.sequence) }
+    pub(super) fn sequence(&self) -> u64 {
+        self.sequence
     }
 
     pub(super) fn has_lost(&self, sequence: u64) -> bool {
@@ -61,12 +60,27 @@ impl Identity {
             Boot::new(self.member, found, first).is_exposed_by(mark, self.sequence)
         })
     }
+}
 
-    pub(super) fn is_exposed_by(&self, mark: Mark) -> bool {
-        self.has_lost(mark.sequence) && mark.proof == self.sign(mark.sequence)
+/// Signs marks, and is the same on every acceptor. Clients carry marks, and a forged one would make
+/// a sound disk give up, or make a peer forget a true one.
+#[derive(Clone, Copy)]
+pub struct MarkKey(SipHasher24);
+
+impl MarkKey {
+    pub fn new(secret: [u8; 32]) -> Self {
+        Self(SipHasher24::new_with_key(secret.first_chunk().expect("a key is shorter")))
     }
 
-    fn sign(&self, sequence: u64) -> u64 {
-        SipHasher24::new_with_key(&self.key).hash(&sequence.to_le_bytes())
+    pub(super) fn sign(self, member: Member, sequence: u64) -> Mark {
+        let mut hasher = self.0;
+        hasher.write(&member.incarnation.0.to_le_bytes());
+        hasher.write(&sequence.to_le_bytes());
+        hasher.write(member.node.as_str().as_bytes());
+        Mark { member, sequence, proof: hasher.finish() }
+    }
+
+    pub(super) fn has_signed(self, mark: Mark) -> bool {
+        mark == self.sign(mark.member, mark.sequence)
     }
 }

@@ -19,14 +19,15 @@ use crate::disk::{Disk, File, space_error};
 use crate::journal::{Layout, Position};
 
 /// The version of all that is on the disk: the index, the journal and its entries.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const NAME: &str = "index";
 const UNFINISHED: &str = "unfinished-index";
 const BALLAST: &str = "ballast";
 const BALLAST_BYTES_MIN: u64 = 1 << 20;
 const CACHE_BYTES: usize = 4 << 20;
-/// A tombstone refuses clients that slept through the deletion. None sleeps this long unnoticed.
-pub(super) const TOMBSTONE_LIFE: Duration = Duration::from_secs(24 * 60 * 60);
+/// A tombstone refuses clients that slept through the deletion. One that may have slept this long
+/// is checked against the catalog instead.
+pub const TOMBSTONE_LIFE: Duration = Duration::from_secs(24 * 60 * 60);
 const TOMBSTONES_DROPPED_AT_ONCE: usize = 4096;
 
 type Key = (u128, u128);

@@ -23,14 +23,17 @@ use std::time::{Duration, Instant};
 
 pub use committer::{Answer, Committer, Task};
 use entry::Entry;
-pub use identity::Identity;
+pub use identity::{Identity, MarkKey};
+pub use index::TOMBSTONE_LIFE;
 use index::{Index, Summary};
 use parking_lot::Mutex;
 pub use reading::Reading;
 pub use reclaimer::Reclaimer;
 pub use room::Space;
 use serde::{Deserialize, Serialize};
-use silt_base::{Error, Incarnation, Lsn, Member, NodeName, Result, TenantId, TimelineId};
+use silt_base::{
+    Error, Incarnation, Lsn, Member, Membership, NodeName, Result, TenantId, TimelineId,
+};
 use silt_consensus::{Acceptor, Mark, Reply, Request, Status, Surroundings};
 use tables::{Resident, Tables};
 use tokio::sync::watch;
@@ -65,6 +68,7 @@ impl Holding {
 
 pub struct Store {
     me: Member,
+    key: MarkKey,
     is_new: bool,
     limit: u64,
     opened: Instant,
@@ -79,6 +83,7 @@ impl Store {
     pub fn open(
         disk: Arc<dyn Disk>,
         node: NodeName,
+        key: MarkKey,
         limit: u64,
         unix_time: Duration,
     ) -> Result<(Arc<Self>, Committer, Reclaimer)> {
@@ -97,8 +102,16 @@ impl Store {
         let journal = Journal::open(segments.clone(), checkpoint, |span, bytes| {
             tables.apply(Entry::decode(bytes)?, span, opened)
         })?;
-        let store =
-            Arc::new(Self { me, is_new, limit, opened, tables: tables.into(), index, segments });
+        let store = Arc::new(Self {
+            me,
+            key,
+            is_new,
+            limit,
+            opened,
+            tables: tables.into(),
+            index,
+            segments,
+        });
         let committer = Committer::start(store.clone(), journal, unix_time)?;
         Ok((store.clone(), committer, Reclaimer::new(store, unix_time)))
     }
@@ -114,7 +127,8 @@ impl Store {
 
     /// Evidence of how far this disk has come, for others to keep.
     pub fn mark(&self) -> Mark {
-        self.tables.lock().summary.identity.mark()
+        let sequence = self.tables.lock().summary.identity.sequence();
+        self.key.sign(self.me, sequence)
     }
 
     /// Whether this disk once reached `sequence` and no longer holds it.
@@ -124,7 +138,7 @@ impl Store {
 
     /// Whether `mark` is genuine and shows that this disk is an old copy.
     pub fn is_exposed_by(&self, mark: Mark) -> bool {
-        mark.member == self.me && self.tables.lock().summary.identity.is_exposed_by(mark)
+        mark.member == self.me && self.has_lost(mark.sequence) && self.key.has_signed(mark)
     }
 
     /// The highest mark of a peer that clients have shown.
@@ -153,6 +167,13 @@ impl Store {
         let step = acceptor.handle(request, &surroundings);
         assert!(step.records.is_empty(), "a poll changes nothing");
         Ok(step.reply.map(|reply| stamped(reply, self.mark())))
+    }
+
+    /// A timeline's durable membership, if it has been heard of.
+    pub fn membership(&self, id: LogId, now: Instant) -> Result<Option<Arc<Membership>>> {
+        let mut tables = self.tables.lock();
+        let acceptor = &tables.resident(id, now)?.timeline.acceptor;
+        Ok((!acceptor.is_blank()).then(|| acceptor.membership().clone()))
     }
 
     /// A timeline's durable state.

@@ -19,7 +19,7 @@ use crate::journal::Span;
 /// A timeline that holds nothing leaves memory after this long. When its writer was last heard is
 /// then forgotten, so the writer must count as silent by then.
 pub(super) const IDLE_AFTER: Duration = WRITER_SILENCE.saturating_mul(2);
-/// Clients name the peers, so the list needs a limit.
+/// Peers are never forgotten, so the list needs a limit.
 const PEERS_WITNESSED_MAX: usize = 4096;
 
 /// All that is stored of one timeline. `extents` cover exactly `acceptor.held()`.

@@ -1,7 +1,7 @@
 //! What each kind of credentials reaches.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use silt_base::{ComputeId, ErrorKind, ImageId, Lineage, Term};
 use silt_consensus::{Action, Intent, Reply};
@@ -20,7 +20,8 @@ fn compute_of(timeline: &Timeline, parent: &Timeline, access: Access) -> Princip
     let (tenant, timeline, ancestors) =
         (timeline.tenant, timeline.spec.clone(), vec![parent.spec.clone()]);
     let lineage = Lineage { tenant, shard_count: 1, timeline, ancestors, image: ImageId(0) };
-    Principal::Compute { id: ComputeId::generate(), lineage: Arc::new(lineage), access }
+    let (id, lineage) = (ComputeId::generate(), Arc::new(lineage));
+    Principal::Compute { id, lineage, access, issued_at: SystemTime::now() }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -125,6 +125,31 @@ async fn an_old_disk_that_no_peer_knows_of_is_exposed_by_a_client() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_old_disk_and_a_laggard_decide_nothing_before_the_catalog_is_heard() {
+    let mut group = Group::start(LIMIT).await;
+    let mut timeline = group.timeline();
+    timeline.write(5, 1000).await;
+    group.stop_node(2).await;
+    group.stop_node(0).await;
+    let (journal, copy) = (group.journal_of(0), group.objects_dir().with_file_name("copy"));
+    copy_directory(&journal, &copy);
+    group.start_node(0);
+    timeline.write(5, 1000).await;
+    group.stop_node(0).await;
+    group.stop_node(1).await;
+    copy_directory(&copy, &journal);
+
+    // The laggard saw nothing of what was lost, so it vouches for the old disk.
+    group.controllers = vec!["127.0.0.1:1".to_owned()];
+    group.start_node(0);
+    group.start_node(2);
+    assert_eq!([group.member(0).await, group.member(2).await], [0, 2].map(|at| group.members[at]));
+    let log = timeline.log.clone().with_patience(Duration::from_secs(2));
+    let (head, elected) = tokio::join!(log.head(), log.elect(Default::default()));
+    assert_eq!((head.ok(), elected.ok().map(|(_, end)| end)), (None, None));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn damaged_log_is_never_served_and_is_repaired_from_a_peer() {
     let mut group = Group::start(LIMIT).await;
     let mut timeline = group.timeline();

@@ -29,6 +29,8 @@ pub struct Group {
     pub client: Node,
     running: [Option<(Node, JoinHandle<Result<()>>)>; 3],
     pub members: Vec<Member>,
+    /// Where nodes that start from now on look for controllers.
+    pub controllers: Vec<String>,
 }
 
 /// A timeline, and all that was acknowledged on it.
@@ -66,6 +68,7 @@ impl Group {
             client,
             running: Default::default(),
             members: Vec::new(),
+            controllers: Vec::new(),
         };
         std::fs::create_dir(group.objects_dir()).unwrap();
         (0..3).for_each(|index| group.start_node(index));
@@ -88,6 +91,7 @@ impl Group {
         let mut place =
             NodeOptions::on_loopback(name(index), self.root.path().join(name(index).as_str()));
         place.object_store = Some(self.objects_dir().display().to_string());
+        place.controllers = self.controllers.clone();
         let node = Node::start(Role::Acceptor, place, self.secrets.of(Role::Acceptor)).unwrap();
         let task = tokio::spawn(silt_acceptor::run(node.clone(), self.options.clone()));
         self.running[index] = Some((node, task));
@@ -213,7 +217,7 @@ impl Timeline {
         let request = Request {
             id: 1,
             to,
-            start: START,
+            start: self.spec.start,
             membership,
             marks: Vec::new(),
             from_writer: false,

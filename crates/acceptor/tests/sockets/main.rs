@@ -4,4 +4,5 @@ mod access;
 mod client;
 mod faults;
 mod group;
+mod hostile;
 mod space;

@@ -52,8 +52,12 @@ impl Insider {
     /// A client with the credentials of a new compute, and so with connections of its own.
     pub fn compute(&self) -> Result<PageClient> {
         let (id, lineage) = (ComputeId::generate(), self.lineage.clone());
-        let token =
-            self.secrets.sign(&Principal::Compute { id, lineage, access: Access::Write })?;
+        let token = self.secrets.sign(&Principal::Compute {
+            id,
+            lineage,
+            access: Access::Write,
+            issued_at: std::time::SystemTime::now(),
+        })?;
         let servers = Servers::new(self.dialer.with_token(token));
         Ok(PageClient::for_compute(servers, self.lineage.clone(), self.routes.clone()))
     }

@@ -1,7 +1,7 @@
 //! Finds a branch's compute, or records a new one and has its host start it.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use silt_api::{At, Timestamp};
 use silt_base::{ComputeId, Error, ErrorKind, Generation, Lsn, Membership, NodeName, Result};
@@ -270,8 +270,9 @@ impl Waker {
         let (ancestry, routes) = tokio::try_join!(self.history.ancestry(timeline), routes)?;
         let (id, lineage) = (compute.id, ancestry.lineage());
         let access = compute.read_only_at().map_or(Access::Write, Access::ReadAt);
-        let token =
-            self.secrets.sign(&Principal::Compute { id, lineage: lineage.clone(), access })?;
+        let issued_at = SystemTime::now();
+        let bearer = Principal::Compute { id, lineage: lineage.clone(), access, issued_at };
+        let token = self.secrets.sign(&bearer)?;
         Ok(ComputeSpec { id, label: path.to_string(), lineage, access, routes, token })
     }
 }

@@ -16,7 +16,6 @@ async fn copy_directory(from: &Path, to: &Path) {
 /// Acceptor 1 has lost commits that only acceptor 2 still holds. With acceptors 1 and 3 up, the
 /// branch must give no answer; once acceptor 2 is back, it must heal well enough to do without it.
 async fn refuses_until_the_witness_returns(cluster: &Cluster, ledger: &mut Ledger) {
-    cluster.start_node("acceptor-3").await;
     let url = cluster.url("shop/main").await;
     let (head, session) =
         tokio::join!(cluster.try_silt("lsn shop/main"), Session::try_connect(&url));
@@ -52,6 +51,7 @@ async fn an_empty_disk_does_not_vote_until_it_has_caught_up() {
     cluster.kill_node("acceptor-2").await;
     fs::remove_dir_all(cluster.dir_of("acceptor-1")).unwrap();
     cluster.start_node("acceptor-1").await;
+    cluster.start_node("acceptor-3").await;
     refuses_until_the_witness_returns(&cluster, &mut ledger).await;
 }
 
@@ -72,6 +72,30 @@ async fn the_catalog_alone_exposes_an_old_disk() {
     cluster.silt("node stop acceptor-1").await;
     copy_directory(&copy, &disk).await;
     cluster.start_node("acceptor-1").await;
+    cluster.start_node("acceptor-3").await;
+    refuses_until_the_witness_returns(&cluster, &mut ledger).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_disk_that_starts_before_the_controller_loses_no_commit() {
+    let cluster = Cluster::start().await;
+    let mut ledger = Ledger::create(&cluster, "shop").await;
+    let (disk, copy) = (cluster.dir_of("acceptor-1"), cluster.dir().join("copy"));
+    cluster.kill_node("acceptor-3").await;
+    cluster.pause_node("acceptor-1");
+    copy_directory(&disk, &copy).await;
+    cluster.resume_node("acceptor-1");
+    ledger.write(&cluster).await;
+    for node in ["compute-1", "acceptor-1", "acceptor-2", "controller-1"] {
+        cluster.kill_node(node).await;
+    }
+
+    copy_directory(&copy, &disk).await;
+    tokio::join!(cluster.start_node("acceptor-1"), cluster.start_node("acceptor-3"));
+    assert!(cluster.log_of("acceptor-1").contains("only peers vouch"));
+    for node in ["controller-1", "compute-1"] {
+        cluster.start_node(node).await;
+    }
     refuses_until_the_witness_returns(&cluster, &mut ledger).await;
 }
 

@@ -44,7 +44,8 @@ impl Credentials {
     pub async fn of_writer(cluster: &Cluster, tenant: &str) -> Self {
         let Self { dialer, lineage } = Self::of_controller(cluster, tenant).await;
         let (id, access) = (ComputeId::generate(), Access::Write);
-        let compute = Principal::Compute { id, lineage: lineage.clone(), access };
+        let issued_at = std::time::SystemTime::now();
+        let compute = Principal::Compute { id, lineage: lineage.clone(), access, issued_at };
         let token = secrets(cluster, Role::Controller).sign(&compute).unwrap();
         Self { dialer: dialer.with_token(token), lineage }
     }

@@ -64,6 +64,12 @@ impl Secrets {
         tag.as_ref().try_into().map_err(Error::internal)
     }
 
+    /// A secret that every node of this role derives alike from `purpose`, and no other role can.
+    pub fn derive_for_role(&self, purpose: &[u8]) -> [u8; 32] {
+        let key = hmac::Key::new(hmac::HMAC_SHA256, self.private_key.as_bytes());
+        hmac::sign(&key, purpose).as_ref().try_into().expect("the length of SHA-256")
+    }
+
     fn seed(&self) -> Result<Vec<u8>> {
         let seed = self.signing_seed.as_ref();
         let seed = seed.ok_or_else(|| Error::denied("only controllers hold the signing key"))?;

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, UnparsedPublicKey};
 use base64::Engine;
@@ -30,6 +31,8 @@ pub enum Principal {
         id: ComputeId,
         lineage: Arc<Lineage>,
         access: Access,
+        /// The timeline had not been deleted by then.
+        issued_at: SystemTime,
     },
     /// A user of the HTTP API: one tenant's, or with none an operator. Revoked by its `id`.
     Api {

@@ -46,7 +46,7 @@ impl Bench {
     fn open(disk: BreakableDisk, unix_time: Duration) -> Result<Self> {
         let node = "acceptor-1".parse().unwrap();
         let (store, committer, reclaimer) =
-            Store::open(Arc::new(disk.clone()), node, LIMIT, unix_time)?;
+            Store::open(Arc::new(disk.clone()), node, MarkKey::new([0; 32]), LIMIT, unix_time)?;
         Ok(Self { disk, store, committer, reclaimer, now: Instant::now(), unix_time })
     }
 

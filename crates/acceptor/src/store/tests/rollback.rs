@@ -35,7 +35,7 @@ fn a_forged_mark_exposes_nothing() {
 fn the_marks_of_peers_survive_a_crash() {
     let mut bench = Bench::new();
     let peer = Member { node: "acceptor-2".parse().unwrap(), incarnation: Incarnation(7) };
-    let mark = Mark { member: peer, sequence: 99, proof: 5 };
+    let mark = bench.store.key.sign(peer, 99);
     let request = Request { marks: vec![mark], ..bench.request(Action::Configure) };
     bench.perform(log_id(0), Task::Request(request)).unwrap();
     bench.committer.commit(Vec::new(), bench.committer.deadline().unwrap()).unwrap();

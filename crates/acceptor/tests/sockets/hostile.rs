@@ -1,0 +1,146 @@
+//! A compute that has genuine credentials for its own timeline, and follows no rules.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use silt_base::{ComputeId, Generation, ImageId, Lineage, Lsn, Membership, Term};
+use silt_consensus::{Action, Intent, Mark, Reply};
+use silt_log_client::Acceptors;
+use silt_wire::protocol::log::{self, Envelope};
+use silt_wire::{Access, Dialer, Principal, Role, channel};
+
+use crate::group::{Group, START, Timeline, name};
+
+const LIMIT: u64 = 64 << 20;
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// Dials as the writer of `timeline`, with credentials of the given age.
+fn writer_of(group: &Group, timeline: &Timeline, age: Duration) -> Dialer {
+    let (tenant, timeline) = (timeline.tenant, timeline.spec.clone());
+    let lineage =
+        Lineage { tenant, shard_count: 1, timeline, ancestors: vec![], image: ImageId(0) };
+    let compute = Principal::Compute {
+        id: ComputeId::generate(),
+        lineage: Arc::new(lineage),
+        access: Access::Write,
+        issued_at: SystemTime::now() - age,
+    };
+    group.client.dialer().with_token(group.client.secrets().sign(&compute).unwrap())
+}
+
+/// Sends `action` to every member, changed by `forge`, and returns how many took it.
+async fn ask_all(
+    group: &Group,
+    dialer: &Dialer,
+    timeline: &Timeline,
+    action: Action,
+    forge: impl Fn(&mut silt_consensus::Request),
+) -> usize {
+    let mut taken = 0;
+    for &member in &group.members {
+        let mut envelope = timeline.envelope(member, action.clone());
+        forge(&mut envelope.request);
+        taken += usize::from(log::Client::new(dialer, member.node).step(envelope).await.is_ok());
+    }
+    taken
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_cannot_make_up_a_membership_or_a_start() {
+    let group = Group::start(LIMIT).await;
+    let (mut timeline, unborn) = (group.timeline(), group.timeline());
+    timeline.write(1, 100).await;
+    let members = group.members[..1].to_vec();
+    let forged = Arc::new(Membership { generation: Generation(9), members, successors: None });
+    for timeline in [&timeline, &unborn] {
+        let dialer = writer_of(&group, timeline, Duration::ZERO);
+        let usurp = |request: &mut silt_consensus::Request| request.membership = forged.clone();
+        assert_eq!(ask_all(&group, &dialer, timeline, Action::Configure, usurp).await, 0);
+        let shift = |request: &mut silt_consensus::Request| request.start = START + 8;
+        assert_eq!(ask_all(&group, &dialer, timeline, Action::Configure, shift).await, 0);
+    }
+    group.check(&timeline).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_can_pass_on_a_membership_that_a_controller_gave_to_one_member() {
+    let group = Group::start(LIMIT).await;
+    let timeline = group.timeline();
+    let first = timeline.spec.membership.clone().unwrap();
+    let second = Arc::new(Membership { generation: Generation(2), ..first });
+    let mut envelope = timeline.envelope(group.members[2], Action::Configure);
+    envelope.request.membership = second.clone();
+    group.calls(2).step(envelope).await.unwrap();
+
+    let dialer = writer_of(&group, &timeline, Duration::ZERO);
+    let relay = |request: &mut silt_consensus::Request| request.membership = second.clone();
+    assert_eq!(ask_all(&group, &dialer, &timeline, Action::Configure, relay).await, 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_cannot_use_up_the_terms_that_fencing_it_needs() {
+    let group = Group::start(LIMIT).await;
+    let timeline = group.timeline();
+    let dialer = writer_of(&group, &timeline, Duration::ZERO);
+    let last = Term(u64::MAX);
+    let history = silt_consensus::TermHistory::default().continued(last, START, Lsn::ZERO);
+    for action in [
+        Action::Vote { term: last, intent: Intent::Write },
+        Action::Adopt { history, sealed: false },
+    ] {
+        assert_eq!(ask_all(&group, &dialer, &timeline, action, |_| {}).await, 0);
+    }
+    assert_eq!(timeline.log.seal().await, Ok(START));
+}
+
+/// To acceptors, a timeline whose tombstones have expired is one that they never heard of.
+#[tokio::test(flavor = "multi_thread")]
+async fn credentials_that_may_have_outlived_a_tombstone_start_no_timeline() {
+    let group = Group::start(LIMIT).await;
+    let (forgotten, mut alive) = (group.timeline(), group.timeline());
+    let vote = Action::Vote { term: Term(1), intent: Intent::Write };
+    assert_eq!(
+        ask_all(&group, &writer_of(&group, &forgotten, DAY), &forgotten, vote, |_| {}).await,
+        0
+    );
+
+    alive.write(1, 100).await;
+    alive.log = Acceptors::new(&writer_of(&group, &alive, DAY)).log(alive.tenant, &alive.spec);
+    alive.write(1, 100).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_cannot_make_an_acceptor_forget_how_far_a_peer_has_come() {
+    let group = Group::start(LIMIT).await;
+    let timeline = group.timeline();
+    let dialer = writer_of(&group, &timeline, Duration::ZERO);
+    let member = group.members[0];
+    let Reply { sequence, proof, .. } = group.poll(0, &timeline).await.unwrap();
+    let genuine = Mark { member, sequence, proof };
+    for mark in [genuine, Mark { sequence: u64::MAX, ..genuine }] {
+        ask_all(&group, &dialer, &timeline, Action::Configure, |it| it.marks = vec![mark]).await;
+    }
+    let as_peer = group.client.secrets().sign(&Principal::Node(Role::Acceptor)).unwrap();
+    let witness = log::Client::new(&group.client.dialer().with_token(as_peer), name(1));
+    assert_eq!(witness.mark_of(member).await, Ok(Some(genuine)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_gets_only_a_few_connections() {
+    let group = Group::start(LIMIT).await;
+    let timeline = group.timeline();
+    let connect = async |dialer: &Dialer| {
+        let stream = dialer.dial(name(0), log::WRITER_PROTOCOL).await.ok()?;
+        let (requests, mut replies) = channel::<Envelope, Reply>(stream);
+        requests.send(&timeline.envelope(group.members[0], Action::Poll)).ok()?;
+        replies.receive().await.ok().map(|_| (requests, replies))
+    };
+    let (greedy, mut open) = (writer_of(&group, &timeline, Duration::ZERO), Vec::new());
+    while let Some(connection) = connect(&greedy).await {
+        open.push(connection);
+        assert!(open.len() < 100);
+    }
+    assert!(connect(&writer_of(&group, &timeline, Duration::ZERO)).await.is_some());
+    drop(open);
+    crate::group::until("it may connect again", async || connect(&greedy).await.is_some()).await;
+}
