@@ -1,0 +1,66 @@
+# When a written page may be forgotten
+
+## The problem
+
+A primary writes without end, and its disk is finite, so written pages must be dropped and later read
+back from storage. But replay does not give back the page that Postgres wrote. Stock Postgres logs
+only what recovery needs, and recovery has no running transactions. Neon patches the log to carry
+the rest.
+
+Each gap has a test in `crates/silt/tests/scratch_rule.rs`. This is what they show with the rule off:
+
+| Not in the log | Without the rule |
+|---|---|
+| Command ids | a cursor returns a row inserted after it was opened |
+| Speculative-insert tokens | `attempted to kill a non-speculative tuple` |
+| B-tree vacuum cycle ids | vacuum misses entries, and an index-only count is wrong |
+| Index builds before their end | `unexpected zero page` |
+| A sequence's exact value | `nextval` returns 34 after 1 |
+
+## Options
+
+1. Never drop, and restart the compute when it fills. That ends every session on a busy primary.
+2. Drop a page when storage has reached the position stamped on it. Rejected on paper: it loses all
+   of the above, and visibility-map bits change without a new stamp.
+3. Drop a page when every transaction that may have changed it has ended, and storage has all the log
+   made by then. The first four gaps matter only while their transaction runs. Sequences stay.
+
+Only the third was built.
+
+## Refinements
+
+- **Readers pin nothing.** The first statement of the rule waited for every transaction, so one
+  `pg_dump` would have filled the scratch. Whoever has changed a page holds a lock that readers do
+  not, so the keeper asks `pg_locks` for those alone. That includes `VACUUM`, which has no id.
+- **The log is flushed, not awaited.** Postgres may leave its last records in memory for a long time.
+  The keeper commits an empty logical message, and takes the end of the saved log as the new floor.
+- **A bit for each dropped page.** A page comes from storage only if the file had it at the start,
+  and no truncation has touched it, or if it was dropped. So a truncated block cannot come back.
+- **Half pages.** The kernel writes back 4 KiB at a time. Any write makes the whole page young again,
+  and a page whose first half is not in the scratch stays.
+- **An unstamped page stays only if it is new.** Otherwise noting hints on a database that was loaded
+  without logging would pin all of it.
+- **Slow the log, never the pages.** Delaying write-back was the obvious brake. But reads queue behind
+  it in the kernel, the keeper's among them, so it could stop the only thing that makes room. Log
+  writes are delayed instead. What can arrive in one burst is kept small: shared buffers are at most
+  a quarter of the limit, and the kernel's backlog a sixteenth.
+
+## What testing found
+
+- `ShareLock` was counted as a writer's, because index builds take it. `pg_amcheck --parent-check`
+  takes it too, dirtied every page with hints, and was ended. Index builds have a transaction id
+  anyway, so that lock no longer counts.
+- A second reading showed that a read-only compute also writes hints, and nothing dropped them. It
+  now drops them at once.
+
+With 2 MiB of shared buffers, a target of 256 KiB and the kernel's cache dropped every 100 ms, the
+regression suite (221 tests) and the isolation suite (123) pass. In one run 116,685 and 15,415 pages
+came back from storage after being dropped. The limit there is 256 MiB: at 128 MiB the isolation
+suite's largest transaction was ended, as the rule says it must be.
+
+## What is left
+
+Pages on which a *writing* transaction only notes hints are pinned with the rest, so a transaction
+that writes one row and then scans half the limit can be ended. The stamp on such a page is old,
+which would tell it apart. But the stamp is in the first half, and the kernel can deliver an old
+first half with a new second one, so that shortcut could drop a command id. It was not taken.
