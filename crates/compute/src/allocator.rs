@@ -61,7 +61,7 @@ unsafe impl<Inner: GlobalAlloc> GlobalAlloc for LazyBuffers<Inner> {
             // SAFETY: the block came from `Inner`, and stays there.
             return unsafe { self.0.realloc(block, layout, size) };
         }
-        // SAFETY: the caller promises that `size` makes a valid layout, and two live blocks are apart.
+        // SAFETY: the caller promises that `size` makes a layout, and live blocks are apart.
         unsafe {
             let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
             if !moved.is_null() {

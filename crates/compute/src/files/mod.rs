@@ -40,7 +40,7 @@ pub struct Files {
     pace: Arc<Pace>,
     fate: Fate,
     options: Arc<Options>,
-    /// Until Postgres is ready it lists directories only to find leftovers, of which there are none.
+    /// Until Postgres is ready it lists directories only for leftovers, and there are none.
     has_started: AtomicBool,
     /// Signalled by writes while the scratch is above its target.
     pub filling: Notify,

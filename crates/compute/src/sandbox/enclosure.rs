@@ -22,7 +22,7 @@ use super::data_directory::MOUNT;
 
 /// A compute's user id is this plus its launcher's process id, so no two on a machine share one.
 const FIRST_USER: u32 = 0x6000_0000;
-/// Covered by a private file system, since Postgres may have no right to reach the host's directory.
+/// Covered by a private file system, since Postgres may be barred from the host's directory.
 const PRIVATE_PLACE: &str = "/run";
 const PRIVATE_OPTIONS: &str = "mode=755,size=2g";
 const FUSERMOUNT: &str = "fusermount3";
