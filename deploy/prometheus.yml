@@ -7,4 +7,4 @@ scrape_configs:
     authorization: { credentials_file: /etc/silt/secrets/monitor.token }
     tls_config: { ca_file: /etc/silt/secrets/authority.pem, server_name: node.silt }
     static_configs:
-      - targets: ["storage-1.example.com:7490"]
+      - targets: ["storage-1.example.com:7491"]
