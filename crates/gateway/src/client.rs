@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 use silt_base::{Error, Result};
 use silt_wire::Stream;
 use silt_wire::protocol::control::{Login, Placement};
+use silt_wire::security::Stranger;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{timeout, timeout_at};
 use tokio_util::either::Either;
 
@@ -22,28 +22,40 @@ const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
 const RELAY_BUFFER_BYTES: usize = 32 << 10;
 
-pub async fn serve(gateway: Arc<Gateway>, socket: TcpStream, stranger: OwnedSemaphorePermit) {
-    let deadline = tokio::time::Instant::now() + LOGIN_TIMEOUT;
-    let Ok(Ok((mut client, opening))) = timeout_at(deadline, secure(&gateway, socket)).await else {
+pub async fn serve(gateway: Arc<Gateway>, socket: TcpStream, stranger: Stranger) {
+    let Ok(Some((mut client, credential, startup))) = stranger.during(log_in(&gateway, socket)).await
+    else {
         return;
     };
-    let session = async {
-        let mut startup = match opening? {
-            Opening::Startup(startup) => startup,
-            Opening::Cancel(key) => return cancel(&gateway, key).await,
-            Opening::Tls | Opening::Gss => return Err(malformed()),
-        };
-        let proof = timeout_at(deadline, authenticate(&gateway, &mut client, &mut startup)).await;
-        let credential = proof.map_err(|_| Error::denied("the login took too long"))??;
-        drop(stranger);
-        run_session(&gateway, &mut client, &credential, &startup).await
-    };
-    if let Err(error) = session.await {
-        METRICS.refusals.inc();
-        tracing::debug!(%error, "refused a client");
-        let _ =
-            timeout(FAREWELL_TIMEOUT, send(&mut client, &Message::refusal(&error).encode())).await;
+    if let Err(error) = run_session(&gateway, &mut client, &credential, &startup).await {
+        refuse(client, &error).await;
     }
+}
+
+/// `None` if the client was refused, or only came to cancel a query.
+async fn log_in(gateway: &Gateway, socket: TcpStream) -> Option<(Stream, Credential, Startup)> {
+    let deadline = tokio::time::Instant::now() + LOGIN_TIMEOUT;
+    let (mut client, opening) = timeout_at(deadline, secure(gateway, socket)).await.ok()?.ok()?;
+    let error = match opening {
+        Ok(Opening::Startup(mut startup)) => {
+            match timeout_at(deadline, authenticate(gateway, &mut client, &mut startup)).await {
+                Ok(Ok(credential)) => return Some((client, credential, startup)),
+                Ok(Err(error)) => error,
+                Err(_) => Error::denied("the login took too long"),
+            }
+        }
+        Ok(Opening::Cancel(key)) => cancel(gateway, key).await.err()?,
+        Ok(Opening::Tls | Opening::Gss) => malformed(),
+        Err(error) => error,
+    };
+    refuse(client, &error).await;
+    None
+}
+
+async fn refuse(mut client: Stream, error: &Error) {
+    METRICS.refusals.inc();
+    tracing::debug!(%error, "refused a client");
+    let _ = timeout(FAREWELL_TIMEOUT, send(&mut client, &Message::refusal(error).encode())).await;
 }
 
 /// Answers the client's requests for encryption, and reads the packet that follows them.

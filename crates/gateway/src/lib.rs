@@ -15,6 +15,7 @@ use std::sync::{Arc, LazyLock};
 
 use silt_base::Result;
 use silt_base::metrics::{self, Counter, Gauge, Histogram};
+use silt_wire::security::Lobby;
 use silt_wire::{Node, accept_patiently};
 use tokio::sync::Semaphore;
 
@@ -30,9 +31,6 @@ pub struct Options {
     #[arg(long, env = "SILT_SESSIONS_MAX", default_value_t = 20_000)]
     pub sessions_max: usize,
 }
-
-/// Clients that have not proven a password yet. They cannot use up the sessions of those that have.
-const STRANGERS_MAX: usize = 4096;
 
 struct Gateway {
     node: Node,
@@ -69,16 +67,17 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
         sessions: Semaphore::new(options.sessions_max),
         node: node.clone(),
     });
-    let strangers = Arc::new(Semaphore::new(STRANGERS_MAX));
+    // Clients that have not proven a password yet cannot use up the sessions of those that have.
+    let mut lobby = Lobby::default();
     let accept_clients = async {
-        while let Ok(stranger) = strangers.clone().acquire_owned().await {
+        loop {
             let socket = accept_patiently(&listener).await;
-            tokio::spawn(client::serve(gateway.clone(), socket, stranger));
+            tokio::spawn(client::serve(gateway.clone(), socket, lobby.enter().await));
         }
     };
     // Other nodes ask nothing of a gateway.
     tokio::select! {
         stopped = node.serve(|_| async {}) => stopped,
-        () = accept_clients => Ok(()),
+        never = accept_clients => never,
     }
 }

@@ -8,15 +8,14 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use silt_base::{Context, Error, NodeName, Result};
 use tokio::net::{TcpListener, TcpSocket};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::protocol::control::{self, Heartbeat, NodeStatus};
+use crate::security::Lobby;
 use crate::transport::{Greeter, Peer};
 use crate::{Dialer, Directory, Incoming, Role, Secrets};
 
-/// Connections that have not shown credentials yet. Past this, new ones wait in the backlog.
-const STRANGERS_MAX: usize = 4096;
 const BACKLOG: u32 = 4096;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -213,15 +212,14 @@ impl Node {
     {
         let listener = self.0.listener.lock().take();
         let listener = listener.ok_or_else(|| Error::internal("the node is already serving"))?;
-        let (handle, strangers) = (Arc::new(handle), Arc::new(Semaphore::new(STRANGERS_MAX)));
+        let (handle, mut lobby) = (Arc::new(handle), Lobby::default());
         let accept = async {
-            while let Ok(stranger) = strangers.clone().acquire_owned().await {
+            loop {
                 let socket = accept_patiently(&listener).await;
+                let stranger = lobby.enter().await;
                 let (node, handle) = (self.clone(), handle.clone());
                 tokio::spawn(self.stopping().clone().run_until_cancelled_owned(async move {
-                    let greeted = node.0.greeter.accept(socket).await;
-                    drop(stranger);
-                    match greeted {
+                    match stranger.during(node.0.greeter.accept(socket)).await.flatten() {
                         Ok(incoming) => handle(incoming).await,
                         Err(error) => tracing::debug!(%error, "refused a connection"),
                     }

@@ -3,8 +3,10 @@
 //! A client proves who it is with a [`Token`] that only controllers can sign. A server proves its
 //! role with a TLS certificate from the cluster's own authority.
 
+mod lobby;
 mod secrets;
 mod token;
 
+pub use lobby::{Lobby, Stranger};
 pub use secrets::{ClusterSecrets, Secrets};
 pub use token::{Access, Principal, Token};
