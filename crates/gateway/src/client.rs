@@ -23,7 +23,8 @@ const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
 const RELAY_BUFFER_BYTES: usize = 32 << 10;
 
 pub async fn serve(gateway: Arc<Gateway>, socket: TcpStream, stranger: Stranger) {
-    let Ok(Some((mut client, credential, startup))) = stranger.during(log_in(&gateway, socket)).await
+    let Ok(Some((mut client, credential, startup))) =
+        stranger.during(log_in(&gateway, socket)).await
     else {
         return;
     };

@@ -4,6 +4,7 @@
 //! Everything here panics on failure, unless its name starts with `try_`.
 
 mod cluster;
+mod credentials;
 mod etcd;
 mod program;
 mod s3;
@@ -14,6 +15,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 pub use cluster::{Builder, Cluster};
+pub use credentials::Credentials;
 pub use etcd::Etcd;
 pub use program::{Outcome, postgres_program, run};
 pub use s3::S3;

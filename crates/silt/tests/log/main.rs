@@ -3,4 +3,5 @@
 mod disks;
 mod ledger;
 mod members;
+mod neighbours;
 mod space;

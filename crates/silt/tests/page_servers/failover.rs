@@ -3,10 +3,9 @@
 use std::fs;
 
 use silt_base::{ErrorKind, Retention};
-use silt_testkit::{Cluster, until};
+use silt_testkit::{Cluster, Credentials, until};
 use silt_wire::protocol::pages::Subject;
 
-use crate::credentials::Credentials;
 use crate::support::*;
 
 #[tokio::test(flavor = "multi_thread")]

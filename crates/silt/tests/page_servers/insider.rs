@@ -2,10 +2,9 @@
 
 use silt_base::{ErrorKind, Key, Lsn};
 use silt_log_client::{Acceptors, WriterOptions};
-use silt_testkit::Cluster;
+use silt_testkit::{Cluster, Credentials};
 use silt_wire::protocol::pages::Subject;
 
-use crate::credentials::Credentials;
 use crate::support::*;
 
 const OWN: Subject = Subject { lineage: None, shard: 0 };

@@ -1,6 +1,5 @@
 //! Page servers on a running cluster: what they serve, what they keep, and how they fail.
 
-mod credentials;
 mod damage;
 mod failover;
 mod history;

@@ -40,7 +40,11 @@ impl Default for Lobby {
 
 impl Lobby {
     fn with_room_for(strangers: usize) -> Self {
-        Self { room: Arc::new(Semaphore::new(strangers)), waiting: Arc::default(), tickets_given: 0 }
+        Self {
+            room: Arc::new(Semaphore::new(strangers)),
+            waiting: Arc::default(),
+            tickets_given: 0,
+        }
     }
 
     pub async fn enter(&mut self) -> Stranger {

@@ -3,14 +3,16 @@
 use std::sync::Arc;
 
 use silt_base::{ComputeId, Lineage, TimelineSpec};
-use silt_testkit::Cluster;
 use silt_wire::protocol::{control, pages};
-use silt_wire::{Access, Dialer, Directory, NodeEntry, Principal, Role, Secrets};
+use silt_wire::{Access, Dialer, Directory, NodeEntry, Principal, Role, Secrets, Token};
+
+use crate::Cluster;
 
 /// For calls about a tenant's first branch.
 pub struct Credentials {
     pub dialer: Dialer,
     pub lineage: Arc<Lineage>,
+    pub token: Token,
 }
 
 impl Credentials {
@@ -21,7 +23,8 @@ impl Credentials {
             let role = Role::ALL.into_iter().find(|role| role.as_str() == node.role.to_string());
             (node.name, NodeEntry { role: role.unwrap(), address: node.address })
         }));
-        let dialer = Dialer::new(directory, &secrets(cluster, Role::PageServer), false).unwrap();
+        let uses_tls = cluster.api_url().await.starts_with("https:");
+        let dialer = Dialer::new(directory, &secrets(cluster, Role::PageServer), uses_tls).unwrap();
 
         let branch = api.branch(tenant, "main").await.unwrap();
         let tenant = api.tenant(tenant).await.unwrap().id;
@@ -35,19 +38,17 @@ impl Credentials {
             ancestors: Vec::new(),
             image: image.unwrap().file_name().to_str().unwrap().parse().unwrap(),
         });
-        Self {
-            dialer: dialer.with_token(secrets(cluster, Role::Controller).token().clone()),
-            lineage,
-        }
+        let token = secrets(cluster, Role::Controller).token().clone();
+        Self { dialer: dialer.with_token(token.clone()), lineage, token }
     }
 
     pub async fn of_writer(cluster: &Cluster, tenant: &str) -> Self {
-        let Self { dialer, lineage } = Self::of_controller(cluster, tenant).await;
+        let Self { dialer, lineage, .. } = Self::of_controller(cluster, tenant).await;
         let (id, access) = (ComputeId::generate(), Access::Write);
         let issued_at = std::time::SystemTime::now();
         let compute = Principal::Compute { id, lineage: lineage.clone(), access, issued_at };
         let token = secrets(cluster, Role::Controller).sign(&compute).unwrap();
-        Self { dialer: dialer.with_token(token), lineage }
+        Self { dialer: dialer.with_token(token.clone()), lineage, token }
     }
 
     pub fn server(&self, name: &str) -> pages::Client {

@@ -1,0 +1,4 @@
+//! Every port of every node, tried by those who have no business there.
+
+mod abuse;
+mod credentials;
