@@ -1,11 +1,11 @@
 //! The catalog of a cluster on several machines.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use etcd_client::{
     Certificate, Client, Compare, CompareOp, ConnectOptions, GetOptions, Identity, KeyValue,
-    KvClient, TlsOptions, Txn, TxnOp,
+    KvClient, ResponseHeader, TlsOptions, Txn, TxnOp,
 };
 use silt_base::{Error, Result};
 
@@ -40,6 +40,8 @@ pub struct Etcd {
     members: Vec<KvClient>,
     /// Counts up from the member in use.
     turn: AtomicUsize,
+    /// The highest revision that any reply has shown.
+    revision: AtomicI64,
     namespace: String,
 }
 
@@ -64,7 +66,8 @@ impl Etcd {
         if members.is_empty() {
             return Err(Error::invalid("give the URL of at least one member of etcd"));
         }
-        Ok(Self { members, turn: AtomicUsize::new(0), namespace: options.namespace })
+        let (turn, revision) = Default::default();
+        Ok(Self { members, turn, revision, namespace: options.namespace })
     }
 
     pub async fn get(&self, key: &str) -> Result<Option<Entry>> {
@@ -90,17 +93,21 @@ impl Etcd {
             None => TxnOp::delete(self.stored_key(&key), None),
         });
         let request = Txn::new().when(Vec::from_iter(checks)).and_then(Vec::from_iter(writes));
+        let least = self.revision.load(Ordering::Relaxed);
         let reply = self.ask(|mut member| async move { member.txn(request).await }).await?;
+        self.check_revision(reply.header(), least)?;
         Ok(reply.succeeded())
     }
 
     async fn read(&self, key: &str, options: GetOptions) -> Result<Vec<Entry>> {
+        let least = self.revision.load(Ordering::Relaxed);
         let mut attempts_left = self.members.len();
         loop {
             let (key, options) = (self.stored_key(key), Some(options.clone()));
             attempts_left -= 1;
             match self.ask(|mut member| async move { member.get(key, options).await }).await {
                 Ok(mut reply) => {
+                    self.check_revision(reply.header(), least)?;
                     return reply.take_kvs().into_iter().map(|pair| self.entry(pair)).collect();
                 }
                 Err(error) if attempts_left == 0 => return Err(error),
@@ -123,6 +130,19 @@ impl Etcd {
         };
         self.turn.fetch_max(turn + 1, Ordering::Relaxed);
         Err(Error::unavailable(format_args!("the catalog (etcd) is unavailable: {reason}")))
+    }
+
+    /// A reply is never older than one that came before its request, unless etcd was restored.
+    fn check_revision(&self, header: Option<&ResponseHeader>, least: i64) -> Result<()> {
+        let revision = header.map_or(least, ResponseHeader::revision);
+        if revision < least {
+            return Err(Error::damaged(format_args!(
+                "the catalog is an old copy: etcd has gone back from revision {least} to \
+                 {revision}; see \"The catalog\" in docs/runbook.md"
+            )));
+        }
+        self.revision.fetch_max(revision, Ordering::Relaxed);
+        Ok(())
     }
 
     fn stored_key(&self, key: &str) -> Vec<u8> {

@@ -77,7 +77,9 @@ impl Service for Controller {
         shard: Shard,
     ) -> Result<Generation> {
         caller.require(&[Role::PageServer])?;
-        self.shards.claim(node, tenant, shard).await
+        let generation = self.shards.claim(node, tenant, shard).await?;
+        // No backup of the catalog, however recent, may hand this one out again.
+        self.foundation.witness.record().await.map(|()| generation)
     }
 
     async fn confirm_upload(

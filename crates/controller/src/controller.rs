@@ -17,7 +17,7 @@ use crate::rows::Rows;
 use crate::tenants::Tenants;
 use crate::tokens::Tokens;
 use crate::transfers::{Leases, Transfers};
-use crate::upkeep::{Auditor, Cleaner, Foundation, Pace, Reclaimer, Uploader, Worker};
+use crate::upkeep::{Auditor, Cleaner, Foundation, Pace, Reclaimer, Uploader, Witness, Worker};
 
 /// All that requests and background work need. Nothing in it has to survive a restart.
 pub struct Controller {
@@ -70,7 +70,9 @@ impl Controller {
         let logins = Arc::new(part!(Logins { node, nodes, gateway_address }));
         let branches = Arc::new(part!(Branches { rows, history, computes }));
         let tenants = Arc::new(part!(Tenants { rows, shards, branches }));
-        let foundation = Arc::new(Foundation::new(rows.clone(), objects.clone()));
+        let witness =
+            Witness::new(node.name(), &rows, objects.clone(), options.lost_catalog_edition);
+        let foundation = Arc::new(Foundation::new(rows.clone(), objects.clone(), witness));
         let cleaner = Arc::new(part!(Cleaner { rows, shards, history, computes, objects, pace }));
         let reclaimer = part!(Reclaimer { rows, history, computes, objects, shards, pace });
         let leases = part!(Leases { rows, objects });
@@ -83,7 +85,7 @@ impl Controller {
             }),
             waker: part!(Waker { computes, branches, history, logins, secrets }),
             uploader: Arc::new(part!(Uploader {
-                rows, shards, history, foundation, objects, pace; running: Uploader::places()
+                rows, shards, history, objects, pace; running: Uploader::places()
             })),
             auditor: part!(Auditor { rows, shards, history, objects }),
             healer: part!(Healer { rows, nodes, shards, memberships, computes }),

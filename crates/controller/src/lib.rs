@@ -44,6 +44,10 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     let rows = rows::Rows::new(options.open_catalog(node.dir()).await?);
     let objects = silt_objects::open(node.object_store()?)?;
     let controller = Arc::new(Controller::new(node.clone(), rows, objects, &options));
+    let checked = match controller.foundation.check_catalog().await {
+        Err(error) if upkeep::is_refusal(&error) => return Err(error),
+        checked => checked,
+    };
     let (listener, address) = node.bind_public(options.http_listen)?;
     node.update_status(|status| status.public_address = Some(address));
 
@@ -57,7 +61,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
         node.serve(move |incoming| silt_wire::protocol::control::serve(incoming, service.clone()));
     tokio::select! {
         stopped = calls => stopped,
-        Err(error) = controller.foundation.lay() => Err(error),
+        error = controller.foundation.uphold(checked) => Err(error),
         () = silt_wire::http::serve(node.clone(), listener, http::router(controller.clone())) => Ok(()),
         () = background => Ok(()),
     }

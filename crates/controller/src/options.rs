@@ -24,6 +24,9 @@ pub struct Options {
     /// A directory with ca.pem, client.pem and client-key.pem, for mutual TLS with etcd
     #[arg(long, env = "SILT_ETCD_TLS_DIR")]
     pub etcd_tls_dir: Option<PathBuf>,
+    /// Go on with an old copy of the catalog, because this later edition is lost; see the runbook
+    #[arg(long, env = "SILT_LOST_CATALOG_EDITION")]
+    pub lost_catalog_edition: Option<u64>,
     /// The host:port to put in branches' URLs [default: that of a gateway]
     #[arg(long, env = "SILT_GATEWAY_ADDRESS")]
     pub gateway_address: Option<String>,

@@ -58,6 +58,7 @@ impl Bench {
         let objects = silt_objects::open(dir.path().join("objects").to_str().unwrap()).unwrap();
         let controller = Controller::new(node, rows, objects, &options);
 
+        controller.foundation.check_catalog().await.unwrap();
         controller.nodes.hear(&heartbeat(Role::PageServer, "first")).unwrap();
         let origin = Origin::Empty(Image { id: ImageId(1), position: START });
         let wanted = CreateTenant::named("shop");

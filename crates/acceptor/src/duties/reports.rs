@@ -5,9 +5,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use silt_base::{Lsn, Membership, Result};
+use futures::future::join_all;
+use silt_base::{ErrorKind, Lsn, Membership, Result, TimelineSpec};
 use silt_consensus::{Action, Request};
-use silt_log_client::archive;
+use silt_log_client::{Acceptors, archive};
 use silt_wire::protocol::control::{LogAdvice, LogReport};
 use tokio::time::sleep;
 
@@ -76,10 +77,23 @@ impl Duties {
         let reports = batch.iter().map(|(holding, wants_upload)| describe(holding, *wants_upload));
         let control = self.node.control().with_timeout(CALL_TIMEOUT);
         let advice = control.report_logs(self.me(), reports.collect()).await?;
-        let tasks = batch.iter().zip(advice).flat_map(|((holding, _), advice)| {
+        let checks = batch.iter().zip(advice).map(|((holding, _), advice)| async move {
+            let is_safe = !matches!(advice, LogAdvice::Unknown) || self.was_deleted(holding).await;
+            is_safe.then_some((holding, advice))
+        });
+        let tasks = join_all(checks).await.into_iter().flatten().flat_map(|(holding, advice)| {
             self.tasks_for(holding, advice).into_iter().flatten().map(|task| (holding.id, task))
         });
         self.engine.perform(tasks.collect()).await
+    }
+
+    /// A timeline leaves the catalog only after a majority hold its tombstone. If no member has
+    /// one, it is the catalog that has lost something.
+    async fn was_deleted(&self, Holding { id, start, status, .. }: &Holding) -> bool {
+        let membership = Some((*status.membership).clone());
+        let timeline = TimelineSpec { id: id.timeline, start: *start, membership };
+        let log = Acceptors::new(self.node.dialer()).log(id.tenant, &timeline);
+        log.last_known_saved(Lsn::MAX).await.is_err_and(|it| it.kind() == ErrorKind::NotFound)
     }
 
     fn tasks_for(&self, holding: &Holding, advice: LogAdvice) -> [Option<Task>; 3] {
@@ -100,7 +114,7 @@ impl Duties {
             (is_needless && offloaded > Lsn::ZERO).then(|| self.drop_archive(holding))
         };
         match advice {
-            LogAdvice::Discard => {
+            LogAdvice::Unknown => {
                 [Some(request(status.membership.clone(), Action::Delete)), forget(true), None]
             }
             LogAdvice::Keep { uploaded, membership } => {

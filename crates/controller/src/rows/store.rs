@@ -1,12 +1,14 @@
 //! Typed reads, scans and transactions.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use silt_base::{Error, Result};
 use silt_catalog::Catalog;
+use tokio::sync::watch;
 
 use super::{Key, Row, decode, encode};
 use crate::metrics::METRICS;
@@ -16,19 +18,57 @@ const SCAN_PAGE: usize = 1000;
 const CONTENTION_PATIENCE: Duration = Duration::from_secs(10);
 const ATTEMPTS_WITHOUT_PAUSE: u32 = 3;
 const PAUSE_MAX: Duration = Duration::from_millis(20);
+/// How long a request waits for a controller that has just started to check its catalog.
+const TRUST_PATIENCE: Duration = Duration::from_secs(3);
 
-/// The catalog, seen as rows.
+/// The catalog, seen as rows. Nothing is read or written until it is known to be the true one.
 #[derive(Clone)]
-pub struct Rows(Catalog);
+pub struct Rows {
+    catalog: Catalog,
+    trust: Arc<Trust>,
+    is_guarded: bool,
+}
+
+struct Trust {
+    verdict: watch::Sender<Result<()>>,
+    /// Counts the guarded commits that may have been applied.
+    commits: AtomicU64,
+}
 
 impl Rows {
     pub fn new(catalog: Catalog) -> Self {
-        Self(catalog)
+        let verdict = watch::Sender::new(Err(Error::unavailable("it has not been checked yet")));
+        let trust = Arc::new(Trust { verdict, commits: AtomicU64::new(0) });
+        Self { catalog, trust, is_guarded: true }
+    }
+
+    /// For those who decide whether to trust the catalog.
+    pub fn unguarded(&self) -> Self {
+        Self { is_guarded: false, ..self.clone() }
+    }
+
+    /// Opens the catalog to all, or closes it for the reason given.
+    pub fn set_trust(&self, verdict: Result<()>) {
+        self.trust.verdict.send_modify(|present| *present = verdict);
+    }
+
+    pub fn commits(&self) -> u64 {
+        self.trust.commits.load(Ordering::SeqCst)
+    }
+
+    async fn catalog(&self) -> Result<&Catalog> {
+        if self.is_guarded && self.trust.verdict.borrow().is_err() {
+            let mut verdict = self.trust.verdict.subscribe();
+            tokio::time::timeout(TRUST_PATIENCE, verdict.wait_for(Result::is_ok)).await.ok();
+            let closed = |why| Error::unavailable(format_args!("the catalog is not in use: {why}"));
+            verdict.borrow().clone().map_err(closed)?;
+        }
+        Ok(&self.catalog)
     }
 
     pub async fn get<R: Row>(&self, key: &Key<R>) -> Result<Option<R>> {
         METRICS.catalog_reads.inc();
-        self.0.get(&key.0).await?.map(|entry| decode(&entry.value)).transpose()
+        self.catalog().await?.get(&key.0).await?.map(|entry| decode(&entry.value)).transpose()
     }
 
     /// Up to `limit` rows under `prefix` whose keys follow `after`, as of one moment.
@@ -39,7 +79,8 @@ impl Rows {
         limit: usize,
     ) -> Result<Vec<R>> {
         METRICS.catalog_reads.inc();
-        let entries = self.0.range(&prefix.0, after.map_or("", |key| &key.0), limit).await?;
+        let after = after.map_or("", |key| &key.0);
+        let entries = self.catalog().await?.range(&prefix.0, after, limit).await?;
         entries.iter().map(|entry| decode(&entry.value)).collect()
     }
 
@@ -75,10 +116,10 @@ impl Rows {
         let began = Instant::now();
         let mut attempts = 0;
         while began.elapsed() < CONTENTION_PATIENCE {
-            let transaction = Arc::new(self.0.begin());
+            let transaction = Arc::new(self.catalog().await?.begin());
             match body(Transaction(transaction.clone())).await {
                 Ok(value) if !transaction.has_writes() => return Ok(value),
-                Ok(value) if commit(&transaction).await? => return Ok(value),
+                Ok(value) if self.commit(&transaction).await? => return Ok(value),
                 Err(error) if transaction.is_current().await? => return Err(error),
                 Ok(_) | Err(_) => attempts += 1,
             }
@@ -92,17 +133,18 @@ impl Rows {
 
     /// Commits writes that depend on no read.
     pub async fn write(&self, writes: impl FnOnce(&Transaction)) -> Result<()> {
-        let transaction = Transaction(Arc::new(self.0.begin()));
+        let transaction = Transaction(Arc::new(self.catalog().await?.begin()));
         writes(&transaction);
-        commit(&transaction.0).await.map(drop)
+        self.commit(&transaction.0).await.map(drop)
     }
-}
 
-async fn commit(transaction: &silt_catalog::Transaction) -> Result<bool> {
-    let began = Instant::now();
-    let outcome = transaction.commit().await;
-    METRICS.catalog_commit_seconds.observe(began.elapsed().as_secs_f64());
-    outcome
+    async fn commit(&self, transaction: &silt_catalog::Transaction) -> Result<bool> {
+        let began = Instant::now();
+        let outcome = transaction.commit().await;
+        METRICS.catalog_commit_seconds.observe(began.elapsed().as_secs_f64());
+        self.trust.commits.fetch_add(self.is_guarded.into(), Ordering::SeqCst);
+        outcome
+    }
 }
 
 /// One attempt of [`Rows::transact`]. It commits only if every row it got is unchanged.

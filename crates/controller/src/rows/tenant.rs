@@ -117,3 +117,15 @@ impl Row for Owned {
         Key::new(format_args!("{}/{}", self.node, self.tenant))
     }
 }
+
+/// Rises soon after every change to the catalog, and so tells it from an old copy of itself.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Edition(pub u64);
+
+impl Row for Edition {
+    const TABLE: &str = "edition";
+
+    fn key(&self) -> Key<Self> {
+        Key::all()
+    }
+}

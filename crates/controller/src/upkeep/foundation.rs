@@ -11,6 +11,7 @@ use silt_objects::{Objects, classify};
 use silt_postgres::image::DirectoryImage;
 use tokio::sync::watch;
 
+use super::Witness;
 use crate::rows::{Cluster, Image, Key, Rows};
 
 const CLUSTER_OBJECT: &str = "cluster";
@@ -20,16 +21,16 @@ const IMAGE_PATIENCE: Duration = Duration::from_secs(30);
 pub struct Foundation {
     rows: Rows,
     objects: Objects,
+    pub witness: Witness,
     /// The image once there is one, or why the last attempt to lay the foundation failed.
     image: watch::Sender<Option<Result<Image>>>,
 }
 
 impl Foundation {
-    pub fn new(rows: Rows, objects: Objects) -> Self {
-        Self { rows, objects, image: watch::Sender::new(None) }
+    pub fn new(rows: Rows, objects: Objects, witness: Witness) -> Self {
+        Self { rows: rows.unguarded(), objects, witness, image: watch::Sender::new(None) }
     }
 
-    /// Until then, that the catalog does not know a timeline is no reason to discard its log.
     pub fn is_laid(&self) -> bool {
         matches!(*self.image.borrow(), Some(Ok(_)))
     }
@@ -41,24 +42,50 @@ impl Foundation {
         image.unwrap_or_else(|| Err(Error::unavailable("the cluster is still being set up")))
     }
 
+    /// Opens the catalog for use, or says why it cannot be opened now.
+    pub async fn check_catalog(&self) -> Result<()> {
+        let check = async {
+            self.claim_objects(self.update_cluster(None).await?.id).await?;
+            self.witness.vouch().await
+        };
+        let verdict = check.await;
+        self.rows.set_trust(verdict.clone());
+        verdict
+    }
+
+    /// Goes on from a first check of the catalog, and returns only if it must not be used.
+    pub async fn uphold(&self, checked: Result<()>) -> Error {
+        let error = match self.lay(checked).await {
+            Ok(()) => self.witness.watch().await,
+            Err(error) => error,
+        };
+        self.rows.set_trust(Err(error.clone()));
+        error
+    }
+
     /// Keeps trying, and fails only if the catalog is not the one that the objects belong to.
-    pub async fn lay(&self) -> Result<()> {
+    async fn lay(&self, mut checked: Result<()>) -> Result<()> {
         loop {
-            let outcome = self.try_to_lay().await;
+            let outcome = match &checked {
+                Ok(()) => self.ensure_image().await,
+                Err(error) => Err(error.clone()),
+            };
             self.image.send_replace(Some(outcome.clone()));
             match outcome {
-                Err(error) if error.kind() != ErrorKind::Conflict => {
+                Err(error) if !is_refusal(&error) => {
                     tracing::warn!(%error, "cannot set up the cluster yet");
                     tokio::time::sleep(RETRY_PAUSE).await;
                 }
                 outcome => return outcome.map(drop),
             }
+            if checked.is_err() {
+                checked = self.check_catalog().await;
+            }
         }
     }
 
-    async fn try_to_lay(&self) -> Result<Image> {
+    async fn ensure_image(&self) -> Result<Image> {
         let cluster = self.update_cluster(None).await?;
-        self.claim_objects(cluster.id).await?;
         if let Some(image) = cluster.empty_image {
             return Ok(image);
         }
@@ -117,4 +144,9 @@ impl Foundation {
         });
         write.await.map_err(Error::internal)?
     }
+}
+
+/// Whether the catalog is another cluster's, or an old or damaged copy. No retry mends that.
+pub fn is_refusal(error: &Error) -> bool {
+    matches!(error.kind(), ErrorKind::Conflict | ErrorKind::Damaged)
 }

@@ -9,7 +9,7 @@ use silt_log_client::archive;
 use silt_objects::Objects;
 use silt_wire::protocol::control::{LogAdvice, LogReport};
 
-use super::{Foundation, LONG_CALL, Pace, Running};
+use super::{LONG_CALL, Pace, Running};
 use crate::cluster::Shards;
 use crate::history::History;
 use crate::rows::{Rows, Timeline, TimelineRef, Uploads, Work};
@@ -23,7 +23,6 @@ pub struct Uploader {
     pub rows: Rows,
     pub shards: Arc<Shards>,
     pub history: Arc<History>,
-    pub foundation: Arc<Foundation>,
     pub objects: Objects,
     pub pace: Pace,
     pub running: Mutex<Running<TimelineRef>>,
@@ -39,11 +38,7 @@ impl Uploader {
         let timeline = self.rows.get(&Timeline::at(reference)).await?;
         let membership = timeline.as_ref().and_then(|timeline| timeline.membership.clone());
         let Some((timeline, membership)) = timeline.zip(membership) else {
-            // A timeline's row is there before its first vote, and ids are never used again.
-            return match self.foundation.is_laid() {
-                true => Ok(LogAdvice::Discard),
-                false => Err(Error::unavailable("the cluster is still being set up")),
-            };
+            return Ok(LogAdvice::Unknown);
         };
         let uploaded = self.history.uploads(&timeline).await?.everywhere();
         if report.wants_upload && report.flushed > uploaded {

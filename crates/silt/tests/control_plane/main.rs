@@ -1,6 +1,7 @@
 //! What controllers do for a running cluster: names, history, healing and the HTTP API.
 
 mod api;
+mod backups;
 mod crashes;
 mod fuzz;
 mod healing;

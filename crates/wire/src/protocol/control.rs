@@ -78,8 +78,8 @@ impl LogReport {
 pub enum LogAdvice {
     /// Every shard has confirmed an upload up to `uploaded`, so the log before it may go.
     Keep { uploaded: Lsn, membership: Membership },
-    /// Nobody can read the timeline any more.
-    Discard,
+    /// The catalog does not know the log. It may go once another member says that it was deleted.
+    Unknown,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,0 +1,82 @@
+//! A catalog that comes back from a backup is refused, and costs no log even when it is accepted.
+
+use silt_api::CreateTenant;
+use silt_testkit::{Cluster, until};
+
+use crate::Shop;
+
+const CONTROLLER: &str = "controller-1";
+
+impl Shop {
+    /// Stops the controller, and copies one file of its directory over another.
+    async fn copy_catalog(&self, from: &str, to: &str) {
+        self.cluster.kill_node(CONTROLLER).await;
+        let dir = self.cluster.dir_of(CONTROLLER);
+        std::fs::copy(dir.join(from), dir.join(to)).unwrap();
+    }
+
+    /// Returns the edition that the controller names as lost.
+    async fn expect_refusal(&self) -> String {
+        let refusal = self.cluster.try_silt("node start controller-1").await;
+        assert!(refusal.code != Some(0) && refusal.stderr.contains("is an old copy"));
+        refusal.stderr.split_whitespace().last().unwrap().to_owned()
+    }
+
+    async fn log_bytes(&self) -> u64 {
+        self.cluster.figure("acceptor-1", "upload_lag_bytes").await
+    }
+}
+
+/// A shop with the backup `old`, which has `main` but not the branch `late`.
+async fn shop_with_backup(upload_age: &str) -> Shop {
+    let builder = Cluster::builder().embedded().setting("SILT_LOG_UPLOAD_AGE", upload_age);
+    let shop = Shop::start_with(builder, CreateTenant::named("shop")).await;
+    shop.write("main", 1).await;
+    shop.copy_catalog("catalog.redb", "old").await;
+    shop.cluster.start_node(CONTROLLER).await;
+    shop.fork("late", "main", None).await.unwrap();
+    shop.write("main", 2).await;
+    shop.api.upload("shop", "main").await.unwrap();
+    shop
+}
+
+#[tokio::test]
+async fn an_old_catalog_is_refused_and_the_newest_finds_everything_as_it_was() {
+    let shop = shop_with_backup("1s").await;
+    shop.write("late", 3).await;
+    shop.cool(&["main", "late"]).await;
+    shop.copy_catalog("catalog.redb", "newest").await;
+    shop.copy_catalog("old", "catalog.redb").await;
+    assert_eq!(shop.expect_refusal().await, shop.expect_refusal().await);
+
+    shop.copy_catalog("newest", "catalog.redb").await;
+    shop.cluster.start_node(CONTROLLER).await;
+    assert_eq!((shop.steps("main").await, shop.steps("late").await), ("1,2".into(), "1,3".into()));
+}
+
+#[tokio::test]
+async fn an_old_catalog_that_is_accepted_keeps_later_commits_and_discards_no_log() {
+    const LATE_BYTES: u64 = 1 << 20;
+    let shop = shop_with_backup("1h").await;
+    let fill = format!("select pg_logical_emit_message(true, '', repeat('x', {LATE_BYTES}))");
+    shop.connect("late").await.execute(&fill).await;
+    shop.cool(&["main", "late"]).await;
+    shop.copy_catalog("old", "catalog.redb").await;
+    let lost = shop.expect_refusal().await;
+    let mut start = shop.cluster.command("node start controller-1");
+    silt_testkit::run(start.env("SILT_LOST_CATALOG_EDITION", lost)).await.success();
+
+    shop.write("main", 4).await;
+    shop.api.upload("shop", "main").await.unwrap();
+    shop.cool(&["main"]).await;
+    assert_eq!(shop.steps("main").await, "1,2,4");
+    assert_eq!(shop.api.scrub("shop").await.unwrap().problems, [""; 0]);
+
+    // A log that begins now is reported, and so trimmed, only after the unknown one has been.
+    shop.fork("last", "main", None).await.unwrap();
+    shop.connect("last").await.execute(&format!("{fill}; {fill}")).await;
+    until("the log is counted", async || shop.log_bytes().await >= 3 * LATE_BYTES).await;
+    shop.api.upload("shop", "last").await.unwrap();
+    until("it is trimmed", async || shop.log_bytes().await < 2 * LATE_BYTES).await;
+    assert!(shop.log_bytes().await >= LATE_BYTES);
+}
