@@ -1,10 +1,11 @@
 //! The life of one compute: its start, its chores and its end.
 
+use std::fs::File;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
-use silt_base::{Context, Error, ErrorKind, Lsn, Result};
+use silt_base::{Context, Error, ErrorKind, Lineage, Lsn, Result};
 use silt_log_client::{Acceptors, Writer, WriterOptions};
 use silt_page_client::{PageClient, Servers};
 use silt_postgres::directory::{self, Snapshot};
@@ -21,10 +22,13 @@ use crate::metrics::METRICS;
 use crate::pace::Pace;
 use crate::sandbox::{Order, Sandbox, Socket, Spares};
 use crate::session::Sessions;
+use crate::statistics::Statistics;
 use crate::storage::{Habits, Storage};
 
 const SCRATCH_FILE: &str = "scratch";
 const SAVE_TIMEOUT: Duration = Duration::from_secs(10);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
+const VACUUM_CHECK: Duration = Duration::from_secs(5);
 const WRITE_BACK_CHECK: Duration = Duration::from_millis(20);
 
 /// What a host lends to each of its computes.
@@ -33,12 +37,15 @@ pub struct Facilities {
     pub dialer: Dialer,
     pub servers: Servers,
     pub spares: Arc<Spares>,
+    pub statistics: Arc<Statistics>,
     pub habits: Arc<Habits>,
 }
 
 /// A Postgres that accepts connections.
 pub struct Compute {
     pub label: String,
+    pub lineage: Arc<Lineage>,
+    pub ready_at: Instant,
     pub options: Arc<Options>,
     pub storage: Arc<Storage>,
     pub files: Arc<Files>,
@@ -47,6 +54,8 @@ pub struct Compute {
     pub socket: Socket,
     pub sessions: Sessions,
     sandbox: Sandbox,
+    /// Where a writer's Postgres leaves its statistics when it is shut down.
+    statistics: Option<File>,
     started_at: Lsn,
 }
 
@@ -81,6 +90,8 @@ impl Compute {
             Files::new(tree, storage.clone(), snapshot, pace.clone(), fate, options.clone());
         let files = Arc::new(files);
         sandbox.offer_to_memory_killer(!spec.lineage.ancestors.is_empty());
+        let earlier = || host.statistics.load(spec.lineage.timeline.id);
+        let statistics = log.writer().and_then(|_| sandbox.pass_statistics(earlier()));
         files::serve(device, files.clone(), log.clone(), sandbox.user())?;
         let is_backlog_bound = sandbox.tune(options.unwritten_bytes_max());
         let socket = sandbox.ready().await.context("start Postgres")?;
@@ -90,6 +101,9 @@ impl Compute {
         let (label, sessions) = (spec.label.clone(), Sessions::new(closing));
         let compute = Self {
             label,
+            lineage: spec.lineage.clone(),
+            ready_at: Instant::now(),
+            statistics,
             options,
             storage,
             files,
@@ -137,15 +151,26 @@ impl Compute {
         }
     }
 
-    /// Saves the commits that `synchronous_commit=off` has left in Postgres's memory. Nothing else
-    /// of a shutdown is of use, since no file survives. The sessions must have been closed.
-    pub async fn save_log(&self) {
+    /// Saves the commits that `synchronous_commit=off` has left in Postgres's memory. Then shuts
+    /// Postgres down, only to get its statistics. The sessions must have been closed.
+    pub async fn wind_down(&self, shelf: Arc<Statistics>) {
         let Some(writer) = self.log.writer() else { return };
         let save = async { Monitor::connect(&self.socket).await?.save_log(writer).await };
         let saved = self.fate().guard(timeout(SAVE_TIMEOUT, save)).await;
         let saved = saved.and_then(|saved| saved.map_err(Error::unavailable)?);
         if let Err(error) = saved {
             tracing::warn!(compute = self.label, %error, "asynchronous commits may be unsaved");
+            return;
+        }
+        self.sandbox.order(Order::ShutDown).await;
+        if timeout(SHUTDOWN_TIMEOUT, self.fate().ended()).await.is_ok()
+            && let Some(Ok(file)) = self.statistics.as_ref().map(File::try_clone)
+        {
+            let timeline = self.lineage.timeline.id;
+            let stored = tokio::task::spawn_blocking(move || shelf.store(timeline, file)).await;
+            if let Ok(Err(error)) = stored {
+                tracing::warn!(compute = self.label, %error, "cannot keep its statistics");
+            }
         }
     }
 
@@ -170,8 +195,18 @@ impl Compute {
         };
         while self.sessions.closing.check().is_ok() {
             sleep(limit.saturating_sub(self.sessions.idle_for())).await;
-            self.sessions.close_if_idle(limit);
+            if self.sessions.idle_for() >= limit && self.is_vacuuming().await {
+                sleep(VACUUM_CHECK).await;
+            } else {
+                self.sessions.close_if_idle(limit);
+            }
         }
+    }
+
+    /// A vacuum that takes longer than the idle timeout would otherwise never finish.
+    async fn is_vacuuming(&self) -> bool {
+        let ask = async { Monitor::connect(&self.socket).await?.is_vacuuming().await };
+        self.log.writer().is_some() && matches!(timeout(VACUUM_CHECK, ask).await, Ok(Ok(true)))
     }
 
     async fn drop_kernel_cache(self: Arc<Self>, interval: Duration) {

@@ -20,6 +20,7 @@ mod options;
 mod pace;
 mod sandbox;
 mod session;
+mod statistics;
 mod storage;
 
 pub use allocator::LazyBuffers;

@@ -54,6 +54,9 @@ pub struct Options {
     /// The most memory for each Postgres process and, with --cgroup, for each compute
     #[arg(long, env = "SILT_COMPUTE_MEMORY", default_value = "8GiB", value_parser = parse_size)]
     pub compute_memory: u64,
+    /// The most disk for the statistics of sleeping branches, by which autovacuum goes
+    #[arg(long, env = "SILT_STATISTICS_DISK", default_value = "4GiB", value_parser = parse_size)]
+    pub statistics_disk: u64,
     /// A control group, with the memory controller, under which each compute gets its own
     #[arg(long, env = "SILT_CGROUP")]
     pub cgroup: Option<PathBuf>,

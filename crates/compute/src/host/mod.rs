@@ -21,9 +21,11 @@ use self::roster::{Entry, Roster};
 use crate::compute::{Compute, Facilities};
 use crate::metrics::METRICS;
 use crate::sandbox::{Spares, Yard};
+use crate::statistics::Statistics;
 use crate::{Options, session};
 
 const COMPUTES_DIRECTORY: &str = "computes";
+const STATISTICS_DIRECTORY: &str = "statistics";
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 
 struct Host {
@@ -45,6 +47,8 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     let _ = rustix::thread::disable_transparent_huge_pages(true);
     let options = Arc::new(options);
     let spares = Spares::new(Yard::open(node.dir().join(COMPUTES_DIRECTORY), options.clone())?);
+    let statistics =
+        Statistics::open(node.dir().join(STATISTICS_DIRECTORY), options.statistics_disk)?;
     let dialer = node.dialer().clone();
     let host = Arc::new(Host {
         node: node.clone(),
@@ -54,6 +58,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
             servers: Servers::new(dialer.clone()),
             dialer,
             spares,
+            statistics: Arc::new(statistics),
             habits: Arc::default(),
         },
         roster: Mutex::default(),
@@ -107,7 +112,7 @@ impl Host {
                 METRICS.start_seconds.observe(began.elapsed().as_secs_f64());
                 tracing::info!(compute = spec.label, took = ?began.elapsed(), "started");
                 entry.announce(Ok(compute.clone()));
-                live(&compute, &entry).await
+                live(&compute, &entry, &self.facilities).await
             }
             Err(error) => {
                 tracing::warn!(compute = spec.label, %error, "cannot start");
@@ -129,7 +134,7 @@ impl Host {
 }
 
 /// Returns once the compute is gone, with the reason.
-async fn live(compute: &Compute, entry: &Entry) -> Error {
+async fn live(compute: &Compute, entry: &Entry, host: &Facilities) -> Error {
     let reason = tokio::select! {
         reason = compute.fate().ended() => {
             METRICS.discarded.inc();
@@ -137,7 +142,7 @@ async fn live(compute: &Compute, entry: &Entry) -> Error {
             reason
         }
         reason = entry.closing.ended() => {
-            entry.killed.run_until_cancelled(compute.save_log()).await;
+            entry.killed.run_until_cancelled(compute.wind_down(host.statistics.clone())).await;
             tracing::info!(compute = compute.label, %reason, "stopped");
             reason
         }

@@ -30,6 +30,9 @@ const FLUSH: &str = "select pg_logical_emit_message(true, 'silt', '') \
 const END: &str = "select pg_terminate_backend(pid) from pg_locks \
     where pid = $1 and virtualxid = $2 and virtualtransaction = $2";
 
+const VACUUMS: &str = "select from pg_stat_activity where backend_type = 'autovacuum worker' \
+    and query like 'autovacuum:%'";
+
 /// A superuser's session. It is kept only briefly, as it would stop its database being copied.
 pub struct Monitor(Client);
 
@@ -64,6 +67,10 @@ impl Monitor {
         self.0.batch_execute(FLUSH).await.map_err(failed)?;
         let end = writer.end();
         writer.wait_saved(end).await.map(|()| end)
+    }
+
+    pub async fn is_vacuuming(&self) -> Result<bool> {
+        Ok(!self.0.query_typed(VACUUMS, &[]).await.map_err(failed)?.is_empty())
     }
 
     /// Ends the session of `transaction`, unless that has gone on to another.

@@ -3,8 +3,9 @@
 //! All that outlives a compute is a link into the mount. The rest, which Postgres would clear or
 //! rebuild after a crash anyway, is local, and so costs no request to the host.
 
-use std::fs::{self, DirBuilder};
-use std::os::unix::fs::{DirBuilderExt, lchown, symlink};
+use std::fs::{self, DirBuilder, File};
+use std::io::Write;
+use std::os::unix::fs::{DirBuilderExt, fchown, lchown, symlink};
 use std::path::Path;
 
 /// The two entries of a launcher's working directory.
@@ -12,6 +13,10 @@ pub const DATA: &str = "data";
 pub const MOUNT: &str = "storage";
 
 pub const SOCKET: &str = ".s.PGSQL.5432";
+
+/// Postgres reads the first when it starts. When it shuts down, it fills the second and renames it.
+const STATISTICS: &str = "pg_stat/pgstat.stat";
+const STATISTICS_DRAFT: &str = "pg_stat/pgstat.tmp";
 
 const MOUNTED: &[&str] = &[
     "PG_VERSION",
@@ -63,4 +68,17 @@ pub fn create(configuration: &str, user: Option<u32>) -> std::io::Result<()> {
         lchown(data.join(name), user, user)?;
     }
     Ok(())
+}
+
+/// Gives a Postgres that has yet to start the statistics of an `earlier` one. Returns the file that
+/// will hold its own after a shutdown, and that stays readable when the directory is gone.
+pub fn pass_statistics(data: &Path, earlier: Option<Vec<u8>>, user: u32) -> std::io::Result<File> {
+    let create = |name| {
+        let file = File::create_new(data.join(name))?;
+        fchown(&file, Some(user), None).map(|()| file)
+    };
+    if let Some(bytes) = earlier {
+        create(STATISTICS)?.write_all(&bytes)?;
+    }
+    create(STATISTICS_DRAFT)
 }

@@ -51,12 +51,15 @@ pub enum Order<'a> {
     WriteBack,
     /// Empty the kernel's cache of one file of the mount.
     DropCache(&'a str),
+    /// Have Postgres make a fast shutdown.
+    ShutDown,
 }
 
 impl<'a> Order<'a> {
     pub fn encode(&self) -> String {
         match self {
             Self::WriteBack => "\n".into(),
+            Self::ShutDown => ".\n".into(),
             Self::DropCache(path) => format!("{path}\n"),
         }
     }
@@ -64,12 +67,14 @@ impl<'a> Order<'a> {
     fn decode(line: &'a str) -> Self {
         match line.trim_end() {
             "" => Self::WriteBack,
+            "." => Self::ShutDown,
             path => Self::DropCache(path),
         }
     }
 
-    fn obey(&self) -> std::io::Result<()> {
+    fn obey(&self, postmaster: &Child) -> std::io::Result<()> {
         match self {
+            Self::ShutDown => process::kill_process(Pid::from_child(postmaster), Signal::INT)?,
             Self::WriteBack => rustix::fs::syncfs(File::open(MOUNT)?)?,
             Self::DropCache(path) => {
                 let file = File::open(Path::new(MOUNT).join(path))?;
@@ -154,6 +159,6 @@ fn attend(host: &UnixStream, postmaster: &Child) -> std::io::Result<()> {
             return Ok(());
         }
         // The file may be gone by now, and an order only ever hastens what would happen anyway.
-        let _ = Order::decode(&line).obey();
+        let _ = Order::decode(&line).obey(postmaster);
     }
 }

@@ -169,6 +169,13 @@ impl Sandbox {
         })
     }
 
+    /// Must come before the mount is served. The file is filled by an [`Order::ShutDown`].
+    pub fn pass_statistics(&self, earlier: Option<Vec<u8>>) -> Option<File> {
+        let data = PathBuf::from(format!("/proc/{}/cwd/{DATA}", self.launcher));
+        let passed = data_directory::pass_statistics(&data, earlier, self.user());
+        passed.inspect_err(|error| tracing::warn!(%error, "cannot pass on statistics")).ok()
+    }
+
     /// Waits until Postgres accepts connections.
     pub async fn ready(&self) -> Result<Socket> {
         let mut is_ready = self.is_ready.clone();

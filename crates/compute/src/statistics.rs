@@ -1,0 +1,97 @@
+//! Carries Postgres's cumulative statistics from one compute of a timeline to the next.
+//!
+//! Autovacuum goes by these counts, so it would never visit a branch that sleeps before they reach
+//! its thresholds. They are hints, kept on this host's disk without a flush: one that is stale or
+//! lost moves a vacuum, and Postgres itself discards a file that is cut short or of another format.
+
+use std::fs::{self, DirBuilder};
+use std::io::{self, Read};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+
+use parking_lot::Mutex;
+use silt_base::{Context, Result, TimelineId};
+
+/// Enough for some 50,000 tables and indexes.
+const FILE_BYTES_MAX: u64 = 16 << 20;
+const DRAFT: &str = "draft";
+/// The oldest files go each time that this part of the limit has been written.
+const TRIMS_PER_LIMIT: u64 = 8;
+
+/// One file for each timeline that has run here.
+pub struct Statistics {
+    directory: PathBuf,
+    bytes_max: u64,
+    written_since_trim: Mutex<u64>,
+}
+
+impl Statistics {
+    pub fn open(directory: PathBuf, bytes_max: u64) -> Result<Self> {
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(&directory);
+        made.context(directory.display())?;
+        Ok(Self { directory, bytes_max, written_since_trim: Mutex::new(bytes_max) })
+    }
+
+    pub fn load(&self, timeline: TimelineId) -> Option<Vec<u8>> {
+        fs::read(self.directory.join(timeline.to_string())).ok()
+    }
+
+    /// An empty `file` is one that Postgres did not get to write, and changes nothing.
+    pub fn store(&self, timeline: TimelineId, file: impl Read) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        let length = file.take(FILE_BYTES_MAX).read_to_end(&mut bytes)? as u64;
+        if !(1..FILE_BYTES_MAX).contains(&length) {
+            return Ok(());
+        }
+        let mut written = self.written_since_trim.lock();
+        let draft = self.directory.join(DRAFT);
+        fs::write(&draft, bytes)?;
+        fs::rename(draft, self.directory.join(timeline.to_string()))?;
+        *written += length;
+        if *written >= self.bytes_max / TRIMS_PER_LIMIT {
+            *written = 0;
+            self.trim()?;
+        }
+        Ok(())
+    }
+
+    fn trim(&self) -> io::Result<()> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.directory)? {
+            let path = entry?.path();
+            let facts = path.metadata()?;
+            files.push((facts.modified()?, facts.len(), path));
+        }
+        files.sort_unstable();
+        let mut total = 0;
+        for (_, length, path) in files.into_iter().rev() {
+            total += length;
+            if total > self.bytes_max {
+                fs::remove_file(path)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::SystemTime;
+
+    use super::*;
+
+    #[test]
+    fn the_oldest_go_first_and_an_empty_file_replaces_nothing() {
+        let directory = tempfile::tempdir().unwrap();
+        let shelf = Statistics::open(directory.path().into(), 8).unwrap();
+        let [old, recent, new] = [3, 1, 2].map(TimelineId);
+        shelf.store(old, &b"old"[..]).unwrap();
+        let file = fs::File::open(directory.path().join(old.to_string())).unwrap();
+        file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        for (timeline, bytes) in [(recent, "abc"), (new, "def"), (new, "")] {
+            shelf.store(timeline, bytes.as_bytes()).unwrap();
+        }
+        let kept = [old, recent, new].map(|timeline| shelf.load(timeline));
+        assert_eq!(kept, [None, Some("abc".into()), Some("def".into())]);
+    }
+}
