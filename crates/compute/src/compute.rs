@@ -139,6 +139,11 @@ impl Compute {
         &self.sandbox.fate
     }
 
+    /// Whether it writes its tenant's first timeline.
+    pub fn is_primary(&self) -> bool {
+        self.lineage.ancestors.is_empty() && self.log.writer().is_some()
+    }
+
     pub fn info(&self) -> ComputeInfo {
         ComputeInfo {
             pid: self.sandbox.postmaster(),

@@ -152,6 +152,41 @@ async fn a_full_host_says_so_and_has_room_again_later() {
 }
 
 #[tokio::test]
+async fn one_tenant_may_fill_a_host_until_another_needs_a_place() {
+    let cluster = Cluster::builder().setting("SILT_COMPUTES_MAX", 3).start().await;
+    let mut greedy = vec![cluster.create_tenant("greedy").await];
+    for fork in ["greedy/older", "greedy/newer"] {
+        cluster.silt(&format!("branch create {fork}")).await;
+        greedy.push(cluster.connect(fork).await);
+    }
+    let modest = cluster.create_tenant("modest").await;
+    assert!(greedy.pop().unwrap().try_rows("select 1").await.is_err());
+    let error = Session::try_connect(&cluster.url("greedy/newer").await).await.err().unwrap();
+    assert!(error.contains("later"), "{error}");
+    for session in greedy.iter().chain([&modest]) {
+        session.execute("select 1").await;
+    }
+}
+
+#[tokio::test]
+async fn a_branch_that_changes_little_between_sleeps_is_still_vacuumed() {
+    let eager = "autovacuum_naptime=1";
+    let cluster = Cluster::builder().setting("SILT_POSTGRES_SETTINGS", eager).start().await;
+    let table = "create table rows with (autovacuum_vacuum_threshold = 250, \
+        autovacuum_vacuum_scale_factor = 0, autovacuum_analyze_threshold = 9999) \
+        as select generate_series(1, 300) n";
+    cluster.create_tenant("shop").await.execute(table).await;
+    for round in 1..=3 {
+        let delete = format!("delete from rows where n <= {round} * 100");
+        cluster.connect("shop/main").await.execute(&delete).await;
+        cluster.silt("compute stop shop/main").await;
+    }
+    let session = cluster.connect("shop/main").await;
+    until("it is vacuumed", async || session.number("select pg_relation_size('rows')").await == 0)
+        .await;
+}
+
+#[tokio::test]
 async fn prepared_transactions_finish_before_and_after_a_checkpoint_or_a_restart() {
     let cluster = Cluster::start().await;
     let session = cluster.create_tenant("shop").await;

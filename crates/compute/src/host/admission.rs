@@ -1,18 +1,21 @@
-//! Decides when a compute may start. Overload costs new computes time, and running ones nothing.
+//! Decides when a compute may start. Overload costs new computes time, and running ones nothing,
+//! unless their tenant keeps others out. A tenant alone may fill the host.
 
 use std::fs;
 use std::sync::Arc;
 use std::time::Duration;
 
-use silt_base::{Error, Result};
-use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
-use tokio::time::{sleep, timeout};
+use silt_base::{Error, Result, TenantId};
+use tokio::time::{Instant, sleep, timeout};
 
+use super::line::{Line, Ticket};
 use crate::compute::Compute;
 
 /// A host that is short of room stops a compute that has been idle for this long.
 pub const IDLE_ENOUGH_TO_YIELD: Duration = Duration::from_secs(10);
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(8);
+/// Most runs are short, so a place usually frees itself sooner than this.
+const DISPLACE_AFTER: Duration = Duration::from_secs(3);
 const RECHECK_INTERVAL: Duration = Duration::from_millis(10);
 /// Processors are short when each has this many threads waiting, and this many computes in use.
 const RUNNABLE_PER_CORE: usize = 3;
@@ -21,11 +24,9 @@ const IN_USE_PER_CORE: usize = 4;
 const MEMORY_RESERVE: u64 = 10;
 
 pub struct Admission {
-    places: Arc<Semaphore>,
+    line: Line,
     computes_max: usize,
     cores: usize,
-    /// Held by the first start in line.
-    queue: Mutex<()>,
     /// What the host was last seen to lack.
     shortage: parking_lot::Mutex<Shortage>,
 }
@@ -66,10 +67,9 @@ impl Load {
 impl Admission {
     pub fn new(computes_max: usize) -> Self {
         Self {
-            places: Arc::new(Semaphore::new(computes_max)),
+            line: Line::default(),
             computes_max,
             cores: std::thread::available_parallelism().map_or(1, usize::from),
-            queue: Mutex::new(()),
             shortage: Shortage::Places.into(),
         }
     }
@@ -77,27 +77,49 @@ impl Admission {
     /// Waits in line for a place, which is given back when it is dropped.
     pub async fn admit(
         &self,
+        tenant: TenantId,
         running: impl Fn() -> Vec<Arc<Compute>>,
-    ) -> Result<OwnedSemaphorePermit> {
+    ) -> Result<Ticket> {
+        let ticket = self.line.join(tenant);
+        let mut displace_at = Some(Instant::now() + DISPLACE_AFTER);
         let wait = async {
-            let _first = self.queue.lock().await;
             loop {
+                ticket.until_first().await;
                 let running = running();
-                let Some(shortage) = self.measure(&running).shortage(self.cores) else {
-                    return self.places.clone().acquire_owned().await.map_err(Error::internal);
+                let shortage = match self.measure(&running).shortage(self.cores) {
+                    None if ticket.take_place(self.computes_max) => return,
+                    shortage => shortage.unwrap_or(Shortage::Places),
                 };
                 *self.shortage.lock() = shortage;
-                if shortage != Shortage::Processors {
-                    make_room(&running);
+                if shortage != Shortage::Processors
+                    && !make_room(&running)
+                    && displace_at.is_some_and(|due| Instant::now() >= due)
+                    && self.displace_for(tenant, &running)
+                {
+                    displace_at = None;
                 }
                 sleep(RECHECK_INTERVAL).await;
             }
         };
-        timeout(QUEUE_TIMEOUT, wait).await.map_err(|_| self.refusal())?
+        timeout(QUEUE_TIMEOUT, wait).await.map_err(|_| self.refusal())?;
+        Ok(ticket)
+    }
+
+    /// Stops a compute of the tenant that has most, if that is twice what `tenant` is about to have.
+    /// It is the idlest or else the newest, so that a primary outlasts its forks.
+    fn displace_for(&self, tenant: TenantId, running: &[Arc<Compute>]) -> bool {
+        let places = |compute: &Compute| self.line.places_of(compute.lineage.tenant);
+        let excessive = 2 * (self.line.places_of(tenant) + 1);
+        let forks = running.iter().filter(|compute| !compute.is_primary());
+        let victim = forks.max_by_key(|it| (places(it), it.sessions.idle_for(), it.ready_at));
+        let Some(victim) = victim.filter(|it| places(it) >= excessive) else { return false };
+        let why = "its host is full, and its tenant has more than a fair share; retry later";
+        victim.sessions.closing.end(Error::busy(why));
+        true
     }
 
     fn measure(&self, running: &[Arc<Compute>]) -> Load {
-        let free_places = self.places.available_permits();
+        let free_places = self.computes_max - self.line.places_taken();
         let idle = running.iter().filter(|compute| !compute.sessions.are_active()).count();
         let memory = fs::read_to_string("/proc/meminfo").unwrap_or_default();
         let kibibytes = |name| {
@@ -126,13 +148,16 @@ impl Admission {
     }
 }
 
-/// Stops the compute that has been idle longest, unless one is stopping already.
-fn make_room(running: &[Arc<Compute>]) {
-    if running.iter().all(|compute| compute.sessions.closing.check().is_ok())
+/// Stops the compute that has been idle longest, unless one is stopping already. Returns whether
+/// one is stopping now.
+fn make_room(running: &[Arc<Compute>]) -> bool {
+    let is_one_stopping = || running.iter().any(|it| it.sessions.closing.check().is_err());
+    if !is_one_stopping()
         && let Some(idlest) = running.iter().max_by_key(|compute| compute.sessions.idle_for())
     {
         idlest.sessions.close_if_idle(IDLE_ENOUGH_TO_YIELD);
     }
+    is_one_stopping()
 }
 
 #[cfg(test)]

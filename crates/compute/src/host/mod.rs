@@ -1,6 +1,7 @@
 //! The computes of one host, and the calls that start, stop and reach them.
 
 mod admission;
+mod line;
 mod report;
 mod roster;
 
@@ -103,7 +104,8 @@ impl Host {
     async fn tend(self: Arc<Self>, spec: ComputeSpec, entry: Arc<Entry>) {
         let began = Instant::now();
         let start = async {
-            let room = self.admission.admit(|| self.roster.lock().running()).await?;
+            let room =
+                self.admission.admit(spec.lineage.tenant, || self.roster.lock().running()).await?;
             Ok((room, Compute::start(&spec, &self.facilities, entry.closing.clone()).await?))
         };
         let started = entry.closing.guard(start).await.flatten();

@@ -16,7 +16,8 @@ const ROUTE_LENGTH: usize = 3;
 /// A shard leaves for a newer page server only if its owner carries twice as much and this more.
 const IMBALANCE_MIN: u64 = 8;
 
-/// The least loaded compute host with room, other than those in `avoid`.
+/// The least loaded compute host with room, other than those in `avoid`. If all are full, one is
+/// still asked, since only it knows whether another tenant must give way.
 pub fn host<'a>(roster: &'a Roster, avoid: &[NodeName]) -> Result<&'a Known> {
     let has_room =
         |node: &&Known| node.status.capacity.is_none_or(|limit| node.status.load < limit);
@@ -24,8 +25,9 @@ pub fn host<'a>(roster: &'a Roster, avoid: &[NodeName]) -> Result<&'a Known> {
     if hosts.peek().is_none() {
         return Err(Error::unavailable("no compute host is up"));
     }
-    let hosts = hosts.filter(has_room).filter(|node| !avoid.contains(&node.row.name));
-    let best = hosts.min_by_key(|node| (node.health, node.load()));
+    let hosts = hosts.filter(|node| !avoid.contains(&node.row.name));
+    let hosts = hosts.filter(|node| avoid.is_empty() || has_room(node));
+    let best = hosts.min_by_key(|node| (!has_room(node), node.health, node.load()));
     best.ok_or_else(|| Error::busy("every compute host is full; retry later"))
 }
 

@@ -63,6 +63,9 @@ fn a_burst_of_wakes_is_spread_and_full_hosts_say_so() {
     assert_eq!(placed, ["a", "a", "b", "a"].map(name));
     hear(&mut roster, Role::Compute, "a", |node| node.status.capacity = Some(0));
     assert_eq!(host(&roster, &[name("b")]).unwrap_err().kind(), ErrorKind::Busy);
+    assert_eq!(host(&roster, &[]).unwrap().row.name, name("b"));
+    hear(&mut roster, Role::Compute, "b", |node| node.status.capacity = Some(0));
+    assert!(host(&roster, &[]).is_ok(), "a full host may still make room");
 }
 
 #[test]
