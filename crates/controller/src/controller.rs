@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use silt_log_client::Acceptors;
-use silt_objects::Objects;
+use silt_objects::{Litter, Objects};
 use silt_page_client::Servers;
 use silt_wire::Node;
 
@@ -50,7 +50,13 @@ macro_rules! part {
 }
 
 impl Controller {
-    pub fn new(node: Node, rows: Rows, objects: Objects, options: &Options) -> Self {
+    pub fn new(
+        node: Node,
+        rows: Rows,
+        objects: Objects,
+        litter: Litter,
+        options: &Options,
+    ) -> Self {
         let (dialer, secrets) = (node.dialer().clone(), node.secrets().clone());
         let acceptors = Acceptors::new(&dialer);
         let pace = Pace { period_min: options.cleanup_period };
@@ -74,7 +80,7 @@ impl Controller {
             Witness::new(node.name(), &rows, objects.clone(), options.lost_catalog_edition);
         let foundation = Arc::new(Foundation::new(rows.clone(), objects.clone(), witness));
         let cleaner = Arc::new(part!(Cleaner { rows, shards, history, computes, objects, pace }));
-        let reclaimer = part!(Reclaimer { rows, history, computes, objects, shards, pace });
+        let reclaimer = part!(Reclaimer { rows, history, computes, objects, litter, shards, pace });
         let leases = part!(Leases { rows, objects });
         Self {
             admission: Admission::new(options.requests_max),

@@ -43,7 +43,8 @@ use silt_wire::Node;
 pub async fn run(node: Node, options: Options) -> Result<()> {
     let rows = rows::Rows::new(options.open_catalog(node.dir()).await?);
     let objects = silt_objects::open(node.object_store()?)?;
-    let controller = Arc::new(Controller::new(node.clone(), rows, objects, &options));
+    let litter = silt_objects::Litter::of(node.object_store()?);
+    let controller = Arc::new(Controller::new(node.clone(), rows, objects, litter, &options));
     let checked = match controller.foundation.check_catalog().await {
         Err(error) if upkeep::is_refusal(&error) => return Err(error),
         checked => checked,

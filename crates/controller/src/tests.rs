@@ -55,8 +55,10 @@ impl Bench {
         let place = NodeOptions::on_loopback(name("controller"), dir.path().into());
         let node = Node::start(Role::Controller, place, secrets).unwrap();
         let rows = Rows::new(options.open_catalog(dir.path()).await.unwrap());
-        let objects = silt_objects::open(dir.path().join("objects").to_str().unwrap()).unwrap();
-        let controller = Controller::new(node, rows, objects, &options);
+        let store = dir.path().join("objects").display().to_string();
+        let (objects, litter) =
+            (silt_objects::open(&store).unwrap(), silt_objects::Litter::of(&store));
+        let controller = Controller::new(node, rows, objects, litter, &options);
 
         controller.foundation.check_catalog().await.unwrap();
         controller.nodes.hear(&heartbeat(Role::PageServer, "first")).unwrap();

@@ -4,9 +4,12 @@
 //!
 //! | Prefix | Holds | Written by |
 //! |---|---|---|
+//! | `cluster`, `catalog-edition/` | which catalog the store belongs to | controllers |
 //! | `images/<image>/` | a snapshot that tenants fork from | controllers |
 //! | `tenants/<tenant>/<timeline>/<shard>/` | layers and manifests | the shard's owner |
 //! | `tenants/<tenant>/<timeline>/log/` | log that page servers have not uploaded yet | acceptors |
+
+mod litter;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,11 +21,15 @@ use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, RetryConfig};
 use silt_base::{Context, Error, ImageId, Result, TenantId, TimelineId};
 
+pub use self::litter::Litter;
+
+const S3_SCHEME: &str = "s3://";
+
 pub type Objects = Arc<dyn ObjectStore>;
 
 /// Opens a directory, or `s3://bucket/prefix` with the usual `AWS_*` environment variables.
 pub fn open(location: &str) -> Result<Objects> {
-    let Some(bucket_and_prefix) = location.strip_prefix("s3://") else {
+    let Some(bucket_and_prefix) = location.strip_prefix(S3_SCHEME) else {
         std::fs::create_dir_all(location).context(format_args!("create {location}"))?;
         let store = LocalFileSystem::new_with_prefix(location).map_err(Error::invalid)?;
         return Ok(Arc::new(store.with_fsync(true)));

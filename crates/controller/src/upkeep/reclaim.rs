@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use silt_api::Timestamp;
 use silt_base::{Error, ErrorKind, Result};
-use silt_objects::{Objects, classify, tenant_prefix, timeline_prefix};
+use silt_objects::{Litter, Objects, classify, tenant_prefix, timeline_prefix};
 
 use super::Pace;
 use crate::cluster::{Shards, set_owners};
@@ -20,11 +20,15 @@ use crate::rows::{Owners, Pin, Row, Rows, Tenant, Timeline, TimelineRef, Uploads
 /// A merge or a cleanup under way may upload a layer after the sweep, before it finds its input gone.
 const LATE_UPLOADS_WITHIN: Duration = Duration::from_secs(60);
 
+/// Far longer than an upload stands still.
+const LITTER_AGE: Duration = Duration::from_secs(3600);
+
 pub struct Reclaimer {
     pub rows: Rows,
     pub history: Arc<History>,
     pub computes: Arc<Computes>,
     pub objects: Objects,
+    pub litter: Litter,
     pub shards: Arc<Shards>,
     pub pace: Pace,
 }
@@ -99,6 +103,18 @@ impl Reclaimer {
                 _ => {}
             }
         }
-        Ok(())
+        self.litter.collect(prefix, Duration::ZERO).await
+    }
+
+    /// Clears up after uploads that were killed, in timelines that live on.
+    pub async fn collect_litter(&self) {
+        loop {
+            for prefix in ["images", "tenants"] {
+                if let Err(error) = self.litter.collect(&prefix.into(), LITTER_AGE).await {
+                    tracing::warn!(%error, "cannot tidy the object storage");
+                }
+            }
+            tokio::time::sleep(LITTER_AGE).await;
+        }
     }
 }

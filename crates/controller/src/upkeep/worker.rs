@@ -42,6 +42,7 @@ impl Worker {
             self.run_lane(Lane::Quick, Running::new(QUICK_TASKS_AT_ONCE, QUICK_TASKS_AT_ONCE)),
             self.run_lane(Lane::Slow, Running::new(SLOW_TASKS_AT_ONCE, SLOW_TASKS_PER_TENANT)),
             self.sweep_receipts(),
+            self.reclaimer.collect_litter(),
         );
     }
 
