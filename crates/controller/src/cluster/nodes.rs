@@ -115,6 +115,7 @@ impl Nodes {
             tokio::time::sleep(TICK).await;
             let mut roster = self.roster();
             roster.tick(TICK);
+            roster.note_absences(Timestamp::now());
             METRICS.nodes_down.set(roster.all().filter(|node| node.is_down()).count() as i64);
         }
     }

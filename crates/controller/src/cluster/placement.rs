@@ -104,14 +104,14 @@ pub fn rescuer(roster: &Roster, current: Owner, siblings: &[NodeName]) -> Option
     if stays { None } else { owner(roster, siblings) }
 }
 
-/// Where a shard would go to even out load. It goes only to a server that started after it was
+/// Where a shard would go to even out load. It goes only to a server that joined after it was
 /// last placed, so a busy tenant cannot swing back and forth between two.
 pub fn reliever(roster: &Roster, current: Owner, siblings: &[NodeName]) -> Option<NodeName> {
     let load = roster.get(current.node)?.load();
     let crowd = count_of(current.node, siblings);
     let newer = roster.of(Role::PageServer).filter(|node| {
         let is_fit = node.health == Health::Up && node.takes_work();
-        is_fit && node.row.booted_at > current.since && count_of(node.row.name, siblings) <= crowd
+        is_fit && node.joined_at() > current.since && count_of(node.row.name, siblings) <= crowd
     });
     let lightest = newer.min_by_key(|node| node.load())?;
     (load / 2 >= lightest.load().saturating_add(IMBALANCE_MIN / 2)).then_some(lightest.row.name)

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use silt_api::Timestamp;
 use silt_base::NodeName;
 use silt_wire::Role;
 use silt_wire::protocol::control::{Heartbeat, NodeStatus};
@@ -29,6 +30,8 @@ pub struct Known {
     pub row: Node,
     pub health: Health,
     pub status: NodeStatus,
+    /// When this controller last saw it down or draining.
+    absent_at: Timestamp,
     /// What this controller has placed on it since its last heartbeat.
     placed: u64,
     /// Counted in ticks, so that a controller that was paused does not blame the others.
@@ -38,7 +41,13 @@ pub struct Known {
 impl Known {
     fn unheard(row: Node) -> Self {
         let status = NodeStatus::default();
-        Self { row, health: Health::Unheard, status, placed: 0, silence: Duration::ZERO }
+        let (health, absent_at) = (Health::Unheard, Timestamp::default());
+        Self { row, health, status, absent_at, placed: 0, silence: Duration::ZERO }
+    }
+
+    /// When it last started, came back from silence, or was resumed.
+    pub fn joined_at(&self) -> Timestamp {
+        self.row.booted_at.max(self.absent_at)
     }
 
     pub fn load(&self) -> u64 {
@@ -100,7 +109,9 @@ impl Roster {
     /// `row` is the node's row as `heartbeat` leaves it.
     pub fn hear(&mut self, row: Node, heartbeat: &Heartbeat) {
         let health = if heartbeat.is_serving { Health::Up } else { Health::Starting };
-        let known = Known { health, status: heartbeat.status.clone(), ..Known::unheard(row) };
+        let absent_at = self.get(row.name).map(|known| known.absent_at).unwrap_or_default();
+        let known =
+            Known { health, status: heartbeat.status.clone(), absent_at, ..Known::unheard(row) };
         self.nodes.insert(heartbeat.name, known);
     }
 
@@ -112,6 +123,11 @@ impl Roster {
                     if node.silence >= self.gone_after { Health::Gone } else { Health::Down };
             }
         }
+    }
+
+    pub fn note_absences(&mut self, now: Timestamp) {
+        let absent = self.nodes.values_mut().filter(|node| !node.takes_work());
+        absent.for_each(|node| node.absent_at = now);
     }
 
     /// Counts work against a node until its next heartbeat does, so that a burst is spread.
@@ -133,7 +149,6 @@ impl Roster {
 
 #[cfg(test)]
 pub mod tests {
-    use silt_api::Timestamp;
     use silt_base::Incarnation;
 
     use super::*;

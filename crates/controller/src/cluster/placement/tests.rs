@@ -104,3 +104,19 @@ fn the_readers_of_a_silent_server_are_spread() {
         assert!(routes.iter().any(|route| route[..2] == [name("a"), second]));
     }
 }
+
+#[test]
+fn a_server_that_was_drained_or_silent_takes_load_again() {
+    let absences: [fn(&mut Known); 2] =
+        [|node| node.row.is_draining = true, |node| node.health = Health::Down];
+    for absence in absences {
+        let mut roster = roster_of(Role::PageServer, &[("busy", 20), ("back", 0)]);
+        let (generation, since) = (silt_base::Generation(1), silt_api::Timestamp(200));
+        let owner = Owner { node: name("busy"), generation, since };
+        assert_eq!(reliever(&roster, owner, &[]), None);
+        hear(&mut roster, Role::PageServer, "back", absence);
+        roster.note_absences(silt_api::Timestamp(300));
+        hear(&mut roster, Role::PageServer, "back", |_| ());
+        assert_eq!(reliever(&roster, owner, &[]), Some(name("back")));
+    }
+}
