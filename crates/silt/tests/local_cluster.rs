@@ -108,3 +108,11 @@ async fn mistakes_get_clear_errors() {
     let refusal: serde_json::Value = serde_json::from_str(&refusal).unwrap();
     assert_eq!((&refusal["code"], &refusal["retry"]), (&"not_found".into(), &false.into()));
 }
+
+#[tokio::test]
+async fn a_node_starts_even_if_no_controller_will_list_it() {
+    let cluster = Cluster::start().await;
+    cluster.silt("token revoke 0").await;
+    cluster.kill_node("pageserver-1").await;
+    cluster.start_node("pageserver-1").await;
+}

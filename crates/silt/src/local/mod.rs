@@ -139,18 +139,28 @@ impl LocalCluster {
     /// Starts those of `nodes` that are not running, and returns once all of them serve.
     pub async fn start(&self, nodes: &[LocalNode]) -> Result<()> {
         try_join_all(nodes.iter().map(|node| self.start_process(node))).await?;
-        let is_up = |node: &LocalNode| self.process_of(node).is_some();
-        if !self.plan.nodes_of(Role::Controller).any(is_up) {
-            return Ok(());
-        }
         let joined = tokio::time::timeout(JOIN_PATIENCE, self.until_joined(nodes)).await;
         joined.map_err(|_| Error::unavailable("the nodes run, but no controller lists them all"))?
     }
 
     async fn until_joined(&self, nodes: &[LocalNode]) -> Result<()> {
-        let client = Client::new(self.client_options()?)?;
+        let is_up = |node: &LocalNode| self.process_of(node).is_some();
+        let mut client = None;
         loop {
-            let listed = client.nodes().await.unwrap_or_default();
+            if let Some(node) = nodes.iter().find(|node| !is_up(node)) {
+                return Err(self.failure(node, "stopped while joining"));
+            } else if !self.plan.nodes_of(Role::Controller).any(is_up) {
+                return Ok(());
+            }
+            let client = match &client {
+                Some(client) => client,
+                None => client.insert(Client::new(self.client_options()?)?),
+            };
+            let listed = match client.retrying_for(Duration::ZERO).nodes().await {
+                // The first token has been revoked, say. The nodes serve, and no more can be known.
+                Err(error) if !error.is_retryable() => return Ok(()),
+                listed => listed.unwrap_or_default(),
+            };
             let has_joined = |node: &LocalNode| {
                 listed.iter().any(|entry| entry.name == node.name && entry.state != NodeState::Down)
             };

@@ -95,7 +95,7 @@ impl LocalCluster {
         Ok(command)
     }
 
-    fn failure(&self, node: &LocalNode, what: &str) -> Error {
+    pub(super) fn failure(&self, node: &LocalNode, what: &str) -> Error {
         let file = self.log_file(node);
         let log = fs::read_to_string(&file).unwrap_or_default();
         let lines: Vec<_> = log.lines().collect();
