@@ -261,3 +261,20 @@ async fn users_computes_and_other_roles_cannot_make_a_role_s_calls() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_deep_lineage_is_remembered_but_its_rows_are_read_afresh() {
+    let bench = Bench::new().await;
+    let child = |parent: &Timeline| Some(parent.child(parent.start + 10));
+    let line = Vec::from_iter(std::iter::successors(Some(bench.main.clone()), child).take(200));
+    futures::future::join_all(line.iter().map(|timeline| bench.put(timeline))).await;
+    let (history, last) = (&bench.controller.history, &line[199]);
+    for horizon in [150, 160] {
+        bench.raise_horizon(horizon).await;
+        let ancestry = history.ancestry(last).await.unwrap();
+        assert!(ancestry.timelines().iter().map(|it| it.id).eq(line.iter().rev().map(|it| it.id)));
+        assert_eq!(ancestry.last().horizon, Lsn(horizon));
+    }
+    let known = |position| history.known_line(line[198].reference(), position).len();
+    assert_eq!((known(Lsn::ZERO), known(line[197].start + 1)), (199, 2));
+}

@@ -8,10 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use ancestry::Ancestry;
+use futures::{StreamExt, TryStreamExt, stream};
 pub use pages::Pages;
 pub use pins::{add_fork, release_pin};
+use quick_cache::sync::Cache;
 use silt_api::{At, Timestamp};
-use silt_base::{Error, ErrorKind, Lsn, Result, Shard};
+use silt_base::{Error, ErrorKind, Lsn, Result, Shard, TimelineId};
 use silt_log_client::{Acceptors, Log};
 use silt_page_client::{PageClient, Servers};
 use silt_wire::protocol::pages::Moment;
@@ -27,6 +29,8 @@ const MOMENT_PATIENCE: Duration = Duration::from_millis(20);
 const CLOCK_SLACK: Duration = Duration::from_secs(5);
 /// A lineage travels in a compute's credentials, which must fit in a greeting.
 const DEPTH_MAX: u32 = 2000;
+const FORKS_REMEMBERED: usize = 100_000;
+const ANCESTORS_AT_ONCE: usize = 64;
 
 /// A record's end, with the timeline in whose own history it lies.
 #[derive(Clone, Debug)]
@@ -46,11 +50,13 @@ pub struct History {
     shards: Arc<Shards>,
     acceptors: Acceptors,
     servers: Servers,
+    /// The start and the parent of timelines, which never change.
+    forks: Cache<TimelineId, (Lsn, Option<TimelineRef>)>,
 }
 
 impl History {
     pub fn new(rows: Rows, shards: Arc<Shards>, acceptors: Acceptors, servers: Servers) -> Self {
-        Self { rows, shards, acceptors, servers }
+        Self { rows, shards, acceptors, servers, forks: Cache::new(FORKS_REMEMBERED) }
     }
 
     pub fn log(&self, timeline: &Timeline) -> Log {
@@ -86,9 +92,27 @@ impl History {
     async fn ancestry_down_to(&self, timeline: &Timeline, position: Lsn) -> Result<Ancestry> {
         let mut ancestry = Ancestry::of(timeline.clone());
         while let Some(parent) = ancestry.next_for(position) {
-            ancestry.push(self.rows.get(&Timeline::at(parent)).await?.ok_or_else(deleted)?);
+            // Horizons and members do change, so the rows are read each time, but side by side.
+            let reads =
+                stream::iter(self.known_line(parent, position)).map(|ancestor| async move {
+                    self.rows.get(&Timeline::at(ancestor)).await?.ok_or_else(deleted)
+                });
+            let mut ancestors = reads.buffered(ANCESTORS_AT_ONCE);
+            while let Some(ancestor) = ancestors.try_next().await? {
+                self.forks.insert(ancestor.id, (ancestor.start, ancestor.parent_ref()));
+                ancestry.push(ancestor);
+            }
         }
         Ok(ancestry)
+    }
+
+    /// `first`, and those of its ancestors that are remembered to lie on the way to `position`.
+    pub fn known_line(&self, first: TimelineRef, position: Lsn) -> Vec<TimelineRef> {
+        let parent = |child: &TimelineRef| {
+            let (start, parent) = self.forks.get(&child.id)?;
+            parent.filter(|_| position <= start)
+        };
+        std::iter::successors(Some(first), parent).collect()
     }
 
     pub async fn uploads(&self, timeline: &Timeline) -> Result<Uploads> {
