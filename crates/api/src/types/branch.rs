@@ -1,6 +1,6 @@
 //! Branches, their positions and their URLs.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use silt_base::{Lsn, TimelineId};
 use utoipa::{IntoParams, ToSchema};
 
@@ -53,8 +53,21 @@ impl CreateBranch {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct UpdateBranch {
-    /// Deletes the branch this long from now.
-    pub ttl_seconds: Option<u64>,
+    /// Deletes the branch this long from now. Null keeps it for ever.
+    #[serde(default, deserialize_with = "given", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub ttl_seconds: Option<Option<u64>>,
+}
+
+impl UpdateBranch {
+    pub fn expire_after(ttl_seconds: Option<u64>) -> Self {
+        Self { ttl_seconds: Some(ttl_seconds) }
+    }
+}
+
+/// Tells a field that is null from one that is left out.
+fn given<'a, D: Deserializer<'a>>(field: D) -> Result<Option<Option<u64>>, D::Error> {
+    Option::deserialize(field).map(Some)
 }
 
 /// Takes a branch back to a moment of its own past. Its URL stays.

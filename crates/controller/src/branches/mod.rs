@@ -108,14 +108,14 @@ impl Branches {
     pub async fn set_time_to_live(
         &self,
         path: BranchPath<'_>,
-        time_to_live: Duration,
+        time_to_live: Option<Duration>,
         request: RequestId,
     ) -> Result<Branch> {
         let update = self.rows.transact(|transaction| async move {
             let mut branch = self.settled(&transaction, path).await?;
             if transaction.get(&Receipt::at(request)).await?.is_none() {
                 delete_branch(&transaction, &branch);
-                branch.expires_at = Some(Timestamp::now() + time_to_live);
+                branch.expires_at = time_to_live.map(|ttl| Timestamp::now() + ttl);
                 put_branch(&transaction, &branch);
                 transaction.put(&Receipt::new(request));
             }

@@ -58,7 +58,7 @@ async fn get_branch(State(controller): State<Shared>, on: OnBranch) -> Reply<Bra
     Ok(Json(show_with_url(&controller, &on.tenant, branch)))
 }
 
-/// Changes a branch's time to live.
+/// Changes or removes a branch's time to live.
 #[utoipa::path(patch, path = "/v1/tenants/{tenant}/branches/{branch}", tag = "branches",
     params(TenantName, BranchName), request_body = UpdateBranch,
     responses((status = OK, body = Branch)))]
@@ -67,7 +67,7 @@ async fn update_branch(
     on: OnBranch,
     Body(wanted): Body<UpdateBranch>,
 ) -> Reply<Branch> {
-    let branch = match wanted.ttl_seconds.map(Duration::from_secs) {
+    let branch = match wanted.ttl_seconds.map(|ttl| ttl.map(Duration::from_secs)) {
         Some(ttl) => controller.branches.set_time_to_live(on.path(), ttl, on.call.request).await?,
         None => controller.branches.get(on.path()).await?,
     };

@@ -117,7 +117,7 @@ impl Command {
                 output.show(&restored, text)
             }
             Self::Expire { path, ttl } => {
-                let request = UpdateBranch { ttl_seconds: ttl };
+                let request = UpdateBranch::expire_after(ttl);
                 let branch = client.update_branch(&path.tenant, &path.branch, &request).await?;
                 let when = branch.expires_at.map_or("never".to_owned(), time);
                 output.show(&branch, format_args!("{path} expires: {when}."))

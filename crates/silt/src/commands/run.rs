@@ -82,7 +82,7 @@ async fn supervise(mut command: Command, client: &Client, fork: &BranchPath) -> 
     let mut terminate = signal(SignalKind::terminate())?;
     let mut child = command.spawn()?;
     let renew = async {
-        let renewal = UpdateBranch { ttl_seconds: Some(TIME_TO_LIVE.as_secs()) };
+        let renewal = UpdateBranch::expire_after(Some(TIME_TO_LIVE.as_secs()));
         loop {
             tokio::time::sleep(RENEWAL_INTERVAL).await;
             if let Err(error) = client.update_branch(&fork.tenant, &fork.branch, &renewal).await {

@@ -49,7 +49,10 @@ async fn a_branch_goes_when_its_time_is_up_unless_that_is_put_off() {
     }
     shop.write("doomed", 1).await;
     shop.fork("heir", "doomed", None).await.unwrap();
-    shop.api.update_branch("shop", "doomed", &UpdateBranch { ttl_seconds: Some(1) }).await.unwrap();
+    let unchanged = shop.api.update_branch("shop", "spared", &UpdateBranch::default()).await;
+    assert!(unchanged.unwrap().expires_at.is_some());
+    assert!(shop.cluster.json("branch expire shop/spared").await["expires_at"].is_null());
+    shop.cluster.silt("branch expire shop/doomed --ttl 1s").await;
     until("it expires", async || shop.api.branch("shop", "doomed").await.is_err()).await;
     let left = shop.api.all_branches("shop", "").await.unwrap();
     assert_eq!(Vec::from_iter(left.iter().map(|it| &*it.name)), ["heir", "main", "spared"]);
