@@ -31,22 +31,27 @@ fn every_read_matches_the_model() {
 
 #[test]
 fn ignoring_one_branch_point_is_caught() {
-    assert_caught("ignore-one-branch-point", &["wrong answer", "does not follow"]);
+    assert_caught("ignore-one-branch-point", "wrong answer", &["does not follow"]);
 }
 
 #[test]
 fn an_owner_that_trusts_its_own_generation_is_caught() {
-    let symptoms = ["log was trimmed", "is missing", "was deleted", "stays unreadable"];
-    assert_caught("trust-own-generation", &symptoms);
+    let symptoms = ["is missing", "was deleted", "stays unreadable"];
+    assert_caught("trust-own-generation", "log was trimmed that no manifest holds", &symptoms);
 }
 
-/// A seed fixes the history but not the order of background work, so a bug shows in several ways.
-fn assert_caught(bug: &'static str, symptoms: &[&str]) {
-    let outcome = std::panic::catch_unwind(|| planted::with(bug, || run_seeds(0..40)));
-    let panic = outcome.expect_err("the bug went unnoticed");
-    let literal = panic.downcast_ref::<&str>().copied();
-    let message = literal.or(panic.downcast_ref::<String>().map(String::as_str)).unwrap();
-    assert!(symptoms.iter().any(|symptom| message.contains(symptom)), "{message}");
+/// The model's own check must give its `verdict` on some seed. A seed fixes the history but not the
+/// order of background work, so on others the store may first report one of the `symptoms` itself.
+fn assert_caught(bug: &'static str, verdict: &str, symptoms: &[&str]) {
+    let is_verdict = |seed| {
+        let run = || planted::with(bug, || run_seeds(seed..seed + 1));
+        let Err(panic) = std::panic::catch_unwind(run) else { return false };
+        let literal = panic.downcast_ref::<&str>().copied();
+        let message = literal.or(panic.downcast_ref::<String>().map(String::as_str)).unwrap();
+        assert!(symptoms.iter().chain([&verdict]).any(|it| message.contains(it)), "{message}");
+        message.contains(verdict)
+    };
+    assert!((0..40).any(is_verdict), "the model never said: {verdict}");
 }
 
 fn run_seeds(seeds: Range<u64>) {
