@@ -40,16 +40,19 @@ Only the third was built.
   and a page whose first half is not in the scratch stays.
 - **An unstamped page stays only if it is new.** Otherwise noting hints on a database that was loaded
   without logging would pin all of it.
-- **Slow the log, never the pages.** Delaying write-back was the obvious brake. But reads queue behind
-  it in the kernel, the keeper's among them, so it could stop the only thing that makes room. Log
-  writes are delayed instead. What can arrive in one burst is kept small: shared buffers are at most
-  a quarter of the limit, and the kernel's backlog a sixteenth.
+- **Bursts are kept small.** Shared buffers are at most a quarter of the limit, and the kernel's
+  backlog of written pages a sixteenth. Only root can set the latter; for an ordinary user the host
+  forces write-back as the log grows, which does not see writes that make no log.
 
 ## What testing found
 
 - `ShareLock` was counted as a writer's, because index builds take it. `pg_amcheck --parent-check`
   takes it too, dirtied every page with hints, and was ended. Index builds have a transaction id
   anyway, so that lock no longer counts.
+- At first only log writes were slowed, for fear that the keeper's reads would queue behind delayed
+  pages. But a scan writes hints and no log, so nothing slowed it, and with the keeper held up for
+  two seconds it overflowed a 32 MiB scratch. Page writes are now delayed too, each by half a second
+  at most, so the keeper always gets through.
 - A second reading showed that a read-only compute also writes hints, and nothing dropped them. It
   now drops them at once.
 

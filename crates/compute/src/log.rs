@@ -69,7 +69,7 @@ impl Log {
         };
         let finish = move |log: &Self, saved| done(log.end_on_failure(saved));
         let must_reach = appended.must_wait.then_some(appended.end);
-        if let Some(resume) = self.pace.admit(appended.bytes, began) {
+        if let Some(resume) = self.pace.admit_log(appended.bytes, began) {
             METRICS.slowed_writes.inc();
             let writer = writer.clone();
             tokio::spawn(async move {

@@ -1,7 +1,10 @@
 //! The scratch stays within its limit, and what is dropped from it comes back right.
 
 use std::path::Path;
+use std::time::Duration;
 
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use silt_testkit::{Cluster, Session, until};
 
 const LIMIT: u64 = 32 << 20;
@@ -133,4 +136,21 @@ async fn a_branch_is_ingested_only_once_its_floor_is_old() {
     let old = write("2s").await;
     until("the old floor rises", async || ingested(&old).await > 0).await;
     assert_eq!(ingested(&young).await, 0);
+}
+
+#[tokio::test]
+async fn a_scan_that_writes_no_log_is_slowed_while_nothing_can_be_dropped() {
+    let (cluster, session) = small_cluster().await;
+    for _ in 0..80 {
+        session.execute(ADD_ROWS).await;
+    }
+    session.execute("set max_parallel_workers_per_gather = 0").await;
+    // The keeper cannot connect to a paused postmaster, while the scan leaves hints on every page.
+    let postmaster = Pid::from_raw(compute_of(&cluster).await.pid as i32);
+    kill(postmaster, Signal::SIGSTOP).unwrap();
+    let resume = async {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        let _ = kill(postmaster, Signal::SIGCONT);
+    };
+    assert_eq!(tokio::join!(session.number("select count(filler) from rows"), resume).0, 80_000);
 }

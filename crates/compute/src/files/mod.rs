@@ -152,7 +152,6 @@ impl Files {
         let (file, scratch) = tree.file(inode)?;
         self.or_discard(file.write(scratch, offset, bytes))?;
         self.pace.follow_scratch(scratch.used_bytes(), self.options.scratch_limit);
-        self.pace.note_written(bytes.len() as u64);
         if scratch.used_bytes() > self.options.effective_scratch_target() {
             self.filling.notify_one();
         }

@@ -21,6 +21,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use silt_base::{Context, Error, Lsn, Result};
 use tokio::runtime::Handle;
+use tokio::time::{Instant, sleep_until};
 
 use super::tree::{Attributes, Inode, Kind, Listing};
 use super::{Files, PAGE_BYTES};
@@ -265,7 +266,15 @@ impl Filesystem for Mount {
             Err(error) => reply.error(error),
         };
         if handle == PLAIN_FILE {
-            return answer(self.files.write(inode.into(), offset, bytes));
+            let stored = self.files.write(inode.into(), offset, bytes);
+            // The kernel holds back whoever dirties pages faster than we confirm them.
+            let Some(resume) = self.files.pace.admit_pages(length.into(), Instant::now()) else {
+                return answer(stored);
+            };
+            return self.begin(async move {
+                sleep_until(resume).await;
+                answer(stored);
+            });
         }
         let _inside = self.runtime.enter();
         self.log.write(Lsn(handle.0) + offset, bytes, |done| answer(done.map_err(|_| Errno::EIO)));
