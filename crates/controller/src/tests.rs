@@ -1,15 +1,21 @@
 //! The races that the catalog's transactions order, each played out step by step on a controller
 //! that has no other node to talk to.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::time::Duration;
 
 use clap::{Args, FromArgMatches};
+use object_store::ObjectStoreExt;
+use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use silt_api::{CreateBranch, CreateTenant, FIRST_BRANCH, Timestamp};
 use silt_base::{
     ComputeId, ErrorKind, Generation, ImageId, Incarnation, Lsn, Member, NodeName, Result, Shard,
     TenantId, TimelineId,
 };
 use silt_log_client::archive;
+use silt_objects::{Objects, timeline_prefix};
 use silt_wire::protocol::control::{Heartbeat, Login, NodeStatus, Password, Service};
 use silt_wire::security::ClusterSecrets;
 use silt_wire::{Access, Node, NodeOptions, Principal, Role};
@@ -48,6 +54,10 @@ fn kind<T>(outcome: Result<T>) -> Option<ErrorKind> {
 impl Bench {
     /// One tenant, whose only shard belongs to the page server `first`.
     async fn new() -> Self {
+        Self::with_objects(Arc::new(InMemory::new())).await
+    }
+
+    async fn with_objects(objects: Objects) -> Self {
         let dir = TempDir::new().unwrap();
         let matches = Options::augment_args(clap::Command::new("test")).get_matches_from(["test"]);
         let options = Options { etcd: Vec::new(), ..Options::from_arg_matches(&matches).unwrap() };
@@ -55,9 +65,7 @@ impl Bench {
         let place = NodeOptions::on_loopback(name("controller"), dir.path().into());
         let node = Node::start(Role::Controller, place, secrets).unwrap();
         let rows = Rows::new(options.open_catalog(dir.path()).await.unwrap());
-        let store = dir.path().join("objects").display().to_string();
-        let (objects, litter) =
-            (silt_objects::open(&store).unwrap(), silt_objects::Litter::of(&store));
+        let litter = silt_objects::Litter::of(&dir.path().join("objects").display().to_string());
         let controller = Controller::new(node, rows, objects, litter, &options);
 
         controller.foundation.check_catalog().await.unwrap();
@@ -86,6 +94,11 @@ impl Bench {
             Ok(history::add_fork(&transaction, &point))
         });
         fork.await
+    }
+
+    async fn end_after_an_upload(&self) {
+        self.put(&Uploads { shards: vec![Lsn(200)], ..Uploads::none(&self.main) }).await;
+        self.put(&Timeline { is_ended: true, horizon: Lsn::MAX, ..self.main.clone() }).await;
     }
 
     async fn raise_horizon(&self, horizon: u64) {
@@ -195,11 +208,42 @@ async fn neither_repeats_of_a_long_task_nor_a_tenant_s_backlog_hold_up_another_t
 async fn a_timeline_that_had_uploads_is_swept_again_after_it_is_reclaimed() {
     let bench = Bench::new().await;
     let Bench { controller, main, .. } = &bench;
-    bench.put(&Timeline { is_ended: true, horizon: Lsn::MAX, ..main.clone() }).await;
-    bench.put(&Uploads { shards: vec![Lsn(200)], ..Uploads::none(main) }).await;
+    bench.end_after_an_upload().await;
     controller.worker.reclaimer.reclaim(main.reference()).await.unwrap();
     let tasks = controller.rows.all(Task::in_lane(Lane::Quick)).await.unwrap();
     assert!(matches!(&tasks[..], [Task { work: Work::Sweep(_), .. }]), "{tasks:?}");
+}
+
+#[tokio::test]
+async fn reclaiming_never_leaves_a_manifest_without_its_layers() {
+    let slow =
+        ThrottleConfig { wait_delete_per_call: Duration::from_millis(20), ..Default::default() };
+    let objects: Objects = Arc::new(ThrottledStore::new(InMemory::new(), slow));
+    let bench = Bench::with_objects(objects.clone()).await;
+    let Bench { controller, main, .. } = &bench;
+    bench.end_after_an_upload().await;
+    let home = timeline_prefix(main.tenant.id, main.id).join(Shard::WHOLE.to_string());
+    let [layer, manifest] =
+        ["layers", "manifests"].map(|kind| home.clone().join(kind).join("1.1-0"));
+    for path in [&layer, &manifest] {
+        objects.put(path, "contents".into()).await.unwrap();
+    }
+    let watch = async {
+        while objects.head(&layer).await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        assert!(objects.head(&manifest).await.is_err(), "a reader would report damage");
+    };
+    let reclaim = async { controller.worker.reclaimer.reclaim(main.reference()).await.unwrap() };
+    tokio::join!(watch, reclaim);
+}
+
+#[tokio::test]
+async fn scrub_passes_over_a_timeline_that_is_being_reclaimed() {
+    let bench = Bench::new().await;
+    bench.end_after_an_upload().await;
+    let problems = bench.controller.auditor.scrub(&bench.tenant).await.unwrap().problems;
+    assert!(problems.iter().all(|problem| problem.starts_with("the image")), "{problems:?}");
 }
 
 #[tokio::test]

@@ -12,7 +12,7 @@ use silt_wire::protocol::pages::ScrubReport;
 use super::LONG_CALL;
 use crate::cluster::Shards;
 use crate::history::{History, Point};
-use crate::rows::{Row, Rows, Tenant, Timeline};
+use crate::rows::{Pin, Row, Rows, Tenant, Timeline};
 
 const SCRUBS_AT_ONCE: usize = 4;
 const PROBLEMS_MAX: usize = 1000;
@@ -73,10 +73,12 @@ impl Auditor {
         Ok(total)
     }
 
-    /// A report for each shard, or none if the timeline has uploaded nothing or is gone by now.
+    /// A report for each shard, or none if the timeline has uploaded nothing or is on its way out.
     async fn scrub_timeline(&self, timeline: &Timeline) -> Result<Vec<ScrubReport>> {
         let uploads = self.history.uploads(timeline).await?;
-        if uploads.shards.iter().all(|uploaded| *uploaded == timeline.start) {
+        if uploads.shards.iter().all(|uploaded| *uploaded == timeline.start)
+            || self.is_unreachable(timeline).await?
+        {
             return Ok(Vec::new());
         }
         let shards = Shard::all(timeline.tenant.shard_count).zip(uploads.shards);
@@ -84,8 +86,14 @@ impl Auditor {
             as_report(self.scrub_shard(timeline, shard, confirmed).await)
         });
         let reports = futures::future::try_join_all(scrubs).await?;
-        let is_gone = self.rows.get(&timeline.key()).await?.is_none();
-        Ok(if is_gone { Vec::new() } else { reports })
+        Ok(if self.is_unreachable(timeline).await? { Vec::new() } else { reports })
+    }
+
+    /// Its objects may be gone then, since they are deleted before its row.
+    async fn is_unreachable(&self, timeline: &Timeline) -> Result<bool> {
+        let row = self.rows.get(&timeline.key()).await?;
+        let has_no_name = row.is_none_or(|row| row.is_ended);
+        Ok(has_no_name && self.rows.first(&Pin::on(timeline.id)).await?.is_none())
     }
 
     async fn scrub_shard(

@@ -8,7 +8,8 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use silt_api::Timestamp;
-use silt_base::{Error, ErrorKind, Result};
+use silt_base::{Error, ErrorKind, Result, Shard};
+use silt_layers::TimelineName;
 use silt_objects::{Litter, Objects, classify, tenant_prefix, timeline_prefix};
 
 use super::Pace;
@@ -50,6 +51,7 @@ impl Reclaimer {
         self.history.log(&timeline).delete().await?;
         // A page server that misses this drops the timeline once it has been idle.
         self.shards.forget(reference.tenant, Some(timeline.id)).await.ok();
+        self.delete_uploads(&timeline).await?;
         self.sweep(reference).await?;
         self.remove_rows(reference).await
     }
@@ -73,6 +75,18 @@ impl Reclaimer {
             Ok(())
         });
         remove.await
+    }
+
+    /// Manifests must go before their layers, or work that is still under way would report damage.
+    async fn delete_uploads(&self, timeline: &Timeline) -> Result<()> {
+        if self.rows.get(&Uploads::at(timeline.id)).await?.is_none() {
+            return Ok(());
+        }
+        for shard in Shard::all(timeline.tenant.shard_count) {
+            let name = TimelineName { tenant: timeline.tenant.id, timeline: timeline.id, shard };
+            silt_layers::delete_timeline(&self.objects, name).await?;
+        }
+        Ok(())
     }
 
     async fn remove_rows(&self, reference: TimelineRef) -> Result<()> {
