@@ -1,9 +1,12 @@
 //! Thousands of branch points under churn. Then most branches are deleted, parents among them, and
 //! cleanup must return the space while every survivor still reads right.
+//!
+//! Versions are stored as compressed records, so the survivors' pages weigh more than all history
+//! does uncleaned. Only the last step, which leaves `main` alone, can show that cleanup did nothing.
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::{Rng, SeedableRng};
@@ -25,6 +28,8 @@ const CALLS_AT_ONCE: usize = 8;
 /// So short that only branch points keep anything.
 const HISTORY_WINDOW: Duration = Duration::from_secs(1);
 const QUIET: Duration = Duration::from_secs(10);
+/// Deleted parents are reclaimed in the background, and hold their branch points until then.
+const RECLAIM_PATIENCE: Duration = Duration::from_secs(60);
 
 /// Names each version of the application's pages by the position that Postgres stamped on it.
 const PAGE_VERSIONS: &str = "
@@ -90,8 +95,7 @@ pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
     progress("deleting nine in ten, and cleaning up");
     let (survivors, doomed): (Vec<_>, Vec<_>) =
         forks.into_iter().partition(|_| random.random_bool(SURVIVING_SHARE));
-    let deletions = stream::iter(&doomed).map(|fork| fork.branch.delete());
-    deletions.buffer_unordered(CALLS_AT_ONCE).try_collect::<()>().await?;
+    delete_all(&doomed).await?;
     primary.measure().await;
     let (_, window) = Window::around(clean()).await?;
     let busy = Samples::of_durations(primary.measure().await.commits);
@@ -106,6 +110,7 @@ pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
 
     // The running primary's lease has kept its recent past.
     primary.stop().await?;
+    let live_pages = main.connect_as_admin().await?.text(PAGE_VERSIONS).await?.lines().count();
     main.stop_compute().await?;
     tokio::time::sleep(HISTORY_WINDOW).await;
     main.upload().await?;
@@ -120,7 +125,22 @@ pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
     report.figure("readable_page_version_bytes", readable);
     report.goal("stored_over_readable", stored_after / readable, STORED_GOAL);
     cluster.api.scrub(&main.tenant).await?.problems.iter().for_each(|found| report.problem(found));
+
+    progress("deleting the survivors");
+    delete_all(&survivors).await?;
+    let deadline = Instant::now() + RECLAIM_PATIENCE;
+    while clean().await?.points > 0 && Instant::now() < deadline {
+        tokio::time::sleep(HISTORY_WINDOW).await;
+    }
+    let live = live_pages as f64 * PAGE_BYTES;
+    report.figure("live_bytes", live);
+    report.goal("stored_over_live_with_no_branch_left", stored().await? / live, STORED_GOAL);
     Ok(report)
+}
+
+async fn delete_all(forks: &[Fork]) -> Result<()> {
+    let deletions = stream::iter(forks).map(|fork| fork.branch.delete());
+    deletions.buffer_unordered(CALLS_AT_ONCE).try_collect().await
 }
 
 impl Tenant {
