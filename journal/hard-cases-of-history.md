@@ -68,8 +68,8 @@ find out what held it back.
 A long run once logged that a layer was damaged, and never again. We first looked for a race between
 cleanup and a merge: 7 GB of churn with a cleanup every second showed none. Deleting six tenants in the
 middle of their cleanups showed it once. The layer was missing because its tenant had just been
-deleted, as a benchmark does when it ends. A cleanup that finds damage now asks the catalog whether
-the timeline still exists before it says so.
+deleted, as a benchmark does when it ends. Our first cure, asking the catalog, was itself a race;
+[the review](review-of-history.md) has the second.
 
 The test of a replaced page server passed with the generation check planted out. Its successor had
 cleaned up too, so the zombie knew no layer that was still in use and could do no harm. The successor

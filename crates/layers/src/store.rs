@@ -80,6 +80,11 @@ impl Store {
         Timeline::open(self.0.clone(), name, origin).await
     }
 
+    /// The size of the disk cache's file, which never shrinks, and of the spilled layers.
+    pub fn disk_bytes(&self) -> u64 {
+        self.0.cache.disk_bytes() + self.0.spill.budget.used()
+    }
+
     /// Empties the caches of a tenant's stored layers, so that its next reads are cold.
     pub async fn forget(&self, tenant: TenantId) -> Result<()> {
         let (timelines, layers) = layers_of(&self.0.objects, tenant).await?.into_iter().unzip();

@@ -23,7 +23,7 @@ pub(crate) async fn run(node: &Node, residents: &Residents, options: &Options) -
     loop {
         residents.evict(options.timeline_idle);
         let all = residents.all();
-        publish(node, &all, options);
+        publish(node, &all, residents.store().disk_bytes(), options);
         reliefs.retain(|_, relief| !relief.is_finished());
         for resident in overloaded(all, options) {
             if reliefs.len() < RELIEFS_MAX {
@@ -63,7 +63,7 @@ async fn relieve(resident: Arc<Resident>) {
     tokio::time::sleep(RELIEF_PAUSE).await;
 }
 
-fn publish(node: &Node, all: &[Arc<Resident>], options: &Options) {
+fn publish(node: &Node, all: &[Arc<Resident>], disk_bytes: u64, options: &Options) {
     let lag = all.iter().map(|resident| resident.feed.lag()).max().unwrap_or(0);
     let failed = all.iter().filter(|resident| resident.feed.has_failed()).count();
     let unuploaded = all.iter().map(|resident| bytes(&resident.layers.backlog())).sum();
@@ -75,6 +75,7 @@ fn publish(node: &Node, all: &[Arc<Resident>], options: &Options) {
             ("ingest_lag_bytes", lag),
             ("ingested_bytes", METRICS.ingested_bytes.get()),
             ("upload_lag_bytes", unuploaded),
+            ("disk_bytes", disk_bytes),
             ("failed_timelines", failed as u64),
             ("cache_limit_bytes", options.memory_cache + options.disk_cache),
             ("memory_limit_bytes", options.memory_limit()),

@@ -4,6 +4,7 @@
 //! lineage, from which the timelines that it needs are opened.
 //!
 //! - `service` answers calls, after `access` has said what the caller may reach.
+//! - `connections` limits how many each compute has.
 //! - `reads` finds the timeline that holds a position, and waits for it to be ingested.
 //! - `residents` keeps the timelines that are in use in memory, and no others.
 //! - `ingest` turns committed log into versions of keys.
@@ -11,6 +12,7 @@
 //! - `housekeeping` is the one recurring task.
 
 mod access;
+mod connections;
 mod housekeeping;
 mod ingest;
 mod metrics;
@@ -26,9 +28,10 @@ use std::sync::Arc;
 use silt_base::Result;
 use silt_layers::Store;
 use silt_postgres::Replayer;
-use silt_wire::Node;
 use silt_wire::protocol::pages;
+use silt_wire::{Incoming, Node};
 
+use crate::connections::Connections;
 use crate::ingest::Workshop;
 pub use crate::options::Options;
 use crate::reads::Reads;
@@ -43,8 +46,14 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     let residents = Arc::new(Residents::new(&node, store, workshop, &options));
     let reads = Reads::new(Arc::clone(&residents), options.ingest_wait);
     let server = Arc::new(PageServer::new(Arc::clone(&residents), reads));
+    let connections = Arc::new(Connections::default());
+    let answer = move |incoming: Incoming| {
+        let (server, connections) = (Arc::clone(&server), Arc::clone(&connections));
+        let caller = incoming.principal.clone();
+        async move { connections.admit(&caller, pages::serve(incoming, server)).await }
+    };
     tokio::select! {
-        served = node.serve(move |incoming| pages::serve(incoming, Arc::clone(&server))) => served,
+        served = node.serve(answer) => served,
         never = housekeeping::run(&node, &residents, &options) => match never {},
     }
 }

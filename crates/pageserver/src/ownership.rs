@@ -97,16 +97,7 @@ impl Ownership {
     }
 
     pub async fn clean(&self, retention: &Retention) -> Result<()> {
-        self.as_owner(|owner| async move {
-            let cleaned = owner.clean(retention).await;
-            // Layers vanish when their timeline is deleted meanwhile, and that is no damage.
-            if cleaned.as_ref().is_err_and(|error| error.kind() == ErrorKind::Damaged) {
-                confirm(self.node.clone(), self.layers.name(), owner.generation(), Lsn::ZERO)
-                    .await?;
-            }
-            cleaned.map(drop)
-        })
-        .await
+        self.as_owner(|owner| async move { owner.clean(retention).await.map(drop) }).await
     }
 
     async fn as_owner<T, Work: Future<Output = Result<T>>>(

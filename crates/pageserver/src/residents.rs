@@ -60,6 +60,10 @@ impl Residents {
         &self.workshop
     }
 
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
     /// Finds or opens `timeline`, which is one of the target's lineage, and counts that as a use.
     pub async fn open(&self, target: &Target, timeline: &TimelineSpec) -> Result<Arc<Resident>> {
         let resident = match self.find(target, timeline) {

@@ -51,6 +51,11 @@ impl Credentials {
         Self { dialer: dialer.with_token(token.clone()), lineage, token }
     }
 
+    /// A client that shares its connection with no other.
+    pub fn connect_anew(&self, name: &str) -> pages::Client {
+        pages::Client::new(&self.dialer.with_token(self.token.clone()), name.parse().unwrap())
+    }
+
     pub fn server(&self, name: &str) -> pages::Client {
         pages::Client::new(&self.dialer, name.parse().unwrap())
     }

@@ -76,6 +76,10 @@ impl Cache {
         })
     }
 
+    pub fn disk_bytes(&self) -> u64 {
+        self.disk.bytes()
+    }
+
     pub fn part(&self, layer: LayerId, part: Part) -> Option<Item> {
         self.memory.get(&Name::Part(layer, part))
     }

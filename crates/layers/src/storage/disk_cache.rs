@@ -48,6 +48,10 @@ impl DiskCache {
         Ok(Self { file: Arc::new(files::create(path)?), chunk_bytes, table: Mutex::new(table) })
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.table.lock().slots.len() as u64 * self.chunk_bytes
+    }
+
     /// Part of a chunk, unverified.
     pub async fn read(&self, name: ChunkName, within: Range<u64>) -> Option<Bytes> {
         let start = self.table.lock().find(name)? as u64 * self.chunk_bytes;

@@ -29,6 +29,8 @@ async fn a_damaged_cache_is_fetched_again() {
 
     let cache = cluster.dir_of(owner).join("cache");
     assert!(bytes_under(&cache) > 5 << 20, "the table should be in the disk cache");
+    let is_reported = async || figure(&cluster, owner, "disk_bytes").await > Some(5 << 20);
+    silt_testkit::until("the server reports its disk", is_reported).await;
     files_under(&cache).iter().for_each(|file| rot(file));
     assert_eq!(stored_version(&cluster, "shop/main").await, 0);
     cluster.silt("scrub").await;

@@ -43,6 +43,26 @@ async fn a_compute_reaches_no_other_tenant_and_no_position_that_is_not_saved() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_compute_that_keeps_connecting_loses_its_oldest_connections() {
+    let cluster = Cluster::builder().setting("SILT_INGEST_WAIT", "1m").start().await;
+    cluster.create_tenant("shop").await;
+    let insider = Credentials::of_writer(&cluster, "shop").await;
+    let oldest = insider.server(SERVERS[0]).with_timeout(silt_testkit::PATIENCE);
+    oldest.ping().await.unwrap();
+
+    let newer = [(); 16].map(|()| insider.connect_anew(SERVERS[0]));
+    let crowd = async {
+        for connection in &newer {
+            connection.ping().await.unwrap();
+        }
+    };
+    let waiting = oldest.ingest(OWN, Lsn::MAX, silt_testkit::PATIENCE);
+    let error = tokio::join!(biased; waiting, crowd).0.unwrap_err();
+    assert!(error.to_string().contains("closed"), "{error:?}");
+    oldest.ping().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_malformed_record_stops_its_own_timeline_and_nothing_else() {
     let cluster = Cluster::start().await;
     create_table(&cluster.create_tenant("shop").await, 1000).await;

@@ -109,11 +109,21 @@ impl Reply {
 
 pub async fn serve<Request: DeserializeOwned>(stream: Stream, answer: impl Fn(Request, Reply)) {
     let (sender, mut requests) = channel::<(), (u64, Request)>(stream);
+    let _close_if_cancelled = Closer(&sender);
     let running = Arc::new(Semaphore::new(RUNNING_CALLS_MAX));
     while let Ok((id, request)) = requests.receive().await {
         let Ok(_running) = running.clone().acquire_owned().await else { return };
         sender.queue_below(UNSENT_BYTES_MAX).await;
         answer(request, Reply { id, sender: sender.clone(), _running });
+    }
+}
+
+/// Frees the answers that are queued, which a caller that does not read would otherwise keep.
+struct Closer<'a>(&'a Sender<()>);
+
+impl Drop for Closer<'_> {
+    fn drop(&mut self) {
+        self.0.close();
     }
 }
 
