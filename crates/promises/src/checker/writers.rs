@@ -1,0 +1,105 @@
+//! Checks that the computes of a branch take turns, and that the head keeps up with them.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use super::chains::Write;
+use super::{Highest, Promise, Verdict};
+use crate::record::*;
+
+/// A deposed compute may answer queries for `SILT_QUORUM_PATIENCE`, plus the time to kill it.
+const DEPOSED_READS_MAX: Duration = Duration::from_secs(5 + 2);
+
+pub struct Writers {
+    /// When each compute first answered. It was elected before that.
+    first_answer: HashMap<(BranchId, ComputeId), Time>,
+    /// When the last commit that each compute acknowledged was sent. It still led after that.
+    last_commit: HashMap<(BranchId, ComputeId), Time>,
+}
+
+impl Writers {
+    pub fn of(events: &[Event]) -> Self {
+        let mut writers = Self { first_answer: HashMap::new(), last_commit: HashMap::new() };
+        for Event { span, operation } in events {
+            if let Operation::Read { branch, source: Source::Writer(compute), .. } = *operation {
+                let first = writers.first_answer.entry((branch, compute)).or_insert(span.end);
+                *first = span.end.min(*first);
+            }
+        }
+        for (span, commit, _) in acknowledged(events) {
+            let last = writers.last_commit.entry((commit.branch, commit.compute)).or_default();
+            *last = span.start.max(*last);
+        }
+        writers
+    }
+
+    /// Whether a query on `compute` may lack an earlier write: only if the write is its
+    /// successor's, and only briefly.
+    pub fn may_miss(&self, compute: ComputeId, query: Span, write: &Write) -> bool {
+        let Commit { branch, compute: successor, .. } = write.commit;
+        compute != successor
+            && self.last_commit.get(&(branch, compute)).is_none_or(|&last| last < write.span.end)
+            && query.start < write.span.end + micros(DEPOSED_READS_MAX)
+    }
+
+    pub fn judge(&self, events: &[Event], verdict: &mut Verdict) {
+        let mut takeovers: HashMap<BranchId, Vec<Span>> = HashMap::new();
+        let mut commits: HashMap<BranchId, Vec<_>> = HashMap::new();
+        let mut heads: HashMap<BranchId, Vec<_>> = HashMap::new();
+        for &Event { span, ref operation } in events {
+            match *operation {
+                Operation::Takeover { branch } => takeovers.entry(branch).or_default().push(span),
+                Operation::Head { branch, position } => {
+                    heads.entry(branch).or_default().push((span, position));
+                }
+                _ => {}
+            }
+        }
+        for entry in acknowledged(events) {
+            commits.entry(entry.1.branch).or_default().push(entry);
+        }
+        for (branch, commits) in &commits {
+            self.judge_turns(commits, takeovers.get(branch).map_or(&[], Vec::as_slice), verdict);
+        }
+        for (branch, heads) in heads {
+            let commits = commits.get(&branch).into_iter().flatten();
+            let commits = commits.map(|(span, _, positions)| (span.end, positions.changed + 1));
+            let earlier = heads.iter().map(|&(span, position)| (span.end, position));
+            let saved: Highest<_> = commits.chain(earlier).collect();
+            for (span, head) in heads {
+                let least = saved.before(span.start).unwrap_or_default();
+                let complaint = format_args!("branch {branch} has its head at {head}, below {least}");
+                verdict.expect(Promise::SavedCommitsSurvive, head >= least, span, complaint);
+            }
+        }
+    }
+
+    fn judge_turns(&self, commits: &[Acknowledged], takeovers: &[Span], verdict: &mut Verdict) {
+        // The first commit of each compute.
+        let mut reigns: HashMap<ComputeId, Span> = HashMap::new();
+        for &(span, commit, _) in commits {
+            reigns.entry(commit.compute).or_insert(span);
+        }
+        let successions: Highest<_> = reigns.values().map(|first| (first.end, first.start)).collect();
+        let takeovers: Highest<_> = takeovers.iter().map(|it| (it.end, it.start)).collect();
+        for &(span, commit, _) in commits {
+            let first_answer = self.first_answer.get(&(commit.branch, commit.compute));
+            let is_succeeded = successions.before(span.start) > Some(reigns[&commit.compute].end);
+            let is_taken_over =
+                first_answer.is_some_and(|&first| takeovers.before(span.start) > Some(first));
+            let complaint = format_args!("a deposed compute acknowledged {commit:?}");
+            verdict.expect(Promise::OneWriter, !is_succeeded && !is_taken_over, span, complaint);
+        }
+    }
+}
+
+type Acknowledged = (Span, Commit, Positions);
+
+pub fn acknowledged(events: &[Event]) -> impl Iterator<Item = Acknowledged> {
+    events.iter().filter_map(|event| match event.operation {
+        Operation::Commit(commit @ Commit { outcome: Outcome::Acknowledged(positions), .. }) => {
+            Some((event.span, commit, positions))
+        }
+        _ => None,
+    })
+}

@@ -1,0 +1,111 @@
+//! Checks Silt's promises from the outside. `docs/promises.md` says which check covers which.
+
+mod checker;
+mod nemesis;
+mod record;
+mod workload;
+
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitCode, Stdio};
+use std::time::Duration;
+
+use clap::Parser;
+use silt_base::Result;
+
+use self::nemesis::Cluster;
+use self::workload::{Target, Workload};
+
+/// Set for the copy of this program that runs in namespaces of its own.
+const ISOLATED: &str = "PROMISES_ISOLATED";
+/// A shell is the first process there, to reap orphans. All that is left ends with it.
+const UNSHARE: &str = "--net --mount --pid --fork --kill-child --mount-proc sh -c";
+
+/// Check Silt's promises under load and faults
+#[derive(Parser)]
+enum Arguments {
+    /// Start a cluster on this machine, load it, strike it, and judge the record
+    Local(Run),
+    /// Load a cluster that runs elsewhere. Faults must end before the load does
+    Workload {
+        #[command(flatten)]
+        run: Run,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Judge the operations.jsonl and faults.jsonl of a directory
+    Check { record: PathBuf },
+}
+
+#[derive(clap::Args)]
+struct Run {
+    /// The directory for the record, the nodes' logs and the verdict
+    record: PathBuf,
+    /// How long to keep up the load
+    #[arg(long, default_value = "2m", value_parser = humantime::parse_duration)]
+    length: Duration,
+    /// Fixes the clients' and the nemesis's choices, though not their timing
+    #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
+    seed: u64,
+}
+
+#[tokio::main]
+async fn main() -> ExitCode {
+    let outcome = match Arguments::parse() {
+        Arguments::Local(run) => local(&run).await,
+        Arguments::Workload { run, target } => remote(&run, &target).await,
+        Arguments::Check { record } => checker::check(&record),
+    };
+    match outcome {
+        Ok(true) => ExitCode::SUCCESS,
+        Ok(false) => ExitCode::FAILURE,
+        Err(error) => {
+            eprintln!("the check could not be made: {error}");
+            ExitCode::from(2)
+        }
+    }
+}
+
+async fn local(run: &Run) -> Result<bool> {
+    let (program, is_isolated) = (std::env::current_exe()?, std::env::var_os(ISOLATED).is_some());
+    if !is_isolated && can_isolate() {
+        let mut again = unshare("\"$0\" \"$@\"; exit $?");
+        again.arg(program).args(std::env::args_os().skip(1)).env(ISOLATED, "1");
+        return Ok(again.status()?.success());
+    }
+    if !is_isolated {
+        eprintln!("without root and nftables there are no partitions, lost packets or full disks");
+    }
+    begin(run)?;
+    let programs = program.parent().unwrap_or(Path::new("."));
+    let cluster = Cluster::start(programs, &run.record, is_isolated).await?;
+    let workload = Workload::start(&cluster.target, run.seed, &run.record).await?;
+    let raged = nemesis::rage(&cluster, run.seed, run.length, &run.record).await;
+    workload.finish().await;
+    cluster.stop().await;
+    let is_kept = checker::check(&run.record)?;
+    raged.map(|()| is_kept)
+}
+
+async fn remote(run: &Run, target: &Target) -> Result<bool> {
+    begin(run)?;
+    let workload = Workload::start(target, run.seed, &run.record).await?;
+    tokio::time::sleep(run.length).await;
+    workload.finish().await;
+    Ok(true)
+}
+
+fn begin(run: &Run) -> Result<()> {
+    eprintln!("recording to {} with seed {}", run.record.display(), run.seed);
+    Ok(std::fs::create_dir_all(&run.record)?)
+}
+
+fn can_isolate() -> bool {
+    let probe = unshare("nft add table ip probe").stderr(Stdio::null()).status();
+    probe.is_ok_and(|status| status.success())
+}
+
+fn unshare(script: &str) -> Command {
+    let mut command = Command::new("unshare");
+    command.args(UNSHARE.split(' ')).arg(script);
+    command
+}

@@ -1,0 +1,154 @@
+//! A whole cluster on this machine, with TLS, three members of etcd, and S3.
+
+use std::fs;
+use std::net::Ipv4Addr;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::time::Duration;
+
+use silt_base::{Error, Result};
+use tempfile::TempDir;
+
+use super::node::{Kind, Node};
+use super::{disk, network, run};
+use crate::workload::Target;
+
+const SHAPE: [(Kind, u8); 7] = [
+    (Kind::Objects, 1),
+    (Kind::Etcd, 3),
+    (Kind::Controller, 2),
+    (Kind::Acceptor, 3),
+    (Kind::Pageserver, 3),
+    (Kind::Compute, 2),
+    (Kind::Gateway, 1),
+];
+const SETTINGS: &str = include_str!("../../settings.env");
+/// Every node has an address of its own, so all use the same ports.
+pub const PEER_PORT: u16 = 7000;
+pub const PUBLIC_PORT: u16 = 7001;
+const FIRST_GROUP: u32 = 61_000;
+const START_POLLS: u32 = 120;
+const START_POLL_PAUSE: Duration = Duration::from_millis(500);
+
+pub struct Cluster {
+    pub nodes: Vec<Node>,
+    pub target: Target,
+    /// Whether it has a network and mounts of its own, which some faults need.
+    pub is_isolated: bool,
+    _root: TempDir,
+}
+
+impl Cluster {
+    /// Runs the `silt` and `silt-test-s3` of `programs`, and keeps their logs in `out`.
+    pub async fn start(programs: &Path, out: &Path, is_isolated: bool) -> Result<Self> {
+        let root = tempfile::Builder::new().prefix("silt-promises-").tempdir()?;
+        // Each Postgres runs as a user of its own.
+        fs::set_permissions(&root, fs::Permissions::from_mode(0o755))?;
+        let mut nodes = lay_out(root.path(), programs, out, is_isolated);
+        let target = Target {
+            url: join(&nodes, Kind::Controller, |it| format!("https://{}:{PUBLIC_PORT}", it.address)),
+            secrets: root.path().join("secrets"),
+        };
+        let hosts = nodes.iter().map(|node| format!(" --host {}", node.address));
+        let init = format!("secrets init {}{}", target.secrets.display(), hosts.collect::<String>());
+        run(programs.join("silt"), &init).await?;
+        configure(&mut nodes, &target);
+        if is_isolated {
+            network::prepare(&nodes).await?;
+        }
+        for node in &nodes {
+            disk::prepare(node, is_isolated)?;
+            node.start()?;
+        }
+        let cluster = Self { nodes, target, is_isolated, _root: root };
+        cluster.until_up().await?;
+        Ok(cluster)
+    }
+
+    pub fn of(&self, kind: Kind) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(move |node| node.kind == kind)
+    }
+
+    pub async fn stop(self) {
+        for node in &self.nodes {
+            node.kill().await;
+            disk::release(node);
+        }
+    }
+
+    async fn until_up(&self) -> Result<()> {
+        let api = self.target.api()?;
+        let wanted = self.nodes.iter().filter(|it| !matches!(it.kind, Kind::Objects | Kind::Etcd));
+        let wanted = wanted.count();
+        for _ in 0..START_POLLS {
+            let nodes = api.nodes().await.unwrap_or_default();
+            if nodes.iter().filter(|node| node.state == silt_api::NodeState::Up).count() == wanted {
+                return Ok(());
+            }
+            tokio::time::sleep(START_POLL_PAUSE).await;
+        }
+        Err(Error::unavailable("the cluster did not start: see its logs"))
+    }
+}
+
+fn lay_out(root: &Path, programs: &Path, out: &Path, is_isolated: bool) -> Vec<Node> {
+    let [second, third] = [(); 2].map(|()| rand::random_range(1..255));
+    let members = SHAPE.iter().flat_map(|&(kind, count)| (1..=count).map(move |n| (kind, n)));
+    let nodes = members.zip(1..).map(|((kind, number), host)| {
+        let name = format!("{kind:?}-{number}").to_lowercase();
+        Node {
+            kind,
+            address: Ipv4Addr::new(127, second, third, host),
+            group: is_isolated.then_some(FIRST_GROUP + u32::from(host)),
+            disk: root.join(&name),
+            log: out.join(format!("{name}.log")),
+            program: match kind {
+                Kind::Objects => programs.join("silt-test-s3"),
+                Kind::Etcd => "etcd".into(),
+                _ => programs.join("silt"),
+            },
+            name,
+            arguments: Vec::new(),
+            variables: Vec::new(),
+            process: None.into(),
+        }
+    });
+    nodes.collect()
+}
+
+fn configure(nodes: &mut [Node], target: &Target) {
+    let store = join(nodes, Kind::Objects, |it| format!("http://{}:{PUBLIC_PORT}", it.address));
+    let etcd = join(nodes, Kind::Etcd, |it| format!("http://{}:{PUBLIC_PORT}", it.address));
+    let peers = join(nodes, Kind::Etcd, |it| format!("{}=http://{}:{PEER_PORT}", it.name, it.address));
+    let controllers = join(nodes, Kind::Controller, |it| format!("{}:{PEER_PORT}", it.address));
+    for node in nodes {
+        let (name, dir) = (&node.name, node.dir().display().to_string());
+        let [peer, public] = [PEER_PORT, PUBLIC_PORT].map(|port| format!("{}:{port}", node.address));
+        let line = match node.kind {
+            Kind::Objects => format!("{dir} --listen {public}"),
+            Kind::Etcd => format!(
+                "--name {name} --data-dir {dir} --initial-cluster {peers} \
+                 --listen-peer-urls http://{peer} --initial-advertise-peer-urls http://{peer} \
+                 --listen-client-urls http://{public} --advertise-client-urls http://{public} \
+                 --auto-compaction-retention 1m"
+            ),
+            role => format!(
+                "serve {} --name {name} --dir {dir} --listen {peer} --controllers {controllers} \
+                 --secrets {} --object-store s3://silt",
+                format!("{role:?}").to_lowercase(),
+                target.secrets.display()
+            ),
+        };
+        node.arguments = line.split_whitespace().map(str::to_owned).collect();
+        let settings = SETTINGS.lines().filter_map(|line| line.split_once('='));
+        let own = [("SILT_HTTP_LISTEN", &*public), ("SILT_POSTGRES_LISTEN", &*public)];
+        let all = settings.chain(silt_test_s3::client_settings(&store)).chain(own);
+        let all = all.chain([("SILT_ETCD", &*etcd)]);
+        node.variables = all.map(|(name, value)| (name.to_owned(), value.to_owned())).collect();
+    }
+}
+
+/// Describes each node of one kind, with commas between.
+pub fn join(nodes: &[Node], kind: Kind, describe: impl Fn(&Node) -> String) -> String {
+    nodes.iter().filter(|node| node.kind == kind).map(describe).collect::<Vec<_>>().join(",")
+}

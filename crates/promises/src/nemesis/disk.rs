@@ -1,0 +1,102 @@
+//! Fills a node's disk, and flips bits on it.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+use nix::mount::{MntFlags, MsFlags, mount, umount2};
+use nix::sys::statvfs::statvfs;
+use rand::Rng;
+use rand::seq::SliceRandom;
+use silt_base::{Error, Result};
+
+use super::node::Node;
+
+const DISK_BYTES: u64 = 16 << 30;
+const SHRINK_ATTEMPTS: u32 = 100;
+/// Files may be mostly zeros that nobody reads, so look about for a byte that is in use.
+const PROBES_PER_FLIP: u32 = 200;
+
+pub fn prepare(node: &Node, is_isolated: bool) -> Result<()> {
+    fs::create_dir_all(&node.disk)?;
+    if is_isolated { set_size(node, MsFlags::empty(), DISK_BYTES) } else { Ok(()) }
+}
+
+pub fn release(node: &Node) {
+    let _ = umount2(&node.disk, MntFlags::MNT_DETACH);
+}
+
+/// Shrinks the disk to what is in use, which fails if the node has just written more.
+pub fn fill(node: &Node) -> Result<()> {
+    let shrink = || {
+        let space = statvfs(&node.disk).map_err(Error::internal)?;
+        let used = (space.blocks() - space.blocks_free()).max(1) * space.fragment_size();
+        set_size(node, MsFlags::MS_REMOUNT, used)
+    };
+    (0..SHRINK_ATTEMPTS).fold(shrink(), |result, _| result.or_else(|_| shrink()))
+}
+
+pub fn make_room(node: &Node) -> Result<()> {
+    set_size(node, MsFlags::MS_REMOUNT, DISK_BYTES)
+}
+
+fn set_size(node: &Node, flags: MsFlags, bytes: u64) -> Result<()> {
+    let options = format!("size={bytes},mode=755");
+    mount(Some("tmpfs"), &node.disk, Some("tmpfs"), flags, Some(&*options)).map_err(Error::internal)
+}
+
+/// One bit of one file.
+pub struct Flip {
+    file: File,
+    offset: u64,
+    original: u8,
+}
+
+impl Flip {
+    pub fn undo(self) -> Result<()> {
+        Ok(self.file.write_all_at(&[self.original], self.offset)?)
+    }
+}
+
+/// Flips a bit in each of at most `count` files, counting those that are open but have no name.
+pub fn flip_bits(node: &Node, count: usize, random: &mut impl Rng) -> Vec<Flip> {
+    let mut paths = files_under(&node.dir());
+    paths.extend(nameless_files(node).unwrap_or_default());
+    paths.shuffle(random);
+    paths.iter().filter_map(|path| flip(path, random)).take(count).collect()
+}
+
+fn flip(path: &Path, random: &mut impl Rng) -> Option<Flip> {
+    let file = File::options().read(true).write(true).open(path).ok()?;
+    let last = file.metadata().ok()?.len().checked_sub(1)?;
+    let (offset, original) = (0..PROBES_PER_FLIP).find_map(|_| {
+        let (offset, mut byte) = (random.random_range(0..=last), [0]);
+        file.read_exact_at(&mut byte, offset).ok()?;
+        (byte != [0]).then_some((offset, byte[0]))
+    })?;
+    file.write_all_at(&[original ^ (1 << random.random_range(0..8))], offset).ok()?;
+    Some(Flip { file, offset, original })
+}
+
+/// Stays on one file system, since a compute's mount is not its disk.
+fn files_under(dir: &Path) -> Vec<PathBuf> {
+    let device = fs::metadata(dir).map(|metadata| metadata.dev()).ok();
+    let entries = fs::read_dir(dir).into_iter().flatten().flatten();
+    let files = entries.flat_map(|entry| match entry.metadata() {
+        Ok(metadata) if metadata.is_file() => vec![entry.path()],
+        Ok(metadata) if metadata.is_dir() && Some(metadata.dev()) == device => {
+            files_under(&entry.path())
+        }
+        _ => Vec::new(),
+    });
+    files.collect()
+}
+
+fn nameless_files(node: &Node) -> Option<Vec<PathBuf>> {
+    let open = fs::read_dir(format!("/proc/{}/fd", node.pid()?)).ok()?.flatten();
+    let is_nameless = |path: &PathBuf| {
+        fs::read_link(path).is_ok_and(|target| target.starts_with(node.dir()))
+            && fs::metadata(path).is_ok_and(|file| file.is_file() && file.nlink() == 0)
+    };
+    Some(open.map(|entry| entry.path()).filter(is_nameless).collect())
+}

@@ -1,0 +1,126 @@
+//! Runs a cluster on this machine, strikes it in rounds of overlapping faults, and records them.
+
+mod cluster;
+mod disk;
+mod network;
+mod node;
+mod strike;
+
+use std::ffi::OsStr;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use silt_base::{Context, Error, Result};
+use tokio::time::sleep;
+
+pub use self::cluster::Cluster;
+use self::node::{Kind, Node};
+use self::strike::Strike;
+use crate::record::FaultKind::{self, *};
+use crate::record::{FAULTS_FILE, Recorder};
+
+/// Dealt like cards, so that a short run meets most kinds.
+#[rustfmt::skip]
+const DECK: [FaultKind; 24] = [
+    Kill, Kill, Kill, Kill, Pause, Pause, Pause, Slow, Partition, Partition, OneWayPartition,
+    OneWayPartition, PacketLoss, EmptyDisk, EmptyDisk, OldDisk, FullDisk, FullDisk, FlippedBits,
+    FlippedBits, DamagedObjects, SkewedClock, NoMajority, Blackout,
+];
+const NEEDS_ISOLATION: [FaultKind; 4] = [Partition, OneWayPartition, PacketLoss, FullDisk];
+/// These have a round to themselves. An old disk with no witness in reach is a documented limit.
+const SOLITARY: [FaultKind; 3] = [NoMajority, Blackout, OldDisk];
+const OVERLAP_MAX: usize = 3;
+const CALM_MS_MAX: u64 = 4000;
+
+/// Returns with every fault healed.
+pub async fn rage(cluster: &Cluster, seed: u64, length: Duration, out: &Path) -> Result<()> {
+    let recorder = Recorder::create(&out.join(FAULTS_FILE))?;
+    let mut dealer = Dealer { cluster, random: ChaCha8Rng::seed_from_u64(!seed), deck: Vec::new() };
+    let deadline = Instant::now() + length;
+    while Instant::now() < deadline {
+        sleep(Duration::from_millis(dealer.random.random_range(0..CALM_MS_MAX))).await;
+        for fault in join_all(dealer.round().into_iter().map(Strike::run)).await {
+            fault?.inspect(|fault| recorder.append(fault));
+        }
+        for node in cluster.nodes.iter().filter(|node| node.pid().is_none()) {
+            eprintln!("{} ended by itself, and is started again", node.name);
+            node.start()?;
+        }
+    }
+    Ok(())
+}
+
+struct Dealer<'a> {
+    cluster: &'a Cluster,
+    random: ChaCha8Rng,
+    deck: Vec<FaultKind>,
+}
+
+impl<'a> Dealer<'a> {
+    /// Faults for different nodes.
+    fn round(&mut self) -> Vec<Strike<'a>> {
+        let mut strikes: Vec<Strike> = Vec::new();
+        for _ in 0..self.random.random_range(1..=OVERLAP_MAX) {
+            let kind = self.draw();
+            if SOLITARY.contains(&kind) && !strikes.is_empty() {
+                self.deck.push(kind);
+                break;
+            }
+            let mut candidates = self.candidates(kind);
+            candidates.retain(|node| strikes.iter().all(|strike| strike.node.name != node.name));
+            if let Some(&node) = candidates.choose(&mut self.random) {
+                let random = ChaCha8Rng::from_rng(&mut self.random);
+                strikes.push(Strike { cluster: self.cluster, kind, node, random });
+            }
+            if SOLITARY.contains(&kind) {
+                break;
+            }
+        }
+        strikes
+    }
+
+    fn draw(&mut self) -> FaultKind {
+        if self.deck.is_empty() {
+            self.deck = DECK.to_vec();
+            self.deck.retain(|kind| self.cluster.is_isolated || !NEEDS_ISOLATION.contains(kind));
+            self.deck.shuffle(&mut self.random);
+        }
+        self.deck.pop().expect("the deck was just filled")
+    }
+
+    /// A client cannot see when a lost disk is fully repaired, so the same acceptor and the same
+    /// member of etcd lose theirs every time. That is always a minority.
+    fn candidates(&self, kind: FaultKind) -> Vec<&'a Node> {
+        let cluster = self.cluster;
+        let frail = |kind| cluster.of(kind).take(1);
+        let disposable = cluster.of(Kind::Pageserver).chain(cluster.of(Kind::Compute));
+        let weighted = frail(Kind::Acceptor).chain(frail(Kind::Acceptor)).chain(disposable);
+        match kind {
+            EmptyDisk => weighted.chain(frail(Kind::Etcd)).collect(),
+            OldDisk | FlippedBits => weighted.collect(),
+            DamagedObjects => cluster.of(Kind::Objects).collect(),
+            NoMajority => cluster.of(Kind::Acceptor).skip(1).collect(),
+            SkewedClock => {
+                let is_ours = |node: &&Node| !matches!(node.kind, Kind::Objects | Kind::Etcd);
+                cluster.nodes.iter().filter(is_ours).collect()
+            }
+            _ => cluster.nodes.iter().chain(cluster.of(Kind::Acceptor)).collect(),
+        }
+    }
+}
+
+/// Runs a program with the words of `line`, and returns what it printed.
+async fn run(program: impl AsRef<OsStr>, line: &str) -> Result<String> {
+    let name = program.as_ref().display();
+    let mut command = tokio::process::Command::new(&program);
+    let output = command.args(line.split_whitespace()).output().await.context(&name)?;
+    if !output.status.success() {
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        return Err(Error::internal(format_args!("{name} {line}: {complaint}")));
+    }
+    Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+}

@@ -1,0 +1,93 @@
+//! One process of the local cluster, with an address and a disk of its own.
+
+use std::fs::{self, File};
+use std::net::Ipv4Addr;
+use std::path::PathBuf;
+use std::process::Stdio;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use parking_lot::Mutex;
+use silt_base::{Context, Result};
+use tokio::process::{Child, Command};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Objects,
+    Etcd,
+    Controller,
+    Acceptor,
+    Pageserver,
+    Compute,
+    Gateway,
+}
+
+pub struct Node {
+    pub kind: Kind,
+    pub name: String,
+    pub address: Ipv4Addr,
+    /// The group that it runs in, by which the firewall knows its connections.
+    pub group: Option<u32>,
+    /// A file system of its own, if the cluster is isolated. Its files are in [`Self::dir`].
+    pub disk: PathBuf,
+    pub log: PathBuf,
+    pub program: PathBuf,
+    pub arguments: Vec<String>,
+    pub variables: Vec<(String, String)>,
+    pub process: Mutex<Option<Child>>,
+}
+
+impl Node {
+    pub fn dir(&self) -> PathBuf {
+        self.disk.join("data")
+    }
+
+    /// Does nothing if it is running.
+    pub fn start(&self) -> Result<()> {
+        self.start_with(&[])
+    }
+
+    pub fn start_with(&self, variables: &[(&str, &str)]) -> Result<()> {
+        if self.pid().is_some() {
+            return Ok(());
+        }
+        let log = File::options().create(true).append(true).open(&self.log)?;
+        let mut command = Command::new(&self.program);
+        command.args(&self.arguments).envs(self.variables.clone()).envs(variables.iter().copied());
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).kill_on_drop(true);
+        if let Some(group) = self.group {
+            command.gid(group);
+        }
+        *self.process.lock() = Some(command.spawn().context(self.program.display())?);
+        Ok(())
+    }
+
+    /// `None` once it has ended.
+    pub fn pid(&self) -> Option<Pid> {
+        let mut process = self.process.lock();
+        let child = process.as_mut()?;
+        let _ = child.try_wait();
+        child.id().map(|id| Pid::from_raw(id as i32))
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        if let Some(pid) = self.pid() {
+            let _ = kill(pid, signal);
+        }
+    }
+
+    pub async fn kill(&self) {
+        let process = self.process.lock().take();
+        if let Some(mut child) = process {
+            let _ = child.kill().await;
+        }
+    }
+
+    /// It must not be running.
+    pub fn wipe(&self) -> Result<()> {
+        match fs::remove_dir_all(self.dir()) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+            result => result.context(format_args!("wipe {}", self.name)),
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! How each kind of fault is caused, and healed.
+
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+use silt_base::{Error, Result};
+use tokio::time::sleep;
+
+use super::cluster::{Cluster, PEER_PORT, PUBLIC_PORT, join};
+use super::network::{Barrier, Cut};
+use super::node::{Kind, Node};
+use super::{disk, run};
+use crate::record::{Fault, FaultKind, SKEW_MAX, Span, now};
+
+const HOLD_MS: std::ops::Range<u64> = 300..7000;
+/// Now and then a fault outlasts every deadline in the settings, so that the node counts as gone.
+const LONG_HOLD: Duration = Duration::from_secs(25);
+const LONG_HOLD_ONE_IN: u32 = 30;
+const NO_MAJORITY_HOLD: Duration = Duration::from_secs(8);
+/// Long enough for a node to start, or to find that it cannot.
+const SETTLE: Duration = Duration::from_secs(3);
+const SIGNAL_DELIVERY: Duration = Duration::from_millis(200);
+const STUTTER_MS_MAX: u64 = 300;
+const BREATH: Duration = Duration::from_millis(20);
+const FILES_DAMAGED: usize = 8;
+const OBJECTS_DAMAGED: usize = 40;
+const ETCD_ATTEMPTS: u32 = 120;
+const ETCD_PAUSE: Duration = Duration::from_millis(500);
+/// The dynamic linker expands `$LIB`.
+const FAKETIME_LIBRARY: &str = "/usr/$LIB/faketime/libfaketimeMT.so.1";
+
+pub struct Strike<'a> {
+    pub cluster: &'a Cluster,
+    pub kind: FaultKind,
+    pub node: &'a Node,
+    pub random: ChaCha8Rng,
+}
+
+impl<'a> Strike<'a> {
+    /// `None` if it met no packet or file, and so was no fault.
+    pub async fn run(mut self) -> Result<Option<Fault>> {
+        let nodes = self.victims();
+        let span = match self.kind {
+            FaultKind::Kill | FaultKind::Blackout => Some(self.kill(&nodes, None).await?),
+            FaultKind::Pause => Some(self.pause(&nodes, None).await),
+            FaultKind::NoMajority => Some(self.take_the_majority(&nodes).await?),
+            FaultKind::Slow => Some(self.stutter().await),
+            FaultKind::Partition => self.cut(&[Cut::Everything]).await?,
+            FaultKind::OneWayPartition => {
+                self.cut(&[Cut::PacketsOut, Cut::PacketsIn, Cut::CallsOut, Cut::CallsIn]).await?
+            }
+            FaultKind::PacketLoss => self.cut(&[Cut::Percent(5), Cut::Percent(30)]).await?,
+            FaultKind::EmptyDisk => Some(self.empty_the_disk().await?),
+            FaultKind::OldDisk => Some(self.roll_the_disk_back().await?),
+            FaultKind::FullDisk => Some(self.fill_the_disk().await?),
+            FaultKind::FlippedBits => self.flip_bits().await?,
+            FaultKind::DamagedObjects => Some(self.damage_objects().await?),
+            FaultKind::SkewedClock => Some(self.skew_the_clock().await?),
+            FaultKind::PowerLoss => return Err(Error::invalid("a process has no power to cut")),
+        };
+        let nodes = nodes.iter().map(|node| node.name.clone()).collect();
+        Ok(span.map(|span| Fault { span, kind: self.kind, nodes }))
+    }
+
+    fn victims(&mut self) -> Vec<&'a Node> {
+        let cluster = self.cluster;
+        match self.kind {
+            // The one that is left has never lost its disk, so it is a member of every timeline.
+            FaultKind::NoMajority => cluster.of(Kind::Acceptor).take(1).chain([self.node]).collect(),
+            FaultKind::Blackout => {
+                let is_durable = |node: &Node| matches!(node.kind, Kind::Acceptor | Kind::Objects);
+                cluster.nodes.iter().filter(|it| is_durable(it) || self.random.random()).collect()
+            }
+            _ => vec![self.node],
+        }
+    }
+
+    fn any_length(&mut self) -> Duration {
+        let usual = Duration::from_millis(self.random.random_range(HOLD_MS));
+        if self.random.random_ratio(1, LONG_HOLD_ONE_IN) { LONG_HOLD } else { usual }
+    }
+
+    async fn hold(&mut self, length: Option<Duration>) -> Span {
+        let start = now();
+        sleep(length.unwrap_or_else(|| self.any_length())).await;
+        Span::since(start)
+    }
+
+    async fn kill(&mut self, nodes: &[&Node], length: Option<Duration>) -> Result<Span> {
+        join_all(nodes.iter().map(|node| node.kill())).await;
+        let span = self.hold(length).await;
+        nodes.iter().try_for_each(|node| node.start())?;
+        Ok(span)
+    }
+
+    async fn pause(&mut self, nodes: &[&Node], length: Option<Duration>) -> Span {
+        nodes.iter().for_each(|node| node.signal(SIGSTOP));
+        sleep(SIGNAL_DELIVERY).await;
+        let span = self.hold(length).await;
+        nodes.iter().for_each(|node| node.signal(SIGCONT));
+        span
+    }
+
+    async fn take_the_majority(&mut self, nodes: &[&Node]) -> Result<Span> {
+        sleep(SETTLE).await;
+        if self.random.random() {
+            self.kill(nodes, Some(NO_MAJORITY_HOLD)).await
+        } else {
+            Ok(self.pause(nodes, Some(NO_MAJORITY_HOLD)).await)
+        }
+    }
+
+    async fn stutter(&mut self) -> Span {
+        let (start, deadline) = (now(), Instant::now() + self.any_length());
+        while Instant::now() < deadline {
+            self.node.signal(SIGSTOP);
+            sleep(Duration::from_millis(self.random.random_range(0..STUTTER_MS_MAX))).await;
+            self.node.signal(SIGCONT);
+            sleep(BREATH).await;
+        }
+        Span::since(start)
+    }
+
+    /// Comes between the node and either all others or about half of them.
+    async fn cut(&mut self, cuts: &[Cut]) -> Result<Option<Span>> {
+        let is_total: bool = self.random.random();
+        let others = self.cluster.nodes.iter().filter(|other| other.name != self.node.name);
+        let others: Vec<_> = others.filter(|_| is_total || self.random.random()).collect();
+        let cut = *cuts.choose(&mut self.random).expect("there is a way to cut");
+        let barrier = Barrier::raise(self.node, &others, cut).await?;
+        let span = self.hold(None).await;
+        Ok(barrier.lift().await?.then_some(span))
+    }
+
+    async fn empty_the_disk(&mut self) -> Result<Span> {
+        self.node.kill().await;
+        self.node.wipe()?;
+        let span = self.hold(None).await;
+        if self.node.kind == Kind::Etcd {
+            self.replace_etcd_member().await?;
+        }
+        self.node.start_with(&[("ETCD_INITIAL_CLUSTER_STATE", "existing")])?;
+        Ok(span)
+    }
+
+    /// As etcd's manual has an operator do. The other members may be struck just now.
+    async fn replace_etcd_member(&self) -> Result<()> {
+        let url = |node: &Node| format!("http://{}:{PUBLIC_PORT}", node.address);
+        let member = format!("--endpoints {} member", join(&self.cluster.nodes, Kind::Etcd, url));
+        let Node { name, address, .. } = self.node;
+        let peer = format!("http://{address}:{PEER_PORT}");
+        let step = async || {
+            let list = run("etcdctl", &format!("{member} list")).await?;
+            let line = match list.lines().find(|line| line.contains(&peer)) {
+                Some(line) if line.contains("unstarted") => return Ok(true),
+                Some(line) => format!("remove {}", line.split(',').next().unwrap_or_default()),
+                None => format!("add {name} --peer-urls {peer}"),
+            };
+            run("etcdctl", &format!("{member} {line}")).await.map(|_| false)
+        };
+        for _ in 0..ETCD_ATTEMPTS {
+            if step().await == Ok(true) {
+                return Ok(());
+            }
+            sleep(ETCD_PAUSE).await;
+        }
+        Err(Error::unavailable("etcd did not take its new member"))
+    }
+
+    /// The span is the time that the disk forgets.
+    async fn roll_the_disk_back(&mut self) -> Result<Span> {
+        let (dir, copy) = (self.node.dir(), self.node.disk.join("copy"));
+        self.node.kill().await;
+        std::fs::create_dir_all(&dir)?;
+        run("cp", &format!("--archive {} {}", dir.display(), copy.display())).await?;
+        self.node.start()?;
+        let length = SETTLE + self.any_length();
+        let span = self.hold(Some(length)).await;
+        self.node.kill().await;
+        self.node.wipe()?;
+        std::fs::rename(copy, dir)?;
+        self.node.start()?;
+        sleep(SETTLE).await;
+        Ok(span)
+    }
+
+    async fn fill_the_disk(&mut self) -> Result<Span> {
+        disk::fill(self.node)?;
+        let span = self.hold(None).await;
+        disk::make_room(self.node)?;
+        self.node.start()?;
+        Ok(span)
+    }
+
+    /// The node first runs on with the damage, and then starts from it. If it refuses to, it gets
+    /// an empty disk.
+    async fn flip_bits(&mut self) -> Result<Option<Span>> {
+        let start = now();
+        if disk::flip_bits(self.node, FILES_DAMAGED, &mut self.random).is_empty() {
+            return Ok(None);
+        }
+        self.hold(None).await;
+        self.kill(&[self.node], Some(Duration::ZERO)).await?;
+        sleep(SETTLE).await;
+        if self.node.pid().is_none() {
+            eprintln!("{} refused its damaged disk, and gets an empty one", self.node.name);
+            self.node.wipe()?;
+            self.node.start()?;
+        }
+        Ok(Some(Span::since(start)))
+    }
+
+    /// Objects have no second copy, so the damage is undone.
+    async fn damage_objects(&mut self) -> Result<Span> {
+        let flips = disk::flip_bits(self.node, OBJECTS_DAMAGED, &mut self.random);
+        let span = self.hold(None).await;
+        flips.into_iter().try_for_each(disk::Flip::undo)?;
+        Ok(span)
+    }
+
+    /// The node restarts with its clock off, and again with it right.
+    async fn skew_the_clock(&mut self) -> Result<Span> {
+        let most = SKEW_MAX.as_secs() as i64;
+        let offset = format!("{:+}", self.random.random_range(-most..=most));
+        self.node.kill().await;
+        self.node.start_with(&[
+            ("LD_PRELOAD", FAKETIME_LIBRARY),
+            ("FAKETIME", &offset),
+            ("FAKETIME_DONT_FAKE_MONOTONIC", "1"),
+        ])?;
+        let length = SETTLE + self.any_length();
+        let span = self.hold(Some(length)).await;
+        self.kill(&[self.node], Some(Duration::ZERO)).await?;
+        Ok(span)
+    }
+}

@@ -1,0 +1,212 @@
+//! What clients sent and got back, and what the nemesis did: one JSON object to a line.
+//!
+//! This is all that the three parts share. The workload and the nemesis write it without judging,
+//! and the checker judges it without touching a cluster.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, LineWriter, Write};
+use std::path::Path;
+use std::sync::LazyLock;
+use std::time::{Duration, Instant, SystemTime};
+
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use silt_base::{Context, Error, Lsn, Result};
+
+pub const OPERATIONS_FILE: &str = "operations.jsonl";
+pub const FAULTS_FILE: &str = "faults.jsonl";
+
+/// Every database has this many lanes, each a chain of writes with one client at a time.
+pub const LANES: usize = 5;
+/// How many of its newest writes a lane keeps as rows.
+pub const ENTRIES_KEPT: u64 = 64;
+/// The furthest that a fault sets a clock off.
+pub const SKEW_MAX: Duration = Duration::from_secs(120);
+
+/// Microseconds since 1970, on a clock that never jumps.
+pub type Time = u64;
+pub type BranchId = u32;
+/// A random number that names one write. Zero is the state before the first.
+pub type WriteId = u64;
+/// Tells one run of one Postgres from all others.
+pub type ComputeId = u64;
+
+pub const fn micros(duration: Duration) -> Time {
+    duration.as_micros() as Time
+}
+
+pub fn now() -> Time {
+    static ORIGIN: LazyLock<(Instant, Duration)> =
+        LazyLock::new(|| (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()));
+    micros(ORIGIN.1 + ORIGIN.0.elapsed())
+}
+
+/// From before a request was sent until after its answer came.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Span {
+    pub start: Time,
+    pub end: Time,
+}
+
+impl Span {
+    pub fn since(start: Time) -> Self {
+        Self { start, end: now() }
+    }
+
+    pub fn contains(self, other: Self) -> bool {
+        self.start <= other.start && other.end <= self.end
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Event {
+    pub span: Span,
+    pub operation: Operation,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Operation {
+    Begin { seed: u64 },
+    Tenant { main: BranchId, slots: u64, history_seconds: u64 },
+    Commit(Commit),
+    Read { branch: BranchId, source: Source, lanes: Vec<Lane> },
+    Fork { branch: BranchId, parent: BranchId, asked: Option<Lsn>, forked_at: Lsn },
+    Delete { branch: BranchId },
+    Head { branch: BranchId, position: Lsn },
+    /// A new compute was started without stopping the old one.
+    Takeover { branch: BranchId },
+    Page(Page),
+    /// A position of this write was refused as too old.
+    NotKept { write: WriteId },
+    Log { branch: BranchId, step: LogStep },
+    /// An error or a timeout, which promises nothing.
+    Failed { doing: String, error: String },
+    /// Something that has to work once the faults have ended.
+    Recovery { doing: String, problem: Option<String> },
+}
+
+/// A transaction that moves a lane's tip from `parent` to `id`, or fails if the tip is elsewhere.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Commit {
+    pub branch: BranchId,
+    pub compute: ComputeId,
+    pub lane: usize,
+    pub id: WriteId,
+    pub parent: WriteId,
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Acknowledged(Positions),
+    RolledBack,
+    Unknown,
+}
+
+/// Where Postgres said that its log stood during a transaction.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Positions {
+    /// Before its first record.
+    pub begun: Lsn,
+    /// After its changes, and before its commit record.
+    pub changed: Lsn,
+    /// At or after the end of its commit record.
+    pub committed: Lsn,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Source {
+    Writer(ComputeId),
+    Past(Lsn),
+}
+
+/// One lane as a query saw it. All but the tip follow from the chain of writes that ends there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lane {
+    pub lane: usize,
+    pub tip: WriteId,
+    pub depth: u64,
+    pub cells: u64,
+    pub cells_sum: u64,
+    pub entries_by_scan: u64,
+    pub entries_by_index: u64,
+    pub bad_paddings: u64,
+}
+
+/// The page on which `write` put its lane's row, as of `at`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Page {
+    pub write: WriteId,
+    pub at: Lsn,
+    pub holds_write: bool,
+    /// The position in the page's header.
+    pub stamp: Lsn,
+    pub checksum: u32,
+}
+
+/// A call of the log's own interface. Each entry is [`LogStep::ENTRY_BYTES`] long.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogStep {
+    Elected { term: u64, end: Lsn },
+    Appended { term: u64, end: Lsn, id: WriteId, is_saved: bool },
+    Head { position: Lsn },
+    Read { from: Lsn, ids: Vec<WriteId> },
+}
+
+impl LogStep {
+    pub const ENTRY_BYTES: u64 = 64;
+}
+
+/// A fault that really happened. It was in full force for all of its span.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Fault {
+    pub span: Span,
+    pub kind: FaultKind,
+    pub nodes: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultKind {
+    Kill,
+    Pause,
+    Slow,
+    Partition,
+    OneWayPartition,
+    PacketLoss,
+    EmptyDisk,
+    OldDisk,
+    FullDisk,
+    FlippedBits,
+    DamagedObjects,
+    SkewedClock,
+    PowerLoss,
+    /// No timeline has a majority, but one acceptor and all other nodes are well.
+    NoMajority,
+    /// Every acceptor and the object store, at least, went down at once.
+    Blackout,
+}
+
+/// Appends to a record. Each line is written at once, so a run that is killed can still be judged.
+pub struct Recorder(Mutex<LineWriter<File>>);
+
+impl Recorder {
+    pub fn create(path: &Path) -> Result<Self> {
+        Ok(Self(Mutex::new(LineWriter::new(File::create(path).context(path.display())?))))
+    }
+
+    pub fn append(&self, item: &impl Serialize) {
+        let line = serde_json::to_string(item).expect("a record is plain data") + "\n";
+        self.0.lock().write_all(line.as_bytes()).expect("the record has room");
+    }
+}
+
+pub fn load<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
+    let lines = BufReader::new(File::open(path).context(path.display())?).lines();
+    lines.map(|line| serde_json::from_str(&line?).map_err(Error::invalid)).collect()
+}

@@ -1,0 +1,88 @@
+//! The clients that fork branches, write to the forks, and delete them under their children.
+
+use std::sync::Arc;
+
+use rand::Rng;
+use silt_api::{At, CreateBranch};
+use silt_base::{ErrorKind, Result};
+
+use super::Client;
+use super::session::LaneWriter;
+use super::world::{Branch, Landmark};
+use crate::record::{LANES, Operation, now};
+
+const FORK_PAUSE_MS: u64 = 1200;
+const REVISIT_PAUSE_MS: u64 = 1500;
+const FORKS_MAX: usize = 12;
+const COMMITS_PER_VISIT_MAX: u32 = 30;
+/// Removes the forks whose creation had an unknown outcome. No run keeps one for this long.
+const TIME_TO_LIVE_SECONDS: u64 = 1800;
+
+impl Client {
+    pub async fn fork_and_delete(mut self) {
+        while self.rest(FORK_PAUSE_MS).await {
+            let parent = self.world.tenants[self.tenant].any_branch(&mut self.random);
+            let landmark = parent.any_landmark(&mut self.random).filter(|_| self.random.random());
+            let Ok(fork) = self.fork(&parent, landmark).await else { continue };
+            // The rest are first read later, when cleanup may have passed their fork point.
+            if self.random.random() {
+                let _ = self.visit(&fork).await;
+            }
+            let surplus = {
+                let mut forks = self.world.tenants[self.tenant].forks.lock();
+                forks.push(fork);
+                let is_full = forks.len() > FORKS_MAX;
+                is_full.then(|| forks.swap_remove(self.random.random_range(0..FORKS_MAX)))
+            };
+            if let Some(surplus) = surplus {
+                self.delete(&surplus).await;
+            }
+        }
+    }
+
+    pub async fn revisit_forks(mut self) {
+        while self.rest(REVISIT_PAUSE_MS).await {
+            if let Some(fork) = self.world.tenants[self.tenant].any_fork(&mut self.random) {
+                let _ = self.visit(&fork).await;
+            }
+        }
+    }
+
+    /// Forks at a position of `landmark`, or else at the head.
+    pub async fn fork(&mut self, parent: &Branch, landmark: Option<Landmark>) -> Result<Arc<Branch>> {
+        let asked = landmark.map(|landmark| landmark.any_position(&mut self.random));
+        let (world, id, start) = (&self.world, self.world.next_branch_id(), now());
+        let request = CreateBranch {
+            at: asked.map(At::Position),
+            ttl_seconds: Some(TIME_TO_LIVE_SECONDS),
+            ..CreateBranch::fork(format!("fork-{id}"), &parent.name)
+        };
+        let create = world.api.create_branch(&self.tenant().name, &request);
+        let made = world.attempt_at("fork", landmark, create).await?;
+        let forked_at = made.forked_at;
+        world.record(start, Operation::Fork { branch: id, parent: parent.id, asked, forked_at });
+        Ok(Branch::new(id, made.name, made.url.unwrap_or_default()))
+    }
+
+    pub async fn delete(&mut self, branch: &Branch) {
+        let start = now();
+        loop {
+            let delete = self.world.api.delete_branch(&self.tenant().name, &branch.name);
+            match self.world.attempt("delete", delete).await {
+                Ok(()) => return self.world.record(start, Operation::Delete { branch: branch.id }),
+                Err(error) if error.kind() == ErrorKind::NotFound => return,
+                Err(_) if self.rest(FORK_PAUSE_MS).await => {}
+                Err(_) => return,
+            }
+        }
+    }
+
+    async fn visit(&mut self, fork: &Arc<Branch>) -> Result<()> {
+        let lane = self.random.random_range(0..LANES);
+        let mut writer = LaneWriter::open(&self.world, fork, lane).await?;
+        for _ in 0..self.random.random_range(0..COMMITS_PER_VISIT_MAX) {
+            writer.write(&self.world, &mut self.random).await?;
+        }
+        writer.audit(&self.world).await
+    }
+}

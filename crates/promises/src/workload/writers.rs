@@ -1,0 +1,76 @@
+//! The clients that keep a tenant's first branch busy.
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use silt_api::{StartCompute, StopCompute};
+use silt_base::Result;
+
+use super::Client;
+use super::session::{LaneWriter, Session};
+use crate::record::{Operation, now};
+
+const RECONNECT_PAUSE_MS: u64 = 200;
+const RIVAL_PAUSE_MS: u64 = 8000;
+const MAINTENANCE_PAUSE_MS: u64 = 3000;
+const COMMITS_PER_AUDIT: u32 = 100;
+const MAINTENANCE: [&str; 5] = [
+    "vacuum",
+    "vacuum (freeze, analyze)",
+    "vacuum full cells",
+    "vacuum full entries",
+    "reindex table entries",
+];
+
+impl Client {
+    pub async fn write_to_main(mut self, lane: usize) {
+        while self.rest(RECONNECT_PAUSE_MS).await {
+            let _ = self.write_until_failure(lane).await;
+        }
+    }
+
+    /// Clings to its session, so that a deposed compute goes on being offered commits.
+    async fn write_until_failure(&mut self, lane: usize) -> Result<()> {
+        let mut writer = LaneWriter::open(&self.world, &self.tenant().main, lane).await?;
+        while self.rest(self.tenant().shape.pause_ms).await {
+            writer.write(&self.world, &mut self.random).await?;
+            if self.random.random_ratio(1, COMMITS_PER_AUDIT) {
+                writer.audit(&self.world).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Replaces the compute, mostly without stopping it, and commits on the new one.
+    pub async fn rival_main(mut self, lane: usize) {
+        while self.rest(RIVAL_PAUSE_MS).await {
+            let _ = self.replace_compute(lane).await;
+        }
+    }
+
+    async fn replace_compute(&mut self, lane: usize) -> Result<()> {
+        let (world, start) = (self.world.clone(), now());
+        let (tenant, main) = (&world.tenants[self.tenant].name, self.tenant().main.clone());
+        if self.random.random_ratio(2, 3) {
+            let request = StartCompute { takeover: true };
+            world.attempt("take over", world.api.start_compute(tenant, &main.name, request)).await?;
+            world.record(start, Operation::Takeover { branch: main.id });
+        } else {
+            let request = StopCompute { kill: self.random.random() };
+            world.attempt("stop", world.api.stop_compute(tenant, &main.name, request)).await?;
+        }
+        LaneWriter::open(&world, &main, lane).await?.write(&world, &mut self.random).await
+    }
+
+    /// Moves rows and files about without changing what queries see.
+    pub async fn maintain_main(mut self) {
+        while self.rest(MAINTENANCE_PAUSE_MS).await {
+            let statement = MAINTENANCE.choose(&mut self.random).expect("there are some");
+            let maintain = async {
+                let session = Session::connect(&self.world, &self.tenant().main.url).await?;
+                session.rows("set lock_timeout = '200ms'").await?;
+                session.rows(statement).await
+            };
+            let _ = self.world.attempt("maintain", maintain).await;
+        }
+    }
+}
