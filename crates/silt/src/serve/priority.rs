@@ -5,7 +5,8 @@
 
 use std::fs;
 
-use rustix::process::{Pid, getpid, getpriority_process, getsid, setpriority_process};
+use nix::unistd::{getpid, getsid};
+use rustix::process::{Pid, getpriority_process, setpriority_process};
 
 const THREAD_ADVANTAGE: i32 = 5;
 /// Where Linux shares processors between sessions first, each backend being one, only this counts.
@@ -18,6 +19,7 @@ pub fn raise() {
         let thread = thread.file_name().to_str().and_then(|id| Pid::from_raw(id.parse().ok()?));
         let _ = setpriority_process(thread, niceness - THREAD_ADVANTAGE);
     }
+    // The answer is zero if the session began outside this PID namespace, which rustix cannot hold.
     if getsid(None) == Ok(getpid()) {
         let _ = fs::write("/proc/self/autogroup", SESSION_NICENESS);
     }
