@@ -21,6 +21,7 @@ use crate::record::*;
 /// After this long a client gives up on a request, whose outcome is then unknown.
 pub const PATIENCE: Duration = Duration::from_secs(15);
 const SET_UP_PATIENCE: Duration = Duration::from_secs(120);
+const DEFAULT_TABLESPACE: &str = "1663/";
 const LANDMARKS_MAX: usize = 100_000;
 
 #[derive(Clone, Copy)]
@@ -48,7 +49,7 @@ pub struct Tenant {
     pub shape: Shape,
     pub main: Arc<Branch>,
     pub forks: Mutex<Vec<Arc<Branch>>>,
-    /// The path of the `lanes` table, which no client rewrites.
+    /// The key of the `lanes` table, less the block. No client rewrites that table.
     pub lanes_file: String,
 }
 
@@ -104,7 +105,7 @@ impl World {
         let session = Session::connect(self, &main.url).await?;
         let rows = session.rows(&format!("{schema} select pg_relation_filepath('lanes')")).await?;
         self.record(start, Operation::Tenant { main: main.id, slots, history_seconds });
-        let lanes_file = rows.concat().concat();
+        let lanes_file = rows.concat().concat().replace("base/", DEFAULT_TABLESPACE) + "/main";
         Ok(Tenant { name, id, shape, main, forks: Mutex::default(), lanes_file })
     }
 
