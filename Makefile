@@ -2,7 +2,7 @@ export PATH := $(HOME)/.cargo/bin:$(PATH)
 NEXTEST := cargo nextest run --workspace --locked
 CONFORMANCE := binary(/^conformance/)
 
-.PHONY: demo build test test-distributed conformance lint setup setup-tests
+.PHONY: demo build test test-distributed conformance promises planted-bugs lint setup setup-tests test-programs
 
 demo: build ## Start a local cluster and show a pull-request run
 	scripts/demo.sh
@@ -19,12 +19,23 @@ test-distributed: setup-tests ## Run the end-to-end tests on etcd, S3 and two co
 conformance: setup-tests ## Hold Silt against Postgres's own suites and its own recovery
 	$(NEXTEST) --profile conformance --filterset '$(CONFORMANCE)'
 
+promises: test-programs ## Check the promises under load and faults; takes LENGTH=1h and SEED=7
+	target/debug/silt-promises local target/promises/$$(date +%Y%m%d-%H%M%S) \
+		--length $(or $(LENGTH),2m) $(if $(SEED),--seed $(SEED))
+
+planted-bugs: test-programs ## Break each promise on purpose, and see that the check notices
+	scripts/planted-bugs.sh
+
 lint: setup ## Check the formatting, and run clippy
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- --deny warnings
 
 setup: ## Install the packages and the Rust toolchain that are missing
 	@scripts/setup.sh
+
+# Built as for the tests: with assertions, and with the switches of the planted bugs.
+test-programs: setup-tests
+	cargo build --workspace --all-targets --locked
 
 setup-tests:
 	@scripts/setup.sh --tests

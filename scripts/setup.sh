@@ -6,6 +6,7 @@ PACKAGES=(
   build-essential ca-certificates curl pkg-config protobuf-compiler # the build
   fuse3 postgresql-15 postgresql-client-15                          # a cluster
   bison dpkg-dev flex                                               # Postgres's own test suites
+  etcd-client iproute2 libfaketime nftables                         # the check of the promises
   chromium chromium-driver etcd-server jq procps                    # other tests
   python3-psycopg python3-pytest python3-selenium
 )

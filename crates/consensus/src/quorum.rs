@@ -64,11 +64,15 @@ pub fn mandate(membership: &Membership, term: Term, votes: &Statuses) -> Option<
 /// A log that ends before the term's start does not count. It still ranks by an older term in
 /// elections, so a rival could win and overwrite it.
 pub fn committed_in(membership: &Membership, term: Term, statuses: &Statuses) -> Option<Lsn> {
-    quorum_value(membership, |member| {
+    let end_of = |member: &Member| {
         let status = statuses.get(member).filter(|status| status.history.term() == term)?;
         let started = status.end >= status.history.term_start();
         (started || planted::is_on("commit-below-term-start")).then_some(status.end)
-    })
+    };
+    if planted::is_on("one-acceptor-commits") {
+        return membership.members.iter().filter_map(end_of).max();
+    }
+    quorum_value(membership, end_of)
 }
 
 /// The highest position known to be committed, by the commit rule or on any member's word.

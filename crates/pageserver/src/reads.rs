@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use silt_base::{Error, ErrorKind, Key, KeyRange, Lsn, Result};
+use silt_base::{Error, ErrorKind, Key, KeyRange, Lsn, Result, planted};
 use silt_layers::{Read, Timeline};
 use silt_postgres::history;
 use silt_wire::protocol::pages::Moment;
@@ -26,7 +26,10 @@ impl Reads {
         Self { residents, ingest_wait, keys_in_flight: Semaphore::new(KEYS_IN_FLIGHT_MAX) }
     }
 
-    pub async fn get(&self, target: &Target, keys: &[Key], at: Lsn) -> Result<Vec<Read>> {
+    pub async fn get(&self, target: &Target, keys: &[Key], mut at: Lsn) -> Result<Vec<Read>> {
+        if planted::is_on("pages-come-from-the-newest-position") {
+            at = self.ingest(target, at, self.ingest_wait).await?.max(at);
+        }
         let read = |layers: Timeline| async move { layers.get_many(keys, at).await };
         let reads = self.when_ingested(target, at, keys.len(), read).await?;
         METRICS.pages_read.inc_by(reads.len() as u64);

@@ -13,6 +13,7 @@ use clap::Parser;
 use silt_base::Result;
 
 use self::nemesis::Cluster;
+use self::record::FaultKind;
 use self::workload::{Target, Workload};
 
 /// Set for the copy of this program that runs in namespaces of its own.
@@ -24,7 +25,13 @@ const UNSHARE: &str = "--net --mount --pid --fork --kill-child --mount-proc sh -
 #[derive(Parser)]
 enum Arguments {
     /// Start a cluster on this machine, load it, strike it, and judge the record
-    Local(Run),
+    Local {
+        #[command(flatten)]
+        run: Run,
+        /// The kinds of fault to cause [default: all]
+        #[arg(long, value_delimiter = ',')]
+        faults: Vec<FaultKind>,
+    },
     /// Load a cluster that runs elsewhere. Faults must end before the load does
     Workload {
         #[command(flatten)]
@@ -51,7 +58,7 @@ struct Run {
 #[tokio::main]
 async fn main() -> ExitCode {
     let outcome = match Arguments::parse() {
-        Arguments::Local(run) => local(&run).await,
+        Arguments::Local { run, faults } => local(&run, &faults).await,
         Arguments::Workload { run, target } => remote(&run, &target).await,
         Arguments::Check { record } => checker::check(&record),
     };
@@ -65,7 +72,7 @@ async fn main() -> ExitCode {
     }
 }
 
-async fn local(run: &Run) -> Result<bool> {
+async fn local(run: &Run, faults: &[FaultKind]) -> Result<bool> {
     let (program, is_isolated) = (std::env::current_exe()?, std::env::var_os(ISOLATED).is_some());
     if !is_isolated && can_isolate() {
         let mut again = unshare("\"$0\" \"$@\"; exit $?");
@@ -79,7 +86,7 @@ async fn local(run: &Run) -> Result<bool> {
     let programs = program.parent().unwrap_or(Path::new("."));
     let cluster = Cluster::start(programs, &run.record, is_isolated).await?;
     let workload = Workload::start(&cluster.target, run.seed, &run.record).await?;
-    let raged = nemesis::rage(&cluster, run.seed, run.length, &run.record).await;
+    let raged = nemesis::rage(&cluster, faults, run.seed, run.length, &run.record).await;
     workload.finish().await;
     cluster.stop().await;
     let is_kept = checker::check(&run.record)?;

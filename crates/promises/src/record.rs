@@ -68,23 +68,56 @@ pub struct Event {
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Operation {
-    Begin { seed: u64 },
-    Tenant { main: BranchId, slots: u64, history_seconds: u64 },
+    Begin {
+        seed: u64,
+    },
+    Tenant {
+        main: BranchId,
+        slots: u64,
+        history_seconds: u64,
+    },
     Commit(Commit),
-    Read { branch: BranchId, source: Source, lanes: Vec<Lane> },
-    Fork { branch: BranchId, parent: BranchId, asked: Option<Lsn>, forked_at: Lsn },
-    Delete { branch: BranchId },
-    Head { branch: BranchId, position: Lsn },
+    Read {
+        branch: BranchId,
+        source: Source,
+        lanes: Vec<Lane>,
+    },
+    Fork {
+        branch: BranchId,
+        parent: BranchId,
+        asked: Option<Lsn>,
+        forked_at: Lsn,
+    },
+    Delete {
+        branch: BranchId,
+    },
+    Head {
+        branch: BranchId,
+        position: Lsn,
+    },
     /// A new compute was started without stopping the old one.
-    Takeover { branch: BranchId },
+    Takeover {
+        branch: BranchId,
+    },
     Page(Page),
     /// A position of this write was refused as too old.
-    NotKept { write: WriteId },
-    Log { branch: BranchId, step: LogStep },
+    NotKept {
+        write: WriteId,
+    },
+    Log {
+        branch: BranchId,
+        step: LogStep,
+    },
     /// An error or a timeout, which promises nothing.
-    Failed { doing: String, error: String },
+    Failed {
+        doing: String,
+        error: String,
+    },
     /// Something that has to work once the faults have ended.
-    Recovery { doing: String, problem: Option<String> },
+    Recovery {
+        doing: String,
+        problem: Option<String>,
+    },
 }
 
 /// A transaction that moves a lane's tip from `parent` to `id`, or fails if the tip is elsewhere.
@@ -138,7 +171,7 @@ pub struct Lane {
 }
 
 /// The page on which `write` put its lane's row, as of `at`.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Page {
     pub write: WriteId,
     pub at: Lsn,
@@ -170,7 +203,9 @@ pub struct Fault {
     pub nodes: Vec<String>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::ValueEnum,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum FaultKind {
     Kill,
@@ -185,10 +220,12 @@ pub enum FaultKind {
     FlippedBits,
     DamagedObjects,
     SkewedClock,
+    /// Only separate machines have it.
+    #[value(skip)]
     PowerLoss,
     /// No timeline has a majority, but one acceptor and all other nodes are well.
     NoMajority,
-    /// Every acceptor and the object store, at least, went down at once.
+    /// Every acceptor went down at once, with the object store or other nodes or alone.
     Blackout,
 }
 

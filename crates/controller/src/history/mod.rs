@@ -13,7 +13,7 @@ pub use pages::Pages;
 pub use pins::{add_fork, release_pin};
 use quick_cache::sync::Cache;
 use silt_api::{At, Timestamp};
-use silt_base::{Error, ErrorKind, Lsn, Result, Shard, TimelineId};
+use silt_base::{Error, ErrorKind, Lsn, Result, Shard, TimelineId, planted};
 use silt_log_client::{Acceptors, Log};
 use silt_page_client::{PageClient, Servers};
 use silt_wire::protocol::pages::Moment;
@@ -145,6 +145,7 @@ impl History {
         timeline: &Timeline,
         at: Option<At>,
     ) -> Result<Point> {
+        let at = at.filter(|_| !planted::is_on("fork-ignores-its-position"));
         let point = self.resolve(transaction, timeline, at).await?;
         if point.timeline.depth >= DEPTH_MAX {
             return Err(Error::conflict(format_args!(

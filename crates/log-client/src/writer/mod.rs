@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use silt_base::{Error, Lsn, Result, Term};
+use silt_base::{Error, Lsn, Result, Term, planted};
 use silt_consensus::{Goal, Room};
 use tokio::sync::oneshot;
 
@@ -105,6 +105,7 @@ impl Writer {
     /// once if that is so already, and otherwise on a task of the runtime, so it must not block.
     pub fn when_saved(&self, position: Lsn, done: impl FnOnce(Result<()>) + Send + 'static) {
         let mut state = self.shared().state.lock();
+        let position = if planted::is_on("acknowledge-on-send") { Lsn::ZERO } else { position };
         state.awaiting_save.push(position, Box::new(done));
         self.shared().carry_out(state);
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use silt_base::{Error, Lsn, Result};
+use silt_base::{Error, ErrorKind, Lsn, Result, planted};
 use silt_consensus::{Client, Proposer, Reply};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
@@ -58,7 +58,10 @@ impl<T: Ord> Waiters<T> {
         let count = self.0.partition_point(|(awaited, _)| *awaited <= reached);
         into.extend(self.0.drain(..count).map(|(_, done)| (done, Ok(()))));
         if let Some(failure) = failure {
-            into.extend(self.0.drain(..).map(|(_, done)| (done, Err(failure.clone()))));
+            let is_hidden = planted::is_on("deposed-writer-acknowledges")
+                && failure.kind() == ErrorKind::Superseded;
+            let outcome = if is_hidden { Ok(()) } else { Err(failure.clone()) };
+            into.extend(self.0.drain(..).map(|(_, done)| (done, outcome.clone())));
         }
     }
 }

@@ -63,7 +63,11 @@ pub fn judge(events: &[Event], chains: &Chains, writers: &Writers, verdict: &mut
         };
         match *operation {
             Operation::Commit(Commit {
-                branch, lane, id, outcome: Outcome::Acknowledged(_), ..
+                branch,
+                lane,
+                id,
+                outcome: Outcome::Acknowledged(_),
+                ..
             }) => see(branch, lane, id, How::Acknowledged),
             Operation::Read { branch, source, ref lanes } => {
                 judge_contents(chains, branch, span, lanes, verdict);
@@ -123,7 +127,8 @@ struct History<'a> {
 impl<'a> History<'a> {
     fn of(chains: &'a Chains, branch: BranchId, lane: usize, seen: &[Sighting]) -> Self {
         let tips = seen.iter().map(|sighting| sighting.tip);
-        let last = tips.max_by_key(|&tip| chains.depth(tip)).unwrap_or_default();
+        let is_own = |tip| chains.get(tip).is_some_and(|write| write.commit.branch == branch);
+        let last = tips.max_by_key(|&tip| (is_own(tip), chains.depth(tip))).unwrap_or_default();
         let mut own: Vec<_> =
             chains.ancestry(last).take_while(|write| write.commit.branch == branch).collect();
         own.reverse();
@@ -142,7 +147,8 @@ impl<'a> History<'a> {
         let (on_chain, astray): (Vec<Sighting>, Vec<_>) =
             seen.iter().partition(|it| it.tip == self.base || ids.contains(&it.tip));
         for sighting in astray {
-            let is_own = self.chains.get(sighting.tip).is_some_and(|it| it.commit.branch == *branch);
+            let is_own =
+                self.chains.get(sighting.tip).is_some_and(|it| it.commit.branch == *branch);
             let promise = if is_own { sighting.promise() } else { Promise::ExactBranches };
             let complaint = format_args!("branch {branch} lane {lane} later lacks {sighting:?}");
             verdict.expect(promise, false, sighting.span, complaint);
@@ -168,7 +174,8 @@ impl<'a> History<'a> {
                 _ => true,
             };
             let missed = missed.map(|write| write.commit);
-            let complaint = format_args!("branch {branch} lane {lane}: {sighting:?} misses {missed:?}");
+            let complaint =
+                format_args!("branch {branch} lane {lane}: {sighting:?} misses {missed:?}");
             verdict.expect(sighting.promise(), holds, span, complaint);
         }
     }

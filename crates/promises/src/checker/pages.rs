@@ -23,7 +23,8 @@ pub fn judge(events: &[Event], chains: &Chains, verdict: &mut Verdict) {
             }
             Operation::NotKept { write } => {
                 let Some(write) = chains.get(write) else { continue };
-                let window = Duration::from_secs(chains.tenant(write.commit.branch).history_seconds);
+                let window =
+                    Duration::from_secs(chains.tenant(write.commit.branch).history_seconds);
                 let age = Duration::from_micros(span.end - write.span.start);
                 // One clock may have stamped the commit early, and another judged it late.
                 let holds = age + 2 * SKEW_MAX >= window;

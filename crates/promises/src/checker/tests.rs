@@ -1,0 +1,177 @@
+//! Short histories that are wrong in one way each, beside their nearest right ones.
+
+use silt_base::Lsn;
+
+use super::Promise::{self, *};
+use super::chains::Chains;
+use crate::record::*;
+
+const MAIN: BranchId = 0;
+const FORK: BranchId = 1;
+const OLD: ComputeId = 1;
+const NEW: ComputeId = 2;
+const STEP: Time = 1000;
+
+/// Operations one after another on lane zero. Write `n` lies between positions `100n` and `100n + 20`.
+struct Story(Vec<Event>);
+
+impl Story {
+    /// The first compute has committed writes 1 and 2.
+    fn new() -> Self {
+        let tenant = Operation::Tenant { main: MAIN, slots: 4, history_seconds: 3600 };
+        let story = Self(Vec::new()).then(tenant).read(MAIN, Source::Writer(OLD), 0);
+        story.commit(MAIN, OLD, 0, 1).commit(MAIN, OLD, 1, 2)
+    }
+
+    fn then(self, operation: Operation) -> Self {
+        self.after(STEP, operation)
+    }
+
+    fn after(mut self, pause: Time, operation: Operation) -> Self {
+        let start = self.0.last().map_or(0, |event| event.span.end) + pause;
+        self.0.push(Event { span: Span { start, end: start + STEP }, operation });
+        self
+    }
+
+    fn commit(self, branch: BranchId, compute: ComputeId, parent: WriteId, id: WriteId) -> Self {
+        let [begun, changed, committed] = [0, 10, 20].map(|offset| Lsn(100 * id + offset));
+        let outcome = Outcome::Acknowledged(Positions { begun, changed, committed });
+        self.then(Operation::Commit(Commit { branch, compute, lane: 0, id, parent, outcome }))
+    }
+
+    fn third_write(self, outcome: Outcome) -> Self {
+        let commit = Commit { branch: MAIN, compute: OLD, lane: 0, id: 3, parent: 2, outcome };
+        self.then(Operation::Commit(commit))
+    }
+
+    fn lanes(&self, tip: WriteId) -> Vec<Lane> {
+        let chains = Chains::of(&self.0);
+        let contents = |lane| chains.contents(MAIN, lane, if lane == 0 { tip } else { 0 }).unwrap();
+        (0..LANES).map(contents).collect()
+    }
+
+    fn read(self, branch: BranchId, source: Source, tip: WriteId) -> Self {
+        let lanes = self.lanes(tip);
+        self.then(Operation::Read { branch, source, lanes })
+    }
+
+    fn fork(self, asked: Option<u64>, forked_at: u64) -> Self {
+        let (asked, forked_at) = (asked.map(Lsn), Lsn(forked_at));
+        self.then(Operation::Fork { branch: FORK, parent: MAIN, asked, forked_at })
+    }
+
+    fn log(self, step: LogStep) -> Self {
+        self.then(Operation::Log { branch: FORK, step })
+    }
+
+    #[track_caller]
+    fn breaks(self, promises: &[Promise]) {
+        self.breaks_under(&[], promises);
+    }
+
+    #[track_caller]
+    fn breaks_under(self, faults: &[Fault], promises: &[Promise]) {
+        let story = self.then(Operation::Recovery { doing: "serve".into(), problem: None });
+        assert_eq!(super::judge(&story.0, faults).broken(), promises);
+    }
+}
+
+const ON_NEW: Source = Source::Writer(NEW);
+
+#[test]
+fn a_new_compute_must_build_on_every_acknowledged_commit() {
+    Story::new().read(MAIN, ON_NEW, 2).commit(MAIN, NEW, 2, 3).breaks(&[]);
+    Story::new().read(MAIN, ON_NEW, 1).breaks(&[SavedCommitsSurvive]);
+    Story::new().commit(MAIN, NEW, 1, 3).breaks(&[SavedCommitsSurvive]);
+    let head = |position| Operation::Head { branch: MAIN, position: Lsn(position) };
+    Story::new().then(head(220)).breaks(&[]);
+    Story::new().then(head(210)).breaks(&[SavedCommitsSurvive]);
+}
+
+#[test]
+fn an_unknown_outcome_may_go_either_way_but_only_once() {
+    let unknown = || Story::new().third_write(Outcome::Unknown);
+    unknown().read(MAIN, ON_NEW, 2).breaks(&[]);
+    unknown().read(MAIN, ON_NEW, 3).breaks(&[]);
+    unknown().read(MAIN, ON_NEW, 3).read(MAIN, ON_NEW, 2).breaks(&[SavedCommitsSurvive]);
+    Story::new().third_write(Outcome::RolledBack).read(MAIN, ON_NEW, 3).breaks(&[ExactReads]);
+}
+
+#[test]
+fn a_deposed_compute_may_read_briefly_and_never_commit() {
+    let deposed = || Story::new().read(MAIN, ON_NEW, 2).commit(MAIN, NEW, 2, 3);
+    let source = Source::Writer(OLD);
+    deposed().read(MAIN, source, 2).breaks(&[]);
+    let late = Operation::Read { branch: MAIN, source, lanes: deposed().lanes(2) };
+    deposed().after(8_000_000, late).breaks(&[SavedCommitsSurvive]);
+    deposed().commit(MAIN, OLD, 3, 4).breaks(&[OneWriter]);
+    let taken_over = Story::new().then(Operation::Takeover { branch: MAIN });
+    taken_over.commit(MAIN, OLD, 2, 3).breaks(&[OneWriter]);
+}
+
+#[test]
+fn the_past_shows_just_the_commits_before_its_position() {
+    for (at, tip, is_right) in [(210, 1, true), (210, 2, false), (220, 2, true), (220, 1, false)] {
+        let story = Story::new().read(MAIN, Source::Past(Lsn(at)), tip);
+        story.breaks(if is_right { &[] } else { &[ExactReads] });
+    }
+    let unsure = Source::Past(Lsn(215));
+    Story::new().read(MAIN, unsure, 1).read(MAIN, unsure, 2).breaks(&[ExactReads]);
+}
+
+#[test]
+fn rows_and_pages_of_another_moment_are_noticed() {
+    let mut lanes = Story::new().lanes(2);
+    lanes[0].cells_sum = Story::new().lanes(1)[0].cells_sum;
+    Story::new()
+        .then(Operation::Read { branch: MAIN, source: ON_NEW, lanes })
+        .breaks(&[ExactReads]);
+    let page = |at, holds_write| {
+        Operation::Page(Page { write: 2, at: Lsn(at), holds_write, stamp: Lsn(0), checksum: 0 })
+    };
+    Story::new().then(page(200, false)).then(page(210, true)).breaks(&[]);
+    Story::new().then(page(200, true)).breaks(&[ExactReads]);
+    Story::new().then(page(210, false)).breaks(&[ExactReads]);
+    Story::new().then(Operation::NotKept { write: 1 }).breaks(&[HistoryIsKept]);
+}
+
+#[test]
+fn a_fork_shows_its_parent_as_of_the_fork_and_nothing_crosses_later() {
+    Story::new().fork(Some(120), 120).read(FORK, ON_NEW, 1).breaks(&[]);
+    Story::new().fork(Some(120), 120).read(FORK, ON_NEW, 2).breaks(&[ExactBranches]);
+    Story::new().fork(None, 120).read(FORK, ON_NEW, 1).breaks(&[ExactBranches]);
+    let forked = || Story::new().fork(None, 220).read(FORK, ON_NEW, 2);
+    forked().commit(FORK, NEW, 2, 3).commit(MAIN, OLD, 2, 4).breaks(&[]);
+    forked().commit(MAIN, OLD, 2, 3).read(FORK, ON_NEW, 3).breaks(&[ExactBranches]);
+    forked().commit(FORK, NEW, 2, 3).read(MAIN, Source::Writer(OLD), 3).breaks(&[ExactBranches]);
+}
+
+#[test]
+fn a_log_has_one_writer_and_one_entry_at_each_position() {
+    let append = |term, end, id| LogStep::Appended { term, end: Lsn(end), id, is_saved: true };
+    let elect = |term, end| LogStep::Elected { term, end: Lsn(end) };
+    let read = |id| LogStep::Read { from: Lsn(0), ids: vec![id] };
+    let begun = || Story::new().log(elect(1, 0)).log(append(1, 64, 7));
+    begun().log(elect(2, 64)).log(append(2, 128, 8)).log(read(7)).breaks(&[]);
+    begun().log(elect(2, 0)).breaks(&[SavedCommitsSurvive]);
+    begun().log(read(8)).breaks(&[SavedCommitsSurvive]);
+    begun().log(elect(2, 64)).log(append(1, 128, 8)).breaks(&[OneWriter]);
+}
+
+#[test]
+fn without_a_majority_commits_must_stop_and_reads_go_on() {
+    let span = Span { start: Story::new().0.last().unwrap().span.end, end: Time::MAX };
+    let outage = [Fault { span, kind: FaultKind::NoMajority, nodes: Vec::new() }];
+    let page = Page { write: 1, at: Lsn(100), holds_write: false, stamp: Lsn(0), checksum: 0 };
+    Story::new().breaks_under(&outage, &[MajorityOrNothing]);
+    Story::new().then(Operation::Page(page)).breaks_under(&outage, &[]);
+    let committed = Story::new().then(Operation::Page(page)).commit(MAIN, OLD, 2, 3);
+    committed.breaks_under(&outage, &[MajorityOrNothing]);
+}
+
+#[test]
+fn a_record_must_end_in_recovery() {
+    assert_eq!(super::judge(&Story::new().0, &[]).broken(), [ServiceReturns]);
+    let stuck = Operation::Recovery { doing: "serve".into(), problem: Some("timed out".into()) };
+    Story::new().then(stuck).breaks(&[ServiceReturns]);
+}

@@ -38,6 +38,10 @@ impl Writers {
     pub fn may_miss(&self, compute: ComputeId, query: Span, write: &Write) -> bool {
         let Commit { branch, compute: successor, .. } = write.commit;
         compute != successor
+            && self
+                .first_answer
+                .get(&(branch, compute))
+                .is_some_and(|&first| first < write.span.end)
             && self.last_commit.get(&(branch, compute)).is_none_or(|&last| last < write.span.end)
             && query.start < write.span.end + micros(DEPOSED_READS_MAX)
     }
@@ -68,7 +72,8 @@ impl Writers {
             let saved: Highest<_> = commits.chain(earlier).collect();
             for (span, head) in heads {
                 let least = saved.before(span.start).unwrap_or_default();
-                let complaint = format_args!("branch {branch} has its head at {head}, below {least}");
+                let complaint =
+                    format_args!("branch {branch} has its head at {head}, below {least}");
                 verdict.expect(Promise::SavedCommitsSurvive, head >= least, span, complaint);
             }
         }
@@ -80,7 +85,8 @@ impl Writers {
         for &(span, commit, _) in commits {
             reigns.entry(commit.compute).or_insert(span);
         }
-        let successions: Highest<_> = reigns.values().map(|first| (first.end, first.start)).collect();
+        let successions: Highest<_> =
+            reigns.values().map(|first| (first.end, first.start)).collect();
         let takeovers: Highest<_> = takeovers.iter().map(|it| (it.end, it.start)).collect();
         for &(span, commit, _) in commits {
             let first_answer = self.first_answer.get(&(commit.branch, commit.compute));

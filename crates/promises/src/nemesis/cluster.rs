@@ -46,11 +46,14 @@ impl Cluster {
         fs::set_permissions(&root, fs::Permissions::from_mode(0o755))?;
         let mut nodes = lay_out(root.path(), programs, out, is_isolated);
         let target = Target {
-            url: join(&nodes, Kind::Controller, |it| format!("https://{}:{PUBLIC_PORT}", it.address)),
+            url: join(&nodes, Kind::Controller, |it| {
+                format!("https://{}:{PUBLIC_PORT}", it.address)
+            }),
             secrets: root.path().join("secrets"),
         };
         let hosts = nodes.iter().map(|node| format!(" --host {}", node.address));
-        let init = format!("secrets init {}{}", target.secrets.display(), hosts.collect::<String>());
+        let init =
+            format!("secrets init {}{}", target.secrets.display(), hosts.collect::<String>());
         run(programs.join("silt"), &init).await?;
         configure(&mut nodes, &target);
         if is_isolated {
@@ -119,11 +122,13 @@ fn lay_out(root: &Path, programs: &Path, out: &Path, is_isolated: bool) -> Vec<N
 fn configure(nodes: &mut [Node], target: &Target) {
     let store = join(nodes, Kind::Objects, |it| format!("http://{}:{PUBLIC_PORT}", it.address));
     let etcd = join(nodes, Kind::Etcd, |it| format!("http://{}:{PUBLIC_PORT}", it.address));
-    let peers = join(nodes, Kind::Etcd, |it| format!("{}=http://{}:{PEER_PORT}", it.name, it.address));
+    let peers =
+        join(nodes, Kind::Etcd, |it| format!("{}=http://{}:{PEER_PORT}", it.name, it.address));
     let controllers = join(nodes, Kind::Controller, |it| format!("{}:{PEER_PORT}", it.address));
     for node in nodes {
         let (name, dir) = (&node.name, node.dir().display().to_string());
-        let [peer, public] = [PEER_PORT, PUBLIC_PORT].map(|port| format!("{}:{port}", node.address));
+        let [peer, public] =
+            [PEER_PORT, PUBLIC_PORT].map(|port| format!("{}:{port}", node.address));
         let line = match node.kind {
             Kind::Objects => format!("{dir} --listen {public}"),
             Kind::Etcd => format!(

@@ -36,10 +36,23 @@ const SOLITARY: [FaultKind; 3] = [NoMajority, Blackout, OldDisk];
 const OVERLAP_MAX: usize = 3;
 const CALM_MS_MAX: u64 = 4000;
 
-/// Returns with every fault healed.
-pub async fn rage(cluster: &Cluster, seed: u64, length: Duration, out: &Path) -> Result<()> {
+/// Causes faults of the `wanted` kinds, or of all if there are none. Returns with each healed.
+pub async fn rage(
+    cluster: &Cluster,
+    wanted: &[FaultKind],
+    seed: u64,
+    length: Duration,
+    out: &Path,
+) -> Result<()> {
     let recorder = Recorder::create(&out.join(FAULTS_FILE))?;
-    let mut dealer = Dealer { cluster, random: ChaCha8Rng::seed_from_u64(!seed), deck: Vec::new() };
+    let mut cards = DECK.to_vec();
+    cards.retain(|kind| wanted.is_empty() || wanted.contains(kind));
+    cards.retain(|kind| cluster.is_isolated || !NEEDS_ISOLATION.contains(kind));
+    if cards.is_empty() {
+        return Err(Error::invalid("these faults need root and nftables"));
+    }
+    let mut dealer =
+        Dealer { cluster, cards, random: ChaCha8Rng::seed_from_u64(!seed), deck: Vec::new() };
     let deadline = Instant::now() + length;
     while Instant::now() < deadline {
         sleep(Duration::from_millis(dealer.random.random_range(0..CALM_MS_MAX))).await;
@@ -57,6 +70,8 @@ pub async fn rage(cluster: &Cluster, seed: u64, length: Duration, out: &Path) ->
 struct Dealer<'a> {
     cluster: &'a Cluster,
     random: ChaCha8Rng,
+    cards: Vec<FaultKind>,
+    /// Those that have not been dealt since the last shuffle.
     deck: Vec<FaultKind>,
 }
 
@@ -85,8 +100,7 @@ impl<'a> Dealer<'a> {
 
     fn draw(&mut self) -> FaultKind {
         if self.deck.is_empty() {
-            self.deck = DECK.to_vec();
-            self.deck.retain(|kind| self.cluster.is_isolated || !NEEDS_ISOLATION.contains(kind));
+            self.deck = self.cards.clone();
             self.deck.shuffle(&mut self.random);
         }
         self.deck.pop().expect("the deck was just filled")

@@ -70,7 +70,9 @@ impl<'a> Strike<'a> {
         let cluster = self.cluster;
         match self.kind {
             // The one that is left has never lost its disk, so it is a member of every timeline.
-            FaultKind::NoMajority => cluster.of(Kind::Acceptor).take(1).chain([self.node]).collect(),
+            FaultKind::NoMajority => {
+                cluster.of(Kind::Acceptor).take(1).chain([self.node]).collect()
+            }
             FaultKind::Blackout => {
                 let is_durable = |node: &Node| matches!(node.kind, Kind::Acceptor | Kind::Objects);
                 cluster.nodes.iter().filter(|it| is_durable(it) || self.random.random()).collect()

@@ -49,7 +49,11 @@ impl Client {
     }
 
     /// Forks at a position of `landmark`, or else at the head.
-    pub async fn fork(&mut self, parent: &Branch, landmark: Option<Landmark>) -> Result<Arc<Branch>> {
+    pub async fn fork(
+        &mut self,
+        parent: &Branch,
+        landmark: Option<Landmark>,
+    ) -> Result<Arc<Branch>> {
         let asked = landmark.map(|landmark| landmark.any_position(&mut self.random));
         let (world, id, start) = (&self.world, self.world.next_branch_id(), now());
         let request = CreateBranch {

@@ -4,7 +4,7 @@
 //! other branch is part of the check.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -69,7 +69,12 @@ impl<'a> Contest<'a> {
             ancestors: Vec::new(),
             image: ImageId::generate(),
         });
-        let writer = Principal::Compute { id: ComputeId::generate(), lineage, access: Access::Write };
+        let writer = Principal::Compute {
+            id: ComputeId::generate(),
+            lineage,
+            access: Access::Write,
+            issued_at: SystemTime::now(),
+        };
         let token = Secrets::load(&world.target.secrets, Role::Controller)?.sign(&writer)?;
         let as_writer = Acceptors::new(&dialer.with_token(token)).log(tenant.id, &timeline);
         let as_reader = Acceptors::new(&dialer).log(tenant.id, &timeline);
@@ -122,7 +127,8 @@ impl<'a> Contest<'a> {
             let head = self.as_reader.head().await?;
             self.record(start, LogStep::Head { position: head });
             // With no archive to look in, log that has left the acceptors is a failed read.
-            let mut reader = self.as_reader.reader(from, Arc::new(object_store::memory::InMemory::new()));
+            let mut reader =
+                self.as_reader.reader(from, Arc::new(object_store::memory::InMemory::new()));
             while reader.position() < head {
                 let (start, from) = (now(), reader.position());
                 let bytes = reader.read(head).await?;
@@ -145,9 +151,9 @@ fn id_of(entry: &[u8]) -> u64 {
 
 async fn dial_as_page_server(world: &World) -> Result<(Dialer, control::Client)> {
     let nodes = world.api.nodes().await?;
-    let controller = nodes.iter().find(|node| {
-        node.role == NodeRole::Controller && node.state == silt_api::NodeState::Up
-    });
+    let controller = nodes
+        .iter()
+        .find(|node| node.role == NodeRole::Controller && node.state == silt_api::NodeState::Up);
     let controller = controller.ok_or_else(|| Error::unavailable("no controller is up"))?.name;
     let directory = Directory::default();
     directory.learn(nodes.into_iter().filter_map(|node| {

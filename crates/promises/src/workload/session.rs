@@ -36,7 +36,12 @@ impl Session {
     }
 
     /// Reads every row of the database, and records what it saw.
-    pub async fn audit(&self, world: &World, branch: BranchId, source: Source) -> Result<Vec<Lane>> {
+    pub async fn audit(
+        &self,
+        world: &World,
+        branch: BranchId,
+        source: Source,
+    ) -> Result<Vec<Lane>> {
         let start = now();
         let rows = world.attempt("audit", self.rows("select * from audit")).await?;
         let lanes = (0..rows.len()).map(|row| {

@@ -52,7 +52,9 @@ impl Client {
         let (tenant, main) = (&world.tenants[self.tenant].name, self.tenant().main.clone());
         if self.random.random_ratio(2, 3) {
             let request = StartCompute { takeover: true };
-            world.attempt("take over", world.api.start_compute(tenant, &main.name, request)).await?;
+            world
+                .attempt("take over", world.api.start_compute(tenant, &main.name, request))
+                .await?;
             world.record(start, Operation::Takeover { branch: main.id });
         } else {
             let request = StopCompute { kill: self.random.random() };
