@@ -103,10 +103,12 @@ fn a_deposed_compute_may_read_briefly_and_never_commit() {
     let source = Source::Writer(OLD);
     deposed().read(MAIN, source, 2).breaks(&[]);
     let late = Operation::Read { branch: MAIN, source, lanes: deposed().lanes(2) };
-    deposed().after(8_000_000, late).breaks(&[SavedCommitsSurvive]);
+    deposed().after(1_000_000, late).breaks(&[SavedCommitsSurvive]);
     deposed().commit(MAIN, OLD, 3, 4).breaks(&[OneWriter]);
     let taken_over = Story::new().then(Operation::Takeover { branch: MAIN });
     taken_over.commit(MAIN, OLD, 2, 3).breaks(&[OneWriter]);
+    let deleted = Story::new().then(Operation::Delete { branch: MAIN });
+    deleted.commit(MAIN, OLD, 2, 3).breaks(&[OneWriter]);
 }
 
 #[test]

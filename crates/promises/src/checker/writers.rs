@@ -7,8 +7,8 @@ use super::chains::Write;
 use super::{Highest, Promise, Verdict};
 use crate::record::*;
 
-/// A deposed compute may answer queries for `SILT_QUORUM_PATIENCE`, plus the time to kill it.
-const DEPOSED_READS_MAX: Duration = Duration::from_secs(5 + 2);
+/// A deposed compute answers no request that arrives later than this.
+const DEPOSED_READS_MAX: Duration = Duration::from_secs(1);
 
 pub struct Writers {
     /// When each compute first answered. It was elected before that.
@@ -43,16 +43,18 @@ impl Writers {
                 .get(&(branch, compute))
                 .is_some_and(|&first| first < write.span.end)
             && self.last_commit.get(&(branch, compute)).is_none_or(|&last| last < write.span.end)
-            && query.start < write.span.end + micros(DEPOSED_READS_MAX)
+            && query.start < write.span.start + micros(DEPOSED_READS_MAX)
     }
 
     pub fn judge(&self, events: &[Event], verdict: &mut Verdict) {
         let mut takeovers: HashMap<BranchId, Vec<Span>> = HashMap::new();
         let mut commits: HashMap<BranchId, Vec<_>> = HashMap::new();
+        let mut deletions = HashMap::new();
         let mut heads: HashMap<BranchId, Vec<_>> = HashMap::new();
         for &Event { span, ref operation } in events {
             match *operation {
                 Operation::Takeover { branch } => takeovers.entry(branch).or_default().push(span),
+                Operation::Delete { branch } => drop(deletions.insert(branch, span.end)),
                 Operation::Head { branch, position } => {
                     heads.entry(branch).or_default().push((span, position));
                 }
@@ -64,6 +66,17 @@ impl Writers {
         }
         for (branch, commits) in &commits {
             self.judge_turns(commits, takeovers.get(branch).map_or(&[], Vec::as_slice), verdict);
+        }
+        for (branch, deleted) in deletions {
+            let late =
+                commits.get(&branch).and_then(|all| all.iter().find(|it| it.0.start > deleted));
+            let complaint = format_args!("a deleted branch acknowledged {late:?}");
+            verdict.expect(
+                Promise::OneWriter,
+                late.is_none(),
+                Span { start: deleted, end: deleted },
+                complaint,
+            );
         }
         for (branch, heads) in heads {
             let commits = commits.get(&branch).into_iter().flatten();
