@@ -1,0 +1,68 @@
+# A hostile reading of the log
+
+The rules, their client, the acceptor, the controller's moves and the compute were read as an enemy
+would read them. No fault was found in the rules that the simulation drives, nor in the scratch's
+rule or the list of records that need not wait. Every defect lay in a shell around them, in what one
+part took on trust from another.
+
+## A restored disk lost commits if it started before the controller
+
+A starting acceptor asked the catalog whether its disk was an old copy, and after two seconds took
+one peer's word instead. But the peer that is at hand may be the very one that missed the commits.
+With one disk restored, a laggard beside it and no controller, the head and a new writer both came
+out at 5,000 of 10,000 acknowledged bytes. The catalog knew better, and would have said so too late.
+
+The fallback exists so that running computes survive without a controller, and they need neither
+elections nor heads. So those two now wait for the catalog. That costs nothing, since nobody can
+wake or fork a branch without it. Waiting for all peers instead would have broken the promise that
+two intact acceptors carry on.
+
+On a cluster, we copied a disk (once running, once stopped), made one commit with another acceptor
+down, killed everything at once and restored the copy. Both times the branch was refused until the
+third acceptor was back, and then had the row. What the catalog never heard of still cannot be
+detected; `docs/internals/acceptor.md` says exactly what that is.
+
+## Acceptors believed a compute
+
+The rules assume clients that crash, not ones that lie, and the server checked only *which* timeline
+a compute named. Each of these has a test in `crates/acceptor/tests/sockets/hostile.rs` that failed.
+
+| A compute could | Harm beyond its own log | Now |
+|---|---|---|
+| name any membership with a higher number | log on any disk; a branch that cannot be sealed, moved or deleted | it must be in the credentials, at a peer or in the catalog |
+| promise itself the last term | nobody can fence it, so its log is never freed | computes get the lower half of the terms |
+| show a peer a mark of `u64::MAX` | that peer never again witnesses a rollback, for any tenant | marks are signed with a key that all acceptors share |
+| open any number of connections, each with 1,024 calls of 64 MiB | the server's memory | 16 connections, and a budget on each |
+| vote after the tombstones had expired | a deleted timeline gets a writer | credentials say when they were issued; old ones need the catalog |
+
+Two other fixes were weighed and not built. Signing memberships would put a signature in every
+request. Keeping tombstones for ever would cost a row for each of 52 million branches a year.
+
+## Waits that added up
+
+With no majority a connection took about 20 s to fail: the old compute's patience, and then, as the
+gateway tried again, a new compute's election. Shorter patience would fail commits whenever disks
+are slow. So a connection now races its wait against polls, which need no disk, and fails only if no
+majority has answered *those* for 3 s. Four connections in a row were refused after 3.1 to 3.7 s.
+
+A writer refused for space was reported as a crash, and as "no majority" if one disk was full and
+another down. It is now error 53100 and says that the disks are full. The compute is still ended:
+Postgres cannot take back a commit whose record it has written.
+
+## Three oracles that had been changed
+
+- **"A sealed log grew", from `==` to `<=`.** As strict. A seal first extends the oracle's log to its
+  position, so the two differ only if a deletion has erased those bytes. Growth fails as before.
+- **Visibility maps made by `CREATE DATABASE` may lack bits.** The reason is right, but the excuse
+  covered any map that the log had ever carried as an image, with its bits or not. It now covers only
+  one whose image had none. Stock recovery, the other witness, excuses no bit.
+- **Recovery without the launcher for logical replication.** As strict. It removes a reader that wrote
+  after recovery had ended; every byte is still compared.
+
+## Left as it is
+
+- A hostile compute can fill its tenant's share of a disk with log that it never commits. That cannot
+  be offloaded, and sealing it needs as much room on a second acceptor. Others keep a fifth of the disk.
+- An acceptor that holds none of a timeline's log when it misses the deletion keeps that row for ever.
+- At the disk limit a branch's ordinary URL loses its sessions every ten seconds, even those that only
+  read, because a new compute must save its first checkpoint.
