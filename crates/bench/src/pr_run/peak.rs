@@ -16,7 +16,7 @@ use crate::harness::{Cluster, Report, choose_seed, progress};
 
 #[derive(Debug, clap::Args)]
 #[group(id = "peak")]
-#[command(mut_arg("rate", hidden), mut_arg("burst", hidden))]
+#[command(mut_args(hide_schedule))]
 pub struct Options {
     /// How many runs are kept going
     #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..))]
@@ -26,8 +26,9 @@ pub struct Options {
 }
 
 /// Arrivals are not scheduled here.
-fn hidden(option: clap::Arg) -> clap::Arg {
-    option.hide(true)
+fn hide_schedule(option: clap::Arg) -> clap::Arg {
+    let is_of_schedule = ["rate", "burst"].contains(&option.get_id().as_str());
+    option.hide(is_of_schedule)
 }
 
 pub async fn run(cluster: &Cluster, Options { at_once, job }: Options) -> Result<Report> {
