@@ -7,7 +7,7 @@ back from storage. But replay does not give back the page that Postgres wrote. S
 only what recovery needs, and recovery has no running transactions. Neon patches the log to carry
 the rest.
 
-Each gap has a test in `crates/silt/tests/scratch_rule.rs`. This is what they show with the rule off:
+Each gap has a test in `crates/silt/tests/end_to_end/compute/scratch_rule.rs`. This is what they show with the rule off:
 
 | Not in the log | Without the rule |
 |---|---|

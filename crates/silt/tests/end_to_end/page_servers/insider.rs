@@ -5,7 +5,7 @@ use silt_log_client::{Acceptors, WriterOptions};
 use silt_testkit::{Cluster, Credentials};
 use silt_wire::protocol::pages::Subject;
 
-use crate::support::*;
+use super::support::*;
 
 const OWN: Subject = Subject { lineage: None, shard: 0 };
 

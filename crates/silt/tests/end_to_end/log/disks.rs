@@ -6,7 +6,7 @@ use std::path::Path;
 use silt_testkit::{Cluster, Session, run, until};
 use tokio::process::Command;
 
-use crate::ledger::{Ledger, figure};
+use super::ledger::{Ledger, figure};
 
 async fn copy_directory(from: &Path, to: &Path) {
     fs::remove_dir_all(to).ok();

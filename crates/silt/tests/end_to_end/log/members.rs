@@ -3,7 +3,7 @@
 use nix::sys::signal::{Signal, kill};
 use silt_testkit::{Cluster, Session, until};
 
-use crate::ledger::{Ledger, figure};
+use super::ledger::{Ledger, figure};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn draining_moves_awake_and_idle_logs_under_load_though_the_controller_dies() {

@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 use silt_api::{CreateBranch, CreateTenant, CreateToken, IDEMPOTENCY_KEY, ListQuery, UrlQuery};
 use silt_base::ErrorKind::Denied;
 
-use crate::{Shop, assert_fails};
+use super::{Shop, assert_fails};
 
 #[tokio::test]
 async fn a_token_reaches_one_tenant_until_it_is_revoked() {

@@ -20,7 +20,7 @@ async fn the_console_finds_a_tenant_forks_a_moment_and_shows_the_nodes() {
     }
 
     let mut browser = Command::new("/usr/bin/python3");
-    browser.arg(repository_file("crates/silt/tests/console.py"));
+    browser.arg(repository_file("crates/silt/tests/end_to_end/tools/console.py"));
     browser
         .env("SILT_URL", cluster.api_url().await)
         .env("SILT_TOKEN", cluster.secret("operator.token"));

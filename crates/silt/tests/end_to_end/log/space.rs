@@ -5,7 +5,7 @@ use std::path::Path;
 
 use silt_testkit::{Cluster, Session, eventually, until};
 
-use crate::ledger::{Ledger, figure};
+use super::ledger::{Ledger, figure};
 
 const LIMIT: u64 = 32 << 20;
 /// Spare segments, the index and its ballast.

@@ -7,7 +7,7 @@ use silt_api::{At, CreateTenant, RestoreBranch, Timestamp, UpdateTenant};
 use silt_base::ErrorKind::{Damaged, Invalid, NotKept};
 use silt_testkit::{Cluster, Session, until};
 
-use crate::{Shop, assert_fails, steps};
+use super::{Shop, assert_fails, steps};
 
 fn with_no_history() -> CreateTenant {
     CreateTenant { history_seconds: Some(0), shards: Some(2), ..CreateTenant::named("shop") }

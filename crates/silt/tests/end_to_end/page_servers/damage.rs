@@ -6,7 +6,7 @@ use std::path::Path;
 
 use silt_testkit::{Cluster, Session};
 
-use crate::support::*;
+use super::support::*;
 
 /// Flips one byte in every 4 KiB of the middle of the file, in place.
 fn rot(path: &Path) {

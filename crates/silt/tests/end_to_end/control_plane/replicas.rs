@@ -7,7 +7,7 @@ use silt_api::{Client, ClientOptions, CreateBranch, CreateTenant, StartCompute};
 use silt_base::ErrorKind::Unavailable;
 use silt_testkit::{Cluster, PATIENCE, until};
 
-use crate::{Shop, assert_fails, steps};
+use super::{Shop, assert_fails, steps};
 
 async fn start_distributed() -> Shop {
     Shop::start_with(Cluster::builder().distributed(), CreateTenant::named("shop")).await

@@ -2,7 +2,7 @@
 
 use silt_testkit::{Cluster, Session, until};
 
-use crate::support::*;
+use super::support::*;
 
 const MIB: u64 = 1 << 20;
 

@@ -1,6 +1,7 @@
 //! The log survives lost, old, damaged and lagging acceptors, and never fills a disk.
 
 mod disks;
+mod durability;
 mod ledger;
 mod members;
 mod neighbours;

@@ -3,7 +3,7 @@
 use silt_api::CreateTenant;
 use silt_testkit::{Cluster, until};
 
-use crate::Shop;
+use super::Shop;
 
 const CONTROLLER: &str = "controller-1";
 

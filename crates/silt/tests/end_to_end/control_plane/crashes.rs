@@ -7,7 +7,7 @@ use futures::future::join_all;
 use silt_api::{CreateTenant, RestoreBranch};
 use silt_testkit::{Cluster, Session, eventually, until};
 
-use crate::{Shop, steps};
+use super::{Shop, steps};
 
 const KILLS: u32 = 12;
 const CLIENTS: u32 = 4;

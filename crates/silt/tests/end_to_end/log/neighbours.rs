@@ -8,7 +8,7 @@ use silt_api::CreateBranch;
 use silt_base::ErrorKind;
 use silt_testkit::{Cluster, until};
 
-use crate::ledger::Ledger;
+use super::ledger::Ledger;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rolling_restart_of_storage_and_controllers_fails_no_commit_and_no_fork() {

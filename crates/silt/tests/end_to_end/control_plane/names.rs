@@ -5,7 +5,7 @@ use silt_api::{CreateBranch, CreateTenant, RestoreBranch, StartCompute, UpdateBr
 use silt_base::ErrorKind::{Conflict, NotFound, Unavailable};
 use silt_testkit::{Session, until};
 
-use crate::{Shop, assert_fails, steps};
+use super::{Shop, assert_fails, steps};
 
 #[tokio::test]
 async fn children_outlive_their_deleted_parents() {

@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use serde_json::{Map, Value, json};
 use silt_api::CreateTenant;
 
-use crate::Shop;
+use super::Shop;
 
 const SEED: u64 = 1;
 const ROUNDS: usize = 40;

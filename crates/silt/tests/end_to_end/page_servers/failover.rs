@@ -6,7 +6,7 @@ use silt_base::{ErrorKind, Retention};
 use silt_testkit::{Cluster, Credentials, until};
 use silt_wire::protocol::pages::Subject;
 
-use crate::support::*;
+use super::support::*;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replaced_owner_that_wakes_deletes_nothing_and_serves_nothing_stale() {

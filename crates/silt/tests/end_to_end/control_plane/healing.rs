@@ -4,7 +4,7 @@ use silt_api::{CreateTenant, NodeState, StartCompute};
 use silt_base::ErrorKind::Conflict;
 use silt_testkit::{Cluster, Session, eventually, until};
 
-use crate::{Shop, assert_fails, steps};
+use super::{Shop, assert_fails, steps};
 
 impl Shop {
     async fn start_on(arguments: &str) -> Self {

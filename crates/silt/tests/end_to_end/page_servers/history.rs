@@ -3,7 +3,7 @@
 use silt_api::Timestamp;
 use silt_testkit::Cluster;
 
-use crate::support::*;
+use super::support::*;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn cleanup_keeps_branch_points_and_leases_and_names_the_oldest_position_left() {

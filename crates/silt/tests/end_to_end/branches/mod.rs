@@ -1,0 +1,4 @@
+//! How data gets into a branch and out of it: forks, imports and exports.
+
+mod forks;
+mod import_export;

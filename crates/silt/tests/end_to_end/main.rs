@@ -1,0 +1,11 @@
+//! Tests that each start a whole cluster and use it as its clients do.
+//!
+//! They share one binary because every binary links the whole system.
+
+mod branches;
+mod compute;
+mod control_plane;
+mod log;
+mod page_servers;
+mod ports;
+mod tools;

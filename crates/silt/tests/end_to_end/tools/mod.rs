@@ -1,0 +1,8 @@
+//! What surrounds a cluster: the command line, the documents, the console and the benchmarks.
+
+mod benchmarks;
+mod documents;
+mod fleet;
+mod integrations;
+mod local_cluster;
+mod operators;
