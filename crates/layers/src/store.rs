@@ -85,6 +85,12 @@ impl Store {
         self.0.cache.disk_bytes() + self.0.spill.budget.used()
     }
 
+    /// Frees the memory in which closed timelines are still cached. If there are any it visits every
+    /// cached item, so call it every few seconds, and where blocking is allowed.
+    pub fn shed(&self) {
+        self.0.cache.shed();
+    }
+
     /// Empties the caches of a tenant's stored layers, so that its next reads are cold.
     pub async fn forget(&self, tenant: TenantId) -> Result<()> {
         let (timelines, layers) = layers_of(&self.0.objects, tenant).await?.into_iter().unzip();

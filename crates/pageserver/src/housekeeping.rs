@@ -1,11 +1,11 @@
-//! The page server's one recurring task. It looks only at timelines that are in memory.
+//! The page server's recurring work. It looks only at timelines that are in memory.
 
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use silt_layers::{Backlog, TimelineName};
+use silt_layers::{Backlog, Store, TimelineName};
 use silt_wire::Node;
 use tokio::task::JoinHandle;
 
@@ -17,6 +17,7 @@ const INTERVAL: Duration = Duration::from_secs(1);
 /// After a relief, the same timeline gets no other for this long.
 const RELIEF_PAUSE: Duration = Duration::from_secs(2);
 const RELIEFS_MAX: usize = 32;
+const SHED_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(crate) async fn run(node: &Node, residents: &Residents, options: &Options) -> Infallible {
     let mut reliefs: HashMap<TimelineName, JoinHandle<()>> = HashMap::new();
@@ -32,6 +33,16 @@ pub(crate) async fn run(node: &Node, residents: &Residents, options: &Options) -
             }
         }
         tokio::time::sleep(INTERVAL).await;
+    }
+}
+
+/// Has what is cached of a timeline follow it out of memory, so that an idle one costs none.
+pub(crate) async fn shed(store: Store) -> Infallible {
+    loop {
+        tokio::time::sleep(SHED_INTERVAL).await;
+        let store = store.clone();
+        // It fails only when the runtime is shutting down.
+        let _ = tokio::task::spawn_blocking(move || store.shed()).await;
     }
 }
 

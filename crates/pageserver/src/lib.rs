@@ -43,7 +43,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     let objects = silt_objects::open(node.object_store()?)?;
     let store = Store::new(objects.clone(), Arc::new(Replayer), options.for_layers(node.dir()))?;
     let (workshop, _threads) = Workshop::start(&node, objects, options.ingest_threads())?;
-    let residents = Arc::new(Residents::new(&node, store, workshop, &options));
+    let residents = Arc::new(Residents::new(&node, store.clone(), workshop, &options));
     let reads = Reads::new(Arc::clone(&residents), options.ingest_wait);
     let server = Arc::new(PageServer::new(Arc::clone(&residents), reads));
     let connections = Arc::new(Connections::default());
@@ -55,5 +55,6 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     tokio::select! {
         served = node.serve(answer) => served,
         never = housekeeping::run(&node, &residents, &options) => match never {},
+        never = housekeeping::shed(store) => match never {},
     }
 }

@@ -136,6 +136,9 @@ impl<'a> Storage<'a> {
         let never = |_| Error::unavailable("idle timelines do not leave storage nodes' memory");
         timeout(SLEEP_PATIENCE, self.until_idle()).await.map_err(never)??;
         sleep(settling).await;
+        for node in &self.nodes {
+            progress(format_args!("{} holds {} MB", node.name, node.memory_bytes()? / 1_000_000));
+        }
         self.sum(LocalNode::memory_bytes)
     }
 

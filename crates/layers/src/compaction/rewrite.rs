@@ -101,7 +101,7 @@ impl Destination<'_, '_> {
             }
             Self::Objects(uploads) => {
                 if is_hot {
-                    core.shared.cache.keep_directory(layer.record.id, layer.directory);
+                    core.shared.cache.keep_directory(core.home, layer.record.id, layer.directory);
                 }
                 uploads.put(layer.record, layer.bytes, is_hot).await
             }

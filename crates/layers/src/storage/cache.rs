@@ -7,11 +7,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use parking_lot::Mutex;
 use quick_cache::{OptionsBuilder, Weighter, sync};
 use silt_base::{Context, Key, Lsn, Result, TimelineId};
 use silt_objects::Objects;
 
-use super::Layer;
+use super::{Home, Layer};
 use super::disk_cache::{ChunkName, DiskCache};
 use crate::Options;
 use crate::format::{Block, Directory, Extent, LayerId};
@@ -50,12 +51,18 @@ pub enum Item {
     Bytes(Bytes),
 }
 
+/// An item, and the timeline that it is of unless it is of an image.
+#[derive(Clone)]
+struct Entry(Item, Option<TimelineId>);
+
 #[derive(Clone)]
 struct ByWeight;
 
 pub struct Cache {
     objects: Objects,
-    memory: sync::Cache<Name, Item, ByWeight>,
+    memory: sync::Cache<Name, Entry, ByWeight>,
+    /// The timelines that were closed since the last [`Self::shed`], and not opened again.
+    closed: Mutex<HashSet<TimelineId>>,
     /// Lets reads that miss the same chunk at once share one request.
     arrivals: sync::Cache<ChunkName, Bytes, ByWeight>,
     disk: Arc<DiskCache>,
@@ -70,6 +77,7 @@ impl Cache {
         Ok(Self {
             objects,
             memory: weighted(options.memory_cache_bytes - arrivals_bytes),
+            closed: Mutex::default(),
             arrivals: weighted(arrivals_bytes),
             disk: Arc::new(DiskCache::new(&path, options.disk_cache_bytes, chunk_bytes)?),
             chunk_bytes,
@@ -81,22 +89,23 @@ impl Cache {
     }
 
     pub fn part(&self, layer: LayerId, part: Part) -> Option<Item> {
-        self.memory.get(&Name::Part(layer, part))
+        self.memory.get(&Name::Part(layer, part)).map(|entry| entry.0)
     }
 
     pub fn value(&self, version: VersionName) -> Option<Bytes> {
-        match self.memory.get(&Name::Version(version))? {
+        match self.memory.get(&Name::Version(version))?.0 {
             Item::Bytes(value) => Some(value),
             _ => None,
         }
     }
 
     pub fn keep_value(&self, version: VersionName, value: Bytes) {
-        self.memory.insert(Name::Version(version), Item::Bytes(value));
+        self.memory.insert(Name::Version(version), Entry(Item::Bytes(value), Some(version.0)));
     }
 
-    pub fn keep_directory(&self, layer: LayerId, directory: Directory) {
-        self.memory.insert(Name::Part(layer, Part::Directory), Item::Directory(directory.into()));
+    pub fn keep_directory(&self, home: Home, layer: LayerId, directory: Directory) {
+        let entry = Entry(Item::Directory(directory.into()), home.timeline());
+        self.memory.insert(Name::Part(layer, Part::Directory), entry);
     }
 
     /// Copies a layer that was just uploaded to the disk cache.
@@ -111,12 +120,31 @@ impl Cache {
 
     /// Drops all that is cached of some layers and timelines. It visits every item.
     pub fn evict(&self, layers: &HashSet<LayerId>, timelines: &HashSet<TimelineId>) {
-        self.memory.retain(|name, _| match name {
-            Name::Part(layer, _) => !layers.contains(layer),
-            Name::Version(VersionName(timeline, ..)) => !timelines.contains(timeline),
-        });
+        self.evict_from_memory(timelines);
         self.arrivals.retain(|(layer, _), _| !layers.contains(layer));
         self.disk.remove_layers(layers);
+    }
+
+    pub fn note_opened(&self, timeline: TimelineId) {
+        self.closed.lock().remove(&timeline);
+    }
+
+    pub fn note_closed(&self, timeline: TimelineId) {
+        self.closed.lock().insert(timeline);
+    }
+
+    /// Drops from memory, but not from the disk, all of the timelines that have been closed.
+    pub fn shed(&self) {
+        let closed = std::mem::take(&mut *self.closed.lock());
+        if !closed.is_empty() {
+            self.evict_from_memory(&closed);
+            // They are on the disk too.
+            self.arrivals.retain(|_, _| false);
+        }
+    }
+
+    fn evict_from_memory(&self, timelines: &HashSet<TimelineId>) {
+        self.memory.retain(|_, Entry(_, owner)| owner.is_none_or(|it| !timelines.contains(&it)));
     }
 
     /// Brings the part at `extent` into memory.
@@ -128,9 +156,9 @@ impl Cache {
                 Part::Directory => Directory::decode(&bytes).map(|it| Item::Directory(it.into())),
                 Part::Block(_) => Block::decode(&bytes).map(|it| Item::Block(it.into())),
             };
-            item.context(layer)
+            item.map(|item| Entry(item, layer.home.timeline())).context(layer)
         };
-        self.memory.get_or_insert_async(&Name::Part(layer.record.id, part), decode).await
+        Ok(self.memory.get_or_insert_async(&Name::Part(layer.record.id, part), decode).await?.0)
     }
 
     async fn read_verified(&self, layer: &Layer, extent: Extent) -> Result<Bytes> {
@@ -206,8 +234,8 @@ where
     sync::Cache::with_options(options, ByWeight, Default::default(), Default::default())
 }
 
-impl Weighter<Name, Item> for ByWeight {
-    fn weight(&self, _: &Name, item: &Item) -> u64 {
+impl Weighter<Name, Entry> for ByWeight {
+    fn weight(&self, _: &Name, Entry(item, _): &Entry) -> u64 {
         let bytes = match item {
             Item::Directory(directory) => directory.weight(),
             Item::Block(block) => block.weight(),

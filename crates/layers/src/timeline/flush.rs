@@ -75,7 +75,7 @@ impl Core {
     /// Blocks.
     pub fn spill(&self, layer: NewLayer) -> Result<Arc<Layer>> {
         let spilled = self.shared.spill.write(self.home, &layer)?;
-        self.shared.cache.keep_directory(layer.record.id, layer.directory);
+        self.shared.cache.keep_directory(self.home, layer.record.id, layer.directory);
         Ok(spilled)
     }
 }

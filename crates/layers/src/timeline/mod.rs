@@ -83,6 +83,7 @@ impl Timeline {
         };
         let home = Home::Timeline(name);
         let manifest = home.newest_manifest(&shared.objects, None).await?;
+        shared.cache.note_opened(name.timeline);
         Ok(Self { name, core: Core::new(shared, home, Some(parent), start, manifest)? })
     }
 
@@ -282,6 +283,9 @@ impl Core {
 /// Frees a long line of ancestors in a loop, where recursion could overflow the stack.
 impl Drop for Core {
     fn drop(&mut self) {
+        if let Some(timeline) = self.home.timeline() {
+            self.shared.cache.note_closed(timeline);
+        }
         let mut next = self.parent.take();
         while let Some(mut core) = next.and_then(Arc::into_inner) {
             next = core.parent.take();

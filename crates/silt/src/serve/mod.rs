@@ -1,6 +1,7 @@
 //! `silt serve ROLE`: runs one node in this process until it is told to stop.
 
 mod config_file;
+mod memory;
 mod monitor;
 mod pid_file;
 mod priority;
@@ -87,6 +88,7 @@ impl<RoleOptions: clap::Args> Settings<RoleOptions> {
         std::fs::create_dir_all(&self.node.dir).context(self.node.dir.display())?;
         let pid_file = PidFile::hold(&self.pid_file.unwrap_or(self.node.dir.join("node.pid")))?;
         let stop_request = stop_request()?;
+        memory::keep_returning();
 
         let node = Node::start(role, self.node, Secrets::load(&self.secrets, role)?)?;
         tracing::info!(name = %node.name(), address = node.address(), "starting");
