@@ -13,8 +13,8 @@ build: setup ## Build target/release/silt
 test: setup-tests ## Run the unit, simulation and end-to-end tests
 	$(NEXTEST) --filterset 'not $(CONFORMANCE)'
 
-test-distributed: setup-tests ## Run the end-to-end tests on etcd, S3 and two controllers
-	TEST_DISTRIBUTED=1 $(NEXTEST) --filterset 'package(silt) and not $(CONFORMANCE)'
+test-distributed: setup-tests ## Run the end-to-end tests on etcd, S3 and two controllers; takes ONLY=filter
+	TEST_DISTRIBUTED=1 $(NEXTEST) --filterset 'package(silt) and not $(CONFORMANCE) and ($(or $(ONLY),all()))'
 
 conformance: setup-tests ## Hold Silt against Postgres's own suites and its own recovery
 	$(NEXTEST) --profile conformance --filterset '$(CONFORMANCE)'

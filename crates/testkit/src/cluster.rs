@@ -93,6 +93,11 @@ impl Cluster {
         Self::builder().start().await
     }
 
+    /// For a test that counts the nodes, or needs there to be no second controller.
+    pub async fn start_embedded() -> Self {
+        Self::builder().embedded().start().await
+    }
+
     /// The `silt` that was built with the running test.
     pub fn binary() -> PathBuf {
         let test = std::env::current_exe().unwrap();
@@ -136,8 +141,14 @@ impl Cluster {
         serde_json::from_str(&self.silt(&format!("--json {line}")).await).unwrap()
     }
 
-    pub async fn api_url(&self) -> String {
+    /// Every controller's, as `SILT_URL` takes them.
+    pub async fn api_urls(&self) -> String {
         self.json("status").await["url"].as_str().unwrap().to_owned()
+    }
+
+    /// The first controller's.
+    pub async fn api_url(&self) -> String {
+        self.api_urls().await.split(',').next().unwrap().to_owned()
     }
 
     /// The text of a file in the cluster's `secrets`, such as `operator.token`.
@@ -147,7 +158,7 @@ impl Cluster {
 
     /// A client of the HTTP API with the operator's token.
     pub async fn api(&self) -> Client {
-        let mut options = ClientOptions::new(&self.api_url().await);
+        let mut options = ClientOptions::new(&self.api_urls().await);
         options.token = Some(self.secret("operator.token"));
         options.ca_file = Some(self.dir().join("secrets/authority.pem"));
         Client::new(options).unwrap()

@@ -20,7 +20,7 @@ async fn clients(cluster: &Cluster) -> Vec<Client> {
         Client::new(ClientOptions { token, retry_for: PATIENCE, ..ClientOptions::new(url) })
             .unwrap()
     };
-    cluster.api_url().await.split(',').map(client).collect()
+    cluster.api_urls().await.split(',').map(client).collect()
 }
 
 #[tokio::test]

@@ -78,7 +78,7 @@ async fn the_catalog_alone_exposes_an_old_disk() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_old_disk_that_starts_before_the_controller_loses_no_commit() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_embedded().await;
     let mut ledger = Ledger::create(&cluster, "shop").await;
     let (disk, copy) = (cluster.dir_of("acceptor-1"), cluster.dir().join("copy"));
     cluster.kill_node("acceptor-3").await;

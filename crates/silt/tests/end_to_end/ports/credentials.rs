@@ -116,7 +116,7 @@ async fn every_http_operation_and_every_nodes_metrics_want_the_right_token() {
         }
     }
     tokens.push(cluster.secret("monitor.token"));
-    let base = cluster.api_url().await.split(',').next().unwrap().to_owned();
+    let base = cluster.api_url().await;
     let document = http.get(format!("{base}/openapi.json")).send().await.unwrap();
     let operations = operations_on_shop(&document.json().await.unwrap());
     assert!(operations.len() > 30, "{operations:?}");

@@ -9,7 +9,7 @@ async fn follow(document: &str) -> String {
     let blocks = text.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap());
     let script: String = blocks.collect();
 
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_embedded().await;
     let binaries = Cluster::binary().parent().unwrap().display().to_string();
     let mut bash = Command::new("bash");
     bash.args(["-euo", "pipefail", "-c", &script]).current_dir(cluster.dir());

@@ -95,7 +95,7 @@ async fn diff_shows_what_a_migration_changed() {
 
 #[tokio::test]
 async fn doctor_names_what_is_missing_and_the_fix() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_embedded().await;
     let status = cluster.json("status").await;
     cluster.kill_node("controller-1").await;
     let address = status["url"].as_str().unwrap().trim_start_matches("http://");

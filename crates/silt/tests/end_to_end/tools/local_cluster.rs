@@ -24,7 +24,7 @@ async fn branch_count(cluster: &Cluster) -> usize {
 
 #[tokio::test]
 async fn down_and_up_lose_nothing_and_leave_nothing() {
-    let (cluster, neighbour) = tokio::join!(Cluster::start(), Cluster::start());
+    let (cluster, neighbour) = tokio::join!(Cluster::start_embedded(), Cluster::start());
     let next_door = neighbour.create_tenant("shop").await;
     cluster
         .create_tenant("shop")
