@@ -12,8 +12,8 @@ use quick_cache::{OptionsBuilder, Weighter, sync};
 use silt_base::{Context, Key, Lsn, Result, TimelineId};
 use silt_objects::Objects;
 
-use super::{Home, Layer};
 use super::disk_cache::{ChunkName, DiskCache};
+use super::{Home, Layer};
 use crate::Options;
 use crate::format::{Block, Directory, Extent, LayerId};
 use crate::metrics::METRICS;
