@@ -20,7 +20,7 @@ export async function branchesView(tenant) {
   let branches;
   let chosen;
 
-  const title = html("h2");
+  const title = html("h1", {}, tenant);
   const count = html("span", { class: "faint" });
   const moment = html("input", { id: "moment", class: "wide", placeholder: "At its head, or a time or position" });
   const name = html("input", { id: "name", required: "", placeholder: "New branch's name" });
@@ -64,10 +64,6 @@ export async function branchesView(tenant) {
   return html(
     "section",
     {},
-    html("h1", {}, tenant),
-    html("div", { class: "bar" }, filter, count),
-    chart.element,
-    html("p", { class: "faint" }, "Click a branch's line to pick a moment, or its name for its head. Amber branches expire."),
     title,
     form(
       fork,
@@ -77,5 +73,9 @@ export async function branchesView(tenant) {
       html("button", { id: "fork", class: "primary" }, "Fork here"),
     ),
     html("div", { class: "bar" }, url),
+    html("h2", {}, "Branches"),
+    html("div", { class: "bar" }, filter, count),
+    chart.element,
+    html("p", { class: "faint" }, "Click a branch's line to pick a moment, or its name for its head. Amber branches expire."),
   );
 }

@@ -36,6 +36,7 @@ function currentView() {
 
 async function show() {
   const address = location.hash;
+  document.getElementById("notice").hidden = true;
   document.querySelector("nav").hidden = !session.token();
   const view = await currentView();
   if (address === location.hash) document.querySelector("main").replaceChildren(view);
