@@ -33,6 +33,14 @@ impl Lineage {
     pub fn chain(&self) -> impl Iterator<Item = &TimelineSpec> {
         std::iter::once(&self.timeline).chain(&self.ancestors)
     }
+
+    /// The timeline that wrote the last log before `at`, unless that is the image.
+    pub fn writer_before(&self, at: Lsn) -> Option<&TimelineSpec> {
+        if self.timeline.start < at {
+            return Some(&self.timeline);
+        }
+        self.ancestors.get(self.ancestors.partition_point(|ancestor| ancestor.start >= at))
+    }
 }
 
 /// The positions of one timeline that someone can still read.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use silt_base::{Context, Error, ErrorKind, Lineage, Lsn, Result};
 use silt_log_client::{Acceptors, Writer, WriterOptions};
-use silt_page_client::{PageClient, Servers};
+use silt_page_client::{PageCache, PageClient, Servers};
 use silt_postgres::directory::{self, Snapshot};
 use silt_wire::protocol::compute::{ComputeInfo, ComputeSpec};
 use silt_wire::{Access, Dialer};
@@ -24,6 +24,7 @@ use crate::sandbox::{Order, Sandbox, Socket, Spares};
 use crate::session::Sessions;
 use crate::statistics::Statistics;
 use crate::storage::{Habits, Storage};
+use crate::warming::Warmer;
 
 const SCRATCH_FILE: &str = "scratch";
 const SAVE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -38,6 +39,7 @@ pub struct Facilities {
     pub servers: Servers,
     pub spares: Arc<Spares>,
     pub statistics: Arc<Statistics>,
+    pub page_cache: Arc<PageCache>,
     pub habits: Arc<Habits>,
 }
 
@@ -68,8 +70,10 @@ impl Compute {
 
         let servers = host.servers.with_dialer(dialer);
         let client = PageClient::for_compute(servers, spec.lineage.clone(), spec.routes.clone());
-        let storage =
-            Arc::new(Storage::new(client.with_deadline(options.read_timeout), started_at));
+        let storage = Arc::new(Storage::new(
+            client.with_cache(host.page_cache.clone()).with_deadline(options.read_timeout),
+            started_at,
+        ));
         let snapshot = Snapshot::read(&*storage, started_at).await.context("read its state")?;
         let access =
             if writer.is_some() { directory::Access::Write } else { directory::Access::Read };
@@ -86,8 +90,16 @@ impl Compute {
         let log = Arc::new(Log::new(&boot, writer, pace.clone(), fate.clone()));
         let scratch = Scratch::new(sandbox.directory.join(SCRATCH_FILE), options.scratch_limit);
         let tree = Tree::new(scratch, &boot.directories, boot.files);
-        let files =
-            Files::new(tree, storage.clone(), snapshot, pace.clone(), fate, options.clone());
+        let warmer = Warmer::start(sandbox.orders.clone());
+        let files = Files::new(
+            tree,
+            storage.clone(),
+            warmer,
+            snapshot,
+            pace.clone(),
+            fate,
+            options.clone(),
+        );
         let files = Arc::new(files);
         sandbox.offer_to_memory_killer(!spec.lineage.ancestors.is_empty());
         let earlier = || host.statistics.load(spec.lineage.timeline.id);
@@ -167,7 +179,7 @@ impl Compute {
             tracing::warn!(compute = self.label, %error, "asynchronous commits may be unsaved");
             return;
         }
-        self.sandbox.order(Order::ShutDown).await;
+        self.sandbox.orders.give(Order::ShutDown).await;
         if timeout(SHUTDOWN_TIMEOUT, self.fate().ended()).await.is_ok()
             && let Some(Ok(file)) = self.statistics.as_ref().map(File::try_clone)
         {
@@ -217,9 +229,9 @@ impl Compute {
     async fn drop_kernel_cache(self: Arc<Self>, interval: Duration) {
         loop {
             sleep(interval).await;
-            self.sandbox.order(Order::WriteBack).await;
+            self.sandbox.orders.give(Order::WriteBack).await;
             for path in self.files.take_cached() {
-                self.sandbox.order(Order::DropCache(&path)).await;
+                self.sandbox.orders.give(Order::DropCache(&path)).await;
             }
         }
     }
@@ -227,7 +239,7 @@ impl Compute {
     /// Where the kernel cannot be told how much it may hold back, the log stands in as the measure.
     async fn bound_backlog(self: Arc<Self>, writer: Writer) {
         while writer.wait_saved(writer.end() + self.options.unwritten_bytes_max()).await.is_ok() {
-            self.sandbox.order(Order::WriteBack).await;
+            self.sandbox.orders.give(Order::WriteBack).await;
             sleep(WRITE_BACK_CHECK).await;
         }
     }

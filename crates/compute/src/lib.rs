@@ -22,6 +22,7 @@ mod sandbox;
 mod session;
 mod statistics;
 mod storage;
+mod warming;
 
 pub use allocator::LazyBuffers;
 pub use host::run;

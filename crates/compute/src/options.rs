@@ -26,8 +26,11 @@ pub struct Options {
     /// How long a page read waits for page servers before its query fails
     #[arg(long, env = "SILT_READ_TIMEOUT", default_value = "2m", value_parser = parse_duration)]
     pub read_timeout: Duration,
-    /// How many of its likely first reads are made for a compute while it starts
-    #[arg(long, env = "SILT_ANTICIPATED_READS", default_value_t = 1024)]
+    /// Memory for pages that this host's computes share
+    #[arg(long, env = "SILT_PAGE_CACHE", default_value = "1GiB", value_parser = parse_size)]
+    pub page_cache: u64,
+    /// How many regions of 512 KiB, and file sizes, are fetched for a compute while it starts
+    #[arg(long, env = "SILT_ANTICIPATED_READS", default_value_t = 512)]
     pub anticipated_reads: usize,
     /// How long a commit waits for a majority of acceptors, or for room on their disks, before it
     /// fails. A deposed compute that is cut off also stops answering within this time

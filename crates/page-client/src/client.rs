@@ -6,12 +6,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use silt_base::{Error, Key, KeyRange, Lineage, Lsn, Result, Shard, TimelineId};
+use silt_base::{Error, Key, KeyRange, Lineage, Lsn, Result, Shard};
 use silt_wire::protocol::pages::{KEYS_PER_READ_MAX, KEYS_PER_SCAN_MAX, Subject};
 
 use crate::failover::ShardRoute;
 use crate::request::{Ingest, Read, Resolve, Scan};
-use crate::{Moment, Page, Routes, Servers};
+use crate::{Moment, Page, PageCache, Routes, Servers};
 
 /// Long enough for every server of a shard to restart, because a read that fails fails a query.
 const DEFAULT_DEADLINE: Duration = Duration::from_secs(120);
@@ -20,7 +20,8 @@ const BATCHES_IN_FLIGHT_MAX: usize = 16;
 /// Reads one timeline. Clones share their routes.
 #[derive(Clone)]
 pub struct PageClient {
-    timeline: TimelineId,
+    lineage: Arc<Lineage>,
+    cache: Option<Arc<PageCache>>,
     shards: Arc<[Arc<ShardRoute>]>,
     deadline: Duration,
 }
@@ -36,12 +37,21 @@ impl PageClient {
         Self::new(&servers, &lineage, Some(&lineage), routes)
     }
 
-    fn new(servers: &Servers, of: &Lineage, sent: Option<&Arc<Lineage>>, routes: Routes) -> Self {
+    fn new(
+        servers: &Servers,
+        of: &Arc<Lineage>,
+        sent: Option<&Arc<Lineage>>,
+        routes: Routes,
+    ) -> Self {
         let shards = (0..of.shard_count.max(1)).map(|shard| {
             Arc::new(ShardRoute::new(servers.clone(), Subject { lineage: sent.cloned(), shard }))
         });
-        let client =
-            Self { timeline: of.timeline.id, shards: shards.collect(), deadline: DEFAULT_DEADLINE };
+        let client = Self {
+            lineage: of.clone(),
+            cache: None,
+            shards: shards.collect(),
+            deadline: DEFAULT_DEADLINE,
+        };
         client.set_routes(routes);
         client
     }
@@ -50,6 +60,12 @@ impl PageClient {
     #[must_use]
     pub fn with_deadline(&self, deadline: Duration) -> Self {
         Self { deadline, ..self.clone() }
+    }
+
+    /// The same client, fetching only the values that `cache` lacks.
+    #[must_use]
+    pub fn with_cache(&self, cache: Arc<PageCache>) -> Self {
+        Self { cache: Some(cache), ..self.clone() }
     }
 
     /// Takes effect at once, also for requests that are waiting. A shard for which `routes` names
@@ -65,6 +81,12 @@ impl PageClient {
     pub async fn get(&self, key: Key, at: Lsn) -> Result<Page> {
         let page = self.read_batch(vec![key], at).await?.pop();
         page.ok_or_else(|| Error::internal("an empty reply passed its check"))
+    }
+
+    /// The value of a version that a read has named, if the cache still has it.
+    pub fn cached(&self, key: Key, version: Lsn) -> Option<Bytes> {
+        let held = self.cache.as_ref()?.offer(&self.lineage, key)?;
+        (held.version == version).then_some(held.value)
     }
 
     /// The pages of `keys` as of `at`, in the order of `keys`.
@@ -115,7 +137,23 @@ impl PageClient {
     /// `keys` is not empty, and all belong to one shard.
     async fn read_batch(&self, keys: Vec<Key>, at: Lsn) -> Result<Vec<Page>> {
         let shard = &self.shards[self.shard_of(keys[0])];
-        shard.call(Read { timeline: self.timeline, at, keys }, self.deadline).await
+        let timeline = self.lineage.timeline.id;
+        let Some(cache) = &self.cache else {
+            return shard.call(Read { timeline, at, keys, held: Vec::new() }, self.deadline).await;
+        };
+        let offers: Vec<_> = keys.iter().map(|&key| cache.offer(&self.lineage, key)).collect();
+        let held = offers.iter().map(|offer| offer.as_ref().map(|held| held.version)).collect();
+        let mut pages = shard.call(Read { timeline, at, keys, held }, self.deadline).await?;
+        for (page, offer) in pages.iter_mut().zip(offers) {
+            match &page.value {
+                Some(value) => cache.keep(&self.lineage, page.key, page.version, value.clone()),
+                None => {
+                    page.value =
+                        offer.filter(|held| held.version == page.version).map(|held| held.value);
+                }
+            }
+        }
+        Ok(pages)
     }
 
     async fn scan_shard(
@@ -131,7 +169,7 @@ impl PageClient {
             let first = found.pop().map_or(*range.start(), |(key, _)| key);
             let asked = (limit - found.len()).min(KEYS_PER_SCAN_MAX);
             let range = first..=*range.end();
-            let scan = Scan { timeline: self.timeline, at, range, limit: asked as u32 };
+            let scan = Scan { timeline: self.lineage.timeline.id, at, range, limit: asked as u32 };
             let pages = shard.call(scan, self.deadline).await?;
             let is_last = pages.len() < asked;
             found.extend(pages.into_iter().filter_map(|page| Some((page.key, page.value?))));

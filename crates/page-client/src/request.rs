@@ -30,6 +30,7 @@ pub(crate) struct Read {
     pub timeline: TimelineId,
     pub at: Lsn,
     pub keys: Vec<Key>,
+    pub held: Vec<Option<Lsn>>,
 }
 
 impl Request for Read {
@@ -40,7 +41,7 @@ impl Request for Read {
     }
 
     async fn send(&self, to: &Client, about: Subject) -> Result<Vec<Page>> {
-        let reply = to.read(about, self.at, self.keys.clone()).await?;
+        let reply = to.read(about, self.at, self.keys.clone(), self.held.clone()).await?;
         let has_the_keys = reply.pages.iter().map(|page| &page.key).eq(&self.keys);
         accept(reply, self.timeline, self.at, has_the_keys)
     }

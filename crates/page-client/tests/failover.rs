@@ -58,7 +58,14 @@ impl Scripted {
 }
 
 impl pages::Service for Scripted {
-    async fn read(&self, _: &Principal, of: Subject, at: Lsn, keys: Vec<Key>) -> Result<Pages> {
+    async fn read(
+        &self,
+        _: &Principal,
+        of: Subject,
+        at: Lsn,
+        keys: Vec<Key>,
+        _: Vec<Option<Lsn>>,
+    ) -> Result<Pages> {
         self.answer(of, at, keys).await
     }
 

@@ -64,15 +64,6 @@ impl Target {
         self.lineage.ancestors.last().unwrap_or(&self.lineage.timeline)
     }
 
-    /// The timeline that wrote the last log before `at`, unless that is the image.
-    pub fn writer_before(&self, at: Lsn) -> Option<&TimelineSpec> {
-        let Lineage { timeline, ancestors, .. } = &*self.lineage;
-        if timeline.start < at {
-            return Some(timeline);
-        }
-        ancestors.get(ancestors.partition_point(|ancestor| ancestor.start >= at))
-    }
-
     /// The timeline to read `at` from. A branch is thus not opened until its own writes are read.
     pub fn holder_of(&self, at: Lsn) -> Result<&TimelineSpec> {
         let eldest = self.eldest();
@@ -82,7 +73,7 @@ impl Target {
                 "{at} is before the oldest position, {oldest}"
             )));
         }
-        Ok(self.writer_before(at).unwrap_or(eldest))
+        Ok(self.lineage.writer_before(at).unwrap_or(eldest))
     }
 }
 

@@ -129,14 +129,14 @@ impl Residents {
     ) -> Result<Arc<Resident>> {
         let mut missing = Vec::new();
         let mut parent = None;
-        let mut next = target.writer_before(timeline.start);
+        let mut next = target.lineage().writer_before(timeline.start);
         while let Some(ancestor) = next {
             parent = self.find(target, ancestor);
             if parent.is_some() {
                 break;
             }
             missing.push(ancestor);
-            next = target.writer_before(ancestor.start);
+            next = target.lineage().writer_before(ancestor.start);
         }
         for ancestor in missing.into_iter().rev() {
             parent = Some(self.open_one(target, ancestor, parent).await?);

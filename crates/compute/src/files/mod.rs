@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use fuser::Errno;
 use parking_lot::{Mutex, MutexGuard};
 use silt_base::{Error, Key, Result};
-use silt_postgres::directory::Snapshot;
+use silt_postgres::directory::{RelationPath, Snapshot};
 use tokio::sync::Notify;
 
 pub use self::file::lay_pieces;
@@ -30,12 +30,14 @@ use crate::fate::Fate;
 use crate::metrics::METRICS;
 use crate::pace::Pace;
 use crate::storage::Storage;
+use crate::warming::Warmer;
 
 const PAGE_BYTES: u64 = silt_postgres::page::PAGE_BYTES as u64;
 
 pub struct Files {
     tree: Mutex<Tree>,
     storage: Arc<Storage>,
+    warmer: Warmer,
     snapshot: Snapshot,
     pace: Arc<Pace>,
     fate: Fate,
@@ -53,6 +55,7 @@ impl Files {
     pub fn new(
         tree: Tree,
         storage: Arc<Storage>,
+        warmer: Warmer,
         snapshot: Snapshot,
         pace: Arc<Pace>,
         fate: Fate,
@@ -61,6 +64,7 @@ impl Files {
         Self {
             tree: Mutex::new(tree),
             storage,
+            warmer,
             snapshot,
             pace,
             fate,
@@ -136,6 +140,8 @@ impl Files {
         if reading.missing.is_empty() {
             return Ok(reading.bytes);
         }
+        let path = self.tree()?.path(inode).filter(|path| RelationPath::parse(path).is_some());
+        path.into_iter().for_each(|path| self.warmer.note_miss(path, offset, size));
         // The floor is read after the scratch, and rises before a page leaves it.
         let keys: Vec<Key> = reading.missing.iter().map(|missing| missing.key).collect();
         let refetched = reading.missing.iter().filter(|missing| missing.was_dropped).count() as u64;

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use silt_base::{ComputeId, Error, Result};
-use silt_page_client::Servers;
+use silt_page_client::{PageCache, Servers};
 use silt_wire::protocol::compute::{self, ComputeInfo, ComputeSpec};
 use silt_wire::transport::{read_message, write_message};
 use silt_wire::{Incoming, Node, Principal, Role};
@@ -55,6 +55,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
         node: node.clone(),
         admission: Admission::new(options.computes_max),
         facilities: Facilities {
+            page_cache: Arc::new(PageCache::new(options.page_cache)),
             options,
             servers: Servers::new(dialer.clone()),
             dialer,

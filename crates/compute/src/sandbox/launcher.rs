@@ -7,6 +7,7 @@
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
+use std::num::NonZero;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
@@ -21,6 +22,7 @@ use silt_base::{Context, Error, Result};
 
 use super::data_directory::{self, DATA, MOUNT};
 use super::enclosure::Enclosure;
+use crate::warming::REGION_BYTES;
 
 pub const SUBCOMMAND: &str = "compute-launcher";
 /// Every backend waits on the host, so the host goes first.
@@ -53,6 +55,8 @@ pub enum Order<'a> {
     DropCache(&'a str),
     /// Have Postgres make a fast shutdown.
     ShutDown,
+    /// Have the kernel read the region of one file that begins at `offset`.
+    ReadAhead { path: &'a str, offset: u64 },
 }
 
 impl<'a> Order<'a> {
@@ -61,14 +65,17 @@ impl<'a> Order<'a> {
             Self::WriteBack => "\n".into(),
             Self::ShutDown => ".\n".into(),
             Self::DropCache(path) => format!("{path}\n"),
+            Self::ReadAhead { path, offset } => format!("{path} {offset}\n"),
         }
     }
 
     fn decode(line: &'a str) -> Self {
-        match line.trim_end() {
-            "" => Self::WriteBack,
-            "." => Self::ShutDown,
-            path => Self::DropCache(path),
+        let mut words = line.split_whitespace();
+        match (words.next(), words.next().and_then(|offset| offset.parse().ok())) {
+            (None, _) => Self::WriteBack,
+            (Some("."), _) => Self::ShutDown,
+            (Some(path), None) => Self::DropCache(path),
+            (Some(path), Some(offset)) => Self::ReadAhead { path, offset },
         }
     }
 
@@ -80,6 +87,10 @@ impl<'a> Order<'a> {
                 let file = File::open(Path::new(MOUNT).join(path))?;
                 file.sync_data()?;
                 rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?;
+            }
+            Self::ReadAhead { path, offset } => {
+                let file = File::open(Path::new(MOUNT).join(path))?;
+                rustix::fs::fadvise(file, *offset, NonZero::new(REGION_BYTES), Advice::WillNeed)?;
             }
         }
         Ok(())

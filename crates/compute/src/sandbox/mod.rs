@@ -57,9 +57,16 @@ pub struct Sandbox {
     pub directory: PathBuf,
     launcher: u32,
     launched: Launched,
-    orders: Arc<Mutex<Option<UnixStream>>>,
+    pub orders: Orders,
     is_ready: watch::Receiver<bool>,
     cleared: CancellationToken,
+}
+
+/// The way to a sandbox's launcher, until the sandbox ends.
+#[derive(Clone)]
+pub struct Orders {
+    socket: Arc<Mutex<Option<UnixStream>>>,
+    pub fate: Fate,
 }
 
 /// The way to a postmaster's socket, whose own path is private or too long.
@@ -98,8 +105,8 @@ impl Yard {
             drop(socket);
             return Err(fate.ended().await);
         };
-        let orders = Arc::new(Mutex::new(Some(socket)));
-        tokio::spawn(hang_up_at_end(orders.clone(), fate.clone()));
+        let orders = Orders { socket: Arc::new(Mutex::new(Some(socket))), fate: fate.clone() };
+        tokio::spawn(hang_up_at_end(orders.socket.clone(), fate.clone()));
         let sandbox = Sandbox { fate, directory, launcher, launched, orders, is_ready, cleared };
         if let Some(group) = control_group(&sandbox.directory, &self.options) {
             // The postmaster has no children before its mount is served.
@@ -188,19 +195,21 @@ impl Sandbox {
         Ok(Socket(socket.context("find Postgres's socket")?))
     }
 
-    pub async fn order(&self, order: Order<'_>) {
+    /// Waits until no process, mount or file of the sandbox is left.
+    pub async fn cleared(&self) {
+        self.cleared.cancelled().await;
+    }
+}
+
+impl Orders {
+    pub async fn give(&self, order: Order<'_>) {
         let send = async {
-            if let Some(socket) = &mut *self.orders.lock().await {
+            if let Some(socket) = &mut *self.socket.lock().await {
                 // A launcher that cannot be reached is gone, and the supervisor will say so.
                 let _ = socket.write_all(order.encode().as_bytes()).await;
             }
         };
         let _ = self.fate.guard(send).await;
-    }
-
-    /// Waits until no process, mount or file of the sandbox is left.
-    pub async fn cleared(&self) {
-        self.cleared.cancelled().await;
     }
 }
 

@@ -1,7 +1,7 @@
 //! Predicts what a new compute will read first, from what the last few read.
 //!
-//! Only names are shared. Each compute fetches the values itself, at its own position and with its
-//! own credentials, so a wrong guess costs a read and nothing else.
+//! Only names are shared. Each compute asks for them itself, at its own position and with its own
+//! credentials, so a wrong guess costs a read and nothing else.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -18,7 +18,8 @@ const COMPUTES_REMEMBERED: usize = 4;
 /// One thing that a compute asked of storage.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Request {
-    Page(Key),
+    /// Any page of the region that begins with this key.
+    Region(Key),
     Scan(KeyRange, usize),
 }
 
@@ -83,7 +84,7 @@ mod tests {
     use super::*;
 
     fn pages(blocks: &[u32]) -> Requests {
-        blocks.iter().map(|&block| Request::Page(Key { block, ..Key::MIN })).collect()
+        blocks.iter().map(|&block| Request::Region(Key { block, ..Key::MIN })).collect()
     }
 
     #[test]

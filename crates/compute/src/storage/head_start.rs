@@ -1,26 +1,60 @@
 //! Makes a compute's predicted requests while its Postgres is still starting.
+//!
+//! For pages that means bringing the host's cache up to the compute's position, a region at a time.
+//! Only the versions are kept here, so that the cache's limit is the limit on memory.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use silt_base::{Key, Lsn};
 use silt_page_client::PageClient;
-use tokio::sync::SetOnce;
+use tokio::sync::OnceCell;
 
 use super::habits::{Request, Requests};
 use crate::fate::Fate;
+use crate::warming::REGION_PAGES;
 
-/// Small enough that the first pages arrive early, and that a page server works on several at once.
-const PAGES_PER_BATCH: usize = 32;
+/// Few, so that the start itself still finds idle processors and an idle connection.
+const REQUESTS_AT_ONCE: usize = 3;
 
-/// The present keys of one batch or one scan, or `None` if that request failed.
-pub type Answer = Arc<SetOnce<Option<Vec<(Key, Bytes)>>>>;
+pub enum Answer {
+    /// For each page of a region, its version, or `None` if it is absent.
+    Versions(Vec<Option<Lsn>>),
+    Found(Vec<(Key, Bytes)>),
+    Failed,
+}
+
+/// A predicted request. Whoever gets to it first makes it: the background, or Postgres.
+pub struct Prediction {
+    request: Request,
+    position: Lsn,
+    answer: OnceCell<Answer>,
+}
+
+impl Prediction {
+    pub async fn answer(&self, client: &PageClient) -> &Answer {
+        let ask = async || match &self.request {
+            Request::Region(first) => {
+                let keys =
+                    (0..REGION_PAGES).map(|page| Key { block: first.block + page, ..*first });
+                let pages = client.read(&keys.collect::<Vec<_>>(), self.position).await.ok()?;
+                let versions = pages.into_iter().map(|page| page.value.and(Some(page.version)));
+                Some(Answer::Versions(versions.collect()))
+            }
+            Request::Scan(range, limit) => {
+                client.scan(range.clone(), self.position, *limit).await.ok().map(Answer::Found)
+            }
+        };
+        self.answer.get_or_init(async || ask().await.unwrap_or(Answer::Failed)).await
+    }
+}
 
 /// Lasts for a compute's first seconds. Its answers hold at `position`, and nowhere else.
 pub struct HeadStart {
     position: Lsn,
-    answers: HashMap<Request, Answer>,
+    predictions: HashMap<Request, Arc<Prediction>>,
     /// What Postgres really asked for, in order, up to `limit`.
     made: Vec<Request>,
     seen: HashSet<Request>,
@@ -29,74 +63,35 @@ pub struct HeadStart {
 
 impl HeadStart {
     pub fn new(position: Lsn, limit: usize) -> Self {
-        let (answers, made, seen) = Default::default();
-        Self { position, answers, made, seen, limit }
+        let (predictions, made, seen) = Default::default();
+        Self { position, predictions, made, seen, limit }
     }
 
-    /// Makes the `predicted` requests in the background, for as long as `fate` lasts.
+    /// Makes the `predicted` requests in the background, in order, for as long as `fate` lasts.
     pub fn fetch(&mut self, client: &PageClient, predicted: &[Request], fate: &Fate) {
-        let mut batch = Vec::new();
+        let mut queue = Vec::new();
         for request in predicted.iter().take(self.limit) {
-            match request.clone() {
-                Request::Page(key) => batch.push(key),
-                Request::Scan(range, limit) => {
-                    let (client, at) = (client.clone(), self.position);
-                    let scan = async move { client.scan(range, at, limit).await.ok() };
-                    self.answers.insert(request.clone(), answer_with(scan, fate));
-                }
-            }
-            if batch.len() == PAGES_PER_BATCH {
-                self.fetch_pages(client, std::mem::take(&mut batch), fate);
-            }
+            let (position, answer) = (self.position, OnceCell::new());
+            let prediction = Arc::new(Prediction { request: request.clone(), position, answer });
+            self.predictions.insert(request.clone(), prediction.clone());
+            queue.push((prediction, client.clone()));
         }
-        self.fetch_pages(client, batch, fate);
-    }
-
-    fn fetch_pages(&mut self, client: &PageClient, keys: Vec<Key>, fate: &Fate) {
-        let (client, at, asked) = (client.clone(), self.position, keys.clone());
-        let read = async move {
-            let pages = client.read(&asked, at).await.ok()?;
-            Some(pages.into_iter().filter_map(|page| Some((page.key, page.value?))).collect())
+        let make = async |(prediction, client): (Arc<Prediction>, PageClient)| {
+            prediction.answer(&client).await;
         };
-        let answer = answer_with(read, fate);
-        self.answers.extend(keys.into_iter().map(|key| (Request::Page(key), answer.clone())));
+        fate.spawn(stream::iter(queue).for_each_concurrent(REQUESTS_AT_ONCE, make));
     }
 
-    /// Notes that Postgres has made `request`, and returns the answer if one is on its way.
-    pub fn claim(&mut self, request: Request, at: Lsn) -> Option<Answer> {
-        let answer = self.answers.remove(&request).filter(|_| at == self.position);
+    /// Notes that Postgres has made `request`, and returns its prediction if there is one.
+    pub fn claim(&mut self, request: Request, at: Lsn) -> Option<Arc<Prediction>> {
+        let prediction = self.predictions.get(&request).filter(|_| at == self.position).cloned();
         if self.made.len() < self.limit && self.seen.insert(request.clone()) {
             self.made.push(request);
         }
-        answer
+        prediction
     }
 
     pub fn into_requests(self) -> Requests {
         self.made.into()
-    }
-}
-
-fn answer_with(
-    request: impl Future<Output = Option<Vec<(Key, Bytes)>>> + Send + 'static,
-    fate: &Fate,
-) -> Answer {
-    let (answer, fate) = (Answer::default(), fate.clone());
-    let promised = answer.clone();
-    tokio::spawn(async move { promised.set(fate.guard(request).await.ok().flatten()).ok() });
-    answer
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_page_fetched_ahead_is_not_used_once_the_floor_has_risen() {
-        let (request, fetched_at) = (Request::Page(Key::MIN), Lsn(10));
-        for (floor, is_used) in [(fetched_at, true), (fetched_at + 8, false)] {
-            let mut head_start = HeadStart::new(fetched_at, 1);
-            head_start.answers.insert(request.clone(), Answer::default());
-            assert_eq!(head_start.claim(request.clone(), floor).is_some(), is_used);
-        }
     }
 }

@@ -15,9 +15,10 @@ use silt_postgres::Store;
 
 pub use self::habits::Habits;
 use self::habits::Request;
-use self::head_start::{Answer, HeadStart};
+use self::head_start::{Answer, HeadStart, Prediction};
 use crate::fate::Fate;
 use crate::metrics::METRICS;
+use crate::warming::REGION_PAGES;
 
 const HEAD_START_LASTS: Duration = Duration::from_secs(5);
 
@@ -96,10 +97,8 @@ impl Storage {
         let mut values = vec![None; keys.len()];
         let (mut places, mut unanswered) = (Vec::new(), Vec::new());
         for (place, &key) in keys.iter().enumerate() {
-            if let Some(answer) = self.claim(Request::Page(key), at)
-                && let Some(found) = answer.wait().await
-            {
-                values[place] = found.iter().find(|it| it.0 == key).map(|it| it.1.clone());
+            if let Some(value) = self.anticipated(key, at).await {
+                values[place] = value;
                 METRICS.pages_anticipated.inc();
             } else {
                 places.push(place);
@@ -112,7 +111,18 @@ impl Storage {
         Ok(values)
     }
 
-    fn claim(&self, request: Request, at: Lsn) -> Option<Answer> {
+    /// The page's value or its absence, if the head start can tell.
+    async fn anticipated(&self, key: Key, at: Lsn) -> Option<Option<Bytes>> {
+        let place = key.block % REGION_PAGES;
+        let region = self.claim(Request::Region(Key { block: key.block - place, ..key }), at)?;
+        let Answer::Versions(versions) = region.answer(&self.client).await else { return None };
+        match versions[place as usize] {
+            Some(version) => self.client.cached(key, version).map(Some),
+            None => Some(None),
+        }
+    }
+
+    fn claim(&self, request: Request, at: Lsn) -> Option<Arc<Prediction>> {
         self.head_start.lock().as_mut()?.claim(request, at)
     }
 }
@@ -123,8 +133,8 @@ impl Store for Storage {
     }
 
     async fn scan(&self, range: KeyRange, at: Lsn, limit: usize) -> Result<Vec<(Key, Bytes)>> {
-        if let Some(answer) = self.claim(Request::Scan(range.clone(), limit), at)
-            && let Some(found) = answer.wait().await
+        if let Some(scan) = self.claim(Request::Scan(range.clone(), limit), at)
+            && let Answer::Found(found) = scan.answer(&self.client).await
         {
             return Ok(found.clone());
         }

@@ -27,7 +27,7 @@ pub struct Subject {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page {
     pub key: Key,
-    /// `None` if the key is absent.
+    /// `None` if the key is absent, or if the caller said that it holds this version.
     pub value: Option<Bytes>,
     /// The position of the record that last changed it.
     pub version: Lsn,
@@ -76,7 +76,9 @@ crate::service! {
     Protocol { role: Role::PageServer, number: 0 };
 
     /// The values of `keys` at `at`, in order. Waits for ingest, or fails; never stale.
-    fn read(subject: Subject, at: Lsn, keys: Vec<Key>) -> Pages;
+    ///
+    /// `held` is empty, or gives for each key a version whose value the caller has already.
+    fn read(subject: Subject, at: Lsn, keys: Vec<Key>, held: Vec<Option<Lsn>>) -> Pages;
 
     /// The first `limit` keys of `range` that this shard holds and that exist at `at`.
     fn scan(subject: Subject, at: Lsn, range: KeyRange, limit: u32) -> Pages;
