@@ -49,6 +49,13 @@ A writer refused for space was reported as a crash, and as "no majority" if one 
 another down. It is now error 53100 and says that the disks are full. The compute is still ended:
 Postgres cannot take back a commit whose record it has written.
 
+## A laggard that nobody looked for
+
+The test of a laggard beside offloading peers timed out once on a busy machine. Only members with log
+on their own disks looked for laggards, so if both had moved all of it to object storage, nobody did.
+We did not see the state of that run, but one commit large enough to be moved whole stalls in the same
+way. A member now looks for as long as it has log in either place.
+
 ## Three oracles that had been changed
 
 - **"A sealed log grew", from `==` to `<=`.** As strict. A seal first extends the oracle's log to its

@@ -1,7 +1,7 @@
 //! Levels the members of timelines that have no writer to do it.
 //!
-//! Those who hold log start the work, because a member that was down may never have heard of the
-//! timeline.
+//! Those who hold log, here or in object storage, start the work, because a member that was down
+//! may never have heard of the timeline.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -39,7 +39,7 @@ impl Duties {
                 let quiet_after = WRITER_SILENCE + STAGGER * self.rank(&holding.status.membership);
                 if before.get(&holding.id) == Some(&sighting(&holding)) {
                     level.insert(holding.id, sighting(&holding));
-                } else if holding.bytes() > 0 && holding.status.silence >= quiet_after {
+                } else if holding.status.silence >= quiet_after {
                     doubtful.push(holding);
                 }
             }

@@ -38,6 +38,23 @@ async fn log_moves_to_object_storage_and_a_laggard_skips_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_laggard_catches_up_though_its_peers_have_moved_all_their_log_away() {
+    let mut group = Group::start(LIMIT).await;
+    let mut timeline = group.timeline();
+    group.stop_node(2).await;
+    timeline.write(1, 10 << 20).await;
+    for index in 0..3 {
+        if index == 2 {
+            group.start_node(index);
+        }
+        until("it has trimmed to the end", async || {
+            group.status(index, &timeline).await.is_some_and(|it| it.trimmed == timeline.end())
+        })
+        .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn without_object_storage_the_heavy_tenant_is_refused_and_later_resumes() {
     let group = Group::start(LIMIT).await;
     let (mut heavy, mut light) = (group.timeline(), group.timeline());
