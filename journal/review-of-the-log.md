@@ -66,6 +66,11 @@ way. A member now looks for as long as it has log in either place.
 - **Recovery without the launcher for logical replication.** As strict. It removes a reader that wrote
   after recovery had ended; every byte is still compared.
 
+Two socket tests were changed in turn. To show that a writer keeps its term, they required term 1,
+and one failed 14 times in 48 runs made 24 at once. No errand had campaigned: the writer had been
+*elected* in term 2, which happened once in 80 further runs. We take the cause to be a repeated vote
+whose refusal overtakes the grant when a sync is slow. They now compare with the term that was won.
+
 ## Left as it is
 
 - A hostile compute can fill its tenant's share of a disk with log that it never commits. That cannot

@@ -69,6 +69,7 @@ async fn heads_keep_up_with_a_busy_writer_past_a_frozen_acceptor() {
     let _frozen = freeze(&group, 0).await;
     let mut timeline = group.timeline();
     let (writer, log) = (timeline.elect().await, timeline.log.clone());
+    let elected_in = writer.term();
     let heads = async {
         loop {
             let acknowledged = writer.saved();
@@ -83,7 +84,7 @@ async fn heads_keep_up_with_a_busy_writer_past_a_frozen_acceptor() {
         }
     };
     tokio::select! { () = heads => {}, () = commits => {} }
-    assert_eq!(writer.term(), Term(1));
+    assert_eq!(writer.term(), elected_in);
     group.check(&timeline).await;
 }
 
@@ -139,6 +140,7 @@ async fn a_writer_and_a_reader_follow_the_log_to_other_acceptors() {
     let (old, new) = (group.members[..1].to_vec(), group.members[1..].to_vec());
     timeline.log = store(&group, &mut timeline, &old, None);
     let (writer, stale) = (timeline.elect().await, store(&group, &mut timeline, &old, None));
+    let elected_in = writer.term();
     // More than the writer keeps in memory.
     for _ in 0..20 {
         timeline.commit(&writer, 1 << 20).await.unwrap();
@@ -154,6 +156,6 @@ async fn a_writer_and_a_reader_follow_the_log_to_other_acceptors() {
 
     group.stop_node(0).await;
     timeline.commit(&writer, 100).await.unwrap();
-    assert_eq!(writer.term(), Term(1));
+    assert_eq!(writer.term(), elected_in);
     group.check(&timeline).await;
 }
