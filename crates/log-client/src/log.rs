@@ -180,6 +180,18 @@ impl Log {
         }
     }
 
+    /// Whether a member shows a tombstone, or a quorum knows nothing of the timeline, as it does
+    /// once its tombstones have expired. Neither can be so while the members hold a saved commit.
+    pub async fn is_gone(&self) -> bool {
+        let Some(membership) = self.membership() else { return true };
+        let replies = self.ask_each(membership.everyone().collect(), &membership, Action::Poll);
+        let replies = Vec::from_iter(replies.collect::<Vec<_>>().await.into_iter().flatten());
+        let is_blank = |reply: &Reply| reply.status.membership.members.is_empty();
+        replies.iter().any(|reply| reply.status.fate == Fate::Deleted)
+            || membership
+                .is_quorum(|it| replies.iter().any(|reply| reply.from == *it && is_blank(reply)))
+    }
+
     /// Deposes any writer and becomes the next. Returns the log's end, which is committed.
     pub async fn elect(&self, options: WriterOptions) -> Result<(Writer, Lsn)> {
         Writer::elect(self, options).await.context("elect a writer")

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use silt_base::{ErrorKind, Lsn, Membership, Result, TimelineSpec};
+use silt_base::{Lsn, Membership, Result, TimelineSpec};
 use silt_consensus::{Action, Request};
 use silt_log_client::{Acceptors, archive};
 use silt_wire::protocol::control::{LogAdvice, LogReport};
@@ -87,13 +87,13 @@ impl Duties {
         self.engine.perform(tasks.collect()).await
     }
 
-    /// A timeline leaves the catalog only after a majority hold its tombstone. If no member has
-    /// one, it is the catalog that has lost something.
+    /// A timeline leaves the catalog only after a majority hold its tombstone. If they still
+    /// have its log, it is the catalog that has lost something.
     async fn was_deleted(&self, Holding { id, start, status, .. }: &Holding) -> bool {
         let membership = Some((*status.membership).clone());
         let timeline = TimelineSpec { id: id.timeline, start: *start, membership };
         let log = Acceptors::new(self.node.dialer()).log(id.tenant, &timeline);
-        log.last_known_saved(Lsn::MAX).await.is_err_and(|it| it.kind() == ErrorKind::NotFound)
+        log.is_gone().await
     }
 
     fn tasks_for(&self, holding: &Holding, advice: LogAdvice) -> [Option<Task>; 3] {

@@ -159,3 +159,18 @@ async fn a_writer_and_a_reader_follow_the_log_to_other_acceptors() {
     assert_eq!(writer.term(), elected_in);
     group.check(&timeline).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_is_gone_only_on_the_word_of_its_members() {
+    let mut group = Group::start(LIMIT).await;
+    let (mut kept, mut deleted, unheard) = (group.timeline(), group.timeline(), group.timeline());
+    until("a quorum knows nothing", async || unheard.log.is_gone().await).await;
+    group.stop_node(0).await;
+    kept.write(1, 100).await;
+    deleted.write(1, 100).await;
+    deleted.log.delete().await.unwrap();
+    until("a tombstone is shown", async || deleted.log.is_gone().await).await;
+    assert!(!kept.log.is_gone().await);
+    group.stop_node(1).await;
+    assert!(!unheard.log.is_gone().await, "silence is no evidence");
+}
