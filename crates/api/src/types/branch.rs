@@ -76,6 +76,7 @@ fn given<'a, D: Deserializer<'a>>(field: D) -> Result<Option<Option<u64>>, D::Er
 pub struct RestoreBranch {
     pub at: At,
     /// The name of a new branch that keeps the present state. One is made up unless given.
+    #[schema(pattern = "^[A-Za-z0-9_-][A-Za-z0-9_.-]{0,127}$")]
     pub keep_as: Option<String>,
 }
 

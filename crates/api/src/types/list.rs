@@ -12,6 +12,7 @@ pub struct ListQuery {
     /// Only names after this one: the `next` of the page before.
     pub after: Option<String>,
     /// The most items to return: 100 unless given, and never more than 1000.
+    #[param(format = Int64, maximum = 4_294_967_295_usize)]
     pub limit: Option<u32>,
 }
 

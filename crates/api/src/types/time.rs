@@ -97,11 +97,17 @@ pub enum At {
     Time(Timestamp),
 }
 
+/// What `At` reads, apart from days that do not exist and some looser spellings of a time.
+const AT_PATTERN: &str = "^([0-9A-Fa-f]{1,8}/[0-9A-Fa-f]{1,8}|\
+    (19[7-9][0-9]|[2-9][0-9]{3})-(0[1-9]|1[0-2])-(0[1-9]|[12][0-9]|3[01])[T ]\
+    ([01][0-9]|2[0-3]):[0-5][0-9]:[0-5][0-9]([.][0-9]{1,9})?(Z|[+-][01][0-9](:[0-5][0-9])?)?)$";
+
 impl utoipa::PartialSchema for At {
     fn schema() -> utoipa::openapi::RefOr<utoipa::openapi::Schema> {
         utoipa::openapi::ObjectBuilder::new()
             .schema_type(utoipa::openapi::Type::String)
             .description(Some("A position like `0/16B3748`, or a time as in RFC 3339."))
+            .pattern(Some(AT_PATTERN))
             .examples(["0/16B3748"])
             .into()
     }

@@ -10,10 +10,12 @@ use utoipa::IntoParams;
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub struct ImportTenant {
+    #[param(pattern = "^[a-z0-9_-]{1,63}$")]
     pub name: String,
     /// The database that the tenant's URLs name.
     pub database: String,
     /// How many parts its pages are striped over: 1 unless given.
+    #[param(minimum = 1, maximum = 64)]
     pub shards: Option<u8>,
     /// Seven days unless given.
     pub history_seconds: Option<u64>,

@@ -7,6 +7,7 @@ use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde_json::{Map, Value};
 use silt_api::IDEMPOTENCY_KEY;
 use silt_base::{Error, ErrorKind};
 use utoipa::IntoParams;
@@ -163,6 +164,35 @@ impl<T: DeserializeOwned> FromRequest<Shared> for Body<T> {
         let bytes = read.map_err(|_| Error::invalid("the body took too long to arrive"))?;
         let bytes = bytes.map_err(Error::invalid)?;
         let text: &[u8] = if bytes.is_empty() { b"{}" } else { &bytes };
-        Ok(Self(serde_json::from_slice(text).map_err(Error::invalid)?))
+        Ok(Self(read_object(text)?))
+    }
+}
+
+/// Reads by the rules of the OpenAPI document, where serde's differ: a list is no object, `1.0` is
+/// an integer, and an integer has 63 bits.
+fn read_object<T: DeserializeOwned>(text: &[u8]) -> Result<T, Error> {
+    let mut fields: Map<String, Value> = serde_json::from_slice(text).map_err(Error::invalid)?;
+    for (name, value) in fields.iter_mut().filter(|(_, it)| it.is_number() && !it.is_i64()) {
+        let whole = value.as_f64().filter(|it| it.fract() == 0.0 && it.abs() < i64::MAX as f64);
+        let unfit = || Error::invalid(format_args!("{name} is not a whole number below 2^63"));
+        *value = (whole.ok_or_else(unfit)? as i64).into();
+    }
+    serde_json::from_value(fields.into()).map_err(Error::invalid)
+}
+
+#[cfg(test)]
+mod tests {
+    use silt_api::UpdateBranch;
+
+    use super::*;
+
+    #[test]
+    fn a_body_is_read_as_the_document_says() {
+        let read =
+            |text: &str| Some(read_object::<UpdateBranch>(text.as_bytes()).ok()?.ttl_seconds);
+        let ttl = |value| read(&format!(r#"{{"ttl_seconds": {value}}}"#));
+        assert_eq!([read("{}"), read("[1]")], [Some(None), None]);
+        assert_eq!(["null", "60.0"].map(ttl), [Some(Some(None)), Some(Some(Some(60)))]);
+        assert_eq!(["0.5", "-1", "9223372036854775808"].map(ttl), [None; 3]);
     }
 }

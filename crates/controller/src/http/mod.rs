@@ -23,8 +23,11 @@ use axum::{Json, Router};
 use silt_api::{Failure, List, ListQuery};
 use silt_base::{Error, ErrorKind};
 use tracing::Instrument;
+use utoipa::openapi::request_body::RequestBody;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
-use utoipa::openapi::{ContentBuilder, Info, OpenApi, Ref, ResponseBuilder};
+use utoipa::openapi::{
+    Components, ContentBuilder, Info, OpenApi, Ref, RefOr, Required, ResponseBuilder, Schema,
+};
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::Controller;
@@ -101,7 +104,8 @@ fn complete(document: &mut OpenApi) {
         silt_api::IDEMPOTENCY_KEY
     ));
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    document.components.get_or_insert_default().add_security_scheme("token", bearer);
+    let components = document.components.get_or_insert_default();
+    components.add_security_scheme("token", bearer);
     document.security = Some(vec![SecurityRequirement::new("token", [""; 0])]);
 
     let body = ContentBuilder::new().schema(Some(Ref::from_schema_name("Failure"))).build();
@@ -111,7 +115,22 @@ fn complete(document: &mut OpenApi) {
         let operations = [&mut path.get, &mut path.post, &mut path.patch, &mut path.delete];
         for operation in operations.into_iter().flatten() {
             operation.responses.responses.insert("default".into(), failure.clone().into());
+            if let Some(RefOr::T(body)) = &mut operation.request_body
+                && needs_no_field(body, components) == Some(true)
+            {
+                body.required = Some(Required::False);
+            }
         }
+    }
+}
+
+/// Such a body may be left out. `None` if it is not one of the named JSON objects.
+fn needs_no_field(body: &RequestBody, components: &Components) -> Option<bool> {
+    let RefOr::T(content) = body.content.get("application/json")? else { return None };
+    let RefOr::Ref(named) = content.schema.as_ref()? else { return None };
+    match components.schemas.get(named.ref_location.rsplit('/').next()?)? {
+        RefOr::T(Schema::Object(object)) => Some(object.required.is_empty()),
+        _ => None,
     }
 }
 

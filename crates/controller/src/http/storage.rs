@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use serde::Deserialize;
 use silt_api::{AtQuery, Cleaned, Page, Uploaded};
-use silt_base::Result;
+use silt_base::{Error, Result};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
@@ -38,7 +38,7 @@ async fn get_page(
 ) -> Reply<Page> {
     // Raw pages bypass Postgres's own permissions.
     on.call.caller.require_operator()?;
-    let key = silt_postgres::key::parse(&page.key)?;
+    let key = silt_postgres::key::parse(&page.key).map_err(Error::not_found)?;
     let (_, point) = controller.branches.resolve(on.path(), query.at).await?;
     Ok(Json(controller.auditor.page(&point, key).await?))
 }

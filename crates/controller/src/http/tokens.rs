@@ -20,6 +20,7 @@ pub fn routes() -> Routes {
 #[into_params(parameter_in = Path)]
 struct Named {
     /// The first operator's token has the id `0`.
+    #[param(pattern = "^[0-9A-Fa-f]{1,32}$")]
     id: String,
 }
 
