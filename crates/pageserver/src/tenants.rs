@@ -12,12 +12,15 @@ use crate::ownership::Claims;
 /// Keys being read at once, by all tenants. It bounds the memory of replies that are being built.
 pub(crate) const KEYS_IN_FLIGHT_MAX: usize = 16_384;
 const WAITERS_MAX: usize = 4096;
+const GIANT_RECORDS_MAX: usize = 2;
 const CHORES_MAX: usize = 256;
 
 /// However many branches it has, a tenant gets only this much.
 pub(crate) struct Tenant {
     /// Timelines that may decode log at the same time: half of the threads.
     pub ingest_turns: Semaphore,
+    /// Timelines that may hold a giant record at the same time.
+    pub giant_records: Semaphore,
     /// A quarter of the server's, so that one tenant's slow reads cannot block all others.
     pub keys_in_flight: Semaphore,
     /// Calls that wait for ingest.
@@ -43,6 +46,7 @@ impl Tenants {
         known.get(&id).and_then(Weak::upgrade).unwrap_or_else(|| {
             let tenant = Arc::new(Tenant {
                 ingest_turns: Semaphore::new(self.ingest_threads.div_ceil(2)),
+                giant_records: Semaphore::new(GIANT_RECORDS_MAX),
                 keys_in_flight: Semaphore::new(KEYS_IN_FLIGHT_MAX / 4),
                 waiters: Semaphore::new(WAITERS_MAX),
                 chores: Semaphore::new(CHORES_MAX),

@@ -15,6 +15,8 @@ const PAUSE_MIN: Duration = Duration::from_millis(5);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 /// How often a follower that gets no log asks a controller for the membership.
 const INQUIRY_INTERVAL: Duration = Duration::from_secs(2);
+/// Acceptors send less than this at a time, unless one record is larger.
+const GIANT_BYTES: usize = 24 << 20;
 
 pub(super) struct Follower<'a> {
     feed: &'a Arc<Feed>,
@@ -46,6 +48,7 @@ impl<'a> Follower<'a> {
         let start = *ingested.borrow();
         let mut reader = self.reader(membership.borrow_and_update().clone(), start)?;
         let mut decoder = Decoder::new(layers, start);
+        let mut reserved = None;
         loop {
             let position = decoder.position();
             let log = tokio::select! {
@@ -57,6 +60,16 @@ impl<'a> Follower<'a> {
                 log = reader.read(self.feed.wanted()) => log?,
             };
             self.feed.known_commit.fetch_max(reader.known_commit().0, Relaxed);
+            let place = reserved.take().or_else(|| {
+                (log.len() > GIANT_BYTES).then(|| tenant.giant_records.try_acquire().ok())?
+            });
+            if log.len() > GIANT_BYTES && place.is_none() {
+                // It is fetched again, or a tenant's branches could fill the memory by queueing.
+                reader.seek(Lsn(reader.position().0 - log.len() as u64));
+                drop(log);
+                reserved = Some(tenant.giant_records.acquire().await.map_err(Error::internal)?);
+                continue;
+            }
             if log.is_empty() && self.feed.wanted() != Lsn::ZERO {
                 self.inquire();
             } else if !log.is_empty() {

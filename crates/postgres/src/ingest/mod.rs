@@ -105,7 +105,13 @@ impl Ingest {
             }
             boundary
         } else {
-            let Some(boundary) = self.apply_next(&before).await? else { return Ok(None) };
+            let Some(boundary) = self.apply_next(&before).await? else {
+                // Even an empty slice would keep the whole of the last push in memory.
+                if self.log.is_empty() {
+                    self.log = Bytes::new();
+                }
+                return Ok(None);
+            };
             boundary
         };
 

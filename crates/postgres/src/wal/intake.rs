@@ -87,6 +87,10 @@ impl Intake {
         // A copy, so that a short run does not hold on to the pages around it.
         let bytes = Bytes::copy_from_slice(&self.tail[..boundary.end.since(start) as usize]);
         self.tail.advance(bytes.len());
+        if bytes.len() as u64 > SEGMENT_BYTES {
+            // Gives back the room that a giant record took.
+            self.tail = BytesMut::from(&self.tail[..]);
+        }
         Ok((!bytes.is_empty()).then_some(Run { start, bytes, must_wait }))
     }
 
