@@ -85,8 +85,8 @@ impl Store {
         self.0.cache.disk_bytes() + self.0.spill.budget.used()
     }
 
-    /// Frees the memory in which closed timelines are still cached. If there are any it visits every
-    /// cached item, so call it every few seconds, and where blocking is allowed.
+    /// Frees the memory in which closed timelines and images are still cached. If there are any it
+    /// visits every cached item, so call it every few seconds, and where blocking is allowed.
     pub fn shed(&self) {
         self.0.cache.shed();
     }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use quick_cache::{OptionsBuilder, Weighter, sync};
-use silt_base::{Context, Key, Lsn, Result, TimelineId};
+use silt_base::{Context, ImageId, Key, Lsn, Result, TimelineId};
 use silt_objects::Objects;
 
 use super::disk_cache::{ChunkName, DiskCache};
@@ -51,9 +51,24 @@ pub enum Item {
     Bytes(Bytes),
 }
 
-/// An item, and the timeline that it is of unless it is of an image.
 #[derive(Clone)]
-struct Entry(Item, Option<TimelineId>);
+struct Entry(Item, Source);
+
+/// What an item leaves memory with.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Source {
+    Image(ImageId),
+    Timeline(TimelineId),
+}
+
+impl From<Home> for Source {
+    fn from(home: Home) -> Self {
+        match home {
+            Home::Image(image) => Self::Image(image),
+            Home::Timeline(name) => Self::Timeline(name.timeline),
+        }
+    }
+}
 
 #[derive(Clone)]
 struct ByWeight;
@@ -61,8 +76,8 @@ struct ByWeight;
 pub struct Cache {
     objects: Objects,
     memory: sync::Cache<Name, Entry, ByWeight>,
-    /// The timelines that were closed since the last [`Self::shed`], and not opened again.
-    closed: Mutex<HashSet<TimelineId>>,
+    /// What was closed since the last [`Self::shed`], and not opened again.
+    closed: Mutex<HashSet<Source>>,
     /// Lets reads that miss the same chunk at once share one request.
     arrivals: sync::Cache<ChunkName, Bytes, ByWeight>,
     disk: Arc<DiskCache>,
@@ -100,11 +115,12 @@ impl Cache {
     }
 
     pub fn keep_value(&self, version: VersionName, value: Bytes) {
-        self.memory.insert(Name::Version(version), Entry(Item::Bytes(value), Some(version.0)));
+        self.memory
+            .insert(Name::Version(version), Entry(Item::Bytes(value), Source::Timeline(version.0)));
     }
 
     pub fn keep_directory(&self, home: Home, layer: LayerId, directory: Directory) {
-        let entry = Entry(Item::Directory(directory.into()), home.timeline());
+        let entry = Entry(Item::Directory(directory.into()), home.into());
         self.memory.insert(Name::Part(layer, Part::Directory), entry);
     }
 
@@ -120,20 +136,20 @@ impl Cache {
 
     /// Drops all that is cached of some layers and timelines. It visits every item.
     pub fn evict(&self, layers: &HashSet<LayerId>, timelines: &HashSet<TimelineId>) {
-        self.evict_from_memory(timelines);
+        self.evict_from_memory(&timelines.iter().copied().map(Source::Timeline).collect());
         self.arrivals.retain(|(layer, _), _| !layers.contains(layer));
         self.disk.remove_layers(layers);
     }
 
-    pub fn note_opened(&self, timeline: TimelineId) {
-        self.closed.lock().remove(&timeline);
+    pub fn note_opened(&self, home: Home) {
+        self.closed.lock().remove(&home.into());
     }
 
-    pub fn note_closed(&self, timeline: TimelineId) {
-        self.closed.lock().insert(timeline);
+    pub fn note_closed(&self, home: Home) {
+        self.closed.lock().insert(home.into());
     }
 
-    /// Drops from memory, but not from the disk, all of the timelines that have been closed.
+    /// Drops from memory, but not from the disk, the timelines and images that were closed.
     pub fn shed(&self) {
         let closed = std::mem::take(&mut *self.closed.lock());
         if !closed.is_empty() {
@@ -143,8 +159,8 @@ impl Cache {
         }
     }
 
-    fn evict_from_memory(&self, timelines: &HashSet<TimelineId>) {
-        self.memory.retain(|_, Entry(_, owner)| owner.is_none_or(|it| !timelines.contains(&it)));
+    fn evict_from_memory(&self, sources: &HashSet<Source>) {
+        self.memory.retain(|_, Entry(_, source)| !sources.contains(source));
     }
 
     /// Brings the part at `extent` into memory.
@@ -156,7 +172,7 @@ impl Cache {
                 Part::Directory => Directory::decode(&bytes).map(|it| Item::Directory(it.into())),
                 Part::Block(_) => Block::decode(&bytes).map(|it| Item::Block(it.into())),
             };
-            item.map(|item| Entry(item, layer.home.timeline())).context(layer)
+            item.map(|item| Entry(item, layer.home.into())).context(layer)
         };
         Ok(self.memory.get_or_insert_async(&Name::Part(layer.record.id, part), decode).await?.0)
     }

@@ -43,13 +43,6 @@ pub struct ManifestName {
 }
 
 impl Home {
-    pub fn timeline(self) -> Option<TimelineId> {
-        match self {
-            Self::Image(_) => None,
-            Self::Timeline(name) => Some(name.timeline),
-        }
-    }
-
     fn prefix(self) -> Path {
         match self {
             Self::Image(image) => silt_objects::image_prefix(image),

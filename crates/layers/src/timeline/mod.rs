@@ -83,7 +83,6 @@ impl Timeline {
         };
         let home = Home::Timeline(name);
         let manifest = home.newest_manifest(&shared.objects, None).await?;
-        shared.cache.note_opened(name.timeline);
         Ok(Self { name, core: Core::new(shared, home, Some(parent), start, manifest)? })
     }
 
@@ -226,6 +225,7 @@ impl Core {
         manifest: Option<(ManifestName, Manifest)>,
     ) -> Result<Arc<Self>> {
         let snapshot = Snapshot::new(&shared, home, start, manifest)?;
+        shared.cache.note_opened(home);
         Ok(Arc::new(Self {
             shared,
             home,
@@ -283,9 +283,7 @@ impl Core {
 /// Frees a long line of ancestors in a loop, where recursion could overflow the stack.
 impl Drop for Core {
     fn drop(&mut self) {
-        if let Some(timeline) = self.home.timeline() {
-            self.shared.cache.note_closed(timeline);
-        }
+        self.shared.cache.note_closed(self.home);
         let mut next = self.parent.take();
         while let Some(mut core) = next.and_then(Arc::into_inner) {
             next = core.parent.take();

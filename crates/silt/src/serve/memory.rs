@@ -1,20 +1,29 @@
-//! Gives memory that a node has freed back to the system.
-//!
-//! The allocator does so only in the course of later allocations, so a node that falls idle would
-//! keep what it needed at its busiest.
+//! Keeps the memory that a node holds close to the memory that it uses.
 
 #![allow(unsafe_code)]
 
 use std::time::Duration;
 
-const INTERVAL: Duration = Duration::from_secs(5);
+use silt_wire::Role;
 
-pub fn keep_returning() {
-    std::thread::spawn(|| {
-        loop {
-            std::thread::sleep(INTERVAL);
-            // SAFETY: it has no preconditions, and any thread may call it at any time.
-            unsafe { libmimalloc_sys::mi_collect(true) };
-        }
-    });
+const RETURN_INTERVAL: Duration = Duration::from_secs(5);
+
+pub fn keep_tight(role: Role) {
+    // One live byte keeps all of a huge page, and storage nodes have limits to keep to.
+    if matches!(role, Role::Acceptor | Role::PageServer)
+        && let Err(error) = nix::sys::prctl::set_thp_disable(true)
+    {
+        tracing::warn!(%error, "cannot do without huge pages");
+    }
+    std::thread::spawn(keep_returning);
+}
+
+/// The allocator gives freed memory back only in the course of later allocations, so a node that
+/// falls idle would keep what it needed at its busiest.
+fn keep_returning() {
+    loop {
+        std::thread::sleep(RETURN_INTERVAL);
+        // SAFETY: it has no preconditions, and any thread may call it at any time.
+        unsafe { libmimalloc_sys::mi_collect(true) };
+    }
 }

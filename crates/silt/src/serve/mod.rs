@@ -88,7 +88,7 @@ impl<RoleOptions: clap::Args> Settings<RoleOptions> {
         std::fs::create_dir_all(&self.node.dir).context(self.node.dir.display())?;
         let pid_file = PidFile::hold(&self.pid_file.unwrap_or(self.node.dir.join("node.pid")))?;
         let stop_request = stop_request()?;
-        memory::keep_returning();
+        memory::keep_tight(role);
 
         let node = Node::start(role, self.node, Secrets::load(&self.secrets, role)?)?;
         tracing::info!(name = %node.name(), address = node.address(), "starting");
