@@ -45,6 +45,9 @@ pub struct Options {
     /// The tables of the tenant that has many; the others have 10
     #[arg(long, default_value_t = 10_000)]
     tables: u64,
+    /// The written ancestors of the branch that has many
+    #[arg(long, default_value_t = 100)]
+    depth: u64,
     /// First answers that are timed, of each kind
     #[arg(long, default_value_t = 50)]
     starts: usize,
@@ -73,11 +76,12 @@ struct Tenant {
 pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
     let random = &mut SmallRng::seed_from_u64(choose_seed(options.seed));
     let mut report = Report::new("start");
-    progress("loading a small tenant, a large one and one with many tables");
+    progress("loading a small tenant, a large one, one with many tables and a deep one");
     let tenants = [
         Tenant::load(cluster, "small", SMALL_BYTES, FEW_TABLES, random).await?,
         Tenant::load(cluster, "large", options.large, FEW_TABLES, random).await?,
         Tenant::load(cluster, "many-tables", SMALL_BYTES, options.tables, random).await?,
+        Tenant::load_deep(cluster, options.depth, random).await?,
     ];
     progress("timing first answers");
     first_answers(&tenants, &options, random, &mut report).await?;
@@ -117,6 +121,20 @@ impl Tenant {
         Ok(Self { name, main, table })
     }
 
+    /// A small tenant that is forked at the end of a line of `depth` branches, each written once.
+    async fn load_deep(cluster: &Cluster, depth: u64, random: &mut impl Rng) -> Result<Self> {
+        let mut tenant = Self::load(cluster, "deep", SMALL_BYTES, FEW_TABLES, random).await?;
+        for level in 1..=depth {
+            tenant.main = tenant.main.fork(format!("level-{level}"), None).await?;
+            let session = tenant.main.connect().await?;
+            session.text(&format!("insert into notes values ({level})")).await?;
+            session.expect("select count(*) from notes", &level.to_string()).await?;
+            tenant.main.stop_compute().await?;
+            tenant.main.upload().await?;
+        }
+        Ok(tenant)
+    }
+
     async fn first_answer(&self, trial: usize, random: &mut impl Rng) -> Result<Duration> {
         let started = Instant::now();
         let fork = self.main.fork(format!("first-{trial}"), None).await?;
@@ -128,7 +146,7 @@ impl Tenant {
 }
 
 async fn first_answers(
-    tenants: &[Tenant; 3],
+    tenants: &[Tenant; 4],
     options: &Options,
     random: &mut impl Rng,
     report: &mut Report,
@@ -153,10 +171,11 @@ async fn first_answers(
     }
 
     let (bare, ours) = (Samples::of_durations(bare), ours.map(Samples::of_durations));
-    let [small, large, many_tables] = ours.each_ref().map(Samples::median);
+    let [small, large, many_tables, deep] = ours.each_ref().map(Samples::median);
     report.goal("first_answer_over_bare_start", small / bare.median(), FIRST_ANSWER_GOAL);
     report.goal("large_over_small", large / small, GROWTH_GOAL);
     report.goal("many_tables_over_few", many_tables / small, GROWTH_GOAL);
+    report.figure("deep_over_shallow", deep / small);
     report.distribution("first_answer_ms", "bare Postgres", bare);
     for (tenant, times) in tenants.iter().zip(ours) {
         report.distribution("first_answer_ms", tenant.name, times);

@@ -31,7 +31,8 @@ async fn reports(arguments: &str, goals: &[&str]) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn start() {
-    let arguments = "start --large 20MB --tables 200 --starts 2 --forks 60 --turn 1s --rounds 1";
+    let arguments =
+        "start --large 20MB --tables 200 --depth 3 --starts 2 --forks 60 --turn 1s --rounds 1";
     reports(arguments, &["first_answer_over_bare_start", "fork_p99_ms", "jobs_over_stock"]).await;
 }
 
