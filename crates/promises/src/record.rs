@@ -88,6 +88,7 @@ pub enum Operation {
         asked: Option<Lsn>,
         forked_at: Lsn,
     },
+    /// The branch was deleted, reset or restored, so this history has ended.
     Delete {
         branch: BranchId,
     },

@@ -72,7 +72,7 @@ fn checked_kind(operation: &Operation) -> Option<&'static str> {
         Operation::Read { source: Source::Past(_), .. } => "audits of the past",
         Operation::Fork { asked: None, .. } => "forks at the head",
         Operation::Fork { .. } => "forks in the past",
-        Operation::Delete { .. } => "deletions",
+        Operation::Delete { .. } => "deletions and rewinds",
         Operation::Head { .. } => "heads",
         Operation::Takeover { .. } => "takeovers",
         Operation::Page(_) => "pages",

@@ -177,3 +177,11 @@ fn a_record_must_end_in_recovery() {
     let stuck = Operation::Recovery { doing: "serve".into(), problem: Some("timed out".into()) };
     Story::new().then(stuck).breaks(&[ServiceReturns]);
 }
+
+#[test]
+fn damage_needs_a_cause() {
+    let failed = || Operation::Failed { doing: "read".into(), error: "Damaged: a layer".into() };
+    let (span, kind) = (Span { start: 0, end: STEP }, FaultKind::DamagedObjects);
+    Story::new().then(failed()).breaks_under(&[Fault { span, kind, nodes: Vec::new() }], &[]);
+    Story::new().then(failed()).breaks(&[ServiceReturns]);
+}

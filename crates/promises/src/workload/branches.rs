@@ -13,7 +13,7 @@ use crate::record::{LANES, Operation, now};
 
 const FORK_PAUSE_MS: u64 = 1200;
 const REVISIT_PAUSE_MS: u64 = 1500;
-const FORKS_MAX: usize = 12;
+const FORKS_MAX: usize = 16;
 const COMMITS_PER_VISIT_MAX: u32 = 30;
 /// Removes the forks whose creation had an unknown outcome. No run keeps one for this long.
 const TIME_TO_LIVE_SECONDS: u64 = 1800;
@@ -28,15 +28,20 @@ impl Client {
             if self.random.random() {
                 let _ = self.visit(&fork).await;
             }
-            let surplus = {
-                let mut forks = self.world.tenants[self.tenant].forks.lock();
-                forks.push(fork);
-                let is_full = forks.len() > FORKS_MAX;
-                is_full.then(|| forks.swap_remove(self.random.random_range(0..FORKS_MAX)))
-            };
-            if let Some(surplus) = surplus {
-                self.delete(&surplus).await;
-            }
+            self.share(fork).await;
+        }
+    }
+
+    /// Lets all clients use `fork`, and deletes another if there are too many.
+    pub async fn share(&mut self, fork: Arc<Branch>) {
+        let surplus = {
+            let mut forks = self.world.tenants[self.tenant].forks.lock();
+            forks.push(fork);
+            let is_full = forks.len() > FORKS_MAX;
+            is_full.then(|| forks.swap_remove(self.random.random_range(0..FORKS_MAX)))
+        };
+        if let Some(surplus) = surplus {
+            self.delete(&surplus).await;
         }
     }
 
@@ -81,7 +86,7 @@ impl Client {
         }
     }
 
-    async fn visit(&mut self, fork: &Arc<Branch>) -> Result<()> {
+    pub async fn visit(&mut self, fork: &Arc<Branch>) -> Result<()> {
         let lane = self.random.random_range(0..LANES);
         let mut writer = LaneWriter::open(&self.world, fork, lane).await?;
         for _ in 0..self.random.random_range(0..COMMITS_PER_VISIT_MAX) {

@@ -4,6 +4,7 @@ mod branches;
 mod history;
 mod log;
 mod recovery;
+mod rewinds;
 mod session;
 mod world;
 mod writers;
@@ -83,6 +84,7 @@ impl Workload {
             workload.clients.spawn(client().read_pages());
             workload.clients.spawn(client().ask_for_heads());
             workload.clients.spawn(client().contend_for_logs());
+            workload.clients.spawn(client().reset_and_restore());
         }
         Ok(workload)
     }
