@@ -58,12 +58,12 @@ impl Flip {
     }
 }
 
-/// Flips a bit in each of at most `count` files, counting those that are open but have no name.
-pub fn flip_bits(node: &Node, count: usize, random: &mut impl Rng) -> Vec<Flip> {
+/// Flips `bits` bits in each of at most `files` files.
+pub fn flip_bits(node: &Node, files: usize, bits: usize, random: &mut impl Rng) -> Vec<Flip> {
     let mut paths = files_under(&node.dir());
-    paths.extend(nameless_files(node).unwrap_or_default());
     paths.shuffle(random);
-    paths.iter().filter_map(|path| flip(path, random)).take(count).collect()
+    let targets = paths.iter().take(files).flat_map(|path| std::iter::repeat_n(path, bits));
+    targets.filter_map(|path| flip(path, random)).collect()
 }
 
 fn flip(path: &Path, random: &mut impl Rng) -> Option<Flip> {
@@ -90,13 +90,4 @@ fn files_under(dir: &Path) -> Vec<PathBuf> {
         _ => Vec::new(),
     });
     files.collect()
-}
-
-fn nameless_files(node: &Node) -> Option<Vec<PathBuf>> {
-    let open = fs::read_dir(format!("/proc/{}/fd", node.pid()?)).ok()?.flatten();
-    let is_nameless = |path: &PathBuf| {
-        fs::read_link(path).is_ok_and(|target| target.starts_with(node.dir()))
-            && fs::metadata(path).is_ok_and(|file| file.is_file() && file.nlink() == 0)
-    };
-    Some(open.map(|entry| entry.path()).filter(is_nameless).collect())
 }

@@ -26,7 +26,9 @@ const SETTLE: Duration = Duration::from_secs(3);
 const SIGNAL_DELIVERY: Duration = Duration::from_millis(200);
 const STUTTER_MS_MAX: u64 = 300;
 const BREATH: Duration = Duration::from_millis(20);
-const FILES_DAMAGED: usize = 8;
+const FILES_DAMAGED: usize = 12;
+/// One bit may pass for a torn write. It takes many to hit something that a query looks at.
+const BITS_PER_FILE: [usize; 3] = [1, 64, 64];
 const OBJECTS_DAMAGED: usize = 40;
 const ETCD_ATTEMPTS: u32 = 120;
 const ETCD_PAUSE: Duration = Duration::from_millis(500);
@@ -202,7 +204,8 @@ impl<'a> Strike<'a> {
     /// an empty disk.
     async fn flip_bits(&mut self) -> Result<Option<Span>> {
         let start = now();
-        if disk::flip_bits(self.node, FILES_DAMAGED, &mut self.random).is_empty() {
+        let bits = *BITS_PER_FILE.choose(&mut self.random).expect("there are some");
+        if disk::flip_bits(self.node, FILES_DAMAGED, bits, &mut self.random).is_empty() {
             return Ok(None);
         }
         self.hold(None).await;
@@ -218,7 +221,7 @@ impl<'a> Strike<'a> {
 
     /// Objects have no second copy, so the damage is undone.
     async fn damage_objects(&mut self) -> Result<Span> {
-        let flips = disk::flip_bits(self.node, OBJECTS_DAMAGED, &mut self.random);
+        let flips = disk::flip_bits(self.node, OBJECTS_DAMAGED, 1, &mut self.random);
         let span = self.hold(None).await;
         flips.into_iter().try_for_each(disk::Flip::undo)?;
         Ok(span)

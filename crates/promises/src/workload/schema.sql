@@ -32,7 +32,10 @@ select lane, tip, depth, c.count, c.sum, coalesce(e.sum, 0) as by_scan,
      from generate_series(l.depth - :kept + 1, l.depth) d) as by_index,
     coalesce(e.bad, 0) as bad
 from lanes l
-left join (select lane, count(*), sum(value * (slot + 1)) from cells group by lane) c using (lane)
+left join (
+    select lane, count(*), sum(value * (slot + 1)) from cells
+    where filler = repeat('.', 150) group by lane
+) c using (lane)
 left join (
     select lane, sum(id % 1000000007), count(*) filter (where md5(padding) <> digest) as bad
     from entries group by lane
