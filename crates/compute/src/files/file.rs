@@ -9,10 +9,7 @@ use silt_base::{Error, Key, Result, planted};
 use silt_postgres::page::{may_be_sequence, was_never_logged};
 
 use super::PAGE_BYTES;
-use super::scratch::{Epoch, Extent, Extents, Scratch, Slot};
-
-/// The kernel caches and writes back half pages, each on its own.
-const HALF_BYTES: u64 = PAGE_BYTES / 2;
+use super::scratch::{Epoch, Extent, Extents, HALF_BYTES, Scratch, Slot};
 
 /// What a file's unwritten parts read as.
 #[derive(Clone, Debug, Default)]
@@ -168,13 +165,12 @@ impl File {
 
         // What is left of the last page must not show again if the file grows.
         let tail = length..u64::from(kept_pages) * PAGE_BYTES;
-        let mut extents = Extents::default();
         for half in halves(tail) {
-            if let Some(page) = self.pages.get(&half.page) {
-                extents.push(half.extent(page.slot, half.in_page().start));
+            if let Some(page) = self.pages.get(&half.page).filter(|it| it.halves[half.index()]) {
+                scratch.clear_from(page.slot.offset() + half.in_page().start as u64)?;
             }
         }
-        scratch.write(&extents, &[0; PAGE_BYTES as usize])
+        Ok(())
     }
 
     pub fn release(self, scratch: &mut Scratch) {

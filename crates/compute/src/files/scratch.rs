@@ -6,9 +6,13 @@ use std::fs::{File, OpenOptions};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
 
-use silt_base::{Context, Error, Result};
+use silt_base::{Context, Error, Result, checksum};
 
 use super::PAGE_BYTES;
+
+/// The kernel caches and writes back half pages, each on its own.
+pub const HALF_BYTES: u64 = PAGE_BYTES / 2;
+const HALF: usize = HALF_BYTES as usize;
 
 /// Numbers the stretches of time between the keeper's looks at Postgres's transactions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,6 +73,8 @@ pub struct Scratch {
     epoch: Epoch,
     /// For each slot, when it was last written.
     stamps: Vec<Epoch>,
+    /// For each half of each slot. Postgres would take a damaged page for true, and log it.
+    checksums: Vec<u32>,
     census: BTreeMap<Epoch, u64>,
     /// Lowest first, which keeps the file short and long writes in one piece.
     free: BinaryHeap<Reverse<Slot>>,
@@ -76,8 +82,8 @@ pub struct Scratch {
 
 impl Scratch {
     pub fn new(path: PathBuf, limit: u64) -> Self {
-        let (stamps, census, free) = Default::default();
-        Self { path, file: None, limit, epoch: Epoch::default(), stamps, census, free }
+        let (stamps, checksums, census, free) = Default::default();
+        Self { path, file: None, limit, epoch: Epoch::default(), stamps, checksums, census, free }
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -110,6 +116,7 @@ impl Scratch {
         }
         let slot = self.free.pop().map(|Reverse(slot)| slot).unwrap_or_else(|| {
             self.stamps.push(stamp);
+            self.checksums.extend([0; 2]);
             Slot(self.stamps.len() as u32 - 1)
         });
         self.count(slot, stamp);
@@ -144,18 +151,49 @@ impl Scratch {
         }
     }
 
+    /// Every extent must consist of whole halves.
     pub fn write(&mut self, extents: &Extents, buffer: &[u8]) -> Result<()> {
+        extents.0.iter().try_for_each(|extent| {
+            self.write_halves(extent.in_scratch, &buffer[extent.in_buffer..][..extent.length])
+        })
+    }
+
+    /// Every extent must lie in halves that have been written.
+    pub fn read(&mut self, extents: &Extents, buffer: &mut [u8]) -> Result<()> {
         for extent in &extents.0 {
-            let bytes = &buffer[extent.in_buffer..][..extent.length];
-            self.file()?.write_all_at(bytes, extent.in_scratch).context("write its scratch")?;
+            let bytes = &mut buffer[extent.in_buffer..][..extent.length];
+            let lead = (extent.in_scratch % HALF_BYTES) as usize;
+            let whole_length = (lead + bytes.len()).next_multiple_of(HALF);
+            if whole_length == bytes.len() {
+                self.read_halves(extent.in_scratch, bytes)?;
+            } else {
+                let mut whole = vec![0; whole_length];
+                self.read_halves(extent.in_scratch - lead as u64, &mut whole)?;
+                bytes.copy_from_slice(&whole[lead..][..extent.length]);
+            }
         }
         Ok(())
     }
 
-    pub fn read(&mut self, extents: &Extents, buffer: &mut [u8]) -> Result<()> {
-        for extent in &extents.0 {
-            let bytes = &mut buffer[extent.in_buffer..][..extent.length];
-            self.file()?.read_exact_at(bytes, extent.in_scratch).context("read its scratch")?;
+    /// Zeroes a half that has been written, from `offset` to its end.
+    pub fn clear_from(&mut self, offset: u64) -> Result<()> {
+        let (kept, mut half) = (offset % HALF_BYTES, [0; HALF]);
+        self.read_halves(offset - kept, &mut half)?;
+        half[kept as usize..].fill(0);
+        self.write_halves(offset - kept, &half)
+    }
+
+    fn write_halves(&mut self, offset: u64, bytes: &[u8]) -> Result<()> {
+        let sums = &mut self.checksums[(offset / HALF_BYTES) as usize..];
+        sums.iter_mut().zip(bytes.chunks(HALF)).for_each(|(sum, half)| *sum = checksum(half));
+        self.file()?.write_all_at(bytes, offset).context("write its scratch")
+    }
+
+    fn read_halves(&mut self, offset: u64, bytes: &mut [u8]) -> Result<()> {
+        self.file()?.read_exact_at(bytes, offset).context("read its scratch")?;
+        let sums = &self.checksums[(offset / HALF_BYTES) as usize..];
+        if bytes.chunks(HALF).zip(sums).any(|(half, &sum)| checksum(half) != sum) {
+            return Err(Error::damaged("a page of its scratch fails its checksum"));
         }
         Ok(())
     }

@@ -1,9 +1,11 @@
 //! The tree and its files against a model, with a storage that is as unhelpful as it may be.
 
+use std::os::unix::fs::FileExt;
+
 use bytes::Bytes;
 use fuser::Errno;
 use proptest::prelude::*;
-use silt_base::Key;
+use silt_base::{ErrorKind, Key};
 use silt_postgres::directory::{PagedFile, RelationPath};
 use tempfile::TempDir;
 
@@ -18,7 +20,7 @@ const PAGES_MAX: usize = 70;
 struct Fixture {
     tree: Tree,
     database: Inode,
-    _directory: TempDir,
+    directory: TempDir,
 }
 
 impl Fixture {
@@ -28,7 +30,7 @@ impl Fixture {
         let mut tree = Tree::new(scratch, &["base".into(), "base/5".into()], Vec::new());
         let base = tree.look_up(Inode::ROOT, "base").unwrap().inode;
         let database = tree.look_up(base, "5").unwrap().inode;
-        Self { tree, database, _directory: directory }
+        Self { tree, database, directory }
     }
 
     fn create(&mut self, name: &str, bytes: &[u8]) -> Inode {
@@ -176,4 +178,22 @@ fn a_listing_from_storage_does_not_bring_back_what_was_removed() {
     fixture.tree.settle(database, None, vec![stored("100", 1), stored("200", 1)]);
     assert_eq!(fixture.names(), ["200"]);
     assert_eq!(fixture.tree.unsettled_path(database, "300"), None);
+}
+
+#[test]
+fn a_flipped_bit_in_the_scratch_is_an_error_and_not_a_page() {
+    let mut fixture = Fixture::new(2);
+    let inode = fixture.create("100", &[7; 2 * PAGE]);
+    let disk = std::fs::File::options().write(true).open(fixture.directory.path().join("scratch"));
+    disk.unwrap().write_all_at(&[6], (PAGE + HALF + 100) as u64).unwrap();
+
+    let (file, scratch) = fixture.tree.file(inode).unwrap();
+    let mut read = |offset: usize, size: usize| {
+        let reading = file.read(scratch, offset as u64, size as u64);
+        reading.map(|reading| reading.bytes).map_err(|error| error.kind())
+    };
+    assert_eq!(read(1, PAGE + 1), Ok(vec![7; PAGE + 1]));
+    assert_eq!(read(0, 2 * PAGE), Err(ErrorKind::Damaged));
+    assert_eq!(read(PAGE + HALF + 100, 1), Err(ErrorKind::Damaged));
+    assert!(file.truncate(scratch, (PAGE + HALF + 200) as u64).is_err(), "nor is it sealed in");
 }
