@@ -86,7 +86,8 @@ pub enum Operation {
         branch: BranchId,
         parent: BranchId,
         asked: Option<Lsn>,
-        forked_at: Lsn,
+        /// A restore does not say.
+        forked_at: Option<Lsn>,
     },
     /// The branch was deleted, reset or restored, so this history has ended.
     Delete {

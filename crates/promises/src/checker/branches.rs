@@ -32,7 +32,7 @@ enum How {
 struct Fork {
     parent: BranchId,
     asked: Option<Lsn>,
-    forked_at: Lsn,
+    forked_at: Option<Lsn>,
     span: Span,
 }
 
@@ -48,7 +48,7 @@ impl Sighting {
     fn position(&self) -> Option<Lsn> {
         match self.how {
             How::Read(Source::Past(at)) => Some(at),
-            How::Inherited(fork) => Some(fork.asked.unwrap_or(fork.forked_at)),
+            How::Inherited(fork) => fork.asked.or(fork.forked_at),
             _ => None,
         }
     }
@@ -75,7 +75,7 @@ pub fn judge(events: &[Event], chains: &Chains, writers: &Writers, verdict: &mut
             }
             Operation::Fork { branch, parent, asked, forked_at } => {
                 let fork = Fork { parent, asked, forked_at, span };
-                let holds = asked.is_none_or(|asked| forked_at <= asked);
+                let holds = asked.is_none() || forked_at <= asked;
                 verdict.expect(Promise::ExactBranches, holds, span, format_args!("late: {fork:?}"));
                 forks.insert(branch, fork);
             }

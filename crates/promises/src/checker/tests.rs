@@ -56,7 +56,7 @@ impl Story {
     }
 
     fn fork(self, asked: Option<u64>, forked_at: u64) -> Self {
-        let (asked, forked_at) = (asked.map(Lsn), Lsn(forked_at));
+        let (asked, forked_at) = (asked.map(Lsn), Some(Lsn(forked_at)));
         self.then(Operation::Fork { branch: FORK, parent: MAIN, asked, forked_at })
     }
 

@@ -115,7 +115,8 @@ impl<'a> Dealer<'a> {
         let weighted = frail(Kind::Acceptor).chain(frail(Kind::Acceptor)).chain(disposable);
         match kind {
             EmptyDisk => weighted.chain(frail(Kind::Etcd)).collect(),
-            OldDisk | FlippedBits => weighted.collect(),
+            OldDisk => weighted.collect(),
+            FlippedBits => weighted.chain(cluster.of(Kind::Compute)).collect(),
             DamagedObjects => cluster.of(Kind::Objects).collect(),
             NoMajority => cluster.of(Kind::Acceptor).skip(1).collect(),
             SkewedClock => {

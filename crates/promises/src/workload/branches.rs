@@ -68,7 +68,7 @@ impl Client {
         };
         let create = world.api.create_branch(&self.tenant().name, &request);
         let made = world.attempt_at("fork", landmark, create).await?;
-        let forked_at = made.forked_at;
+        let forked_at = Some(made.forked_at);
         world.record(start, Operation::Fork { branch: id, parent: parent.id, asked, forked_at });
         Ok(Branch::new(id, made.name, made.url.unwrap_or_default()))
     }

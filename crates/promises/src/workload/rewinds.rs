@@ -55,7 +55,8 @@ impl Client {
         let (world, tenant, start) = (&self.world, self.tenant(), now());
         let made =
             world.attempt("reset", world.api.reset_branch(&tenant.name, &branch.name)).await?;
-        Ok(vec![self.successor(start, made, tenant.main.id, None)])
+        let forked_at = Some(made.forked_at);
+        Ok(vec![self.successor(start, made, tenant.main.id, None, forked_at)])
     }
 
     async fn restore(&mut self, branch: &Branch) -> Result<Vec<Arc<Branch>>> {
@@ -66,8 +67,8 @@ impl Client {
         let restore = self.world.api.restore_branch(&self.tenant().name, &branch.name, &request);
         let made = self.world.attempt_at("restore", Some(landmark), restore).await?;
         Ok(vec![
-            self.successor(start, made.branch, branch.id, Some(at)),
-            self.successor(start, made.kept, branch.id, None),
+            self.successor(start, made.branch, branch.id, Some(at), None),
+            self.successor(start, made.kept, branch.id, None, None),
         ])
     }
 
@@ -77,8 +78,9 @@ impl Client {
         made: silt_api::Branch,
         parent: BranchId,
         asked: Option<Lsn>,
+        forked_at: Option<Lsn>,
     ) -> Arc<Branch> {
-        let (branch, forked_at) = (self.world.next_branch_id(), made.forked_at);
+        let branch = self.world.next_branch_id();
         self.world.record(start, Operation::Fork { branch, parent, asked, forked_at });
         Branch::new(branch, made.name, made.url.unwrap_or_default())
     }
