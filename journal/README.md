@@ -1,0 +1,52 @@
+# The journal
+
+One entry for each decision that shaped Silt: the problem, the options with their numbers, and the
+wrong guesses. An entry says what was true when it was written; the
+[architecture](../docs/architecture.md) and the [internals](../docs/internals) say what is true now.
+A `.patch` beside an entry is an option that lost, as it was measured.
+
+## The goal
+
+- [The main job](main-job-and-target.md): why one number, the p99 of a pull-request run's excess.
+- [The baseline](baseline.md): the first version that worked, and the burst that broke it.
+- [The hard cases of history](hard-cases-of-history.md): a hot page, thousands of branch points, a large tenant.
+
+## The log
+
+- [The shape of the protocol](log-protocol.md): no sessions, and clients that repair acceptors.
+- [Finding the head](head.md): a fork that needs no word from the writer.
+- [The acceptor's commit path](acceptor-commit-path.md): segments, threads and batches.
+- [The acceptor's disk](acceptor-disk.md): one journal, an index, and disks that fill or lie.
+- [Our own transport](own-transport.md): a small framing, chosen by counting thread hand-offs.
+
+## Pages and history
+
+- [Replay in Rust](replay-in-rust.md): no Postgres process on a page server.
+- [Runs, blocks and compression](layer-format.md): the format of layers.
+- [Short chains](short-chains.md): images are made at ingest, so a read replays little.
+- [Exact cleanup](exact-cleanup.md): dropping single versions, and knowing when not to.
+- [The end of the history window](history-horizon.md): from "seven days" to a position.
+- [Reusing a generation](reusing-a-generation.md): reopening a timeline without deposing its siblings.
+- [Leaving a page server](leaving-a-page-server.md): telling a frozen one from one that is ingesting.
+
+## Postgres
+
+- [Stock Postgres on FUSE](stock-postgres-on-fuse.md): the seam is the file system, not a patch.
+- [State at every position](state-at-every-position.md): starting anywhere without recovery.
+- [The scratch's rule](scratch-rule.md): when a written page may be forgotten.
+- [Free-space maps](free-space.md): estimated from a log that does not mention them.
+- [Statistics](statistics.md): keeping autovacuum's counts while a branch sleeps.
+- [Import](import.md): opening someone else's data directory safely.
+
+## The control plane
+
+- [Ordering in the catalog](ordering-in-the-catalog.md): forks, leases and deletions without locks.
+- [A commit to the catalog](catalog-commit.md): one flush, against a quick restart.
+- [An old catalog](an-old-catalog.md): noticing a restored backup before it does harm.
+- [The branch in the user name](branch-in-the-user-name.md): one port for every branch and any client.
+
+## Checks and reviews
+
+- [Checking the log](checking-the-log.md): simulation, a model, and the bugs that they must catch.
+- [A review of the log](review-of-the-log.md): what one part took on trust from another.
+- [A review of history](review-of-history.md): two ways to lose a branch, and several leaks.
