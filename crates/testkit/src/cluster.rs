@@ -14,7 +14,7 @@ use silt_base::Lsn;
 use tempfile::TempDir;
 use tokio::process::Command;
 
-use crate::{Etcd, Outcome, S3, Session, own_loopback, postgres_program, run};
+use crate::{Etcd, Outcome, S3, Session, files_under, own_loopback, postgres_program, run};
 
 const LOG_LINES_SHOWN: usize = 25;
 
@@ -192,9 +192,19 @@ impl Cluster {
 
     /// One of the figures in a node's last heartbeat, or zero if it has no such figure.
     pub async fn figure(&self, node: &str, name: &str) -> u64 {
+        self.try_figure(node, name).await.unwrap_or(0)
+    }
+
+    /// For waiting until a figure is zero, which a node that has not reported it must not satisfy.
+    pub async fn try_figure(&self, node: &str, name: &str) -> Option<u64> {
         let nodes = self.api().await.nodes().await.unwrap();
         let node = nodes.iter().find(|it| it.name.as_str() == node).unwrap();
-        node.load.get(name).copied().unwrap_or(0)
+        node.load.get(name).copied()
+    }
+
+    /// The files of all tenants in object storage.
+    pub fn tenant_objects(&self) -> Vec<PathBuf> {
+        files_under(&self.dir().join("objects/tenants"))
     }
 
     pub fn dir_of(&self, node: &str) -> PathBuf {

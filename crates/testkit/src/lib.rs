@@ -6,6 +6,7 @@
 mod cluster;
 mod credentials;
 mod etcd;
+mod files;
 mod program;
 mod s3;
 mod session;
@@ -17,6 +18,7 @@ use std::time::{Duration, Instant};
 pub use cluster::{Builder, Cluster};
 pub use credentials::Credentials;
 pub use etcd::Etcd;
+pub use files::{bytes_under, files_under};
 pub use program::{Outcome, postgres_program, run};
 pub use s3::S3;
 pub use session::Session;

@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use silt_api::{ImageFrame, ImportTenant};
 use silt_base::{Error, Key};
 use silt_postgres::Binaries;
-use silt_testkit::{Cluster, Session, postgres_program, run, until};
+use silt_testkit::{Cluster, Session, files_under, postgres_program, run, until};
 use tempfile::TempDir;
 use tokio::process::Command;
 
@@ -103,13 +103,6 @@ impl Plain {
 impl Drop for Plain {
     fn drop(&mut self) {
         self.command("pg_ctl stop -m immediate").output().ok();
-    }
-}
-
-fn files_under(path: &Path) -> Vec<PathBuf> {
-    match fs::read_dir(path) {
-        Ok(entries) => entries.flatten().flat_map(|entry| files_under(&entry.path())).collect(),
-        Err(_) => path.is_file().then(|| path.to_owned()).into_iter().collect(),
     }
 }
 

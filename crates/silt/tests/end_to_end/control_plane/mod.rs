@@ -9,8 +9,6 @@ mod names;
 mod replicas;
 mod retention;
 
-use std::path::Path;
-
 use silt_api::{At, Client, CreateBranch, CreateTenant, UrlQuery};
 use silt_base::{ErrorKind, Lsn, Result};
 use silt_testkit::{Builder, Cluster, Session};
@@ -73,21 +71,13 @@ impl Shop {
 
     /// The files of all tenants in object storage.
     fn objects(&self) -> Vec<String> {
-        files_under(&self.cluster.dir().join("objects/tenants"))
+        self.cluster.tenant_objects().iter().map(|path| path.display().to_string()).collect()
     }
 }
 
 /// The steps that a session sees, such as `1,2,5`.
 async fn steps(session: &Session) -> String {
     session.value("select string_agg(step::text, ',' order by step) from steps").await
-}
-
-fn files_under(path: &Path) -> Vec<String> {
-    if path.is_file() {
-        return vec![path.to_str().unwrap().to_owned()];
-    }
-    let entries = std::fs::read_dir(path).into_iter().flatten().flatten();
-    entries.flat_map(|entry| files_under(&entry.path())).collect()
 }
 
 #[track_caller]

@@ -6,7 +6,7 @@ use std::path::Path;
 use silt_testkit::{Cluster, Session, run, until};
 use tokio::process::Command;
 
-use super::ledger::{Ledger, figure};
+use super::ledger::Ledger;
 
 async fn copy_directory(from: &Path, to: &Path) {
     fs::remove_dir_all(to).ok();
@@ -30,7 +30,7 @@ async fn refuses_until_the_witness_returns(cluster: &Cluster, ledger: &mut Ledge
 /// Shows that acceptor 1 becomes a full member, with no operator.
 async fn takes_its_seat_again(cluster: &Cluster, ledger: &mut Ledger) {
     until("acceptor 1 is a member", async || {
-        figure(cluster, "acceptor-1", "upload_lag_bytes").await > Some(0)
+        cluster.try_figure("acceptor-1", "upload_lag_bytes").await > Some(0)
     })
     .await;
     until("the change is over", async || cluster.log_of("controller-1").contains("moved a log"))

@@ -99,9 +99,3 @@ impl Load {
         .await;
     }
 }
-
-/// One figure of a node's last heartbeat.
-pub async fn figure(cluster: &Cluster, node: &str, name: &str) -> Option<u64> {
-    let nodes = cluster.api().await.nodes().await.ok()?;
-    nodes.into_iter().find(|found| found.name.as_str() == node)?.load.get(name).copied()
-}

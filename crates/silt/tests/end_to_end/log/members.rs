@@ -3,7 +3,7 @@
 use nix::sys::signal::{Signal, kill};
 use silt_testkit::{Cluster, Session, until};
 
-use super::ledger::{Ledger, figure};
+use super::ledger::Ledger;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn draining_moves_awake_and_idle_logs_under_load_though_the_controller_dies() {
@@ -30,7 +30,7 @@ async fn draining_moves_awake_and_idle_logs_under_load_though_the_controller_die
     for node in ["acceptor-1", "acceptor-2"] {
         cluster.silt(&format!("node drain {node}")).await;
         until("it has dropped its log", async || {
-            figure(&cluster, node, "upload_lag_bytes").await == Some(0)
+            cluster.try_figure(node, "upload_lag_bytes").await == Some(0)
         })
         .await;
     }

@@ -1,11 +1,10 @@
 //! Acceptors' disks stay small whatever else is down.
 
 use std::fs;
-use std::path::Path;
 
-use silt_testkit::{Cluster, Session, eventually, until};
+use silt_testkit::{Cluster, Session, bytes_under, eventually, files_under, until};
 
-use super::ledger::{Ledger, figure};
+use super::ledger::Ledger;
 
 const LIMIT: u64 = 32 << 20;
 /// Spare segments, the index and its ballast.
@@ -30,24 +29,17 @@ async fn warmed_up(cluster: &Cluster, tenant: &str) -> Session {
     session
 }
 
-/// The size of the files under `directory` whose paths contain `part`.
-fn bytes_under(directory: &Path, part: &str) -> u64 {
-    let size = |entry: fs::DirEntry| match entry.metadata().ok()? {
-        found if found.is_dir() => Some(bytes_under(&entry.path(), part)),
-        found => entry.path().to_str()?.contains(part).then_some(found.len()),
-    };
-    fs::read_dir(directory).into_iter().flatten().flatten().filter_map(size).sum()
-}
-
 fn assert_within_limit(cluster: &Cluster) {
     for node in ACCEPTORS {
-        let bytes = bytes_under(&cluster.dir_of(node), "");
+        let bytes = bytes_under(&cluster.dir_of(node));
         assert!(bytes <= LIMIT + OVERHEAD_MAX, "{node} holds {bytes} bytes");
     }
 }
 
 fn archived_bytes(cluster: &Cluster) -> u64 {
-    bytes_under(&cluster.dir().join("objects"), "/log/")
+    let objects = files_under(&cluster.dir().join("objects"));
+    let archived = objects.iter().filter(|path| path.to_str().unwrap().contains("/log/"));
+    archived.map(|path| bytes_under(path)).sum()
 }
 
 async fn bulk_rows(cluster: &Cluster, branch: &str) -> i64 {
@@ -68,7 +60,7 @@ async fn old_log_is_uploaded_and_trimmed_with_no_compute_awake() {
             cluster.start_node(node).await;
         }
         until("the log is trimmed", async || {
-            figure(&cluster, node, "upload_lag_bytes").await == Some(0)
+            cluster.try_figure(node, "upload_lag_bytes").await == Some(0)
         })
         .await;
     }

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use silt_testkit::{Cluster, Session};
+use silt_testkit::{Cluster, Session, bytes_under, files_under};
 
 use super::support::*;
 
@@ -29,7 +29,7 @@ async fn a_damaged_cache_is_fetched_again() {
 
     let cache = cluster.dir_of(owner).join("cache");
     assert!(bytes_under(&cache) > 5 << 20, "the table should be in the disk cache");
-    let is_reported = async || figure(&cluster, owner, "disk_bytes").await > Some(5 << 20);
+    let is_reported = async || cluster.try_figure(owner, "disk_bytes").await > Some(5 << 20);
     silt_testkit::until("the server reports its disk", is_reported).await;
     files_under(&cache).iter().for_each(|file| rot(file));
     assert_eq!(stored_version(&cluster, "shop/main").await, 0);
@@ -50,7 +50,7 @@ async fn a_lost_manifest_is_not_taken_for_a_branch_without_writes() {
 
     let api = cluster.api().await;
     let child = api.branch("shop", "child").await.unwrap().timeline.to_string();
-    for path in tenant_objects(&cluster) {
+    for path in cluster.tenant_objects() {
         if [child.as_str(), "manifests"].iter().all(|name| path.iter().any(|part| part == *name)) {
             fs::remove_file(path).unwrap();
         }
@@ -72,7 +72,7 @@ async fn a_damaged_or_missing_object_is_an_error_that_scrub_names_and_no_other_t
     api.upload("shop", "main").await.unwrap();
     cluster.silt("scrub").await;
 
-    let layer = tenant_objects(&cluster).into_iter().max_by_key(|path| bytes_under(path)).unwrap();
+    let layer = cluster.tenant_objects().into_iter().max_by_key(|path| bytes_under(path)).unwrap();
     let (name, intact) = (layer.file_name().unwrap().to_str().unwrap(), fs::read(&layer).unwrap());
     let harms: [fn(&Path); 2] = [rot, |path| fs::remove_file(path).unwrap()];
     for harm in harms {

@@ -31,7 +31,7 @@ async fn a_replaced_owner_that_wakes_deletes_nothing_and_serves_nothing_stale() 
     let controller = Credentials::of_controller(&cluster, "shop").await;
     let subject = Subject { lineage: Some(controller.lineage.clone()), shard: 0 };
     let read = |path| fs::read(&path).map(|bytes| (path, bytes)).unwrap();
-    let before: Vec<_> = tenant_objects(&cluster).into_iter().map(read).collect();
+    let before: Vec<_> = cluster.tenant_objects().into_iter().map(read).collect();
     cluster.resume_node(zombie);
     let (server, horizon) = (controller.server(zombie), retention.horizon);
     let cleaned = server.clean(subject.clone(), retention).await;

@@ -1,6 +1,6 @@
 //! Tenants larger than a page server, and timelines that should cost it nothing.
 
-use silt_testkit::{Cluster, Session, until};
+use silt_testkit::{Cluster, Session, bytes_under, until};
 
 use super::support::*;
 
@@ -27,7 +27,7 @@ async fn a_sharded_tenant_far_larger_than_the_caches_reads_right() {
     cluster.silt("compute stop shop/main").await;
     cluster.api().await.upload("shop", "main").await.unwrap();
 
-    let objects = tenant_objects(&cluster);
+    let objects = cluster.tenant_objects();
     for shard in ["0-of-4", "1-of-4", "2-of-4", "3-of-4"] {
         let own = objects.iter().filter(|path| path.iter().any(|part| part == shard));
         assert!(own.map(|path| bytes_under(path)).sum::<u64>() > 8 * MIB, "{shard} holds little");
@@ -79,7 +79,7 @@ async fn a_branch_that_dies_young_is_never_opened_or_uploaded() {
     cluster.silt("branch delete shop/pr").await;
     api.upload("shop", "main").await.unwrap();
     let logs = SERVERS.map(|server| cluster.log_of(server)).concat();
-    let objects = format!("{:?}", tenant_objects(&cluster));
+    let objects = format!("{:?}", cluster.tenant_objects());
     for traces in [logs, objects] {
         assert!(traces.contains(&parent) && !traces.contains(&young), "{traces}");
     }
@@ -106,7 +106,7 @@ async fn timelines_leave_memory_when_idle_or_crowded_and_come_back_whole() {
     cluster.silt("compute stop shop/main").await;
     for server in SERVERS {
         until("nothing is in memory", async || {
-            figure(&cluster, server, "timelines").await == Some(0)
+            cluster.try_figure(server, "timelines").await == Some(0)
         })
         .await;
     }

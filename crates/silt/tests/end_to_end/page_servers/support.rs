@@ -1,6 +1,5 @@
 //! A table whose contents a test can name, and a look at what page servers hold.
 
-use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use silt_testkit::{Cluster, Session, eventually, until};
@@ -46,13 +45,6 @@ fn text(version: &str) -> String {
     format!("encode({} || {} || {}, 'base64')", part("a"), part("b"), part("c"))
 }
 
-/// One figure of a node's last heartbeat.
-pub async fn figure(cluster: &Cluster, server: &str, name: &str) -> Option<u64> {
-    let nodes = cluster.api().await.nodes().await.unwrap();
-    let node = nodes.into_iter().find(|node| node.name.as_str() == server).unwrap();
-    node.load.get(name).copied()
-}
-
 /// The page server that owns a cluster's only shard, and the other one.
 pub async fn owner_and_other(cluster: &Cluster, tenant: &str) -> (&'static str, &'static str) {
     cluster.api().await.upload(tenant, "main").await.unwrap();
@@ -69,23 +61,8 @@ pub async fn until_the_log_is_trimmed(cluster: &Cluster) {
     tokio::time::sleep(Duration::from_secs(2)).await;
     for acceptor in ["acceptor-1", "acceptor-2", "acceptor-3"] {
         until("the log is trimmed", async || {
-            figure(cluster, acceptor, "upload_lag_bytes").await == Some(0)
+            cluster.try_figure(acceptor, "upload_lag_bytes").await == Some(0)
         })
         .await;
     }
-}
-
-pub fn tenant_objects(cluster: &Cluster) -> Vec<PathBuf> {
-    files_under(&cluster.dir().join("objects/tenants"))
-}
-
-pub fn files_under(path: &Path) -> Vec<PathBuf> {
-    match std::fs::read_dir(path) {
-        Ok(entries) => entries.flatten().flat_map(|entry| files_under(&entry.path())).collect(),
-        Err(_) => Vec::from_iter(path.is_file().then(|| path.to_owned())),
-    }
-}
-
-pub fn bytes_under(path: &Path) -> u64 {
-    files_under(path).iter().filter_map(|file| Some(file.metadata().ok()?.len())).sum()
 }

@@ -1,4 +1,4 @@
-"""Uses the console as an operator would, in a real browser. Run by console.rs.
+"""Uses the console as an operator would, in a real browser. Run by operators.rs.
 
 Saves what it sees into the directory SCREENSHOTS, if that is set.
 """
