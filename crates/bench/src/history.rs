@@ -19,7 +19,7 @@ use crate::harness::{Branch, Cluster, Report, Samples, choose_seed, progress};
 
 const STORED_GOAL: f64 = 1.5;
 const COMMIT_SLOWDOWN_GOAL: f64 = 1.5;
-const PAGE_BYTES: f64 = 8192.0;
+const PAGE_BYTES: f64 = silt_postgres::page::PAGE_BYTES as f64;
 const SURVIVING_SHARE: f64 = 0.1;
 /// One branch in this many is written, and is then the parent of the next.
 const PARENT_INTERVAL: usize = 25;
