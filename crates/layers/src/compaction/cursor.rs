@@ -140,13 +140,18 @@ pub async fn erasures_of(core: &Core, runs: &[Arc<Run>]) -> Result<Erasures> {
     let mut erasures = Erasures::default();
     for run in runs {
         for layer in run.layers.iter().filter(|layer| layer.record.has_erasures) {
-            match layer.read_directory(&core.shared.objects).await {
-                Ok(directory) => erasures.extend(&directory.erasures),
-                Err(error) => return Err(blame(core, run, layer, error).await),
-            }
+            erasures.extend(&directory_of(core, run, layer).await?.erasures);
         }
     }
     Ok(erasures)
+}
+
+/// The directory of one of `run`'s layers.
+pub async fn directory_of(core: &Core, run: &Run, layer: &Layer) -> Result<Directory> {
+    match layer.read_directory(&core.shared.objects).await {
+        Ok(directory) => Ok(directory),
+        Err(error) => Err(blame(core, run, layer, error).await),
+    }
 }
 
 /// Lets the timeline recover from an unreadable layer, or else keeps its run out of later merges.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use silt_base::{Lsn, Result};
 
-use super::cursor::erasures_of;
+use super::cursor::{directory_of, erasures_of};
 use super::rewrite::Claimed;
 use super::thin::Readers;
 use crate::format::Survey;
@@ -43,12 +43,15 @@ async fn erased_bytes(core: &Core, runs: &[Arc<Run>], from: Lsn, to: Lsn) -> Res
     let ranges = erasures.iter().filter(|(_, positions)| positions.iter().any(is_new));
     let ranges: Vec<_> = ranges.map(|(range, _)| range).collect();
     let mut bytes = 0;
-    for layer in runs.iter().flat_map(|run| &run.layers) {
-        let (first, last) = (layer.record.first, layer.record.last);
-        let ranges = &ranges[ranges.partition_point(|range| *range.end() < first)..];
-        let ranges = &ranges[..ranges.partition_point(|range| *range.start() <= last)];
-        if !ranges.is_empty() {
-            let directory = layer.read_directory(&core.shared.objects).await?;
+    for run in runs {
+        for layer in &run.layers {
+            let (first, last) = (layer.record.first, layer.record.last);
+            let ranges = &ranges[ranges.partition_point(|range| *range.end() < first)..];
+            let ranges = &ranges[..ranges.partition_point(|range| *range.start() <= last)];
+            if ranges.is_empty() {
+                continue;
+            }
+            let directory = directory_of(core, run, layer).await?;
             let begun = |number| directory.blocks.partition_point(|it| it.key_number < number);
             let numbers = ranges.iter().map(|range| directory.numbers_in(range));
             let covered: usize = numbers.map(|keys| begun(keys.end) - begun(keys.start)).sum();

@@ -100,6 +100,22 @@ async fn a_damaged_object_is_a_clear_error_and_scrub_names_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_missing_layer_is_damage_even_to_the_estimate_of_a_cleanup() {
+    let world = World::new().await;
+    let node = world.node();
+    let timeline = node.root(name(1)).await;
+    let owner = node.own(&timeline).await;
+    write_pages(&timeline, 0..50, 0).await;
+    owner.upload().await.unwrap();
+    let path = world.layers(name(1)).await.remove(0).location;
+    world.objects.delete(&path).await.unwrap();
+
+    let head = append(&timeline, [Change::Erase(key(0)..=key(49))]).await;
+    let error = owner.clean(&Retention { horizon: head, points: vec![] }).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::Damaged, "{error}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_record_that_cannot_be_replayed_harms_only_its_key() {
     let node = World::new().await.node();
     let timeline = node.root(name(1)).await;
