@@ -32,6 +32,7 @@ A `.patch` beside an entry is an option that lost, as it was measured.
 ## Postgres
 
 - [Stock Postgres on FUSE](stock-postgres-on-fuse.md): the seam is the file system, not a patch.
+- [Cold reads](cold-reads.md): checking the host's copies of pages in bulk, and reading around misses.
 - [State at every position](state-at-every-position.md): starting anywhere without recovery.
 - [The scratch's rule](scratch-rule.md): when a written page may be forgotten.
 - [Free-space maps](free-space.md): estimated from a log that does not mention them.
@@ -43,6 +44,7 @@ A `.patch` beside an entry is an option that lost, as it was measured.
 - [Ordering in the catalog](ordering-in-the-catalog.md): forks, leases and deletions without locks.
 - [A commit to the catalog](catalog-commit.md): one flush, against a quick restart.
 - [An old catalog](an-old-catalog.md): noticing a restored backup before it does harm.
+- [Connections that say nothing](strangers.md): a limit on strangers that was itself the attack.
 - [The branch in the user name](branch-in-the-user-name.md): one port for every branch and any client.
 
 ## Checks and reviews
