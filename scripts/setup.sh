@@ -1,17 +1,22 @@
 #!/usr/bin/env bash
-# Installs what building, running and testing Silt need on Debian. Does nothing if all is there.
+# Installs what building and running Silt need on Debian, and with --tests what testing it needs.
+# Does nothing if all is there.
 set -euo pipefail
 
 PACKAGES=(
   build-essential ca-certificates curl pkg-config protobuf-compiler # the build
-  fuse3 postgresql-15 postgresql-client-15                          # a cluster
-  bison dpkg-dev flex                                               # Postgres's own test suites
-  etcd-client iproute2 libfaketime nftables                         # the check of the promises
-  chromium chromium-driver etcd-server jq procps                    # other tests
-  python3-psycopg python3-pytest python3-selenium
+  fuse3 postgresql-15 postgresql-client-15 procps                   # a cluster, and the demo
 )
-# Node.js from elsewhere brings its own npm, and conflicts with Debian's.
-command -v npm >/dev/null || PACKAGES+=(npm)
+if [ "${1:-}" = --tests ]; then
+  PACKAGES+=(
+    bison dpkg-dev flex                                   # Postgres's own test suites
+    etcd-client iproute2 libfaketime nftables             # the check of the promises
+    chromium chromium-driver python3-selenium             # the console
+    etcd-server jq openssl python3-psycopg python3-pytest # other tests and scripts
+  )
+  # Node.js from elsewhere brings its own npm, and conflicts with Debian's.
+  command -v npm >/dev/null || PACKAGES+=(npm)
+fi
 RUST_VERSION=1.95
 
 as_root() { if [ "$(id -u)" = 0 ]; then "$@"; else sudo "$@"; fi; }
