@@ -21,10 +21,12 @@ sql demo/main "
   insert into reviews (author, score) select 'dev-' || n % 97, n % 5 from generate_series(1, 100000) n"
 
 say "While the primary keeps committing, a pull request tries its migration on a fork."
-(while echo "insert into reviews (author, score) values ('live', 5);"; do sleep 0.01; done |
-  silt psql demo/main -- --no-psqlrc --quiet) &
-primary=$!
-trap 'pkill -P $primary || true' EXIT
+busy=$(mktemp)
+trap 'rm "$busy"; wait' EXIT
+while [ -e "$busy" ]; do
+  echo "insert into reviews (author, score) values ('live', 5);"
+  sleep 0.01
+done | silt psql demo/main -- --no-psqlrc --quiet &
 TIMEFORMAT='Fork, connect, migrate, test and drop took %R s.'
 # shellcheck disable=SC2016 # The command expands DATABASE_URL itself.
 time silt run demo/main -- sh -c 'psql --no-psqlrc --echo-queries "$DATABASE_URL" \

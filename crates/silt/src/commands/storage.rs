@@ -17,8 +17,7 @@ pub enum Page {
     Get {
         #[command(flatten)]
         branch: BranchAt,
-        /// tablespace/database/file/fork/block, or a relation's path and a block, as in
-        /// base/5/1259/0
+        /// tablespace/database/file/fork/block, or a status page such as pg_xact/0
         key: String,
         /// Write the page's bytes to this file
         #[arg(long, short, value_name = "FILE")]
