@@ -146,3 +146,32 @@ fn operations_on_shop(document: &Value) -> Vec<(Method, String)> {
     }
     operations
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_secret_shows_in_a_log_a_command_line_or_the_environment_of_postgres() {
+    let builder = Cluster::builder().distributed().arguments("--tls");
+    let cluster = builder.setting("SILT_LOG", "debug").start().await;
+    cluster.silt("tenant create shop").await;
+    psql(&cluster, "create table notes as select 'kept' note").await;
+    cluster.silt("branch upload shop/main").await;
+
+    let url = reqwest::Url::parse(&cluster.url("shop/main").await).unwrap();
+    let controller: toml::Table = cluster.secret("controller.toml").parse().unwrap();
+    let seed = controller["signing_seed"].as_str().unwrap();
+    // Every token begins with the first of these.
+    let secrets = ["silt1_", "PRIVATE KEY", "AWS_SECRET", url.password().unwrap(), seed];
+
+    let postmaster = cluster.api().await.compute("shop", "main").await.unwrap().pid;
+    let mut files =
+        vec![format!("/proc/{postmaster}/cmdline"), format!("/proc/{postmaster}/environ")];
+    for node in cluster.json("status").await["nodes"].as_array().unwrap() {
+        files.push(format!("/proc/{}/cmdline", node["pid"]));
+        files.push(node["log"].as_str().unwrap().to_owned());
+    }
+    for file in files {
+        let text = String::from_utf8_lossy(&std::fs::read(&file).unwrap()).into_owned();
+        for secret in secrets {
+            assert!(!text.contains(secret), "{file} has {secret}");
+        }
+    }
+}
