@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use crate::Options;
 use crate::fate::Fate;
 use crate::files::{self, Files, Scratch, Tree};
+use crate::giants::Giants;
 use crate::keeper::{self, Monitor};
 use crate::log::Log;
 use crate::metrics::METRICS;
@@ -37,6 +38,7 @@ pub struct Facilities {
     pub options: Arc<Options>,
     pub dialer: Dialer,
     pub servers: Servers,
+    pub giants: Giants,
     pub spares: Arc<Spares>,
     pub statistics: Arc<Statistics>,
     pub page_cache: Arc<PageCache>,
@@ -87,7 +89,8 @@ impl Compute {
         let (sandbox, device) = host.spares.take(&boot.settings).await?;
         let (fate, pace) = (sandbox.fate.clone(), Arc::new(Pace::default()));
         storage.anticipate(&host.habits, spec.lineage.tenant, options.anticipated_reads, &fate);
-        let log = Arc::new(Log::new(&boot, writer, pace.clone(), fate.clone()));
+        let giant_turn = host.giants.turn_for(spec.lineage.tenant);
+        let log = Arc::new(Log::new(&boot, writer, pace.clone(), giant_turn, fate.clone()));
         let scratch = Scratch::new(sandbox.directory.join(SCRATCH_FILE), options.scratch_limit);
         let tree = Tree::new(scratch, &boot.directories, boot.files);
         let warmer = Warmer::start(sandbox.orders.clone());

@@ -12,6 +12,7 @@ mod allocator;
 mod compute;
 mod fate;
 mod files;
+mod giants;
 mod host;
 mod keeper;
 mod log;

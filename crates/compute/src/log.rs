@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use crate::fate::Fate;
 use crate::files::lay_pieces;
+use crate::giants::{GIANT_BYTES, Turn};
 use crate::metrics::METRICS;
 use crate::pace::Pace;
 
@@ -30,11 +31,18 @@ pub struct Log {
     /// When the last question was sent that a majority has answered in this term.
     confirmed_at: Mutex<Instant>,
     pace: Arc<Pace>,
+    giant_turn: Turn,
     fate: Fate,
 }
 
 impl Log {
-    pub fn new(boot: &Boot, writer: Option<Writer>, pace: Arc<Pace>, fate: Fate) -> Self {
+    pub fn new(
+        boot: &Boot,
+        writer: Option<Writer>,
+        pace: Arc<Pace>,
+        giant_turn: Turn,
+        fate: Fate,
+    ) -> Self {
         let mut first_pieces = Vec::new();
         for file in &boot.files {
             let Some(start) = file.path.rsplit('/').next().and_then(segment_start) else {
@@ -45,7 +53,7 @@ impl Log {
         }
         let intake = Mutex::new(Intake::new(boot.boundary));
         let confirmed_at = Mutex::new(Instant::now() - CONFIRMATION_LASTS);
-        Self { intake, first_pieces, writer, confirmed_at, pace, fate }
+        Self { intake, first_pieces, writer, confirmed_at, pace, giant_turn, fate }
     }
 
     pub fn writer(&self) -> Option<&Writer> {
@@ -69,11 +77,15 @@ impl Log {
         };
         let finish = move |log: &Self, saved| done(log.end_on_failure(saved));
         let must_reach = appended.must_wait.then_some(appended.end);
-        if let Some(resume) = self.pace.admit_log(appended.bytes, began) {
+        let resume = self.pace.admit_log(appended.bytes, began);
+        if resume.is_some() || appended.needs_turn {
             METRICS.slowed_writes.inc();
             let writer = writer.clone();
             tokio::spawn(async move {
-                tokio::time::sleep_until(resume).await;
+                tokio::time::sleep_until(resume.unwrap_or(began)).await;
+                if appended.needs_turn {
+                    let _ = log.fate.guard(log.giant_turn.acquire()).await;
+                }
                 finish(&log, writer.wait_saved(must_reach.unwrap_or(Lsn::ZERO)).await);
             });
         } else if let Some(end) = must_reach {
@@ -95,14 +107,19 @@ impl Log {
         let mut intake = self.intake.lock();
         let run =
             intake.write(position, bytes).map_err(|error| error.context("log was refused"))?;
-        let mut appended = Appended { end: intake.end(), bytes: 0, must_wait: false };
+        let mut appended =
+            Appended { end: intake.end(), bytes: 0, must_wait: false, needs_turn: false };
         if let Some(run) = run {
             (appended.bytes, appended.must_wait) = (run.bytes.len() as u64, run.must_wait);
             METRICS.log_bytes.inc_by(appended.bytes);
             if writer.append(run.bytes)? != appended.end {
                 return Err(Error::internal("Postgres and its writer disagree on the log's end"));
             }
+            if let Some(turn) = self.giant_turn.hand_over() {
+                writer.when_saved(appended.end, move |_| drop(turn));
+            }
         }
+        appended.needs_turn = intake.unfinished_bytes() > GIANT_BYTES && !self.giant_turn.is_held();
         Ok((writer, appended))
     }
 
@@ -155,4 +172,6 @@ struct Appended {
     bytes: u64,
     /// Whether the run holds a record, such as a commit, that is not known to be safe to lose.
     must_wait: bool,
+    /// Whether Postgres is in the middle of a giant record, and has no turn for it.
+    needs_turn: bool,
 }

@@ -60,6 +60,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
             servers: Servers::new(dialer.clone()),
             dialer,
             spares,
+            giants: Default::default(),
             statistics: Arc::new(statistics),
             habits: Arc::default(),
         },
