@@ -1,5 +1,6 @@
 //! Stock Postgres on a compute: its host, its scratch, and what it keeps outside tables.
 
+mod abuse;
 mod host;
 mod postgres_state;
 mod scratch;
