@@ -4,7 +4,8 @@
 set -euo pipefail
 
 PACKAGES=(
-  build-essential ca-certificates curl pkg-config protobuf-compiler # the build
+  build-essential ca-certificates curl pkg-config                   # the build
+  libprotobuf-dev protobuf-compiler                                 # the client of etcd
   fuse3 postgresql-15 postgresql-client-15 procps                   # a cluster, and the demo
 )
 if [ "${1:-}" = --tests ]; then
