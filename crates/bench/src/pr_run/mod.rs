@@ -8,11 +8,11 @@
 //! Postgres is timed, only after the last has ended, so that neither disturbs them.
 
 mod baseline;
-mod fleet;
 pub mod peak;
 mod plan;
 mod run;
 mod summary;
+mod tenants;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -21,9 +21,9 @@ use futures::future::{join, join_all};
 use humantime::parse_duration;
 use silt_base::{Error, Result};
 
-use self::fleet::{Fleet, Phase};
 use self::plan::Plan;
 use self::run::{Finished, Run};
+use self::tenants::{Phase, Tenants};
 use crate::harness::{Cluster, Report, StockOptions, choose_seed, progress};
 
 const BURST_FACTOR: f64 = 10.0;
@@ -92,24 +92,24 @@ pub async fn run_beside<T>(
     let seed = choose_seed(options.seed);
     let plan = Plan::draw(&options, seed);
     progress(format_args!("loading {} tenants, and starting their primaries", options.tenants));
-    let mut fleet = Fleet::set_up(cluster, &plan).await?;
+    let mut tenants = Tenants::set_up(cluster, &plan).await?;
     progress("making the forks, idle branches and cold tenants that runs start from");
-    let runs = fleet.prepare(&plan).await?;
+    let runs = tenants.prepare(&plan).await?;
     tokio::time::sleep(WARM_UP).await;
 
     progress("measuring the primaries alone");
-    let (before, ()) = fleet.measure(tokio::time::sleep(options.quiet)).await;
+    let (before, ()) = tenants.measure(tokio::time::sleep(options.quiet)).await;
     progress(format_args!("{} runs at {} an hour", options.runs, options.runs_per_hour()));
-    let (during, (finished, outcome)) = fleet.measure(join(launch(&runs), other)).await;
+    let (during, (finished, outcome)) = tenants.measure(join(launch(&runs), other)).await;
     progress("measuring the primaries alone again");
-    let (after, ()) = fleet.measure(tokio::time::sleep(options.quiet)).await;
+    let (after, ()) = tenants.measure(tokio::time::sleep(options.quiet)).await;
 
     let mut report = Report::new("pr-run");
     report.figure("seed", seed as f64);
-    if let Err(error) = fleet.stop_primaries().await {
+    if let Err(error) = tenants.stop_primaries().await {
         report.problem(error.context("a primary failed"));
     }
-    let stored_per_live_byte = fleet.stored_bytes_per_live_byte().await;
+    let stored_per_live_byte = tenants.stored_bytes_per_live_byte().await;
 
     progress("checking the answers, and timing the same SQL on stock Postgres");
     let stock_times = baseline::time(&options.stock, &plan, &runs).await?;

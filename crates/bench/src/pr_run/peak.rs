@@ -8,9 +8,9 @@ use futures::{StreamExt, stream};
 use silt_base::{Error, Result};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::fleet::Fleet;
 use super::plan::Plan;
 use super::run::{Finished, Run};
+use super::tenants::Tenants;
 use super::{WARM_UP, summary};
 use crate::harness::{Cluster, Report, choose_seed, progress};
 
@@ -34,17 +34,17 @@ fn hide_schedule(option: clap::Arg) -> clap::Arg {
 pub async fn run(cluster: &Cluster, Options { at_once, job }: Options) -> Result<Report> {
     let plan = Plan::draw(&job, choose_seed(job.seed));
     progress("loading tenants, and making what runs start from");
-    let mut fleet = Fleet::set_up(cluster, &plan).await?;
-    let runs = fleet.prepare(&plan).await?;
+    let mut tenants = Tenants::set_up(cluster, &plan).await?;
+    let runs = tenants.prepare(&plan).await?;
     tokio::time::sleep(WARM_UP).await;
 
-    let (quiet, ()) = fleet.measure(tokio::time::sleep(job.quiet)).await;
+    let (quiet, ()) = tenants.measure(tokio::time::sleep(job.quiet)).await;
     progress(format_args!("{} runs, {at_once} at once", job.runs));
-    let (busy, finished) = fleet.measure(keep_going(&runs, at_once.into())).await;
+    let (busy, finished) = tenants.measure(keep_going(&runs, at_once.into())).await;
 
     progress("checking the answers");
     let mut report = Report::new("peak");
-    if let Err(error) = fleet.stop_primaries().await {
+    if let Err(error) = tenants.stop_primaries().await {
         report.problem(error.context("a primary failed"));
     }
     summary::of_waits(&mut report, &runs, finished);

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use silt_base::{Error, Result};
 
-use super::fleet::Tenant;
 use super::plan::PlannedRun;
+use super::tenants::Tenant;
 use crate::application::{Moment, Outcome, Window};
 use crate::harness::Branch;
 

@@ -6,9 +6,9 @@ use std::time::Duration;
 use silt_base::Result;
 
 use super::Options;
-use super::fleet::Phase;
 use super::plan::{Kind, PlannedRun};
 use super::run::{Finished, Run};
+use super::tenants::Phase;
 use crate::application::MigrationClass;
 use crate::harness::{Report, Samples, milliseconds};
 

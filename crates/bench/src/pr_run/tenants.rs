@@ -93,7 +93,7 @@ impl Phase {
     }
 }
 
-pub struct Fleet {
+pub struct Tenants {
     cluster: Cluster,
     tenants: Vec<Arc<Tenant>>,
     /// The busiest first.
@@ -101,7 +101,7 @@ pub struct Fleet {
     markers: Vec<AbortOnDropHandle<()>>,
 }
 
-impl Fleet {
+impl Tenants {
     pub async fn set_up(cluster: &Cluster, plan: &Plan) -> Result<Self> {
         let loads = plan.tenants.iter().enumerate().map(async |(rank, planned)| {
             Tenant::load(cluster, rank.to_string(), planned).await.map(Arc::new)
