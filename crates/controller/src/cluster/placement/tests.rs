@@ -1,3 +1,5 @@
+//! Choices among the nodes of a made-up roster.
+
 use silt_api::Timestamp;
 use silt_base::{ErrorKind, Generation, Incarnation};
 

@@ -20,8 +20,6 @@ use crate::reader::Reader;
 
 /// The length of the header that begins every record.
 pub const HEADER_BYTES: usize = 24;
-/// The longest record that Postgres can read back.
-pub const RECORD_BYTES_MAX: usize = 1020 << 20;
 /// Block ids are below this.
 const BLOCKS_MAX: usize = 33;
 /// The checksum is the header's last field.

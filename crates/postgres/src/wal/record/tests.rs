@@ -1,3 +1,5 @@
+//! Records built by hand, and those that must be refused.
+
 use silt_base::{ErrorKind, Value};
 
 use super::*;
