@@ -16,6 +16,12 @@ impl Batch {
         Self { from, end: from, changes: Vec::new() }
     }
 
+    /// An empty batch that continues this one, with room for as many changes.
+    #[must_use]
+    pub fn successor(&self) -> Self {
+        Self { from: self.end, end: self.end, changes: Vec::with_capacity(self.len()) }
+    }
+
     /// Adds one change of the record at `at`. Records are added in the order of the log.
     pub fn push(&mut self, at: Lsn, change: Change) {
         self.changes.push((at, change));

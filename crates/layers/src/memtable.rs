@@ -1,7 +1,8 @@
 //! The newest versions of a timeline, in memory.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
+use foldhash::HashMap;
 use parking_lot::RwLock;
 use silt_base::{Change, Key, KeyRange, Lsn, Value};
 
@@ -12,8 +13,8 @@ use crate::version::{Entry, Kind, Tag};
 /// Values are packed into slabs that start small, since most branches write little.
 const SLAB_BYTES_MIN: usize = 4 << 10;
 const SLAB_BYTES_MAX: usize = 256 << 10;
-/// What a key costs beyond its versions, with half-full tree nodes.
-const KEY_WEIGHT: usize = 2 * size_of::<(Key, History)>();
+/// What a key costs beyond its versions, with a half-full table and half-full tree nodes.
+const KEY_WEIGHT: usize = 2 * (size_of::<(Key, History)>() + size_of::<Key>());
 
 /// Everything that happened after one position. One task writes it while any number read.
 pub struct Memtable {
@@ -30,7 +31,9 @@ pub struct Contents {
     pub erasures: Erasures,
     /// The keys with versions whose chains have not been measured, or have to be cut.
     pub unsettled: BTreeSet<Key>,
-    keys: BTreeMap<Key, History>,
+    histories: HashMap<Key, History>,
+    /// The keys of `histories`. Most writes are to a key that is there, and never search this.
+    keys: BTreeSet<Key>,
     slabs: Slabs,
     versions_capacity: usize,
     charge: Charge,
@@ -74,7 +77,8 @@ impl Memtable {
             written: after,
             erasures: Erasures::default(),
             unsettled: BTreeSet::new(),
-            keys: BTreeMap::new(),
+            histories: HashMap::default(),
+            keys: BTreeSet::new(),
             slabs: Slabs::default(),
             versions_capacity: 0,
             charge,
@@ -101,7 +105,10 @@ impl Contents {
 
     fn write(&mut self, key: Key, position: Lsn, value: &Value, chain_max: u8) {
         let (kind, bytes) = Kind::split(value);
-        let history = self.keys.entry(key).or_default();
+        let history = self.histories.entry(key).or_insert_with(|| {
+            self.keys.insert(key);
+            History::default()
+        });
         let was_settled = history.settled == history.versions.len();
         self.versions_capacity -= history.versions.capacity();
         history.versions.push(self.slabs.store(position, kind, bytes));
@@ -119,12 +126,12 @@ impl Contents {
 
     /// Settles as many of a key's versions as need no read.
     pub fn settle(&mut self, key: Key, chain_max: u8) -> Option<Obstacle> {
-        self.keys.get_mut(&key)?.settle(chain_max)
+        self.histories.get_mut(&key)?.settle(chain_max)
     }
 
     /// Clears [`Obstacle::Inheritance`], given the key's state before this memtable.
     pub fn inherit(&mut self, key: Key, newest: Option<Tag>, depth: u8) {
-        let Some(history) = self.keys.get_mut(&key) else { return };
+        let Some(history) = self.histories.get_mut(&key) else { return };
         let is_erased = self.erasures.latest(key, history.versions[0].position).is_some();
         history.follows = newest.filter(|_| !is_erased);
         history.depth = Some(if is_erased { 0 } else { depth });
@@ -132,7 +139,7 @@ impl Contents {
 
     /// Clears [`Obstacle::LongChain`] with the version's image, or without if replay failed.
     pub fn cut_chain(&mut self, key: Key, image: Option<&[u8]>) {
-        let Some(history) = self.keys.get_mut(&key) else { return };
+        let Some(history) = self.histories.get_mut(&key) else { return };
         if let Some(image) = image {
             let slot = &mut history.versions[history.settled];
             *slot = self.slabs.store(slot.position, Kind::Image, image);
@@ -147,7 +154,7 @@ impl Contents {
         key: Key,
         at: Lsn,
     ) -> Option<(impl Iterator<Item = Version<'_>>, Option<Tag>)> {
-        let history = self.keys.get(&key)?;
+        let history = self.histories.get(&key)?;
         let count = history.versions.partition_point(|slot| slot.position <= at);
         let slots = history.versions[..count].iter().rev();
         let versions = slots.map(|slot| (slot.position, slot.kind, self.slabs.get(slot)));
@@ -155,12 +162,13 @@ impl Contents {
     }
 
     pub fn keys(&self, range: KeyRange) -> impl Iterator<Item = Key> {
-        self.keys.range(range).map(|(key, _)| *key)
+        self.keys.range(range).copied()
     }
 
     /// Every version, by key and then by position.
     pub fn entries(&self) -> impl Iterator<Item = Entry<&[u8]>> {
-        self.keys.iter().flat_map(move |(key, history)| {
+        self.keys.iter().flat_map(move |key| {
+            let history = &self.histories[key];
             history.versions.iter().enumerate().map(move |(index, slot)| Entry {
                 key: *key,
                 position: slot.position,
