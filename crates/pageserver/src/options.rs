@@ -37,7 +37,7 @@ pub struct Options {
     /// How long a read waits for its position to be ingested before it fails
     #[arg(long, env = "SILT_INGEST_WAIT", default_value = "20s", value_parser = parse_duration)]
     pub ingest_wait: Duration,
-    /// Threads that decode the log [default: a quarter of the cores, at least 2]
+    /// Threads that decode the log [default: a quarter of the cores, at least 4]
     #[arg(long, env = "SILT_INGEST_THREADS")]
     pub ingest_threads: Option<NonZeroUsize>,
 }
@@ -50,7 +50,7 @@ impl Options {
 
     pub(crate) fn ingest_threads(&self) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-        self.ingest_threads.map_or((cores / 4).max(2), NonZeroUsize::get)
+        self.ingest_threads.map_or((cores / 4).max(4), NonZeroUsize::get)
     }
 
     pub(crate) fn for_layers(&self, node_directory: &Path) -> silt_layers::Options {

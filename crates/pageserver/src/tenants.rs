@@ -17,7 +17,7 @@ const CHORES_MAX: usize = 256;
 
 /// However many branches it has, a tenant gets only this much.
 pub(crate) struct Tenant {
-    /// Timelines that may decode log at the same time: half of the threads.
+    /// Threads that may ingest at the same time: half of all.
     pub ingest_turns: Semaphore,
     /// Timelines that may hold a giant record at the same time.
     pub giant_records: Semaphore,

@@ -1,10 +1,18 @@
 //! Decodes log into changes, and appends them to the layers in batches of whole records.
+//!
+//! The two halves cost about the same. So while there is a backlog, one thread appends a batch as
+//! another decodes the next.
+
+use std::task::Poll;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, ready};
 use silt_base::{Change, Error, Key, KeyRange, Lsn, Result};
 use silt_layers::{Batch, Timeline};
 use silt_postgres::Ingest;
 use tokio::sync::Mutex;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::metrics::METRICS;
 
@@ -22,11 +30,14 @@ pub(super) struct Decoder<'a> {
 struct Pending<'a> {
     layers: &'a Timeline,
     batch: Mutex<Batch>,
+    /// The append of the batch before, on another thread. If it fails, so does every later one.
+    earlier: Shared<BoxFuture<'static, Result<()>>>,
 }
 
 impl<'a> Decoder<'a> {
     pub fn new(layers: &'a Timeline, position: Lsn) -> Self {
-        let pending = Pending { layers, batch: Mutex::new(Batch::new(position)) };
+        let batch = Mutex::new(Batch::new(position));
+        let pending = Pending { layers, batch, earlier: ready(Ok(())).boxed().shared() };
         Self { ingest: Ingest::new(layers.name().shard, position), pending }
     }
 
@@ -35,18 +46,22 @@ impl<'a> Decoder<'a> {
     }
 
     /// Ingests the next bytes of the log. The records before a bad one are kept.
-    pub async fn ingest(&mut self, log: Bytes) -> Result<()> {
+    pub async fn ingest(&mut self, log: Bytes, has_second_thread: bool) -> Result<()> {
         METRICS.ingested_bytes.inc_by(log.len() as u64);
         self.ingest.push(log);
         loop {
             let decoded = self.decode_batch().await;
-            self.pending.append().await?;
-            let records = decoded?;
-            METRICS.ingested_records.inc_by(records);
-            if records < RECORDS_PER_BATCH {
+            let is_full = decoded == Ok(RECORDS_PER_BATCH);
+            if is_full && has_second_thread {
+                self.pending.begin_append().await?;
+            } else {
+                self.pending.append().await?;
+            }
+            METRICS.ingested_records.inc_by(decoded?);
+            if !is_full {
                 return Ok(());
             }
-            tokio::task::yield_now().await;
+            step_aside().await;
         }
     }
 
@@ -85,10 +100,35 @@ impl<'a> Decoder<'a> {
 impl Pending<'_> {
     async fn append(&self) -> Result<()> {
         let mut batch = self.batch.lock().await;
+        self.earlier.clone().await?;
         self.layers.append(&batch).await?;
         *batch = Batch::new(batch.end());
         Ok(())
     }
+
+    async fn begin_append(&mut self) -> Result<()> {
+        self.earlier.clone().await?;
+        let (layers, next) = (self.layers.clone(), self.batch.get_mut().successor());
+        let batch = std::mem::replace(self.batch.get_mut(), next);
+        let append = tokio::spawn(async move { layers.append(&batch).await });
+        let append = AbortOnDropHandle::new(append).map(|ended| ended.map_err(Error::internal)?);
+        self.earlier = append.boxed().shared();
+        Ok(())
+    }
+}
+
+/// Lets other tasks have this thread, and an idle thread have this task. After `yield_now` it
+/// would wait for this thread, and so for the append that was just begun here.
+async fn step_aside() {
+    let mut has_waited = false;
+    let wait_once = std::future::poll_fn(|context| {
+        if std::mem::replace(&mut has_waited, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    });
+    wait_once.await;
 }
 
 impl silt_postgres::Store for Pending<'_> {

@@ -11,7 +11,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use silt_base::{Error, ErrorKind, Lsn, Membership, Result};
 use silt_layers::Timeline;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::Workshop;
@@ -48,6 +48,8 @@ pub(crate) struct Feed {
     state: watch::Sender<State>,
     /// How many calls wait for each position.
     awaited: Mutex<BTreeMap<Lsn, usize>>,
+    /// Notified when a call begins to wait.
+    pub(super) is_awaited: Notify,
     stop: CancellationToken,
 }
 
@@ -70,6 +72,7 @@ impl Feed {
             obstacle: Mutex::default(),
             state: watch::Sender::new(State::Unstarted),
             awaited: Mutex::default(),
+            is_awaited: Notify::new(),
             stop: stop.clone(),
         };
         (Arc::new(feed), stop.drop_guard())
@@ -141,6 +144,7 @@ impl Feed {
 
     async fn wait_for(self: &Arc<Self>, position: Lsn) -> Result<()> {
         let _awaited = Awaited::register(self, position);
+        self.is_awaited.notify_one();
         self.ensure_following();
         let (mut ingested, mut state) = (self.layers.watch_ingested(), self.state.subscribe());
         while *ingested.borrow_and_update() < position {

@@ -11,6 +11,9 @@ use silt_log_client::Reader;
 use super::Feed;
 use super::decoder::Decoder;
 
+/// A follower that is level lets log gather for this long, unless a call needs it. Otherwise every
+/// commit would wake it, and an acceptor for it.
+const REST: Duration = Duration::from_millis(10);
 const PAUSE_MIN: Duration = Duration::from_millis(5);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 /// How often a follower that gets no log asks a controller for the membership.
@@ -74,10 +77,14 @@ impl<'a> Follower<'a> {
                 self.inquire();
             } else if !log.is_empty() {
                 let _turn = tenant.ingest_turns.acquire().await.map_err(Error::internal)?;
-                decoder.ingest(log).await?;
+                let second_turn = tenant.ingest_turns.try_acquire();
+                decoder.ingest(log, second_turn.is_ok()).await?;
             }
             self.pause = PAUSE_MIN;
             *self.feed.obstacle.lock() = None;
+            if reader.position() >= reader.known_commit() && self.feed.wanted() == Lsn::ZERO {
+                tokio::time::timeout(REST, self.feed.is_awaited.notified()).await.ok();
+            }
         }
     }
 
