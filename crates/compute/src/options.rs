@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use humantime::parse_duration;
 use silt_base::{Error, Result, parse_size};
+use silt_wire::transport::lanes::LaneOptions;
 
 const SCRATCH_LIMIT_MIN: u64 = 8 << 20;
 
@@ -69,6 +70,8 @@ pub struct Options {
     /// Empty the kernel's cache of each compute's files this often; for tests
     #[arg(long, env = "SILT_DROP_CACHE_EVERY", value_parser = parse_duration)]
     pub drop_cache_every: Option<Duration>,
+    #[command(flatten)]
+    pub lanes: LaneOptions,
 }
 
 impl Options {

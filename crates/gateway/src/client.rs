@@ -1,35 +1,34 @@
-//! One client's connection, from its first byte to its last.
+//! One client's connection, up to the start of its session.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use silt_base::{Error, Result};
 use silt_wire::Stream;
-use silt_wire::protocol::control::{Login, Placement};
+use silt_wire::protocol::control::Login;
 use silt_wire::security::Stranger;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::time::{timeout, timeout_at};
 use tokio_util::either::Either;
 
-use crate::backend::{self, Greeting};
 use crate::messages::{self, CancelKey, Message, Opening, SaslStep, Startup, malformed, send, tag};
 use crate::routing::Credential;
+use crate::session::Attached;
 use crate::{Gateway, METRICS, scram};
 
 /// A client has this long to prove its password.
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
-const RELAY_BUFFER_BYTES: usize = 32 << 10;
 
 pub async fn serve(gateway: Arc<Gateway>, socket: TcpStream, stranger: Stranger) {
-    let Ok(Some((mut client, credential, startup))) =
-        stranger.during(log_in(&gateway, socket)).await
+    let Ok(Some((client, credential, startup))) = stranger.during(log_in(&gateway, socket)).await
     else {
         return;
     };
-    if let Err(error) = run_session(&gateway, &mut client, &credential, &startup).await {
-        refuse(client, &error).await;
+    match Attached::start(&gateway, &client, &credential, &startup).await {
+        Ok(session) => session.run(client).await,
+        Err(error) => refuse(client, &error).await,
     }
 }
 
@@ -136,53 +135,10 @@ async fn ask(client: &mut Stream, question: Message) -> Result<Message> {
     if answer.tag == tag::PASSWORD { Ok(answer) } else { Err(malformed()) }
 }
 
-async fn run_session(
-    gateway: &Gateway,
-    client: &mut Stream,
-    credential: &Credential,
-    startup: &Startup,
-) -> Result<()> {
-    let _slot = (gateway.sessions.try_acquire())
-        .map_err(|_| Error::busy("this gateway has too many sessions: retry later"))?;
-    let began = Instant::now();
-    let (placement, mut backend, greeting) = start_backend(gateway, credential, startup).await?;
-    METRICS.attach_seconds.observe(began.elapsed().as_secs_f64());
-    let _key = greeting.cancel_key.map(|key| gateway.cancel_keys.register(key, placement));
-    send(client, &greeting.bytes).await?;
-
-    count_session(gateway, 1);
-    let size = RELAY_BUFFER_BYTES;
-    // Either side may hang up at any byte, so there is no place left for an error message.
-    let _ = tokio::io::copy_bidirectional_with_sizes(client, &mut backend, size, size).await;
-    count_session(gateway, -1);
-    Ok(())
-}
-
-fn count_session(gateway: &Gateway, change: i64) {
-    METRICS.sessions.inc_by(change);
-    gateway.node.update_status(|status| status.load = status.load.saturating_add_signed(change));
-}
-
-async fn start_backend(
-    gateway: &Gateway,
-    credential: &Credential,
-    startup: &Startup,
-) -> Result<(Placement, Stream, Greeting)> {
-    let (placement, mut backend) = gateway.router.attach(credential).await?;
-    let role = startup.get("user").unwrap_or_default();
-    if ![Login::OWNER_ROLE, Login::ADMIN_ROLE].contains(&role) {
-        let database = startup.get("database").unwrap_or(role);
-        backend::refuse_superuser(backend, role, database).await?;
-        backend = gateway.router.open(placement).await?;
-    }
-    let greeting = backend::start(&mut backend, startup).await?;
-    Ok((placement, backend, greeting))
-}
-
 /// As with Postgres, the client learns nothing, but the connection stays until the request is done.
 async fn cancel(gateway: &Gateway, key: CancelKey) -> Result<()> {
     if let Some(placement) = gateway.cancel_keys.find(key) {
-        let mut backend = gateway.router.open(placement).await?;
+        let mut backend = gateway.router.open(placement).await?.stream;
         send(&mut backend, &messages::encode_cancel(key)).await?;
         let _ = timeout(LOGIN_TIMEOUT, backend.read_u8()).await;
     }

@@ -1,7 +1,8 @@
 //! The gateway: one stable Postgres URL for each branch.
 //!
 //! It reads the branch from the user name, checks the password, has a controller wake the compute,
-//! and from then on only copies bytes.
+//! and from then on only copies bytes. Without TLS it does not even do that, but hands the
+//! client's socket to the compute's host.
 
 mod backend;
 mod cancel;
@@ -9,6 +10,7 @@ mod client;
 mod messages;
 mod routing;
 mod scram;
+mod session;
 
 use std::net::SocketAddr;
 use std::sync::{Arc, LazyLock};
@@ -16,6 +18,7 @@ use std::sync::{Arc, LazyLock};
 use silt_base::Result;
 use silt_base::metrics::{self, Counter, Gauge, Histogram};
 use silt_wire::security::Lobby;
+use silt_wire::transport::lanes::{LaneOptions, Lanes};
 use silt_wire::{Node, accept_patiently};
 use tokio::sync::Semaphore;
 
@@ -30,6 +33,8 @@ pub struct Options {
     /// The most client sessions at once; more are told to retry later
     #[arg(long, env = "SILT_SESSIONS_MAX", default_value_t = 20_000)]
     pub sessions_max: usize,
+    #[command(flatten)]
+    pub lanes: LaneOptions,
 }
 
 struct Gateway {
@@ -37,6 +42,7 @@ struct Gateway {
     router: Router,
     cancel_keys: CancelKeys,
     sessions: Semaphore,
+    lanes: Lanes,
 }
 
 struct Metrics {
@@ -65,6 +71,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
         router: Router::new(node.clone()),
         cancel_keys: CancelKeys::default(),
         sessions: Semaphore::new(options.sessions_max),
+        lanes: Lanes::new(options.lanes),
         node: node.clone(),
     });
     // Clients that have not proven a password yet cannot use up the sessions of those that have.

@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 
 use quick_cache::sync::Cache;
 use silt_base::{Error, ErrorKind, Result};
-use silt_wire::protocol::compute::open_session;
+use silt_wire::Node;
+use silt_wire::protocol::compute::{Session, open_session};
 use silt_wire::protocol::control::{Login, Password, Placement};
-use silt_wire::{Node, Stream};
 
 use crate::scram::{Salt, SaltedPassword};
 
@@ -80,12 +80,12 @@ impl Router {
         Ok(Some(Credential { login: login.clone(), password, salted, fallback }))
     }
 
-    /// A stream to a new backend of the login's compute, which is woken if need be.
-    pub async fn attach(&self, proven: &Credential) -> Result<(Placement, Stream)> {
+    /// A session with a new backend of the login's compute, which is woken if need be.
+    pub async fn attach(&self, proven: &Credential) -> Result<(Placement, Session)> {
         if let Some(placement) = proven.fallback
-            && let Ok(stream) = self.open(placement).await
+            && let Ok(session) = self.open(placement).await
         {
-            return Ok((placement, stream));
+            return Ok((placement, session));
         }
         let deadline = Instant::now() + ATTACH_PATIENCE;
         let mut is_first = true;
@@ -93,11 +93,11 @@ impl Router {
             let (login, password) = (proven.login.clone(), proven.password.clone());
             let placement = self.node.control().wake(login, password).await?;
             match self.ask_host(placement).await {
-                Ok(Ok(stream)) => {
+                Ok(Ok(session)) => {
                     let (password, salted) = (proven.password.clone(), proven.salted.clone());
                     let known = Remembered { password, salted, placement };
                     self.remembered.insert(proven.login.clone(), known);
-                    return Ok((placement, stream));
+                    return Ok((placement, session));
                 }
                 // The compute is there, so waking the branch again would only find it again.
                 Ok(Err(refusal)) if refusal.kind() != ErrorKind::NotFound => return Err(refusal),
@@ -110,11 +110,11 @@ impl Router {
         }
     }
 
-    pub async fn open(&self, placement: Placement) -> Result<Stream> {
+    pub async fn open(&self, placement: Placement) -> Result<Session> {
         self.ask_host(placement).await?
     }
 
-    async fn ask_host(&self, placement: Placement) -> Result<Result<Stream>> {
+    async fn ask_host(&self, placement: Placement) -> Result<Result<Session>> {
         let session = open_session(self.node.dialer(), placement.host, placement.compute);
         let opened = tokio::time::timeout(ATTACH_PATIENCE, session).await;
         opened.map_err(|_| Error::unavailable(format_args!("{} is silent", placement.host)))?

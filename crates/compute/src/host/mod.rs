@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use silt_base::{ComputeId, Error, Result};
 use silt_page_client::{PageCache, Servers};
 use silt_wire::protocol::compute::{self, ComputeInfo, ComputeSpec};
+use silt_wire::transport::lanes::Lanes;
 use silt_wire::transport::{read_message, write_message};
 use silt_wire::{Incoming, Node, Principal, Role};
 use tokio::sync::Notify;
@@ -34,6 +35,7 @@ struct Host {
     facilities: Facilities,
     roster: Mutex<Roster>,
     admission: Admission,
+    lanes: Lanes,
     /// Signalled when the controller should hear from this host soon.
     has_news: Notify,
 }
@@ -54,6 +56,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     let host = Arc::new(Host {
         node: node.clone(),
         admission: Admission::new(options.computes_max),
+        lanes: Lanes::new(options.lanes),
         facilities: Facilities {
             page_cache: Arc::new(PageCache::new(options.page_cache)),
             options,
@@ -97,7 +100,7 @@ impl Host {
             entry.started().await.map_err(session::over)
         };
         match found.await {
-            Ok(compute) => session::attach(&compute, stream).await,
+            Ok(compute) => session::attach(&compute, stream, &self.lanes).await,
             Err(error) => write_message(&mut stream, &Err::<(), _>(error)).await,
         }
     }

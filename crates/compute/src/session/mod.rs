@@ -3,17 +3,22 @@
 mod replies;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
 use parking_lot::Mutex;
 use silt_base::{Error, ErrorKind, Result};
-use silt_wire::Stream;
+use silt_wire::transport::handover::Inbox;
+use silt_wire::transport::lanes::{self, Lanes};
 use silt_wire::transport::write_message;
+use silt_wire::{Stream, channel};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpStream, UnixStream};
 use tokio::time::{Instant, timeout};
+use tokio_util::either::Either;
 
-use self::replies::{Replies, fatal_error};
+use self::replies::{CancelKey, Replies, fatal_error};
 use crate::compute::Compute;
 use crate::fate::Fate;
 
@@ -109,7 +114,7 @@ pub fn over(reason: Error) -> Error {
 }
 
 /// Answers the gateway, and then relays until either side or the compute ends.
-pub async fn attach(compute: &Compute, mut client: Stream) -> Result<()> {
+pub async fn attach(compute: &Arc<Compute>, mut gateway: Stream, lanes: &Lanes) -> Result<()> {
     let admitted = async {
         let presence = compute.sessions.enter().map_err(over)?;
         // Postgres forks the backend while the acceptors answer.
@@ -128,9 +133,45 @@ pub async fn attach(compute: &Compute, mut client: Stream) -> Result<()> {
         Ok((presence, backend?))
     };
     let admitted: Result<_> = admitted.await;
-    write_message(&mut client, &admitted.as_ref().map(drop)).await?;
+    let inbox = matches!(gateway, Either::Left(_)).then(Inbox::open).and_then(Result::ok);
+    let ticket = inbox.as_ref().map(Inbox::ticket);
+    write_message(&mut gateway, &admitted.as_ref().map(|_| ticket)).await?;
     let (_presence, mut backend) = admitted?;
 
+    let Some((client, startup)) = await_handover(&gateway, inbox).await? else {
+        return lanes.run(relay(compute.clone(), gateway, backend, drop)).await;
+    };
+    backend.write_all(&startup).await?;
+    let (keys, mut silence) = channel::<CancelKey, ()>(gateway);
+    let report_key = move |key| drop(keys.send(&key));
+    let relay = relay(compute.clone(), Either::Left(client), backend, report_key);
+    tokio::select! {
+        ended = lanes.run(relay) => ended,
+        _ = silence.receive() => Ok(()),
+    }
+}
+
+/// The client's own socket and its start-up packet, or `None` if the gateway relays for it.
+async fn await_handover(
+    gateway: &Stream,
+    inbox: Option<Inbox>,
+) -> Result<Option<(TcpStream, Vec<u8>)>> {
+    let (Either::Left(gateway), Some(inbox)) = (gateway, inbox) else { return Ok(None) };
+    let first_byte = &mut [0];
+    tokio::select! {
+        handed = inbox.receive() => Ok(Some(handed?)),
+        _ = gateway.peek(first_byte) => Ok(None),
+    }
+}
+
+async fn relay(
+    compute: Arc<Compute>,
+    mut client: Stream,
+    backend: UnixStream,
+    report_key: impl Fn(CancelKey),
+) -> Result<()> {
+    lanes::adopt(&mut client)?;
+    let (compute, mut backend) = (&*compute, UnixStream::from_std(backend.into_std()?)?);
     let (from_client, to_client) = tokio::io::split(client);
     let (from_backend, to_backend) = backend.split();
     let requests = async {
@@ -141,7 +182,7 @@ pub async fn attach(compute: &Compute, mut client: Stream) -> Result<()> {
     };
     tokio::select! {
         () = requests => Ok(()),
-        result = relay_replies(compute, from_backend, to_client) => result,
+        result = relay_replies(compute, from_backend, to_client, report_key) => result,
     }
 }
 
@@ -156,6 +197,7 @@ async fn relay_requests(
         compute.log.confirm_recently().await?;
         compute.sessions.state.lock().answered_at = None;
         backend.write_all(&buffer).await?;
+        lanes::share(buffer.len()).await;
         buffer.clear();
     }
     Ok(())
@@ -165,6 +207,7 @@ async fn relay_replies(
     compute: &Compute,
     mut backend: impl AsyncRead + Unpin,
     mut client: impl AsyncWrite + Unpin,
+    report_key: impl Fn(CancelKey),
 ) -> Result<()> {
     let mut replies = Replies::default();
     let mut buffer = BytesMut::new();
@@ -176,13 +219,14 @@ async fn relay_replies(
             Err(farewell) => break replies.is_between_messages().then_some(farewell),
         }
         let (ready, is_evicted) = replies.take(&mut buffer, |it| compute.sessions.was_evicted(it));
+        replies.take_cancel_key().map(&report_key);
         let send = async {
             client.write_all(&ready).await?;
             client.flush().await
         };
         match while_open(compute, send).await {
             Ok(Ok(())) if is_evicted => break Some(eviction(compute)),
-            Ok(Ok(())) => {}
+            Ok(Ok(())) => lanes::share(ready.len()).await,
             _ => return Ok(()),
         }
     };

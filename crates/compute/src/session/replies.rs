@@ -11,16 +11,25 @@ const INSPECTED_BYTES_MAX: usize = 1024;
 /// The field with which Postgres reports `pg_terminate_backend`.
 const TERMINATED: &[u8] = b"\0C57P01\0";
 
+/// A backend's process id, and then its secret.
+pub type CancelKey = u64;
+
 #[derive(Default)]
 pub struct Replies {
     /// What is still to come of a message that was passed on in part.
     owed: usize,
     backend: Option<i32>,
+    cancel_key: Option<CancelKey>,
 }
 
 impl Replies {
     pub fn is_between_messages(&self) -> bool {
         self.owed == 0
+    }
+
+    /// The backend's key, once, after it has passed.
+    pub fn take_cancel_key(&mut self) -> Option<CancelKey> {
+        self.cancel_key.take()
     }
 
     /// Takes from `buffer` what can be passed on. Also says whether it stopped before Postgres's
@@ -37,6 +46,7 @@ impl Replies {
                 let Some(body) = buffer.get(end + HEADER_BYTES..end + length) else { break };
                 if kind == KEY_DATA {
                     self.backend = body.first_chunk().copied().map(i32::from_be_bytes);
+                    self.cancel_key = body.first_chunk().copied().map(CancelKey::from_be_bytes);
                 } else if body.windows(TERMINATED.len()).any(|field| field == TERMINATED)
                     && self.backend.is_some_and(&is_evicted)
                 {

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use silt_base::{ComputeId, Lineage, Lsn, NodeName, Result};
 
 use super::pages::Routes;
+use crate::transport::handover::Ticket;
 use crate::transport::{read_message, write_message};
 use crate::{Access, Dialer, Protocol, Role, Stream, Token};
 
@@ -54,17 +55,27 @@ crate::service! {
 
 /// A gateway's connection to one Postgres backend.
 ///
-/// The gateway sends a [`ComputeId`] and the host answers with a `Result<()>`, which is `NotFound`
-/// if that compute is over. From then on the stream carries Postgres's own protocol.
+/// The gateway sends a [`ComputeId`] and the host answers with a `Result<Option<Ticket>>`, which
+/// is `NotFound` if that compute is over. From then on the stream carries Postgres's own protocol.
+///
+/// Or, with the ticket, the gateway hands over its client's socket and start-up packet, and so
+/// leaves the path of every query. The stream then carries only the backend's cancel key, as one
+/// message, and the session lasts until either end closes it.
 pub const SESSION: Protocol = Protocol { role: Role::Compute, number: 1 };
+
+pub struct Session {
+    pub stream: Stream,
+    /// Given only without TLS, which means that both nodes are on one machine.
+    pub ticket: Option<Ticket>,
+}
 
 /// The inner result is the host's own answer.
 pub async fn open_session(
     dialer: &Dialer,
     host: NodeName,
     compute: ComputeId,
-) -> Result<Result<Stream>> {
+) -> Result<Result<Session>> {
     let mut stream = dialer.dial(host, SESSION).await?;
     write_message(&mut stream, &compute).await?;
-    Ok(read_message::<Result<()>>(&mut stream).await?.map(|()| stream))
+    Ok(read_message::<Result<_>>(&mut stream).await?.map(|ticket| Session { stream, ticket }))
 }

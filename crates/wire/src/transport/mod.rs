@@ -6,7 +6,9 @@
 
 pub mod calls;
 mod frame;
+pub mod handover;
 mod handshake;
+pub mod lanes;
 mod messages;
 
 pub use frame::{read_message, write_message};

@@ -1,6 +1,10 @@
 //! What a Postgres client can and cannot do through a branch's URL.
 
+use std::process::Stdio;
+
 use futures::{SinkExt, StreamExt, TryStreamExt};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use silt_testkit::{Cluster, Session, postgres_program, run, until};
 use tokio_postgres::{AsyncMessage, NoTls};
 
@@ -94,4 +98,37 @@ async fn a_cluster_with_tls_takes_no_plain_text() {
         let write = "create temp table t (n int); insert into t values (7) returning n";
         assert_eq!(run(postgres_program("psql").args(["-qAtc", write, url])).await.success(), "7");
     }
+}
+
+#[tokio::test]
+async fn queries_pass_a_frozen_gateway_but_sessions_end_with_it() {
+    let cluster = Cluster::start().await;
+    let session = cluster.create_tenant("shop").await;
+    cluster.pause_node("gateway-1");
+    assert_eq!(session.value("select 6 * 7").await, "42");
+    cluster.kill_node("gateway-1").await;
+    until("the session has ended", async || session.try_rows("select 1").await.is_err()).await;
+}
+
+/// Only with TLS does the gateway carry a session's bytes itself.
+#[tokio::test]
+async fn copy_and_cancel_pass_through_tls() {
+    let cluster = Cluster::builder().arguments("--tls").start().await;
+    cluster.silt("tenant create shop").await;
+    let url = cluster.url("shop/main").await;
+    let psql = async |sql: &str| run(postgres_program("psql").args(["-qAtc", sql, &url])).await;
+
+    psql("create table numbers (n bigint)").await.success();
+    psql(r"\copy numbers from program 'seq 300000'").await.success();
+    let expected: Vec<String> = (1..=300_000).map(|number| number.to_string()).collect();
+    assert!(psql("copy numbers to stdout").await.success() == expected.join("\n"));
+
+    let mut sleeper = postgres_program("psql");
+    sleeper.args(["-c", "select pg_sleep(600)", &url]).stderr(Stdio::piped());
+    let sleeper = sleeper.spawn().unwrap();
+    let sleeping = "select count(*) from pg_stat_activity where wait_event = 'PgSleep'";
+    until("the query runs", async || psql(sleeping).await.success() == "1").await;
+    kill(Pid::from_raw(sleeper.id().unwrap().cast_signed()), Signal::SIGINT).unwrap();
+    let complaint = sleeper.wait_with_output().await.unwrap().stderr;
+    assert!(String::from_utf8_lossy(&complaint).contains("canceling statement"));
 }

@@ -1,0 +1,107 @@
+//! The session of a client that has proven its password.
+
+use std::time::Instant;
+
+use silt_base::{Error, Result};
+use silt_wire::Stream;
+use silt_wire::protocol::compute::Session;
+use silt_wire::protocol::control::{Login, Placement};
+use silt_wire::transport::{lanes, read_message};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf, split};
+use tokio::sync::SemaphorePermit;
+use tokio_util::either::Either;
+
+use crate::backend::{self, Greeting};
+use crate::messages::{Startup, send};
+use crate::routing::Credential;
+use crate::{Gateway, METRICS};
+
+const RELAY_BUFFER_BYTES: usize = 32 << 10;
+
+/// A session whose backend has been found. Nothing can be refused any more.
+pub struct Attached<'a> {
+    gateway: &'a Gateway,
+    placement: Placement,
+    host: Stream,
+    /// `None` if the host has the client's socket, and so passes the greeting on itself.
+    greeting: Option<Greeting>,
+    _slot: SemaphorePermit<'a>,
+}
+
+impl<'a> Attached<'a> {
+    pub async fn start(
+        gateway: &'a Gateway,
+        client: &Stream,
+        credential: &Credential,
+        startup: &Startup,
+    ) -> Result<Self> {
+        let _slot = (gateway.sessions.try_acquire())
+            .map_err(|_| Error::busy("this gateway has too many sessions: retry later"))?;
+        let began = Instant::now();
+        let (placement, session) = open_backend(gateway, credential, startup).await?;
+        let Session { stream: mut host, ticket } = session;
+        let greeting = match (client, ticket) {
+            (Either::Left(plain), Some(it)) if it.hand_over(plain, &startup.encode()).is_ok() => {
+                None
+            }
+            _ => Some(backend::start(&mut host, startup).await?),
+        };
+        METRICS.attach_seconds.observe(began.elapsed().as_secs_f64());
+        Ok(Self { gateway, placement, host, greeting, _slot })
+    }
+
+    /// Either side may hang up at any byte, so there is no place left for an error message.
+    pub async fn run(self, client: Stream) {
+        let Self { gateway, placement, mut host, greeting, _slot } = self;
+        let register = |key| gateway.cancel_keys.register(key, placement);
+        count_session(gateway, 1);
+        if let Some(Greeting { bytes, cancel_key, .. }) = greeting {
+            let _key = cancel_key.map(register);
+            let _ = gateway.lanes.run(relay(client, host, bytes)).await;
+        } else {
+            drop(client);
+            let _key = read_message(&mut host).await.map(register);
+            let _ = host.read_u8().await;
+        }
+        count_session(gateway, -1);
+    }
+}
+
+async fn open_backend(
+    gateway: &Gateway,
+    credential: &Credential,
+    startup: &Startup,
+) -> Result<(Placement, Session)> {
+    let (placement, mut session) = gateway.router.attach(credential).await?;
+    let role = startup.get("user").unwrap_or_default();
+    if ![Login::OWNER_ROLE, Login::ADMIN_ROLE].contains(&role) {
+        let database = startup.get("database").unwrap_or(role);
+        backend::refuse_superuser(session.stream, role, database).await?;
+        session = gateway.router.open(placement).await?;
+    }
+    Ok((placement, session))
+}
+
+async fn relay(mut client: Stream, mut host: Stream, greeting: Vec<u8>) -> Result<()> {
+    lanes::adopt(&mut client)?;
+    lanes::adopt(&mut host)?;
+    send(&mut client, &greeting).await?;
+    let ((from_client, to_client), (from_host, to_host)) = (split(client), split(host));
+    tokio::try_join!(copy(from_client, to_host), copy(from_host, to_client)).map(drop)
+}
+
+async fn copy(mut from: ReadHalf<Stream>, mut to: WriteHalf<Stream>) -> Result<()> {
+    let mut buffer = Vec::with_capacity(RELAY_BUFFER_BYTES);
+    while from.read_buf(&mut buffer).await? > 0 {
+        to.write_all(&buffer).await?;
+        to.flush().await?;
+        lanes::share(buffer.len()).await;
+        buffer.clear();
+    }
+    Ok(to.shutdown().await?)
+}
+
+fn count_session(gateway: &Gateway, change: i64) {
+    METRICS.sessions.inc_by(change);
+    gateway.node.update_status(|status| status.load = status.load.saturating_add_signed(change));
+}

@@ -1,0 +1,121 @@
+//! Passes a connection to another process on the same machine.
+//!
+//! The taker opens an [`Inbox`] and tells the giver its [`Ticket`] over their own connection. Any
+//! local user can see the inbox's name, so the ticket also holds a secret.
+
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
+
+use aws_lc_rs::constant_time::verify_slices_are_equal;
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
+};
+use serde::{Deserialize, Serialize};
+use tokio::io::Interest;
+use tokio::net::TcpStream;
+
+const NOTE_BYTES_MAX: usize = 16 << 10;
+const SECRET_BYTES: usize = 16;
+
+/// Lets its holder put one connection in an [`Inbox`].
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Ticket {
+    name: [u8; SECRET_BYTES],
+    secret: [u8; SECRET_BYTES],
+}
+
+impl Ticket {
+    fn address(&self) -> io::Result<SocketAddr> {
+        SocketAddr::from_abstract_name(format!("silt-{:032x}", u128::from_be_bytes(self.name)))
+    }
+
+    /// Sends `socket` with a `note`. After a success the caller must only close its own copy, and
+    /// after a failure nothing has been sent.
+    pub fn hand_over(&self, socket: &TcpStream, note: &[u8]) -> io::Result<()> {
+        if note.len() > NOTE_BYTES_MAX {
+            return Err(io::ErrorKind::InvalidInput.into());
+        }
+        let courier = UnixDatagram::unbound()?;
+        courier.connect_addr(&self.address()?)?;
+        let (sockets, parts) = ([socket.as_fd()], [&self.secret[..], note].map(IoSlice::new));
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut enclosed = SendAncillaryBuffer::new(&mut space);
+        enclosed.push(SendAncillaryMessage::ScmRights(&sockets));
+        Ok(sendmsg(&courier, &parts, &mut enclosed, SendFlags::DONTWAIT).map(drop)?)
+    }
+}
+
+pub struct Inbox {
+    socket: tokio::net::UnixDatagram,
+    ticket: Ticket,
+}
+
+impl Inbox {
+    pub fn open() -> io::Result<Self> {
+        let mut ticket = Ticket { name: [0; SECRET_BYTES], secret: [0; SECRET_BYTES] };
+        for field in [&mut ticket.name, &mut ticket.secret] {
+            aws_lc_rs::rand::fill(field).map_err(io::Error::other)?;
+        }
+        let socket = UnixDatagram::bind_addr(&ticket.address()?)?;
+        socket.set_nonblocking(true)?;
+        Ok(Self { socket: tokio::net::UnixDatagram::from_std(socket)?, ticket })
+    }
+
+    pub fn ticket(&self) -> Ticket {
+        self.ticket
+    }
+
+    /// Waits for the ticket's holder, and returns its connection and its note.
+    pub async fn receive(self) -> io::Result<(TcpStream, Vec<u8>)> {
+        loop {
+            let (socket, mut message) =
+                self.socket.async_io(Interest::READABLE, || self.take_message()).await?;
+            let note = message.split_off(SECRET_BYTES.min(message.len()));
+            if verify_slices_are_equal(&message, &self.ticket.secret).is_ok() {
+                // The kernel drops a descriptor for which this process has no room.
+                let socket = socket.ok_or_else(|| io::Error::other("no connection came"))?;
+                return Ok((TcpStream::from_std(socket.into())?, note));
+            }
+        }
+    }
+
+    fn take_message(&self) -> io::Result<(Option<OwnedFd>, Vec<u8>)> {
+        let mut message = vec![0; SECRET_BYTES + NOTE_BYTES_MAX];
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut enclosed = RecvAncillaryBuffer::new(&mut space);
+        let parts = &mut [IoSliceMut::new(&mut message)];
+        let received = recvmsg(&self.socket, parts, &mut enclosed, RecvFlags::CMSG_CLOEXEC)?;
+        message.truncate(received.bytes);
+        let socket = enclosed.drain().find_map(|enclosure| match enclosure {
+            RecvAncillaryMessage::ScmRights(mut sockets) => sockets.next(),
+            _ => None,
+        });
+        Ok((socket, message))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_the_holder_of_the_secret_is_heard() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let connect = async || TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (inbox, genuine) = (Inbox::open().unwrap(), connect().await);
+
+        let guess = Ticket { secret: [0; SECRET_BYTES], ..inbox.ticket() };
+        guess.hand_over(&connect().await, b"forged").unwrap();
+        UnixDatagram::unbound().unwrap().send_to_addr(b"", &guess.address().unwrap()).unwrap();
+        inbox.ticket().hand_over(&genuine, b"genuine").unwrap();
+
+        let (socket, note) = inbox.receive().await.unwrap();
+        assert_eq!(note, b"genuine");
+        assert_eq!(socket.local_addr().unwrap(), genuine.local_addr().unwrap());
+        assert!(guess.hand_over(&genuine, b"late").is_err());
+    }
+}

@@ -1,0 +1,220 @@
+//! Threads for tasks that only pass small messages on.
+//!
+//! Waking a thread on an idle processor costs several times more than relaying a query. So such
+//! tasks share a few threads, each with a runtime of its own that wakes no other, and a thread
+//! that has just had work keeps looking for more for a moment, if the machine is half idle.
+
+use std::cell::Cell;
+use std::fs::File;
+use std::future::poll_fn;
+use std::num::NonZeroUsize;
+use std::os::fd::AsFd;
+use std::os::unix::fs::FileExt;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use silt_base::{Context, Error, Result};
+use tokio::net::TcpStream;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::Notify;
+use tokio_util::either::Either;
+use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::Stream;
+
+/// Another lane is opened when all have this many tasks, until there is one for each processor.
+const TASKS_PER_LANE: usize = 8;
+/// How long one count of the running threads is believed.
+const CENSUS_LASTS: Duration = Duration::from_millis(1);
+
+thread_local! {
+    /// When a task of this thread's lane last ran.
+    static LAST_WORK: Cell<Instant> = Cell::new(Instant::now());
+}
+
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct LaneOptions {
+    /// How long a thread that has relayed a message looks for the next before it sleeps, while the
+    /// machine is at least half idle
+    #[arg(long, env = "SILT_BUSY_POLL", default_value = "100us")]
+    #[arg(value_parser = humantime::parse_duration)]
+    pub busy_poll: Duration,
+}
+
+pub struct Lanes {
+    options: LaneOptions,
+    processors: usize,
+    open: Mutex<Vec<Lane>>,
+}
+
+struct Lane {
+    runtime: Handle,
+    /// Notified whenever a task has run. Each task holds a clone, which is how they are counted.
+    worked: Arc<Notify>,
+    _stop: DropGuard,
+}
+
+impl Lanes {
+    pub fn new(options: LaneOptions) -> Self {
+        let processors = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        Self { options, processors, open: Mutex::default() }
+    }
+
+    /// Runs `work` on a lane, until it ends or this is dropped. It must never block or compute for
+    /// long, and should [`adopt`] its streams.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        let (runtime, worked) = self.choose()?;
+        let task = runtime.spawn(async move {
+            let mut work = pin!(work);
+            let watched = poll_fn(|context| {
+                let progress = work.as_mut().poll(context);
+                LAST_WORK.set(Instant::now());
+                worked.notify_one();
+                progress
+            });
+            watched.await
+        });
+        AbortOnDropHandle::new(task).await.map_err(Error::internal)?
+    }
+
+    fn choose(&self) -> Result<(Handle, Arc<Notify>)> {
+        let mut open = self.open.lock();
+        let has_room = |lane: &Lane| lane.tasks() < TASKS_PER_LANE;
+        if !open.iter().any(has_room) && open.len() < self.processors {
+            open.push(Lane::open(self.options, self.processors)?);
+        }
+        let lightest = || open.iter().min_by_key(|lane| lane.tasks());
+        let lane = open.iter().find(|lane| has_room(lane)).or_else(lightest).expect("one is open");
+        Ok((lane.runtime.clone(), lane.worked.clone()))
+    }
+}
+
+impl Lane {
+    fn open(options: LaneOptions, processors: usize) -> Result<Self> {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let (worked, stop) = (Arc::new(Notify::new()), CancellationToken::new());
+        let handle = runtime.handle().clone();
+        handle.spawn(poll_after_work(worked.clone(), options.busy_poll, Census::new(processors)));
+        let stopped = stop.clone().cancelled_owned();
+        let thread = std::thread::Builder::new().name("lane".into());
+        // A runtime must not be dropped inside another, as it would be if no thread took it.
+        let (give, take) = std::sync::mpsc::channel::<tokio::runtime::Runtime>();
+        match thread.spawn(move || take.recv().map(|runtime| runtime.block_on(stopped))) {
+            Ok(_) => give.send(runtime).map_err(Error::internal)?,
+            Err(error) => {
+                runtime.shutdown_background();
+                return Err(error).context("start a thread");
+            }
+        }
+        Ok(Self { runtime: handle, worked, _stop: stop.drop_guard() })
+    }
+
+    fn tasks(&self) -> usize {
+        const OWN_CLONES: usize = 2;
+        Arc::strong_count(&self.worked) - OWN_CLONES
+    }
+}
+
+/// Keeps the runtime from sleeping for `window` after each piece of work.
+async fn poll_after_work(worked: Arc<Notify>, window: Duration, mut census: Census) {
+    loop {
+        worked.notified().await;
+        while LAST_WORK.get().elapsed() < window && census.is_half_idle() {
+            // The kernel may have put the thread that was just woken on this processor.
+            std::thread::yield_now();
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
+/// Compares the threads that want to run, on the whole machine, with our processors.
+struct Census {
+    processors: usize,
+    load: Option<File>,
+    last: Option<(Instant, bool)>,
+}
+
+impl Census {
+    fn new(processors: usize) -> Self {
+        Self { processors, load: File::open("/proc/loadavg").ok(), last: None }
+    }
+
+    fn is_half_idle(&mut self) -> bool {
+        if let Some((_, answer)) = self.last.filter(|(at, _)| at.elapsed() < CENSUS_LASTS) {
+            return answer;
+        }
+        let answer = self.running().is_some_and(|running| running <= self.processors / 2);
+        self.last = Some((Instant::now(), answer));
+        answer
+    }
+
+    /// The file reads like `0.20 0.18 0.12 3/80 11206`, when three threads of eighty want to run.
+    fn running(&self) -> Option<usize> {
+        let mut text = [0; 64];
+        let length = self.load.as_ref()?.read_at(&mut text, 0).ok()?;
+        let (before, _) = str::from_utf8(&text[..length]).ok()?.split_once('/')?;
+        before.rsplit(' ').next()?.parse().ok()
+    }
+}
+
+/// Called after passing on `bytes`, so that a bulk transfer does not hold up the lane's other tasks.
+pub async fn share(bytes: usize) {
+    const BULK_BYTES: usize = 4 << 10;
+    if bytes >= BULK_BYTES {
+        tokio::task::yield_now().await;
+    }
+}
+
+/// Has the current runtime watch the stream's socket, in place of the one that opened it.
+pub fn adopt(stream: &mut Stream) -> std::io::Result<()> {
+    let socket = match stream {
+        Either::Left(plain) => plain,
+        Either::Right(encrypted) => encrypted.get_mut().0,
+    };
+    *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use tokio::sync::Barrier;
+    use tokio::task::JoinSet;
+
+    use super::*;
+
+    async fn threads_used_by(tasks: usize) -> usize {
+        let options = LaneOptions { busy_poll: Duration::from_micros(100) };
+        let lanes = Arc::new(Lanes { processors: 3, ..Lanes::new(options) });
+        let all_running = Arc::new(Barrier::new(tasks));
+        let mut running = JoinSet::new();
+        for (lanes, all_running) in std::iter::repeat_n((lanes, all_running), tasks) {
+            let work = async move {
+                all_running.wait().await;
+                Ok(std::thread::current().id())
+            };
+            running.spawn(async move { lanes.run(work).await.unwrap() });
+        }
+        HashSet::<_>::from_iter(running.join_all().await).len()
+    }
+
+    #[tokio::test]
+    async fn few_tasks_share_a_thread_and_many_get_one_for_each_processor() {
+        assert_eq!(threads_used_by(TASKS_PER_LANE).await, 1);
+        assert_eq!(threads_used_by(TASKS_PER_LANE + 1).await, 2);
+        assert_eq!(threads_used_by(TASKS_PER_LANE * 10).await, 3);
+    }
+
+    #[test]
+    fn the_census_counts_at_least_its_own_thread() {
+        assert!(!Census::new(1).is_half_idle());
+        assert!(Census::new(usize::MAX).is_half_idle());
+    }
+}

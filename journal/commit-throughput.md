@@ -1,0 +1,59 @@
+# Commit throughput: fewer wake-ups, and still a miss
+
+The goal for `silt bench commit` is 0.8 times stock Postgres, and ahead of stock with two synchronous
+standbys. The first measurement gave 0.30 with one client and 0.35 with sixteen.
+
+All figures are from virtual machines with 8 AMD EPYC cores and one disk, running nothing else.
+
+## Where the time went
+
+`perf record -a` during pgbench:
+
+| Share of all 8 cores | 1 client, 586 tps | 16 clients, 3,674 tps |
+|---|---|---|
+| idle | 86% | 35% |
+| the nodes' runtime threads: two relays, acknowledgements, acceptors' sockets | 6.3% | 26% |
+| Postgres | 2.9% | 22% |
+| acceptors' committers | 2.1% | 5.7% |
+| page servers' ingest | 0.6% | 2.3% |
+
+The largest symbol by far was the unlock at the end of a wake-up, where the time of interrupting
+another core shows. No function of ours was near the top. TPC-B is seven round trips. Each
+woke six threads where stock wakes two, and the commit wakes five more, one after another.
+
+## What was tried
+
+Each cell is one run of 1 to 3 seconds on a new cluster at scale 30, in transactions a second. Runs
+of the same setting differ by up to 15%.
+
+| Design | `select 1` | TPC-B, 1 client | TPC-B, 16 clients |
+|---|---|---|---|
+| two relays on the nodes' runtimes | 7,918 | 549 | 3,678 |
+| both relays on single-threaded *lanes* | 7,863 | 500 | 3,677 |
+| the same, polling for 100 µs | 12,474 | 705 | 4,241 |
+| the client's socket handed to the host | 9,423 | 594 | 4,309 |
+| handed over, on lanes | 9,829, 12,188, 11,338 | 681, 653, 699 | 4,902, 4,635, 4,891 |
+| and followers rest for 10 ms | 10,192, 10,490 | 700, 664 | 5,193, 4,972 |
+| **and polling for 100 µs** | 15,253, 16,176 | 663, 637 | 5,129, 4,884 |
+| and the acceptor syncs on the reading thread | 16,767, 15,720 | 673, 684 | 4,932, 5,010 |
+| and commits are announced after 10 ms, not 1 | 16,740, 16,532 | 640, 737 | 4,917, 5,270 |
+| and acknowledgements are read on the lanes | 17,232, 15,535 | 776, 722 | 5,071, 5,440 |
+
+- **Handing over the socket** removes a relay. The one that stays is the host's, because it is what
+  stops a deposed compute from answering. Giving the gateway the backend's socket instead would have
+  moved that check out of the process that knows the term. It works only without TLS on one machine;
+  other deployments keep two relays, and get the third row.
+- **Polling** takes a trivial query from about 90 µs to 62, and does nothing clear for TPC-B. In a
+  second series, 0, 100 µs, 300 µs and 1 ms gave 725, 752, 770 and 802 tps with one client, and
+  4,985, 4,666, 4,658 and 4,986 with sixteen (means of two). There lanes polled while any core was
+  idle; they now stop once half are busy. `--busy-poll 0s` turns it off.
+- **Syncing on the thread that read the request** looked like 10% in a first run, but `select 1`,
+  which cannot be affected, rose 25% in the same run. Repeated, it gained nothing, also without
+  polling (664 and 656, 5,324 and 4,447). `block_in_place` has to wake a thread to take over the
+  runtime's work, so a wake-up is moved and not removed. It is in
+  [`commit-throughput-sync-in-place.patch`](commit-throughput-sync-in-place.patch).
+- The last two rows are within the noise, and were not kept.
+- One runtime thread in every node (`TOKIO_WORKER_THREADS=1`) gave 0.31 and 0.37 of stock.
+
+The wrong guess was that the disk mattered most, with three acceptors syncing on it. With their
+directories in memory, a primary's median commit was still 0.61 ms, against 0.84.
