@@ -44,9 +44,10 @@ of the same setting differ by up to 15%.
   moved that check out of the process that knows the term. It works only without TLS on one machine;
   other deployments keep two relays, and get the third row.
 - **Polling** takes a trivial query from about 90 µs to 62, and does nothing clear for TPC-B. In a
-  second series, 0, 100 µs, 300 µs and 1 ms gave 725, 752, 770 and 802 tps with one client, and
-  4,985, 4,666, 4,658 and 4,986 with sixteen (means of two). There lanes polled while any core was
-  idle; they now stop once half are busy. `--busy-poll 0s` turns it off.
+  second series, 0, 100 µs, 300 µs and 1 ms gave 712, 754, 790 and 830 tps with one client, and
+  5,012, 4,682, 4,769 and 4,971 with sixteen (means of three). There lanes polled while any core was
+  idle; they now stop once half are busy. A longer window spends a whole core on one client, so the
+  default is the shortest. `--busy-poll 0s` turns it off.
 - **Syncing on the thread that read the request** looked like 10% in a first run, but `select 1`,
   which cannot be affected, rose 25% in the same run. Repeated, it gained nothing, also without
   polling (664 and 656, 5,324 and 4,447). `block_in_place` has to wake a thread to take over the
