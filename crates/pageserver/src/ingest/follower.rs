@@ -1,10 +1,12 @@
 //! Reads one timeline's committed log for as long as the timeline is in memory.
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use silt_base::{Error, ErrorKind, Lsn, Membership, Result, TimelineSpec};
 use silt_log_client::Reader;
 
@@ -52,6 +54,7 @@ impl<'a> Follower<'a> {
         let mut reader = self.reader(membership.borrow_and_update().clone(), start)?;
         let mut decoder = Decoder::new(layers, start);
         let mut reserved = None;
+        let mut ahead = None;
         loop {
             let position = decoder.position();
             let log = tokio::select! {
@@ -60,6 +63,7 @@ impl<'a> Follower<'a> {
                     return Err(Error::conflict("another manifest was adopted"));
                 }
                 _ = membership.changed() => return Err(Error::conflict("the acceptors changed")),
+                Some(log) = async { ahead.take() } => log,
                 log = reader.read(self.feed.wanted()) => log?,
             };
             self.feed.known_commit.fetch_max(reader.known_commit().0, Relaxed);
@@ -78,11 +82,11 @@ impl<'a> Follower<'a> {
             } else if !log.is_empty() {
                 let _turn = tenant.ingest_turns.acquire().await.map_err(Error::internal)?;
                 let second_turn = tenant.ingest_turns.try_acquire();
-                decoder.ingest(log, second_turn.is_ok()).await?;
+                ahead = read_during(&mut reader, decoder.ingest(log, second_turn.is_ok())).await?;
             }
             self.pause = PAUSE_MIN;
             *self.feed.obstacle.lock() = None;
-            if reader.position() >= reader.known_commit() && self.feed.wanted() == Lsn::ZERO {
+            if decoder.position() >= reader.known_commit() && self.feed.wanted() == Lsn::ZERO {
                 tokio::time::timeout(REST, self.feed.is_awaited.notified()).await.ok();
             }
         }
@@ -149,5 +153,19 @@ impl<'a> Follower<'a> {
                 feed.learn(membership.as_ref());
             }
         });
+    }
+}
+
+/// Runs `ingest`, and returns the next of a backlog if that has arrived meanwhile. A read that
+/// fails or is slow is left for the caller to repeat.
+async fn read_during(
+    reader: &mut Reader,
+    ingest: impl Future<Output = Result<()>>,
+) -> Result<Option<Bytes>> {
+    let (mut ingest, is_behind) = (pin!(ingest), reader.position() < reader.known_commit());
+    tokio::select! {
+        biased;
+        Ok(next) = reader.read(Lsn::ZERO), if is_behind => ingest.await.map(|()| Some(next)),
+        ingested = &mut ingest => ingested.map(|()| None),
     }
 }
