@@ -10,6 +10,7 @@ use silt_log_client::{Acceptors, Writer, WriterOptions};
 use silt_page_client::{PageCache, PageClient, Servers};
 use silt_postgres::directory::{self, Snapshot};
 use silt_wire::protocol::compute::{ComputeInfo, ComputeSpec};
+use silt_wire::transport::lanes::Lanes;
 use silt_wire::{Access, Dialer};
 use tokio::time::{sleep, timeout};
 
@@ -38,6 +39,8 @@ pub struct Facilities {
     pub options: Arc<Options>,
     pub dialer: Dialer,
     pub servers: Servers,
+    /// For acknowledgements, which the runtime would make wait behind other computes' pages.
+    pub log_lanes: Arc<Lanes>,
     pub giants: Giants,
     pub spares: Arc<Spares>,
     pub statistics: Arc<Statistics>,
@@ -68,7 +71,7 @@ impl Compute {
     pub async fn start(spec: &ComputeSpec, host: &Facilities, closing: Fate) -> Result<Arc<Self>> {
         let options = host.options.clone();
         let dialer = host.dialer.with_token(spec.token.clone());
-        let (writer, started_at) = claim(spec, &dialer, &options).await?;
+        let (writer, started_at) = claim(spec, &dialer, host).await?;
 
         let servers = host.servers.with_dialer(dialer);
         let client = PageClient::for_compute(servers, spec.lineage.clone(), spec.routes.clone());
@@ -252,13 +255,13 @@ impl Compute {
 async fn claim(
     spec: &ComputeSpec,
     dialer: &Dialer,
-    options: &Options,
+    Facilities { options, log_lanes, .. }: &Facilities,
 ) -> Result<(Option<Writer>, Lsn)> {
     match spec.access {
         Access::ReadAt(position) => Ok((None, position)),
         Access::Write => {
             let log = Acceptors::new(dialer).log(spec.lineage.tenant, &spec.lineage.timeline);
-            let patience = options.quorum_patience;
+            let (log, patience) = (log.with_lanes(log_lanes.clone()), options.quorum_patience);
             let (writer, end) = tokio::select! {
                 biased;
                 elected = log.elect(WriterOptions { patience, ..Default::default() }) => elected?,

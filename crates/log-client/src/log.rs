@@ -13,6 +13,7 @@ use silt_consensus::{Action, Client, Conclusion, Errand, Fate, Goal, Outcome, Re
 use silt_objects::Objects;
 use silt_wire::Dialer;
 use silt_wire::protocol::log::{self as protocol, Envelope};
+use silt_wire::transport::lanes::Lanes;
 use tokio::sync::mpsc;
 
 use crate::{PATIENCE, Reader, Writer, WriterOptions, instant, now};
@@ -42,6 +43,7 @@ impl Acceptors {
             start: timeline.start,
             membership: Arc::new(Mutex::new(timeline.membership.clone().map(Arc::new))),
             patience: PATIENCE,
+            lanes: None,
         }
     }
 }
@@ -58,6 +60,7 @@ pub struct Log {
     start: Lsn,
     membership: Arc<Mutex<Option<Arc<Membership>>>>,
     patience: Duration,
+    pub(crate) lanes: Option<Arc<Lanes>>,
 }
 
 impl Log {
@@ -65,6 +68,13 @@ impl Log {
     #[must_use]
     pub fn with_patience(self, patience: Duration) -> Self {
         Self { patience, ..self }
+    }
+
+    /// Has a writer read its acknowledgements on `lanes`, where none waits for a long task of the
+    /// caller's runtime.
+    #[must_use]
+    pub fn with_lanes(self, lanes: Arc<Lanes>) -> Self {
+        Self { lanes: Some(lanes), ..self }
     }
 
     pub fn membership(&self) -> Option<Arc<Membership>> {

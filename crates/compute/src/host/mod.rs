@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use silt_base::{ComputeId, Error, Result};
 use silt_page_client::{PageCache, Servers};
 use silt_wire::protocol::compute::{self, ComputeInfo, ComputeSpec};
-use silt_wire::transport::lanes::Lanes;
+use silt_wire::transport::lanes::{LaneOptions, Lanes};
 use silt_wire::transport::{read_message, write_message};
 use silt_wire::{Incoming, Node, Principal, Role};
 use tokio::sync::Notify;
@@ -62,6 +62,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
             options,
             servers: Servers::new(dialer.clone()),
             dialer,
+            log_lanes: Arc::new(Lanes::new(LaneOptions { busy_poll: Duration::ZERO })),
             spares,
             giants: Default::default(),
             statistics: Arc::new(statistics),

@@ -1,6 +1,7 @@
 //! The writer's own connection to each acceptor.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -71,10 +72,7 @@ impl Links {
             let sender = Arc::default();
             let (log, writer) = (self.log.clone(), self.writer.clone());
             let connection = Connection { log, node, writer, sender: Arc::clone(&sender) };
-            Link {
-                sender,
-                _task: AbortOnDropHandle::new(self.runtime.spawn(connection.keep_open())),
-            }
+            Link { sender, _task: AbortOnDropHandle::new(self.runtime.spawn(connection.run())) }
         })
     }
 }
@@ -87,7 +85,17 @@ struct Connection {
 }
 
 impl Connection {
-    async fn keep_open(self) {
+    async fn run(self) {
+        let connection = Arc::new(self);
+        if let Some(lanes) = &connection.log.lanes {
+            let on_lane = connection.clone();
+            let Err(error) = lanes.run(async move { Ok(on_lane.keep_open().await) }).await;
+            tracing::warn!(%error, "acknowledgements are read without a lane");
+        }
+        connection.keep_open().await;
+    }
+
+    async fn keep_open(&self) -> Infallible {
         loop {
             if let Err(error) = self.connect_and_listen().await {
                 tracing::debug!(node = %self.node, %error, "lost an acceptor");
