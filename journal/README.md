@@ -17,6 +17,7 @@ A `.patch` beside an entry is an option that lost, as it was measured.
 - [Finding the head](head.md): a fork that needs no word from the writer.
 - [The acceptor's commit path](acceptor-commit-path.md): segments, threads and batches.
 - [The acceptor's disk](acceptor-disk.md): one journal, an index, and disks that fill or lie.
+- [Commit throughput](commit-throughput.md): fewer wake-ups on the way of a query, and still a miss.
 - [Our own transport](own-transport.md): a small framing, chosen by counting thread hand-offs.
 
 ## Pages and history
@@ -24,6 +25,7 @@ A `.patch` beside an entry is an option that lost, as it was measured.
 - [Replay in Rust](replay-in-rust.md): no Postgres process on a page server.
 - [Runs, blocks and compression](layer-format.md): the format of layers.
 - [Short chains](short-chains.md): images are made at ingest, so a read replays little.
+- [Ingest against crash recovery](ingest-speed.md): the same bytes on both sides, and a second thread.
 - [Exact cleanup](exact-cleanup.md): dropping single versions, and knowing when not to.
 - [The end of the history window](history-horizon.md): from "seven days" to a position.
 - [Reusing a generation](reusing-a-generation.md): reopening a timeline without deposing its siblings.
