@@ -50,6 +50,9 @@ pub struct Options {
     /// Pull requests in the largest tenant, at about 3 KB each
     #[arg(long, default_value_t = 30_000)]
     largest: usize,
+    /// Shards of the most popular tenant; the nth has an nth as many
+    #[arg(long, default_value_t = 1)]
+    shards: u8,
     /// Log records a second on the busiest primary
     #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(1..))]
     records: u32,

@@ -63,6 +63,7 @@ pub struct Plan {
 
 pub struct PlannedTenant {
     pub dataset: Arc<Dataset>,
+    pub shards: u8,
     pub records_per_second: f64,
     pub primary_seed: u64,
     /// The script that each branch of its stack was made with, the eldest first.
@@ -125,6 +126,7 @@ fn draw_tenant(options: &Options, rank: usize, random: &mut impl Rng) -> Planned
     PlannedTenant {
         stack: (0..STACK_DEPTH).map(script).collect(),
         dataset: Arc::new(dataset),
+        shards: usize::from(options.shards).div_ceil(rank + 1) as u8,
         records_per_second: f64::from(options.records) / ((rank + 1) as f64).powi(2),
         primary_seed: random.random(),
     }

@@ -28,7 +28,8 @@ pub struct Tenant {
 
 impl Tenant {
     async fn load(cluster: &Cluster, name: String, planned: &Arc<PlannedTenant>) -> Result<Self> {
-        let main = cluster.create_tenant(CreateTenant::named(name)).await?;
+        let wanted = CreateTenant { shards: Some(planned.shards), ..CreateTenant::named(name) };
+        let main = cluster.create_tenant(wanted).await?;
         planned.dataset.load(&main.connect().await?).await.context("load a tenant")?;
         let first_mark = Window::around(main.head()).await?;
         let marks = Mutex::new(vec![first_mark]);

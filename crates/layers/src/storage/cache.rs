@@ -20,6 +20,8 @@ use crate::metrics::METRICS;
 
 /// What an item costs in the cache's own tables, with its share of the record of evicted ones.
 const ITEM_OVERHEAD: u64 = 320;
+/// The allocator rounds sizes up and leaves gaps. A full cache took a quarter more than its bytes.
+const ALLOCATOR_SLACK_DIVISOR: usize = 4;
 const TYPICAL_ITEM_BYTES: u64 = 16 << 10;
 /// No item can be larger than one of the cache's partitions.
 const PARTITION_BYTES_MIN: u64 = 8 << 20;
@@ -257,7 +259,7 @@ impl Weighter<Name, Entry> for ByWeight {
             Item::Block(block) => block.weight(),
             Item::Bytes(value) => value.len(),
         };
-        bytes as u64 + ITEM_OVERHEAD
+        (bytes + bytes / ALLOCATOR_SLACK_DIVISOR) as u64 + ITEM_OVERHEAD
     }
 }
 
