@@ -9,8 +9,8 @@ use silt_base::{Error, NodeName, Result};
 use silt_wire::Role;
 
 /// Below the ports that the kernel gives to outgoing connections, one of which could otherwise take
-/// a stopped node's port.
-const PORTS: Range<u16> = 10_000..32_000;
+/// a stopped node's port. Those begin at 32,768 by default, but at 16,384 on some machines.
+const PORTS: Range<u16> = 10_000..16_384;
 const PORT_ATTEMPTS_MAX: usize = 1000;
 /// These say which cluster a command talks to. They are no settings of its nodes.
 const CLIENT_VARIABLES: [&str; 4] = ["SILT_DIR", "SILT_URL", "SILT_TOKEN", "SILT_CA_FILE"];
