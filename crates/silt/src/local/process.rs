@@ -19,6 +19,7 @@ const START_PATIENCE: Duration = Duration::from_secs(60);
 const STOP_PATIENCE: Duration = Duration::from_secs(15);
 const KILL_PATIENCE: Duration = Duration::from_secs(60);
 const LOG_LINES_QUOTED: usize = 5;
+const MOUNTS: &str = "/proc/self/mounts";
 
 impl LocalCluster {
     pub fn process_of(&self, node: &LocalNode) -> Option<Process> {
@@ -103,7 +104,7 @@ impl LocalCluster {
         Error::unavailable(format!("{} {what}. {} ends with:\n  {tail}", node.name, file.display()))
     }
 
-    /// Returns once the node's process is gone.
+    /// Returns once the node's process is gone, and its directory is free to be moved or removed.
     pub async fn stop_process(&self, node: &LocalNode, at_once: bool) -> Result<()> {
         let gentle = (&[Signal::SIGTERM, Signal::SIGCONT][..], STOP_PATIENCE);
         let forceful = (&[Signal::SIGKILL][..], KILL_PATIENCE);
@@ -116,11 +117,24 @@ impl LocalCluster {
             let deadline = Instant::now() + patience;
             while Instant::now() < deadline {
                 if process.has_ended() {
+                    self.wait_for_unmounts(node).await;
                     return Ok(());
                 }
                 sleep(POLL_INTERVAL).await;
             }
         }
         Err(Error::internal(format_args!("{} does not stop, even when killed", node.name)))
+    }
+
+    /// The launchers of an ordinary user's computes outlive a killed host for a moment, to remove
+    /// their mounts. Any that they fail to remove, the host does at its next start.
+    async fn wait_for_unmounts(&self, node: &LocalNode) {
+        let Ok(directory) = self.dir_of(node).canonicalize() else { return };
+        let inside = format!(" {}/", directory.display().to_string().replace(' ', r"\040"));
+        let has_mounts = || fs::read_to_string(MOUNTS).is_ok_and(|table| table.contains(&inside));
+        let deadline = Instant::now() + STOP_PATIENCE;
+        while node.role == Role::Compute && has_mounts() && Instant::now() < deadline {
+            sleep(POLL_INTERVAL).await;
+        }
     }
 }
