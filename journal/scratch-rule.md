@@ -42,7 +42,8 @@ Only the third was built.
   without logging would pin all of it.
 - **Bursts are kept small.** Shared buffers are at most a quarter of the limit, and the kernel's
   backlog of written pages a sixteenth. Only root can set the latter; for an ordinary user the host
-  forces write-back as the log grows, which does not see writes that make no log.
+  forces write-back as the log grows. That does not see writes that make no log, so a small scratch
+  also gets [a synchronous mount](#an-ordinary-users-backlog).
 
 ## What testing found
 
@@ -60,6 +61,22 @@ With 2 MiB of shared buffers, a target of 256 KiB and the kernel's cache dropped
 regression suite (221 tests) and the isolation suite (123) pass. In one run 116,685 and 15,415 pages
 came back from storage after being dropped. The limit there is 256 MiB: at 128 MiB the isolation
 suite's largest transaction was ended, as the rule says it must be.
+
+## An ordinary user's backlog
+
+Run as an ordinary user on four busy cores, three tests with a scratch of 32 MiB lost their compute.
+In each, a scan noted hints on more pages than the scratch had room for. The kernel held them back
+and then handed them over at once, and pacing delays only the answer to a write that is stored
+already.
+
+The first remedy held such a write until the keeper had made room
+([patch](scratch-rule-wait-for-room.patch)). It failed 4 runs of 8. We guessed that the keeper's
+reads queued behind the held writes, but the kernel's stacks showed its backend inside `close`:
+closing a file on this mount waits for all of the file's dirty pages, and those waited for the keeper.
+
+So the backlog must not form. Anyone may mount with `sync`, and then each write waits for the host.
+That passed 8 runs of 8. It costs a round trip for each page, so it is used only where the kernel's
+own limit, about 0.2% of memory, could be a large part of the scratch.
 
 ## What is left
 

@@ -9,6 +9,9 @@ use silt_wire::transport::lanes::LaneOptions;
 
 const SCRATCH_LIMIT_MIN: u64 = 8 << 20;
 
+/// Left to itself, the kernel holds back 0.2% of memory for a mount: this much of 512 GiB.
+const UNBOUNDED_BACKLOG_BYTES: u64 = 1 << 30;
+
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
     /// The most computes that this host runs at once
@@ -98,5 +101,10 @@ impl Options {
     /// How much the kernel may have accepted from Postgres and not yet handed to the scratch.
     pub(crate) fn unwritten_bytes_max(&self) -> u64 {
         self.scratch_limit / 16
+    }
+
+    /// Whether the kernel's backlog could overflow the scratch in one burst, unless it is bounded.
+    pub(crate) fn has_small_scratch(&self) -> bool {
+        self.scratch_limit / 4 < UNBOUNDED_BACKLOG_BYTES
     }
 }

@@ -45,7 +45,7 @@ pub struct Enclosure {
 
 impl Enclosure {
     /// Moves into a directory that holds the mount, and sends the mount's device to `host`.
-    pub fn enter(directory: &Path, host: &UnixStream) -> Result<Self> {
+    pub fn enter(directory: &Path, host: &UnixStream, has_small_scratch: bool) -> Result<Self> {
         let user = user_of(std::process::id());
         if let Some(user) = user {
             enter_namespaces().context("create namespaces, which needs CAP_SYS_ADMIN")?;
@@ -54,7 +54,7 @@ impl Enclosure {
         } else {
             std::env::set_current_dir(directory).context(directory.display())?;
             process::set_child_subreaper(Some(process::getpid())).map_err(std::io::Error::from)?;
-            mount_with_helper().context(FUSERMOUNT)?;
+            mount_with_helper(has_small_scratch).context(FUSERMOUNT)?;
         }
         Ok(Self { user, postmaster: None })
     }
@@ -126,10 +126,14 @@ fn mount_directly(host: &UnixStream) -> std::io::Result<()> {
 }
 
 /// The helper sends the device to its standard input, which is ours, and so straight to the host.
-fn mount_with_helper() -> Result<()> {
+///
+/// An ordinary user cannot bound the kernel's backlog of writes. So if the scratch is small there is
+/// none: each write waits for the host, which can then pace it.
+fn mount_with_helper(has_small_scratch: bool) -> Result<()> {
+    let writes = if has_small_scratch { "sync" } else { "async" };
     fs::create_dir(MOUNT)?;
     let output = Command::new(FUSERMOUNT)
-        .args(["-o", "fsname=silt,subtype=silt,noexec,noatime", "--", MOUNT])
+        .args(["-o", &format!("fsname=silt,subtype=silt,noexec,noatime,{writes}"), "--", MOUNT])
         .env("_FUSE_COMMFD", "0")
         .stdin(Stdio::inherit())
         .output()?;

@@ -30,6 +30,8 @@ const NICENESS_BELOW_HOST: i32 = 5;
 
 #[derive(Parser)]
 struct Arguments {
+    #[arg(long)]
+    small_scratch: bool,
     /// The compute's own directory on the host.
     directory: PathBuf,
     memory_limit: u64,
@@ -114,7 +116,7 @@ pub fn run_launcher_if_asked() {
 fn launch(arguments: &Arguments) -> Result<()> {
     let _ = rustix::thread::set_name(c"silt-launcher");
     let mut host = UnixStream::from(std::io::stdin().as_fd().try_clone_to_owned()?);
-    let mut enclosure = Enclosure::enter(&arguments.directory, &host)?;
+    let mut enclosure = Enclosure::enter(&arguments.directory, &host, arguments.small_scratch)?;
     data_directory::create(&arguments.configuration, enclosure.user())
         .context("create the data directory")?;
     // This asks nothing of the mount, which answers only once the host has a branch for it.

@@ -130,6 +130,7 @@ impl Yard {
         let child = Command::new("/proc/self/exe")
             .arg0("silt")
             .arg(launcher::SUBCOMMAND)
+            .args(self.options.has_small_scratch().then_some("--small-scratch"))
             .arg(directory)
             .arg(self.options.compute_memory.to_string())
             .arg(&self.postgres)
