@@ -52,5 +52,6 @@ A `.patch` beside an entry is an option that lost, as it was measured.
 ## Checks and reviews
 
 - [Checking the log](checking-the-log.md): simulation, a model, and the bugs that they must catch.
+- [The test S3 server](test-s3.md): object storage that fault tests can trust.
 - [A review of the log](review-of-the-log.md): what one part took on trust from another.
 - [A review of history](review-of-history.md): two ways to lose a branch, and several leaks.
