@@ -26,11 +26,17 @@ impl Reads {
         Self { residents, ingest_wait, keys_in_flight: Semaphore::new(KEYS_IN_FLIGHT_MAX) }
     }
 
-    pub async fn get(&self, target: &Target, keys: &[Key], mut at: Lsn) -> Result<Vec<Read>> {
+    pub async fn get(
+        &self,
+        target: &Target,
+        keys: &[Key],
+        held: &[Option<Lsn>],
+        mut at: Lsn,
+    ) -> Result<Vec<Read>> {
         if planted::is_on("pages-come-from-the-newest-position") {
             at = self.ingest(target, at, self.ingest_wait).await?.max(at);
         }
-        let read = |layers: Timeline| async move { layers.get_many(keys, at).await };
+        let read = |layers: Timeline| async move { layers.get_unless_held(keys, held, at).await };
         let reads = self.when_ingested(target, at, keys.len(), read).await?;
         METRICS.pages_read.inc_by(reads.len() as u64);
         let replayed = reads.iter().map(|read| u64::from(read.records_replayed)).sum();
@@ -118,7 +124,7 @@ struct AcrossLineage<'a> {
 
 impl silt_postgres::Store for AcrossLineage<'_> {
     async fn get(&self, key: Key, at: Lsn) -> Result<Option<Bytes>> {
-        Ok(self.reads.get(self.target, &[key], at).await?.pop().and_then(|read| read.value))
+        Ok(self.reads.get(self.target, &[key], &[], at).await?.pop().and_then(|read| read.value))
     }
 
     async fn scan(&self, range: KeyRange, at: Lsn, limit: usize) -> Result<Vec<(Key, Bytes)>> {

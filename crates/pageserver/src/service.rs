@@ -60,11 +60,10 @@ impl Service for PageServer {
         let started = Instant::now();
         let target = Target::to_read(caller, subject, at)?;
         check_count(keys.len(), KEYS_PER_READ_MAX)?;
-        let reads = self.reads.get(&target, &keys, at).await?;
-        let held = held.into_iter().chain(std::iter::repeat(None));
-        let pages = keys.into_iter().zip(reads).zip(held).map(|((key, read), held)| Page {
+        let reads = self.reads.get(&target, &keys, &held, at).await?;
+        let pages = keys.into_iter().zip(reads).map(|(key, read)| Page {
             key,
-            value: read.value.filter(|_| held != Some(read.version)),
+            value: read.value,
             version: read.version,
             records_replayed: read.records_replayed,
             layers_visited: read.layers_visited,

@@ -11,12 +11,21 @@ use crate::version::{Kind, Tag};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
-    /// Someone asked: the position is checked, and replayed values are cached.
-    Read,
+    /// Someone asked, so the position is checked.
+    Read(Copies),
     /// The store wants the value, to keep it as an image.
     Rebuild,
     /// The store wants only the length of the chain.
     Measure,
+}
+
+/// Where else a value that is read is, or will be.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Copies {
+    /// The version that the reader has already.
+    pub held: Option<Lsn>,
+    /// The reader alone caches the value, so the store does not.
+    pub is_left_to_reader: bool,
 }
 
 pub struct Chain {
@@ -71,7 +80,9 @@ impl Chain {
         }
         if self.newest.is_none() {
             self.version = position.max(writer.start);
-            if kind != Kind::Image && self.find_replayed(&writer.shared.cache, writer.home) {
+            self.is_complete = self.is_held()
+                || kind != Kind::Image && self.find_replayed(&writer.shared.cache, writer.home);
+            if self.is_complete {
                 return Ok(());
             }
         }
@@ -105,14 +116,17 @@ impl Chain {
         }
     }
 
+    fn is_held(&self) -> bool {
+        matches!(self.purpose, Purpose::Read(copies) if copies.held == Some(self.version))
+    }
+
     fn find_replayed(&mut self, cache: &Cache, writer: Home) -> bool {
-        if let (Purpose::Read, Home::Timeline(writer)) = (self.purpose, writer) {
+        if let (Purpose::Read(copies), Home::Timeline(writer)) = (self.purpose, writer) {
             let name = VersionName(writer.timeline, self.key, self.version);
-            self.name = Some(name);
+            self.name = Some(name).filter(|_| !copies.is_left_to_reader);
             self.base = cache.value(name);
-            self.is_complete = self.base.is_some();
         }
-        self.is_complete
+        self.base.is_some()
     }
 
     pub fn measurement(&self) -> (Option<Tag>, u8) {

@@ -14,18 +14,21 @@ use std::sync::Arc;
 use bytes::Bytes;
 use silt_base::{Error, Key, Lsn, Result};
 
-use self::chain::{Chain, Purpose};
+use self::chain::{Chain, Copies, Purpose};
 use self::parts::{Parts, Stop};
 use crate::timeline::Core;
 use crate::version::Tag;
 
 /// How many keys of a batch load their blocks together. It bounds the memory that a read pins.
 const KEYS_AT_ONCE: usize = 256;
+/// A batch this long is a scan's. If its reader caches, a second copy here would only crowd out
+/// other pages.
+const SCAN_KEYS_MIN: usize = 16;
 
 /// The answer to a read, and what it took.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Read {
-    /// `None` if the key was never written, or is erased.
+    /// `None` if the key was never written, or is erased, or if the reader holds `version`.
     pub value: Option<Bytes>,
     /// The position of the version that was read, or zero if the key is absent.
     pub version: Lsn,
@@ -36,7 +39,7 @@ pub struct Read {
 
 impl Core {
     pub fn get_cached(self: &Arc<Self>, key: Key, at: Lsn) -> Option<Result<Read>> {
-        match self.try_get(key, at, &mut Parts::new(&self.shared.cache)) {
+        match self.try_get(key, at, Copies::default(), &mut Parts::new(&self.shared.cache)) {
             Ok(read) => Some(Ok(read)),
             Err(Stop::Failed(error)) => Some(Err(error)),
             Err(Stop::Lacking) => None,
@@ -44,15 +47,23 @@ impl Core {
     }
 
     pub async fn get(self: &Arc<Self>, key: Key, at: Lsn) -> Result<Read> {
-        Parts::new(&self.shared.cache).complete(|parts| self.try_get(key, at, parts)).await
+        let attempt = |parts: &mut Parts| self.try_get(key, at, Copies::default(), parts);
+        Parts::new(&self.shared.cache).complete(attempt).await
     }
 
-    pub async fn get_many(self: &Arc<Self>, keys: &[Key], at: Lsn) -> Result<Vec<Read>> {
+    pub async fn get_many(
+        self: &Arc<Self>,
+        keys: &[Key],
+        held: &[Option<Lsn>],
+        at: Lsn,
+    ) -> Result<Vec<Read>> {
+        let is_left_to_reader = held.len() >= SCAN_KEYS_MIN;
+        let copies = |place| Copies { held: held.get(place).copied().flatten(), is_left_to_reader };
         let mut reads = vec![None; keys.len()];
-        for (keys, reads) in keys.chunks(KEYS_AT_ONCE).zip(reads.chunks_mut(KEYS_AT_ONCE)) {
+        for (first, reads) in (0..).step_by(KEYS_AT_ONCE).zip(reads.chunks_mut(KEYS_AT_ONCE)) {
             let attempt = |parts: &mut Parts| {
-                for (key, read) in keys.iter().zip(&mut *reads).filter(|(_, read)| read.is_none()) {
-                    match self.try_get(*key, at, parts) {
+                for (place, read) in (first..).zip(&mut *reads).filter(|(_, read)| read.is_none()) {
+                    match self.try_get(keys[place], at, copies(place), parts) {
                         Err(Stop::Lacking) => {}
                         outcome => *read = Some(outcome?),
                     }
@@ -79,11 +90,17 @@ impl Core {
         Parts::new(&self.shared.cache).complete(|parts| self.walk(key, at, purpose, parts)).await
     }
 
-    fn try_get(self: &Arc<Self>, key: Key, at: Lsn, parts: &mut Parts) -> Result<Read, Stop> {
+    fn try_get(
+        self: &Arc<Self>,
+        key: Key,
+        at: Lsn,
+        copies: Copies,
+        parts: &mut Parts,
+    ) -> Result<Read, Stop> {
         if !self.shard().holds(key) {
             return Err(Error::invalid(format_args!("key {key} is not on {}", self.home)).into());
         }
-        Ok(self.walk(key, at, Purpose::Read, parts)?.replay(&self.shared)?)
+        Ok(self.walk(key, at, Purpose::Read(copies), parts)?.replay(&self.shared)?)
     }
 
     /// This timeline and its ancestors, each with the position at which a read at `at` sees it.

@@ -36,7 +36,7 @@ impl Core {
         while let Some(first) = next.filter(|first| first <= range.end() && found.len() < limit) {
             let list = |parts: &mut Parts| self.candidates(first..=*range.end(), at, count, parts);
             let keys = Parts::new(&self.shared.cache).complete(list).await?;
-            let reads = self.get_many(&keys, at).await?;
+            let reads = self.get_many(&keys, &[], at).await?;
             found
                 .extend(keys.iter().zip(reads).filter_map(|(key, read)| Some((*key, read.value?))));
             next = keys.get(count - 1).copied().and_then(successor);

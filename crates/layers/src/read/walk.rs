@@ -34,7 +34,7 @@ impl Core {
         let mut walk = Walk { chain: Chain::new(key, purpose), parts, directories_lacking: 0 };
         for (core, at) in self.lineage(at) {
             let snapshot = core.snapshot();
-            if purpose == Purpose::Read || !Arc::ptr_eq(core, self) {
+            if matches!(purpose, Purpose::Read(_)) || !Arc::ptr_eq(core, self) {
                 match snapshot.check_readable(core, at) {
                     Err(_) if walk.directories_lacking > 0 => break,
                     outcome => outcome?,

@@ -142,7 +142,18 @@ impl Timeline {
 
     /// Reads several keys, loading their blocks together.
     pub async fn get_many(&self, keys: &[Key], at: Lsn) -> Result<Vec<Read>> {
-        self.core.get_many(keys, at).await
+        self.core.get_many(keys, &[], at).await
+    }
+
+    /// As [`Self::get_many`], for a reader with a cache. `held` has the version that it holds of
+    /// each key, if any. Where that is the right one, nothing is replayed and no value returned.
+    pub async fn get_unless_held(
+        &self,
+        keys: &[Key],
+        held: &[Option<Lsn>],
+        at: Lsn,
+    ) -> Result<Vec<Read>> {
+        self.core.get_many(keys, held, at).await
     }
 
     /// This shard's first `limit` live keys in `range`, with their values.

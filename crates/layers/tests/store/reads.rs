@@ -20,6 +20,32 @@ async fn entering_an_ancestor_never_raises_the_position() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_reader_with_a_cache_gets_only_what_it_lacks_and_keeps_its_scans_itself() {
+    let node = World::new().await.node();
+    let timeline = node.root(name(1)).await;
+    let keys: Vec<Key> = (0..300).map(key).collect();
+    let change_all = |seed| keys.iter().map(move |&key| Change::Write(key, delta(seed)));
+    write_pages(&timeline, 0..300, 0).await;
+    let early = append(&timeline, change_all(1)).await;
+    let late = append(&timeline, change_all(2).step_by(7)).await;
+
+    let scanned = timeline.get_unless_held(&keys, &[None; 300], early).await.unwrap();
+    let held: Vec<_> = scanned.iter().map(|read| Some(read.version)).collect();
+    let checked = timeline.get_unless_held(&keys, &held, late).await.unwrap();
+    let whole = timeline.get_many(&keys, late).await.unwrap();
+    for (block, ((scanned, checked), whole)) in scanned.iter().zip(&checked).zip(&whole).enumerate()
+    {
+        assert!(whole.records_replayed > 0, "a scan left block {block} in the cache");
+        if block % 7 == 0 {
+            assert_eq!(checked, whole);
+        } else {
+            assert_eq!((&checked.value, checked.records_replayed), (&None, 0));
+            assert_eq!((checked.version, &scanned.value), (whole.version, &whole.value));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_child_is_not_read_before_its_parent_reaches_the_fork() {
     let world = World::new().await;
     let first = world.node();
