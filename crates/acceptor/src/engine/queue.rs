@@ -9,8 +9,9 @@ use crate::store::LogId;
 
 /// A timeline with more than this waiting is loading in bulk or catching up.
 pub const LIGHT_BYTES_MAX: usize = 64 << 10;
-/// A batch stops growing here. A single job may be larger.
-const BATCH_BYTES: usize = 1 << 20;
+/// A batch stops growing here. A single job may be larger. It is a little less than a compute's
+/// longest write, so that two of those never share a sync that small commits wait for.
+const BATCH_BYTES: usize = 192 << 10;
 
 struct Lane<Job> {
     jobs: VecDeque<(usize, Job)>,

@@ -28,7 +28,9 @@ use super::{Files, PAGE_BYTES};
 use crate::log::Log;
 
 const FOREVER: Duration = Duration::from_secs(365 * 86_400);
-const REQUEST_BYTES_MAX: u32 = 1 << 20;
+/// Bounds reads and writes alike. Reads this short run side by side, and other tenants' commits
+/// wait at an acceptor for one write of a bulk load.
+const REQUEST_BYTES_MAX: u32 = 256 << 10;
 const BACKGROUND_REQUESTS_MAX: u16 = 64;
 /// A write to the log may hold its thread under back-pressure, and there is one such at a time.
 const THREADS: usize = 2;

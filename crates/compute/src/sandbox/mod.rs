@@ -40,7 +40,8 @@ pub use self::spares::Spares;
 use crate::Options;
 use crate::fate::Fate;
 
-const READ_AHEAD_KIB: u32 = 1024;
+/// Many requests long, so that a page server replays a scan's pages on several cores.
+const READ_AHEAD_KIB: u32 = 4096;
 
 /// Makes sandboxes, each with a directory of its own under `root`.
 pub struct Yard {
