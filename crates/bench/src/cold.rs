@@ -2,8 +2,8 @@
 //! has just been restarted.
 //!
 //! Both have empty buffers. Stock's files are in the kernel's cache, and Silt's layers on the page
-//! servers. Each round has a table that no compute has read before, so a cache on the compute
-//! host has next to nothing to offer.
+//! servers. Each measurement has a table of its own, which only the compute that loaded it has
+//! touched, so that none finds another's pages in the compute host's cache.
 
 use std::time::Duration;
 
@@ -55,7 +55,7 @@ pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
     let random = &mut SmallRng::seed_from_u64(choose_seed(options.seed));
     let (mut silt, mut stock) = (Times::default(), Times::default());
     for round in 1..=options.rounds {
-        progress(format_args!("round {round}: loading {} MB twice", options.size / 1_000_000));
+        progress(format_args!("round {round}: loading {} MB four times", options.size / 1_000_000));
         let main = cluster.create_tenant(CreateTenant::named(format!("cold-{round}"))).await?;
         take_turns(&main, &options, random, &mut silt, &mut stock).await?;
         cluster.api.delete_tenant(&main.tenant).await?;
@@ -83,12 +83,16 @@ async fn take_turns(
     let buffers = main.connect_as_admin().await?.text("show shared_buffers").await?;
     let mut server =
         StockPostgres::create(&options.stock, &[&format!("shared_buffers={buffers}")]).await?;
-    let (table, stock_url) = (Documents::new("documents", random), server.url("postgres"));
-    let load = async |url| {
-        let table = table.clone().load(url, options.size).await?;
+    let stock_url = server.url("postgres");
+    let load = async |table: Documents, url| {
+        let table = table.load(url, options.size).await?;
         table.vacuum(url).await.map(|()| table)
     };
-    let (ours, theirs) = tokio::try_join!(load(&main.url), load(&stock_url))?;
+    let load_twice = async |table: Documents| {
+        tokio::try_join!(load(table.clone(), &main.url), load(table, &stock_url))
+    };
+    let (ours, theirs) = load_twice(Documents::new("selected", random)).await?;
+    let (ours_to_scan, theirs_to_scan) = load_twice(Documents::new("scanned", random)).await?;
     main.stop_compute().await?;
     main.upload().await?;
     server.stop();
@@ -99,14 +103,13 @@ async fn take_turns(
     let ids: Vec<u64> =
         (0..options.selects).map(|_| ranks.choose(random) as u64 * SCATTER % rows).collect();
 
-    // The selects come first, since they leave nineteen pages in twenty unread.
     silt.select(&ours, &main.fork("selects", None).await?.connect().await?, &ids).await?;
     stock.select(&theirs, &server.start().await?, &ids).await?;
     server.stop();
     let fork = main.fork("scan", None).await?;
-    silt.scan_ms.push(milliseconds(ours.scan(&fork.connect().await?).await?));
-    stock.scan_ms.push(milliseconds(theirs.scan(&server.start().await?).await?));
-    ours.check_every_row(&fork.url).await
+    silt.scan_ms.push(milliseconds(ours_to_scan.scan(&fork.connect().await?).await?));
+    stock.scan_ms.push(milliseconds(theirs_to_scan.scan(&server.start().await?).await?));
+    ours_to_scan.check_every_row(&fork.url).await
 }
 
 impl Times {
