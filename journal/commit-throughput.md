@@ -58,3 +58,23 @@ of the same setting differ by up to 15%.
 
 The wrong guess was that the disk mattered most, with three acceptors syncing on it. With their
 directories in memory, a primary's median commit was still 0.61 ms, against 0.84.
+
+## Where it stands
+
+`silt bench commit`, as the ratio of the medians of three alternating turns. Stock runs with
+`full_page_writes` off, as Silt does, which makes it faster than its default.
+
+| | 1 client, tps | Over stock | Over standbys | 16 clients, tps | Over stock | Over standbys |
+|---|---|---|---|---|---|---|
+| before, scale 30 | 389 | 0.30 | 0.53 | 3,655 | 0.35 | 0.49 |
+| after, scale 50 | 842 | 0.60 | 0.93 | 5,501 | 0.46 | 0.66 |
+| with [acknowledgements on lanes](commits-beside-runs.md) too | 725 | 0.61 | 0.95 | 4,770 | 0.44 | 0.65 |
+| after, scale 30, another machine, TLS on every hop of Silt and none for stock | 571 | 0.45 | 0.59 | 3,703 | 0.33 | 0.48 |
+
+The larger scale eases contention for branch rows on both sides, so the rows for 16 clients are not
+strictly comparable. With 16 clients a quarter of the machine is still idle. Postgres writes its log
+one flush at a time and holds row locks until then, so the length of one commit is probably the
+limit, and that is still five wake-ups in a row.
+
+The comparison at a round trip of 1 ms was not made. The benchmark starts its standbys on its own
+machine, and the kernel there lacked the queueing discipline to delay chosen loopback ports.

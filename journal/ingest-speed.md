@@ -8,16 +8,21 @@ the fork's start. The goal is to be as fast. On a virtual machine with 8 cores, 
 |---|---|---|---|
 | one thread, keys in a B-tree | 1.10, 1.04, 1.03 | 1.86, 1.82, 1.84 | 0.57 |
 | keys in a hash table | 0.94, 1.02, 0.97 | 1.52, 1.68, 1.49 | 0.64 |
-| **and appending overlaps decoding** | 1.23, 1.23, 1.38 | 1.59, 1.68, 1.59 | 0.78 |
+| and appending overlaps decoding | 1.23, 1.23, 1.38 | 1.59, 1.68, 1.59 | 0.78 |
 | the same, five rounds, under the profiler | 1.15, 1.20, 1.24, 1.38, 1.53 | 1.64, 1.71, 1.68, 1.70, 1.62 | 0.74 |
+| the same in a later build, with other changes | 1.47, 1.47, 1.44 | 1.46, 1.66, 1.62 | 0.90 |
+| **and the next log is fetched meanwhile** | 1.48, 1.57, 1.75 | 1.73, 1.70, 1.62 | 0.93 |
+| the same again | 1.71, 1.66, 1.68 | 1.75, 1.77, 1.71 | 0.96 |
 
-That is a miss. The hash table's gain shows only in the ratio, as the machine was slower for both
+That is a narrow miss, and takes two threads to stock's one. What made the later build faster is not
+known. The hash table's gain shows only in the ratio, as the machine was slower for both
 sides by then, so it is not certain.
 
 The first profile had the memtable's tree search and insert as the largest part of the ingest thread,
-hence the table. The last is flat: copying 16%, inserting 7%, the decoder's own loop 5%, and nothing
-else above 4%. The two threads together keep 1.5 cores busy, since the next 4 MiB of log is asked
-for only when both are done, and a record that reads the store waits for all earlier appends.
+hence the table. The second, of the fourth row, is flat: copying 16%, inserting 7%, the decoder's own
+loop 5%, and nothing else above 4%. The two threads together kept only 1.5 cores busy. The next 4 MiB
+of log was asked for only when both were done, which is mended, and a record that reads the store
+waits for all earlier appends, which is not.
 
 Ingest also does what recovery does not. It keeps every version, writes one more for each record so
 that any position can be started from, and builds a page's image after every 64 records.
@@ -26,4 +31,4 @@ A wrong turn avoided by reading tokio's scheduler: a task that spawns another an
 waits for its own thread, so the two would never have overlapped. A task that wakes itself can be
 taken by an idle thread.
 
-The busiest primary that Silt is meant for writes 20,000 records a second, a sixtieth of this.
+The busiest primary that Silt is meant for writes 20,000 records a second, an eightieth of this.
