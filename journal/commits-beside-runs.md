@@ -32,9 +32,10 @@ committer 107, a lane 95 and ingest 78.
 | with polling, and 1 MiB | 3.38, 3.91 | 1.90, 2.21 |
 | and longer time slices for forks and page servers | 3.34, 3.38 | 1.90, 2.07 |
 | and acknowledgements read on lanes of their own | 2.84, 2.81 | 1.68, 1.69 |
-| **those lanes without the slices** | 2.92, 3.12 | 1.47, 1.70 |
+| **those lanes without the slices** | 2.92, 3.12, 3.88 | 1.47, 1.70, 1.94 |
 
-The last row is a later build, which also has the host's [page cache](cold-reads.md).
+The last row is a later build, which also has the host's [page cache](cold-reads.md). Its worst trial
+overlaps the rows above, so the gain is likely but not proven.
 
 - **Acknowledgements on lanes** is what was kept. They used to be read by the host's runtime, which
   also decodes and copies every fork's pages. Presumably a primary's acknowledgement waited there:
