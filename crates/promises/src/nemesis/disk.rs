@@ -11,6 +11,7 @@ use rand::seq::SliceRandom;
 use silt_base::{Error, Result};
 
 use super::node::Node;
+use super::run;
 
 const DISK_BYTES: u64 = 16 << 30;
 const SHRINK_ATTEMPTS: u32 = 100;
@@ -20,6 +21,17 @@ const PROBES_PER_FLIP: u32 = 200;
 pub fn prepare(node: &Node, is_isolated: bool) -> Result<()> {
     fs::create_dir_all(&node.disk)?;
     if is_isolated { set_size(node, MsFlags::empty(), DISK_BYTES) } else { Ok(()) }
+}
+
+/// A compute host that is not root leaves its mounts behind when it is killed, until it restarts.
+pub async fn detach_dead_mounts(node: &Node) -> Result<()> {
+    let mounts = fs::read_to_string("/proc/self/mounts")?;
+    let points = mounts.lines().filter_map(|line| line.split(' ').nth(1));
+    for point in points.filter(|point| Path::new(point).starts_with(node.dir())) {
+        // It may be going by itself just now.
+        let _ = run("fusermount3", &format!("-u -z {point}")).await;
+    }
+    Ok(())
 }
 
 pub fn release(node: &Node) {

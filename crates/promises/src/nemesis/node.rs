@@ -84,7 +84,8 @@ impl Node {
     }
 
     /// It must not be running.
-    pub fn wipe(&self) -> Result<()> {
+    pub async fn wipe(&self) -> Result<()> {
+        super::disk::detach_dead_mounts(self).await?;
         match fs::remove_dir_all(self.dir()) {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
             result => result.context(format_args!("wipe {}", self.name)),

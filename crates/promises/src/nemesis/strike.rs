@@ -142,7 +142,7 @@ impl<'a> Strike<'a> {
 
     async fn empty_the_disk(&mut self) -> Result<Span> {
         self.node.kill().await;
-        self.node.wipe()?;
+        self.node.wipe().await?;
         let span = self.hold(None).await;
         if self.node.kind == Kind::Etcd {
             self.replace_etcd_member().await?;
@@ -179,13 +179,14 @@ impl<'a> Strike<'a> {
     async fn roll_the_disk_back(&mut self) -> Result<Span> {
         let (dir, copy) = (self.node.dir(), self.node.disk.join("copy"));
         self.node.kill().await;
+        disk::detach_dead_mounts(self.node).await?;
         std::fs::create_dir_all(&dir)?;
         run("cp", &format!("--archive {} {}", dir.display(), copy.display())).await?;
         self.node.start()?;
         let length = SETTLE + self.any_length();
         let span = self.hold(Some(length)).await;
         self.node.kill().await;
-        self.node.wipe()?;
+        self.node.wipe().await?;
         std::fs::rename(copy, dir)?;
         self.node.start()?;
         sleep(SETTLE).await;
@@ -213,7 +214,7 @@ impl<'a> Strike<'a> {
         sleep(SETTLE).await;
         if self.node.pid().is_none() {
             eprintln!("{} refused its damaged disk, and gets an empty one", self.node.name);
-            self.node.wipe()?;
+            self.node.wipe().await?;
             self.node.start()?;
         }
         Ok(Some(Span::since(start)))
