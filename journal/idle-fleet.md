@@ -1,0 +1,69 @@
+# What an idle fleet costs, and what a failure does
+
+`silt bench fleet` makes 40,000 tenants and 100,000 branches through the API, 5,000 of them in one
+tenant, and writes 2,000 once. All figures are from release builds on one virtual machine with 8 AMD
+EPYC cores, with the embedded catalog. Memory is the anonymous resident memory of three acceptors and
+two page servers together, against the same processes before the fleet was made.
+
+## Memory: the first run missed
+
+| Version | Growth | For each branch (goal: 1,000 bytes) |
+|---|---|---|
+| As it was | 245 MB | 2,450 bytes |
+| A closed timeline's cached blocks leave memory, and freed memory goes back to the system | 262 MB | |
+| And no transparent huge pages | 100 MB | |
+@FLEETROWS@
+
+The second and third rows come from 2,000 written branches in a smaller fleet. An unwritten branch
+cost nothing in any run, since storage nodes never hear of it.
+
+The first guess was the cache, and mending that alone changed nothing. It was huge pages: the
+allocator asks for them, and a few live bytes then keep 2 MB. Storage nodes now turn them off.
+`silt bench pages` did not suffer: 0.61 and 0.73 of a bare server without them, 0.62 and 0.65 with.
+
+What is left is mostly not per branch. With 1,000 written branches instead of 2,000 the growth was
+no smaller (116 MB, on a busier machine): it is the shared image, the caches' tables and the
+allocator's pages. Charged to the written branches alone it would be 50 KB each.
+
+## "No I/O" is not quite true
+
+With timers cut to seconds, idle storage nodes read and wrote 0 bytes. With the default timers the
+benchmark waited twenty minutes for the last timeline to leave memory, and gave up. It looked like a
+leak. But a written branch is due for cleanup eight times during its history window, at times that are
+spread evenly, and each time a page server opens it to find where the window ends. With 2,000 of them
+that is one every 40 s, and each stays for five minutes; four to six were seen. After the window it
+stops for good. The benchmark now waits until at most 1% are awake, and weighs those too. Knowing a
+timeline's age would spare these visits, but its row does not have it.
+
+## The rest
+
+| | First version | @FLEETHEAD@ |
+|---|---|---|
+| Tenants made a second, 16 at once | 3,227 | @T@ |
+| Forks a second, 16 at once | 4,372 | @F@ |
+| Slowest node from its start to a sleeping branch's answer (goal: 5 s) | 0.44 s | @R@ |
+| The main job's median wait, full over empty (goal: 1.2) | 1.11 | @W@ |
+| Its p99 of excess, full over empty (goal: 1.2) | 1.17 | @E@ |
+
+The main job had only 100 runs on each side, so its p99 is little more than its worst run. The run
+with 1,000 was the one that gave up waiting.
+
+With etcd and 40,000 tenants, a page server was killed. All its 20,028 shards had new owners 22 s
+later, on a machine that was overloaded with other work. Awake tenants do not wait for that.
+
+## Failover
+
+`silt bench failover` kills and then freezes each of the five storage nodes in turn, during the main
+job, while four more tenants commit every 10 ms and read pages that their computes have never had.
+
+| | 400 runs at 6,000 an hour | @FAILHEAD@ |
+|---|---|---|
+| Slowest commit while all was calm | 15 ms | @A@ |
+| Most delay to a commit from an acceptor (goal: 50 ms) | 26 ms | @B@ |
+| Slowest read with a page server killed or restarting | 39 ms | @C@ |
+| Slowest read with one frozen (goal: 5 s) | 1,004 ms | @D@ |
+| Failed queries, wrong answers | none | @G@ |
+
+A run between these two ended early: a killed acceptor could not start, because an outgoing
+connection had taken its port. That machine gives out ports from 16,384 up, so `silt up` now stays
+below.
