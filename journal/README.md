@@ -9,6 +9,8 @@ A `.patch` beside an entry is an option that lost, as it was measured.
 
 - [The main job](main-job-and-target.md): why one number, the p99 of a pull-request run's excess.
 - [The baseline](baseline.md): the first version that worked, and the burst that broke it.
+- [The main job on 17 machines](many-machines.md): what doubling gains, and the tenant that capped it.
+- [An idle fleet, and failover](idle-fleet.md): 100,000 branches, huge pages, and a leak that was none.
 - [The hard cases of history](hard-cases-of-history.md): a hot page, thousands of branch points, a large tenant.
 
 ## The log
@@ -53,6 +55,7 @@ A `.patch` beside an entry is an option that lost, as it was measured.
 
 ## Checks and reviews
 
+- [An S3 server for tests](test-s3.md): one that flushes, and lets one of racing puts win.
 - [Checking the log](checking-the-log.md): simulation, a model, and the bugs that they must catch.
 - [The test S3 server](test-s3.md): object storage that fault tests can trust.
 - [A review of the log](review-of-the-log.md): what one part took on trust from another.
