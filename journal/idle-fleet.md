@@ -5,14 +5,15 @@ tenant, and writes 2,000 once. All figures are from release builds on one virtua
 EPYC cores, with the embedded catalog. Memory is the anonymous resident memory of three acceptors and
 two page servers together, against the same processes before the fleet was made.
 
-## Memory: the first run missed
+## Memory: at the goal, and not safely under it
 
 | Version | Growth | For each branch (goal: 1,000 bytes) |
 |---|---|---|
 | As it was | 245 MB | 2,450 bytes |
 | A closed timeline's cached blocks leave memory, and freed memory goes back to the system | 262 MB | |
 | And no transparent huge pages | 100 MB | |
-@FLEETROWS@
+| The same at full size, with the default timers | 99 MB | about 990 bytes |
+| And with timers of ten seconds, weighed sooner | 133 MB | **1,330 bytes** |
 
 The second and third rows come from 2,000 written branches in a smaller fleet. An unwritten branch
 cost nothing in any run, since storage nodes never hear of it.
@@ -23,7 +24,8 @@ allocator asks for them, and a few live bytes then keep 2 MB. Storage nodes now 
 
 What is left is mostly not per branch. With 1,000 written branches instead of 2,000 the growth was
 no smaller (116 MB, on a busier machine): it is the shared image, the caches' tables and the
-allocator's pages. Charged to the written branches alone it would be 50 KB each.
+allocator's pages. Charged to the written branches alone it would be 50 to 67 KB each. The next thing
+to try is to have every thread give back its own free pages, which only one does now.
 
 ## "No I/O" is not quite true
 
@@ -37,13 +39,13 @@ timeline's age would spare these visits, but its row does not have it.
 
 ## The rest
 
-| | First version | @FLEETHEAD@ |
-|---|---|---|
-| Tenants made a second, 16 at once | 3,227 | @T@ |
-| Forks a second, 16 at once | 4,372 | @F@ |
-| Slowest node from its start to a sleeping branch's answer (goal: 5 s) | 0.44 s | @R@ |
-| The main job's median wait, full over empty (goal: 1.2) | 1.11 | @W@ |
-| Its p99 of excess, full over empty (goal: 1.2) | 1.17 | @E@ |
+| First version, with short timers | |
+|---|---|
+| Tenants made a second, 16 at once | 3,227 |
+| Forks a second, 16 at once | 4,372 |
+| Slowest node from its start to a sleeping branch's answer (goal: 5 s) | 0.44 s |
+| The main job's median wait, full over empty (goal: 1.2) | 1.11 |
+| Its p99 of excess, full over empty (goal: 1.2) | 1.17 |
 
 The main job had only 100 runs on each side, so its p99 is little more than its worst run. The run
 with 1,000 was the one that gave up waiting.
@@ -56,13 +58,17 @@ later, on a machine that was overloaded with other work. Awake tenants do not wa
 `silt bench failover` kills and then freezes each of the five storage nodes in turn, during the main
 job, while four more tenants commit every 10 ms and read pages that their computes have never had.
 
-| | 400 runs at 6,000 an hour | @FAILHEAD@ |
+| | 400 runs at 6,000 an hour | 900 at 20,000, with the hosts' page cache |
 |---|---|---|
-| Slowest commit while all was calm | 15 ms | @A@ |
-| Most delay to a commit from an acceptor (goal: 50 ms) | 26 ms | @B@ |
-| Slowest read with a page server killed or restarting | 39 ms | @C@ |
-| Slowest read with one frozen (goal: 5 s) | 1,004 ms | @D@ |
-| Failed queries, wrong answers | none | @G@ |
+| Slowest commit while all was calm | 15 ms | 33 ms |
+| Most delay to a commit from an acceptor (goal: 50 ms) | 26 ms | 16 ms |
+| Slowest read with a page server killed or restarting | 39 ms | 11 ms |
+| Slowest read with one frozen (goal: 5 s) | 1,004 ms | 17 ms |
+| The most excess of any run (goal: 5 s) | 2,744 ms | 1,912 ms |
+| Failed queries, wrong answers | none | none |
+
+The 17 ms is too good: a frozen server takes a second to notice, so the host must have read those
+pages ahead. The benchmark's goal therefore now counts the slowest run as well.
 
 A run between these two ended early: a killed acceptor could not start, because an outgoing
 connection had taken its port. That machine gives out ports from 16,384 up, so `silt up` now stays

@@ -67,7 +67,7 @@ pub async fn run(cluster: &Cluster, job: pr_run::Options) -> Result<Report> {
     let commits = Vec::from_iter(records.iter().flat_map(|record| &record.commits).copied());
     let reads = Vec::from_iter(records.iter().flat_map(|record| &record.reads).copied());
     tabulate(&mut report, "commit_ms", &phases, &commits);
-    tabulate(&mut report, "uncached_read_ms", &phases, &reads);
+    tabulate(&mut report, "read_ms", &phases, &reads);
     report.distribution("main_job_ms", "wait", job.samples("wait_ms", "all"));
     report.distribution("main_job_ms", "excess", job.samples("excess_ms", "all"));
     let primary = job.samples("busiest_primary_commit_ms", "with runs");
@@ -79,7 +79,9 @@ pub async fn run(cluster: &Cluster, job: pr_run::Options) -> Result<Report> {
     };
     report.figure("outage_seconds", part.as_secs_f64());
     report.goal("commit_delay_max_ms", delay(NodeRole::Acceptor, &commits), COMMIT_DELAY_GOAL_MS);
-    report.goal("read_delay_max_ms", delay(NodeRole::Pageserver, &reads), READ_DELAY_GOAL_MS);
+    // A host may have read a probe's pages ahead, but every run has to ask a page server.
+    let read_delay = delay(NodeRole::Pageserver, &reads).max(job.samples("excess_ms", "all").max());
+    report.goal("read_delay_max_ms", read_delay, READ_DELAY_GOAL_MS);
     Ok(report)
 }
 

@@ -1,4 +1,4 @@
-//! An awake tenant that commits single rows, and reads pages that its compute has never had.
+//! An awake tenant that commits single rows, and reads pages that its Postgres has never had.
 
 use std::time::{Duration, Instant};
 
@@ -12,7 +12,7 @@ use crate::harness::{Branch, Cluster, Session};
 
 const COMMIT_PAUSE: Duration = Duration::from_millis(10);
 const READ_PAUSE: Duration = Duration::from_millis(200);
-/// The table has this many pages for each that will be read, so that reading ahead rarely helps.
+/// The table has this many pages for each that will be read, so that reading ahead helps less.
 const PAGES_PER_READ: u64 = 4;
 
 pub struct Probe {
