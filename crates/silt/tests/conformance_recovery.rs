@@ -68,16 +68,29 @@ async fn branches_at_random_positions_equal_stock_recovery() {
         let ours = export(&cluster, &format!("shop/at-{number}")).await;
         // Stock Postgres finds the last whole record for itself.
         let theirs = export(&cluster, &format!("shop/main --at {start}")).await;
-        prepare_recovery(theirs.path(), start, &log[..inside.since(start) as usize]);
+        prepare_recovery(theirs.path(), start, &cut(&log, inside.since(start) as usize));
 
         let (ours, theirs) = tokio::join!(relations_of(ours.path()), relations_of(theirs.path()));
         assert!(ours.keys().eq(theirs.keys()), "the files differ at {inside}");
         for (path, bytes) in &ours {
-            assert!(*bytes == theirs[path], "{path} differs at {inside}");
+            let how = || first_difference(bytes, &theirs[path]);
+            assert!(*bytes == theirs[path], "{path} differs at {inside}: {}", how());
         }
         let pages = ours.values().map(Vec::len).sum::<usize>() / PAGE_BYTES;
         println!("{pages} pages are equal at {}", branch["forked_at"]);
     }
+}
+
+/// The first page that differs: its header, its last bytes, which tell its kind, and the changes.
+fn first_difference(ours: &[u8], theirs: &[u8]) -> String {
+    let mut pages = ours.chunks(PAGE_BYTES).zip(theirs.chunks(PAGE_BYTES)).enumerate();
+    let Some((block, (ours, theirs))) = pages.find(|(_, (ours, theirs))| ours != theirs) else {
+        return format!("we have {} bytes, and stock has {}", ours.len(), theirs.len());
+    };
+    let changes = (0..PAGE_BYTES).map(|at| (at, ours[at], theirs[at])).filter(|it| it.1 != it.2);
+    let changes: Vec<_> = changes.take(32).collect();
+    let (header, last) = (&theirs[..24], &theirs[PAGE_BYTES - 16..]);
+    format!("block {block}, {header:02x?} .. {last:02x?}; (offset, ours, stock's): {changes:?}")
 }
 
 /// Concurrent transactions, with upkeep and a killed compute between the rounds.
@@ -111,6 +124,14 @@ async fn export(cluster: &Cluster, branch: &str) -> TempDir {
     let root = TempDir::new().unwrap();
     cluster.silt(&format!("tenant export {branch} --to {}/data", root.path().display())).await;
     root
+}
+
+/// The log without any record that ends, padding included, beyond `length`. Merely cutting it there
+/// would leave whole a record that lacks only padding or zeros, so the next word is spoiled too.
+fn cut(log: &[u8], length: usize) -> Vec<u8> {
+    const ALIGNMENT: usize = 8;
+    let (kept, rest) = log.split_at(length - length % ALIGNMENT);
+    kept.iter().copied().chain(rest.iter().take(ALIGNMENT).map(|byte| !byte)).collect()
 }
 
 /// Lays `log` over the directory's own from `start` on, and asks for all of it to be replayed.
