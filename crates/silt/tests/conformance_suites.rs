@@ -48,6 +48,8 @@ const ISOLATION: Suite = Suite {
 fn tiny() -> Builder {
     Cluster::builder()
         .setting("SILT_SHARED_BUFFERS", "2MiB")
+        // With so few buffers, scans of small tables would join each other, and so start midway.
+        .setting("SILT_POSTGRES_SETTINGS", "synchronize_seqscans=off")
         // The largest transaction of the suites writes about 100 MiB, and must fit in half.
         .setting("SILT_SCRATCH_LIMIT", "256MiB")
         .setting("SILT_SCRATCH_TARGET", "256KiB")
