@@ -39,13 +39,13 @@ timeline's age would spare these visits, but its row does not have it.
 
 ## The rest
 
-| First version, with short timers | |
-|---|---|
-| Tenants made a second, 16 at once | 3,227 |
-| Forks a second, 16 at once | 4,372 |
-| Slowest node from its start to a sleeping branch's answer (goal: 5 s) | 0.44 s |
-| The main job's median wait, full over empty (goal: 1.2) | 1.11 |
-| Its p99 of excess, full over empty (goal: 1.2) | 1.17 |
+| With short timers | First version | Last |
+|---|---|---|
+| Tenants made a second, 16 at once | 3,227 | 3,129 |
+| Forks a second, 16 at once | 4,372 | 2,960 |
+| Slowest node from its start to a sleeping branch's answer (goal: 5 s) | 0.44 s | 0.60 s |
+| The main job's median wait, full over empty (goal: 1.2) | 1.11 | 0.99 |
+| Its p99 of excess, full over empty (goal: 1.2) | 1.17 | 0.91 |
 
 The main job had only 100 runs on each side, so its p99 is little more than its worst run. The run
 with 1,000 was the one that gave up waiting.
