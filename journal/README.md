@@ -3,7 +3,8 @@
 One entry for each decision that shaped Silt: the problem, the options with their numbers, and the
 wrong guesses. An entry says what was true when it was written; the
 [architecture](../docs/architecture.md) and the [internals](../docs/internals) say what is true now.
-A `.patch` beside an entry is an option that lost, as it was measured.
+A `.patch` beside an entry is an option that lost, as it was measured: it is against the commit that
+added it, unless its entry names another.
 
 ## The goal
 
