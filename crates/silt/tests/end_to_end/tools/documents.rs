@@ -3,25 +3,45 @@
 use silt_testkit::{Cluster, repository_file, run};
 use tokio::process::Command;
 
-/// Runs a document's `sh` blocks in order, as one script, and returns what they printed.
-async fn follow(document: &str) -> String {
+/// Runs `prelude` and then a document's `sh` blocks, as one script, and returns what they printed.
+async fn follow(prelude: &str, document: &str) -> String {
     let text = std::fs::read_to_string(repository_file(document)).unwrap();
     let blocks = text.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap());
-    let script: String = blocks.collect();
+    let script = format!("{prelude}\n{}", blocks.collect::<String>());
 
     let cluster = Cluster::start_embedded().await;
     let binaries = Cluster::binary().parent().unwrap().display().to_string();
     let mut bash = Command::new("bash");
     bash.args(["-euo", "pipefail", "-c", &script]).current_dir(cluster.dir());
-    bash.env("PATH", format!("{binaries}:{}", std::env::var("PATH").unwrap()));
+    bash.env("PATH", format!("{binaries}:/usr/bin:{}", std::env::var("PATH").unwrap()));
     run(bash.env("SILT_DIR", cluster.dir())).await.success()
 }
 
 #[tokio::test]
 async fn the_five_minute_start() {
-    let printed = follow("docs/start.md").await;
+    let printed = follow("", "docs/start.md").await;
     assert_eq!(printed.matches(" 1000\n(1 row)").count(), 2, "{printed}");
     for expected in ["+    note text", "after-the-drop", "postgresql://app.shop.pr-8:"] {
         assert!(printed.contains(expected), "{expected:?} is not in {printed}");
     }
+}
+
+#[tokio::test]
+async fn moving_a_database_out_and_in() {
+    let printed = follow("", "docs/import-export.md").await;
+    assert!(printed.ends_with(" 1000\n(1 row)"), "{printed}");
+}
+
+#[tokio::test]
+async fn the_examples_for_python_and_node() {
+    let prelude = format!(
+        "cp -r '{}' . && silt tenant create demo
+         silt psql demo/main -c 'create table reviews as select generate_series(1, 100) as id'
+         trap 'silt branch list demo' EXIT",
+        repository_file("examples").display()
+    );
+    let printed = follow(&prelude, "examples/README.md").await;
+    assert!(printed.contains("4 passed") && printed.contains("pass 1"), "{printed}");
+    let branches = printed.rsplit("EXPIRES\n").next().unwrap();
+    assert_eq!(branches.lines().count(), 1, "a fork was left: {branches}");
 }

@@ -52,32 +52,6 @@ async fn the_github_action_creates_resets_and_deletes() {
 }
 
 #[tokio::test]
-async fn the_pytest_example_passes() {
-    let (cluster, variables) = demo_cluster().await;
-    let mut pytest = Command::new("/usr/bin/python3");
-    pytest
-        .args(["-B", "-m", "pytest", "-p", "no:cacheprovider"])
-        .arg(repository_file("examples/python"));
-    assert!(
-        run(pytest.envs(variables).env("SILT_TENANT", "demo")).await.success().contains("4 passed")
-    );
-    assert_eq!(cluster.json("branch list demo").await["branches"].as_array().unwrap().len(), 1);
-}
-
-#[tokio::test]
-async fn the_node_example_passes() {
-    let (cluster, _) = demo_cluster().await;
-    let copy = cluster.dir().join("example");
-    run(Command::new("cp").arg("-r").arg(repository_file("examples/node")).arg(&copy))
-        .await
-        .success();
-    run(Command::new("npm").args(["install", "--no-audit"]).current_dir(&copy)).await.success();
-    let report =
-        run(cluster.command("run demo/main -- npm test").current_dir(&copy)).await.success();
-    assert!(report.contains("pass 1"), "{report}");
-}
-
-#[tokio::test]
 async fn diff_shows_what_a_migration_changed() {
     let (cluster, _) = demo_cluster().await;
     cluster.silt("branch create demo/pr-7").await;
