@@ -112,8 +112,8 @@ impl Command {
             Self::Restore { path, at, keep_as } => {
                 let request = RestoreBranch { at, keep_as };
                 let restored = client.restore_branch(&path.tenant, &path.branch, &request).await?;
-                let (position, kept) = (restored.branch.forked_at, &restored.kept.name);
-                let text = format!("Restored {path} to {position}. Its old state is {kept}.");
+                let kept = &restored.kept.name;
+                let text = format!("Restored {path} to {at}. Its old state is {kept}.");
                 output.show(&restored, text)
             }
             Self::Expire { path, ttl } => {
