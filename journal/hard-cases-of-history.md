@@ -75,3 +75,17 @@ The test of a replaced page server passed with the generation check planted out.
 cleaned up too, so the zombie knew no layer that was still in use and could do no harm. The successor
 now only uploads and the zombie is told to clean; with `SILT_PLANTED_BUG=trust-own-generation` the
 test fails on a deleted layer.
+
+## Again, after the speed work
+
+All three ran once more on commit `0462533`, side by side on the same 32 cores, with little else
+running and still in memory. Every answer was right.
+
+| | |
+|---|---|
+| `hot-page`: most records replayed, through 5 and 500; p99 ratio through 5 | 64, 64; 0.92 |
+| `history`: stored before and after; over readable | 207 MB, 153 MB; 0.09 |
+| stored over live, once no branch is left, which does need cleanup | 0.39 |
+| the primary's commit p99 during cleanup, over without | 1.15 |
+| `large`: load; scan; a random row's p99 | 115 MiB/s; 766 MiB/s; 11 ms |
+| a page server's peak memory; opening 2 TB of metadata | 1,131 MiB of 1,280; 90 ms |
