@@ -85,10 +85,12 @@ The scratch now keeps a CRC in memory for each half page, and a mismatch discard
 `getsid` gives zero, and a library's assertion failed, in builds with assertions. Every run of the
 check as root repeats this case.
 
-**A false alarm, not fixed.** On separate machines, page servers logged "the manifest … is missing"
+**A false alarm.** On separate machines, page servers logged "the manifest … is missing"
 as damage for nine timelines. Each did so within a tenth of a second and was never tried again, and
-no client saw it. That fits a cleanup that begins while a deleted timeline is being reclaimed, since
-manifests go before the catalog's row. It was not reproduced on purpose.
+no client saw it. Reclaiming deletes a timeline's manifests before its row, and in between the catalog
+still told a new owner how far the timeline had been uploaded. Now the catalog confirms no owner of a
+timeline that nobody can reach, and an owner that misses a manifest asks again before it reports
+damage. Each half has a test.
 
 ## What was wrong with the check
 

@@ -239,6 +239,17 @@ async fn reclaiming_never_leaves_a_manifest_without_its_layers() {
 }
 
 #[tokio::test]
+async fn nobody_is_confirmed_as_owner_of_a_timeline_that_is_being_reclaimed() {
+    let bench = Bench::new().await;
+    let Bench { controller, main, .. } = &bench;
+    let owner = controller.shards.claim(name("first"), main.tenant.id, Shard::WHOLE).await.unwrap();
+    let confirm = || controller.uploader.confirm(main.reference(), Shard::WHOLE, owner, Lsn::ZERO);
+    confirm().await.unwrap();
+    bench.end_after_an_upload().await;
+    assert_eq!(kind(confirm().await), Some(ErrorKind::NotFound));
+}
+
+#[tokio::test]
 async fn scrub_passes_over_a_timeline_that_is_being_reclaimed() {
     let bench = Bench::new().await;
     bench.end_after_an_upload().await;

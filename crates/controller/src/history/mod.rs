@@ -115,6 +115,12 @@ impl History {
         std::iter::successors(Some(first), parent).collect()
     }
 
+    /// Whether the timeline has neither a name nor a pin, which is then so for good. Its objects
+    /// may be gone, since they are deleted before its row.
+    pub async fn is_unreachable(&self, timeline: &Timeline) -> Result<bool> {
+        Ok(timeline.is_ended && self.rows.first(&Pin::on(timeline.id)).await?.is_none())
+    }
+
     pub async fn uploads(&self, timeline: &Timeline) -> Result<Uploads> {
         let stored = self.rows.get(&Uploads::at(timeline.id)).await?;
         Ok(stored.unwrap_or_else(|| Uploads::none(timeline)))

@@ -12,7 +12,7 @@ use silt_wire::protocol::pages::ScrubReport;
 use super::LONG_CALL;
 use crate::cluster::Shards;
 use crate::history::{History, Point};
-use crate::rows::{Pin, Row, Rows, Tenant, Timeline};
+use crate::rows::{Row, Rows, Tenant, Timeline};
 
 const SCRUBS_AT_ONCE: usize = 4;
 const PROBLEMS_MAX: usize = 1000;
@@ -77,7 +77,7 @@ impl Auditor {
     async fn scrub_timeline(&self, timeline: &Timeline) -> Result<Vec<ScrubReport>> {
         let uploads = self.history.uploads(timeline).await?;
         if uploads.shards.iter().all(|uploaded| *uploaded == timeline.start)
-            || self.is_unreachable(timeline).await?
+            || self.is_on_its_way_out(timeline).await?
         {
             return Ok(Vec::new());
         }
@@ -86,14 +86,14 @@ impl Auditor {
             as_report(self.scrub_shard(timeline, shard, confirmed).await)
         });
         let reports = futures::future::try_join_all(scrubs).await?;
-        Ok(if self.is_unreachable(timeline).await? { Vec::new() } else { reports })
+        Ok(if self.is_on_its_way_out(timeline).await? { Vec::new() } else { reports })
     }
 
-    /// Its objects may be gone then, since they are deleted before its row.
-    async fn is_unreachable(&self, timeline: &Timeline) -> Result<bool> {
-        let row = self.rows.get(&timeline.key()).await?;
-        let has_no_name = row.is_none_or(|row| row.is_ended);
-        Ok(has_no_name && self.rows.first(&Pin::on(timeline.id)).await?.is_none())
+    async fn is_on_its_way_out(&self, timeline: &Timeline) -> Result<bool> {
+        match self.rows.get(&timeline.key()).await? {
+            Some(row) => self.history.is_unreachable(&row).await,
+            None => Ok(true),
+        }
     }
 
     async fn scrub_shard(

@@ -16,7 +16,7 @@ use super::Pace;
 use crate::cluster::{Shards, set_owners};
 use crate::computes::Computes;
 use crate::history::{self, History};
-use crate::rows::{Owners, Pin, Row, Rows, Tenant, Timeline, TimelineRef, Uploads, Work};
+use crate::rows::{Owners, Row, Rows, Tenant, Timeline, TimelineRef, Uploads, Work};
 
 /// A merge or a cleanup under way may upload a layer after the sweep, before it finds its input gone.
 const LATE_UPLOADS_WITHIN: Duration = Duration::from_secs(60);
@@ -44,7 +44,7 @@ impl Reclaimer {
         if timeline.is_ended {
             self.computes.stop_all(timeline.id, true).await?;
         }
-        if !timeline.is_ended || self.rows.first(&Pin::on(timeline.id)).await?.is_some() {
+        if !self.history.is_unreachable(&timeline).await? {
             let task = self.pace.prompt_cleanup(reference);
             return self.rows.write(|transaction| transaction.put(&task)).await;
         }

@@ -94,7 +94,11 @@ impl Uploader {
         uploaded: Lsn,
     ) -> Result<Lsn> {
         let confirm = self.rows.transact(|transaction| async move {
-            let Some(timeline) = transaction.get(&Timeline::at(reference)).await? else {
+            let timeline = match transaction.get(&Timeline::at(reference)).await? {
+                Some(timeline) if self.history.is_unreachable(&timeline).await? => None,
+                found => found,
+            };
+            let Some(timeline) = timeline else {
                 transaction.put(&Work::Sweep(reference).backstop());
                 return Ok(Err(Error::not_found("the timeline was deleted")));
             };

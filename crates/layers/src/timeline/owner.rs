@@ -79,6 +79,8 @@ impl Core {
         }
         let mut snapshot = Snapshot::new(&self.shared, self.home, self.start, newest)?;
         if snapshot.stored_upto < uploaded {
+            // Since `uploaded` was learnt, the timeline may have been reclaimed or taken over.
+            confirm(generation).await?;
             return Err(Error::damaged(format_args!(
                 "the manifest of {} that reaches {uploaded} is missing",
                 self.home

@@ -1,8 +1,12 @@
 //! Uploads, generations and zombies.
 
 use std::fs;
+use std::sync::Arc;
 
-use silt_base::{ErrorKind, Lsn, Retention};
+use futures::FutureExt;
+use futures::future::ready;
+use silt_base::{Error, ErrorKind, Generation, Lsn, Retention};
+use silt_layers::Confirm;
 
 use crate::support::*;
 
@@ -144,6 +148,24 @@ async fn deleting_a_timeline_waits_for_its_merges_and_leaves_no_object() {
     timeline.delete().await.unwrap();
     quiesce().await;
     assert_eq!(world.list("tenants").await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_missing_manifest_is_damage_unless_the_timeline_was_reclaimed_meanwhile() {
+    let world = World::new().await;
+    let node = world.node();
+    let timeline = node.root(name(1)).await;
+    write_pages(&timeline, 0..10, 1).await;
+    let uploaded = node.own(&timeline).await.upload().await.unwrap();
+    timeline.delete().await.unwrap();
+
+    let reclaimed = Err(Error::not_found("the timeline was deleted"));
+    for (word, expected) in [(Ok(()), ErrorKind::Damaged), (reclaimed, ErrorKind::NotFound)] {
+        let confirm: Confirm = Arc::new(move |_| ready(word.clone()).boxed());
+        let late = world.node().root(name(1)).await;
+        let failure = late.own(Generation(2), uploaded, confirm).await.err();
+        assert_eq!(failure.map(|error| error.kind()), Some(expected));
+    }
 }
 
 #[tokio::test(start_paused = true)]
