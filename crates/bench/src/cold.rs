@@ -95,8 +95,8 @@ async fn take_turns(
     let (ours_to_scan, theirs_to_scan) = load_twice(Documents::new("scanned", random)).await?;
     main.stop_compute().await?;
     main.upload().await?;
-    server.stop();
-    nix::unistd::sync();
+    server.stop()?;
+    rustix::fs::sync();
 
     let rows = ours.rows().min(theirs.rows());
     let ranks = Zipf::new(rows as usize, SKEW);
@@ -105,7 +105,7 @@ async fn take_turns(
 
     silt.select(&ours, &main.fork("selects", None).await?.connect().await?, &ids).await?;
     stock.select(&theirs, &server.start().await?, &ids).await?;
-    server.stop();
+    server.stop()?;
     let fork = main.fork("scan", None).await?;
     silt.scan_ms.push(milliseconds(ours_to_scan.scan(&fork.connect().await?).await?));
     stock.scan_ms.push(milliseconds(theirs_to_scan.scan(&server.start().await?).await?));

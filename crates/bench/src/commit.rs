@@ -69,7 +69,7 @@ pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
     let _standbys = synchronous_standbys(&primary, &options.stock).await?;
     main.upload().await?;
     // No side is to pay for writing back another's load.
-    nix::unistd::sync();
+    rustix::fs::sync();
 
     let mut report = Report::new("commit");
     for &clients in &options.clients {

@@ -154,20 +154,20 @@ impl Crash {
     async fn stage(&self, options: &StockOptions) -> Result<StockPostgres> {
         let mut stock = StockPostgres::from_export(options, STOCK_SETTINGS, &self.export)?;
         stock.start().await?;
-        stock.crash();
+        stock.server.crash();
         let (mut position, mut rest) = (self.start, self.log.as_slice());
         while !rest.is_empty() {
             let offset = position.0 % SEGMENT_BYTES;
             let (piece, after) = rest.split_at(rest.len().min((SEGMENT_BYTES - offset) as usize));
-            let path = stock.data_directory().join("pg_wal").join(segment_name(position));
+            let path = stock.server.data().join("pg_wal").join(segment_name(position));
             let segment = File::options().write(true).create(true).truncate(false).open(path)?;
             segment.set_len(offset)?;
             segment.write_all_at(piece, offset)?;
             segment.set_len(SEGMENT_BYTES)?;
             (position, rest) = (position + piece.len() as u64, after);
         }
-        stock.take_files()?;
-        nix::unistd::sync();
+        stock.server.take_files()?;
+        rustix::fs::sync();
         Ok(stock)
     }
 
@@ -175,7 +175,7 @@ impl Crash {
     async fn count_records(&self, stock: &StockPostgres) -> Result<u64> {
         let start = Lsn(self.start.0.next_multiple_of(PAGE_BYTES as u64));
         let end = self.start + self.log.len() as u64;
-        let mut dump = stock.command("pg_waldump");
+        let mut dump = stock.server.command("pg_waldump");
         dump.args(["--stats", "--path=data/pg_wal"]);
         dump.args([format!("--start={start}"), format!("--end={end}")]);
         number_after("\nTotal", &output_of(dump).await?)
@@ -184,7 +184,7 @@ impl Crash {
     async fn recover(&self, stock: &mut StockPostgres) -> Result<Duration> {
         stock.start().await?;
         pgbench::check(&stock.connect(&self.database).await?, self.transactions).await?;
-        let log = stock.log()?;
+        let log = stock.server.log();
         let redo = log.split_once("redo done").map_or(log.as_str(), |(_, rest)| rest);
         number_after("elapsed:", redo).map(Duration::from_secs_f64)
     }

@@ -9,7 +9,6 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use silt_api::CreateTenant;
 use silt_base::{Error, Result, parse_size};
-use tokio::task::block_in_place;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -154,8 +153,8 @@ async fn first_answers(
     let mut stock = StockPostgres::create(&options.stock, &[]).await?;
     let table = Documents::new("documents", random);
     let table = table.load(&stock.url("postgres"), SMALL_BYTES).await?;
-    block_in_place(|| stock.stop());
-    nix::unistd::sync();
+    stock.stop()?;
+    rustix::fs::sync();
 
     let (mut bare, mut ours) = (Vec::new(), tenants.each_ref().map(|_| Vec::new()));
     for trial in 0..options.starts {
@@ -167,7 +166,7 @@ async fn first_answers(
         let started = Instant::now();
         table.select(&stock.start().await?, random.random_range(0..table.rows())).await?;
         bare.push(started.elapsed());
-        block_in_place(|| stock.stop());
+        stock.stop()?;
     }
 
     let (bare, ours) = (Samples::of_durations(bare), ours.map(Samples::of_durations));
@@ -225,11 +224,11 @@ async fn jobs(main: &Branch, options: &Options, report: &mut Report) -> Result<(
     for lane in 0..JOBS_AT_ONCE {
         let mut stock = StockPostgres::create(&options.stock, &[]).await?;
         stock.connect("postgres").await?.text(NOTES).await?;
-        block_in_place(|| stock.stop());
+        stock.stop()?;
         sides[0].push(Lane::Silt { main: main.clone(), lane });
         sides[1].push(Lane::Stock(Box::new(stock)));
     }
-    nix::unistd::sync();
+    rustix::fs::sync();
 
     let mut speeds = [Vec::new(), Vec::new()];
     for _ in 0..options.rounds {
@@ -265,7 +264,7 @@ impl Lane {
                 }
                 Self::Stock(stock) => {
                     write(stock.start().await?).await?;
-                    block_in_place(|| stock.stop());
+                    stock.stop()?;
                 }
             }
             jobs += 1;

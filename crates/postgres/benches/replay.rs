@@ -46,8 +46,7 @@ fn main() {
     time_translation(&log);
     time_replay(&log, &Model::of_directory(&server.path("initial")));
 
-    server.recover(log[log.len() - 2].start);
-    let output = std::fs::read_to_string(server.path("recovered.log")).unwrap();
+    let output = server.recover(log[log.len() - 2].start).log();
     let usage = output.lines().find_map(|line| line.split_once("system usage: ")).unwrap().1;
     println!("stock recovery of all records: {usage}");
 }

@@ -4,7 +4,8 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
-use nix::unistd::{Gid, Uid, User};
+use nix::unistd::User;
+use rustix::process::{getegid, geteuid};
 use silt_base::{Error, Result};
 
 use crate::MAJOR_VERSION;
@@ -23,13 +24,17 @@ pub struct Account {
 impl Account {
     /// This process's own account, unless that is root.
     pub fn for_postgres() -> Result<Self> {
-        if !Uid::effective().is_root() {
-            return Ok(Self { uid: Uid::effective().as_raw(), gid: Gid::effective().as_raw() });
+        if !geteuid().is_root() {
+            return Ok(Self { uid: geteuid().as_raw(), gid: getegid().as_raw() });
         }
-        let user = User::from_name(UNPRIVILEGED_USER).ok().flatten().ok_or_else(|| {
+        Self::named(UNPRIVILEGED_USER).ok_or_else(|| {
             Error::internal(format_args!("there is no user {UNPRIVILEGED_USER} to run Postgres"))
-        })?;
-        Ok(Self { uid: user.uid.as_raw(), gid: user.gid.as_raw() })
+        })
+    }
+
+    pub fn named(name: &str) -> Option<Self> {
+        let user = User::from_name(name).ok()??;
+        Some(Self { uid: user.uid.as_raw(), gid: user.gid.as_raw() })
     }
 
     /// Gives the account a file, or a directory and all in it. Links are not followed.
@@ -53,10 +58,11 @@ pub struct Binaries {
 impl Binaries {
     /// Looks in `SILT_POSTGRES_BIN`, or else where Debian puts them.
     pub fn find() -> Result<Self> {
-        let directory = std::env::var_os(DIRECTORY_VARIABLE).map_or_else(
-            || format!("/usr/lib/postgresql/{MAJOR_VERSION}/bin").into(),
-            PathBuf::from,
-        );
+        let debian = || format!("/usr/lib/postgresql/{MAJOR_VERSION}/bin").into();
+        Self::in_directory(Path::new(&std::env::var_os(DIRECTORY_VARIABLE).unwrap_or_else(debian)))
+    }
+
+    pub fn in_directory(directory: &Path) -> Result<Self> {
         if !directory.join("postgres").is_file() {
             return Err(Error::invalid(format_args!(
                 "there is no PostgreSQL {MAJOR_VERSION} in {}: install the package \
@@ -81,7 +87,7 @@ impl Binaries {
         let mut command = Command::new(self.path(program));
         command.env_clear().current_dir("/").stdin(Stdio::null());
         command.envs(std::env::vars_os().filter(|(name, _)| name == "LD_LIBRARY_PATH"));
-        if Uid::effective().is_root() {
+        if geteuid().is_root() {
             command.uid(self.account.uid).gid(self.account.gid);
         }
         command

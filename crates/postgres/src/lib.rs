@@ -17,6 +17,7 @@ mod relation;
 mod replayer;
 mod state;
 mod status;
+mod stock;
 mod store;
 pub mod wal;
 
@@ -24,6 +25,7 @@ pub use binaries::{Account, Binaries};
 pub use ingest::{Ingest, Step};
 pub use relation::{Fork, PageId, RelationFile};
 pub use replayer::Replayer;
+pub use stock::Stock;
 pub use store::Store;
 
 pub const MAJOR_VERSION: u32 = 15;

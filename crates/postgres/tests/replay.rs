@@ -79,7 +79,7 @@ fn a_lost_lock_mode_escapes_the_masks_but_not_recovery() {
         let log = server.log().take_while(|entry| entry.start <= lock);
         let (report, model) =
             Report::of(log.map(tamper), Model::of_directory(&server.path("initial")));
-        (report.failures.len(), recovery::compare(&model, &recovered).1.len())
+        (report.failures.len(), recovery::compare(&model, &recovered.data()).1.len())
     };
     assert_eq!(objections(XID_FROM_END, 0), (0, 0));
     assert_eq!(objections(XID_FROM_END, 1), (1, 1));

@@ -1,16 +1,34 @@
-//! Lets a command clean up after itself when it is told to stop.
+//! Lets a command or a node clean up after itself when it is told to stop.
 
+use rustix::process::Signal;
 use silt_base::{Error, Result};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{self, SignalKind};
 
-/// Turns Ctrl-C and a request to terminate into an error.
-pub async fn unless_interrupted<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
-    let (mut interrupt, mut terminate) =
-        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    tokio::select! {
-        outcome = work => return outcome,
-        _ = interrupt.recv() => {}
-        _ = terminate.recv() => {}
+/// Ctrl-C and SIGTERM. Once they are listened for, they no longer end the process.
+pub struct StopRequests {
+    interrupt: unix::Signal,
+    terminate: unix::Signal,
+}
+
+impl StopRequests {
+    pub fn listen() -> Result<Self> {
+        let interrupt = unix::signal(SignalKind::interrupt())?;
+        Ok(Self { interrupt, terminate: unix::signal(SignalKind::terminate())? })
     }
-    Err(Error::unavailable("interrupted"))
+
+    pub async fn next(&mut self) -> Signal {
+        tokio::select! {
+            _ = self.interrupt.recv() => Signal::INT,
+            _ = self.terminate.recv() => Signal::TERM,
+        }
+    }
+}
+
+/// Turns a request to stop into an error.
+pub async fn unless_interrupted<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    let mut stop_requests = StopRequests::listen()?;
+    tokio::select! {
+        outcome = work => outcome,
+        _ = stop_requests.next() => Err(Error::unavailable("interrupted")),
+    }
 }

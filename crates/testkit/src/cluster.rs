@@ -6,15 +6,16 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
 
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
+use rustix::process::Signal;
 use serde_json::Value;
 use silt_api::{Client, ClientOptions};
 use silt_base::Lsn;
 use tempfile::TempDir;
 use tokio::process::Command;
 
-use crate::{Etcd, Outcome, S3, Session, files_under, own_loopback, postgres_program, run};
+use crate::{
+    Etcd, Outcome, S3, Session, files_under, own_loopback, postgres_program, run, send_signal,
+};
 
 const LOG_LINES_SHOWN: usize = 25;
 
@@ -224,17 +225,17 @@ impl Cluster {
     }
 
     pub fn pause_node(&self, node: &str) {
-        kill(self.pid_of(node), Signal::SIGSTOP).unwrap();
+        send_signal(self.pid_of(node), Signal::STOP);
     }
 
     pub fn resume_node(&self, node: &str) {
-        kill(self.pid_of(node), Signal::SIGCONT).unwrap();
+        send_signal(self.pid_of(node), Signal::CONT);
     }
 
     /// The process of a node that is running.
-    pub fn pid_of(&self, node: &str) -> Pid {
+    pub fn pid_of(&self, node: &str) -> u32 {
         let text = fs::read_to_string(self.dir().join(format!("run/{node}.pid"))).unwrap();
-        Pid::from_raw(text.lines().next().unwrap().parse().unwrap())
+        text.lines().next().unwrap().parse().unwrap()
     }
 
     fn show_logs(&self) {

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::process::Stdio;
 
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::Command;
 
 /// How a program ended, and what it printed.
@@ -46,4 +47,14 @@ pub fn postgres_program(name: &str) -> Command {
     let directory = std::env::var_os("SILT_POSTGRES_BIN");
     let directory = directory.map_or("/usr/lib/postgresql/15/bin".into(), PathBuf::from);
     Command::new(directory.join(name))
+}
+
+#[track_caller]
+pub fn send_signal(process: u32, signal: Signal) {
+    assert!(try_send_signal(process, signal), "there is no process {process}");
+}
+
+/// Returns whether the process was still there.
+pub fn try_send_signal(process: u32, signal: Signal) -> bool {
+    Pid::from_raw(process.cast_signed()).is_some_and(|pid| kill_process(pid, signal).is_ok())
 }

@@ -2,11 +2,13 @@
 
 use std::fs;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use nix::fcntl::{PosixFadviseAdvice, posix_fadvise, posix_fallocate};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use rustix::io::Errno;
 
 use super::{Disk, File};
 
@@ -49,7 +51,7 @@ impl Disk for Directory {
         let file = fs::File::options().read(true).write(true).open(self.path.join(name))?;
         file.sync_all()?;
         // Linux marks pages clean when their write fails, so only the device tells the truth.
-        posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED)?;
+        fadvise(&file, 0, None, Advice::DontNeed)?;
         Ok(Arc::new(file))
     }
 
@@ -76,11 +78,12 @@ impl File for fs::File {
         if size <= before {
             return self.set_len(size);
         }
-        posix_fallocate(self, before as i64, (size - before) as i64).map_err(|error| {
-            // A failed reservation keeps what it got so far. Giving that back is only a courtesy.
-            self.set_len(before).ok();
-            error.into()
-        })
+        let reserved = match fallocate(self, FallocateFlags::empty(), before, size - before) {
+            Err(Errno::OPNOTSUPP) => reserve_by_writing(self, before..size),
+            reserved => reserved.map_err(io::Error::from),
+        };
+        // A failed reservation keeps what it got so far. Giving that back is only a courtesy.
+        reserved.inspect_err(|_| drop(self.set_len(before)))
     }
 
     fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
@@ -94,4 +97,12 @@ impl File for fs::File {
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
     }
+}
+
+/// For a file system that has no `fallocate`.
+fn reserve_by_writing(file: &fs::File, range: Range<u64>) -> io::Result<()> {
+    static ZEROS: [u8; 64 << 10] = [0; _];
+    range.clone().step_by(ZEROS.len()).try_for_each(|offset| {
+        file.write_all_at(&ZEROS[..ZEROS.len().min((range.end - offset) as usize)], offset)
+    })
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use silt_base::ErrorKind;
 use silt_consensus::{Action, Mark, Outcome};
 
-use crate::group::{Group, START, until};
+use crate::group::{Group, START, Timeline, until};
 
 const LIMIT: u64 = 256 << 20;
 
@@ -75,8 +75,9 @@ async fn an_empty_disk_answers_for_no_old_member() {
     group.check(&timeline).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn an_old_disk_is_exposed_by_a_peer_before_it_answers() {
+/// Nodes 0 and 1 have saved writes that node 2 missed, and node 0's disk has then gone back to
+/// before them. Only node 1 is running.
+async fn group_with_an_old_disk_and_a_laggard() -> (Group, Timeline) {
     let mut group = Group::start(LIMIT).await;
     let mut timeline = group.timeline();
     timeline.write(5, 1000).await;
@@ -86,9 +87,14 @@ async fn an_old_disk_is_exposed_by_a_peer_before_it_answers() {
     copy_directory(&journal, &copy);
     group.start_node(0);
     timeline.write(5, 1000).await;
-
     group.stop_node(0).await;
     copy_directory(&copy, &journal);
+    (group, timeline)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_disk_is_exposed_by_a_peer_before_it_answers() {
+    let (mut group, timeline) = group_with_an_old_disk_and_a_laggard().await;
     group.start_node(0);
     assert_ne!(group.member(0).await, group.members[0]);
     assert_eq!(group.poll(0, &timeline).await.unwrap().outcome, Outcome::Stranger);
@@ -126,18 +132,8 @@ async fn an_old_disk_that_no_peer_knows_of_is_exposed_by_a_client() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_old_disk_and_a_laggard_decide_nothing_before_the_catalog_is_heard() {
-    let mut group = Group::start(LIMIT).await;
-    let mut timeline = group.timeline();
-    timeline.write(5, 1000).await;
-    group.stop_node(2).await;
-    group.stop_node(0).await;
-    let (journal, copy) = (group.journal_of(0), group.objects_dir().with_file_name("copy"));
-    copy_directory(&journal, &copy);
-    group.start_node(0);
-    timeline.write(5, 1000).await;
-    group.stop_node(0).await;
+    let (mut group, timeline) = group_with_an_old_disk_and_a_laggard().await;
     group.stop_node(1).await;
-    copy_directory(&copy, &journal);
 
     // The laggard saw nothing of what was lost, so it vouches for the old disk.
     group.controllers = vec!["127.0.0.1:1".to_owned()];

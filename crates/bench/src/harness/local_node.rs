@@ -4,8 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use silt_base::{Error, NodeName, Result};
 
@@ -26,7 +25,7 @@ pub struct Frozen(Pid);
 impl Drop for Frozen {
     fn drop(&mut self) {
         // Someone may have killed it meanwhile.
-        let _ = kill(self.0, Signal::SIGCONT);
+        let _ = kill_process(self.0, Signal::CONT);
     }
 }
 
@@ -46,8 +45,8 @@ impl LocalNode {
 
     /// Stops the node in its tracks, with its connections open.
     pub fn freeze(&self) -> Result<Frozen> {
-        let process = Pid::from_raw(self.process().cast_signed());
-        kill(process, Signal::SIGSTOP).map_err(Error::internal)?;
+        let process = Pid::from_raw(self.process().cast_signed()).expect("no process is number 0");
+        kill_process(process, Signal::STOP).map_err(Error::internal)?;
         Ok(Frozen(process))
     }
 

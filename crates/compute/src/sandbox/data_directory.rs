@@ -8,6 +8,8 @@ use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, fchown, lchown, symlink};
 use std::path::Path;
 
+use silt_postgres::directory::TRANSIENT_DIRECTORIES;
+
 /// The two entries of a launcher's working directory.
 pub const DATA: &str = "data";
 pub const MOUNT: &str = "storage";
@@ -31,27 +33,12 @@ const MOUNTED: &[&str] = &[
     "standby.signal",
 ];
 
-const LOCAL: &[&str] = &[
-    "",
-    "pg_dynshmem",
-    "pg_logical",
-    "pg_logical/mappings",
-    "pg_logical/snapshots",
-    "pg_notify",
-    "pg_replslot",
-    "pg_serial",
-    "pg_snapshots",
-    "pg_stat",
-    "pg_stat_tmp",
-    "pg_subtrans",
-];
-
 /// Only the host can reach the socket, and the gateway has checked the client's password.
 const AUTHENTICATION: &str = "local all all trust\n";
 
 pub fn create(configuration: &str, user: Option<u32>) -> std::io::Result<()> {
     let data = Path::new(DATA);
-    for name in LOCAL {
+    for name in [""].into_iter().chain(TRANSIENT_DIRECTORIES) {
         DirBuilder::new().mode(0o700).create(data.join(name))?;
         lchown(data.join(name), user, user)?;
     }

@@ -4,6 +4,7 @@
 //! memory, which the kernel clears away. An ordinary user has none of that, so the mount is made by
 //! `fusermount3` and the launcher does the clearing itself.
 
+use std::ffi::{CStr, CString};
 use std::fs::{self, OpenOptions};
 use std::io::IoSlice;
 use std::mem::MaybeUninit;
@@ -12,10 +13,12 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
-use nix::mount::{MntFlags, MsFlags, mount, umount2};
-use nix::sched::{CloneFlags, unshare};
+use rustix::mount::{
+    MountFlags, MountPropagationFlags, UnmountFlags, mount, mount_bind, mount_change, unmount,
+};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use rustix::process::{self, Pid, Signal, WaitOptions};
+use rustix::thread::{UnshareFlags, unshare_unsafe};
 use silt_base::{Context, Error, Result};
 
 use super::data_directory::MOUNT;
@@ -24,9 +27,12 @@ use super::data_directory::MOUNT;
 const FIRST_USER: u32 = 0x6000_0000;
 /// Covered by a private file system, since Postgres may be barred from the host's directory.
 const PRIVATE_PLACE: &str = "/run";
-const PRIVATE_OPTIONS: &str = "mode=755,size=2g";
+const PRIVATE_OPTIONS: &CStr = c"mode=755,size=2g";
 const FUSERMOUNT: &str = "fusermount3";
-const NONE: Option<&str> = None;
+const HARMLESS: MountFlags = MountFlags::NOSUID
+    .union(MountFlags::NODEV)
+    .union(MountFlags::NOEXEC)
+    .union(MountFlags::NOATIME);
 
 pub fn is_private() -> bool {
     process::geteuid().is_root()
@@ -77,7 +83,7 @@ impl Drop for Enclosure {
             if let Some(postmaster) = self.postmaster.filter(|&pid| is_running_child(pid)) {
                 let _ = process::kill_process(postmaster, Signal::KILL);
             }
-            let _ = umount2(MOUNT, MntFlags::MNT_FORCE | MntFlags::MNT_DETACH);
+            let _ = unmount(MOUNT, UnmountFlags::FORCE | UnmountFlags::DETACH);
             while process::wait(WaitOptions::empty()).is_ok() {}
         } else {
             kill_descendants();
@@ -94,20 +100,20 @@ fn is_running_child(pid: Pid) -> bool {
 fn enter_namespaces() -> std::io::Result<()> {
     // Postgres must be able to pass through what is made here, whatever the host's own mask.
     process::umask(rustix::fs::Mode::from_raw_mode(0o022));
-    unshare(CloneFlags::CLONE_NEWNS | CloneFlags::CLONE_NEWPID | CloneFlags::CLONE_NEWIPC)?;
-    mount(NONE, "/", NONE, MsFlags::MS_REC | MsFlags::MS_SLAVE, NONE)?;
-    mount(Some("silt"), PRIVATE_PLACE, Some("tmpfs"), harmless(), Some(PRIVATE_OPTIONS))?;
+    #[allow(unsafe_code)]
+    // SAFETY: the table of file descriptors stays shared.
+    unsafe {
+        unshare_unsafe(UnshareFlags::NEWNS | UnshareFlags::NEWPID | UnshareFlags::NEWIPC)?;
+    }
+    mount_change("/", MountPropagationFlags::REC | MountPropagationFlags::DOWNSTREAM)?;
+    mount("silt", PRIVATE_PLACE, "tmpfs", HARMLESS, PRIVATE_OPTIONS)?;
     std::env::set_current_dir(PRIVATE_PLACE)
 }
 
 /// Postgres's own client library, as `postgres_fdw` uses it, fails for a user who has no name.
 fn name_user(user: u32) -> std::io::Result<()> {
     fs::write("passwd", format!("postgres:x:{user}:{user}::/nonexistent:/bin/false\n"))?;
-    Ok(mount(Some("passwd"), "/etc/passwd", NONE, MsFlags::MS_BIND, NONE)?)
-}
-
-fn harmless() -> MsFlags {
-    MsFlags::MS_NOSUID | MsFlags::MS_NODEV | MsFlags::MS_NOEXEC | MsFlags::MS_NOATIME
+    Ok(mount_bind("passwd", "/etc/passwd")?)
 }
 
 fn mount_directly(host: &UnixStream) -> std::io::Result<()> {
@@ -115,7 +121,7 @@ fn mount_directly(host: &UnixStream) -> std::io::Result<()> {
     let device = OpenOptions::new().read(true).write(true).open("/dev/fuse")?;
     let descriptor = device.as_raw_fd();
     let options = format!("fd={descriptor},rootmode=40000,user_id=0,group_id=0,allow_other");
-    mount(Some("silt"), MOUNT, Some("fuse.silt"), harmless(), Some(options.as_str()))?;
+    mount("silt", MOUNT, "fuse.silt", HARMLESS, CString::new(options)?.as_c_str())?;
 
     let descriptors = [device.as_fd()];
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];

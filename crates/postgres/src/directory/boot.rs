@@ -16,10 +16,10 @@ use crate::status::Area;
 use crate::wal::checkpoint::Checkpoint;
 use crate::wal::layout::{self, Boundary, LOG_PAGE_BYTES, SEGMENT_BYTES};
 
-/// Postgres expects these, and storage keeps nothing in them.
-const PLAIN_DIRECTORIES: [&str; 14] = [
-    "base",
+/// What Postgres keeps in these it clears or rebuilds after a crash. Each follows its parent.
+pub const TRANSIENT_DIRECTORIES: [&str; 11] = [
     "pg_dynshmem",
+    "pg_logical",
     "pg_logical/mappings",
     "pg_logical/snapshots",
     "pg_notify",
@@ -29,10 +29,10 @@ const PLAIN_DIRECTORIES: [&str; 14] = [
     "pg_stat",
     "pg_stat_tmp",
     "pg_subtrans",
-    "pg_wal/archive_status",
-    path::TABLESPACES,
-    path::PREPARED,
 ];
+/// Postgres expects these too, even when storage has nothing to put in them.
+const LASTING_DIRECTORIES: [&str; 4] =
+    ["base", "pg_wal/archive_status", path::TABLESPACES, path::PREPARED];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
@@ -118,7 +118,10 @@ impl Snapshot {
     }
 
     fn directories(&self) -> Vec<String> {
-        let fixed = PLAIN_DIRECTORIES.into_iter().chain(Area::ALL.map(Area::directory));
+        let fixed = TRANSIENT_DIRECTORIES
+            .into_iter()
+            .chain(LASTING_DIRECTORIES)
+            .chain(Area::ALL.map(Area::directory));
         let leaves = fixed
             .map(String::from)
             .chain(self.keys(key::TABLESPACE).map(|(key, _)| path::tablespace_path(key.object)))

@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::str::FromStr;
 
-use nix::errno::Errno;
-use nix::unistd::Pid;
 use percent_encoding::percent_decode_str;
+use rustix::io::Errno;
+use rustix::process::{Pid, test_kill_process};
 use silt_base::{Context, Error, Result};
 
 use super::workshop::{self, Workshop};
@@ -100,8 +100,8 @@ fn stopped_control(directory: &Path) -> Result<Vec<u8>> {
     let lock = fs::read_to_string(directory.join(PID_FILE)).unwrap_or_default();
     // The number is negative for single-user mode.
     let pid = lock.lines().next().and_then(|line| line.trim_start_matches('-').parse().ok());
-    if let Some(pid) = pid
-        && nix::sys::signal::kill(Pid::from_raw(pid), None) != Err(Errno::ESRCH)
+    if let Some(pid) = pid.and_then(Pid::from_raw)
+        && test_kill_process(pid) != Err(Errno::SRCH)
     {
         return Err(Error::conflict(format_args!(
             "Postgres is running there, as process {pid}: stop it, or import from its URL"

@@ -28,7 +28,7 @@ pub fn check(server: &Server, samples: usize) {
     for (index, entry) in server.log().enumerate() {
         model.apply(&Record::decode(&entry.bytes).unwrap(), entry.end).unwrap();
         if stops.contains(&index) {
-            let (pages, failures) = compare(&model, &server.recover(entry.start));
+            let (pages, failures) = compare(&model, &server.recover(entry.start).data());
             println!("at {}: {pages} pages compared, {} differ", entry.end, failures.len());
             assert!(failures.is_empty(), "{:#?}", &failures[..failures.len().min(20)]);
         }

@@ -1,7 +1,7 @@
 //! A restarted Postgres must reuse vacuumed space, and must not hunt for space that is gone.
 
+use crate::exported::Exported;
 use crate::ingested;
-use crate::stock::Stock;
 
 const TABLE: &str = "CREATE TABLE t (id serial PRIMARY KEY, body text); SELECT setseed(0);";
 const PAGES: &str = "SELECT pg_relation_size('t') / 8192";
@@ -14,9 +14,9 @@ fn insert(rows: u32) -> String {
     )
 }
 
-fn restarted_after(script: &str) -> Stock {
+fn restarted_after(script: &str) -> Exported {
     let memory = ingested(|stock| drop(stock.sql(script)));
-    let stock = Stock::exported(&memory, memory.end());
+    let mut stock = Exported::at(&memory, memory.end());
     stock.start();
     stock
 }

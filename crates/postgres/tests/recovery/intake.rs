@@ -8,8 +8,8 @@ use silt_postgres::wal::record::{self, HEADER_BYTES, Header, Manager};
 use silt_postgres::wal::{Boundary, Intake};
 use silt_postgres::{Ingest, history};
 
+use crate::exported::Exported;
 use crate::memory::Memory;
-use crate::stock::Stock;
 use crate::{intake_at, record};
 
 const PAGE: usize = 8192;
@@ -129,9 +129,9 @@ fn a_prepared_transaction_can_be_read_back() {
 
 #[test]
 fn minimal_logging_and_huge_records_are_refused() {
-    let refusal = |workload: &dyn Fn(&Stock)| {
+    let refusal = |workload: &dyn Fn(&Exported)| {
         let memory = Memory::new(silt_postgres::image::DirectoryImage::initdb().unwrap());
-        let stock = Stock::exported(&memory, memory.start);
+        let stock = Exported::at(&memory, memory.start);
         workload(&stock);
         let log = std::fs::read(stock.segment_path(memory.start)).unwrap();
         let error = intake_at(&log, memory.start).write(memory.start, &log).unwrap_err();

@@ -1,11 +1,11 @@
 //! Ingest and the made-up data directory, with stock Postgres as the judge.
 
+mod exported;
 mod free_space;
 mod intake;
 mod memory;
 mod oracle;
 mod start;
-mod stock;
 
 use bytes::Bytes;
 use silt_base::Lsn;
@@ -13,15 +13,15 @@ use silt_postgres::image::DirectoryImage;
 use silt_postgres::wal::record::Header;
 use silt_postgres::wal::{Boundary, Intake};
 
+use self::exported::Exported;
 use self::memory::Memory;
-use self::stock::Stock;
 
 const SEGMENT_HEADER_BYTES: usize = 40;
 
 /// Runs `workload` on a new cluster. Returns storage as it was before, and the log since.
-fn record(workload: impl FnOnce(&Stock)) -> (Memory, Bytes) {
+fn record(workload: impl FnOnce(&Exported)) -> (Memory, Bytes) {
     let memory = Memory::new(DirectoryImage::initdb().unwrap());
-    let stock = Stock::exported(&memory, memory.start);
+    let mut stock = Exported::at(&memory, memory.start);
     stock.start();
     workload(&stock);
     let log = stock.finish(memory.start);
@@ -29,7 +29,7 @@ fn record(workload: impl FnOnce(&Stock)) -> (Memory, Bytes) {
 }
 
 /// Like [`record`], but with the log ingested.
-fn ingested(workload: impl FnOnce(&Stock)) -> Memory {
+fn ingested(workload: impl FnOnce(&Exported)) -> Memory {
     let (mut memory, log) = record(workload);
     memory.ingest(&log);
     memory

@@ -16,8 +16,8 @@ use silt_postgres::image::DirectoryImage;
 use silt_postgres::page::PAGE_BYTES;
 use silt_postgres::wal::SEGMENT_BYTES;
 
+use crate::exported::Exported;
 use crate::memory::Memory;
-use crate::stock::Stock;
 
 const WORKLOAD: &str = include_str!("workload.sql");
 const STATUS_DIRECTORIES: [&str; 4] =
@@ -50,7 +50,7 @@ struct History {
 impl History {
     fn make() -> Self {
         let image = near_wraparound();
-        let stock = Stock::exported(&image, image.start);
+        let mut stock = Exported::at(&image, image.start);
         stock.configure("track_commit_timestamp = on");
         stock.start();
         let running_control = fs::read(stock.data().join("global/pg_control")).unwrap();
@@ -73,9 +73,9 @@ impl History {
     }
 
     /// A directory that crashed at `at`.
-    fn crashed(&self, at: Lsn) -> Stock {
+    fn crashed(&self, at: Lsn) -> Exported {
         let start = self.image.start;
-        let stock = Stock::exported(&self.image, start);
+        let stock = Exported::at(&self.image, start);
         stock.configure("track_commit_timestamp = on");
         fs::write(stock.data().join("global/pg_control"), &self.running_control).unwrap();
         let log = &self.log[..at.since(start) as usize];
@@ -91,7 +91,7 @@ impl History {
 /// An image whose counters are about to wrap around.
 fn near_wraparound() -> Memory {
     let fresh = Memory::new(DirectoryImage::initdb().unwrap());
-    let stock = Stock::exported(&fresh, fresh.start);
+    let stock = Exported::at(&fresh, fresh.start);
     stock.alone("postgres", "ALTER DATABASE template0 ALLOW_CONNECTIONS true\n");
     let freeze = || {
         for database in ["template0", "template1", "app", "postgres"] {
@@ -126,7 +126,7 @@ fn files_and_counters_equal_those_of_crash_recovery() {
     positions.push(memory.end());
     in_parallel(&positions, |at| {
         let snapshot = block_on(Snapshot::read(&memory, at)).unwrap();
-        let (ours, theirs) = (Stock::exported(&memory, at), history.crashed(snapshot.position()));
+        let (ours, theirs) = (Exported::at(&memory, at), history.crashed(snapshot.position()));
         check_next_offset(&ours);
         memory.check_pages_lie_within_sizes(at);
         for stock in [&ours, &theirs] {
@@ -146,7 +146,7 @@ fn writers_and_readers_answer_as_after_crash_recovery() {
     // Inside a transaction, with others prepared; with a copied database; and at the very end.
     in_parallel(&[history.marks[1], history.marks[4], memory.end()], |at| {
         let snapshot = block_on(Snapshot::read(&memory, at)).unwrap();
-        let (writer, reader) = (Stock::exported(&memory, at), Stock::exported(&memory, at));
+        let (mut writer, mut reader) = (Exported::at(&memory, at), Exported::at(&memory, at));
         for file in snapshot.boot(Access::Read, SystemTime::now()).files {
             let target = fs::File::create(reader.data().join(&file.path)).unwrap();
             target.set_len(file.length).unwrap();
@@ -154,8 +154,8 @@ fn writers_and_readers_answer_as_after_crash_recovery() {
                 target.write_all_at(&bytes, offset).unwrap();
             }
         }
-        let theirs = history.crashed(snapshot.position());
-        let answers = [&theirs, &writer, &reader].map(|stock| {
+        let mut theirs = history.crashed(snapshot.position());
+        let answers = [&mut theirs, &mut writer, &mut reader].map(|stock| {
             stock.start();
             let dump = stock.must_run("pg_dumpall", &["--no-unlogged-table-data"], "");
             let lines = dump.lines().filter(|line| !line.contains("restrict "));
@@ -187,7 +187,7 @@ fn shards_cuts_and_failed_reads_change_nothing() {
 
 /// A start fills this entry in, but only for the last multixact: when two are logged out of order,
 /// the earlier one's record is all that says where it ends.
-fn check_next_offset(stock: &Stock) {
+fn check_next_offset(stock: &Exported) {
     const ENTRIES_PER_SEGMENT: usize = STATUS_SEGMENT_BYTES / 4;
     let [multi, offset] = ["NextMultiXactId", "NextMultiOffset"].map(|name| {
         stock.control(&format!("Latest checkpoint's {name}")).parse::<u32>().unwrap().max(1)
@@ -206,7 +206,7 @@ fn in_parallel(positions: &[Lsn], check: impl Fn(Lsn) + Sync) {
     });
 }
 
-fn compare_files(ours: &Stock, theirs: &Stock, at: Lsn) {
+fn compare_files(ours: &Exported, theirs: &Exported, at: Lsn) {
     let paths: BTreeSet<_> = ours.files().into_iter().chain(theirs.files()).collect();
     for path in paths {
         let [mut one, mut other] =

@@ -9,14 +9,14 @@ use silt_postgres::history;
 use silt_postgres::image::DirectoryImage;
 use silt_postgres::wal::SEGMENT_BYTES;
 
+use crate::exported::Exported;
 use crate::ingested;
 use crate::memory::Memory;
-use crate::stock::Stock;
 
 const LOG_PAGE_BYTES: u64 = 8192;
 
 /// Logs messages until one ends `room` bytes before the end of a page or a segment.
-fn pad(stock: &Stock, unit: u64, room: u64) -> Lsn {
+fn pad(stock: &Exported, unit: u64, room: u64) -> Lsn {
     let script = format!(
         "DO $$ DECLARE gap int; BEGIN LOOP
             gap := {unit} - {room} - (pg_current_wal_insert_lsn() - '0/0') % {unit};
@@ -50,11 +50,11 @@ fn starts_wherever_the_checkpoint_falls_and_logs_on_from_there() {
     });
     for (count, at) in (1..).zip(positions) {
         assert!(memory.positions.contains(&at));
-        let stock = Stock::exported(&memory, at);
+        let mut stock = Exported::at(&memory, at);
         stock.start();
         stock.sql("INSERT INTO places VALUES (1)");
         // A crash makes Postgres read across the join.
-        stock.must_run("pg_ctl", &["stop", "-m", "immediate"], "");
+        stock.crash();
         stock.start();
         assert_eq!(stock.sql("SELECT count(*) - 1 FROM places"), count.to_string());
     }
@@ -112,7 +112,7 @@ fn a_relation_past_a_gigabyte_has_a_second_file() {
 #[test]
 fn the_application_role_cannot_reach_the_host() {
     let memory = Memory::new(DirectoryImage::initdb().unwrap());
-    let stock = Stock::exported(&memory, memory.start);
+    let mut stock = Exported::at(&memory, memory.start);
     stock.start();
     let as_app = |script: &str| stock.try_sql(&format!("\\connect app app\n{script}"));
     as_app("CREATE TABLE t (); CREATE ROLE r; CREATE DATABASE d; CREATE EXTENSION pgcrypto;")

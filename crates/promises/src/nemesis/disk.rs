@@ -4,10 +4,10 @@ use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use nix::mount::{MntFlags, MsFlags, mount, umount2};
-use nix::sys::statvfs::statvfs;
 use rand::Rng;
 use rand::seq::SliceRandom;
+use rustix::fs::statvfs;
+use rustix::mount::{MountFlags, UnmountFlags, mount, mount_remount, unmount};
 use silt_base::{Error, Result};
 
 use super::node::Node;
@@ -20,7 +20,12 @@ const PROBES_PER_FLIP: u32 = 200;
 
 pub fn prepare(node: &Node, is_isolated: bool) -> Result<()> {
     fs::create_dir_all(&node.disk)?;
-    if is_isolated { set_size(node, MsFlags::empty(), DISK_BYTES) } else { Ok(()) }
+    if is_isolated {
+        mount("tmpfs", &node.disk, "tmpfs", MountFlags::empty(), c"mode=755")
+            .map_err(Error::internal)?;
+        make_room(node)?;
+    }
+    Ok(())
 }
 
 /// A compute host that is not root leaves its mounts behind when it is killed, until it restarts.
@@ -35,26 +40,25 @@ pub async fn detach_dead_mounts(node: &Node) -> Result<()> {
 }
 
 pub fn release(node: &Node) {
-    let _ = umount2(&node.disk, MntFlags::MNT_DETACH);
+    let _ = unmount(&node.disk, UnmountFlags::DETACH);
 }
 
 /// Shrinks the disk to what is in use, which fails if the node has just written more.
 pub fn fill(node: &Node) -> Result<()> {
     let shrink = || {
         let space = statvfs(&node.disk).map_err(Error::internal)?;
-        let used = (space.blocks() - space.blocks_free()).max(1) * space.fragment_size();
-        set_size(node, MsFlags::MS_REMOUNT, used)
+        let used = (space.f_blocks - space.f_bfree).max(1) * space.f_frsize;
+        set_size(node, used)
     };
     (0..SHRINK_ATTEMPTS).fold(shrink(), |result, _| result.or_else(|_| shrink()))
 }
 
 pub fn make_room(node: &Node) -> Result<()> {
-    set_size(node, MsFlags::MS_REMOUNT, DISK_BYTES)
+    set_size(node, DISK_BYTES)
 }
 
-fn set_size(node: &Node, flags: MsFlags, bytes: u64) -> Result<()> {
-    let options = format!("size={bytes},mode=755");
-    mount(Some("tmpfs"), &node.disk, Some("tmpfs"), flags, Some(&*options)).map_err(Error::internal)
+fn set_size(node: &Node, bytes: u64) -> Result<()> {
+    mount_remount(&node.disk, MountFlags::empty(), format!("size={bytes}")).map_err(Error::internal)
 }
 
 /// One bit of one file.

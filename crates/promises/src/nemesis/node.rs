@@ -5,9 +5,8 @@ use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::process::Stdio;
 
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
 use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
 use silt_base::{Context, Result};
 use tokio::process::{Child, Command};
 
@@ -67,12 +66,12 @@ impl Node {
         let mut process = self.process.lock();
         let child = process.as_mut()?;
         let _ = child.try_wait();
-        child.id().map(|id| Pid::from_raw(id as i32))
+        Pid::from_raw(child.id()?.cast_signed())
     }
 
     pub fn signal(&self, signal: Signal) {
         if let Some(pid) = self.pid() {
-            let _ = kill(pid, signal);
+            let _ = kill_process(pid, signal);
         }
     }
 

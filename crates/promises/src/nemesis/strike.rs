@@ -3,10 +3,10 @@
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
+use rustix::process::Signal;
 use silt_base::{Error, Result};
 use tokio::time::sleep;
 
@@ -102,10 +102,10 @@ impl<'a> Strike<'a> {
     }
 
     async fn pause(&mut self, nodes: &[&Node], length: Option<Duration>) -> Span {
-        nodes.iter().for_each(|node| node.signal(SIGSTOP));
+        nodes.iter().for_each(|node| node.signal(Signal::STOP));
         sleep(SIGNAL_DELIVERY).await;
         let span = self.hold(length).await;
-        nodes.iter().for_each(|node| node.signal(SIGCONT));
+        nodes.iter().for_each(|node| node.signal(Signal::CONT));
         span
     }
 
@@ -121,9 +121,9 @@ impl<'a> Strike<'a> {
     async fn stutter(&mut self) -> Span {
         let (start, deadline) = (now(), Instant::now() + self.any_length());
         while Instant::now() < deadline {
-            self.node.signal(SIGSTOP);
+            self.node.signal(Signal::STOP);
             sleep(Duration::from_millis(self.random.random_range(0..STUTTER_MS_MAX))).await;
-            self.node.signal(SIGCONT);
+            self.node.signal(Signal::CONT);
             sleep(BREATH).await;
         }
         Span::since(start)

@@ -32,7 +32,7 @@ fn local_nodes(context: &Context) -> Result<Vec<LocalNode>> {
     }
     let cluster = context.local()?;
     let running = cluster.nodes().iter().filter_map(|node| {
-        let process = cluster.process_of(node)?.pid.as_raw().cast_unsigned();
+        let process = cluster.process_of(node)?.pid.as_raw_pid().cast_unsigned();
         Some(LocalNode::new(node.name, node.role.as_str(), cluster.dir_of(node), process))
     });
     Ok(running.collect())

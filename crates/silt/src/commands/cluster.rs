@@ -10,9 +10,9 @@ use silt_api::Client;
 use silt_base::{NodeName, Result};
 
 use crate::context::Context;
+use crate::interruption::StopRequests;
 use crate::local::{LocalCluster, LocalNode, Shape};
 use crate::output::{cell, table};
-use crate::serve::stop_request;
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(200);
 /// `silt status` is what one runs when a controller is stuck, so it does not wait long for one.
@@ -33,7 +33,7 @@ pub struct Up {
 
 impl Up {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let stop_request = stop_request()?;
+        let mut stop_requests = StopRequests::listen()?;
         let cluster = LocalCluster::prepare(&context.local_dir, &self.shape)?;
         let is_down = || cluster.nodes().iter().all(|node| cluster.process_of(node).is_none());
         let was_down = is_down();
@@ -47,7 +47,7 @@ impl Up {
         };
         let outcome = tokio::select! {
             outcome = serve => outcome,
-            () = stop_request => return cluster.stop().await,
+            _ = stop_requests.next() => return cluster.stop().await,
         };
         if outcome.is_err() && was_down {
             cluster.stop().await?;
@@ -125,7 +125,7 @@ impl NodeStatus {
             state,
             zone,
             address,
-            pid: process.map(|process| process.pid.as_raw()),
+            pid: process.map(|process| process.pid.as_raw_pid()),
             dir: Some(cluster.dir_of(node)),
             log: Some(cluster.log_file(node)),
             monitor_url: Some(cluster.url_of(node.monitor_port)),

@@ -5,8 +5,8 @@ use std::net::TcpListener;
 use std::path::Path;
 use std::process::Command;
 
-use nix::sys::statvfs::statvfs;
-use nix::unistd::{AccessFlags, Uid, access};
+use rustix::fs::{Access, access, statvfs};
+use rustix::process::geteuid;
 use serde::Serialize;
 use serde_json::json;
 use silt_base::{Error, Result};
@@ -43,7 +43,7 @@ impl Check {
 
 pub fn run(context: &Context) -> Result<()> {
     let fuse = File::options().read(true).write(true).open("/dev/fuse");
-    let mounting = if Uid::effective().is_root() {
+    let mounting = if geteuid().is_root() {
         let fix = "give this container CAP_SYS_ADMIN, or run as an ordinary user";
         Check::new("namespaces", succeeds("unshare", &["--mount", "--pid", "--fork", "true"]), fix)
     } else {
@@ -92,9 +92,9 @@ fn succeeds(program: &str, arguments: &[&str]) -> Result<()> {
 fn has_room(dir: &Path) -> Result<()> {
     let dir = dir.ancestors().find(|dir| dir.exists()).unwrap_or(dir);
     let unusable = |error| Error::invalid(format_args!("{}: {error}", dir.display()));
-    access(dir, AccessFlags::W_OK).map_err(unusable)?;
+    access(dir, Access::WRITE_OK).map_err(unusable)?;
     let space = statvfs(dir).map_err(unusable)?;
-    match space.blocks_available() * space.fragment_size() {
+    match space.f_bavail * space.f_frsize {
         FREE_BYTES_MIN.. => Ok(()),
         free => Err(Error::invalid(format!("{} has only {} MiB free", dir.display(), free >> 20))),
     }

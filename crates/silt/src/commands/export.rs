@@ -5,7 +5,6 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use futures::stream;
-use nix::unistd::{Uid, User};
 use serde_json::json;
 use silt_api::Download;
 use silt_base::{Context as _, Error, Result};
@@ -75,7 +74,7 @@ async fn unpack(download: Download, directory: &Path) -> Result<()> {
     if let Some(owner) = owner_for(directory)? {
         owner.take(directory)?;
     }
-    nix::unistd::syncfs(File::open(directory)?).map_err(Error::internal)
+    rustix::fs::syncfs(File::open(directory)?).map_err(Error::internal)
 }
 
 /// Stops quietly when nothing takes the bytes, since that has its own error.
@@ -97,12 +96,11 @@ async fn receive(
 /// Postgres runs as the owner of its directory, and never as root.
 fn owner_for(directory: &Path) -> Result<Option<Account>> {
     let metadata = fs::metadata(directory)?;
-    Ok(if !Uid::effective().is_root() {
+    Ok(if !rustix::process::geteuid().is_root() {
         None
     } else if metadata.uid() != 0 {
         Some(Account { uid: metadata.uid(), gid: metadata.gid() })
     } else {
-        let user = User::from_name("postgres").map_err(Error::internal)?;
-        user.map(|user| Account { uid: user.uid.as_raw(), gid: user.gid.as_raw() })
+        Account::named("postgres")
     })
 }

@@ -7,15 +7,14 @@ use std::os::unix::process::ExitStatusExt;
 use std::process::{ExitCode, ExitStatus, Stdio};
 use std::time::Duration;
 
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
+use rustix::process::{Pid, kill_process};
 use silt_api::{Client, CreateBranch, UpdateBranch};
 use silt_base::{Context as _, Error, ErrorKind, Result};
 use tokio::process::{Child, Command};
-use tokio::signal::unix::{SignalKind, signal};
 
 use super::names::{BranchAt, BranchPath};
 use crate::context::Context;
+use crate::interruption::StopRequests;
 
 /// Long enough that an outage of the controllers does not cost a running command its fork.
 const TIME_TO_LIVE: Duration = Duration::from_secs(3600);
@@ -78,8 +77,7 @@ fn delete_when_this_process_ends(fork: &BranchPath) -> Result<Child> {
 
 /// Runs the command to its end, passing on signals and keeping the fork alive.
 async fn supervise(mut command: Command, client: &Client, fork: &BranchPath) -> Result<ExitStatus> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
+    let mut stop_requests = StopRequests::listen()?;
     let mut child = command.spawn()?;
     let renew = async {
         let renewal = UpdateBranch::expire_after(Some(TIME_TO_LIVE.as_secs()));
@@ -94,12 +92,11 @@ async fn supervise(mut command: Command, client: &Client, fork: &BranchPath) -> 
     loop {
         let received = tokio::select! {
             status = child.wait() => return Ok(status?),
-            _ = interrupt.recv() => Signal::SIGINT,
-            _ = terminate.recv() => Signal::SIGTERM,
+            signal = stop_requests.next() => signal,
             () = &mut renew => continue,
         };
-        if let Some(pid) = child.id() {
-            kill(Pid::from_raw(pid as i32), received).map_err(Error::internal)?;
+        if let Some(pid) = child.id().and_then(|id| Pid::from_raw(id.cast_signed())) {
+            kill_process(pid, received).map_err(Error::internal)?;
         }
     }
 }

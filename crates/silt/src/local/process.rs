@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
-use nix::sys::signal::{Signal, kill};
+use rustix::process::{Signal, kill_process, setsid};
 use silt_base::{Context, Error, Result};
 use silt_wire::Role;
 use tokio::process::Command;
@@ -91,7 +91,7 @@ impl LocalCluster {
         #[allow(unsafe_code)]
         // SAFETY: the closure makes one system call and touches no memory.
         unsafe {
-            command.pre_exec(|| Ok(nix::unistd::setsid().map(drop)?));
+            command.pre_exec(|| Ok(setsid().map(drop)?));
         }
         Ok(command)
     }
@@ -106,13 +106,13 @@ impl LocalCluster {
 
     /// Returns once the node's process is gone, and its directory is free to be moved or removed.
     pub async fn stop_process(&self, node: &LocalNode, at_once: bool) -> Result<()> {
-        let gentle = (&[Signal::SIGTERM, Signal::SIGCONT][..], STOP_PATIENCE);
-        let forceful = (&[Signal::SIGKILL][..], KILL_PATIENCE);
+        let gentle = (&[Signal::TERM, Signal::CONT][..], STOP_PATIENCE);
+        let forceful = (&[Signal::KILL][..], KILL_PATIENCE);
         for (signals, patience) in [gentle, forceful].into_iter().skip(usize::from(at_once)) {
             let Some(process) = self.process_of(node) else { return Ok(()) };
             for &signal in signals {
                 // It may have just ended by itself.
-                let _ = kill(process.pid, signal);
+                let _ = kill_process(process.pid, signal);
             }
             let deadline = Instant::now() + patience;
             while Instant::now() < deadline {

@@ -11,7 +11,7 @@ const RETURN_INTERVAL: Duration = Duration::from_secs(5);
 pub fn keep_tight(role: Role) {
     // One live byte keeps all of a huge page, and storage nodes have limits to keep to.
     if matches!(role, Role::Acceptor | Role::PageServer)
-        && let Err(error) = nix::sys::prctl::set_thp_disable(true)
+        && let Err(error) = rustix::thread::disable_transparent_huge_pages(true)
     {
         tracing::warn!(%error, "cannot do without huge pages");
     }

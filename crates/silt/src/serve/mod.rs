@@ -9,11 +9,12 @@ mod priority;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use silt_base::{Context, Error, Result};
 use silt_wire::{Node, NodeOptions, Role, Secrets};
-use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
+
+use crate::interruption::StopRequests;
 
 pub use config_file::with_defaults_from_file;
 pub use pid_file::{PidFile, Process};
@@ -83,11 +84,10 @@ impl<RoleOptions: clap::Args> Settings<RoleOptions> {
     ) -> Result<()> {
         start_logging(&self.log, self.log_json)?;
         priority::raise();
-        let (_, files_max) = getrlimit(Resource::RLIMIT_NOFILE).map_err(Error::internal)?;
-        setrlimit(Resource::RLIMIT_NOFILE, files_max, files_max).map_err(Error::internal)?;
+        allow_many_open_files()?;
         std::fs::create_dir_all(&self.node.dir).context(self.node.dir.display())?;
         let pid_file = PidFile::hold(&self.pid_file.unwrap_or(self.node.dir.join("node.pid")))?;
-        let stop_request = stop_request()?;
+        let mut stop_requests = StopRequests::listen()?;
         memory::keep_tight(role);
 
         let node = Node::start(role, self.node, Secrets::load(&self.secrets, role)?)?;
@@ -95,7 +95,7 @@ impl<RoleOptions: clap::Args> Settings<RoleOptions> {
         self.monitor_listen.map(|address| monitor::start(&node, address)).transpose()?;
         let stopping = node.stopping().clone();
         tokio::spawn(async move {
-            stop_request.await;
+            stop_requests.next().await;
             tracing::info!("stopping");
             stopping.cancel();
         });
@@ -122,14 +122,7 @@ fn start_logging(filter: &str, as_json: bool) -> Result<()> {
     if as_json { logs.json().try_init() } else { logs.try_init() }.map_err(Error::internal)
 }
 
-/// Completes on Ctrl-C or SIGTERM, which from this call on no longer end the process.
-pub fn stop_request() -> Result<impl Future<Output = ()>> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    Ok(async move {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
-    })
+fn allow_many_open_files() -> Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).map_err(Error::internal)
 }

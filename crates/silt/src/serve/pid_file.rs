@@ -4,9 +4,8 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
 
-use nix::fcntl::{FcntlArg, fcntl};
-use nix::libc;
-use nix::unistd::Pid;
+use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::process::{Flock, FlockType, Pid, fcntl_getlk, getpid};
 use silt_base::{Context, Error, Result};
 
 const SERVING: &str = "serving\n";
@@ -25,11 +24,11 @@ impl PidFile {
     pub fn hold(path: &Path) -> Result<Self> {
         let opened = File::options().write(true).create(true).truncate(false).open(path);
         let mut file = opened.context(path.display())?;
-        fcntl(&file, FcntlArg::F_SETLK(&whole_file())).map_err(|_| {
+        fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive).map_err(|_| {
             Error::conflict(format_args!("this node already runs: {} is locked", path.display()))
         })?;
         file.set_len(0)?;
-        writeln!(file, "{}", Pid::this())?;
+        writeln!(file, "{}", getpid())?;
         Ok(Self(file))
     }
 
@@ -39,14 +38,11 @@ impl PidFile {
 
     pub fn holder(path: &Path) -> Option<Process> {
         let file = File::open(path).ok()?;
-        let mut lock = whole_file();
-        fcntl(&file, FcntlArg::F_GETLK(&mut lock)).ok()?;
-        // A holder in another pid namespace shows as zero, which must never be signalled.
-        (libc::c_int::from(lock.l_type) != libc::F_UNLCK && lock.l_pid > 0).then(|| {
-            let pid = Pid::from_raw(lock.l_pid);
-            let text = std::io::read_to_string(file).unwrap_or_default();
-            Process { pid, is_serving: text == format!("{pid}\n{SERVING}") }
-        })
+        let lock = fcntl_getlk(&file, &Flock::from(FlockType::WriteLock)).ok()??;
+        // A holder in another pid namespace has no id here.
+        let pid = lock.pid?;
+        let text = std::io::read_to_string(file).unwrap_or_default();
+        Some(Process { pid, is_serving: text == format!("{pid}\n{SERVING}") })
     }
 }
 
@@ -56,9 +52,4 @@ impl Process {
         let status = fs::read_to_string(format!("/proc/{}/status", self.pid));
         status.map_or(true, |text| text.contains("State:\tZ") && text.contains("Threads:\t1\n"))
     }
-}
-
-fn whole_file() -> libc::flock {
-    let (l_type, l_whence) = (libc::F_WRLCK as _, libc::SEEK_SET as _);
-    libc::flock { l_type, l_whence, l_start: 0, l_len: 0, l_pid: 0 }
 }

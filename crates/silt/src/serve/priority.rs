@@ -5,7 +5,6 @@
 
 use std::fs;
 
-use nix::unistd::{getpid, getsid};
 use rustix::process::{Pid, getpriority_process, setpriority_process};
 
 const THREAD_ADVANTAGE: i32 = 5;
@@ -19,8 +18,15 @@ pub fn raise() {
         let thread = thread.file_name().to_str().and_then(|id| Pid::from_raw(id.parse().ok()?));
         let _ = setpriority_process(thread, niceness - THREAD_ADVANTAGE);
     }
-    // The answer is zero if the session began outside this PID namespace, which rustix cannot hold.
-    if getsid(None) == Ok(getpid()) {
+    if session_leader() == Some(std::process::id()) {
         let _ = fs::write("/proc/self/autogroup", SESSION_NICENESS);
     }
+}
+
+/// Zero if the session began outside this PID namespace, which rustix's `getsid` cannot return.
+fn session_leader() -> Option<u32> {
+    /// In proc_pid_stat(5), counted from the field after the command's name.
+    const SESSION_FIELD: usize = 3;
+    let stat = fs::read_to_string("/proc/self/stat").ok()?;
+    stat.rsplit_once(')')?.1.split_whitespace().nth(SESSION_FIELD)?.parse().ok()
 }

@@ -2,16 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use futures::{StreamExt, stream};
 use silt_api::{ImageFrame, ImportTenant};
 use silt_base::{Error, Key};
-use silt_postgres::Binaries;
-use silt_testkit::{Cluster, Session, files_under, postgres_program, run, until};
-use tempfile::TempDir;
+use silt_postgres::Stock;
+use silt_testkit::{
+    Cluster, Session, Signal, files_under, postgres_program, run, send_signal, until,
+};
 use tokio::process::Command;
 
 /// Owned partly by the superuser and partly by another role, with a table in another tablespace.
@@ -32,78 +32,35 @@ const SHOP: &str = "
     CREATE SCHEMA books AUTHORIZATION clerk CREATE TABLE ledger (amount int);
     GRANT SELECT ON orders TO clerk;";
 const DIGEST: &str = "SELECT count(*), md5(string_agg(orders::text, '' ORDER BY id)) FROM orders";
+const SETTINGS: &[&str] = &["fsync=off", "max_prepared_transactions=5"];
 
-/// Plain Postgres, on a socket of its own.
-struct Plain(TempDir);
-
-impl Plain {
-    fn empty() -> Self {
-        let plain = Self(TempDir::new().unwrap());
-        fs::create_dir(plain.0.path().join("outside")).unwrap();
-        fs::create_dir(plain.data()).unwrap();
-        Binaries::find().unwrap().account().take(plain.0.path()).unwrap();
-        plain
-    }
-
-    /// A running server, unlike Silt's own in all that `initdb` can choose.
-    async fn with_shop() -> (Self, Session) {
-        let plain = Self::empty();
-        plain
-            .run("initdb -N -U postgres --data-checksums --wal-segsize=1 -E LATIN1 --locale=C")
-            .await;
-        plain.start().await;
-        let maintenance = Session::connect(&plain.url("postgres", "postgres")).await;
-        let outside = plain.0.path().join("outside");
-        maintenance
-            .execute(&format!("CREATE TABLESPACE outside LOCATION '{}'", outside.display()))
-            .await;
-        maintenance.execute("CREATE DATABASE \"my shop\"").await;
-        let shop = Session::connect(&plain.url("postgres", "my%20shop")).await;
-        shop.execute(SHOP).await;
-        (plain, shop)
-    }
-
-    fn data(&self) -> PathBuf {
-        self.0.path().join("data")
-    }
-
-    fn url(&self, user: &str, database: &str) -> String {
-        format!("postgresql:///{database}?user={user}&host={}", self.0.path().display())
-    }
-
-    fn command(&self, line: &str) -> std::process::Command {
-        let mut words = line.split(' ');
-        let mut command = Binaries::find().unwrap().command(words.next().unwrap());
-        command.args(words).env("PGDATA", self.data());
-        command
-    }
-
-    async fn run(&self, line: &str) {
-        run(&mut Command::from(self.command(line))).await.success();
-    }
-
-    async fn start(&self) {
-        let root = self.0.path().display();
-        let mut start =
-            Command::from(self.command(&format!("pg_ctl start -t 600 -l {root}/log -o")));
-        run(start.arg(format!("-h '' -k {root} -F -c max_prepared_transactions=5")))
-            .await
-            .success();
-    }
-
-    /// The contents of every file.
-    fn files(&self) -> BTreeMap<PathBuf, u32> {
-        files_under(self.0.path())
-            .into_iter()
-            .map(|path| (path.clone(), silt_base::checksum(&fs::read(path).unwrap())))
-            .collect()
-    }
+/// A running server, unlike Silt's own in all that `initdb` can choose.
+async fn stock_with_shop() -> (Stock, Session) {
+    let mut stock = Stock::new().unwrap();
+    let mut initdb = Command::from(stock.command("initdb"));
+    let options = "-N -U postgres --data-checksums --wal-segsize=1 -E LATIN1 --locale=C";
+    run(initdb.args(options.split(' '))).await.success();
+    let outside = stock.root().join("outside");
+    fs::create_dir(&outside).unwrap();
+    stock.start(SETTINGS).unwrap();
+    let maintenance = Session::connect(&url(&stock, "postgres", "postgres")).await;
+    maintenance
+        .execute(&format!("CREATE TABLESPACE outside LOCATION '{}'", outside.display()))
+        .await;
+    maintenance.execute("CREATE DATABASE \"my shop\"").await;
+    let shop = Session::connect(&url(&stock, "postgres", "my%20shop")).await;
+    shop.execute(SHOP).await;
+    (stock, shop)
 }
 
-impl Drop for Plain {
-    fn drop(&mut self) {
-        self.command("pg_ctl stop -m immediate").output().ok();
-    }
+fn url(stock: &Stock, user: &str, database: &str) -> String {
+    format!("postgresql:///{database}?user={user}&host={}", stock.root().display())
+}
+
+fn checksums_of_files(stock: &Stock) -> BTreeMap<PathBuf, u32> {
+    let with_checksum =
+        |path: PathBuf| (path.clone(), silt_base::checksum(&fs::read(path).unwrap()));
+    files_under(stock.root()).into_iter().map(with_checksum).collect()
 }
 
 async fn dump(url: &str) -> String {
@@ -119,15 +76,15 @@ fn images(cluster: &Cluster) -> usize {
 
 #[tokio::test]
 async fn a_running_server_is_imported_used_and_exported_again() {
-    let (cluster, (source, shop)) = tokio::join!(Cluster::start(), Plain::with_shop());
-    let from = source.url("postgres", "postgres");
+    let (cluster, (source, shop)) = tokio::join!(Cluster::start(), stock_with_shop());
+    let from = url(&source, "postgres", "postgres");
     let imported = cluster.try_silt(&format!("tenant import shop --shards 2 --from {from}")).await;
     assert!(
         imported.stderr.contains("Copying") && imported.stderr.contains("(100%)"),
         "{imported:?}"
     );
     assert!(imported.success().contains("my shop"));
-    let original = dump(&source.url("postgres", "my%20shop")).await;
+    let original = dump(&url(&source, "postgres", "my%20shop")).await;
     assert_eq!(dump(&cluster.url("shop/main --admin").await).await, original);
     assert_eq!(shop.value("SELECT rolname FROM pg_roles WHERE oid = 10").await, "postgres");
 
@@ -152,12 +109,12 @@ async fn a_running_server_is_imported_used_and_exported_again() {
     for (at, expected) in
         [(format!("--at {then}"), before), (String::new(), app.value(DIGEST).await)]
     {
-        let plain = Plain::empty();
+        let mut plain = Stock::new().unwrap();
         let export = format!("tenant export shop/main {at} --to {}", plain.data().display());
         cluster.silt(&export).await;
         assert!(cluster.try_silt(&export).await.failure().contains("not empty"));
-        plain.start().await;
-        let url = plain.url("admin", "my%20shop");
+        plain.start(SETTINGS).unwrap();
+        let url = url(&plain, "admin", "my%20shop");
         assert_eq!(Session::connect(&url).await.value(DIGEST).await, expected);
         let checks = ["--install-missing", "--heapallindexed", &url];
         run(postgres_program("pg_amcheck").args(checks)).await.success();
@@ -166,7 +123,7 @@ async fn a_running_server_is_imported_used_and_exported_again() {
 
 #[tokio::test]
 async fn a_crashed_directory_is_recovered_and_left_untouched() {
-    let (cluster, (source, shop)) = tokio::join!(Cluster::start(), Plain::with_shop());
+    let (cluster, (mut source, shop)) = tokio::join!(Cluster::start(), stock_with_shop());
     let expected = shop.value(DIGEST).await;
     shop.execute("CHECKPOINT").await;
     shop.execute("INSERT INTO books.ledger VALUES (1)").await;
@@ -174,10 +131,10 @@ async fn a_crashed_directory_is_recovered_and_left_untouched() {
     let import = format!("tenant import shop --from {}", source.data().display());
     assert!(cluster.try_silt(&import).await.failure().contains("is running"));
 
-    source.run("pg_ctl stop -m immediate").await;
-    let files = source.files();
+    source.crash();
+    let files = checksums_of_files(&source);
     cluster.silt(&import).await;
-    assert!(source.files() == files);
+    assert!(checksums_of_files(&source) == files);
     assert!(cluster.try_silt(&import).await.failure().contains("already a tenant"));
 
     let app = cluster.connect("shop/main").await;
@@ -188,7 +145,7 @@ async fn a_crashed_directory_is_recovered_and_left_untouched() {
     assert_eq!(app.number("SELECT count(*) FROM events").await, 1);
 
     // An export is itself a source.
-    let exported = Plain::empty();
+    let exported = Stock::new().unwrap();
     cluster.silt(&format!("tenant export shop/main --to {}", exported.data().display())).await;
     cluster.silt(&format!("tenant import twin --from {}", exported.data().display())).await;
     let [shop, twin] = ["shop/main --admin", "twin/main --admin"].map(|branch| cluster.url(branch));
@@ -197,19 +154,20 @@ async fn a_crashed_directory_is_recovered_and_left_untouched() {
 
 #[tokio::test]
 async fn what_cannot_be_imported_is_named() {
-    let (cluster, (source, shop)) = tokio::join!(Cluster::start(), Plain::with_shop());
+    let (cluster, (mut source, shop)) = tokio::join!(Cluster::start(), stock_with_shop());
+    let data = source.data();
     let refusal = async |options: &str| {
-        let import = format!("tenant import shop --from {} {options}", source.data().display());
+        let import = format!("tenant import shop --from {} {options}", data.display());
         cluster.try_silt(&import).await.failure()
     };
     let table = source.data().join(shop.value("SELECT pg_relation_filepath('orders')").await);
-    source.run("pg_ctl stop").await;
+    source.stop().unwrap();
     assert!(refusal("--database nowhere").await.contains("no database \"nowhere\""));
 
-    source.start().await;
-    let shop = Session::connect(&source.url("postgres", "my%20shop")).await;
+    source.start(SETTINGS).unwrap();
+    let shop = Session::connect(&url(&source, "postgres", "my%20shop")).await;
     shop.execute("UPDATE pg_extension SET extname = 'exotic' WHERE extname = 'pgcrypto'").await;
-    source.run("pg_ctl stop").await;
+    source.stop().unwrap();
     assert!(refusal("").await.contains("not installed here: exotic"));
 
     let mut pages = fs::read(&table).unwrap();
@@ -224,7 +182,7 @@ async fn what_cannot_be_imported_is_named() {
 
 #[tokio::test]
 async fn an_interrupted_import_leaves_nothing() {
-    let (cluster, (source, _shop)) = tokio::join!(Cluster::start(), Plain::with_shop());
+    let (cluster, (source, _shop)) = tokio::join!(Cluster::start(), stock_with_shop());
     cluster.silt("tenant create other").await;
     let (api, images_before) = (cluster.api().await, images(&cluster));
 
@@ -253,16 +211,13 @@ async fn an_interrupted_import_leaves_nothing() {
     until("its layers are deleted", async || images(&cluster) == images_before).await;
 
     // A command that is told to stop while the source keeps it waiting.
-    let work = Plain::empty();
+    let work = Stock::new().unwrap();
     let postmaster = fs::read_to_string(source.data().join("postmaster.pid")).unwrap();
-    let signal = async |name: &str, pid: &str| {
-        run(Command::new("sh").arg("-c").arg(format!("kill -{name} {pid}"))).await.success()
-    };
-    let postmaster = postmaster.lines().next().unwrap();
-    signal("STOP", postmaster).await;
+    let postmaster = postmaster.lines().next().unwrap().parse().unwrap();
+    send_signal(postmaster, Signal::STOP);
     let line = format!(
         "tenant import shop --from {} --work-dir {}",
-        source.url("postgres", "postgres"),
+        url(&source, "postgres", "postgres"),
         work.data().display()
     );
     let mut import = cluster.command(&line).stderr(Stdio::null()).spawn().unwrap();
@@ -273,9 +228,9 @@ async fn an_interrupted_import_leaves_nothing() {
         entries(&work.data()).iter().any(|inner| !entries(inner).is_empty())
     })
     .await;
-    signal("TERM", &import.id().unwrap().to_string()).await;
+    send_signal(import.id().unwrap(), Signal::TERM);
     assert_eq!(import.wait().await.unwrap().code(), Some(1));
-    signal("CONT", postmaster).await;
+    send_signal(postmaster, Signal::CONT);
     assert_eq!(entries(&work.data()), [""; 0].map(PathBuf::from));
 
     assert_eq!(api.all_tenants("").await.unwrap().len(), 1);
@@ -303,12 +258,10 @@ async fn an_export_keeps_its_position_from_cleanup_until_it_ends() {
     while let Some(chunk) = download.next().await.unwrap() {
         archive.extend_from_slice(&chunk);
     }
-    let plain = Plain::empty();
+    let mut plain = Stock::new().unwrap();
     tar::Archive::new(&archive[..]).unpack(plain.data()).unwrap();
-    fs::set_permissions(plain.data(), fs::Permissions::from_mode(0o700)).unwrap();
-    Binaries::find().unwrap().account().take(&plain.data()).unwrap();
-    plain.start().await;
-    let exported = Session::connect(&plain.url("admin", "app")).await;
+    plain.start(SETTINGS).unwrap();
+    let exported = Session::connect(&url(&plain, "admin", "app")).await;
     assert_eq!(exported.number("SELECT count(*) FROM t").await, 60_000);
     until("the position is released", async || clean().await.points == 0).await;
 }

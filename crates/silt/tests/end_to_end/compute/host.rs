@@ -4,10 +4,9 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::{Pid, geteuid};
+use rustix::process::geteuid;
 use silt_api::Compute;
-use silt_testkit::{Cluster, Session, eventually, run, until};
+use silt_testkit::{Cluster, Session, Signal, eventually, run, send_signal, until};
 use tokio::process::Command;
 
 async fn compute_of(cluster: &Cluster, branch: &str) -> Option<Compute> {
@@ -44,7 +43,7 @@ async fn killing_a_postmaster_or_its_host_leaves_nothing_behind() {
     let compute = compute_of(&cluster, "main").await.unwrap();
     let processes = family(compute.pid as i32);
     assert!(processes.len() > 3);
-    let killed = async { kill(Pid::from_raw(compute.pid as i32), Signal::SIGKILL).unwrap() };
+    let killed = async { send_signal(compute.pid, Signal::KILL) };
     // A backend that is busy would not notice that its postmaster has gone.
     let (busy, ()) = tokio::join!(session.try_rows("do $$ begin loop end loop; end $$"), killed);
     busy.unwrap_err();
@@ -54,7 +53,7 @@ async fn killing_a_postmaster_or_its_host_leaves_nothing_behind() {
     let session = cluster.connect("shop/main").await;
     session.execute("update rows set n = -n").await;
     let compute = compute_of(&cluster, "main").await.unwrap();
-    let processes = family(cluster.pid_of("compute-1").as_raw());
+    let processes = family(cluster.pid_of("compute-1").cast_signed());
     cluster.kill_node("compute-1").await;
     until_gone(&processes, &compute).await;
     cluster.start_node("compute-1").await;

@@ -3,9 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
-use silt_testkit::{Cluster, Session, until};
+use silt_testkit::{Cluster, Session, Signal, send_signal, try_send_signal, until};
 
 const LIMIT: u64 = 32 << 20;
 /// About a megabyte of table for each call.
@@ -146,11 +144,11 @@ async fn a_scan_that_writes_no_log_is_slowed_while_nothing_can_be_dropped() {
     }
     session.execute("set max_parallel_workers_per_gather = 0").await;
     // The keeper cannot connect to a paused postmaster, while the scan leaves hints on every page.
-    let postmaster = Pid::from_raw(compute_of(&cluster).await.pid as i32);
-    kill(postmaster, Signal::SIGSTOP).unwrap();
+    let postmaster = compute_of(&cluster).await.pid;
+    send_signal(postmaster, Signal::STOP);
     let resume = async {
         tokio::time::sleep(Duration::from_secs(2)).await;
-        let _ = kill(postmaster, Signal::SIGCONT);
+        try_send_signal(postmaster, Signal::CONT);
     };
     assert_eq!(tokio::join!(session.number("select count(filler) from rows"), resume).0, 80_000);
 }

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::fs;
 
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
-use silt_testkit::{Cluster, Session, eventually, postgres_program, run, until};
+use silt_testkit::{
+    Cluster, Session, Signal, eventually, postgres_program, run, send_signal, until,
+};
 
 const CLIENTS: i64 = 16;
 
@@ -51,7 +51,7 @@ async fn acknowledged_commits_survive_a_killed_compute_and_the_loss_of_its_files
     })
     .await;
     let compute = cluster.api().await.compute("bank", "main").await.unwrap();
-    kill(Pid::from_raw(compute.pid as i32), Signal::SIGKILL).unwrap();
+    send_signal(compute.pid, Signal::KILL);
     cluster.kill_node("compute-1").await;
     let mut acknowledged = BTreeSet::new();
     for client in clients {

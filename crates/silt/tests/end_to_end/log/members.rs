@@ -1,7 +1,6 @@
 //! Who may write, and who keeps the log.
 
-use nix::sys::signal::{Signal, kill};
-use silt_testkit::{Cluster, Session, until};
+use silt_testkit::{Cluster, Session, Signal, send_signal, until};
 
 use super::ledger::Ledger;
 
@@ -50,7 +49,7 @@ async fn a_deposed_writer_that_wakes_from_a_pause_is_refused() {
     sleeper.execute("begin; insert into ledger values (1000000, md5('1000000'))").await;
     let compute = cluster.api().await.compute("shop", "main").await.unwrap();
     let host = cluster.pid_of(compute.host.as_str());
-    kill(host, Signal::SIGSTOP).unwrap();
+    send_signal(host, Signal::STOP);
 
     until("another host takes over", async || {
         cluster.try_silt("compute start shop/main --takeover").await.code == Some(0)
@@ -59,7 +58,7 @@ async fn a_deposed_writer_that_wakes_from_a_pause_is_refused() {
     ledger.write(&cluster).await;
     // With no controller to tell it, only the acceptors stand in the sleeper's way.
     cluster.kill_node("controller-1").await;
-    kill(host, Signal::SIGCONT).unwrap();
+    send_signal(host, Signal::CONT);
     assert!(sleeper.try_rows("commit").await.is_err());
     cluster.start_node("controller-1").await;
     ledger.check(&cluster).await;

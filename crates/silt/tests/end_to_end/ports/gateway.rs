@@ -3,9 +3,7 @@
 use std::process::Stdio;
 
 use futures::{SinkExt, StreamExt, TryStreamExt};
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
-use silt_testkit::{Cluster, Session, postgres_program, run, until};
+use silt_testkit::{Cluster, Session, Signal, postgres_program, run, send_signal, until};
 use tokio_postgres::{AsyncMessage, NoTls};
 
 async fn refusal(url: &str) -> String {
@@ -128,7 +126,7 @@ async fn copy_and_cancel_pass_through_tls() {
     let sleeper = sleeper.spawn().unwrap();
     let sleeping = "select count(*) from pg_stat_activity where wait_event = 'PgSleep'";
     until("the query runs", async || psql(sleeping).await.success() == "1").await;
-    kill(Pid::from_raw(sleeper.id().unwrap().cast_signed()), Signal::SIGINT).unwrap();
+    send_signal(sleeper.id().unwrap(), Signal::INT);
     let complaint = sleeper.wait_with_output().await.unwrap().stderr;
     assert!(String::from_utf8_lossy(&complaint).contains("canceling statement"));
 }

@@ -4,9 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::process::Stdio;
 
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
-use silt_testkit::{Cluster, Session, run, until};
+use silt_testkit::{Cluster, Session, Signal, run, send_signal, until};
 
 /// The command lines of the processes, and the mounts, that mention `dir`.
 fn traces_of(dir: &Path) -> Vec<String> {
@@ -75,12 +73,12 @@ async fn run_gives_a_command_a_fork_and_passes_on_its_exit_code() {
 async fn run_removes_its_fork_even_when_killed() {
     let cluster = Cluster::start().await;
     cluster.silt("tenant create shop").await;
-    for signal in [Signal::SIGINT, Signal::SIGTERM, Signal::SIGKILL] {
+    for signal in [Signal::INT, Signal::TERM, Signal::KILL] {
         let mut command = cluster.command("run shop/main -- cat");
         let mut running = command.stdin(Stdio::piped()).spawn().unwrap();
         let _input = running.stdin.take();
         until("the fork exists", async || branch_count(&cluster).await == 2).await;
-        kill(Pid::from_raw(running.id().unwrap() as i32), signal).unwrap();
+        send_signal(running.id().unwrap(), signal);
         assert!(!running.wait().await.unwrap().success());
         until("the fork is gone", async || branch_count(&cluster).await == 1).await;
     }

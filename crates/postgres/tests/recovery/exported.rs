@@ -1,67 +1,54 @@
-//! Plain Postgres on an ordinary directory.
+//! Stock Postgres on a data directory that Silt has exported.
 
-use std::fs::{self, Permissions};
+use std::fs;
 use std::io::{Seek, Write};
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use bytes::Bytes;
 use silt_base::Lsn;
-use silt_postgres::Binaries;
+use silt_postgres::Stock;
 use silt_postgres::wal::{SEGMENT_BYTES, segment_name};
-use tempfile::TempDir;
 
 use crate::memory::Memory;
 
 /// Nothing writes unasked, and the whole log is kept.
-const SETTINGS: &str = "listen_addresses = ''\nfsync = off\nfull_page_writes = off\n\
+const SETTINGS: &str = "fsync = off\nfull_page_writes = off\n\
     autovacuum = off\nwal_keep_size = 10GB\nwal_init_zero = off\nshared_buffers = 16MB\n\
     allow_in_place_tablespaces = on\ntimezone = UTC\n";
 
-pub struct Stock {
-    root: TempDir,
-    binaries: Binaries,
-}
+const LOGIN: [(&str, &str); 2] = [("PGUSER", "admin"), ("PGDATABASE", "app")];
 
-impl Stock {
-    pub fn exported(memory: &Memory, at: Lsn) -> Self {
-        let stock = Self { root: TempDir::new().unwrap(), binaries: Binaries::find().unwrap() };
+pub struct Exported(Stock);
+
+impl Exported {
+    pub fn at(memory: &Memory, at: Lsn) -> Self {
+        let stock = Stock::new().unwrap();
         memory.export(at, &stock.data());
-        fs::set_permissions(stock.data(), Permissions::from_mode(0o700)).unwrap();
-        stock.configure(SETTINGS);
-        stock.hand_over();
-        stock
+        stock.configure(SETTINGS).unwrap();
+        stock.take_files().unwrap();
+        Self(stock)
     }
 
     pub fn data(&self) -> PathBuf {
-        self.root.path().join("data")
+        self.0.data()
     }
 
     pub fn configure(&self, lines: &str) {
-        let file = fs::File::options().append(true).open(self.data().join("postgresql.conf"));
-        writeln!(file.unwrap(), "{lines}").unwrap();
-    }
-
-    pub fn command(&self, program: &str) -> Command {
-        let mut command = self.binaries.command(program);
-        command.env("PGHOST", self.root.path()).env("PGDATA", self.data());
-        command.env("PGUSER", "admin").env("PGDATABASE", "app");
-        command
+        self.0.configure(lines).unwrap();
     }
 
     pub fn run(&self, program: &str, arguments: &[&str], input: &str) -> Result<String, String> {
         let mut file = tempfile::tempfile().unwrap();
         file.write_all(input.as_bytes()).unwrap();
         file.rewind().unwrap();
-        let output = self.command(program).args(arguments).stdin(file).output().unwrap();
+        let output =
+            self.0.command(program).envs(LOGIN).args(arguments).stdin(file).output().unwrap();
         let [out, error] =
             [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
-        let log = fs::read_to_string(self.root.path().join("log")).unwrap_or_default();
         if output.status.success() {
             Ok(out.trim().into())
         } else {
-            Err(format!("{out}{error}{log}"))
+            Err(format!("{out}{error}{}", self.0.log()))
         }
     }
 
@@ -69,21 +56,17 @@ impl Stock {
         self.run(program, arguments, input).unwrap_or_else(|error| panic!("{program}: {error}"))
     }
 
-    pub fn start(&self) {
-        self.hand_over();
-        let root = self.root.path().display();
-        let arguments =
-            ["start", "-t", "600", "-l", &format!("{root}/log"), "-o", &format!("-k {root}")];
-        self.must_run("pg_ctl", &arguments, "");
+    pub fn start(&mut self) {
+        self.0.start(&[""; 0]).unwrap();
     }
 
-    pub fn stop(&self) {
-        self.must_run("pg_ctl", &["stop", "-t", "600"], "");
+    pub fn crash(&mut self) {
+        self.0.crash();
     }
 
     /// Starts, recovering if need be, runs one command on each line, and shuts down.
     pub fn alone(&self, database: &str, commands: &str) {
-        self.hand_over();
+        self.0.take_files().unwrap();
         self.must_run("postgres", &["--single", "-c", "exit_on_error=on", database], commands);
     }
 
@@ -102,8 +85,8 @@ impl Stock {
 
     /// Stops the server, and returns its log from `start`, a segment's start, through the
     /// checkpoint of this shutdown.
-    pub fn finish(&self, start: Lsn) -> Bytes {
-        self.stop();
+    pub fn finish(&mut self, start: Lsn) -> Bytes {
+        self.0.stop().unwrap();
         let mut log = Vec::new();
         let last: Lsn = self.control("Latest checkpoint location").parse().unwrap();
         for segment in (start.0..=last.0).step_by(SEGMENT_BYTES as usize) {
@@ -141,17 +124,5 @@ impl Stock {
         let mut found = Vec::new();
         walk(&self.data(), &self.data(), &mut found);
         found
-    }
-
-    fn hand_over(&self) {
-        self.binaries.account().take(self.root.path()).unwrap();
-    }
-}
-
-impl Drop for Stock {
-    fn drop(&mut self) {
-        if self.data().join("postmaster.pid").exists() {
-            let _ = self.run("pg_ctl", &["stop", "-m", "immediate"], "");
-        }
     }
 }
