@@ -25,8 +25,8 @@ use crate::pace::Pace;
 use crate::sandbox::{Order, Sandbox, Socket, Spares};
 use crate::session::Sessions;
 use crate::statistics::Statistics;
-use crate::storage::{Habits, Storage};
-use crate::warming::Warmer;
+use crate::storage::Storage;
+use crate::warming::{Habits, Warmer};
 
 const SCRATCH_FILE: &str = "scratch";
 const SAVE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -89,14 +89,14 @@ impl Compute {
             return Err(Error::damaged(format_args!("no record ends at {started_at}")));
         }
 
-        let (sandbox, device) = host.spares.take(&boot.settings).await?;
+        let (sandbox, device) = host.spares.take(&boot.blueprint).await?;
         let (fate, pace) = (sandbox.fate.clone(), Arc::new(Pace::default()));
-        storage.anticipate(&host.habits, spec.lineage.tenant, options.anticipated_reads, &fate);
         let giant_turn = host.giants.turn_for(spec.lineage.tenant);
         let log = Arc::new(Log::new(&boot, writer, pace.clone(), giant_turn, fate.clone()));
         let scratch = Scratch::new(sandbox.directory.join(SCRATCH_FILE), options.scratch_limit);
         let tree = Tree::new(scratch, &boot.directories, boot.files);
-        let warmer = Warmer::start(sandbox.orders.clone());
+        let warmer =
+            Warmer::start(sandbox.orders.clone(), host.habits.clone(), spec.lineage.tenant);
         let files = Files::new(
             tree,
             storage.clone(),
@@ -110,11 +110,12 @@ impl Compute {
         sandbox.offer_to_memory_killer(!spec.lineage.ancestors.is_empty());
         let earlier = || host.statistics.load(spec.lineage.timeline.id);
         let statistics = log.writer().and_then(|_| sandbox.pass_statistics(earlier()));
+        sandbox.bind(&boot.label)?;
         files::serve(device, files.clone(), log.clone(), sandbox.user())?;
         let is_backlog_bound = sandbox.tune(options.unwritten_bytes_max());
         let socket = sandbox.ready().await.context("start Postgres")?;
         files.note_start();
-        host.spares.restock(&boot.settings);
+        host.spares.restock(&boot.blueprint);
 
         let (label, sessions) = (spec.label.clone(), Sessions::new(closing));
         let compute = Self {

@@ -20,6 +20,9 @@ pub struct Options {
     /// How many Postgres servers wait, half started, for a branch (only when run as root)
     #[arg(long, env = "SILT_SPARE_COMPUTES", default_value_t = 4)]
     pub spare_computes: usize,
+    /// How much of each spare's shared memory is allocated while it waits
+    #[arg(long, env = "SILT_SPARE_MEMORY", default_value = "48MiB", value_parser = parse_size)]
+    pub spare_memory: u64,
     /// How long a writable compute lives without a session
     #[arg(long, env = "SILT_IDLE_TIMEOUT", default_value = "5m", value_parser = parse_duration)]
     pub idle_timeout: Duration,
@@ -33,7 +36,7 @@ pub struct Options {
     /// Memory for pages that this host's computes share
     #[arg(long, env = "SILT_PAGE_CACHE", default_value = "1GiB", value_parser = parse_size)]
     pub page_cache: u64,
-    /// How many regions of 512 KiB, and file sizes, are fetched for a compute while it starts
+    /// How many file names, and regions of 512 KiB, a new compute reads because its siblings did
     #[arg(long, env = "SILT_ANTICIPATED_READS", default_value_t = 512)]
     pub anticipated_reads: usize,
     /// How long a commit waits for a majority of acceptors, or for room on their disks, before it

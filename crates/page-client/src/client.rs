@@ -83,12 +83,6 @@ impl PageClient {
         page.ok_or_else(|| Error::internal("an empty reply passed its check"))
     }
 
-    /// The value of a version that a read has named, if the cache still has it.
-    pub fn cached(&self, key: Key, version: Lsn) -> Option<Bytes> {
-        let held = self.cache.as_ref()?.offer(&self.lineage, key)?;
-        (held.version == version).then_some(held.value)
-    }
-
     /// The pages of `keys` as of `at`, in the order of `keys`.
     pub async fn read(&self, keys: &[Key], at: Lsn) -> Result<Vec<Page>> {
         let mut places: Vec<usize> = (0..keys.len()).collect();

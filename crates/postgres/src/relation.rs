@@ -14,6 +14,16 @@ pub struct RelationFile {
     pub number: u32,
 }
 
+impl RelationFile {
+    /// The numbers below this were given out by `initdb`.
+    pub const FIRST_USER_NUMBER: u32 = 16_384;
+
+    /// Whether it is a catalog that has not been rewritten since `initdb`.
+    pub fn is_built_in(self) -> bool {
+        self.number < Self::FIRST_USER_NUMBER
+    }
+}
+
 /// One of a relation's sequences of pages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[repr(u8)]

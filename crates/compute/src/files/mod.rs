@@ -33,9 +33,12 @@ use crate::storage::Storage;
 use crate::warming::Warmer;
 
 const PAGE_BYTES: u64 = silt_postgres::page::PAGE_BYTES as u64;
+const DATABASES_DIRECTORY: &str = "base";
 
 pub struct Files {
     tree: Mutex<Tree>,
+    /// Held while storage is asked about names, since one answer settles many.
+    settling: tokio::sync::Mutex<()>,
     storage: Arc<Storage>,
     warmer: Warmer,
     snapshot: Snapshot,
@@ -63,6 +66,7 @@ impl Files {
     ) -> Self {
         Self {
             tree: Mutex::new(tree),
+            settling: tokio::sync::Mutex::default(),
             storage,
             warmer,
             snapshot,
@@ -111,20 +115,35 @@ impl Files {
     }
 
     async fn look_up(&self, parent: Inode, name: &str) -> Result<Attributes, Errno> {
-        let unsettled = self.tree()?.unsettled_path(parent, name);
-        if let Some(path) = unsettled {
-            let ask = |floor| self.snapshot.lookup(&*self.storage, floor, &path);
-            let stored = self.fetch(self.storage.at_floor(ask)).await?;
-            self.tree()?.settle(parent, Some(name), stored);
+        let path = self.tree()?.join(parent, name);
+        let is_relation = RelationPath::parse(&path).is_some();
+        if is_relation {
+            self.warmer.note_lookup(path);
+        }
+        if self.tree()?.unsettled_path(parent, name).is_some() {
+            self.settle(parent, name, is_relation).await?;
         }
         self.tree()?.look_up(parent, name)
     }
 
+    async fn settle(&self, parent: Inode, name: &str, is_relation: bool) -> Result<(), Errno> {
+        let _alone = self.settling.lock().await;
+        let Some(path) = self.tree()?.unsettled_path(parent, name) else { return Ok(()) };
+        let ask = |floor| self.snapshot.lookup(&*self.storage, floor, &path);
+        let stored = self.fetch(self.storage.at_floor(ask), is_relation).await?;
+        self.tree()?.settle(parent, Some(name), stored);
+        Ok(())
+    }
+
     async fn list(&self, directory: Inode) -> Result<Listing, Errno> {
         let unlisted = self.tree()?.unlisted_path(directory);
-        if let Some(path) = unlisted.filter(|_| self.has_started.load(Ordering::Acquire)) {
+        let has_started = self.has_started.load(Ordering::Acquire);
+        if !has_started && unlisted.as_deref() == Some(DATABASES_DIRECTORY) {
+            return Ok(Listing::new());
+        }
+        if let Some(path) = unlisted.filter(|_| has_started) {
             let ask = |floor| self.snapshot.list(&*self.storage, floor, &path);
-            let stored = self.fetch(self.storage.at_floor(ask)).await?;
+            let stored = self.fetch(self.storage.at_floor(ask), false).await?;
             self.tree()?.settle(directory, None, stored);
         }
         self.tree()?.list(directory)
@@ -141,12 +160,13 @@ impl Files {
             return Ok(reading.bytes);
         }
         let path = self.tree()?.path(inode).filter(|path| RelationPath::parse(path).is_some());
+        let is_relation = path.is_some();
         path.into_iter().for_each(|path| self.warmer.note_miss(path, offset, size));
         // The floor is read after the scratch, and rises before a page leaves it.
         let keys: Vec<Key> = reading.missing.iter().map(|missing| missing.key).collect();
         let refetched = reading.missing.iter().filter(|missing| missing.was_dropped).count() as u64;
         let complete = async { reading.complete(&self.storage.pages(&keys).await?) };
-        let bytes = self.fetch(complete).await?;
+        let bytes = self.fetch(complete, is_relation).await?;
         self.pages_refetched.fetch_add(refetched, Ordering::Relaxed);
         METRICS.pages_refetched.inc_by(refetched);
         Ok(bytes)
@@ -185,11 +205,16 @@ impl Files {
         }
     }
 
-    /// A read that storage cannot answer fails its query, and harms nothing else.
-    async fn fetch<T>(&self, read: impl Future<Output = Result<T>>) -> Result<T, Errno> {
+    /// A read that storage cannot answer fails its query, and harms nothing else. Postgres
+    /// starts without reading a relation, so only the failure of another read fails a start.
+    async fn fetch<T>(
+        &self,
+        read: impl Future<Output = Result<T>>,
+        is_relation: bool,
+    ) -> Result<T, Errno> {
         self.fate.guard(read).await.map_err(|_| Errno::EIO)?.map_err(|error| {
             tracing::warn!(%error, "a compute cannot read from storage");
-            if !self.has_started.load(Ordering::Acquire) {
+            if !is_relation && !self.has_started.load(Ordering::Acquire) {
                 self.fate.end(error);
             }
             Errno::EIO

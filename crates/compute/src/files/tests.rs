@@ -175,9 +175,9 @@ fn a_listing_from_storage_does_not_bring_back_what_was_removed() {
     let base = fixture.tree.look_up(Inode::ROOT, "base").unwrap().inode;
     assert_eq!(fixture.tree.remove(base, "5"), Err(Errno::ENOTEMPTY));
 
-    fixture.tree.settle(database, None, vec![stored("100", 1), stored("200", 1)]);
-    assert_eq!(fixture.names(), ["200"]);
-    assert_eq!(fixture.tree.unsettled_path(database, "300"), None);
+    fixture.tree.settle(database, None, vec![stored("100", 1), stored("20000", 1)]);
+    assert_eq!(fixture.names(), ["20000"]);
+    assert_eq!(fixture.tree.unsettled_path(database, "30000"), None);
 }
 
 #[test]

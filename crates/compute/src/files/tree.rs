@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use fuser::Errno;
 use silt_base::{Lsn, Result};
 use silt_postgres::Fork;
-use silt_postgres::directory::{PagedFile, RelationPath, SmallFile};
+use silt_postgres::directory::{Batch, PagedFile, RelationPath, SmallFile};
 use silt_postgres::wal;
 
 use super::file::{Base, File};
@@ -52,24 +52,19 @@ struct Node {
     content: Content,
 }
 
-/// Invariant: storage is asked about a stem at most until Postgres could first have changed it.
+/// Invariant: storage is asked about a batch at most until Postgres could first have changed it.
 /// So what storage says holds at every floor, and a removed name never comes back.
 #[derive(Default)]
 struct Directory {
     entries: BTreeMap<String, Inode>,
-    /// The stems that storage has answered for; `None` once `entries` is complete.
-    settled: Option<HashSet<u64>>,
+    /// The batches that storage has answered for; `None` once `entries` is complete.
+    settled: Option<HashSet<Batch>>,
 }
 
 pub struct Tree {
     nodes: HashMap<Inode, Node>,
     last_inode: u64,
     pub scratch: Scratch,
-}
-
-/// The number that begins the name of a stored file. All forks and segments of a relation share it.
-fn stem(name: &str) -> Option<u64> {
-    u64::from_str_radix(name.split(['_', '.']).next()?, 16).ok()
 }
 
 impl Tree {
@@ -100,7 +95,8 @@ impl Tree {
     /// The path to ask storage about before `name` can be looked up, if there is one.
     pub fn unsettled_path(&self, parent: Inode, name: &str) -> Option<String> {
         let settled = self.directory(parent).ok()?.settled.as_ref()?;
-        (!settled.contains(&stem(name)?)).then(|| self.join(parent, name))
+        let path = self.join(parent, name);
+        (!settled.contains(&Batch::of(&path)?)).then_some(path)
     }
 
     /// The path to have storage list before `directory` can be listed, if there is one.
@@ -108,21 +104,23 @@ impl Tree {
         self.directory(directory).ok()?.settled.as_ref().and(self.path(directory))
     }
 
-    /// Takes storage's answer about the stem of `name`, or with `None` about the whole directory.
+    /// Takes storage's answer about the batch of `name`, or with `None` about the whole directory.
     pub fn settle(&mut self, parent: Inode, name: Option<&str>, stored: Vec<PagedFile>) {
         let Some(mut settled) = self.directory_mut(parent).ok().and_then(|it| it.settled.take())
         else {
             return;
         };
         for file in stored {
-            if stem(&file.name).is_some_and(|stem| !settled.contains(&stem)) {
-                let is_logged = logged_path(&self.join(parent, &file.name)).is_some();
+            let path = self.join(parent, &file.name);
+            if Batch::of(&path).is_some_and(|batch| !settled.contains(&batch)) {
+                let is_logged = logged_path(&path).is_some();
                 let content = File::new(Base::Stored(file.first), file.length, is_logged);
                 let _ = self.add(parent, &file.name, Content::File(content));
             }
         }
-        if let (Some(name), Ok(directory)) = (name, self.directory_mut(parent)) {
-            settled.extend(stem(name));
+        let path = name.map(|name| self.join(parent, name));
+        if let (Some(path), Ok(directory)) = (path, self.directory_mut(parent)) {
+            settled.extend(Batch::of(&path));
             directory.settled = Some(settled);
         }
     }
@@ -263,7 +261,7 @@ impl Tree {
         }
     }
 
-    fn join(&self, parent: Inode, name: &str) -> String {
+    pub fn join(&self, parent: Inode, name: &str) -> String {
         match self.nodes.get(&parent).and_then(|node| node.path.as_deref()) {
             None | Some("") => name.into(),
             Some(parent) => format!("{parent}/{name}"),

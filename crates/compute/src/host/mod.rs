@@ -24,6 +24,7 @@ use crate::compute::{Compute, Facilities};
 use crate::metrics::METRICS;
 use crate::sandbox::{Spares, Yard};
 use crate::statistics::Statistics;
+use crate::warming::Habits;
 use crate::{Options, session};
 
 const COMPUTES_DIRECTORY: &str = "computes";
@@ -59,6 +60,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
         lanes: Lanes::new(options.lanes),
         facilities: Facilities {
             page_cache: Arc::new(PageCache::new(options.page_cache)),
+            habits: Arc::new(Habits::new(options.anticipated_reads)),
             options,
             servers: Servers::new(dialer.clone()),
             dialer,
@@ -66,7 +68,6 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
             spares,
             giants: Default::default(),
             statistics: Arc::new(statistics),
-            habits: Arc::default(),
         },
         roster: Mutex::default(),
         has_news: Notify::new(),

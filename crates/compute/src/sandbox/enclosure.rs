@@ -18,7 +18,7 @@ use rustix::mount::{
 };
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use rustix::process::{self, Pid, Signal, WaitOptions};
-use rustix::thread::{UnshareFlags, unshare_unsafe};
+use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space, unshare_unsafe};
 use silt_base::{Context, Error, Result};
 
 use super::data_directory::MOUNT;
@@ -70,8 +70,14 @@ impl Enclosure {
         self.user
     }
 
-    pub fn hold(&mut self, postmaster: &Child) {
+    /// From now on this process may start threads, which cannot live in the postmaster's namespace.
+    pub fn hold(&mut self, postmaster: &Child) -> std::io::Result<()> {
         self.postmaster = Some(Pid::from_child(postmaster));
+        if self.user.is_some() {
+            let own = fs::File::open("/proc/self/ns/pid")?;
+            move_into_link_name_space(own.as_fd(), Some(LinkNameSpaceType::ProcessID))?;
+        }
+        Ok(())
     }
 }
 

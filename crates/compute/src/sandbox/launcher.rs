@@ -2,27 +2,27 @@
 //!
 //! It makes the mount and the data directory, starts Postgres, and clears both away when either
 //! Postgres or the host is gone, however that came about. Its standard input is a socket to the
-//! host, over which it sends the mount's device and a [`Launched`], and then takes [`Order`]s.
+//! host, over which it sends the mount's device and a [`Launched`], and then takes orders.
 
 use std::ffi::OsString;
-use std::fs::{self, File};
+use std::fs;
 use std::io::{BufRead, BufReader, Write};
-use std::num::NonZero;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
 use clap::Parser;
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::fs::{Advice, AtFlags, CWD, StatxFlags};
+use rustix::fs::{AtFlags, CWD, StatxFlags};
 use rustix::process::{self, Pid, PidfdFlags, Resource, Rlimit, Signal};
 use silt_base::{Context, Error, Result};
 
+use super::cgroup;
 use super::data_directory::{self, DATA, MOUNT};
 use super::enclosure::Enclosure;
-use crate::warming::REGION_BYTES;
+use super::orders::Obedience;
 
 pub const SUBCOMMAND: &str = "compute-launcher";
 /// Every backend waits on the host, so the host goes first.
@@ -32,12 +32,17 @@ const NICENESS_BELOW_HOST: i32 = 5;
 struct Arguments {
     #[arg(long)]
     small_scratch: bool,
+    /// The control group to make for this compute.
+    #[arg(long)]
+    cgroup: Option<PathBuf>,
     /// The compute's own directory on the host.
     directory: PathBuf,
     memory_limit: u64,
     postgres: PathBuf,
     /// The text of `postgresql.conf`.
     configuration: String,
+    /// The blueprint's `pg_control`, in hexadecimal.
+    control_file: String,
     #[arg(last = true)]
     postgres_arguments: Vec<OsString>,
 }
@@ -47,56 +52,6 @@ pub struct Launched {
     pub postmaster: u32,
     /// The minor number of the mount's device.
     pub device: u32,
-}
-
-/// One line from the host.
-pub enum Order<'a> {
-    /// Hand the host all that the kernel has accepted from Postgres.
-    WriteBack,
-    /// Empty the kernel's cache of one file of the mount.
-    DropCache(&'a str),
-    /// Have Postgres make a fast shutdown.
-    ShutDown,
-    /// Have the kernel read the region of one file that begins at `offset`.
-    ReadAhead { path: &'a str, offset: u64 },
-}
-
-impl<'a> Order<'a> {
-    pub fn encode(&self) -> String {
-        match self {
-            Self::WriteBack => "\n".into(),
-            Self::ShutDown => ".\n".into(),
-            Self::DropCache(path) => format!("{path}\n"),
-            Self::ReadAhead { path, offset } => format!("{path} {offset}\n"),
-        }
-    }
-
-    fn decode(line: &'a str) -> Self {
-        let mut words = line.split_whitespace();
-        match (words.next(), words.next().and_then(|offset| offset.parse().ok())) {
-            (None, _) => Self::WriteBack,
-            (Some("."), _) => Self::ShutDown,
-            (Some(path), None) => Self::DropCache(path),
-            (Some(path), Some(offset)) => Self::ReadAhead { path, offset },
-        }
-    }
-
-    fn obey(&self, postmaster: &Child) -> std::io::Result<()> {
-        match self {
-            Self::ShutDown => process::kill_process(Pid::from_child(postmaster), Signal::INT)?,
-            Self::WriteBack => rustix::fs::syncfs(File::open(MOUNT)?)?,
-            Self::DropCache(path) => {
-                let file = File::open(Path::new(MOUNT).join(path))?;
-                file.sync_data()?;
-                rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?;
-            }
-            Self::ReadAhead { path, offset } => {
-                let file = File::open(Path::new(MOUNT).join(path))?;
-                rustix::fs::fadvise(file, *offset, NonZero::new(REGION_BYTES), Advice::WillNeed)?;
-            }
-        }
-        Ok(())
-    }
 }
 
 /// Becomes the launcher, and never returns, if a compute host started this process as one.
@@ -116,15 +71,19 @@ pub fn run_launcher_if_asked() {
 fn launch(arguments: &Arguments) -> Result<()> {
     let _ = rustix::thread::set_name(c"silt-launcher");
     let mut host = UnixStream::from(std::io::stdin().as_fd().try_clone_to_owned()?);
+    if let Some(group) = &arguments.cgroup {
+        cgroup::enter(group, arguments.memory_limit)?;
+    }
     let mut enclosure = Enclosure::enter(&arguments.directory, &host, arguments.small_scratch)?;
-    data_directory::create(&arguments.configuration, enclosure.user())
+    let control_file = hex::decode(&arguments.control_file).map_err(Error::invalid)?;
+    data_directory::create(&arguments.configuration, &control_file, enclosure.user())
         .context("create the data directory")?;
     // This asks nothing of the mount, which answers only once the host has a branch for it.
     let mount = rustix::fs::statx(CWD, MOUNT, AtFlags::STATX_DONT_SYNC, StatxFlags::empty());
     let device = mount.map_err(std::io::Error::from)?.stx_dev_minor;
 
     let mut postmaster = start_postgres(arguments, enclosure.user()).context("run postgres")?;
-    enclosure.hold(&postmaster);
+    enclosure.hold(&postmaster)?;
     host.write_all(&[postmaster.id().to_be_bytes(), device.to_be_bytes()].concat())?;
     attend(&host, &postmaster)?;
     match postmaster.try_wait()? {
@@ -158,6 +117,7 @@ fn start_postgres(arguments: &Arguments, user: Option<u32>) -> std::io::Result<C
 /// Obeys the host until it hangs up or the postmaster ends.
 fn attend(host: &UnixStream, postmaster: &Child) -> std::io::Result<()> {
     let ended = process::pidfd_open(Pid::from_child(postmaster), PidfdFlags::empty())?;
+    let obedience = Obedience::new(Pid::from_child(postmaster))?;
     let mut orders = BufReader::new(host);
     loop {
         if orders.buffer().is_empty() {
@@ -171,7 +131,6 @@ fn attend(host: &UnixStream, postmaster: &Child) -> std::io::Result<()> {
         if orders.read_line(&mut line).unwrap_or(0) == 0 {
             return Ok(());
         }
-        // The file may be gone by now, and an order only ever hastens what would happen anyway.
-        let _ = Order::decode(&line).obey(postmaster);
+        obedience.obey(line);
     }
 }

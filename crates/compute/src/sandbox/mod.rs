@@ -1,12 +1,14 @@
 //! One Postgres server with its mount, seen from the host.
 //!
-//! A sandbox knows of no branch. Its postmaster runs up to its first look into the mount and waits
+//! A sandbox knows of no branch. Its Postgres runs up to its first look at the log and waits
 //! there until the host serves the mount, so sandboxes can be made ahead of need.
 
 mod cgroup;
 mod data_directory;
 mod enclosure;
 mod launcher;
+mod memory;
+mod orders;
 mod output;
 mod settings;
 mod spares;
@@ -25,6 +27,7 @@ use rustix::fs::OFlags;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use silt_base::{ComputeId, Context, Error, Result};
 use silt_postgres::Binaries;
+use silt_postgres::directory::Blueprint;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::UnixStream;
 use tokio::process::{Child, Command};
@@ -34,8 +37,9 @@ use tokio_util::task::TaskTracker;
 
 use self::data_directory::{DATA, MOUNT, SOCKET};
 use self::launcher::Launched;
-pub use self::launcher::{Order, run_launcher_if_asked};
-pub use self::settings::Pinned;
+pub use self::launcher::run_launcher_if_asked;
+pub use self::orders::Order;
+use self::output::Stage;
 pub use self::spares::Spares;
 use crate::Options;
 use crate::fate::Fate;
@@ -59,7 +63,7 @@ pub struct Sandbox {
     launcher: u32,
     launched: Launched,
     pub orders: Orders,
-    is_ready: watch::Receiver<bool>,
+    stage: watch::Receiver<Stage>,
     cleared: CancellationToken,
 }
 
@@ -85,16 +89,16 @@ impl Yard {
     }
 
     /// Returns the sandbox with the FUSE device of its mount.
-    pub async fn build(&self, pinned: &Pinned) -> Result<(Sandbox, OwnedFd)> {
+    pub async fn build(&self, blueprint: &Blueprint) -> Result<(Sandbox, OwnedFd)> {
         let directory = self.root.join(ComputeId::generate().to_string());
         fs::create_dir(&directory).context(directory.display())?;
-        let (mut socket, child) = self.spawn_launcher(&directory, pinned).inspect_err(|_| {
+        let (mut socket, child) = self.spawn_launcher(&directory, blueprint).inspect_err(|_| {
             let _ = fs::remove_dir(&directory);
         })?;
         let launcher = child.id().ok_or_else(|| Error::internal("the launcher has no id"))?;
         let (fate, cleared) = (Fate::default(), CancellationToken::new());
-        let (readiness, is_ready) = watch::channel(false);
-        let (watching, clearing) = (supervise(child, readiness, fate.clone()), cleared.clone());
+        let (progress, stage) = watch::channel(Stage::Launched);
+        let (watching, clearing) = (supervise(child, progress, fate.clone()), cleared.clone());
         let (place, options) = (directory.clone(), self.options.clone());
         self.sandboxes.spawn(async move {
             watching.await;
@@ -108,13 +112,8 @@ impl Yard {
         };
         let orders = Orders { socket: Arc::new(Mutex::new(Some(socket))), fate: fate.clone() };
         tokio::spawn(hang_up_at_end(orders.socket.clone(), fate.clone()));
-        let sandbox = Sandbox { fate, directory, launcher, launched, orders, is_ready, cleared };
-        if let Some(group) = control_group(&sandbox.directory, &self.options) {
-            // The postmaster has no children before its mount is served.
-            let (limit, postmaster) = (self.options.compute_memory, sandbox.postmaster());
-            let confine = move || cgroup::confine(&group, limit, &[postmaster]);
-            tokio::task::spawn_blocking(confine).await.map_err(Error::internal)??;
-        }
+        let sandbox = Sandbox { fate, directory, launcher, launched, orders, stage, cleared };
+        sandbox.reach(Stage::Waiting).await.context("start Postgres")?;
         Ok((sandbox, device))
     }
 
@@ -125,19 +124,26 @@ impl Yard {
     }
 
     /// Nothing here makes the standard library fork, which would copy the host's page tables.
-    fn spawn_launcher(&self, directory: &Path, pinned: &Pinned) -> Result<(UnixStream, Child)> {
+    fn spawn_launcher(
+        &self,
+        directory: &Path,
+        blueprint: &Blueprint,
+    ) -> Result<(UnixStream, Child)> {
         let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
         ours.set_nonblocking(true)?;
+        let group = control_group(directory, &self.options);
         let child = Command::new("/proc/self/exe")
             .arg0("silt")
             .arg(launcher::SUBCOMMAND)
             .args(self.options.has_small_scratch().then_some("--small-scratch"))
+            .args(group.iter().flat_map(|group| ["--cgroup".as_ref(), group.as_os_str()]))
             .arg(directory)
             .arg(self.options.compute_memory.to_string())
             .arg(&self.postgres)
             .arg(settings::configuration(&self.options))
+            .arg(hex::encode(&blueprint.control_file))
             .arg("--")
-            .args(settings::arguments(pinned))
+            .args(settings::arguments(blueprint))
             .stdin(OwnedFd::from(theirs))
             .stdout(Stdio::null())
             .stderr(Stdio::piped())
@@ -185,12 +191,23 @@ impl Sandbox {
         passed.inspect_err(|error| tracing::warn!(%error, "cannot pass on statistics")).ok()
     }
 
-    /// Waits until Postgres accepts connections.
-    pub async fn ready(&self) -> Result<Socket> {
-        let mut is_ready = self.is_ready.clone();
-        if self.fate.guard(is_ready.wait_for(|&ready| ready)).await?.is_err() {
+    /// Tells Postgres, by a backup `label`, where to find its checkpoint once the mount is served.
+    pub fn bind(&self, label: &str) -> Result<()> {
+        let directory = PathBuf::from(format!("/proc/{}/cwd", self.launcher));
+        data_directory::bind(&directory, label, self.user()).context("give Postgres its branch")
+    }
+
+    async fn reach(&self, wanted: Stage) -> Result<()> {
+        let mut stage = self.stage.clone();
+        if self.fate.guard(stage.wait_for(|stage| *stage >= wanted)).await?.is_err() {
             return Err(self.fate.ended().await);
         }
+        Ok(())
+    }
+
+    /// Waits until Postgres accepts connections.
+    pub async fn ready(&self) -> Result<Socket> {
+        self.reach(Stage::Ready).await?;
         let path = format!("/proc/{}/cwd/{DATA}/{SOCKET}", self.launcher);
         let flags = (OFlags::PATH | OFlags::NOFOLLOW).bits() as i32;
         let socket = OpenOptions::new().read(true).custom_flags(flags).open(path);
@@ -205,10 +222,15 @@ impl Sandbox {
 
 impl Orders {
     pub async fn give(&self, order: Order<'_>) {
+        self.give_all([order]).await;
+    }
+
+    pub async fn give_all(&self, orders: impl IntoIterator<Item = Order<'_>>) {
+        let lines: String = orders.into_iter().map(|order| order.encode()).collect();
         let send = async {
             if let Some(socket) = &mut *self.socket.lock().await {
                 // A launcher that cannot be reached is gone, and the supervisor will say so.
-                let _ = socket.write_all(order.encode().as_bytes()).await;
+                let _ = socket.write_all(lines.as_bytes()).await;
             }
         };
         let _ = self.fate.guard(send).await;
@@ -249,9 +271,9 @@ async fn greet(launcher: &mut UnixStream) -> std::io::Result<(OwnedFd, Launched)
 }
 
 /// Returns once the launcher and all of Postgres have ended.
-async fn supervise(mut launcher: Child, is_ready: watch::Sender<bool>, fate: Fate) {
+async fn supervise(mut launcher: Child, stage: watch::Sender<Stage>, fate: Fate) {
     if let Some(output) = launcher.stderr.take() {
-        fate.end(Error::unavailable(output::follow(output, is_ready).await));
+        fate.end(Error::unavailable(output::follow(output, stage).await));
     }
     let _ = launcher.wait().await;
 }

@@ -2,10 +2,9 @@
 
 use std::fmt::Write;
 
-use crate::Options;
+use silt_postgres::directory::Blueprint;
 
-/// A setting that the stored state or a promise depends on.
-pub type Pinned = Vec<(&'static str, String)>;
+use crate::Options;
 
 /// What the host relies on. These go on the command line, which `ALTER SYSTEM` cannot override.
 const PINNED: &[(&str, &str)] = &[
@@ -43,8 +42,8 @@ const DEFAULTS: &[(&str, &str)] = &[
     ("maintenance_io_concurrency", "32"),
 ];
 
-pub fn arguments(from_storage: &Pinned) -> impl Iterator<Item = String> {
-    let from_storage = from_storage.iter().map(|(name, value)| (*name, value.as_str()));
+pub fn arguments(blueprint: &Blueprint) -> impl Iterator<Item = String> {
+    let from_storage = blueprint.settings.iter().map(|(name, value)| (*name, value.as_str()));
     PINNED.iter().copied().chain(from_storage).map(|(name, value)| format!("--{name}={value}"))
 }
 

@@ -1,13 +1,19 @@
-//! Sandboxes made ahead of need, so that a start pays for no mount and no program's loading.
+//! Sandboxes made ahead of need, so that a start pays for no mount, no program's loading and no
+//! shared memory.
 
 use std::collections::VecDeque;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use silt_base::Result;
+use silt_postgres::directory::Blueprint;
 
-use super::{Pinned, Sandbox, Yard, enclosure};
+use super::{Sandbox, Yard, enclosure, memory};
+
+/// A spare that is taken sooner than this is one of a burst, which has no processor time to spare.
+const TOUCHED_AFTER: Duration = Duration::from_millis(300);
 
 pub struct Spares {
     yard: Yard,
@@ -18,8 +24,8 @@ pub struct Spares {
 /// Invariant: `ready` and `building` together are never more than is wanted.
 #[derive(Default)]
 struct Stock {
-    /// Oldest first. Nearly all branches have the same pinned settings.
-    ready: VecDeque<(Pinned, Sandbox, OwnedFd)>,
+    /// Oldest first. Nearly all branches have the same blueprint.
+    ready: VecDeque<(Blueprint, Sandbox, OwnedFd)>,
     building: usize,
     is_closed: bool,
 }
@@ -31,38 +37,52 @@ impl Spares {
         Arc::new(Self { yard, wanted, stock: Mutex::default() })
     }
 
-    /// A sandbox whose Postgres has these settings, with the FUSE device of its mount.
-    pub async fn take(&self, pinned: &Pinned) -> Result<(Sandbox, OwnedFd)> {
+    /// A sandbox whose Postgres began from this blueprint, with the FUSE device of its mount.
+    pub async fn take(&self, blueprint: &Blueprint) -> Result<(Sandbox, OwnedFd)> {
         let spare = {
             let ready = &mut self.stock.lock().ready;
             ready.retain(|(_, sandbox, _)| sandbox.fate.check().is_ok());
-            let suitable = ready.iter().position(|(settings, ..)| settings == pinned);
+            let suitable = ready.iter().position(|(its, ..)| its == blueprint);
             // An unsuitable one makes room, so that the stock follows what is asked for.
             ready.remove(suitable.unwrap_or(0)).filter(|_| suitable.is_some())
         };
         match spare {
             Some((_, sandbox, device)) => Ok((sandbox, device)),
-            None => self.yard.build(pinned).await,
+            None => self.yard.build(blueprint).await,
         }
     }
 
-    /// Makes up the stock, in the background, with sandboxes that have these settings.
-    pub fn restock(self: &Arc<Self>, pinned: &Pinned) {
+    /// Makes up the stock, in the background, with sandboxes of this blueprint.
+    pub fn restock(self: &Arc<Self>, blueprint: &Blueprint) {
         let mut stock = self.stock.lock();
         while !stock.is_closed && stock.ready.len() + stock.building < self.wanted {
             stock.building += 1;
-            tokio::spawn(self.clone().add(pinned.clone()));
+            tokio::spawn(self.clone().add(blueprint.clone()));
         }
     }
 
-    async fn add(self: Arc<Self>, pinned: Pinned) {
-        let built = self.yard.build(&pinned).await;
-        let mut stock = self.stock.lock();
-        stock.building -= 1;
-        match built {
-            Ok(_) if stock.is_closed => {}
-            Ok((sandbox, device)) => stock.ready.push_back((pinned, sandbox, device)),
-            Err(error) => tracing::warn!(%error, "cannot prepare a spare compute"),
+    async fn add(self: Arc<Self>, blueprint: Blueprint) {
+        let built = self.yard.build(&blueprint).await;
+        let postmaster = built.as_ref().ok().map(|(sandbox, _)| sandbox.postmaster());
+        {
+            let mut stock = self.stock.lock();
+            stock.building -= 1;
+            match built {
+                Ok(_) if stock.is_closed => {}
+                Ok((sandbox, device)) => stock.ready.push_back((blueprint, sandbox, device)),
+                Err(error) => tracing::warn!(%error, "cannot prepare a spare compute"),
+            }
+        }
+        if let Some(postmaster) = postmaster {
+            tokio::time::sleep(TOUCHED_AFTER).await;
+            tokio::task::spawn_blocking(move || self.touch(postmaster));
+        }
+    }
+
+    fn touch(&self, postmaster: u32) {
+        let is_spare = || self.stock.lock().ready.iter().any(|it| it.1.postmaster() == postmaster);
+        if let Err(error) = memory::touch(postmaster, self.yard.options.spare_memory, is_spare) {
+            tracing::debug!(%error, "cannot allocate a spare's memory");
         }
     }
 

@@ -7,8 +7,6 @@ use super::Region;
 
 /// One miss says little, and in a huge table few regions ever see a second.
 const MISSES_NEEDED: u32 = 2;
-/// A longer read is the kernel's own reading ahead of a scan, which needs no help.
-const RANDOM_READ_BYTES_MAX: u64 = 32 << 10;
 /// For this long after a region was asked for, its misses are taken for that very read.
 const READING_LASTS: Duration = Duration::from_secs(10);
 const REGIONS_MAX: usize = 4096;
@@ -23,9 +21,8 @@ pub struct Misses(HashMap<Region, State>);
 
 impl Misses {
     /// Returns whether to read the region now.
-    pub fn note(&mut self, region: &Region, size: u64, now: Instant) -> bool {
+    pub fn note(&mut self, region: &Region, now: Instant) -> bool {
         let count = match self.0.get(region) {
-            _ if size > RANDOM_READ_BYTES_MAX => return false,
             Some(State::ReadWhole(at)) if now < *at + READING_LASTS => return false,
             Some(State::Missed(count)) => count + 1,
             _ => 1,
@@ -45,8 +42,6 @@ impl Misses {
 mod tests {
     use super::*;
 
-    const PAGE: u64 = 8 << 10;
-
     fn region(offset: u64) -> Region {
         Region { path: "base/5/16384".into(), offset }
     }
@@ -54,19 +49,15 @@ mod tests {
     #[test]
     fn a_second_miss_reads_the_region_once_until_it_is_missed_anew() {
         let (mut misses, now) = (Misses::default(), Instant::now());
-        assert_eq!(
-            [(); 4].map(|()| misses.note(&region(0), PAGE, now)),
-            [false, true, false, false]
-        );
+        assert_eq!([(); 4].map(|()| misses.note(&region(0), now)), [false, true, false, false]);
         let later = now + READING_LASTS;
-        assert_eq!([(); 2].map(|()| misses.note(&region(0), PAGE, later)), [false, true]);
+        assert_eq!([(); 2].map(|()| misses.note(&region(0), later)), [false, true]);
     }
 
     #[test]
-    fn scans_and_misses_far_apart_read_nothing_more() {
+    fn misses_far_apart_read_nothing_more() {
         let (mut misses, now) = (Misses::default(), Instant::now());
-        assert_eq!([(); 3].map(|()| misses.note(&region(0), 16 * PAGE, now)), [false; 3]);
         let mut twice_around = (0..2).flat_map(|_| 0..2 * REGIONS_MAX as u64);
-        assert!(!twice_around.any(|offset| misses.note(&region(offset), PAGE, now)));
+        assert!(!twice_around.any(|offset| misses.note(&region(offset), now)));
     }
 }

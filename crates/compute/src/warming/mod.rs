@@ -1,56 +1,135 @@
-//! Fills the kernel's cache around the pages that Postgres misses.
+//! Fills the kernel's caches of names and pages ahead of Postgres.
 //!
 //! A page that Postgres waits for costs many times one that comes with its neighbours. So a region
-//! in which Postgres keeps missing is read whole. The launcher asks the kernel to read it, so it
-//! takes the path of any other read, and a wrong guess costs nothing but work.
+//! in which Postgres keeps missing is read whole ([`misses`]), and a new compute begins by reading
+//! what its siblings needed ([`habits`]). The launcher asks the kernel for all of it, so it takes
+//! the path of any other read, and a wrong guess costs nothing but work.
 
+mod habits;
 mod misses;
 
-use std::time::Instant;
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use silt_base::TenantId;
+use silt_postgres::directory::RelationPath;
 use silt_postgres::page::PAGE_BYTES;
 use tokio::sync::mpsc;
 
+pub use self::habits::Habits;
+use self::habits::Missed;
 use self::misses::Misses;
 use crate::metrics::METRICS;
 use crate::sandbox::{Order, Orders};
 
-pub const REGION_PAGES: u32 = 64;
-pub const REGION_BYTES: u64 = REGION_PAGES as u64 * PAGE_BYTES as u64;
+const REGION_PAGES: u64 = 64;
+pub const REGION_BYTES: u64 = REGION_PAGES * PAGE_BYTES as u64;
+/// A longer read is the kernel's own reading ahead of a scan, which needs no help.
+const RANDOM_READ_BYTES_MAX: u64 = 32 << 10;
 /// Regions that wait for the launcher. More are forgotten.
 const WAITING_MAX: usize = 256;
+/// What a compute misses later than this says little about how the next will begin.
+const LESSON_LASTS: Duration = Duration::from_secs(5);
+const LESSON_NEEDS_MAX: usize = 4096;
 
 /// An aligned stretch of one file.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Region {
+pub struct Region {
     /// Relative to the mount.
     path: String,
     offset: u64,
 }
 
+/// Something that Postgres waits for unless the kernel has it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Need {
+    /// Whether this relation file exists, and its size.
+    Name(String),
+    Region(Region),
+}
+
 pub struct Warmer {
     misses: Mutex<Misses>,
-    wanted: mpsc::Sender<Region>,
+    wanted: mpsc::Sender<Need>,
+    lesson: Arc<Mutex<Option<Lesson>>>,
+}
+
+/// What a compute has missed in its first seconds.
+struct Lesson {
+    began: Instant,
+    /// What was guessed, and what is in `missed`.
+    known: HashSet<Need>,
+    missed: Missed,
 }
 
 impl Warmer {
-    pub fn start(launcher: Orders) -> Self {
-        let (wanted, mut waiting) = mpsc::channel(WAITING_MAX);
+    /// Begins with what `habits` predict for the tenant, and teaches them in turn.
+    pub fn start(launcher: Orders, habits: Arc<Habits>, tenant: TenantId) -> Self {
+        let guesses = habits.predict(tenant);
+        METRICS.guesses.inc_by(guesses.len() as u64);
+        let known = guesses.iter().cloned().collect();
+        let lesson = Lesson { began: Instant::now(), known, missed: Vec::new() };
+        let lesson = Arc::new(Mutex::new(Some(lesson)));
+
+        let (fate, finished) = (launcher.fate.clone(), lesson.clone());
+        tokio::spawn(async move {
+            let _ = tokio::time::timeout(LESSON_LASTS, fate.ended()).await;
+            let lesson = finished.lock().take();
+            lesson.into_iter().for_each(|lesson| habits.learn(tenant, lesson.missed));
+        });
+
+        let (wanted, mut waiting) = mpsc::channel::<Need>(WAITING_MAX);
         launcher.fate.clone().spawn(async move {
-            while let Some(Region { path, offset }) = waiting.recv().await {
+            launcher.give_all(guesses.iter().map(Need::order)).await;
+            while let Some(need) = waiting.recv().await {
                 METRICS.regions_read.inc();
-                launcher.give(Order::ReadAhead { path: &path, offset }).await;
+                launcher.give(need.order()).await;
             }
         });
-        Self { misses: Mutex::default(), wanted }
+        Self { misses: Mutex::default(), wanted, lesson }
+    }
+
+    /// Notes that the kernel did not know the relation file at `path`.
+    pub fn note_lookup(&self, path: String) {
+        self.note(&Need::Name(path));
     }
 
     /// Notes that neither the kernel nor the scratch had `size` bytes at `offset`.
     pub fn note_miss(&self, path: String, offset: u64, size: u64) {
-        let region = Region { path, offset: offset - offset % REGION_BYTES };
-        if self.misses.lock().note(&region, size, Instant::now()) {
-            let _ = self.wanted.try_send(region);
+        if size > RANDOM_READ_BYTES_MAX {
+            return;
         }
+        let region = Region { path, offset: offset - offset % REGION_BYTES };
+        let is_worth_reading = self.misses.lock().note(&region, Instant::now());
+        let need = Need::Region(region);
+        self.note(&need);
+        if is_worth_reading {
+            let _ = self.wanted.try_send(need);
+        }
+    }
+
+    fn note(&self, need: &Need) {
+        if let Some(lesson) = &mut *self.lesson.lock()
+            && lesson.missed.len() < LESSON_NEEDS_MAX
+            && lesson.known.insert(need.clone())
+        {
+            lesson.missed.push((need.clone(), lesson.began.elapsed()));
+        }
+    }
+}
+
+impl Need {
+    fn order(&self) -> Order<'_> {
+        match self {
+            Self::Name(path) => Order::LookUp(path),
+            Self::Region(Region { path, offset }) => Order::ReadAhead { path, offset: *offset },
+        }
+    }
+
+    fn is_of_catalog(&self) -> bool {
+        let (Self::Name(path) | Self::Region(Region { path, .. })) = self;
+        RelationPath::parse(path).is_some_and(|file| file.relation.is_built_in())
     }
 }

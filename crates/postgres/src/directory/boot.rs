@@ -51,8 +51,18 @@ pub struct Boot {
     /// Relative paths, each after its parent.
     pub directories: Vec<String>,
     pub files: Vec<SmallFile>,
+    pub blueprint: Blueprint,
+    /// A `backup_label` that leads a Postgres which began from the blueprint to `run`.
+    pub label: String,
+}
+
+/// All that a postmaster needs before it first looks at its log. Nearly all branches have the same.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Blueprint {
     /// For Postgres's command line.
     pub settings: Vec<(&'static str, String)>,
+    /// The start of a `pg_control` whose checkpoint is no timeline's.
+    pub control_file: Vec<u8>,
 }
 
 /// A file that is zeros but for a few pieces.
@@ -87,8 +97,8 @@ impl Snapshot {
             // A standby refuses to run with lower limits than its primary had.
             control.parameters.limits = Default::default();
         }
-        let control = SmallFile::new(path::CONTROL_FILE, control::encode(&control, &checkpoint));
-        files.push(SmallFile { length: control::FILE_BYTES, ..control });
+        let file = SmallFile::new(path::CONTROL_FILE, control::encode(&control, &checkpoint));
+        files.push(SmallFile { length: control::FILE_BYTES, ..file });
 
         let pinned = settings::PINNED.map(|(name, value)| (name, value.to_owned()));
         Boot {
@@ -96,7 +106,14 @@ impl Snapshot {
             run,
             directories: self.directories(),
             files,
-            settings: pinned.into_iter().chain(self.implied_settings()).collect(),
+            blueprint: Blueprint {
+                settings: pinned.into_iter().chain(self.implied_settings()).collect(),
+                control_file: control::encode(&control, &Checkpoint::placeholder()),
+            },
+            label: format!(
+                "START WAL LOCATION: {start} (file {})\nCHECKPOINT LOCATION: {start}\n",
+                layout::segment_name(layout::round_down(start, SEGMENT_BYTES))
+            ),
         }
     }
 

@@ -11,6 +11,8 @@ use crate::wal::checkpoint::Checkpoint;
 use crate::wal::layout::{LOG_PAGE_BYTES, SEGMENT_BYTES};
 
 pub const FILE_BYTES: u64 = 8192;
+/// What Postgres reads of the file.
+const CONTENT_BYTES: usize = 296;
 const CONTROL_VERSION: u32 = 1300;
 const CATALOG_VERSION: u32 = 202_209_061;
 const SHUT_DOWN: u32 = 1;
@@ -110,5 +112,6 @@ pub fn encode(control: &Control, checkpoint: &Checkpoint) -> Vec<u8> {
     }
     file.extend(control.authentication_nonce);
     file.put_u32_le(checksum(&file));
+    file.resize(CONTENT_BYTES, 0);
     file
 }

@@ -7,7 +7,7 @@ pub(crate) mod path;
 pub(crate) mod settings;
 mod snapshot;
 
-pub use self::boot::{Access, Boot, SmallFile, TRANSIENT_DIRECTORIES};
+pub use self::boot::{Access, Blueprint, Boot, SmallFile, TRANSIENT_DIRECTORIES};
 pub use self::export::Export;
 pub use self::path::RelationPath;
-pub use self::snapshot::{PagedFile, Snapshot};
+pub use self::snapshot::{Batch, PagedFile, Snapshot};

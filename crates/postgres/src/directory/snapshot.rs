@@ -10,7 +10,7 @@ use crate::state::{self, Control, Counters, NextXid};
 use crate::status::{Area, SEGMENT_PAGES};
 use crate::store::scan_all;
 use crate::wal::Boundary;
-use crate::{Fork, PageId, Store, history};
+use crate::{Fork, PageId, RelationFile, Store, history};
 
 /// All of a timeline at one position that is not a page or a relation's size.
 #[derive(Clone, Debug)]
@@ -30,6 +30,22 @@ pub struct PagedFile {
     pub name: String,
     pub length: u64,
     pub first: Key,
+}
+
+/// The files of one directory that are looked up together: all forks and segments of relations with
+/// neighbouring numbers, or one segment of transaction status.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Batch(u32);
+
+impl Batch {
+    /// `None` if no paged file can have this path.
+    pub fn of(path: &str) -> Option<Self> {
+        if let Some(file) = RelationPath::parse(path) {
+            return Some(Self(neighbours(file.relation).0.number));
+        }
+        let (directory, name) = path.rsplit_once('/')?;
+        Area::of_directory(directory).and(path::status_segment(name)).map(Self)
+    }
 }
 
 impl PagedFile {
@@ -58,11 +74,12 @@ impl Snapshot {
         self.last_record.end
     }
 
-    /// The stored files that share a directory and a stem with `path`: all forks and segments of
-    /// a relation, or one segment of transaction status. Only a relation takes a read, at `at`.
+    /// The stored files in the [`Batch`] of `path`. Only relations take a read, at `at`.
     pub async fn lookup(&self, store: &impl Store, at: Lsn, path: &str) -> Result<Vec<PagedFile>> {
         if let Some(file) = RelationPath::parse(path) {
-            return relation_files(&scan_all(store, file.relation.range(key::SIZE), at).await?);
+            let (first, last) = neighbours(file.relation);
+            let sizes = *first.range(key::SIZE).start()..=*last.range(key::SIZE).end();
+            return relation_files(&scan_all(store, sizes, at).await?);
         }
         let status = path.rsplit_once('/').and_then(|(directory, name)| {
             let (area, segment) = (Area::of_directory(directory)?, path::status_segment(name)?);
@@ -87,6 +104,19 @@ impl Snapshot {
         let segments = present.into_iter().flat_map(|present| present.iter());
         Ok(segments.map(|segment| status_file(area, segment)).collect())
     }
+}
+
+/// The first and the last relation of a batch. Every session opens dozens of catalogs, and a
+/// table's indexes are mostly made soon after it.
+fn neighbours(relation: RelationFile) -> (RelationFile, RelationFile) {
+    const USER_NUMBERS_PER_BATCH: u32 = 256;
+    let span = if relation.is_built_in() {
+        RelationFile::FIRST_USER_NUMBER
+    } else {
+        USER_NUMBERS_PER_BATCH
+    };
+    let first = RelationFile { number: relation.number - relation.number % span, ..relation };
+    (first, RelationFile { number: first.number + (span - 1), ..relation })
 }
 
 fn status_file(area: Area, segment: u32) -> PagedFile {

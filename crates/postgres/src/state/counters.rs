@@ -53,7 +53,7 @@ pub struct CommitTimeSpan {
     pub newest: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {
     pub next_oid: u32,
     pub next_multi: u32,

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 use bytes::BufMut;
 use silt_base::{Lsn, Result};
 
-use super::layout::POSTGRES_TIMELINE;
+use super::layout::{self, POSTGRES_TIMELINE};
 use super::operation::xlog;
 use super::record::{self, HEADER_BYTES, Manager};
 use crate::reader::Reader;
@@ -30,6 +30,12 @@ impl Checkpoint {
     pub fn new(redo: Lsn, next_xid: NextXid, counters: Counters, now: SystemTime) -> Self {
         let time = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
         Self { redo, timeline: POSTGRES_TIMELINE, next_xid, counters, time }
+    }
+
+    /// Only plausible enough for a `pg_control` that a backup label will overrule.
+    pub fn placeholder() -> Self {
+        let redo = layout::skip_header(Lsn(layout::SEGMENT_BYTES));
+        Self::new(redo, NextXid(0), Counters::default(), SystemTime::UNIX_EPOCH)
     }
 
     pub fn read(reader: &mut Reader) -> Result<Self> {

@@ -1,0 +1,132 @@
+//! What a host tells a launcher to do, and how the launcher does it.
+//!
+//! The host never touches a mount that it serves: killed in the middle, it would wait for itself.
+
+use std::fs::File;
+use std::num::NonZero;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{self, SyncSender};
+
+use parking_lot::Mutex;
+use rustix::fs::Advice;
+use rustix::process::{self, Pid, Signal};
+
+use super::data_directory::MOUNT;
+use crate::warming::REGION_BYTES;
+
+/// Each waits for what it reads. So no more than this many regions are ahead of Postgres's own reads.
+const READERS: usize = 3;
+/// Reads that wait for a reader. More are forgotten.
+const WAITING_MAX: usize = 4096;
+
+/// One line from the host. Paths are relative to the mount.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Order<'a> {
+    /// Hand the host all that the kernel has accepted from Postgres.
+    WriteBack,
+    /// Empty the kernel's cache of one file.
+    DropCache(&'a str),
+    /// Have Postgres make a fast shutdown.
+    ShutDown,
+    /// Have the kernel learn whether a file exists.
+    LookUp(&'a str),
+    /// Have the kernel read the region of one file that begins at `offset`.
+    ReadAhead { path: &'a str, offset: u64 },
+}
+
+/// The launcher's side.
+pub struct Obedience {
+    postmaster: Pid,
+    reads: SyncSender<String>,
+}
+
+impl<'a> Order<'a> {
+    pub fn encode(&self) -> String {
+        match self {
+            Self::WriteBack => "write-back\n".into(),
+            Self::ShutDown => "shut-down\n".into(),
+            Self::DropCache(path) => format!("drop {path}\n"),
+            Self::LookUp(path) => format!("look-up {path}\n"),
+            Self::ReadAhead { path, offset } => format!("read {path} {offset}\n"),
+        }
+    }
+
+    fn decode(line: &'a str) -> Option<Self> {
+        Some(match line.split_whitespace().collect::<Vec<_>>()[..] {
+            ["write-back"] => Self::WriteBack,
+            ["shut-down"] => Self::ShutDown,
+            ["drop", path] => Self::DropCache(path),
+            ["look-up", path] => Self::LookUp(path),
+            ["read", path, offset] => Self::ReadAhead { path, offset: offset.parse().ok()? },
+            _ => return None,
+        })
+    }
+
+    /// The file may be gone by now, and an order only ever hastens what would happen anyway. So
+    /// callers ignore a failure.
+    fn carry_out(&self, postmaster: Pid) -> std::io::Result<()> {
+        match *self {
+            Self::ShutDown => process::kill_process(postmaster, Signal::INT)?,
+            Self::WriteBack => rustix::fs::syncfs(File::open(MOUNT)?)?,
+            Self::DropCache(path) => {
+                let file = File::open(in_mount(path))?;
+                file.sync_data()?;
+                rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?;
+            }
+            Self::LookUp(path) => drop(in_mount(path).metadata()?),
+            Self::ReadAhead { path, offset } => {
+                let file = File::open(in_mount(path))?;
+                rustix::fs::fadvise(&file, offset, NonZero::new(REGION_BYTES), Advice::WillNeed)?;
+                file.read_at(&mut [0], offset)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Obedience {
+    pub fn new(postmaster: Pid) -> std::io::Result<Self> {
+        let (reads, waiting) = mpsc::sync_channel::<String>(WAITING_MAX);
+        let waiting = Arc::new(Mutex::new(waiting));
+        for waiting in std::iter::repeat_n(waiting, READERS) {
+            let next = move || waiting.lock().recv().ok();
+            std::thread::Builder::new().name("silt-reader".into()).spawn(move || {
+                for line in std::iter::from_fn(next) {
+                    let _ = Order::decode(&line).map(|order| order.carry_out(postmaster));
+                }
+            })?;
+        }
+        Ok(Self { postmaster, reads })
+    }
+
+    /// Returns at once from a read, which may have to wait for storage.
+    pub fn obey(&self, line: String) {
+        match Order::decode(&line) {
+            Some(Order::LookUp(_) | Order::ReadAhead { .. }) => drop(self.reads.try_send(line)),
+            Some(order) => drop(order.carry_out(self.postmaster)),
+            None => {}
+        }
+    }
+}
+
+fn in_mount(path: &str) -> PathBuf {
+    Path::new(MOUNT).join(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn orders_survive_the_round_trip() {
+        let path = "base/5/16384_vm";
+        let read = Order::ReadAhead { path, offset: 3 * REGION_BYTES };
+        let others =
+            [Order::DropCache(path), Order::LookUp(path), Order::WriteBack, Order::ShutDown];
+        for order in others.into_iter().chain([read]) {
+            assert_eq!(Order::decode(&order.encode()), Some(order));
+        }
+    }
+}
