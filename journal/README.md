@@ -59,6 +59,5 @@ added it, unless its entry names another.
 - [Checking the promises](promise-check.md): what ran under faults, and the wrong answer that it found.
 - [An S3 server for tests](test-s3.md): one that flushes, and lets one of racing puts win.
 - [Checking the log](checking-the-log.md): simulation, a model, and the bugs that they must catch.
-- [The test S3 server](test-s3.md): object storage that fault tests can trust.
 - [A review of the log](review-of-the-log.md): what one part took on trust from another.
 - [A review of history](review-of-history.md): two ways to lose a branch, and several leaks.

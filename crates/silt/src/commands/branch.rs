@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, HashSet};
 
 use serde_json::json;
-use silt_api::{At, Branch, CreateBranch, FIRST_BRANCH, RestoreBranch, UpdateBranch};
-use silt_base::{Error, Result};
+use silt_api::{At, Branch, Client, CreateBranch, FIRST_BRANCH, RestoreBranch, UpdateBranch};
+use silt_base::{Error, ErrorKind, Result};
 
-use super::names::{BranchAt, BranchPath, seconds};
+use super::arguments::{BranchAt, BranchPath, seconds};
 use crate::context::Context;
 use crate::output::{cell, table, time};
 
@@ -36,7 +36,7 @@ pub enum Command {
         /// Succeed also if there is no such branch
         #[arg(long)]
         if_exists: bool,
-        /// Wait for standard input to close first
+        /// Wait for standard input to close first; `silt run` leaves such a command as its watcher
         #[arg(long, hide = true)]
         after_input: bool,
     },
@@ -98,12 +98,7 @@ impl Command {
                 if after_input {
                     tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await?;
                 }
-                match client.delete_branch(&path.tenant, &path.branch).await {
-                    Err(error) if if_exists && error.kind() == silt_base::ErrorKind::NotFound => {
-                        output.done(format_args!("There is no {path}."))
-                    }
-                    deleted => deleted.and_then(|()| output.done(format_args!("Deleted {path}."))),
-                }
+                output.done(delete(&client, &path, if_exists).await?)
             }
             Self::Reset { path } => {
                 let branch = client.reset_branch(&path.tenant, &path.branch).await?;
@@ -134,6 +129,17 @@ impl Command {
                 output.show(&kept, text)
             }
         }
+    }
+}
+
+/// Returns what to tell the user.
+async fn delete(client: &Client, path: &BranchPath, if_exists: bool) -> Result<String> {
+    match client.delete_branch(&path.tenant, &path.branch).await {
+        Ok(()) => Ok(format!("Deleted {path}.")),
+        Err(error) if if_exists && error.kind() == ErrorKind::NotFound => {
+            Ok(format!("There is no {path}."))
+        }
+        Err(error) => Err(error),
     }
 }
 

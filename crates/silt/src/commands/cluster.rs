@@ -69,9 +69,11 @@ impl Up {
 }
 
 pub async fn down(context: &Context) -> Result<()> {
-    if LocalCluster::exists_in(&context.local_dir) {
-        context.local()?.stop().await?;
+    let dir = &context.local_dir;
+    if !LocalCluster::exists_in(dir) {
+        return context.output.done(format_args!("There is no cluster in {}.", dir.display()));
     }
+    context.local()?.stop().await?;
     context.output.done("Silt is down.")
 }
 

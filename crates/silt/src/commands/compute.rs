@@ -3,7 +3,7 @@
 use silt_api::{Compute, StartCompute, StopCompute};
 use silt_base::Result;
 
-use super::names::BranchPath;
+use super::arguments::BranchPath;
 use crate::context::Context;
 use crate::output::table;
 

@@ -6,7 +6,7 @@ use std::process::Command;
 use silt_api::{BranchUrl, UrlQuery};
 use silt_base::{Error, Result};
 
-use super::names::BranchAt;
+use super::arguments::BranchAt;
 use crate::context::Context;
 
 #[derive(clap::Args)]

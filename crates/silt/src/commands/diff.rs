@@ -8,8 +8,8 @@ use silt_api::{At, Client, UrlQuery};
 use silt_base::{Context as _, Error, Result};
 use similar::TextDiff;
 
+use super::arguments::BranchPath;
 use super::connect::postgres_client;
-use super::names::BranchPath;
 use crate::context::Context;
 
 #[derive(clap::Args)]

@@ -12,7 +12,7 @@ use silt_postgres::Account;
 use tokio::sync::mpsc;
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
-use super::names::BranchAt;
+use super::arguments::BranchAt;
 use crate::context::Context;
 use crate::interruption::unless_interrupted;
 use crate::progress::Progress;

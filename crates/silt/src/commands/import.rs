@@ -11,7 +11,7 @@ use silt_postgres::image::{DirectoryImage, Source};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
-use super::names::seconds;
+use super::arguments::seconds;
 use crate::context::Context;
 use crate::interruption::unless_interrupted;
 use crate::progress::Progress;

@@ -1,5 +1,6 @@
 //! The command line, one file for each group of commands.
 
+mod arguments;
 mod bench;
 mod branch;
 mod cluster;
@@ -9,7 +10,6 @@ mod diff;
 mod doctor;
 mod export;
 mod import;
-mod names;
 mod node;
 mod run;
 mod security;
@@ -22,6 +22,7 @@ use clap::CommandFactory;
 use silt_base::Result;
 
 use crate::context::Context;
+use crate::output::Output;
 use crate::serve::Serve;
 
 #[derive(clap::Subcommand)]
@@ -103,11 +104,14 @@ impl Command {
             Self::Token(command) => command.run(context).await?,
             Self::Secrets(command) => command.run(context)?,
             Self::Serve(role) => role.run().await?,
-            Self::Completions { shell } => {
-                let mut command = crate::Arguments::command();
-                clap_complete::generate(shell, &mut command, "silt", &mut std::io::stdout());
-            }
+            Self::Completions { shell } => print_completions(shell)?,
         }
         Ok(ExitCode::SUCCESS)
     }
+}
+
+fn print_completions(shell: clap_complete::Shell) -> Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut crate::Arguments::command(), "silt", &mut script);
+    Output::Text.done(String::from_utf8_lossy(&script).trim_end())
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use silt_api::NodeState;
+use silt_api::{Client, Node, NodeState};
 use silt_base::{Error, NodeName, Result};
 
 use crate::context::Context;
@@ -52,7 +52,10 @@ impl Command {
                 context.output.show(&node, format_args!("{name} is {}.", node.state))
             }
             Self::Remove { name } => {
-                context.client()?.remove_node(name.as_str()).await?;
+                let client = context.client()?;
+                // The API lets a removal be repeated, and so would pass over a misspelt name.
+                listed(&client, name).await?;
+                client.remove_node(name.as_str()).await?;
                 context.output.done(format_args!("Removed {name}."))
             }
         }
@@ -67,8 +70,12 @@ async fn drain(context: &Context, name: NodeName, no_wait: bool) -> Result<()> {
     }
     while !no_wait && node.state == NodeState::Draining {
         tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
-        let listed = client.nodes().await?.into_iter().find(|node| node.name == name);
-        node = listed.ok_or_else(|| Error::not_found(format_args!("{name} was removed")))?;
+        node = listed(&client, name).await?;
     }
     context.output.show(&node, format_args!("{name} is {}.", node.state))
+}
+
+async fn listed(client: &Client, name: NodeName) -> Result<Node> {
+    let node = client.nodes().await?.into_iter().find(|node| node.name == name);
+    node.ok_or_else(|| Error::not_found(format_args!("there is no node {name}")))
 }

@@ -7,12 +7,13 @@ use std::os::unix::process::ExitStatusExt;
 use std::process::{ExitCode, ExitStatus, Stdio};
 use std::time::Duration;
 
-use rustix::process::{Pid, kill_process};
+use rustix::process::{Pid, Signal, getpgrp, kill_process};
+use rustix::termios::tcgetpgrp;
 use silt_api::{Client, CreateBranch, UpdateBranch};
 use silt_base::{Context as _, Error, ErrorKind, Result};
 use tokio::process::{Child, Command};
 
-use super::names::{BranchAt, BranchPath};
+use super::arguments::{BranchAt, BranchPath};
 use crate::context::Context;
 use crate::interruption::StopRequests;
 
@@ -95,8 +96,17 @@ async fn supervise(mut command: Command, client: &Client, fork: &BranchPath) -> 
             signal = stop_requests.next() => signal,
             () = &mut renew => continue,
         };
+        // A second Ctrl-C would cut short the command's own cleaning up.
+        if received == Signal::INT && hears_the_terminal() {
+            continue;
+        }
         if let Some(pid) = child.id().and_then(|id| Pid::from_raw(id.cast_signed())) {
             kill_process(pid, received).map_err(Error::internal)?;
         }
     }
+}
+
+/// Whether the terminal sends its Ctrl-C to this process's group, and so to the command as well.
+fn hears_the_terminal() -> bool {
+    std::fs::File::open("/dev/tty").is_ok_and(|terminal| tcgetpgrp(terminal) == Ok(getpgrp()))
 }

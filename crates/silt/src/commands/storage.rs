@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use silt_base::{Context as _, Error, Result};
 
-use super::names::BranchAt;
+use super::arguments::BranchAt;
 use crate::context::Context;
 
 const BYTES_PER_LINE: usize = 32;

@@ -6,9 +6,9 @@ use serde_json::json;
 use silt_api::{CreateTenant, FIRST_BRANCH, Tenant, UpdateTenant};
 use silt_base::Result;
 
+use super::arguments::seconds;
 use super::export::Export;
 use super::import::Import;
-use super::names::seconds;
 use crate::context::Context;
 use crate::output::{table, time};
 

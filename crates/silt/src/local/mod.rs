@@ -57,8 +57,13 @@ impl LocalCluster {
 
     /// Opens the cluster in `dir`, making it or growing it to `shape` as needed.
     pub fn prepare(dir: &Path, shape: &Shape) -> Result<Self> {
+        let is_new = !dir.exists();
         for folder in ["logs", "run"] {
             fs::create_dir_all(dir.join(folder)).context(dir.display())?;
+        }
+        if is_new {
+            // It holds secrets, and by default lies in someone's checkout.
+            fs::write(dir.join(".gitignore"), "*\n")?;
         }
         let one_at_a_time = File::open(dir)?;
         one_at_a_time.lock()?;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::ops::Range;
 
+use clap::value_parser;
 use serde::{Deserialize, Serialize};
 use silt_base::{Error, NodeName, Result};
 use silt_wire::Role;
@@ -11,6 +12,7 @@ use silt_wire::Role;
 /// Below the ports that the kernel gives to outgoing connections, one of which could otherwise take
 /// a stopped node's port. Those begin at 32,768 by default, but at 16,384 on some machines.
 const PORTS: Range<u16> = 10_000..16_384;
+const PORTS_PER_NODE: u16 = 3;
 const PORT_ATTEMPTS_MAX: usize = 1000;
 /// These say which cluster a command talks to. They are no settings of its nodes.
 const CLIENT_VARIABLES: [&str; 4] = ["SILT_DIR", "SILT_URL", "SILT_TOKEN", "SILT_CA_FILE"];
@@ -19,20 +21,20 @@ const CLIENT_VARIABLES: [&str; 4] = ["SILT_DIR", "SILT_URL", "SILT_TOKEN", "SILT
 #[derive(Clone, Debug, clap::Args)]
 pub struct Shape {
     /// How many acceptors to run
-    #[arg(long, value_name = "COUNT", default_value_t = 3)]
-    acceptors: usize,
+    #[arg(long, value_name = "COUNT", default_value_t = 3, value_parser = value_parser!(u16).range(3..))]
+    acceptors: u16,
     /// How many page servers to run
-    #[arg(long, value_name = "COUNT", default_value_t = 2)]
-    pageservers: usize,
+    #[arg(long, value_name = "COUNT", default_value_t = 2, value_parser = value_parser!(u16).range(1..))]
+    pageservers: u16,
     /// How many controllers to run; more than one needs etcd, named in SILT_ETCD
-    #[arg(long, value_name = "COUNT", default_value_t = 1)]
-    controllers: usize,
+    #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
+    controllers: u16,
     /// How many compute hosts to run
-    #[arg(long, value_name = "COUNT", default_value_t = 1)]
-    compute_hosts: usize,
-    /// The address that a new cluster listens on; beyond loopback it needs --tls
-    #[arg(long, default_value_t = Ipv4Addr::LOCALHOST.into())]
-    address: IpAddr,
+    #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
+    compute_hosts: u16,
+    /// The address that a new cluster listens on; beyond loopback it needs --tls [default: 127.0.0.1]
+    #[arg(long)]
+    address: Option<IpAddr>,
     /// Have a new cluster use TLS on every port
     #[arg(long)]
     tls: bool,
@@ -62,7 +64,7 @@ pub struct Plan {
 impl Plan {
     pub fn new(shape: &Shape) -> Self {
         Self {
-            address: shape.address,
+            address: shape.address.unwrap_or(Ipv4Addr::LOCALHOST.into()),
             tls: shape.tls,
             settings: BTreeMap::new(),
             nodes: Vec::new(),
@@ -78,15 +80,32 @@ impl Plan {
             (Role::Gateway, 1),
         ];
         for (role, count) in wanted {
-            for number in self.nodes_of(role).count() + 1..=count {
-                let port = self.three_free_ports()?;
+            for number in self.nodes_of(role).count() + 1..=count.into() {
+                let port = self.free_ports()?;
                 let name = format!("{role}-{number}").parse()?;
                 let (public_port, monitor_port) = (port + 1, port + 2);
                 self.nodes.push(LocalNode { name, role, port, public_port, monitor_port });
             }
         }
         self.settings.extend(settings_in_environment());
-        Ok(self)
+        self.check(shape).map(|()| self)
+    }
+
+    /// Refuses what could never start, since a plan is remembered.
+    fn check(&self, shape: &Shape) -> Result<()> {
+        let has_etcd = self.settings.get("SILT_ETCD").is_some_and(|urls| !urls.is_empty());
+        let complaint = if shape.tls && !self.tls {
+            "this cluster was made without --tls, and cannot change".to_owned()
+        } else if shape.address.is_some_and(|wanted| wanted != self.address) {
+            format!("this cluster was made for the address {}, and cannot change", self.address)
+        } else if !self.tls && !self.address.is_loopback() {
+            format!("{} is not a loopback address, so it needs --tls", self.address)
+        } else if shape.controllers > 1 && !has_etcd {
+            "several controllers need etcd: name it in SILT_ETCD".to_owned()
+        } else {
+            return crate::serve::check_variables();
+        };
+        Err(Error::invalid(complaint))
     }
 
     pub fn nodes_of(&self, role: Role) -> impl Iterator<Item = &LocalNode> {
@@ -97,11 +116,12 @@ impl Plan {
         SocketAddr::new(self.address, port)
     }
 
-    /// The first of three neighbouring ports that neither this cluster nor another program uses.
-    fn three_free_ports(&self) -> Result<u16> {
+    /// The first of a node's neighbouring ports, which neither this cluster nor another program uses.
+    fn free_ports(&self) -> Result<u16> {
         let is_free = |&first: &u16| {
-            self.nodes.iter().all(|node| node.port.abs_diff(first) >= 3)
-                && (first..first + 3).all(|port| TcpListener::bind(self.socket(port)).is_ok())
+            self.nodes.iter().all(|node| node.port.abs_diff(first) >= PORTS_PER_NODE)
+                && (first..first + PORTS_PER_NODE)
+                    .all(|port| TcpListener::bind(self.socket(port)).is_ok())
         };
         let mut candidates = (0..PORT_ATTEMPTS_MAX).map(|_| rand::random_range(PORTS));
         let none = || Error::invalid(format_args!("cannot listen on {}", self.address));

@@ -5,6 +5,7 @@ mod memory;
 mod monitor;
 mod pid_file;
 mod priority;
+mod variables;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -18,6 +19,7 @@ use crate::interruption::StopRequests;
 
 pub use config_file::with_defaults_from_file;
 pub use pid_file::{PidFile, Process};
+pub use variables::check_variables;
 
 #[derive(clap::Subcommand)]
 pub enum Serve {

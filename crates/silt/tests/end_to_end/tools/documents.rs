@@ -3,9 +3,13 @@
 use silt_testkit::{Cluster, repository_file, run};
 use tokio::process::Command;
 
+fn read(file: &str) -> String {
+    std::fs::read_to_string(repository_file(file)).unwrap()
+}
+
 /// Runs `prelude` and then a document's `sh` blocks, as one script, and returns what they printed.
 async fn follow(prelude: &str, document: &str) -> String {
-    let text = std::fs::read_to_string(repository_file(document)).unwrap();
+    let text = read(document);
     let blocks = text.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap());
     let script = format!("{prelude}\n{}", blocks.collect::<String>());
 
@@ -44,4 +48,25 @@ async fn the_examples_for_python_and_node() {
     assert!(printed.contains("4 passed") && printed.contains("pass 1"), "{printed}");
     let branches = printed.rsplit("EXPIRES\n").next().unwrap();
     assert_eq!(branches.lines().count(), 1, "a fork was left: {branches}");
+}
+
+#[tokio::test]
+async fn the_runbook_s_drill() {
+    let printed = follow("", "docs/runbook.md").await;
+    assert_eq!(printed.matches("saved\n(1 row)").count(), 4, "{printed}");
+    for expected in
+        ["refused, as promised", "Removed acceptor-1.", "Uploaded drill/main", "Checked"]
+    {
+        assert!(printed.contains(expected), "{expected:?} is not in {printed}");
+    }
+}
+
+#[test]
+fn every_alert_has_a_section_in_the_runbook() {
+    let [alerts, runbook] = ["deploy/alerts.yml", "docs/runbook.md"].map(read);
+    let alerts =
+        Vec::from_iter(alerts.lines().filter_map(|line| line.trim().strip_prefix("- alert: Silt")));
+    let sections = Vec::from_iter(runbook.lines().filter_map(|line| line.strip_prefix("## Silt")));
+    assert!(!alerts.is_empty());
+    assert_eq!(alerts, sections);
 }

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::process::Stdio;
 
 use silt_testkit::{Cluster, Session, Signal, run, send_signal, until};
+use tokio::process::Command;
 
 /// The command lines of the processes, and the mounts, that mention `dir`.
 fn traces_of(dir: &Path) -> Vec<String> {
@@ -98,6 +99,10 @@ async fn mistakes_get_clear_errors() {
         ("branch create shop/new --at soon", "neither a position"),
         ("page get shop/main nonsense", "nonsense"),
         ("node stop absent", "no local node"),
+        ("node remove absent", "no node absent"),
+        ("tenant create other --history soon", "not a duration"),
+        ("up --detach --tls", "without --tls"),
+        ("up --detach --address 127.0.0.1", "cannot change"),
     ] {
         let refusal = cluster.try_silt(line).await.failure();
         assert!(refusal.contains(complaint), "silt {line}: {refusal}");
@@ -105,6 +110,23 @@ async fn mistakes_get_clear_errors() {
     let refusal = cluster.try_silt("--json lsn absent/main").await.failure();
     let refusal: serde_json::Value = serde_json::from_str(&refusal).unwrap();
     assert_eq!((&refusal["code"], &refusal["retry"]), (&"not_found".into(), &false.into()));
+}
+
+#[tokio::test]
+async fn a_cluster_that_could_never_start_is_refused_and_not_remembered() {
+    let dir = tempfile::tempdir().unwrap();
+    for (option, scratch_limit, complaint) in [
+        ("--acceptors=2", "1GiB", "--acceptors"),
+        ("--controllers=2", "1GiB", "SILT_ETCD"),
+        ("--address=0.0.0.0", "1GiB", "needs --tls"),
+        ("--acceptors=3", "lots", "SILT_SCRATCH_LIMIT"),
+    ] {
+        let mut up = Command::new(Cluster::binary());
+        up.args(["up", "--detach", option]).env("SILT_DIR", dir.path());
+        let refusal = run(up.env("SILT_SCRATCH_LIMIT", scratch_limit)).await.failure();
+        assert!(refusal.contains(complaint), "{option}: {refusal}");
+        assert!(!dir.path().join("cluster.toml").exists(), "{option} is remembered");
+    }
 }
 
 #[tokio::test]

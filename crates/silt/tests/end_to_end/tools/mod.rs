@@ -5,4 +5,5 @@ mod documents;
 mod fleet;
 mod integrations;
 mod local_cluster;
+mod mentions;
 mod operators;

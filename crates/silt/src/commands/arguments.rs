@@ -44,6 +44,8 @@ pub struct BranchAt {
 
 /// Reads a duration like `90s`, `2h` or `7days` as whole seconds.
 pub fn seconds(text: &str) -> Result<u64> {
-    let duration = humantime::parse_duration(text).map_err(Error::invalid)?;
+    let duration = humantime::parse_duration(text).map_err(|_| {
+        Error::invalid(format_args!("{text:?} is not a duration like 90s, 2h or 7days"))
+    })?;
     Ok(duration.as_secs().saturating_add(u64::from(duration.subsec_nanos() > 0)))
 }
