@@ -23,6 +23,8 @@ never turned out.
 
 **Not built:** a limit for each address. Behind a load balancer all clients have one address.
 
-**Still open:** a stranger on a node's port may send a greeting of up to 1 MiB, since a deep lineage
-travels in it. A full lobby can thus hold 4 GiB for five seconds, if the attacker really sends it.
-Those ports should not be reachable by users.
+**Long greetings.** A stranger on a node's port could send a greeting of 1 MiB, since a deep lineage
+travels in a compute's token, so a full lobby could hold 4 GiB. A shared budget for long greetings
+would have let strangers keep deep branches out. Now a stranger gets 8 KiB, and a longer token comes
+second, after the token of the host that runs the compute. That costs no round trip, and a second
+signature check only for deep lineages. What remains is the TLS library's buffers for each stranger.

@@ -1,13 +1,17 @@
 //! Connections between real nodes, in plain text and over TLS.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use silt_base::{Error, ErrorKind, NodeName, Result};
+use silt_base::{
+    ComputeId, Error, ErrorKind, ImageId, Lineage, Lsn, NodeName, Result, TenantId, TimelineId,
+    TimelineSpec,
+};
 use silt_wire::security::ClusterSecrets;
+use silt_wire::transport::read_message;
 use silt_wire::{
-    Dialer, Directory, Node, NodeEntry, NodeOptions, Principal, Protocol, Role, Token,
+    Access, Dialer, Directory, Node, NodeEntry, NodeOptions, Principal, Protocol, Role, Token,
 };
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -132,6 +136,32 @@ async fn garbage_and_silence_are_cut_off_and_harm_nothing() {
         let _ = socket.read_to_end(&mut Vec::new()).await;
     }
     assert_eq!(fixture.client().echo("ok".into(), Duration::ZERO).await.unwrap(), "ok");
+}
+
+#[tokio::test]
+async fn a_stranger_may_not_send_a_long_greeting_but_a_deep_lineage_gets_in() {
+    let fixture = Fixture::start(Role::Acceptor, false);
+    let mut socket = tokio::net::TcpStream::connect(fixture.server.address()).await.unwrap();
+    socket.write_u64_le(64 << 10).await.unwrap();
+    let refusal = read_message::<Result<()>>(&mut socket).await.unwrap().unwrap_err();
+    assert!(refusal.to_string().contains("too large"), "{refusal}");
+
+    let timeline = TimelineSpec { id: TimelineId::generate(), start: Lsn::MAX, membership: None };
+    let (tenant, ancestors) = (TenantId::generate(), vec![timeline.clone(); 2000]);
+    let lineage = Lineage { tenant, shard_count: 1, timeline, ancestors, image: ImageId(0) };
+    let compute = Principal::Compute {
+        id: ComputeId::generate(),
+        lineage: Arc::new(lineage),
+        access: Access::Write,
+        issued_at: SystemTime::now(),
+    };
+    let (name, foreign) = (fixture.server.name(), ClusterSecrets::generate(&[]).unwrap());
+    for (signer, answer) in [(&fixture.secrets, ErrorKind::NotKept), (&foreign, ErrorKind::Denied)]
+    {
+        let token = signer.of(Role::Controller).sign(&compute).unwrap();
+        let client = echo::Client::new(&fixture.dialer(name).with_token(token), name);
+        assert_eq!(client.refuse().await.unwrap_err().kind(), answer);
+    }
 }
 
 #[tokio::test]

@@ -11,7 +11,7 @@ use super::connection_failed;
 pub(super) const HEADER_BYTES: usize = 8;
 /// Room for the largest run of log, 64 MiB, and what travels with it.
 pub(super) const MESSAGE_BYTES_MAX: usize = 80 << 20;
-/// For messages outside a channel, where the peer may be a stranger. A deep lineage fits.
+/// For messages outside a channel. A deep lineage fits.
 const GREETING_BYTES_MAX: usize = 1 << 20;
 
 pub(super) fn encode(message: &impl Serialize, into: &mut BytesMut) -> Result<()> {
@@ -69,9 +69,16 @@ pub async fn write_message(
 
 /// Reads one small message from a bare stream, and not a byte more.
 pub async fn read_message<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> Result<T> {
+    read_within(stream, GREETING_BYTES_MAX).await
+}
+
+pub(super) async fn read_within<T: DeserializeOwned>(
+    stream: &mut (impl AsyncRead + Unpin),
+    length_max: usize,
+) -> Result<T> {
     let mut header = [0; HEADER_BYTES];
     stream.read_exact(&mut header).await.map_err(connection_failed)?;
-    let header = Header::parse(header, GREETING_BYTES_MAX)?;
+    let header = Header::parse(header, length_max)?;
     // Grown as bytes arrive, so that a claimed length alone costs no memory.
     let mut body = Vec::with_capacity(header.length.min(4096));
     stream.take(header.length as u64).read_to_end(&mut body).await.map_err(connection_failed)?;

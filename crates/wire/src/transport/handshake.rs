@@ -15,13 +15,18 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
 use super::calls::Caller;
+use super::frame::read_within;
 use super::{connection_failed, read_message, write_message};
 use crate::{Directory, Principal, Role, Secrets, Token};
 
 /// Raised with every change to a message that an older node would misread.
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
+/// The most that a client may send before it has shown a token.
+const STRANGER_BYTES_MAX: usize = 8 << 10;
+/// A longer token, which a deep lineage makes, follows the greeting.
+const GREETING_TOKEN_BYTES_MAX: usize = STRANGER_BYTES_MAX / 2;
 /// A connection whose peer acknowledges nothing for this long is closed, so that a healed
 /// partition is not followed by minutes of retransmission back-off.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
@@ -51,6 +56,8 @@ struct Greeting {
     /// Whom the client believes it has reached, since an address can pass to another node.
     expected: Option<NodeName>,
     token: Token,
+    /// Whether `token` is only that of the client's node, which vouches for a long one after it.
+    is_vouching: bool,
 }
 
 /// Whom to dial.
@@ -82,12 +89,14 @@ pub(super) struct Identity {
     directory: Directory,
     tls: Option<TlsConnector>,
     token: Token,
+    node_token: Token,
 }
 
 impl Dialer {
     pub fn new(directory: Directory, secrets: &Secrets, use_tls: bool) -> Result<Self> {
         let tls = use_tls.then(|| secrets.tls_client()).transpose()?.map(TlsConnector::from);
-        let identity = Identity { directory, tls, token: secrets.token().clone() };
+        let token = secrets.token().clone();
+        let identity = Identity { directory, tls, node_token: token.clone(), token };
         Ok(Self { identity, callers: Arc::default() })
     }
 
@@ -121,7 +130,9 @@ impl Identity {
             Peer::Named(name) => (self.directory.address_of(*name)?, Some(*name)),
             Peer::At(address) => (address.clone(), None),
         };
-        let greeting = Greeting { version: VERSION, protocol, expected, token: self.token.clone() };
+        let is_vouching = self.token.reveal().len() > GREETING_TOKEN_BYTES_MAX;
+        let token = if is_vouching { &self.node_token } else { &self.token }.clone();
+        let greeting = Greeting { version: VERSION, protocol, expected, token, is_vouching };
         let opened = timeout(DIAL_TIMEOUT, self.open(&address, greeting)).await;
         opened.unwrap_or_else(|_| Err(connection_failed("no answer"))).context(peer)
     }
@@ -138,6 +149,9 @@ impl Identity {
             }
         };
         write_message(&mut stream, &greeting).await?;
+        if greeting.is_vouching {
+            write_message(&mut stream, &self.token).await?;
+        }
         read_message::<Result<()>>(&mut stream).await??;
         Ok(stream)
     }
@@ -186,11 +200,20 @@ impl Greeter {
                 Either::Right(Box::new(tls.accept(socket).await.map_err(connection_failed)?.into()))
             }
         };
-        let admitted = read_message(&mut stream).await.and_then(|greeting| self.admit(&greeting));
+        let admitted = self.hear(&mut stream).await;
         write_message(&mut stream, &admitted.as_ref().map(drop)).await?;
         let (protocol, principal) = admitted?;
         limit_silence(socket_of(&stream), protocol).map_err(connection_failed)?;
         Ok(Incoming { protocol, principal, stream })
+    }
+
+    async fn hear(&self, stream: &mut Stream) -> Result<(Protocol, Principal)> {
+        let mut greeting: Greeting = read_within(stream, STRANGER_BYTES_MAX).await?;
+        if greeting.is_vouching {
+            self.admit(&greeting)?;
+            greeting.token = read_message(stream).await?;
+        }
+        self.admit(&greeting)
     }
 
     fn admit(&self, greeting: &Greeting) -> Result<(Protocol, Principal)> {
