@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
 use silt_base::{Error, ErrorKind, Lsn, NodeName, Result};
+use silt_consensus::BATCH_BYTES;
 use silt_objects::Objects;
 use silt_wire::protocol::log::Excerpt;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -21,12 +22,17 @@ const SLOW_READ: Duration = Duration::from_secs(5);
 /// How long one acceptor is asked alone: when somebody waits for the log, and when nobody does.
 const URGENT_HEDGE: Duration = Duration::from_millis(40);
 const IDLE_HEDGE: Duration = Duration::from_millis(150);
+/// A run that is longer than a batch takes its time, and each more that is asked sends another copy.
+const GIANT_HEDGE: Duration = Duration::from_secs(1);
 
 pub struct Reader {
     log: Log,
     objects: Objects,
     position: Lsn,
     known_commit: Lsn,
+    bytes_max: usize,
+    /// The length of the log at `position`, if that was too long for the last read.
+    withheld: usize,
     /// The acceptor that delivered last.
     favourite: Option<NodeName>,
     /// What the archive held when it was last listed.
@@ -37,6 +43,7 @@ pub struct Reader {
 /// What came of asking the acceptors once.
 enum Found {
     Log(Bytes),
+    Withheld,
     Trimmed(Lsn),
     NothingNew,
     NoAnswer(Error),
@@ -44,17 +51,37 @@ enum Found {
 
 impl Reader {
     pub(crate) fn new(log: Log, position: Lsn, objects: Objects) -> Self {
-        let (known_commit, archived) = (Lsn::ZERO, Vec::new());
-        Self { log, objects, position, known_commit, favourite: None, archived, proof: None }
+        Self {
+            log,
+            objects,
+            position,
+            known_commit: Lsn::ZERO,
+            bytes_max: usize::MAX,
+            withheld: 0,
+            favourite: None,
+            archived: Vec::new(),
+            proof: None,
+        }
     }
 
     pub fn position(&self) -> Lsn {
         self.position
     }
 
-    /// Moves to any record's end.
-    pub fn seek(&mut self, position: Lsn) {
-        self.position = position;
+    /// Bounds what later reads bring into memory. One that would need more comes back empty.
+    pub fn limit_reads(&mut self, bytes_max: usize) {
+        self.bytes_max = bytes_max;
+    }
+
+    /// Whether the last read came back empty because of its limit.
+    pub fn has_hit_limit(&self) -> bool {
+        self.withheld > 0
+    }
+
+    /// The limit that the next read should be given, as far as is known.
+    pub fn bytes_expected(&self) -> usize {
+        let backlog = self.known_commit.since(self.position).min(BATCH_BYTES as u64);
+        self.withheld.max(backlog as usize)
     }
 
     /// The highest position heard to be committed.
@@ -70,18 +97,19 @@ impl Reader {
     ///
     /// `NotKept` means that the log has been trimmed, so a newer manifest has it.
     pub async fn read(&mut self, wanted: Lsn) -> Result<Bytes> {
+        let is_giant = std::mem::take(&mut self.withheld) > BATCH_BYTES;
         let bytes = match self.read_listed().await {
             Ok(Some(bytes)) => bytes,
-            _ => self.read_afresh(wanted).await?,
+            _ => self.read_afresh(wanted, is_giant).await?,
         };
         self.position += bytes.len() as u64;
         Ok(bytes)
     }
 
-    async fn read_afresh(&mut self, wanted: Lsn) -> Result<Bytes> {
-        match self.ask_acceptors(wanted).await? {
+    async fn read_afresh(&mut self, wanted: Lsn, is_giant: bool) -> Result<Bytes> {
+        match self.ask_acceptors(wanted, is_giant).await? {
             Found::Log(bytes) => Ok(bytes),
-            Found::NothingNew => Ok(Bytes::new()),
+            Found::NothingNew | Found::Withheld => Ok(Bytes::new()),
             Found::NoAnswer(error) => self.read_archive().await.ok().flatten().ok_or(error),
             Found::Trimmed(trimmed) => self.read_archive().await?.ok_or_else(|| {
                 Error::not_kept(format_args!("the log before {trimmed} has been trimmed"))
@@ -99,6 +127,11 @@ impl Reader {
         let (Log { tenant, timeline, .. }, position) = (&self.log, self.position);
         let mut failure = None;
         for range in self.archived.iter().rev().filter(|range| range.contains(&position)) {
+            let length = range.end.since(range.start) as usize;
+            if length > self.bytes_max {
+                self.withheld = length;
+                return Ok(Some(Bytes::new()));
+            }
             match archive::get(&self.objects, *tenant, *timeline, range).await {
                 Ok(log) => return Ok(Some(log.slice(position.since(range.start) as usize..))),
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
@@ -110,7 +143,7 @@ impl Reader {
     }
 
     /// Asks the favourite, then all the others too unless it delivers promptly.
-    async fn ask_acceptors(&mut self, wanted: Lsn) -> Result<Found> {
+    async fn ask_acceptors(&mut self, wanted: Lsn, is_giant: bool) -> Result<Found> {
         let mut reserve = self.acceptors();
         let Some(favourite) = reserve.pop() else {
             sleep(LONG_POLL).await;
@@ -118,7 +151,8 @@ impl Reader {
         };
         let is_urgent = wanted > self.position;
         let until = Instant::now() + LONG_POLL;
-        let mut hedge = pin!(sleep(if is_urgent { URGENT_HEDGE } else { IDLE_HEDGE }));
+        let usual = if is_urgent { URGENT_HEDGE } else { IDLE_HEDGE };
+        let mut hedge = pin!(sleep(if is_giant { GIANT_HEDGE } else { usual }));
         let mut asked = FuturesUnordered::from_iter([self.ask(favourite, until)]);
         let mut found = Found::NoAnswer(Error::unavailable("no acceptor answers"));
         let mut has_hedged = false;
@@ -126,7 +160,7 @@ impl Reader {
             let has_answer = matches!(found, Found::NothingNew);
             tokio::select! {
                 Some((node, answer)) = asked.next() => match self.judge(node, answer)? {
-                    decided @ (Found::Log(_) | Found::Trimmed(_)) => return Ok(decided),
+                    decided @ (Found::Log(_) | Found::Withheld | Found::Trimmed(_)) => return Ok(decided),
                     Found::NoAnswer(_) if has_answer => {}
                     undecided => found = undecided,
                 },
@@ -166,7 +200,10 @@ impl Reader {
     ) -> impl Future<Output = (NodeName, Result<Excerpt>)> + use<> {
         let client = self.log.client(node, LONG_POLL + SLOW_READ);
         let (tenant, timeline, from) = (self.log.tenant, self.log.timeline, self.position);
-        async move { (node, client.read(tenant, timeline, from, until - Instant::now()).await) }
+        let bytes_max = self.bytes_max;
+        async move {
+            (node, client.read(tenant, timeline, from, bytes_max, until - Instant::now()).await)
+        }
     }
 
     fn judge(&mut self, node: NodeName, answer: Result<Excerpt>) -> Result<Found> {
@@ -182,6 +219,9 @@ impl Reader {
         Ok(if !excerpt.bytes.is_empty() {
             self.favourite = Some(node);
             Found::Log(excerpt.bytes)
+        } else if excerpt.withheld > 0 {
+            (self.favourite, self.withheld) = (Some(node), excerpt.withheld);
+            Found::Withheld
         } else if excerpt.trimmed > self.position {
             Found::Trimmed(excerpt.trimmed)
         } else {

@@ -7,7 +7,8 @@ use std::time::Duration;
 use humantime::parse_duration;
 use silt_base::parse_size;
 
-/// Beyond the caches: replies, log being decoded, and layers being built or merged.
+/// Beyond the caches: replies, log being decoded, and layers being built or merged. Each of these
+/// has a bound of its own.
 const WORKING_MEMORY: u64 = 512 << 20;
 
 #[derive(Clone, Debug, clap::Args)]

@@ -7,20 +7,20 @@ use parking_lot::Mutex;
 use silt_base::TenantId;
 use tokio::sync::Semaphore;
 
+use crate::ingest::{Room, Share};
 use crate::ownership::Claims;
 
 /// Keys being read at once, by all tenants. It bounds the memory of replies that are being built.
 pub(crate) const KEYS_IN_FLIGHT_MAX: usize = 16_384;
 const WAITERS_MAX: usize = 4096;
-const GIANT_RECORDS_MAX: usize = 2;
 const CHORES_MAX: usize = 256;
 
 /// However many branches it has, a tenant gets only this much.
 pub(crate) struct Tenant {
     /// Threads that may ingest at the same time: half of all.
     pub ingest_turns: Semaphore,
-    /// Timelines that may hold a giant record at the same time.
-    pub giant_records: Semaphore,
+    /// Memory for log that waits to be ingested.
+    pub log_room: Share,
     /// A quarter of the server's, so that one tenant's slow reads cannot block all others.
     pub keys_in_flight: Semaphore,
     /// Calls that wait for ingest.
@@ -33,12 +33,13 @@ pub(crate) struct Tenant {
 /// The tenants that have a timeline in memory.
 pub(crate) struct Tenants {
     ingest_threads: usize,
+    log_room: Room,
     known: Mutex<HashMap<TenantId, Weak<Tenant>>>,
 }
 
 impl Tenants {
     pub fn new(ingest_threads: usize) -> Self {
-        Self { ingest_threads, known: Mutex::default() }
+        Self { ingest_threads, log_room: Room::default(), known: Mutex::default() }
     }
 
     pub fn get(&self, id: TenantId) -> Arc<Tenant> {
@@ -46,7 +47,7 @@ impl Tenants {
         known.get(&id).and_then(Weak::upgrade).unwrap_or_else(|| {
             let tenant = Arc::new(Tenant {
                 ingest_turns: Semaphore::new(self.ingest_threads.div_ceil(2)),
-                giant_records: Semaphore::new(GIANT_RECORDS_MAX),
+                log_room: self.log_room.share(),
                 keys_in_flight: Semaphore::new(KEYS_IN_FLIGHT_MAX / 4),
                 waiters: Semaphore::new(WAITERS_MAX),
                 chores: Semaphore::new(CHORES_MAX),

@@ -103,7 +103,8 @@ impl Duties {
             (!bytes.is_empty()).then_some(Task::Rewrite { term, start: from, bytes })
         };
         if from < status.commit {
-            let excerpt = client.read(id.tenant, id.timeline, from, Duration::ZERO).await?;
+            let excerpt =
+                client.read(id.tenant, id.timeline, from, usize::MAX, Duration::ZERO).await?;
             if excerpt.trimmed > from {
                 return Ok(Some(Task::Trim(excerpt.trimmed)));
             }

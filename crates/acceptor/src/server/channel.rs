@@ -36,17 +36,21 @@ pub async fn serve(incoming: Incoming, server: &Server) -> Result<()> {
 
             // The writer repeats a request that has no reply, so failures need no message.
             let (replies, reader, runtime) = (replies.clone(), engine.clone(), runtime.clone());
-            begin(&engine, envelope, move |answer| match (answer, (own, shared)) {
-                (Ok(Answer { reply: Some(reply), fetched: None }), _) => drop(replies.send(&reply)),
-                (Ok(answer @ Answer { fetched: Some(_), .. }), permits) => {
-                    drop(runtime.spawn(async move {
-                        if let Ok(Some(reply)) = complete(&reader, answer).await {
-                            replies.send(&reply).ok();
-                        }
-                        drop(permits);
-                    }))
+            begin(&engine, &incoming.principal, envelope, move |answer| {
+                match (answer, (own, shared)) {
+                    (Ok(Answer { reply: Some(reply), fetched: None }), _) => {
+                        drop(replies.send(&reply))
+                    }
+                    (Ok(answer @ Answer { fetched: Some(_), .. }), permits) => {
+                        drop(runtime.spawn(async move {
+                            if let Ok(Some(reply)) = complete(&reader, answer).await {
+                                replies.send(&reply).ok();
+                            }
+                            drop(permits);
+                        }))
+                    }
+                    _ => {}
                 }
-                _ => {}
             });
         }
     };

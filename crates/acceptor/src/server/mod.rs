@@ -8,6 +8,7 @@ mod limits;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use silt_base::{Error, Lsn, Member, Result, TenantId, TimelineId};
 use silt_consensus::{Action, BATCH_BYTES, Fate, Mark, Outcome, RUN_BYTES_MAX, Reply};
 use silt_wire::protocol::log::{self, Envelope, Excerpt};
@@ -109,7 +110,7 @@ impl log::Service for Calls {
             doubt.resolve(&self.server.node).await?;
         }
         let (done, answer) = oneshot::channel();
-        begin(&engine, envelope, |answer| drop(done.send(answer)));
+        begin(&engine, caller, envelope, |answer| drop(done.send(answer)));
         complete(&engine, answer.await.map_err(|_| Error::unavailable("the acceptor stopped"))??)
             .await
     }
@@ -120,6 +121,7 @@ impl log::Service for Calls {
         tenant: TenantId,
         timeline: TimelineId,
         from: Lsn,
+        bytes_max: usize,
         patience: Duration,
     ) -> Result<Excerpt> {
         let id = LogId { tenant, timeline };
@@ -127,18 +129,22 @@ impl log::Service for Calls {
         let deadline = tokio::time::Instant::now() + patience.min(LONG_POLL_MAX);
         let engine = running(&self.server.trusted).await?;
         let mut changes = engine.check(engine.store.watch(id, Instant::now()))?;
-        let mut is_last_look = false;
+        let (mut is_last_look, batch) = (false, bytes_max.min(BATCH_BYTES));
         loop {
             let committed = |status: &silt_consensus::Status| from..status.commit.min(limit);
             let (status, reading) =
-                engine.check(engine.store.locate(id, BATCH_BYTES, Instant::now(), committed))?;
+                engine.check(engine.store.locate(id, batch, Instant::now(), committed))?;
             if status.fate == Fate::Deleted {
                 return Err(Error::not_found("the timeline has been deleted"));
             }
             if is_last_look || !reading.is_empty() || from < status.trimmed {
                 let (trimmed, commit) = (status.trimmed.min(limit), status.commit.min(limit));
-                let bytes = engine.read(reading).await?;
-                return Ok(Excerpt { bytes, trimmed, commit, membership: status.membership });
+                let (bytes, withheld) = match reading.log_bytes() {
+                    length if length > bytes_max => (Bytes::new(), length),
+                    _ => (engine.read(reading).await?, 0),
+                };
+                let membership = status.membership;
+                return Ok(Excerpt { bytes, withheld, trimmed, commit, membership });
             }
             is_last_look = timeout_at(deadline, changes.changed()).await.is_err();
         }
@@ -165,8 +171,16 @@ async fn running(slot: &watch::Sender<Option<Arc<Engine>>>) -> Result<Arc<Engine
 }
 
 /// Starts on a request, unless it proves that the disk is an old copy.
-fn begin(engine: &Engine, envelope: Envelope, done: impl FnOnce(Result<Answer>) + Send + 'static) {
-    let Envelope { tenant, timeline, request } = envelope;
+fn begin(
+    engine: &Engine,
+    caller: &Principal,
+    envelope: Envelope,
+    done: impl FnOnce(Result<Answer>) + Send + 'static,
+) {
+    let Envelope { tenant, timeline, mut request } = envelope;
+    // A compute must not escape a writer's limits by passing its log off as a repair.
+    request.from_writer |=
+        matches!((caller, &request.action), (Principal::Compute { .. }, Action::Append { .. }));
     let id = LogId { tenant, timeline };
     if request.marks.iter().any(|&mark| engine.store.is_exposed_by(mark)) {
         engine.fail(Error::damaged("a client has seen this disk further on, so it is an old copy"));

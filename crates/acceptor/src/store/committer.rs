@@ -6,10 +6,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use silt_base::{Error, ErrorKind, Lsn, Result, Term};
-use silt_consensus::{Acceptor, BATCH_BYTES, Mark, Outcome, Record, Reply, Request, Surroundings};
+use silt_consensus::{
+    Acceptor, BATCH_BYTES, Mark, Outcome, Record, Reply, Request, Room, Surroundings,
+};
 
 use super::entry::Entry;
-use super::{LogId, Reading, Store, stamped};
+use super::{LogId, Outset, Reading, Store, stamped};
 use crate::journal::{Batch, Journal};
 use crate::metrics::METRICS;
 
@@ -56,6 +58,7 @@ pub struct Answer {
 struct Draft {
     acceptor: Acceptor,
     surroundings: Surroundings,
+    takes_uncommitted: bool,
     heard_writer: bool,
 }
 
@@ -132,8 +135,9 @@ impl Committer {
         let mut draft = match self.drafts.remove(&id) {
             Some(draft) => draft,
             None => {
-                let (acceptor, surroundings) = self.store.copy_of(id, now)?;
-                Draft { acceptor, surroundings, heard_writer: false }
+                let Outset { acceptor, surroundings, takes_uncommitted } =
+                    self.store.outset(id, now)?;
+                Draft { acceptor, surroundings, takes_uncommitted, heard_writer: false }
             }
         };
         let mut staged = None;
@@ -168,7 +172,12 @@ impl Committer {
         let Store { me, key, .. } = *self.store;
         let is_a_peers = |mark: &&Mark| mark.member.node != me.node && key.has_signed(**mark);
         self.new_marks.extend(request.marks.iter().filter(is_a_peers));
-        let step = draft.acceptor.handle(request, &draft.surroundings);
+        let mut surroundings = draft.surroundings;
+        // Repairs by other nodes go on, since they are what commits log that a writer has left.
+        if request.from_writer && !draft.takes_uncommitted {
+            surroundings.room = Room::Full;
+        }
+        let step = draft.acceptor.handle(request, &surroundings);
         for record in step.records {
             let bytes = if matches!(record, Record::Append { .. }) { &step.bytes[..] } else { &[] };
             self.push(&Entry::Record { id, record, bytes });

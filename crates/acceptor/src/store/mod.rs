@@ -66,6 +66,13 @@ impl Holding {
     }
 }
 
+/// A copy of a timeline as it is on the disk, for requests to be tried on.
+struct Outset {
+    acceptor: Acceptor,
+    surroundings: Surroundings,
+    takes_uncommitted: bool,
+}
+
 pub struct Store {
     me: Member,
     key: MarkKey,
@@ -163,7 +170,7 @@ impl Store {
 
     /// Answers a request that changes nothing, without waiting for the committer.
     pub fn poll(&self, id: LogId, request: Request, now: Instant) -> Result<Option<Reply>> {
-        let (mut acceptor, surroundings) = self.copy_of(id, now)?;
+        let Outset { mut acceptor, surroundings, .. } = self.outset(id, now)?;
         let step = acceptor.handle(request, &surroundings);
         assert!(step.records.is_empty(), "a poll changes nothing");
         Ok(step.reply.map(|reply| stamped(reply, self.mark())))
@@ -179,7 +186,7 @@ impl Store {
     /// A timeline's durable state.
     #[cfg(test)]
     pub fn status(&self, id: LogId, now: Instant) -> Result<Status> {
-        let (acceptor, surroundings) = self.copy_of(id, now)?;
+        let Outset { acceptor, surroundings, .. } = self.outset(id, now)?;
         Ok(acceptor.status(&surroundings))
     }
 
@@ -194,7 +201,7 @@ impl Store {
             let timeline = &resident.timeline;
             timeline.is_holding().then(|| {
                 let surroundings =
-                    self.surroundings(resident, space, tables.held_by(id.tenant), now);
+                    self.surroundings(resident, space, tables.usage_of(id.tenant).held, now);
                 Holding {
                     id,
                     start: timeline.acceptor.start(),
@@ -207,11 +214,16 @@ impl Store {
         tables.residents().filter_map(holding).collect()
     }
 
-    fn copy_of(&self, id: LogId, now: Instant) -> Result<(Acceptor, Surroundings)> {
+    fn outset(&self, id: LogId, now: Instant) -> Result<Outset> {
         let (space, mut tables) = (self.space(), self.tables.lock());
-        let held = tables.held_by(id.tenant);
+        let tenant = tables.usage_of(id.tenant);
         let resident = tables.resident(id, now)?;
-        Ok((resident.timeline.acceptor.clone(), self.surroundings(resident, space, held, now)))
+        let own = resident.timeline.usage();
+        Ok(Outset {
+            acceptor: resident.timeline.acceptor.clone(),
+            surroundings: self.surroundings(resident, space, tenant.held, now),
+            takes_uncommitted: space.takes_uncommitted(own.uncommitted, tenant.uncommitted),
+        })
     }
 
     fn surroundings(

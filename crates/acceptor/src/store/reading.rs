@@ -35,7 +35,8 @@ impl Store {
         choose: impl FnOnce(&Status) -> Range<Lsn>,
     ) -> Result<(Status, Reading)> {
         let (space, mut tables) = (self.space(), self.tables.lock());
-        let (head, held) = (tables.summary.position.address.segment, tables.held_by(id.tenant));
+        let (head, held) =
+            (tables.summary.position.address.segment, tables.usage_of(id.tenant).held);
         let resident = tables.resident(id, now)?;
         let status =
             resident.timeline.acceptor.status(&self.surroundings(resident, space, held, now));
@@ -74,10 +75,14 @@ impl Reading {
         ends.map_or(Lsn::ZERO..Lsn::ZERO, |((first, _), (last, _))| first.log.start..last.log.end)
     }
 
+    pub fn log_bytes(&self) -> usize {
+        let range = self.range();
+        range.end.since(range.start) as usize
+    }
+
     /// Fails as `Damaged` unless every byte passes its checksum.
     pub fn read(&self) -> Result<Bytes> {
-        let range = self.range();
-        let mut log = Vec::with_capacity(range.end.since(range.start) as usize);
+        let mut log = Vec::with_capacity(self.log_bytes());
         let mut scratch = Vec::new();
         for (extent, file) in &self.pieces {
             self.read_extent(extent, &**file, &mut scratch, &mut log)?;

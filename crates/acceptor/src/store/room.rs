@@ -3,14 +3,22 @@
 //! A tenant may hold a multiple of the space that is still free, as a switch shares its buffers
 //! among ports. So the heaviest is slowed and refused first, and leaves room for the others
 //! however many they are. Alone, a tenant is slowed at 67% of the limit and refused at 80%.
+//!
+//! Log that is not committed cannot move to object storage, and a hostile writer need never commit
+//! it. So it has a much lower limit, below the share at which others' log starts to move.
 
-use silt_consensus::Room;
+use silt_consensus::{RUN_BYTES_MAX, Room};
 
 const SLOWED_AT_MULTIPLE: u64 = 2;
 const REFUSED_AT_MULTIPLE: u64 = 4;
 /// A slowed writer may use up what is left to it in about this long.
 const SLOWING_SECONDS: u64 = 2;
 const SLOWEST_BYTES_PER_SECOND: u64 = 1 << 20;
+
+/// An honest writer sends no more once it has a quarter of this unsaved.
+const UNCOMMITTED_BYTES_MAX: u64 = RUN_BYTES_MAX as u64;
+/// All timelines of a tenant may leave this fraction of the limit uncommitted.
+const UNCOMMITTED_SHARES: u64 = 4;
 
 const SEGMENT_BYTES_MIN: u64 = if cfg!(test) { 4 << 10 } else { 2 << 20 };
 const SEGMENT_BYTES_MAX: u64 = 16 << 20;
@@ -28,6 +36,12 @@ pub struct Space {
 impl Space {
     pub fn percent_used(self) -> u64 {
         if self.is_disk_full { 100 } else { self.used.saturating_mul(100) / self.limit }
+    }
+
+    /// Whether a writer may add to the bytes that it, and all its `tenant`, have not committed.
+    pub fn takes_uncommitted(self, own: u64, tenant: u64) -> bool {
+        let share = (self.limit / UNCOMMITTED_SHARES).max(UNCOMMITTED_BYTES_MAX);
+        own < UNCOMMITTED_BYTES_MAX && tenant < share
     }
 
     /// The room for a tenant whose timelines hold `held` bytes of log.

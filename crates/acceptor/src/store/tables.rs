@@ -37,9 +37,23 @@ impl Timeline {
         !self.extents.is_empty() || self.offloaded > Lsn::ZERO
     }
 
-    fn held_bytes(&self) -> u64 {
-        let held = self.acceptor.held();
-        held.end.since(held.start)
+    pub fn usage(&self) -> Usage {
+        let (held, committed) = (self.acceptor.held(), self.acceptor.committed());
+        Usage { held: held.end.since(held.start), uncommitted: held.end.since(committed.end) }
+    }
+}
+
+/// Bytes of log, of one timeline or of all of a tenant's.
+#[derive(Clone, Copy, Default)]
+pub struct Usage {
+    pub held: u64,
+    pub uncommitted: u64,
+}
+
+impl Usage {
+    fn replace(&mut self, before: Self, after: Self) {
+        self.held = self.held + after.held - before.held;
+        self.uncommitted = self.uncommitted + after.uncommitted - before.uncommitted;
     }
 }
 
@@ -64,26 +78,26 @@ pub struct Tables {
     /// The timelines that differ from the index.
     pub changed: BTreeSet<LogId>,
     residents: HashMap<LogId, Box<Resident>>,
-    held_by_tenant: HashMap<TenantId, u64>,
+    usage: HashMap<TenantId, Usage>,
     index: Arc<Index>,
 }
 
 impl Tables {
     pub fn load(index: Arc<Index>, summary: Summary, now: Instant) -> Result<Self> {
-        let (mut residents, mut held_by_tenant) = (HashMap::new(), HashMap::new());
+        let (mut residents, mut usage) = (HashMap::new(), HashMap::<_, Usage>::new());
         for (id, timeline) in index.holding()? {
-            *held_by_tenant.entry(id.tenant).or_default() += timeline.held_bytes();
+            usage.entry(id.tenant).or_default().replace(Usage::default(), timeline.usage());
             residents.insert(id, Resident::new(timeline, now));
         }
-        Ok(Self { summary, changed: BTreeSet::new(), residents, held_by_tenant, index })
+        Ok(Self { summary, changed: BTreeSet::new(), residents, usage, index })
     }
 
     pub fn residents(&self) -> impl Iterator<Item = (&LogId, &Resident)> {
         self.residents.iter().map(|(id, resident)| (id, &**resident))
     }
 
-    pub fn held_by(&self, tenant: TenantId) -> u64 {
-        self.held_by_tenant.get(&tenant).copied().unwrap_or(0)
+    pub fn usage_of(&self, tenant: TenantId) -> Usage {
+        self.usage.get(&tenant).copied().unwrap_or_default()
     }
 
     /// A timeline, brought into memory if need be.
@@ -138,8 +152,8 @@ impl Tables {
                 || self.changed.contains(id)
         });
         self.residents.shrink_to(2 * self.residents.len());
-        self.held_by_tenant.retain(|_, held| *held > 0);
-        self.held_by_tenant.shrink_to(2 * self.held_by_tenant.len());
+        self.usage.retain(|_, usage| usage.held > 0);
+        self.usage.shrink_to(2 * self.usage.len());
     }
 
     fn change(&mut self, id: LogId, now: Instant) -> Result<&mut Resident> {
@@ -150,7 +164,7 @@ impl Tables {
 
     fn apply_record(&mut self, id: LogId, record: &Record, span: Span, now: Instant) -> Result<()> {
         let Resident { timeline, holding_since, changes, .. } = self.change(id, now)?;
-        let before = timeline.held_bytes();
+        let before = timeline.usage();
         if !timeline.is_holding() || matches!(record, Record::Trim { .. }) {
             *holding_since = now;
         }
@@ -163,9 +177,8 @@ impl Tables {
         }
         changes.send_replace(());
 
-        let after = timeline.held_bytes();
-        let held = self.held_by_tenant.entry(id.tenant).or_default();
-        *held = *held + after - before;
+        let after = timeline.usage();
+        self.usage.entry(id.tenant).or_default().replace(before, after);
         if record.needs_sync() {
             self.summary.identity.note_promise();
         }

@@ -56,7 +56,9 @@ async fn a_compute_reaches_its_own_timeline_and_its_parent_up_to_the_fork() {
     }
 
     let read = async |timeline: &Timeline| {
-        calls(&writer).read(timeline.tenant, timeline.spec.id, START, Duration::ZERO).await
+        calls(&writer)
+            .read(timeline.tenant, timeline.spec.id, START, usize::MAX, Duration::ZERO)
+            .await
     };
     assert_eq!(read(&parent).await.unwrap().bytes, parent.saved[..100]);
     assert_eq!(read(&stranger).await.unwrap_err().kind(), ErrorKind::Denied);

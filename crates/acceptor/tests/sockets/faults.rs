@@ -24,8 +24,9 @@ async fn a_waiting_reader_gets_each_commit_and_runs_of_any_size_survive_a_restar
     let mut group = Group::start(LIMIT).await;
     let mut timeline = group.timeline();
     let (client, tenant, id) = (group.calls(0), timeline.tenant, timeline.spec.id);
-    let waiting =
-        tokio::spawn(async move { client.read(tenant, id, START, Duration::from_secs(30)).await });
+    let waiting = tokio::spawn(async move {
+        client.read(tenant, id, START, usize::MAX, Duration::from_secs(30)).await
+    });
     timeline.write(1, 100).await;
     assert_eq!(waiting.await.unwrap().unwrap().bytes, timeline.saved);
 

@@ -154,7 +154,10 @@ impl Group {
         let mut log = Vec::new();
         loop {
             let (client, from) = (self.calls(index), START + log.len() as u64);
-            match client.read(timeline.tenant, timeline.spec.id, from, Duration::ZERO).await {
+            match client
+                .read(timeline.tenant, timeline.spec.id, from, usize::MAX, Duration::ZERO)
+                .await
+            {
                 Ok(excerpt) if !excerpt.bytes.is_empty() => log.extend_from_slice(&excerpt.bytes),
                 _ => break,
             }

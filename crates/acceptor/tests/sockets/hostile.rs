@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use silt_base::{ComputeId, Generation, ImageId, Lineage, Lsn, Membership, Term};
-use silt_consensus::{Action, Intent, Mark, Reply};
+use silt_consensus::{Action, Intent, Mark, Reply, Room, TermHistory};
 use silt_log_client::Acceptors;
 use silt_wire::protocol::log::{self, Envelope};
 use silt_wire::{Access, Dialer, Principal, Role, channel};
@@ -83,7 +83,7 @@ async fn it_cannot_use_up_the_terms_that_fencing_it_needs() {
     let timeline = group.timeline();
     let dialer = writer_of(&group, &timeline, Duration::ZERO);
     let last = Term(u64::MAX);
-    let history = silt_consensus::TermHistory::default().continued(last, START, Lsn::ZERO);
+    let history = TermHistory::default().continued(last, START, Lsn::ZERO);
     for action in [
         Action::Vote { term: last, intent: Intent::Write },
         Action::Adopt { history, sealed: false },
@@ -123,6 +123,43 @@ async fn it_cannot_make_an_acceptor_forget_how_far_a_peer_has_come() {
     let as_peer = group.client.secrets().sign(&Principal::Node(Role::Acceptor)).unwrap();
     let witness = log::Client::new(&group.client.dialer().with_token(as_peer), name(1));
     assert_eq!(witness.mark_of(member).await, Ok(Some(genuine)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn log_that_it_never_commits_holds_little_of_a_disk_and_can_be_sealed() {
+    const DISK: u64 = 320 << 20;
+    const RUN: u64 = 4 << 20;
+    let mut group = Group::start(DISK).await;
+    // So that nobody commits the log for it.
+    for index in [1, 2] {
+        group.stop_node(index).await;
+    }
+    let (term, tenant, member) = (Term(1), group.timeline().tenant, group.members[0]);
+    let (mut branches, mut held) = (Vec::new(), Vec::new());
+    for _ in 0..3 {
+        let branch = Timeline { tenant, ..group.timeline() };
+        let client = log::Client::new(&writer_of(&group, &branch, Duration::ZERO), name(0));
+        let ask = async |action| client.step(branch.envelope(member, action)).await.unwrap();
+        let history = TermHistory::default().continued(term, START, Lsn::ZERO);
+        ask(Action::Adopt { history, sealed: false }).await;
+        let (bytes, mut start) = (bytes::Bytes::from(vec![1; RUN as usize]), START);
+        while let Some(Reply { status, .. }) =
+            ask(Action::Append { term, start, bytes: bytes.clone(), commit: START }).await
+            && status.room != Room::Full
+        {
+            start = status.end;
+        }
+        held.push(start.since(START) >> 20);
+        branches.push(branch);
+    }
+    assert_eq!(held, [64, 16, 0]);
+
+    group.start_node(1);
+    group.timeline().write(10, RUN as usize).await;
+    for (branch, held) in branches.iter().zip(held) {
+        let log = Acceptors::new(group.client.dialer()).log(tenant, &branch.spec);
+        assert_eq!(log.with_patience(DAY).seal().await, Ok(START + (held << 20)));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use silt_base::{Error, ErrorKind, Lsn, Membership, Result, TimelineSpec};
 use silt_log_client::Reader;
 
 use super::Feed;
 use super::decoder::Decoder;
+use super::room::{Fetched, Share};
 
 /// A follower that is level lets log gather for this long, unless a call needs it. Otherwise every
 /// commit would wake it, and an acceptor for it.
@@ -20,8 +20,6 @@ const PAUSE_MIN: Duration = Duration::from_millis(5);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 /// How often a follower that gets no log asks a controller for the membership.
 const INQUIRY_INTERVAL: Duration = Duration::from_secs(2);
-/// Acceptors send less than this at a time, unless one record is larger.
-const GIANT_BYTES: usize = 24 << 20;
 
 pub(super) struct Follower<'a> {
     feed: &'a Arc<Feed>,
@@ -53,37 +51,29 @@ impl<'a> Follower<'a> {
         let start = *ingested.borrow();
         let mut reader = self.reader(membership.borrow_and_update().clone(), start)?;
         let mut decoder = Decoder::new(layers, start);
-        let mut reserved = None;
         let mut ahead = None;
         loop {
             let position = decoder.position();
-            let log = tokio::select! {
+            let mut fetched = tokio::select! {
                 biased;
                 _ = ingested.wait_for(|&ingested| ingested != position) => {
                     return Err(Error::conflict("another manifest was adopted"));
                 }
                 _ = membership.changed() => return Err(Error::conflict("the acceptors changed")),
-                Some(log) = async { ahead.take() } => log,
-                log = reader.read(self.feed.wanted()) => log?,
+                Some(fetched) = async { ahead.take() } => fetched,
+                fetched = tenant.log_room.fetch(&mut reader, self.feed.wanted()) => fetched?,
             };
+            let log = std::mem::take(&mut fetched.log);
             self.feed.known_commit.fetch_max(reader.known_commit().0, Relaxed);
-            let place = reserved.take().or_else(|| {
-                (log.len() > GIANT_BYTES).then(|| tenant.giant_records.try_acquire().ok())?
-            });
-            if log.len() > GIANT_BYTES && place.is_none() {
-                // It is fetched again, or a tenant's branches could fill the memory by queueing.
-                reader.seek(Lsn(reader.position().0 - log.len() as u64));
-                drop(log);
-                reserved = Some(tenant.giant_records.acquire().await.map_err(Error::internal)?);
-                continue;
-            }
             if log.is_empty() && self.feed.wanted() != Lsn::ZERO {
                 self.inquire();
             } else if !log.is_empty() {
                 let _turn = tenant.ingest_turns.acquire().await.map_err(Error::internal)?;
                 let second_turn = tenant.ingest_turns.try_acquire();
-                ahead = read_during(&mut reader, decoder.ingest(log, second_turn.is_ok())).await?;
+                let ingest = decoder.ingest(log, second_turn.is_ok());
+                ahead = read_during(&tenant.log_room, &mut reader, ingest).await?;
             }
+            drop(fetched);
             self.pause = PAUSE_MIN;
             *self.feed.obstacle.lock() = None;
             if decoder.position() >= reader.known_commit() && self.feed.wanted() == Lsn::ZERO {
@@ -158,14 +148,15 @@ impl<'a> Follower<'a> {
 
 /// Runs `ingest`, and returns the next of a backlog if that has arrived meanwhile. A read that
 /// fails or is slow is left for the caller to repeat.
-async fn read_during(
+async fn read_during<'a>(
+    room: &'a Share,
     reader: &mut Reader,
     ingest: impl Future<Output = Result<()>>,
-) -> Result<Option<Bytes>> {
+) -> Result<Option<Fetched<'a>>> {
     let (mut ingest, is_behind) = (pin!(ingest), reader.position() < reader.known_commit());
     tokio::select! {
         biased;
-        Ok(next) = reader.read(Lsn::ZERO), if is_behind => ingest.await.map(|()| Some(next)),
+        Ok(next) = room.fetch(reader, Lsn::ZERO), if is_behind => ingest.await.map(|()| Some(next)),
         ingested = &mut ingest => ingested.map(|()| None),
     }
 }

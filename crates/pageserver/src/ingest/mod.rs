@@ -7,8 +7,10 @@
 mod decoder;
 mod feed;
 mod follower;
+mod room;
 
 pub(crate) use feed::Feed;
+pub(crate) use room::{Room, Share};
 use silt_base::Result;
 use silt_log_client::Acceptors;
 use silt_objects::Objects;

@@ -110,6 +110,7 @@ impl Ingest {
                 if self.log.is_empty() {
                     self.log = Bytes::new();
                 }
+                self.framer.forget();
                 return Ok(None);
             };
             boundary

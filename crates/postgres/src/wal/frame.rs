@@ -78,11 +78,16 @@ impl Framer {
         Ok((offset(end) <= log.len()).then_some(Frame { record: bytes, boundary }))
     }
 
+    /// Gives back the room that a large record took.
+    pub fn forget(&mut self) {
+        self.joined.clear();
+        self.joined.shrink_to(Self::KEPT_BYTES_MAX);
+    }
+
     /// The record without the page headers in it, or `None` if one of those is wrong.
     fn join<'a>(&'a mut self, log: &'a [u8], after: Lsn, length: u32) -> Option<&'a [u8]> {
         let from = |position: Lsn| &log[position.since(after) as usize..];
-        self.joined.clear();
-        self.joined.shrink_to(Self::KEPT_BYTES_MAX);
+        self.forget();
         for piece in layout::pieces(after, length) {
             if let Some(page) = piece.header
                 && !layout::is_page_header(from(page), page, piece.continued)
@@ -93,6 +98,7 @@ impl Framer {
             if piece.length == length as usize {
                 return Some(bytes);
             }
+            self.joined.reserve_exact(length as usize - self.joined.len());
             self.joined.extend_from_slice(bytes);
         }
         Some(&self.joined)

@@ -27,6 +27,8 @@ pub struct Envelope {
 pub struct Excerpt {
     /// From the position asked for to a record's end. Empty if it is not in `trimmed..commit`.
     pub bytes: Bytes,
+    /// The length of the next run, if that was left out for being too long. Otherwise zero.
+    pub withheld: usize,
     /// Log before this is in object storage: as layers, or else as archived log.
     pub trimmed: Lsn,
     pub commit: Lsn,
@@ -40,9 +42,16 @@ crate::service! {
     /// One request outside a writer's channel. Some actions have no reply.
     fn step(envelope: Envelope) -> Option<silt_consensus::Reply>;
 
-    /// About [`silt_consensus::BATCH_BYTES`] of committed log. If none after `from` is known to be
-    /// committed, waits for some for at most `patience`. `NotFound` if the timeline was deleted.
-    fn read(tenant: TenantId, timeline: TimelineId, from: Lsn, patience: Duration) -> Excerpt;
+    /// About [`silt_consensus::BATCH_BYTES`] of committed log, and never more than `bytes_max`. If
+    /// none after `from` is known to be committed, waits for some for at most `patience`.
+    /// `NotFound` if the timeline was deleted.
+    fn read(
+        tenant: TenantId,
+        timeline: TimelineId,
+        from: Lsn,
+        bytes_max: usize,
+        patience: Duration,
+    ) -> Excerpt;
 
     /// From a starting acceptor: the highest of its marks that clients have shown to this one.
     fn mark_of(member: Member) -> Option<Mark>;

@@ -1,5 +1,6 @@
 //! Tenants larger than a page server, and timelines that should cost it nothing.
 
+use futures::future::try_join_all;
 use silt_testkit::{Cluster, Session, bytes_under, until};
 
 use super::support::*;
@@ -61,6 +62,31 @@ async fn one_record_may_copy_a_database_larger_than_memory() {
 
     assert_eq!(try_version(&connect("copy").await).await, Ok(0));
     assert_eq!(try_version(&connect("original").await).await, Ok(1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn giant_records_of_many_branches_at_once_keep_within_the_memory_limit() {
+    const GIANT: &str = "select pg_logical_emit_message(true, 'silt', repeat('x', 46 << 20))";
+    let builder = Cluster::builder().arguments("--pageservers 1");
+    let builder =
+        builder.setting("SILT_LOG_UPLOAD_AGE", "1h").setting("SILT_LOG_DISK_LIMIT", "8GiB");
+    let builder = builder.setting("SILT_MEMORY_CACHE", 16 * MIB);
+    let cluster = &builder.setting("SILT_UNFLUSHED_MEMORY", 16 * MIB).start().await;
+    let tenants = Vec::from_iter((0..12).map(|number| format!("shop-{number}")));
+    for tenant in &tenants {
+        cluster.create_tenant(tenant).await.execute(GIANT).await;
+        cluster.silt(&format!("compute stop {tenant}/main --kill")).await;
+    }
+    let api = cluster.api().await;
+    try_join_all(tenants.iter().map(|tenant| api.upload(tenant, "main"))).await.unwrap();
+
+    let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.pid_of(SERVERS[0])));
+    let status = status.unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+    let peak = peak.unwrap().trim().parse::<u64>().unwrap() << 10;
+    let limit = cluster.figure(SERVERS[0], "memory_limit_bytes").await;
+    println!("the page server took {} of {} MiB", peak / MIB, limit / MIB);
+    assert!(peak <= limit);
 }
 
 #[tokio::test(flavor = "multi_thread")]
