@@ -73,8 +73,7 @@ whose refusal overtakes the grant when a sync is slow. They now compare with the
 
 ## Left as it is
 
-- A hostile compute can fill its tenant's share of a disk with log that it never commits. That cannot
-  be offloaded, and sealing it needs as much room on a second acceptor. Others keep a fifth of the disk.
 - An acceptor that holds none of a timeline's log when it misses the deletion keeps that row for ever.
-- At the disk limit a branch's ordinary URL loses its sessions every ten seconds, even those that only
-  read, because a new compute must save its first checkpoint.
+
+Two more were left then and [mended later](limits-between-tenants.md): log that is never committed,
+and readers at the disk limit.

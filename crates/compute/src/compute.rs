@@ -6,17 +6,17 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant, SystemTime};
 
 use silt_base::{Context, Error, ErrorKind, Lineage, Lsn, Result};
-use silt_log_client::{Acceptors, Writer, WriterOptions};
+use silt_log_client::Writer;
 use silt_page_client::{PageCache, PageClient, Servers};
 use silt_postgres::directory::{self, Snapshot};
+use silt_wire::Dialer;
 use silt_wire::protocol::compute::{ComputeInfo, ComputeSpec};
 use silt_wire::transport::lanes::Lanes;
-use silt_wire::{Access, Dialer};
 use tokio::time::{sleep, timeout};
 
 use crate::Options;
 use crate::fate::Fate;
-use crate::files::{self, Files, Scratch, Tree};
+use crate::files::{self, Bounds, Disk, Files, Scratch, Tree};
 use crate::giants::Giants;
 use crate::keeper::{self, Monitor};
 use crate::log::Log;
@@ -24,6 +24,7 @@ use crate::metrics::METRICS;
 use crate::pace::Pace;
 use crate::sandbox::{Order, Sandbox, Socket, Spares};
 use crate::session::Sessions;
+use crate::standing::{Standing, until_room};
 use crate::statistics::Statistics;
 use crate::storage::Storage;
 use crate::warming::{Habits, Warmer};
@@ -42,6 +43,7 @@ pub struct Facilities {
     /// For acknowledgements, which the runtime would make wait behind other computes' pages.
     pub log_lanes: Arc<Lanes>,
     pub giants: Giants,
+    pub scratch_disk: Arc<Disk>,
     pub spares: Arc<Spares>,
     pub statistics: Arc<Statistics>,
     pub page_cache: Arc<PageCache>,
@@ -71,7 +73,8 @@ impl Compute {
     pub async fn start(spec: &ComputeSpec, host: &Facilities, closing: Fate) -> Result<Arc<Self>> {
         let options = host.options.clone();
         let dialer = host.dialer.with_token(spec.token.clone());
-        let (writer, started_at) = claim(spec, &dialer, host).await?;
+        let (standing, started_at) = Standing::claim(spec, &dialer, host).await?;
+        let writer = standing.writer();
 
         let servers = host.servers.with_dialer(dialer);
         let client = PageClient::for_compute(servers, spec.lineage.clone(), spec.routes.clone());
@@ -83,7 +86,7 @@ impl Compute {
         let access =
             if writer.is_some() { directory::Access::Write } else { directory::Access::Read };
         let boot = snapshot.boot(access, SystemTime::now());
-        if let Some(writer) = &writer
+        if let Some(writer) = writer
             && writer.append(boot.run.clone())? != boot.boundary.end
         {
             return Err(Error::damaged(format_args!("no record ends at {started_at}")));
@@ -92,8 +95,9 @@ impl Compute {
         let (sandbox, device) = host.spares.take(&boot.blueprint).await?;
         let (fate, pace) = (sandbox.fate.clone(), Arc::new(Pace::default()));
         let giant_turn = host.giants.turn_for(spec.lineage.tenant);
-        let log = Arc::new(Log::new(&boot, writer, pace.clone(), giant_turn, fate.clone()));
-        let scratch = Scratch::new(sandbox.directory.join(SCRATCH_FILE), options.scratch_limit);
+        let log = Arc::new(Log::new(&boot, standing, pace.clone(), giant_turn, fate.clone()));
+        let allotment = host.scratch_disk.allot(spec.lineage.tenant, fate.clone());
+        let scratch = Scratch::new(sandbox.directory.join(SCRATCH_FILE), allotment);
         let tree = Tree::new(scratch, &boot.directories, boot.files);
         let warmer =
             Warmer::start(sandbox.orders.clone(), host.habits.clone(), spec.lineage.tenant);
@@ -104,7 +108,7 @@ impl Compute {
             snapshot,
             pace.clone(),
             fate,
-            options.clone(),
+            &options,
         );
         let files = Arc::new(files);
         sandbox.offer_to_memory_killer(!spec.lineage.ancestors.is_empty());
@@ -144,6 +148,14 @@ impl Compute {
             fate.spawn(compute.clone().drop_kernel_cache(interval));
         }
         keeper::start(&compute);
+        if let Standing::StandIn { log, .. } = &compute.log.standing {
+            tracing::warn!(compute = compute.label, "read-only while acceptors' disks are full");
+            let (log, closing) = (log.clone(), compute.sessions.closing.clone());
+            fate.spawn(async move {
+                until_room(&log).await;
+                closing.end(Error::unavailable("its branch can be written again"));
+            });
+        }
         if let Some(writer) = compute.log.writer() {
             if !is_backlog_bound {
                 fate.spawn(compute.clone().bound_backlog(writer.clone()));
@@ -161,6 +173,10 @@ impl Compute {
     /// Whether it writes its tenant's first timeline.
     pub fn is_primary(&self) -> bool {
         self.lineage.ancestors.is_empty() && self.log.writer().is_some()
+    }
+
+    pub fn scratch_bounds(&self) -> Bounds {
+        self.files.with_scratch(|scratch| scratch.bounds())
     }
 
     pub fn info(&self) -> ComputeInfo {
@@ -213,9 +229,9 @@ impl Compute {
     }
 
     async fn close_when_idle(self: Arc<Self>) {
-        let limit = match self.log.writer() {
-            Some(_) => self.options.idle_timeout,
-            None => self.options.read_only_idle_timeout,
+        let limit = match self.log.standing {
+            Standing::Writer(_) | Standing::StandIn { .. } => self.options.idle_timeout,
+            Standing::Reader => self.options.read_only_idle_timeout,
         };
         while self.sessions.closing.check().is_ok() {
             sleep(limit.saturating_sub(self.sessions.idle_for())).await;
@@ -248,27 +264,6 @@ impl Compute {
         while writer.wait_saved(writer.end() + self.options.unwritten_bytes_max()).await.is_ok() {
             self.sandbox.orders.give(Order::WriteBack).await;
             sleep(WRITE_BACK_CHECK).await;
-        }
-    }
-}
-
-/// The position to start at and, unless the compute is read-only, the right to write from there.
-async fn claim(
-    spec: &ComputeSpec,
-    dialer: &Dialer,
-    Facilities { options, log_lanes, .. }: &Facilities,
-) -> Result<(Option<Writer>, Lsn)> {
-    match spec.access {
-        Access::ReadAt(position) => Ok((None, position)),
-        Access::Write => {
-            let log = Acceptors::new(dialer).log(spec.lineage.tenant, &spec.lineage.timeline);
-            let (log, patience) = (log.with_lanes(log_lanes.clone()), options.quorum_patience);
-            let (writer, end) = tokio::select! {
-                biased;
-                elected = log.elect(WriterOptions { patience, ..Default::default() }) => elected?,
-                outage = log.outage(options.connect_patience) => return Err(outage),
-            };
-            Ok((Some(writer), end))
         }
     }
 }

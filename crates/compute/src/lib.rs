@@ -21,6 +21,7 @@ mod options;
 mod pace;
 mod sandbox;
 mod session;
+mod standing;
 mod statistics;
 mod storage;
 mod warming;

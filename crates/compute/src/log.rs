@@ -16,6 +16,7 @@ use crate::files::lay_pieces;
 use crate::giants::{GIANT_BYTES, Turn};
 use crate::metrics::METRICS;
 use crate::pace::Pace;
+use crate::standing::Standing;
 
 /// No request reaches Postgres unless a majority has confirmed the term this recently. So this is
 /// how long a deposed compute can go on answering reads, even if it was paused meanwhile.
@@ -26,8 +27,7 @@ pub struct Log {
     intake: Mutex<Intake>,
     /// The made-up log that Postgres starts from, by position.
     first_pieces: Vec<(u64, Bytes)>,
-    /// `None` for a read-only compute.
-    writer: Option<Writer>,
+    pub standing: Standing,
     /// When the last question was sent that a majority has answered in this term.
     confirmed_at: Mutex<Instant>,
     pace: Arc<Pace>,
@@ -38,7 +38,7 @@ pub struct Log {
 impl Log {
     pub fn new(
         boot: &Boot,
-        writer: Option<Writer>,
+        standing: Standing,
         pace: Arc<Pace>,
         giant_turn: Turn,
         fate: Fate,
@@ -53,11 +53,12 @@ impl Log {
         }
         let intake = Mutex::new(Intake::new(boot.boundary));
         let confirmed_at = Mutex::new(Instant::now() - CONFIRMATION_LASTS);
-        Self { intake, first_pieces, writer, confirmed_at, pace, giant_turn, fate }
+        Self { intake, first_pieces, standing, confirmed_at, pace, giant_turn, fate }
     }
 
+    /// `None` for a read-only compute.
     pub fn writer(&self) -> Option<&Writer> {
-        self.writer.as_ref()
+        self.standing.writer()
     }
 
     /// Takes one write of Postgres's, and calls `done` when that may return.
@@ -133,19 +134,10 @@ impl Log {
 
     /// Returns once a majority, asked after this call began, has confirmed the term.
     pub async fn confirm(&self) -> Result<()> {
-        let Some(writer) = &self.writer else { return self.fate.check() };
         let began = Instant::now();
-        self.end_on_failure(self.fate.guard(writer.confirm()).await?.map(drop))?;
+        self.end_on_failure(self.fate.guard(self.standing.confirm()).await?)?;
         self.note_confirmed(began);
         Ok(())
-    }
-
-    /// Returns if no majority answers for `patience`. The compute itself waits longer.
-    pub async fn outage(&self, patience: Duration) -> Error {
-        match &self.writer {
-            Some(writer) => writer.outage(patience).await,
-            None => std::future::pending().await,
-        }
     }
 
     /// Like [`Log::confirm`], but content with a recent answer.

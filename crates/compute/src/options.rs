@@ -52,6 +52,9 @@ pub struct Options {
     /// The most local disk that one compute uses; one transaction can write about half of it
     #[arg(long, env = "SILT_SCRATCH_LIMIT", default_value = "32GiB", value_parser = parse_size)]
     pub scratch_limit: u64,
+    /// The most local disk that all computes use; never more than 80% of what is free for them
+    #[arg(long, env = "SILT_SCRATCH_DISK", value_parser = parse_size)]
+    pub scratch_disk: Option<u64>,
     /// Pages are dropped from the scratch above this size, or above an eighth of its limit
     #[arg(long, env = "SILT_SCRATCH_TARGET", default_value = "1GiB", value_parser = parse_size)]
     pub scratch_target: u64,
@@ -86,6 +89,9 @@ impl Options {
             let least = SCRATCH_LIMIT_MIN >> 20;
             return Err(Error::invalid(format!("--scratch-limit must be at least {least}MiB")));
         }
+        if self.scratch_disk.is_some_and(|disk| disk < self.scratch_limit) {
+            return Err(Error::invalid("--scratch-disk must be at least --scratch-limit"));
+        }
         match self.postgres_settings.iter().find(|setting| !setting.contains('=')) {
             Some(bad) => Err(Error::invalid(format!("{bad:?} is not a setting like work_mem=8MB"))),
             None => Ok(()),
@@ -95,10 +101,6 @@ impl Options {
     /// A checkpoint writes all shared buffers at once, and the scratch must have room for them.
     pub(crate) fn effective_shared_buffers(&self) -> u64 {
         self.shared_buffers.min(self.scratch_limit / 4)
-    }
-
-    pub(crate) fn effective_scratch_target(&self) -> u64 {
-        self.scratch_target.min(self.scratch_limit / 8)
     }
 
     /// How much the kernel may have accepted from Postgres and not yet handed to the scratch.

@@ -9,7 +9,9 @@ use silt_base::{
     Context, Error, ErrorKind, Lsn, Member, Membership, NodeName, Result, TenantId, TimelineId,
     TimelineSpec,
 };
-use silt_consensus::{Action, Client, Conclusion, Errand, Fate, Goal, Outcome, Reply, Request};
+use silt_consensus::{
+    Action, Client, Conclusion, Errand, Fate, Goal, Outcome, Reply, Request, Room,
+};
 use silt_objects::Objects;
 use silt_wire::Dialer;
 use silt_wire::protocol::log::{self as protocol, Envelope};
@@ -188,6 +190,20 @@ impl Log {
                 return no_majority(patience, saved);
             }
         }
+    }
+
+    /// Whether a majority says that its disks take more of this log.
+    pub async fn has_room(&self) -> bool {
+        let Some(membership) = self.membership() else { return true };
+        let mut replies = self.ask_each(membership.everyone().collect(), &membership, Action::Poll);
+        let mut roomy = Vec::new();
+        while !membership.is_quorum(|member| roomy.contains(member)) {
+            let Some(reply) = replies.next().await else { return false };
+            let Some(Reply { from, status, .. }) = reply else { continue };
+            self.learn(&status.membership);
+            roomy.extend((status.room != Room::Full).then_some(from));
+        }
+        true
     }
 
     /// Whether a member shows a tombstone, or a quorum knows nothing of the timeline, as it does

@@ -1,8 +1,10 @@
 //! The files that Postgres sees: storage at the floor, with the scratch laid over it.
 //!
-//! [`tree`] has the names, [`file`] each file's pages and [`scratch`] their bytes. None of them
-//! waits for the network: this module fetches what they lack, and [`mount`] speaks to the kernel.
+//! [`tree`] has the names, [`file`] each file's pages and [`scratch`] their bytes, for which
+//! [`disk`] finds room. None of them waits for the network: this module fetches what they lack, and
+//! [`mount`] speaks to the kernel.
 
+mod disk;
 mod file;
 mod mount;
 mod scratch;
@@ -20,6 +22,8 @@ use silt_base::{Error, Key, Result};
 use silt_postgres::directory::{RelationPath, Snapshot};
 use tokio::sync::Notify;
 
+use self::disk::STEP_BYTES;
+pub use self::disk::{Bounds, Disk};
 pub use self::file::lay_pieces;
 pub use self::mount::serve;
 pub use self::scratch::{Epoch, Scratch};
@@ -44,7 +48,6 @@ pub struct Files {
     snapshot: Snapshot,
     pace: Arc<Pace>,
     fate: Fate,
-    options: Arc<Options>,
     /// Until Postgres is ready it lists directories only for leftovers, and there are none.
     has_started: AtomicBool,
     /// Signalled by writes while the scratch is above its target.
@@ -62,7 +65,7 @@ impl Files {
         snapshot: Snapshot,
         pace: Arc<Pace>,
         fate: Fate,
-        options: Arc<Options>,
+        options: &Options,
     ) -> Self {
         Self {
             tree: Mutex::new(tree),
@@ -76,7 +79,6 @@ impl Files {
             filling: Notify::new(),
             cached: options.drop_cache_every.map(|_| Mutex::default()),
             pages_refetched: AtomicU64::new(0),
-            options,
         }
     }
 
@@ -95,10 +97,26 @@ impl Files {
         let sweep = move || {
             let mut tree = files.tree.lock();
             METRICS.pages_dropped.inc_by(tree.drop_before(epoch));
-            files.pace.follow_scratch(tree.scratch.used_bytes(), files.options.scratch_limit);
+            files.set_pace(&tree.scratch);
         };
         if let Err(error) = tokio::task::spawn_blocking(sweep).await {
             self.fate.end(Error::internal(error));
+        }
+    }
+
+    /// Adapts to what others have left of the disk, and leaves them more if it `is_crowded`.
+    pub fn share_disk(&self, is_crowded: bool) {
+        let scratch = &mut self.tree.lock().scratch;
+        if is_crowded
+            && scratch.free_bytes() >= STEP_BYTES
+            && let Err(error) = scratch.shrink()
+        {
+            tracing::debug!(%error, "a scratch keeps its room");
+        }
+        scratch.review_bounds();
+        self.set_pace(scratch);
+        if is_crowded {
+            self.call_keeper(scratch);
         }
     }
 
@@ -177,10 +195,8 @@ impl Files {
         let mut tree = self.tree()?;
         let (file, scratch) = tree.file(inode)?;
         self.or_discard(file.write(scratch, offset, bytes))?;
-        self.pace.follow_scratch(scratch.used_bytes(), self.options.scratch_limit);
-        if scratch.used_bytes() > self.options.effective_scratch_target() {
-            self.filling.notify_one();
-        }
+        self.set_pace(scratch);
+        self.call_keeper(scratch);
         Ok(())
     }
 
@@ -188,7 +204,7 @@ impl Files {
         let mut tree = self.tree()?;
         let (file, scratch) = tree.file(inode)?;
         self.or_discard(file.truncate(scratch, length))?;
-        self.pace.follow_scratch(scratch.used_bytes(), self.options.scratch_limit);
+        self.set_pace(scratch);
         Ok(())
     }
 
@@ -196,7 +212,17 @@ impl Files {
     fn forget(&self, inode: Inode, times: u64) {
         let mut tree = self.tree.lock();
         tree.forget(inode, times);
-        self.pace.follow_scratch(tree.scratch.used_bytes(), self.options.scratch_limit);
+        self.set_pace(&tree.scratch);
+    }
+
+    fn set_pace(&self, scratch: &Scratch) {
+        self.pace.follow_scratch(scratch.used_bytes(), scratch.bounds().limit);
+    }
+
+    fn call_keeper(&self, scratch: &Scratch) {
+        if scratch.used_bytes() > scratch.bounds().target {
+            self.filling.notify_one();
+        }
     }
 
     fn note_cached(&self, inode: Inode) {

@@ -6,9 +6,11 @@ use std::fs::{File, OpenOptions};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
 
+use rustix::fs::{FallocateFlags, fallocate};
 use silt_base::{Context, Error, Result, checksum};
 
 use super::PAGE_BYTES;
+use super::disk::{Allotment, Bounds};
 
 /// The kernel caches and writes back half pages, each on its own.
 pub const HALF_BYTES: u64 = PAGE_BYTES / 2;
@@ -63,13 +65,13 @@ impl Extents {
     }
 }
 
-/// Invariants: the file never outgrows `limit`, every slot is either free or counted in `census`
-/// under its stamp, and a stamp is never later than `epoch` unless it is [`Epoch::KEPT`].
+/// Invariants: all slots but the holes fit the allotment, every slot is free, a hole or counted in
+/// `census` under its stamp, and a stamp is never later than `epoch` unless it is [`Epoch::KEPT`].
 pub struct Scratch {
     path: PathBuf,
     /// Created by the first write.
     file: Option<File>,
-    limit: u64,
+    allotment: Allotment,
     epoch: Epoch,
     /// For each slot, when it was last written.
     stamps: Vec<Epoch>,
@@ -78,12 +80,43 @@ pub struct Scratch {
     census: BTreeMap<Epoch, u64>,
     /// Lowest first, which keeps the file short and long writes in one piece.
     free: BinaryHeap<Reverse<Slot>>,
+    /// Free slots whose room the file system has got back, the lowest last.
+    holes: Vec<Slot>,
 }
 
 impl Scratch {
-    pub fn new(path: PathBuf, limit: u64) -> Self {
-        let (stamps, checksums, census, free) = Default::default();
-        Self { path, file: None, limit, epoch: Epoch::default(), stamps, checksums, census, free }
+    pub fn new(path: PathBuf, allotment: Allotment) -> Self {
+        let (stamps, checksums, census, free, holes, epoch) = Default::default();
+        Self { path, file: None, allotment, epoch, stamps, checksums, census, free, holes }
+    }
+
+    pub fn bounds(&self) -> Bounds {
+        self.allotment.bounds()
+    }
+
+    /// Learns how much room other scratches now leave to this one.
+    pub fn review_bounds(&mut self) {
+        self.allotment.review();
+    }
+
+    /// Returns the room of the free slots to the file system.
+    pub fn shrink(&mut self) -> Result<()> {
+        let mut free = Vec::from_iter(self.free.iter().map(|&Reverse(slot)| slot));
+        free.sort_unstable();
+        for run in free.chunk_by(|slot, next| slot.0 + 1 == next.0) {
+            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            let punched =
+                fallocate(self.file()?, flags, run[0].offset(), run.len() as u64 * PAGE_BYTES);
+            punched.map_err(std::io::Error::from).context("shrink its scratch")?;
+        }
+        self.free.clear();
+        self.holes.extend(free);
+        self.holes.sort_by_key(|&slot| Reverse(slot));
+        self.allotment.resize(self.used_bytes())
+    }
+
+    pub fn free_bytes(&self) -> u64 {
+        self.free.len() as u64 * PAGE_BYTES
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -98,7 +131,7 @@ impl Scratch {
     }
 
     pub fn used_bytes(&self) -> u64 {
-        (self.stamps.len() - self.free.len()) as u64 * PAGE_BYTES
+        (self.stamps.len() - self.free.len() - self.holes.len()) as u64 * PAGE_BYTES
     }
 
     /// The bytes last written in `epoch` or later, with those that are kept.
@@ -107,14 +140,19 @@ impl Scratch {
     }
 
     pub fn allocate(&mut self, stamp: Epoch) -> Result<Slot> {
-        if self.used_bytes() + PAGE_BYTES > self.limit {
+        let (needed, limit) = (self.used_bytes() + PAGE_BYTES, self.allotment.limit_max());
+        if needed > limit {
             return Err(Error::unavailable(format_args!(
                 "its scratch is full ({} MiB, of which {} MiB are temporary or unlogged data)",
-                self.limit >> 20,
+                limit >> 20,
                 self.bytes_since(Epoch::KEPT) >> 20,
             )));
         }
-        let slot = self.free.pop().map(|Reverse(slot)| slot).unwrap_or_else(|| {
+        if self.free.is_empty() {
+            self.allotment.resize(needed)?;
+        }
+        let known = self.free.pop().map(|Reverse(slot)| slot).or_else(|| self.holes.pop());
+        let slot = known.unwrap_or_else(|| {
             self.stamps.push(stamp);
             self.checksums.extend([0; 2]);
             Slot(self.stamps.len() as u32 - 1)

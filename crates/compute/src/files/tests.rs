@@ -1,16 +1,16 @@
 //! The tree and its files against a model, with a storage that is as unhelpful as it may be.
 
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 
 use bytes::Bytes;
 use fuser::Errno;
 use proptest::prelude::*;
-use silt_base::{ErrorKind, Key};
+use silt_base::{ErrorKind, Key, TenantId};
 use silt_postgres::directory::{PagedFile, RelationPath};
 use tempfile::TempDir;
 
 use super::tree::Inode;
-use super::{PAGE_BYTES, Scratch, Tree};
+use super::{Bounds, Disk, PAGE_BYTES, Scratch, Tree};
 
 const PAGE: usize = PAGE_BYTES as usize;
 const HALF: usize = PAGE / 2;
@@ -26,7 +26,9 @@ struct Fixture {
 impl Fixture {
     fn new(scratch_pages: usize) -> Self {
         let directory = TempDir::new().unwrap();
-        let scratch = Scratch::new(directory.path().join("scratch"), (scratch_pages * PAGE) as u64);
+        let disk = Disk::new(Bounds { limit: (scratch_pages * PAGE) as u64, target: 0 }, u64::MAX);
+        let allotment = disk.allot(TenantId(0), Default::default());
+        let scratch = Scratch::new(directory.path().join("scratch"), allotment);
         let mut tree = Tree::new(scratch, &["base".into(), "base/5".into()], Vec::new());
         let base = tree.look_up(Inode::ROOT, "base").unwrap().inode;
         let database = tree.look_up(base, "5").unwrap().inode;
@@ -196,4 +198,22 @@ fn a_flipped_bit_in_the_scratch_is_an_error_and_not_a_page() {
     assert_eq!(read(0, 2 * PAGE), Err(ErrorKind::Damaged));
     assert_eq!(read(PAGE + HALF + 100, 1), Err(ErrorKind::Damaged));
     assert!(file.truncate(scratch, (PAGE + HALF + 200) as u64).is_err(), "nor is it sealed in");
+}
+
+#[test]
+fn a_scratch_that_shrinks_frees_the_disk_and_keeps_its_pages() {
+    let mut fixture = Fixture::new(1000);
+    let gone = fixture.create("gone", &[1; 900 * PAGE]);
+    let kept = fixture.create("kept", &[2; 10 * PAGE]);
+    let (file, scratch) = fixture.tree.file(gone).unwrap();
+    file.truncate(scratch, 0).unwrap();
+    scratch.shrink().unwrap();
+    let on_disk = fixture.directory.path().join("scratch").metadata().unwrap().blocks() * 512;
+    assert!(on_disk < 100 * PAGE_BYTES, "{on_disk}");
+
+    let again = fixture.create("again", &[3; 990 * PAGE]);
+    for (inode, bytes) in [(kept, vec![2; 10 * PAGE]), (again, vec![3; 990 * PAGE])] {
+        let (file, scratch) = fixture.tree.file(inode).unwrap();
+        assert!(file.read(scratch, 0, 1000 * PAGE_BYTES).unwrap().bytes == bytes);
+    }
 }

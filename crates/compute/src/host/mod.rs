@@ -4,6 +4,7 @@ mod admission;
 mod line;
 mod report;
 mod roster;
+mod scratches;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -21,6 +22,7 @@ use tokio::time::timeout;
 use self::admission::Admission;
 use self::roster::{Entry, Roster};
 use crate::compute::{Compute, Facilities};
+use crate::files::{Bounds, Disk};
 use crate::metrics::METRICS;
 use crate::sandbox::{Spares, Yard};
 use crate::statistics::Statistics;
@@ -53,6 +55,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     let spares = Spares::new(Yard::open(node.dir().join(COMPUTES_DIRECTORY), options.clone())?);
     let statistics =
         Statistics::open(node.dir().join(STATISTICS_DIRECTORY), options.statistics_disk)?;
+    let ample = Bounds { limit: options.scratch_limit, target: options.scratch_target };
     let dialer = node.dialer().clone();
     let host = Arc::new(Host {
         node: node.clone(),
@@ -61,6 +64,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
         facilities: Facilities {
             page_cache: Arc::new(PageCache::new(options.page_cache)),
             habits: Arc::new(Habits::new(options.anticipated_reads)),
+            scratch_disk: Disk::new(ample, options.scratch_disk.unwrap_or(u64::MAX)),
             options,
             servers: Servers::new(dialer.clone()),
             dialer,
@@ -77,6 +81,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     tokio::select! {
         served = node.serve(move |incoming| serving.clone().answer(incoming)) => served?,
         () = host.report_forever() => {}
+        () = host.share_disk_forever() => {}
     }
     host.shut_down().await;
     Ok(())

@@ -69,9 +69,12 @@ impl Host {
         // These would make room for a start, so the controller should not count them.
         let yielding =
             running.iter().filter(|it| it.sessions.idle_for() >= IDLE_ENOUGH_TO_YIELD).count();
+        let (disk_bytes, disk_limit_bytes) = self.facilities.scratch_disk.usage();
         let figures = [
             ("computes", load as u64),
             ("scratch_bytes", scratch_bytes),
+            ("disk_bytes", disk_bytes),
+            ("disk_limit_bytes", disk_limit_bytes),
             ("pages_fetched", METRICS.pages_fetched.get()),
             ("pages_dropped", METRICS.pages_dropped.get()),
             ("pages_refetched", METRICS.pages_refetched.get()),

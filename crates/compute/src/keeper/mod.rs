@@ -79,7 +79,7 @@ impl Keeper {
         loop {
             let _ = timeout(PAUSE_MAX, self.compute.files.filling.notified()).await;
             let used = self.used();
-            let limit = self.compute.options.scratch_limit;
+            let limit = self.compute.scratch_bounds().limit;
             let is_running_out = used > self.used_before && used > limit / 4 * 3;
             self.used_before = used;
             if is_running_out || self.is_above_target() || self.has_old_floor() {
@@ -106,7 +106,7 @@ impl Keeper {
     fn is_above_target(&self) -> bool {
         let released = self.releases.borrow().epoch;
         let unreleased = self.bytes_since(released).saturating_sub(self.bytes_since(Epoch::KEPT));
-        unreleased > self.compute.options.effective_scratch_target()
+        unreleased > self.compute.scratch_bounds().target
     }
 
     fn has_old_floor(&self) -> bool {
@@ -137,7 +137,7 @@ impl Keeper {
     /// Ends each transaction that keeps half of the scratch from being dropped.
     async fn end_pinning_transactions(&self, monitor: &Monitor) -> Result<()> {
         for (transaction, first) in self.pins.iter() {
-            if self.bytes_since(first) >= self.compute.options.scratch_limit / 2 {
+            if self.bytes_since(first) >= self.compute.scratch_bounds().limit / 2 {
                 self.compute.sessions.note_evicted(transaction.backend);
                 METRICS.transactions_ended.inc();
                 tracing::warn!(compute = self.compute.label, "a transaction pins a full scratch");

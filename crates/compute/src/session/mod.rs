@@ -117,12 +117,13 @@ pub fn over(reason: Error) -> Error {
 pub async fn attach(compute: &Arc<Compute>, mut gateway: Stream, lanes: &Lanes) -> Result<()> {
     let admitted = async {
         let presence = compute.sessions.enter().map_err(over)?;
+        let patience = compute.options.connect_patience;
         // Postgres forks the backend while the acceptors answer.
         let backend = compute.socket.connect().await;
         tokio::select! {
             biased;
             confirmed = compute.log.confirm() => confirmed.map_err(over)?,
-            outage = compute.log.outage(compute.options.connect_patience) => return Err(outage),
+            outage = compute.log.standing.outage(patience) => return Err(outage),
         }
         // A postmaster's end is reported only after that of its last backend, which may be stuck.
         if let Err(error) = &backend
@@ -252,12 +253,12 @@ async fn while_open<T>(compute: &Compute, work: impl Future<Output = T>) -> Resu
 }
 
 fn eviction(compute: &Compute) -> Vec<u8> {
-    let limit = compute.options.scratch_limit >> 20;
+    let limit = compute.scratch_bounds().limit >> 20;
     let message = format!(
         "this transaction was ended because the compute's scratch ({limit} MiB) is nearly full"
     );
     let hint = "Temporary and unlogged data, and all pages written since the oldest running \
         transaction first wrote, must fit in the scratch. Commit more often, or have the operator \
-        raise --scratch-limit.";
+        raise --scratch-limit, or give the host more disk.";
     fatal_error(DISK_FULL, &message, hint)
 }

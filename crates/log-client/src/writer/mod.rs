@@ -144,6 +144,11 @@ impl Writer {
         self.shared().state.lock().proposer.end()
     }
 
+    /// False unless a majority has said that it takes more log.
+    pub fn has_room(&self) -> bool {
+        self.shared().state.lock().proposer.room() != Room::Full
+    }
+
     pub fn term(&self) -> Term {
         self.shared().state.lock().proposer.term()
     }

@@ -1,7 +1,9 @@
 //! Whatever SQL a tenant runs, it harms only its own compute, and loses no commit.
 
+use std::os::unix::fs::MetadataExt;
+
 use futures::future::join_all;
-use silt_testkit::{Cluster, Session, eventually};
+use silt_testkit::{Cluster, Session, eventually, until};
 
 fn emit(mebibytes: u32) -> String {
     format!("select pg_logical_emit_message(true, 'silt', repeat('x', {mebibytes} << 20))")
@@ -41,6 +43,44 @@ async fn what_is_too_large_fails_and_the_neighbour_goes_on() {
         assert_eq!(reconnect(&cluster, "shop/main").await.number("table rows").await, 1);
         neighbour.execute("create table t (); drop table t").await;
     }
+}
+
+#[tokio::test]
+async fn a_tenant_that_fills_the_hosts_disk_gives_way_to_its_neighbour() {
+    const DISK: u64 = 128 << 20;
+    /// Nothing of an unlogged table can be dropped from the scratch.
+    fn hoard(megabytes: u32) -> String {
+        let rows = format!("select repeat('x', 1000) from generate_series(1, {megabytes} * 900)");
+        format!("create unlogged table hoard as {rows}; checkpoint")
+    }
+    let builder = Cluster::builder().setting("SILT_SCRATCH_LIMIT", DISK);
+    let cluster = &builder.setting("SILT_SCRATCH_DISK", DISK).start().await;
+    cluster.create_tenant("neighbour").await;
+    cluster.create_tenant("shop").await.execute("create table rows as select 1").await;
+    let mut forks = Vec::new();
+    for fork in ["shop/a", "shop/b", "shop/c", "shop/d"] {
+        cluster.silt(&format!("branch create {fork}")).await;
+        let session = cluster.connect(&format!("{fork} --admin")).await;
+        session.execute(&hoard(28)).await;
+        forks.push((fork, session));
+    }
+
+    let neighbour = cluster.connect("neighbour/main --admin").await;
+    neighbour.execute(&hoard(50)).await;
+    let computes = cluster.dir_of("compute-1").join("computes");
+    until("the host is within its budget", async || {
+        let scratches = std::fs::read_dir(&computes).unwrap().flatten();
+        let sizes = scratches.filter_map(|it| it.path().join("scratch").metadata().ok());
+        sizes.map(|it| it.blocks() * 512).sum::<u64>() <= DISK
+    })
+    .await;
+    let mut ended = 0;
+    for (fork, session) in forks {
+        ended += usize::from(session.try_rows("select").await.is_err());
+        assert_eq!(reconnect(cluster, fork).await.number("table rows").await, 1);
+    }
+    assert!((1..=2).contains(&ended), "{ended} gave way");
+    assert_eq!(neighbour.number("select count(*) from hoard").await, 45_000);
 }
 
 #[tokio::test]

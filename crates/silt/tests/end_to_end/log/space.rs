@@ -1,6 +1,7 @@
 //! Acceptors' disks stay small whatever else is down.
 
 use std::fs;
+use std::time::Duration;
 
 use silt_testkit::{Cluster, Session, bytes_under, eventually, files_under, until};
 
@@ -126,6 +127,36 @@ async fn with_object_storage_down_the_heavy_tenant_is_refused_and_resumes_by_its
     let inserts = bulk_rows(&cluster, "heavy/main").await / 1000;
     assert!((acknowledged + 1..=acknowledged + 2).contains(&inserts));
     light.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn at_the_limit_a_branch_is_read_only_and_keeps_its_readers_until_there_is_room() {
+    const PATIENCE: Duration = Duration::from_secs(5);
+    let builder = Cluster::builder().embedded().setting("SILT_LOG_DISK_LIMIT", LIMIT);
+    let cluster = builder.setting("SILT_QUORUM_PATIENCE", "5s").start().await;
+    warmed_up(&cluster, "shop").await;
+    // A page server opens the timeline now, and then can read it but upload nothing.
+    assert_eq!(bulk_rows(&cluster, "shop/main").await, 1000);
+    let writer = cluster.connect("shop/main").await;
+    let obstacle = cluster.dir().join("objects/tenants");
+    fs::write(&obstacle, "not a directory").unwrap();
+    let mut acknowledged = 1;
+    while writer.try_rows(BULK_INSERT).await.is_ok() {
+        acknowledged += 1;
+    }
+    let reader = cluster.connect("shop/main").await;
+    let rows = reader.number("select count(*) from bulk").await;
+    assert!((acknowledged..=acknowledged + 1).contains(&(rows / 1000)));
+    let refusal = cluster.connect("shop/main").await.try_rows(BULK_INSERT).await.unwrap_err();
+    assert!(refusal.contains("read-only"), "{refusal}");
+    tokio::time::sleep(2 * PATIENCE).await;
+    assert_eq!(reader.number("select count(*) from bulk").await, rows);
+
+    fs::remove_file(&obstacle).unwrap();
+    until("the reader is told to reconnect", async || reader.try_rows("select").await.is_err())
+        .await;
+    cluster.connect("shop/main").await.execute(BULK_INSERT).await;
+    assert!(bulk_rows(&cluster, "shop/main").await >= rows + 1000);
 }
 
 #[tokio::test(flavor = "multi_thread")]

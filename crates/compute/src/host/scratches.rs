@@ -1,0 +1,28 @@
+//! Keeps all scratches told of how much of the disk is left to them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::Host;
+
+const INTERVAL: Duration = Duration::from_millis(500);
+
+impl Host {
+    pub(super) async fn share_disk_forever(self: &Arc<Self>) {
+        loop {
+            let host = self.clone();
+            let _ = tokio::task::spawn_blocking(move || host.share_disk()).await;
+            tokio::time::sleep(INTERVAL).await;
+        }
+    }
+
+    fn share_disk(&self) {
+        let disk = &self.facilities.scratch_disk;
+        match rustix::fs::statvfs(self.node.dir()) {
+            Ok(found) => disk.note_available(found.f_bavail * found.f_frsize),
+            Err(error) => tracing::warn!(%error, "cannot tell how full the disk is"),
+        }
+        let (running, is_crowded) = (self.roster.lock().running(), disk.is_crowded());
+        running.iter().for_each(|compute| compute.files.share_disk(is_crowded));
+    }
+}

@@ -1,0 +1,94 @@
+//! What a compute may do with its timeline's log, and how it learns that it no longer may.
+
+use std::time::Duration;
+
+use silt_base::{Error, ErrorKind, Lsn, Result};
+use silt_log_client::{Acceptors, Log, Writer, WriterOptions};
+use silt_wire::protocol::compute::ComputeSpec;
+use silt_wire::{Access, Dialer};
+use tokio::time::{sleep, timeout};
+
+use crate::compute::Facilities;
+
+const ROOM_CHECK: Duration = Duration::from_millis(250);
+
+pub enum Standing {
+    Writer(Writer),
+    /// Shows one position, whatever comes after it.
+    Reader,
+    /// Should write, but the acceptors have no room even for its first checkpoint. So it serves
+    /// reads for as long as `head` is the head.
+    StandIn {
+        log: Log,
+        head: Lsn,
+    },
+}
+
+impl Standing {
+    /// Also returns the position to start at.
+    pub async fn claim(
+        spec: &ComputeSpec,
+        dialer: &Dialer,
+        Facilities { options, log_lanes, .. }: &Facilities,
+    ) -> Result<(Self, Lsn)> {
+        if let Access::ReadAt(position) = spec.access {
+            return Ok((Self::Reader, position));
+        }
+        let log = Acceptors::new(dialer).log(spec.lineage.tenant, &spec.lineage.timeline);
+        let log = log.with_lanes(log_lanes.clone());
+        tokio::select! {
+            biased;
+            claimed = Self::elect(&log, options.quorum_patience) => claimed,
+            outage = log.outage(options.connect_patience) => Err(outage),
+        }
+    }
+
+    /// Waits for room as long as a commit would, so a passing shortage makes nobody read-only.
+    async fn elect(log: &Log, patience: Duration) -> Result<(Self, Lsn)> {
+        match log.elect(WriterOptions { patience, ..Default::default() }).await {
+            Ok((writer, end)) => {
+                if writer.has_room() || timeout(patience, until_room(log)).await.is_ok() {
+                    return Ok((Self::Writer(writer), end));
+                }
+                writer.close().await;
+            }
+            Err(error) if error.kind() == ErrorKind::Busy => {}
+            Err(error) => return Err(error),
+        }
+        let head = log.head().await?;
+        Ok((Self::StandIn { log: log.clone(), head }, head))
+    }
+
+    pub fn writer(&self) -> Option<&Writer> {
+        match self {
+            Self::Writer(writer) => Some(writer),
+            Self::Reader | Self::StandIn { .. } => None,
+        }
+    }
+
+    /// Returns once a majority, asked now, has shown that the compute misses no commit.
+    pub async fn confirm(&self) -> Result<()> {
+        match self {
+            Self::Writer(writer) => writer.confirm().await.map(drop),
+            Self::StandIn { log, head } if log.head().await? != *head => {
+                Err(Error::superseded("its branch has moved on"))
+            }
+            Self::Reader | Self::StandIn { .. } => Ok(()),
+        }
+    }
+
+    /// Returns if no majority answers for `patience`, and the compute needs one.
+    pub async fn outage(&self, patience: Duration) -> Error {
+        match self {
+            Self::Writer(writer) => writer.outage(patience).await,
+            Self::StandIn { log, .. } => log.outage(patience).await,
+            Self::Reader => std::future::pending().await,
+        }
+    }
+}
+
+pub async fn until_room(log: &Log) {
+    while !log.has_room().await {
+        sleep(ROOM_CHECK).await;
+    }
+}
