@@ -4,9 +4,11 @@ groups:
     rules:
       - alert: SiltQuorumLost
         # One acceptor down is survivable. A second can leave some timelines without a majority.
+        # The first half needs no controller, but forgets an acceptor that has been away for an hour.
         expr: >
           count(max_over_time(silt_node_serving{role="acceptor"}[1h]))
           - (sum(silt_node_serving{role="acceptor"}) or vector(0)) >= 2
+          or max(silt_controller_acceptors_down) >= 2
         for: 15s
         labels: { severity: page }
         annotations: { summary: "Two or more acceptors are not serving, so commits may be refused" }

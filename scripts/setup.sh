@@ -13,6 +13,7 @@ if [ "${1:-}" = --tests ]; then
     bison dpkg-dev flex                                   # Postgres's own test suites
     etcd-client iproute2 libfaketime nftables             # the check of the promises
     chromium chromium-driver python3-selenium             # the console
+    prometheus                                            # promtool, for the alerts
     etcd-server jq openssl python3-psycopg python3-pytest # other tests and scripts
   )
   # Node.js from elsewhere brings its own npm, and conflicts with Debian's.

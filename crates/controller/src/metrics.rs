@@ -20,6 +20,7 @@ pub struct Metrics {
     pub tasks_done: Counter,
     pub tasks_failed: Counter,
     pub nodes_down: Gauge,
+    pub acceptors_down: Gauge,
 }
 
 impl Metrics {
@@ -56,5 +57,6 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
         tasks_done: counter("tasks_done", "Queued tasks that ran to their end"),
         tasks_failed: counter("tasks_failed", "Queued tasks that failed and were put off"),
         nodes_down: register(&name("nodes_down"), "Nodes that are silent", Gauge::default()),
+        acceptors_down: register(&name("acceptors_down"), "Silent acceptors", Gauge::default()),
     }
 });

@@ -117,6 +117,8 @@ impl Nodes {
             roster.tick(TICK);
             roster.note_absences(Timestamp::now());
             METRICS.nodes_down.set(roster.all().filter(|node| node.is_down()).count() as i64);
+            let acceptors = roster.of(Role::Acceptor).filter(|node| node.is_down());
+            METRICS.acceptors_down.set(acceptors.count() as i64);
         }
     }
 

@@ -70,3 +70,15 @@ async fn every_node_serves_the_metrics_that_the_alerts_use() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn every_alert_fires_when_it_should() {
+    let tests = repository_file("deploy/alerts-test.yml");
+    run(Command::new("promtool").args(["test", "rules"]).arg(&tests)).await.success();
+
+    let rules = std::fs::read_to_string(repository_file("deploy/alerts.yml")).unwrap();
+    let tests = std::fs::read_to_string(tests).unwrap();
+    for alert in rules.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")) {
+        assert!(tests.contains(&format!("alertname: {alert}\n")), "{alert} has no test");
+    }
+}
