@@ -1,7 +1,8 @@
 //! Decides which waiting jobs share the next sync.
 //!
 //! A timeline's jobs keep their order. Between timelines, those with little to write go first, and
-//! they never wait for more than one turn of one timeline with much to write.
+//! they never wait for more than one turn of one timeline with much to write. Tenants take turns
+//! before their timelines do, so more branches buy no larger share of the disk.
 
 use std::collections::{HashMap, VecDeque};
 
@@ -18,10 +19,16 @@ struct Lane<Job> {
     bytes: usize,
 }
 
+impl<Job> Lane<Job> {
+    fn is_bulk(&self) -> bool {
+        self.bytes > LIGHT_BYTES_MAX
+    }
+}
+
 pub struct Queue<Job> {
     lanes: HashMap<LogId, Lane<Job>>,
-    /// The keys of `lanes`, longest waiting first.
-    turns: VecDeque<LogId>,
+    /// The keys of `lanes`, in one list for each tenant, which is never empty. Longest waiting first.
+    turns: VecDeque<VecDeque<LogId>>,
     last_was_bulk: bool,
 }
 
@@ -38,7 +45,7 @@ impl<Job> Queue<Job> {
 
     pub fn push(&mut self, id: LogId, bytes: usize, job: Job) {
         let lane = self.lanes.entry(id).or_insert_with(|| {
-            self.turns.push_back(id);
+            line_up(&mut self.turns, id);
             Lane { jobs: VecDeque::new(), bytes: 0 }
         });
         lane.bytes += bytes;
@@ -47,22 +54,28 @@ impl<Job> Queue<Job> {
 
     /// Light and bulk batches take turns, so that a small commit's own sync is small too.
     pub fn take_batch(&mut self) -> Vec<(LogId, Job)> {
-        let is_bulk = |id: &LogId| self.lanes[id].bytes > LIGHT_BYTES_MAX;
-        let has_turn = !self.last_was_bulk || self.turns.iter().all(is_bulk);
-        let bulk = self.turns.iter().position(is_bulk).filter(|_| has_turn);
-        self.last_was_bulk = bulk.is_some();
+        let has = |is_bulk| self.lanes.values().any(|lane| lane.is_bulk() == is_bulk);
+        self.last_was_bulk = has(true) && !(self.last_was_bulk && has(false));
 
         let (mut batch, mut bytes) = (Vec::new(), 0);
-        let mut index = bulk.unwrap_or(0);
-        while let Some(&id) = self.turns.get(index).filter(|_| bytes < BATCH_BYTES) {
-            if (self.lanes[&id].bytes > LIGHT_BYTES_MAX) == self.last_was_bulk {
-                self.turns.remove(index);
-                self.drain(id, &mut batch, &mut bytes);
-            } else {
-                index += 1;
-            }
+        while bytes < BATCH_BYTES
+            && let Some(id) = self.take_turn(self.last_was_bulk)
+        {
+            self.drain(id, &mut batch, &mut bytes);
         }
         batch
+    }
+
+    /// The next timeline of that kind. Its tenant goes to the back.
+    fn take_turn(&mut self, is_bulk: bool) -> Option<LogId> {
+        let is_of_kind = |id: &LogId| self.lanes[id].is_bulk() == is_bulk;
+        let mut tenants = self.turns.iter().enumerate();
+        let (tenant, place) =
+            tenants.find_map(|(tenant, own)| Some((tenant, own.iter().position(is_of_kind)?)))?;
+        let mut own = self.turns.remove(tenant)?;
+        let id = own.remove(place);
+        self.turns.extend((!own.is_empty()).then_some(own));
+        id
     }
 
     fn drain(&mut self, id: LogId, batch: &mut Vec<(LogId, Job)>, bytes: &mut usize) {
@@ -74,8 +87,15 @@ impl<Job> Queue<Job> {
         if lane.jobs.is_empty() {
             self.lanes.remove(&id);
         } else {
-            self.turns.push_back(id);
+            line_up(&mut self.turns, id);
         }
+    }
+}
+
+fn line_up(turns: &mut VecDeque<VecDeque<LogId>>, id: LogId) {
+    match turns.iter_mut().find(|own| own[0].tenant == id.tenant) {
+        Some(own) => own.push_back(id),
+        None => turns.push_back([id].into()),
     }
 }
 
@@ -91,6 +111,18 @@ mod tests {
 
     fn take(queue: &mut Queue<&'static str>) -> String {
         queue.take_batch().into_iter().map(|(_, job)| job).collect()
+    }
+
+    #[test]
+    fn a_tenant_with_many_branches_delays_another_by_one_turn() {
+        for bytes in [LIGHT_BYTES_MAX, BATCH_BYTES] {
+            let mut queue = Queue::default();
+            for branch in 0..500 {
+                queue.push(LogId { timeline: TimelineId(branch), ..id(1) }, bytes, "L");
+            }
+            queue.push(id(2), bytes, "q");
+            assert!((take(&mut queue) + &take(&mut queue)).starts_with("Lq"));
+        }
     }
 
     #[test]

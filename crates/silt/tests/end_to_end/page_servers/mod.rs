@@ -5,4 +5,5 @@ mod failover;
 mod history;
 mod insider;
 mod limits;
+mod neighbours;
 mod support;

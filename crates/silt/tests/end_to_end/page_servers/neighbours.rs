@@ -1,0 +1,64 @@
+//! A tenant that takes all that a page server gives it, and never lets go, holds up no other.
+
+use std::fs;
+use std::time::Duration;
+
+use futures::future::join_all;
+use rustix::fs::{CWD, Mode, mkfifoat};
+use silt_base::Key;
+use silt_testkit::{Cluster, Credentials, PATIENCE};
+use silt_wire::protocol::pages::{KEYS_PER_READ_MAX, Subject};
+
+use super::support::*;
+
+const OWN: Subject = Subject { lineage: None, shard: 0 };
+/// Together they are more than the server has room for, as are the calls.
+const FORKS: [&str; 4] = ["a", "b", "c", "d"];
+const CALLS: usize = 100;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tenants_flood_of_reads_and_of_log_starves_no_other() {
+    let builder = Cluster::builder().embedded().arguments("--pageservers 1");
+    let builder = builder.setting("SILT_LOG_UPLOAD_AGE", "1h").setting("SILT_INGEST_THREADS", 2);
+    let cluster = &builder.setting("SILT_LOG_DISK_LIMIT", "8GiB").start().await;
+    let api = cluster.api().await;
+    create_table(&cluster.create_tenant("loud").await, 1000).await;
+    cluster.silt("compute stop loud/main").await;
+    let head = api.upload("loud", "main").await.unwrap().lsn;
+    for fork in FORKS {
+        cluster.silt(&format!("branch create loud/{fork}")).await;
+        let giant = "select pg_logical_emit_message(true, 'silt', repeat('x', 46 << 20))";
+        cluster.connect(&format!("loud/{fork}")).await.execute(giant).await;
+        cluster.silt(&format!("compute stop loud/{fork} --kill")).await;
+    }
+    let insider = Credentials::of_writer(cluster, "loud").await;
+    let server = insider.server(SERVERS[0]).with_timeout(10 * PATIENCE);
+    let stored = server.scan(OWN, head, Key::MIN..=Key::MAX, 1000).await.unwrap().pages;
+    let keys = Vec::from_iter(stored.iter().map(|page| page.key));
+
+    // Opening a pipe waits for a writer, so whatever needs these layers hangs.
+    cluster.kill_node(SERVERS[0]).await;
+    let is_layer = |path: &std::path::PathBuf| !path.to_str().unwrap().contains("manifest");
+    for layer in cluster.tenant_objects().into_iter().filter(is_layer) {
+        fs::remove_file(&layer).unwrap();
+        mkfifoat(CWD, &layer, Mode::RUSR).unwrap();
+    }
+    cluster.start_node(SERVERS[0]).await;
+
+    let some = |call| keys.iter().copied().cycle().skip(call).step_by(7).take(KEYS_PER_READ_MAX);
+    let reads =
+        join_all((0..CALLS).map(|call| server.read(OWN, head, some(call).collect(), vec![])));
+    let ingests = join_all(FORKS.map(|fork| api.upload("loud", fork)));
+    let neighbour = async {
+        // Only so that the flood comes first.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        create_table(&cluster.create_tenant("quiet").await, 50_000).await;
+        assert_eq!(stored_version(cluster, "quiet/main").await, 0);
+    };
+    tokio::select! {
+        ended = reads => panic!("the reads did not hang: {:?}", ended[0].as_ref().err()),
+        () = async { ingests.await; std::future::pending().await } => {}
+        () = neighbour => {}
+    }
+    cluster.kill_node(SERVERS[0]).await;
+}
