@@ -101,15 +101,8 @@ impl Compute {
         let tree = Tree::new(scratch, &boot.directories, boot.files);
         let warmer =
             Warmer::start(sandbox.orders.clone(), host.habits.clone(), spec.lineage.tenant);
-        let files = Files::new(
-            tree,
-            storage.clone(),
-            warmer,
-            snapshot,
-            pace.clone(),
-            fate,
-            &options,
-        );
+        let files =
+            Files::new(tree, storage.clone(), warmer, snapshot, pace.clone(), fate, &options);
         let files = Arc::new(files);
         sandbox.offer_to_memory_killer(!spec.lineage.ancestors.is_empty());
         let earlier = || host.statistics.load(spec.lineage.timeline.id);

@@ -137,6 +137,11 @@ impl Client {
         self.call(Method::POST, &["tenants", tenant, "branches", branch, "reset"], nothing).await
     }
 
+    pub async fn rotate_password(&self, tenant: &str, branch: &str) -> Result<Branch> {
+        let path = ["tenants", tenant, "branches", branch, "rotate-password"];
+        self.call(Method::POST, &path, nothing).await
+    }
+
     pub async fn restore_branch(
         &self,
         tenant: &str,

@@ -185,6 +185,7 @@ fn record_restore(transaction: &Transaction, branch: Branch, point: &Point, keep
     transaction.put(&Branch {
         name: keep_as.to_owned(),
         id: BranchId::generate(),
+        salt: rand::random(),
         created_at: Timestamp::now(),
         change: Some(Change::ReservedBy(branch.name.clone())),
         ..branch.clone()

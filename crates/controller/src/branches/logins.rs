@@ -1,4 +1,4 @@
-//! Passwords and URLs. A password is derived from the branch's id, so the catalog holds none.
+//! Passwords and URLs. A password is derived from the branch's salt, so the catalog holds none.
 
 use std::sync::Arc;
 
@@ -23,7 +23,7 @@ impl Logins {
     /// The admin role has a password of its own. Every other role has the branch's.
     pub fn password(&self, branch: &Branch, role: &str) -> Result<Password> {
         let kind = if role == Login::ADMIN_ROLE { Login::ADMIN_ROLE } else { Login::OWNER_ROLE };
-        let purpose = format!("password/{kind}/{:032x}", branch.id.0);
+        let purpose = format!("password/{kind}/{:032x}", branch.salt);
         let secret = self.node.secrets().derive(purpose.as_bytes())?;
         Ok(Password(hex::encode(&secret[..PASSWORD_BYTES])))
     }

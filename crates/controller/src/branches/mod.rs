@@ -124,6 +124,27 @@ impl Branches {
         update.await
     }
 
+    /// Stopping the computes ends the sessions that an old password opened. It also leaves nothing
+    /// to reach for a gateway that remembers one while controllers are down.
+    pub async fn rotate_passwords(
+        &self,
+        path: BranchPath<'_>,
+        request: RequestId,
+    ) -> Result<Branch> {
+        let update = self.rows.transact(|transaction| async move {
+            let mut branch = self.settled(&transaction, path).await?;
+            if transaction.get(&Receipt::at(request)).await?.is_none() {
+                branch.salt = rand::random();
+                transaction.put(&branch);
+                transaction.put(&Receipt::new(request));
+            }
+            Ok(branch)
+        });
+        let branch = update.await?;
+        self.computes.stop_all(branch.timeline, false).await?;
+        Ok(branch)
+    }
+
     /// The branch and its timeline. `transaction` then commits only while both are as they are now,
     /// and the tenant is not being deleted.
     pub async fn open(
@@ -154,6 +175,7 @@ pub fn new_branch(name: &str, timeline: &Timeline, created_at: Timestamp) -> Bra
         tenant: timeline.tenant.id,
         name: name.to_owned(),
         id: BranchId::generate(),
+        salt: rand::random(),
         timeline: timeline.id,
         parent: None,
         forked_at: timeline.start,

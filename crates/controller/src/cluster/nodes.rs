@@ -7,7 +7,7 @@ use parking_lot::{Mutex, MutexGuard};
 use silt_api::Timestamp;
 use silt_base::{Error, NodeName, Result, checksum};
 use silt_wire::protocol::control::{DirectoryNews, Heartbeat};
-use silt_wire::{Directory, NodeEntry};
+use silt_wire::{Directory, NodeEntry, Role};
 
 use super::roster::{Known, Roster};
 use crate::Options;

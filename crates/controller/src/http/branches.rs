@@ -21,6 +21,7 @@ pub fn routes() -> Routes {
         .routes(routes!(get_branch, update_branch, delete_branch))
         .routes(routes!(reset_branch))
         .routes(routes!(restore_branch))
+        .routes(routes!(rotate_password))
         .routes(routes!(get_url))
         .routes(routes!(get_lsn))
 }
@@ -103,6 +104,14 @@ async fn restore_branch(
     let [branch, kept] =
         <[_; 2]>::from(both).map(|row| show_with_url(&controller, &on.tenant, row));
     Ok(Json(Restored { branch, kept }))
+}
+
+/// Gives a branch new passwords, ends its sessions, and returns it with its new URL.
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/rotate-password",
+    tag = "branches", params(TenantName, BranchName), responses((status = OK, body = Branch)))]
+async fn rotate_password(State(controller): State<Shared>, on: OnBranch) -> Reply<Branch> {
+    let branch = controller.branches.rotate_passwords(on.path(), on.call.request).await?;
+    Ok(Json(show_with_url(&controller, &on.tenant, branch)))
 }
 
 /// Gives a Postgres URL for a branch, or for a read-only view of its past.

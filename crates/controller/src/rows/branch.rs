@@ -6,7 +6,7 @@ use silt_base::{Lsn, TenantId, TimelineId};
 
 use super::{Key, Row, TimelineRef};
 
-/// Tells a branch from an earlier one of the same name. Its passwords derive from it.
+/// Tells a branch from an earlier one of the same name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BranchId(pub u128);
 
@@ -21,6 +21,8 @@ pub struct Branch {
     pub tenant: TenantId,
     pub name: String,
     pub id: BranchId,
+    /// Its passwords derive from this and the cluster's secret.
+    pub salt: u128,
     pub timeline: TimelineId,
     pub parent: Option<(BranchId, String)>,
     pub forked_at: Lsn,

@@ -29,7 +29,7 @@ pub use timeline::*;
 pub use transfer::*;
 
 /// The first byte of every value.
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 
 /// A row holds all the parts of its own key, so a scan never has to parse one.
 pub trait Row: Serialize + DeserializeOwned + Send {

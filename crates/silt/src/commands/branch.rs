@@ -56,6 +56,11 @@ pub enum Command {
         #[arg(long, value_name = "BRANCH")]
         keep_as: Option<String>,
     },
+    /// Give a branch new passwords, which ends its sessions and voids its old URLs
+    RotatePassword {
+        #[arg(value_name = "TENANT/BRANCH")]
+        path: BranchPath,
+    },
     /// Set or remove the time after which a branch is deleted
     Expire {
         #[arg(value_name = "TENANT/BRANCH")]
@@ -110,6 +115,10 @@ impl Command {
                 let kept = &restored.kept.name;
                 let text = format!("Restored {path} to {at}. Its old state is {kept}.");
                 output.show(&restored, text)
+            }
+            Self::RotatePassword { path } => {
+                let branch = client.rotate_password(&path.tenant, &path.branch).await?;
+                output.show(&branch, format_args!("Changed. `silt url {path}` gives the new URL."))
             }
             Self::Expire { path, ttl } => {
                 let request = UpdateBranch::expire_after(ttl);

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use serde_json::json;
 use silt_api::CreateToken;
 use silt_base::Result;
-use silt_wire::security::ClusterSecrets;
+use silt_wire::security::{ClusterSecrets, Rotation};
 
 use crate::context::Context;
 use crate::output::{cell, table, time};
@@ -21,14 +21,30 @@ pub enum Secrets {
         #[arg(long = "host", value_name = "HOST", value_delimiter = ',', required = true)]
         hosts: Vec<String>,
     },
+    /// Replace the certificates and keys of a running cluster, in three steps
+    #[command(after_help = "Example: silt secrets rotate secrets prepare --host db.example.com")]
+    Rotate {
+        /// The directory that `silt secrets init` made
+        dir: PathBuf,
+        #[command(subcommand)]
+        step: Rotation,
+    },
 }
 
 impl Secrets {
     pub fn run(self, context: &Context) -> Result<()> {
-        let Self::Init { dir, hosts } = self;
-        ClusterSecrets::generate(&hosts)?.store(&dir)?;
+        let (dir, advice) = match self {
+            Self::Init { dir, hosts } => {
+                ClusterSecrets::generate(&hosts)?.store(&dir)?;
+                (dir, "")
+            }
+            Self::Rotate { dir, step } => {
+                step.apply(&dir)?;
+                (dir, " Then restart every node, one at a time, controllers first.")
+            }
+        };
         let text = format!(
-            "Wrote {}. Give each machine only the files of its roles, and users {}.",
+            "Wrote {}. Give each machine only the files of its roles, and users {}.{advice}",
             dir.display(),
             ClusterSecrets::AUTHORITY_FILE
         );

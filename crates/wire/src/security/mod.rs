@@ -8,5 +8,5 @@ mod secrets;
 mod token;
 
 pub use lobby::{Lobby, Stranger};
-pub use secrets::{ClusterSecrets, Secrets};
+pub use secrets::{ClusterSecrets, Rotation, Secrets};
 pub use token::{Access, Principal, Token};

@@ -3,3 +3,4 @@
 mod abuse;
 mod credentials;
 mod gateway;
+mod rotation;

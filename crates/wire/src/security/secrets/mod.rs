@@ -1,5 +1,7 @@
 //! The keys and certificates of a cluster, one file for each role.
 
+mod rotation;
+
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
@@ -17,9 +19,11 @@ use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
 
+pub use self::rotation::Rotation;
 use super::{Principal, Token};
 use crate::Role;
 
+const NAME_BYTES: usize = 6;
 const FIRST_OPERATOR: Principal = Principal::Api { id: 0, tenant: None };
 
 /// What one role needs. Only a controller's holds the key that signs tokens.
@@ -31,6 +35,18 @@ pub struct Secrets {
     token: Token,
     verifying_key: String,
     signing_seed: Option<String>,
+    /// During a rotation: the secrets that are coming, or that are going.
+    also_trusted: Option<Trust>,
+    /// After a rotation: what was derived from before, so that nothing derived changes.
+    first_seed: Option<String>,
+    first_private_key: Option<String>,
+}
+
+/// What it takes to recognize the certificates and tokens of one set of secrets.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+struct Trust {
+    authority: String,
+    verifying_key: String,
 }
 
 impl Secrets {
@@ -49,31 +65,37 @@ impl Secrets {
     }
 
     pub fn verify(&self, token: &Token) -> Result<Principal> {
-        token.verify(&BASE64.decode(&self.verifying_key).map_err(Error::invalid)?)
+        let verify = |key| token.verify(&BASE64.decode(key).map_err(Error::invalid)?);
+        verify(&self.verifying_key).or_else(|refusal| match &self.also_trusted {
+            Some(other) => verify(&other.verifying_key),
+            None => Err(refusal),
+        })
     }
 
     /// Makes credentials. Only controllers can.
     pub fn sign(&self, principal: &Principal) -> Result<Token> {
-        let key = Ed25519KeyPair::from_seed_unchecked(&self.seed()?).map_err(Error::invalid)?;
+        let seed = seed(self.signing_seed.as_ref())?;
+        let key = Ed25519KeyPair::from_seed_unchecked(&seed).map_err(Error::invalid)?;
         Ok(Token::sign(principal, &key))
     }
 
     /// A secret that every controller derives alike from `purpose`, so it need not be stored.
     pub fn derive(&self, purpose: &[u8]) -> Result<[u8; 32]> {
-        let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.seed()?), purpose);
+        let seed = seed(self.first_seed.as_ref().or(self.signing_seed.as_ref()))?;
+        let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &seed), purpose);
         tag.as_ref().try_into().map_err(Error::internal)
     }
 
     /// A secret that every node of this role derives alike from `purpose`, and no other role can.
     pub fn derive_for_role(&self, purpose: &[u8]) -> [u8; 32] {
-        let key = hmac::Key::new(hmac::HMAC_SHA256, self.private_key.as_bytes());
+        let secret = self.first_private_key.as_ref().unwrap_or(&self.private_key);
+        let key = hmac::Key::new(hmac::HMAC_SHA256, secret.as_bytes());
         hmac::sign(&key, purpose).as_ref().try_into().expect("the length of SHA-256")
     }
 
-    fn seed(&self) -> Result<Vec<u8>> {
-        let seed = self.signing_seed.as_ref();
-        let seed = seed.ok_or_else(|| Error::denied("only controllers hold the signing key"))?;
-        BASE64.decode(seed).map_err(Error::invalid)
+    fn authorities(&self) -> impl Iterator<Item = &str> {
+        let other = self.also_trusted.iter().map(|other| other.authority.as_str());
+        std::iter::once(self.authority.as_str()).chain(other)
     }
 
     pub fn tls_server(&self) -> Result<Arc<ServerConfig>> {
@@ -88,7 +110,9 @@ impl Secrets {
 
     pub fn tls_client(&self) -> Result<Arc<ClientConfig>> {
         let mut roots = RootCertStore::empty();
-        roots.add(certificate(&self.authority)?).map_err(Error::invalid)?;
+        for authority in self.authorities() {
+            roots.add(certificate(authority)?).map_err(Error::invalid)?;
+        }
         let config = ClientConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()
             .map_err(Error::internal)?;
@@ -101,6 +125,11 @@ impl Secrets {
     }
 }
 
+fn seed(encoded: Option<&String>) -> Result<Vec<u8>> {
+    let encoded = encoded.ok_or_else(|| Error::denied("only controllers hold the signing key"))?;
+    BASE64.decode(encoded).map_err(Error::invalid)
+}
+
 fn provider() -> Arc<CryptoProvider> {
     Arc::new(crypto::aws_lc_rs::default_provider())
 }
@@ -109,7 +138,7 @@ fn certificate(pem: &str) -> Result<CertificateDer<'static>> {
     CertificateDer::from_pem_slice(pem.as_bytes()).map_err(Error::invalid)
 }
 
-/// Every role's secrets, freshly made. The authority's key is forgotten at once.
+/// Every role's secrets. The authority's key is forgotten as soon as they are made.
 pub struct ClusterSecrets {
     roles: BTreeMap<Role, Secrets>,
 }
@@ -128,7 +157,7 @@ impl ClusterSecrets {
         let mut seed = [0; 32];
         aws_lc_rs::rand::fill(&mut seed).map_err(Error::internal)?;
         let signer = Ed25519KeyPair::from_seed_unchecked(&seed).map_err(Error::internal)?;
-        let authority = new_authority().map_err(Error::internal)?;
+        let authority = new_authority(signer.public_key().as_ref()).map_err(Error::internal)?;
 
         let mut roles = BTreeMap::new();
         for role in Role::ALL {
@@ -149,6 +178,9 @@ impl ClusterSecrets {
                 token: Token::sign(&Principal::Node(role), &signer),
                 verifying_key: BASE64.encode(signer.public_key()),
                 signing_seed: (role == Role::Controller).then(|| BASE64.encode(seed)),
+                also_trusted: None,
+                first_seed: None,
+                first_private_key: None,
             };
             roles.insert(role, secrets);
         }
@@ -166,28 +198,36 @@ impl ClusterSecrets {
         }
         let draft = directory.with_extension("new");
         std::fs::DirBuilder::new().recursive(true).mode(0o700).create(&draft)?;
+        self.write_files(&draft)?;
+        std::fs::rename(&draft, directory)?;
+        Ok(std::fs::File::open(directory.join(".."))?.sync_all()?)
+    }
+
+    /// A crash leaves each file whole, as it was or as it should be.
+    fn write_files(&self, directory: &Path) -> Result<()> {
         let write = |name: &str, text: &str| {
-            let mut options = std::fs::File::options();
+            let (mut options, draft) = (std::fs::File::options(), directory.join(".draft"));
             let options = options.write(true).create(true).truncate(true).mode(0o600);
-            let mut file = options.open(draft.join(name))?;
-            file.write_all(text.as_bytes()).and_then(|()| file.sync_all())
+            let mut file = options.open(&draft)?;
+            file.write_all(text.as_bytes()).and_then(|()| file.sync_all())?;
+            std::fs::rename(draft, directory.join(name))
         };
         for (role, secrets) in &self.roles {
             write(&format!("{role}.toml"), &toml::to_string(secrets).map_err(Error::internal)?)?;
         }
         let controller = &self.roles[&Role::Controller];
-        write(Self::AUTHORITY_FILE, &controller.authority)?;
+        write(Self::AUTHORITY_FILE, &controller.authorities().collect::<String>())?;
         write(Self::OPERATOR_TOKEN_FILE, controller.sign(&FIRST_OPERATOR)?.reveal())?;
         write(Self::MONITOR_TOKEN_FILE, controller.sign(&Principal::Monitor)?.reveal())?;
-        std::fs::File::open(&draft)?.sync_all()?;
-        std::fs::rename(&draft, directory)?;
-        Ok(std::fs::File::open(directory.join(".."))?.sync_all()?)
+        Ok(std::fs::File::open(directory)?.sync_all()?)
     }
 }
 
-fn new_authority() -> Result<CertifiedIssuer<'static, KeyPair>, rcgen::Error> {
+/// Each has a name of its own, since clients that trust two pick one by its name.
+fn new_authority(unique: &[u8]) -> Result<CertifiedIssuer<'static, KeyPair>, rcgen::Error> {
     let mut params = CertificateParams::default();
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    params.distinguished_name.push(DnType::CommonName, "Silt cluster authority");
+    let name = format!("Silt cluster authority {}", BASE64.encode(&unique[..NAME_BYTES]));
+    params.distinguished_name.push(DnType::CommonName, name);
     CertifiedIssuer::self_signed(params, KeyPair::generate()?)
 }

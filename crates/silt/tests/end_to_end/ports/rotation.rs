@@ -1,0 +1,60 @@
+//! Secrets can be replaced while the cluster runs, and the old ones then open nothing.
+
+use silt_testkit::{Cluster, Session, postgres_program, run};
+
+#[tokio::test]
+async fn a_new_password_ends_the_old_ones_sessions_and_leaves_other_branches_alone() {
+    let cluster = Cluster::start().await;
+    let session = cluster.create_tenant("shop").await;
+    session.execute("create table notes as select 'kept' as note").await;
+    cluster.silt("branch create shop/fork").await;
+    let old = [cluster.url("shop/main").await, cluster.url("shop/main --admin").await];
+    let fork = cluster.url("shop/fork").await;
+
+    cluster.silt("branch rotate-password shop/main").await;
+    session.try_rows("select").await.unwrap_err();
+    assert_eq!(cluster.connect("shop/main").await.value("table notes").await, "kept");
+    for url in old {
+        let refusal = Session::try_connect(&url).await.err().unwrap();
+        assert!(refusal.contains("password authentication failed"), "{refusal}");
+    }
+    Session::connect(&fork).await;
+}
+
+#[tokio::test]
+async fn a_branch_takes_writes_after_each_restart_of_a_rotation() {
+    let cluster = Cluster::builder().arguments("--tls").start().await;
+    cluster.silt("tenant create shop").await;
+    let (url, secrets) = (cluster.url("shop/main").await, cluster.dir().join("secrets"));
+    let bare = url.split('?').next().unwrap();
+    let psql = async |authority: &str, sql: &str| {
+        let url =
+            format!("{bare}?sslmode=verify-full&sslrootcert={}/{authority}", secrets.display());
+        run(postgres_program("psql").args(["-qAtc", sql, &url])).await
+    };
+    psql("authority.pem", "create table restarts (node text)").await.success();
+    std::fs::copy(secrets.join("authority.pem"), secrets.join("old.pem")).unwrap();
+    let old_token = cluster.secret("operator.token");
+
+    let mut nodes = cluster.api().await.nodes().await.unwrap();
+    nodes.sort_by_key(|node| !node.name.as_str().starts_with("controller"));
+    let host = bare.rsplit('@').next().unwrap().split(':').next().unwrap();
+    for step in [&format!("prepare --host {host}"), "switch", "retire"] {
+        cluster.silt(&format!("secrets rotate {} {step}", secrets.display())).await;
+        for node in nodes.iter().map(|node| node.name) {
+            cluster.silt(&format!("node stop {node}")).await;
+            cluster.start_node(node.as_str()).await;
+            let insert = format!("insert into restarts values ('{node}')");
+            psql("authority.pem", &insert).await.success();
+        }
+    }
+    cluster.silt("compute stop shop/main --kill").await;
+    let restarts = psql("authority.pem", "select count(*) from restarts").await.success();
+    assert_eq!(restarts, (3 * nodes.len()).to_string());
+
+    assert!(psql("old.pem", "select").await.stderr.contains("certificate verify failed"));
+    let mut stale = cluster.command("tenant list");
+    stale.env("SILT_URL", cluster.api_urls().await).env("SILT_TOKEN", old_token);
+    let refusal = run(stale.env("SILT_CA_FILE", secrets.join("authority.pem"))).await.stderr;
+    assert!(refusal.contains("not from this cluster"), "{refusal}");
+}
