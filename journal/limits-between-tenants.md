@@ -36,7 +36,10 @@ read says how much it has room for, and an acceptor that has more answers with t
 cause turned up on the way: the buffer in which a record is joined was shrunk only at the next record,
 so a timeline whose log ended in a giant kept 47 MiB.
 
-GIANTS
+With twelve tenants that each wrote a record of 46 MiB, all ingested at once, and caches of 32 MiB, the
+server first peaked at 563 MiB, still over its limit of 544. The reader asked a second and a third
+acceptor after 40 ms, which a giant always takes, and the joining buffer grew by doubling. With both
+mended, and room for two giants instead of three, the peak was 242 MiB. Each figure is one run.
 
 ## Readers at the acceptors' limit
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use rustix::fs::{CWD, Mode, mkfifoat};
 use silt_base::Key;
+use silt_postgres::directory::RelationPath;
 use silt_testkit::{Cluster, Credentials, PATIENCE};
 use silt_wire::protocol::pages::{KEYS_PER_READ_MAX, Subject};
 
@@ -22,7 +23,11 @@ async fn a_tenants_flood_of_reads_and_of_log_starves_no_other() {
     let builder = builder.setting("SILT_LOG_UPLOAD_AGE", "1h").setting("SILT_INGEST_THREADS", 2);
     let cluster = &builder.setting("SILT_LOG_DISK_LIMIT", "8GiB").start().await;
     let api = cluster.api().await;
-    create_table(&cluster.create_tenant("loud").await, 1000).await;
+    let session = cluster.create_tenant("loud").await;
+    create_table(&session, 10_000).await;
+    let table = RelationPath::parse(&session.value("select pg_relation_filepath('notes')").await);
+    let first = table.unwrap().page_at(0).key();
+    let keys = Vec::from_iter((0..KEYS_PER_READ_MAX as u32).map(|block| Key { block, ..first }));
     cluster.silt("compute stop loud/main").await;
     let head = api.upload("loud", "main").await.unwrap().lsn;
     for fork in FORKS {
@@ -33,8 +38,6 @@ async fn a_tenants_flood_of_reads_and_of_log_starves_no_other() {
     }
     let insider = Credentials::of_writer(cluster, "loud").await;
     let server = insider.server(SERVERS[0]).with_timeout(10 * PATIENCE);
-    let stored = server.scan(OWN, head, Key::MIN..=Key::MAX, 1000).await.unwrap().pages;
-    let keys = Vec::from_iter(stored.iter().map(|page| page.key));
 
     // Opening a pipe waits for a writer, so whatever needs these layers hangs.
     cluster.kill_node(SERVERS[0]).await;
@@ -45,9 +48,7 @@ async fn a_tenants_flood_of_reads_and_of_log_starves_no_other() {
     }
     cluster.start_node(SERVERS[0]).await;
 
-    let some = |call| keys.iter().copied().cycle().skip(call).step_by(7).take(KEYS_PER_READ_MAX);
-    let reads =
-        join_all((0..CALLS).map(|call| server.read(OWN, head, some(call).collect(), vec![])));
+    let reads = join_all((0..CALLS).map(|_| server.read(OWN, head, keys.clone(), vec![])));
     let ingests = join_all(FORKS.map(|fork| api.upload("loud", fork)));
     let neighbour = async {
         // Only so that the flood comes first.
