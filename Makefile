@@ -19,9 +19,9 @@ test-distributed: setup-tests ## Run the end-to-end tests on etcd, S3 and two co
 conformance: setup-tests ## Hold Silt against Postgres's own suites and its own recovery
 	$(NEXTEST) --profile conformance --filterset '$(CONFORMANCE)'
 
-promises: test-programs ## Check the promises under load and faults; takes LENGTH=1h and SEED=7
+promises: test-programs ## Check the promises under load and faults; takes LENGTH=1h, SEED=7 and FLAGS
 	target/debug/silt-promises local target/promises/$$(date +%Y%m%d-%H%M%S) \
-		--length $(or $(LENGTH),2m) $(if $(SEED),--seed $(SEED))
+		--length $(or $(LENGTH),2m) $(if $(SEED),--seed $(SEED)) $(FLAGS)
 
 planted-bugs: test-programs ## Break each promise on purpose, and see that the check notices
 	scripts/planted-bugs.sh

@@ -12,7 +12,7 @@ use std::time::Duration;
 use clap::Parser;
 use silt_base::Result;
 
-use self::nemesis::Cluster;
+use self::nemesis::{Cluster, Layout};
 use self::record::FaultKind;
 use self::workload::{Target, Workload};
 
@@ -28,6 +28,8 @@ enum Arguments {
     Local {
         #[command(flatten)]
         run: Run,
+        #[command(flatten)]
+        layout: Layout,
         /// The kinds of fault to cause [default: all]
         #[arg(long, value_delimiter = ',')]
         faults: Vec<FaultKind>,
@@ -58,7 +60,7 @@ struct Run {
 #[tokio::main]
 async fn main() -> ExitCode {
     let outcome = match Arguments::parse() {
-        Arguments::Local { run, faults } => local(&run, &faults).await,
+        Arguments::Local { run, layout, faults } => local(&run, layout, &faults).await,
         Arguments::Workload { run, target } => remote(&run, &target).await,
         Arguments::Check { record } => checker::check(&record),
     };
@@ -72,7 +74,7 @@ async fn main() -> ExitCode {
     }
 }
 
-async fn local(run: &Run, faults: &[FaultKind]) -> Result<bool> {
+async fn local(run: &Run, layout: Layout, faults: &[FaultKind]) -> Result<bool> {
     let (program, is_isolated) = (std::env::current_exe()?, std::env::var_os(ISOLATED).is_some());
     if !is_isolated && can_isolate() {
         let mut again = unshare("\"$0\" \"$@\"; exit $?");
@@ -84,7 +86,7 @@ async fn local(run: &Run, faults: &[FaultKind]) -> Result<bool> {
     }
     begin(run)?;
     let programs = program.parent().unwrap_or(Path::new("."));
-    let cluster = Cluster::start(programs, &run.record, is_isolated).await?;
+    let cluster = Cluster::start(programs, &run.record, layout, is_isolated).await?;
     let workload = Workload::start(&cluster.target, run.seed, &run.record).await?;
     let raged = nemesis::rage(&cluster, faults, run.seed, run.length, &run.record).await;
     workload.finish().await;

@@ -19,6 +19,10 @@ pub const FAULTS_FILE: &str = "faults.jsonl";
 
 /// Every database has this many lanes, each a chain of writes with one client at a time.
 pub const LANES: usize = 5;
+/// The lane whose writes may be migrations.
+pub const MIGRATING_LANE: usize = 0;
+/// The rows of the table `stock` before any migration.
+pub const FIRST_ITEMS: u64 = 10_000;
 /// How many of its newest writes a lane keeps as rows.
 pub const ENTRIES_KEPT: u64 = 64;
 /// The furthest that a fault sets a clock off.
@@ -81,6 +85,9 @@ pub enum Operation {
         branch: BranchId,
         source: Source,
         lanes: Vec<Lane>,
+        /// By scan and by index. The first branch's busy writers leave it out.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        stock: Option<[Stock; 2]>,
     },
     Fork {
         branch: BranchId,
@@ -102,6 +109,12 @@ pub enum Operation {
         branch: BranchId,
     },
     Page(Page),
+    /// The position that Silt gave for a time after the commit of `write` and before that of `next`.
+    Time {
+        write: WriteId,
+        next: Option<WriteId>,
+        position: Lsn,
+    },
     /// A position of this write was refused as too old.
     NotKept {
         write: WriteId,
@@ -131,6 +144,29 @@ pub struct Commit {
     pub id: WriteId,
     pub parent: WriteId,
     pub outcome: Outcome,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub migration: Option<Migration>,
+}
+
+/// What a write does to the whole of the table `stock`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Migration {
+    /// Empties it, and then appends.
+    Reload { items: u64, step: u64 },
+    /// Copies in rows with the values from `step + 1` to `step + items`.
+    Append { items: u64, step: u64 },
+    /// Adds `step` to every value.
+    Rewrite { step: u64 },
+    /// Builds its index anew, or puts its rows in order.
+    Rebuild,
+}
+
+/// The table `stock` as a query saw it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stock {
+    pub items: u64,
+    pub total: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -221,7 +257,14 @@ pub enum FaultKind {
     FullDisk,
     FlippedBits,
     DamagedObjects,
+    /// Bits flip on the disk of one member of etcd, which serves from it and is then replaced.
+    DamagedCatalog,
     SkewedClock,
+    /// A node was drained, removed, and replaced by an empty one.
+    Retirement,
+    /// A node began to drain, and was resumed.
+    #[value(skip)]
+    Drain,
     /// Only separate machines have it.
     #[value(skip)]
     PowerLoss,

@@ -69,8 +69,8 @@ pub fn judge(events: &[Event], chains: &Chains, writers: &Writers, verdict: &mut
                 outcome: Outcome::Acknowledged(_),
                 ..
             }) => see(branch, lane, id, How::Acknowledged),
-            Operation::Read { branch, source, ref lanes } => {
-                judge_contents(chains, branch, span, lanes, verdict);
+            Operation::Read { branch, source, ref lanes, stock } => {
+                judge_contents(chains, branch, span, lanes, stock, verdict);
                 lanes.iter().for_each(|lane| see(branch, lane.lane, lane.tip, How::Read(source)));
             }
             Operation::Fork { branch, parent, asked, forked_at } => {
@@ -101,6 +101,7 @@ fn judge_contents(
     branch: BranchId,
     span: Span,
     lanes: &[Lane],
+    stock: Option<[Stock; 2]>,
     verdict: &mut Verdict,
 ) {
     let is_whole = lanes.iter().map(|lane| lane.lane).eq(0..LANES);
@@ -110,6 +111,11 @@ fn judge_contents(
         let expected = chains.contents(branch, seen.lane, seen.tip);
         let complaint = format_args!("branch {branch} showed {seen:?}, not {expected:?}");
         verdict.expect(Promise::ExactReads, expected == Some(*seen), span, complaint);
+    }
+    if let (Some(seen), Some(Lane { tip, .. })) = (stock, lanes.get(MIGRATING_LANE)) {
+        let expected = chains.stock(*tip);
+        let complaint = format_args!("branch {branch} after {tip} had {seen:?}, not {expected:?}");
+        verdict.expect(Promise::ExactReads, seen == [expected; 2], span, complaint);
     }
 }
 

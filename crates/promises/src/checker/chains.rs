@@ -26,6 +26,7 @@ pub struct Write {
     pub span: Span,
     pub depth: u64,
     cells_sum: u64,
+    stock: Stock,
 }
 
 impl Write {
@@ -65,6 +66,7 @@ impl Chains {
             depth: self.depth(commit.parent) + 1,
             cells_sum: self.get(commit.parent).map_or(0, |parent| parent.cells_sum)
                 + commit.id % CELL_STEP_MODULUS * (slot + 1),
+            stock: migrate(self.stock(commit.parent), commit.migration),
         };
         self.writes.insert(commit.id, write);
     }
@@ -79,6 +81,12 @@ impl Chains {
 
     pub fn depth(&self, id: WriteId) -> u64 {
         self.get(id).map_or(0, |write| write.depth)
+    }
+
+    /// What `stock` must hold when the migrating lane has this tip.
+    pub fn stock(&self, tip: WriteId) -> Stock {
+        let first = || append(Stock::default(), FIRST_ITEMS, 0);
+        self.get(tip).map_or_else(first, |write| write.stock)
     }
 
     /// The write and those before it, newest first.
@@ -101,5 +109,23 @@ impl Chains {
             entries_by_index: entries,
             bad_paddings: 0,
         })
+    }
+}
+
+fn migrate(stock: Stock, migration: Option<Migration>) -> Stock {
+    match migration {
+        Some(Migration::Reload { items, step }) => append(Stock::default(), items, step),
+        Some(Migration::Append { items, step }) => append(stock, items, step),
+        Some(Migration::Rewrite { step }) => {
+            Stock { total: stock.total + stock.items * step, ..stock }
+        }
+        Some(Migration::Rebuild) | None => stock,
+    }
+}
+
+fn append(stock: Stock, items: u64, step: u64) -> Stock {
+    Stock {
+        items: stock.items + items,
+        total: stock.total + items * step + items * (items + 1) / 2,
     }
 }

@@ -5,10 +5,12 @@ mod chains;
 mod log;
 mod outages;
 mod pages;
+mod panics;
 mod plot;
 mod report;
 #[cfg(test)]
 mod tests;
+mod times;
 mod writers;
 
 use std::collections::BTreeMap;
@@ -31,6 +33,7 @@ pub enum Promise {
     MajorityOrNothing,
     HistoryIsKept,
     ServiceReturns,
+    NoPanics,
 }
 
 /// How often each promise was put to the test, and how it fared.
@@ -64,7 +67,8 @@ impl Verdict {
 pub fn check(dir: &Path) -> Result<bool> {
     let events: Vec<Event> = record::load(&dir.join(OPERATIONS_FILE))?;
     let faults: Vec<Fault> = record::load(&dir.join(FAULTS_FILE))?;
-    let verdict = judge(&events, &faults);
+    let mut verdict = judge(&events, &faults);
+    panics::judge(dir, &mut verdict)?;
     let summary = report::summary(&events, &faults, &verdict);
     print!("{summary}");
     std::fs::write(dir.join("verdict.txt"), summary)?;
@@ -80,6 +84,7 @@ fn judge(events: &[Event], faults: &[Fault]) -> Verdict {
     writers.judge(events, &mut verdict);
     branches::judge(events, &chains, &writers, &mut verdict);
     pages::judge(events, &chains, &mut verdict);
+    times::judge(events, &chains, faults, &mut verdict);
     log::judge(events, &mut verdict);
     outages::judge(events, faults, &mut verdict);
     verdict

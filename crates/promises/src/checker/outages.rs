@@ -36,8 +36,10 @@ fn judge_damage(events: &[Event], faults: &[Fault], verdict: &mut Verdict) {
             && DAMAGE_SIGNS.iter().any(|sign| error.contains(sign))
         {
             let has_cause = faults.iter().any(|fault| {
-                matches!(fault.kind, FaultKind::DamagedObjects | FaultKind::FlippedBits)
-                    && fault.span.start < span.end
+                matches!(
+                    fault.kind,
+                    FaultKind::DamagedObjects | FaultKind::DamagedCatalog | FaultKind::FlippedBits
+                ) && fault.span.start < span.end
                     && span.start < fault.span.end + micros(DAMAGE_LINGERS)
             });
             let complaint = format_args!("nothing was damaged, yet could not {doing}: {error}");

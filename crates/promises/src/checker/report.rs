@@ -18,6 +18,7 @@ impl Promise {
             Self::MajorityOrNothing => "promise 5, no commit without a majority",
             Self::HistoryIsKept => "the history window is kept",
             Self::ServiceReturns => "service returns",
+            Self::NoPanics => "no node panics",
         }
     }
 }
@@ -64,6 +65,7 @@ pub fn errors(events: &[Event]) -> String {
 fn checked_kind(operation: &Operation) -> Option<&'static str> {
     Some(match operation {
         Operation::Commit(commit) => match commit.outcome {
+            Outcome::Acknowledged(_) if commit.migration.is_some() => "migrations",
             Outcome::Acknowledged(_) => "commits",
             Outcome::RolledBack => "rollbacks",
             Outcome::Unknown => "commits of unknown outcome",
@@ -75,6 +77,7 @@ fn checked_kind(operation: &Operation) -> Option<&'static str> {
         Operation::Delete { .. } => "deletions and rewinds",
         Operation::Head { .. } => "heads",
         Operation::Takeover { .. } => "takeovers",
+        Operation::Time { .. } => "times",
         Operation::Page(_) => "pages",
         Operation::Log { .. } => "calls of the log",
         _ => return None,

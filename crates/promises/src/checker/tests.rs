@@ -36,11 +36,27 @@ impl Story {
     fn commit(self, branch: BranchId, compute: ComputeId, parent: WriteId, id: WriteId) -> Self {
         let [begun, changed, committed] = [0, 10, 20].map(|offset| Lsn(100 * id + offset));
         let outcome = Outcome::Acknowledged(Positions { begun, changed, committed });
-        self.then(Operation::Commit(Commit { branch, compute, lane: 0, id, parent, outcome }))
+        self.then(Operation::Commit(Commit {
+            branch,
+            compute,
+            lane: 0,
+            id,
+            parent,
+            outcome,
+            migration: None,
+        }))
     }
 
     fn third_write(self, outcome: Outcome) -> Self {
-        let commit = Commit { branch: MAIN, compute: OLD, lane: 0, id: 3, parent: 2, outcome };
+        let commit = Commit {
+            branch: MAIN,
+            compute: OLD,
+            lane: 0,
+            id: 3,
+            parent: 2,
+            outcome,
+            migration: None,
+        };
         self.then(Operation::Commit(commit))
     }
 
@@ -52,7 +68,7 @@ impl Story {
 
     fn read(self, branch: BranchId, source: Source, tip: WriteId) -> Self {
         let lanes = self.lanes(tip);
-        self.then(Operation::Read { branch, source, lanes })
+        self.then(Operation::Read { branch, source, lanes, stock: None })
     }
 
     fn fork(self, asked: Option<u64>, forked_at: u64) -> Self {
@@ -102,7 +118,7 @@ fn a_deposed_compute_may_read_briefly_and_never_commit() {
     let deposed = || Story::new().read(MAIN, ON_NEW, 2).commit(MAIN, NEW, 2, 3);
     let source = Source::Writer(OLD);
     deposed().read(MAIN, source, 2).breaks(&[]);
-    let late = Operation::Read { branch: MAIN, source, lanes: deposed().lanes(2) };
+    let late = Operation::Read { branch: MAIN, source, lanes: deposed().lanes(2), stock: None };
     deposed().after(1_000_000, late).breaks(&[SavedCommitsSurvive]);
     deposed().commit(MAIN, OLD, 3, 4).breaks(&[OneWriter]);
     let taken_over = Story::new().then(Operation::Takeover { branch: MAIN });
@@ -126,7 +142,7 @@ fn rows_and_pages_of_another_moment_are_noticed() {
     let mut lanes = Story::new().lanes(2);
     lanes[0].cells_sum = Story::new().lanes(1)[0].cells_sum;
     Story::new()
-        .then(Operation::Read { branch: MAIN, source: ON_NEW, lanes })
+        .then(Operation::Read { branch: MAIN, source: ON_NEW, lanes, stock: None })
         .breaks(&[ExactReads]);
     let page = |at, holds_write| {
         Operation::Page(Page { write: 2, at: Lsn(at), holds_write, stamp: Lsn(0), checksum: 0 })
@@ -135,6 +151,37 @@ fn rows_and_pages_of_another_moment_are_noticed() {
     Story::new().then(page(200, true)).breaks(&[ExactReads]);
     Story::new().then(page(210, false)).breaks(&[ExactReads]);
     Story::new().then(Operation::NotKept { write: 1 }).breaks(&[HistoryIsKept]);
+}
+
+#[test]
+fn a_migration_shows_wholly_with_its_write_or_not_at_all() {
+    let migration = Some(Migration::Reload { items: 3, step: 10 });
+    let outcome = Outcome::Unknown;
+    let commit =
+        Commit { branch: MAIN, compute: OLD, lane: 0, id: 3, parent: 2, outcome, migration };
+    let audit = |tip, stock| {
+        let story = Story::new().then(Operation::Commit(commit));
+        let lanes = story.lanes(tip);
+        story.then(Operation::Read { branch: MAIN, source: ON_NEW, lanes, stock: Some(stock) })
+    };
+    let (old, new) = (Stock { items: 10_000, total: 50_005_000 }, Stock { items: 3, total: 36 });
+    audit(2, [old, old]).breaks(&[]);
+    audit(3, [new, new]).breaks(&[]);
+    audit(2, [new, new]).breaks(&[ExactReads]);
+    audit(3, [new, old]).breaks(&[ExactReads]);
+}
+
+#[test]
+fn a_time_between_two_commits_means_the_first() {
+    let resolved =
+        |at| Story::new().then(Operation::Time { write: 1, next: Some(2), position: Lsn(at) });
+    resolved(120).breaks(&[]);
+    resolved(110).breaks(&[ExactReads]);
+    resolved(220).breaks(&[ExactReads]);
+    let span = Span { start: 0, end: Time::MAX };
+    let skew = [Fault { span, kind: FaultKind::SkewedClock, nodes: Vec::new() }];
+    resolved(220).breaks_under(&skew, &[]);
+    resolved(110).breaks_under(&skew, &[ExactReads]);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! A whole cluster on this machine, with TLS, three members of etcd, and S3.
+//! A whole cluster on this machine, with three members of etcd and S3.
 
 use std::fs;
 use std::net::Ipv4Addr;
@@ -13,15 +13,9 @@ use super::node::{Kind, Node};
 use super::{disk, network, run};
 use crate::workload::Target;
 
-const SHAPE: [(Kind, u8); 7] = [
-    (Kind::Objects, 1),
-    (Kind::Etcd, 3),
-    (Kind::Controller, 2),
-    (Kind::Acceptor, 3),
-    (Kind::Pageserver, 3),
-    (Kind::Compute, 2),
-    (Kind::Gateway, 1),
-];
+/// The acceptors of one timeline.
+pub const MEMBERS: u8 = 3;
+/// A variable of the same name wins over each.
 const SETTINGS: &str = include_str!("../../settings.env");
 /// Every node has an address of its own, so all use the same ports.
 pub const PEER_PORT: u16 = 7000;
@@ -29,6 +23,30 @@ pub const PUBLIC_PORT: u16 = 7001;
 const FIRST_GROUP: u32 = 61_000;
 const START_POLLS: u32 = 120;
 const START_POLL_PAUSE: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct Layout {
+    /// With more than three, logs move off those that are drained or stay away
+    #[arg(long, default_value_t = MEMBERS, value_parser = clap::value_parser!(u8).range(3..=9))]
+    acceptors: u8,
+    /// Do without TLS, so that the gateway hands its clients' sockets to compute hosts
+    #[arg(long)]
+    plaintext: bool,
+}
+
+impl Layout {
+    fn counts(self) -> [(Kind, u8); 7] {
+        [
+            (Kind::Objects, 1),
+            (Kind::Etcd, 3),
+            (Kind::Controller, 2),
+            (Kind::Acceptor, self.acceptors),
+            (Kind::Pageserver, 3),
+            (Kind::Compute, 2),
+            (Kind::Gateway, 1),
+        ]
+    }
+}
 
 pub struct Cluster {
     pub nodes: Vec<Node>,
@@ -40,14 +58,20 @@ pub struct Cluster {
 
 impl Cluster {
     /// Runs the `silt` and `silt-test-s3` of `programs`, and keeps their logs in `out`.
-    pub async fn start(programs: &Path, out: &Path, is_isolated: bool) -> Result<Self> {
+    pub async fn start(
+        programs: &Path,
+        out: &Path,
+        layout: Layout,
+        is_isolated: bool,
+    ) -> Result<Self> {
         let root = tempfile::Builder::new().prefix("silt-promises-").tempdir()?;
         // Each Postgres runs as a user of its own.
         fs::set_permissions(&root, fs::Permissions::from_mode(0o755))?;
-        let mut nodes = lay_out(root.path(), programs, out, is_isolated);
+        let mut nodes = lay_out(root.path(), programs, out, layout, is_isolated);
+        let scheme = if layout.plaintext { "http" } else { "https" };
         let target = Target {
             url: join(&nodes, Kind::Controller, |it| {
-                format!("https://{}:{PUBLIC_PORT}", it.address)
+                format!("{scheme}://{}:{PUBLIC_PORT}", it.address)
             }),
             secrets: root.path().join("secrets"),
         };
@@ -95,9 +119,16 @@ impl Cluster {
     }
 }
 
-fn lay_out(root: &Path, programs: &Path, out: &Path, is_isolated: bool) -> Vec<Node> {
+fn lay_out(
+    root: &Path,
+    programs: &Path,
+    out: &Path,
+    layout: Layout,
+    is_isolated: bool,
+) -> Vec<Node> {
     let [second, third] = [(); 2].map(|()| rand::random_range(1..255));
-    let members = SHAPE.iter().flat_map(|&(kind, count)| (1..=count).map(move |n| (kind, n)));
+    let members =
+        layout.counts().into_iter().flat_map(|(kind, count)| (1..=count).map(move |n| (kind, n)));
     let nodes = members.zip(1..).map(|((kind, number), host)| {
         let name = format!("{kind:?}-{number}").to_lowercase();
         Node {
@@ -126,6 +157,7 @@ fn configure(nodes: &mut [Node], target: &Target) {
     let peers =
         join(nodes, Kind::Etcd, |it| format!("{}=http://{}:{PEER_PORT}", it.name, it.address));
     let controllers = join(nodes, Kind::Controller, |it| format!("{}:{PEER_PORT}", it.address));
+    let plaintext = (!target.has_tls()).to_string();
     for node in nodes {
         let (name, dir) = (&node.name, node.dir().display().to_string());
         let [peer, public] =
@@ -147,9 +179,10 @@ fn configure(nodes: &mut [Node], target: &Target) {
         };
         node.arguments = line.split_whitespace().map(str::to_owned).collect();
         let settings = SETTINGS.lines().filter_map(|line| line.split_once('='));
+        let settings = settings.filter(|(name, _)| std::env::var_os(name).is_none());
         let own = [("SILT_HTTP_LISTEN", &*public), ("SILT_POSTGRES_LISTEN", &*public)];
         let all = settings.chain(silt_test_s3::client_settings(&store)).chain(own);
-        let all = all.chain([("SILT_ETCD", &*etcd)]);
+        let all = all.chain([("SILT_ETCD", &*etcd), ("SILT_PLAINTEXT", &*plaintext)]);
         node.variables = all.map(|(name, value)| (name.to_owned(), value.to_owned())).collect();
     }
 }

@@ -2,6 +2,8 @@
 
 mod cluster;
 mod disk;
+mod drain;
+mod etcd;
 mod network;
 mod node;
 mod strike;
@@ -17,7 +19,8 @@ use rand_chacha::ChaCha8Rng;
 use silt_base::{Context, Error, Result};
 use tokio::time::sleep;
 
-pub use self::cluster::Cluster;
+use self::cluster::MEMBERS;
+pub use self::cluster::{Cluster, Layout};
 use self::node::{Kind, Node};
 use self::strike::Strike;
 use crate::record::FaultKind::{self, *};
@@ -25,14 +28,16 @@ use crate::record::{FAULTS_FILE, Recorder};
 
 /// Dealt like cards, so that a short run meets most kinds.
 #[rustfmt::skip]
-const DECK: [FaultKind; 24] = [
+const DECK: [FaultKind; 27] = [
     Kill, Kill, Kill, Kill, Pause, Pause, Pause, Slow, Partition, Partition, OneWayPartition,
     OneWayPartition, PacketLoss, EmptyDisk, EmptyDisk, OldDisk, FullDisk, FullDisk, FlippedBits,
-    FlippedBits, DamagedObjects, SkewedClock, NoMajority, Blackout,
+    FlippedBits, DamagedObjects, SkewedClock, NoMajority, Blackout, Retirement, Retirement,
+    DamagedCatalog,
 ];
 const NEEDS_ISOLATION: [FaultKind; 4] = [Partition, OneWayPartition, PacketLoss, FullDisk];
-/// These have a round to themselves. An old disk with no witness in reach is a documented limit.
-const SOLITARY: [FaultKind; 3] = [NoMajority, Blackout, OldDisk];
+/// These have a round to themselves. An old disk with no witness in reach is a documented limit,
+/// and etcd would copy a damaged member to one that lags.
+const SOLITARY: [FaultKind; 4] = [NoMajority, Blackout, OldDisk, DamagedCatalog];
 const OVERLAP_MAX: usize = 3;
 const CALM_MS_MAX: u64 = 4000;
 
@@ -111,11 +116,15 @@ impl<'a> Dealer<'a> {
     fn candidates(&self, kind: FaultKind) -> Vec<&'a Node> {
         let cluster = self.cluster;
         let frail = |kind| cluster.of(kind).take(1);
-        let disposable = cluster.of(Kind::Pageserver).chain(cluster.of(Kind::Compute));
-        let weighted = frail(Kind::Acceptor).chain(frail(Kind::Acceptor)).chain(disposable);
+        let disposable = || cluster.of(Kind::Pageserver).chain(cluster.of(Kind::Compute));
+        let weighted = frail(Kind::Acceptor).chain(frail(Kind::Acceptor)).chain(disposable());
         match kind {
-            EmptyDisk => weighted.chain(frail(Kind::Etcd)).collect(),
-            OldDisk => weighted.collect(),
+            EmptyDisk | OldDisk => weighted.chain(frail(Kind::Etcd)).collect(),
+            DamagedCatalog => frail(Kind::Etcd).collect(),
+            Retirement => {
+                let has_spare = cluster.of(Kind::Acceptor).count() > MEMBERS.into();
+                cluster.of(Kind::Acceptor).filter(|_| has_spare).chain(disposable()).collect()
+            }
             FlippedBits => weighted.chain(cluster.of(Kind::Compute)).collect(),
             DamagedObjects => cluster.of(Kind::Objects).collect(),
             NoMajority => cluster.of(Kind::Acceptor).skip(1).collect(),

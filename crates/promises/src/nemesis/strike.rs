@@ -10,10 +10,10 @@ use rustix::process::Signal;
 use silt_base::{Error, Result};
 use tokio::time::sleep;
 
-use super::cluster::{Cluster, PEER_PORT, PUBLIC_PORT, join};
+use super::cluster::Cluster;
 use super::network::{Barrier, Cut};
 use super::node::{Kind, Node};
-use super::{disk, run};
+use super::{disk, drain, etcd, run};
 use crate::record::{Fault, FaultKind, SKEW_MAX, Span, now};
 
 const HOLD_MS: std::ops::Range<u64> = 300..7000;
@@ -30,8 +30,6 @@ const FILES_DAMAGED: usize = 12;
 /// One bit may pass for a torn write. It takes many to hit something that a query looks at.
 const BITS_PER_FILE: [usize; 3] = [1, 64, 64];
 const OBJECTS_DAMAGED: usize = 40;
-const ETCD_ATTEMPTS: u32 = 120;
-const ETCD_PAUSE: Duration = Duration::from_millis(500);
 /// The dynamic linker expands `$LIB`.
 const FAKETIME_LIBRARY: &str = "/usr/$LIB/faketime/libfaketimeMT.so.1";
 
@@ -59,7 +57,8 @@ impl<'a> Strike<'a> {
             FaultKind::EmptyDisk => Some(self.empty_the_disk().await?),
             FaultKind::OldDisk => Some(self.roll_the_disk_back().await?),
             FaultKind::FullDisk => Some(self.fill_the_disk().await?),
-            FaultKind::FlippedBits => self.flip_bits().await?,
+            FaultKind::FlippedBits | FaultKind::DamagedCatalog => self.flip_bits().await?,
+            FaultKind::Retirement | FaultKind::Drain => Some(self.drain().await?),
             FaultKind::DamagedObjects => Some(self.damage_objects().await?),
             FaultKind::SkewedClock => Some(self.skew_the_clock().await?),
             FaultKind::PowerLoss => return Err(Error::invalid("a process has no power to cut")),
@@ -71,9 +70,9 @@ impl<'a> Strike<'a> {
     fn victims(&mut self) -> Vec<&'a Node> {
         let cluster = self.cluster;
         match self.kind {
-            // The one that is left has never lost its disk, so it is a member of every timeline.
+            // The one that is left has never lost its disk, and is a minority of any timeline.
             FaultKind::NoMajority => {
-                cluster.of(Kind::Acceptor).take(1).chain([self.node]).collect()
+                cluster.of(Kind::Acceptor).filter(|it| it.name != self.node.name).collect()
             }
             FaultKind::Blackout => {
                 let is_durable = |node: &Node| matches!(node.kind, Kind::Acceptor | Kind::Objects);
@@ -145,34 +144,10 @@ impl<'a> Strike<'a> {
         self.node.wipe().await?;
         let span = self.hold(None).await;
         if self.node.kind == Kind::Etcd {
-            self.replace_etcd_member().await?;
+            etcd::replace(self.cluster, self.node).await?;
         }
-        self.node.start_with(&[("ETCD_INITIAL_CLUSTER_STATE", "existing")])?;
+        self.node.start()?;
         Ok(span)
-    }
-
-    /// As etcd's manual has an operator do. The other members may be struck just now.
-    async fn replace_etcd_member(&self) -> Result<()> {
-        let url = |node: &Node| format!("http://{}:{PUBLIC_PORT}", node.address);
-        let member = format!("--endpoints {} member", join(&self.cluster.nodes, Kind::Etcd, url));
-        let Node { name, address, .. } = self.node;
-        let peer = format!("http://{address}:{PEER_PORT}");
-        let step = async || {
-            let list = run("etcdctl", &format!("{member} list")).await?;
-            let line = match list.lines().find(|line| line.contains(&peer)) {
-                Some(line) if line.contains("unstarted") => return Ok(true),
-                Some(line) => format!("remove {}", line.split(',').next().unwrap_or_default()),
-                None => format!("add {name} --peer-urls {peer}"),
-            };
-            run("etcdctl", &format!("{member} {line}")).await.map(|_| false)
-        };
-        for _ in 0..ETCD_ATTEMPTS {
-            if step().await == Ok(true) {
-                return Ok(());
-            }
-            sleep(ETCD_PAUSE).await;
-        }
-        Err(Error::unavailable("etcd did not take its new member"))
     }
 
     /// The span is the time that the disk forgets.
@@ -190,6 +165,9 @@ impl<'a> Strike<'a> {
         std::fs::rename(copy, dir)?;
         self.node.start()?;
         sleep(SETTLE).await;
+        if self.node.kind == Kind::Etcd {
+            etcd::replace(self.cluster, self.node).await?;
+        }
         Ok(span)
     }
 
@@ -202,7 +180,7 @@ impl<'a> Strike<'a> {
     }
 
     /// The node first runs on with the damage, and then starts from it. If it refuses to, it gets
-    /// an empty disk.
+    /// an empty disk. A member of etcd never repairs itself, and so always does.
     async fn flip_bits(&mut self) -> Result<Option<Span>> {
         let start = now();
         let bits = *BITS_PER_FILE.choose(&mut self.random).expect("there are some");
@@ -212,12 +190,22 @@ impl<'a> Strike<'a> {
         self.hold(None).await;
         self.kill(&[self.node], Some(Duration::ZERO)).await?;
         sleep(SETTLE).await;
-        if self.node.pid().is_none() {
+        if self.node.kind == Kind::Etcd {
+            etcd::replace(self.cluster, self.node).await?;
+        } else if self.node.pid().is_none() {
             eprintln!("{} refused its damaged disk, and gets an empty one", self.node.name);
             self.node.wipe().await?;
             self.node.start()?;
         }
         Ok(Some(Span::since(start)))
+    }
+
+    async fn drain(&mut self) -> Result<Span> {
+        let start = now();
+        if !drain::retire(self.cluster, self.node).await? {
+            self.kind = FaultKind::Drain;
+        }
+        Ok(Span::since(start))
     }
 
     /// Objects have no second copy, so the damage is undone.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rand::Rng;
-use silt_api::{At, CreateBranch};
+use silt_api::CreateBranch;
 use silt_base::{ErrorKind, Result};
 
 use super::Client;
@@ -53,22 +53,23 @@ impl Client {
         }
     }
 
-    /// Forks at a position of `landmark`, or else at the head.
+    /// Forks at a moment of `landmark`, or else at the head.
     pub async fn fork(
         &mut self,
         parent: &Branch,
         landmark: Option<Landmark>,
     ) -> Result<Arc<Branch>> {
-        let asked = landmark.map(|landmark| landmark.any_position(&mut self.random));
+        let at = landmark.map(|landmark| landmark.any_moment(&mut self.random));
         let (world, id, start) = (&self.world, self.world.next_branch_id(), now());
         let request = CreateBranch {
-            at: asked.map(At::Position),
+            at,
             ttl_seconds: Some(TIME_TO_LIVE_SECONDS),
             ..CreateBranch::fork(format!("fork-{id}"), &parent.name)
         };
         let create = world.api.create_branch(&self.tenant().name, &request);
         let made = world.attempt_at("fork", landmark, create).await?;
-        let forked_at = Some(made.forked_at);
+        let position = |(landmark, at)| world.position_of(start, landmark, at, made.forked_at);
+        let (asked, forked_at) = (landmark.zip(at).map(position), Some(made.forked_at));
         world.record(start, Operation::Fork { branch: id, parent: parent.id, asked, forked_at });
         Ok(Branch::new(id, made.name, made.url.unwrap_or_default()))
     }

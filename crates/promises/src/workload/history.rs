@@ -6,7 +6,7 @@ use silt_api::{At, UrlQuery};
 use silt_base::{Lsn, Result};
 
 use super::Client;
-use super::session::Session;
+use super::session::{Reach, Session};
 use super::world::within;
 use crate::record::{Operation, Page, Source, now};
 
@@ -27,14 +27,16 @@ impl Client {
         let (world, tenant) = (&self.world, &self.world.tenants[self.tenant]);
         let branch = tenant.any_branch(&mut self.random);
         let Some(landmark) = branch.any_landmark(&mut self.random) else { return Ok(()) };
-        let at = landmark.any_position(&mut self.random);
+        let (at, start) = (landmark.any_moment(&mut self.random), now());
         let connect = async {
-            let which = UrlQuery { at: Some(At::Position(at)), admin: false };
-            Session::connect(world, &world.api.url(&tenant.name, &branch.name, which).await?.url)
-                .await
+            let which = UrlQuery { at: Some(at), admin: false };
+            let url = world.api.url(&tenant.name, &branch.name, which).await?;
+            let at = world.position_of(start, landmark, at, url.position.unwrap_or_default());
+            Ok((Session::connect(world, &url.url).await?, at))
         };
-        let session = world.attempt_at("connect to the past", Some(landmark), connect).await?;
-        session.audit(world, branch.id, Source::Past(at)).await.map(drop)
+        let (session, at) =
+            world.attempt_at("connect to the past", Some(landmark), connect).await?;
+        session.audit(world, branch.id, Source::Past(at), Reach::Everything).await.map(drop)
     }
 
     pub async fn read_pages(mut self) {

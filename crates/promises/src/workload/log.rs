@@ -161,7 +161,7 @@ async fn dial_as_page_server(world: &World) -> Result<(Dialer, control::Client)>
         Some((node.name, NodeEntry { role, address: node.address }))
     }));
     let secrets = Secrets::load(&world.target.secrets, Role::PageServer)?;
-    let dialer = Dialer::new(directory, &secrets, true)?;
+    let dialer = Dialer::new(directory, &secrets, world.target.has_tls())?;
     let controller = control::Client::new(&dialer, controller);
     Ok((dialer, controller))
 }

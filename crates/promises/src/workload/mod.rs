@@ -3,8 +3,10 @@
 mod branches;
 mod history;
 mod log;
+mod migrations;
 mod recovery;
 mod rewinds;
+mod runs;
 mod session;
 mod world;
 mod writers;
@@ -21,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use self::world::{Shape, World};
-use crate::record::{LANES, Operation, now};
+use crate::record::{LANES, MIGRATING_LANE, Operation, now};
 
 /// The first is busy, larger than its compute's buffers, and forgets its past almost at once.
 const TENANTS: [Shape; 3] = [
@@ -44,6 +46,10 @@ pub struct Target {
 }
 
 impl Target {
+    pub fn has_tls(&self) -> bool {
+        self.url.starts_with("https:")
+    }
+
     pub fn api(&self) -> Result<silt_api::Client> {
         let mut options = silt_api::ClientOptions::new(&self.url);
         options.token = Some(std::fs::read_to_string(self.secrets.join("operator.token"))?);
@@ -73,12 +79,13 @@ impl Workload {
                 random: ChaCha8Rng::from_rng(&mut seeds),
                 stop: workload.stop.clone(),
             };
-            for lane in 1..LANES {
+            for lane in (0..LANES).filter(|&lane| lane != MIGRATING_LANE) {
                 workload.clients.spawn(client().write_to_main(lane));
             }
-            workload.clients.spawn(client().rival_main(0));
+            workload.clients.spawn(client().rival_main(MIGRATING_LANE));
             workload.clients.spawn(client().maintain_main());
             workload.clients.spawn(client().fork_and_delete());
+            workload.clients.spawn(client().run_pull_requests());
             workload.clients.spawn(client().revisit_forks());
             workload.clients.spawn(client().query_the_past());
             workload.clients.spawn(client().read_pages());
@@ -110,6 +117,12 @@ struct Client {
 impl Client {
     fn tenant(&self) -> &world::Tenant {
         &self.world.tenants[self.tenant]
+    }
+
+    /// A second client, for work beside this one's.
+    fn twin(&mut self) -> Self {
+        let random = ChaCha8Rng::from_rng(&mut self.random);
+        Self { world: self.world.clone(), tenant: self.tenant, random, stop: self.stop.clone() }
     }
 
     /// Waits for about `mean_ms`, unevenly, and says whether to go on.

@@ -41,3 +41,18 @@ left join (
     from entries group by lane
 ) e using (lane)
 order by lane;
+
+-- Migrations load, rewrite and index this table. Its rows are a function of the chain of one lane.
+create table stock (batch bigint, item int, value bigint, label text);
+create function label(batch bigint, item int) returns text
+immutable parallel safe return lpad((batch # item)::text, 120, item::text || '-');
+insert into stock select 0, item, item, label(0, item) from generate_series(1, :stocked) item;
+create index by_value on stock (value);
+
+-- The planner would not choose an index to read all rows.
+create function stock_by_index(out items bigint, out total numeric) stable
+set enable_seqscan = off set enable_bitmapscan = off set jit = off
+as 'select count(*), sum(value) from stock where value > 0' language sql;
+
+create function stock_by_scan(out items bigint, out total numeric) stable
+as 'select count(*), sum(value) filter (where label = label(batch, item)) from stock' language sql;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use silt_api::{CreateTenant, FIRST_BRANCH, UrlQuery};
+use silt_api::{At, CreateTenant, FIRST_BRANCH, Timestamp, UrlQuery};
 use silt_base::{Error, ErrorKind, Lsn, Result, TenantId};
 use silt_wire::{Role, Secrets};
 use tokio_postgres_rustls::MakeRustlsConnect;
@@ -67,6 +67,8 @@ pub struct Landmark {
     pub write: WriteId,
     pub positions: Positions,
     pub block: u32,
+    /// The time just after its commit, by the compute's clock.
+    pub clock: Timestamp,
 }
 
 impl World {
@@ -101,6 +103,7 @@ impl World {
         let schema = include_str!("schema.sql")
             .replace(":lanes", &LANES.to_string())
             .replace(":slots", &slots.to_string())
+            .replace(":stocked", &FIRST_ITEMS.to_string())
             .replace(":kept", &ENTRIES_KEPT.to_string());
         let session = Session::connect(self, &main.url).await?;
         let rows = session.rows(&format!("{schema} select pg_relation_filepath('lanes')")).await?;
@@ -116,6 +119,16 @@ impl World {
 
     pub fn record(&self, start: Time, operation: Operation) {
         self.recorder.append(&Event { span: Span::since(start), operation });
+    }
+
+    /// The position that `at` means. For a time that is Silt's `answer`, which is recorded.
+    pub fn position_of(&self, start: Time, landmark: Landmark, at: At, answer: Lsn) -> Lsn {
+        let At::Position(position) = at else {
+            let write = landmark.write;
+            self.record(start, Operation::Time { write, next: None, position: answer });
+            return answer;
+        };
+        position
     }
 
     /// Runs `work` for at most [`PATIENCE`], and records it if it fails.
@@ -176,6 +189,12 @@ impl Branch {
         landmarks.push_front(landmark);
     }
 
+    /// The last two, the older first.
+    pub fn newest_landmarks(&self) -> Option<[Landmark; 2]> {
+        let landmarks = self.landmarks.lock();
+        Some([*landmarks.get(1)?, *landmarks.front()?])
+    }
+
     /// Ages are spread evenly over orders of magnitude, so the newest writes get many of the reads.
     pub fn any_landmark(&self, random: &mut impl Rng) -> Option<Landmark> {
         let landmarks = self.landmarks.lock();
@@ -189,5 +208,15 @@ impl Landmark {
     pub fn any_position(&self, random: &mut impl Rng) -> Lsn {
         let Positions { begun, changed, committed } = self.positions;
         [begun, changed, committed][random.random_range(0..3)]
+    }
+
+    /// One of those, or any byte among its changes, or the time of its commit.
+    pub fn any_moment(&self, random: &mut impl Rng) -> At {
+        let Positions { begun, changed, .. } = self.positions;
+        match random.random_range(0..5) {
+            0 => At::Time(self.clock),
+            1 => At::Position(Lsn(random.random_range(begun.0..=changed.0))),
+            _ => At::Position(self.any_position(random)),
+        }
     }
 }

@@ -40,7 +40,7 @@ impl Client {
         Ok(())
     }
 
-    /// Replaces the compute, mostly without stopping it, and commits on the new one.
+    /// Replaces the compute, mostly without stopping it, and commits and migrates on the new one.
     pub async fn rival_main(mut self, lane: usize) {
         while self.rest(RIVAL_PAUSE_MS).await {
             let _ = self.replace_compute(lane).await;
@@ -60,7 +60,12 @@ impl Client {
             let request = StopCompute { kill: self.random.random() };
             world.attempt("stop", world.api.stop_compute(tenant, &main.name, request)).await?;
         }
-        LaneWriter::open(&world, &main, lane).await?.write(&world, &mut self.random).await
+        let mut writer = LaneWriter::open(&world, &main, lane).await?;
+        writer.write(&world, &mut self.random).await?;
+        if self.random.random() {
+            writer.migrate(&world, &mut self.random).await?;
+        }
+        Ok(())
     }
 
     /// Moves rows and files about without changing what queries see.
