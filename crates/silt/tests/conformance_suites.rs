@@ -50,8 +50,7 @@ fn tiny() -> Builder {
         .setting("SILT_SHARED_BUFFERS", "2MiB")
         // With so few buffers, scans of small tables would join each other, and so start midway.
         .setting("SILT_POSTGRES_SETTINGS", "synchronize_seqscans=off")
-        // The largest transaction of the suites writes about 100 MiB, and must fit in half.
-        .setting("SILT_SCRATCH_LIMIT", "256MiB")
+        .setting("SILT_SCRATCH_LIMIT", "128MiB")
         .setting("SILT_SCRATCH_TARGET", "256KiB")
         .setting("SILT_DROP_CACHE_EVERY", "100ms")
 }
@@ -200,5 +199,6 @@ async fn isolation_suite() {
 
 #[tokio::test]
 async fn isolation_suite_with_tiny_everything() {
-    conform(tiny(), &ISOLATION, true).await;
+    // Its largest transaction writes about 100 MiB, and must fit in half.
+    conform(tiny().setting("SILT_SCRATCH_LIMIT", "256MiB"), &ISOLATION, true).await;
 }

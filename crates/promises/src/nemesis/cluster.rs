@@ -99,7 +99,7 @@ impl Cluster {
     pub async fn stop(self) {
         for node in &self.nodes {
             node.kill().await;
-            let _ = disk::detach_dead_mounts(node).await;
+            let _ = disk::until_unmounted(node).await;
             disk::release(node);
         }
     }

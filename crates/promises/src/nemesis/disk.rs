@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -11,10 +12,11 @@ use rustix::mount::{MountFlags, UnmountFlags, mount, mount_remount, unmount};
 use silt_base::{Error, Result};
 
 use super::node::Node;
-use super::run;
 
 const DISK_BYTES: u64 = 16 << 30;
 const SHRINK_ATTEMPTS: u32 = 100;
+const UNMOUNT_POLLS: u32 = 600;
+const UNMOUNT_POLL_PAUSE: Duration = Duration::from_millis(50);
 /// Files may be mostly zeros that nobody reads, so look about for a byte that is in use.
 const PROBES_PER_FLIP: u32 = 200;
 
@@ -28,15 +30,17 @@ pub fn prepare(node: &Node, is_isolated: bool) -> Result<()> {
     Ok(())
 }
 
-/// A compute host that is not root leaves its mounts behind when it is killed, until it restarts.
-pub async fn detach_dead_mounts(node: &Node) -> Result<()> {
-    let mounts = fs::read_to_string("/proc/self/mounts")?;
-    let points = mounts.lines().filter_map(|line| line.split(' ').nth(1));
-    for point in points.filter(|point| Path::new(point).starts_with(node.dir())) {
-        // It may be going by itself just now.
-        let _ = run("fusermount3", &format!("-u -z {point}")).await;
+/// A killed compute host is to leave nothing behind, but an ordinary user's mounts take a moment.
+pub async fn until_unmounted(node: &Node) -> Result<()> {
+    for _ in 0..UNMOUNT_POLLS {
+        let mounts = fs::read_to_string("/proc/self/mounts")?;
+        let mut points = mounts.lines().filter_map(|line| line.split(' ').nth(1));
+        if !points.any(|point| Path::new(point).starts_with(node.dir())) {
+            return Ok(());
+        }
+        tokio::time::sleep(UNMOUNT_POLL_PAUSE).await;
     }
-    Ok(())
+    Err(Error::internal(format_args!("{} was killed, and has left a mount behind", node.name)))
 }
 
 pub fn release(node: &Node) {

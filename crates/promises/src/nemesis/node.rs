@@ -84,7 +84,7 @@ impl Node {
 
     /// It must not be running.
     pub async fn wipe(&self) -> Result<()> {
-        super::disk::detach_dead_mounts(self).await?;
+        super::disk::until_unmounted(self).await?;
         match fs::remove_dir_all(self.dir()) {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
             result => result.context(format_args!("wipe {}", self.name)),

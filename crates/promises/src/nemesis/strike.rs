@@ -29,6 +29,8 @@ const BREATH: Duration = Duration::from_millis(20);
 const FILES_DAMAGED: usize = 12;
 /// One bit may pass for a torn write. It takes many to hit something that a query looks at.
 const BITS_PER_FILE: [usize; 3] = [1, 64, 64];
+/// Most of etcd's file is old revisions.
+const CATALOG_BITS: usize = 256;
 const OBJECTS_DAMAGED: usize = 40;
 /// The dynamic linker expands `$LIB`.
 const FAKETIME_LIBRARY: &str = "/usr/$LIB/faketime/libfaketimeMT.so.1";
@@ -57,7 +59,8 @@ impl<'a> Strike<'a> {
             FaultKind::EmptyDisk => Some(self.empty_the_disk().await?),
             FaultKind::OldDisk => Some(self.roll_the_disk_back().await?),
             FaultKind::FullDisk => Some(self.fill_the_disk().await?),
-            FaultKind::FlippedBits | FaultKind::DamagedCatalog => self.flip_bits().await?,
+            FaultKind::FlippedBits => self.flip_bits().await?,
+            FaultKind::DamagedCatalog => Some(self.damage_the_catalog().await?),
             FaultKind::Retirement | FaultKind::Drain => Some(self.drain().await?),
             FaultKind::DamagedObjects => Some(self.damage_objects().await?),
             FaultKind::SkewedClock => Some(self.skew_the_clock().await?),
@@ -154,7 +157,7 @@ impl<'a> Strike<'a> {
     async fn roll_the_disk_back(&mut self) -> Result<Span> {
         let (dir, copy) = (self.node.dir(), self.node.disk.join("copy"));
         self.node.kill().await;
-        disk::detach_dead_mounts(self.node).await?;
+        disk::until_unmounted(self.node).await?;
         std::fs::create_dir_all(&dir)?;
         run("cp", &format!("--archive {} {}", dir.display(), copy.display())).await?;
         self.node.start()?;
@@ -180,7 +183,7 @@ impl<'a> Strike<'a> {
     }
 
     /// The node first runs on with the damage, and then starts from it. If it refuses to, it gets
-    /// an empty disk. A member of etcd never repairs itself, and so always does.
+    /// an empty disk.
     async fn flip_bits(&mut self) -> Result<Option<Span>> {
         let start = now();
         let bits = *BITS_PER_FILE.choose(&mut self.random).expect("there are some");
@@ -190,14 +193,33 @@ impl<'a> Strike<'a> {
         self.hold(None).await;
         self.kill(&[self.node], Some(Duration::ZERO)).await?;
         sleep(SETTLE).await;
-        if self.node.kind == Kind::Etcd {
-            etcd::replace(self.cluster, self.node).await?;
-        } else if self.node.pid().is_none() {
+        if self.node.pid().is_none() {
             eprintln!("{} refused its damaged disk, and gets an empty one", self.node.name);
             self.node.wipe().await?;
             self.node.start()?;
         }
         Ok(Some(Span::since(start)))
+    }
+
+    /// The member runs on with the damage, and then starts from it. It never repairs itself.
+    async fn damage_the_catalog(&mut self) -> Result<Span> {
+        let start = now();
+        self.restart_controllers().await?;
+        disk::flip_bits(self.node, FILES_DAMAGED, CATALOG_BITS, &mut self.random);
+        self.hold(None).await;
+        self.kill(&[self.node], Some(Duration::ZERO)).await?;
+        self.restart_controllers().await?;
+        etcd::replace(self.cluster, self.node).await?;
+        Ok(Span::since(start))
+    }
+
+    /// Controllers stay away from a member of etcd that has once failed them. New ones try it.
+    async fn restart_controllers(&mut self) -> Result<()> {
+        sleep(SETTLE).await;
+        let controllers: Vec<_> = self.cluster.of(Kind::Controller).collect();
+        self.kill(&controllers, Some(Duration::ZERO)).await?;
+        sleep(SETTLE).await;
+        Ok(())
     }
 
     async fn drain(&mut self) -> Result<Span> {

@@ -32,16 +32,16 @@ async fn a_primary_writes_many_times_its_limit_while_a_reader_keeps_a_snapshot()
     let reader = cluster.connect("shop/main").await;
     reader.execute("begin isolation level repeatable read; select count(*) from rows").await;
 
-    for round in 1..250 {
+    for round in 1..270 {
         session.execute(ADD_ROWS).await;
         let old = round * 379;
         session.execute(&format!("update rows set n = n + 1 where id in ({old}, {old} + 1)")).await;
     }
     let summary = "select count(*), max(id), sum(n),
         sum((filler = repeat(md5(((id - 1) % 1000 + 1)::text), 30))::int) from rows";
-    assert_eq!(session.value(summary).await, "250000|250000|498|250000");
+    assert_eq!(session.value(summary).await, "270000|270000|538|270000");
     assert_eq!(reader.value(summary).await, "1000|1000|0|1000");
-    assert!(session.number("select pg_table_size('rows')").await as u64 > 7 * LIMIT);
+    assert!(session.number("select pg_table_size('rows')").await as u64 > 8 * LIMIT);
     assert!(Path::new(&compute.dir).join("scratch").metadata().unwrap().len() <= LIMIT);
     assert_eq!(compute_of(&cluster).await.id, compute.id);
     until("dropped pages have come back", async || {
