@@ -139,7 +139,8 @@ fn checks_hold(
     commit: &Commit,
 ) -> Result<bool, redb::Error> {
     for (key, expected) in &commit.checks {
-        if entries.get(key.as_str())?.map(|stored| Revision(stored.value().0)) != *expected {
+        let revision = entries.get(key.as_str())?.map(|stored| Revision(stored.value().0));
+        if revision != expected.as_ref().map(|entry| entry.revision) {
             return Ok(false);
         }
     }

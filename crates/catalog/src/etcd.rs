@@ -9,6 +9,7 @@ use etcd_client::{
 };
 use silt_base::{Error, Result};
 
+use crate::seal::{seal, unseal};
 use crate::{Commit, Entry, Revision};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -38,6 +39,7 @@ pub struct EtcdTls {
 /// the requests wait for each member that is frozen.
 pub struct Etcd {
     members: Vec<KvClient>,
+    endpoints: Vec<String>,
     /// Counts up from the member in use.
     turn: AtomicUsize,
     /// The highest revision that any reply has shown.
@@ -67,7 +69,8 @@ impl Etcd {
             return Err(Error::invalid("give the URL of at least one member of etcd"));
         }
         let (turn, revision) = Default::default();
-        Ok(Self { members, turn, revision, namespace: options.namespace })
+        let EtcdOptions { endpoints, namespace, .. } = options;
+        Ok(Self { members, endpoints, turn, revision, namespace })
     }
 
     pub async fn get(&self, key: &str) -> Result<Option<Entry>> {
@@ -84,12 +87,15 @@ impl Etcd {
 
     /// Never repeated here: a second attempt could take the first one's writes for a conflict.
     pub async fn commit(&self, commit: Commit) -> Result<bool> {
-        let checks = commit.checks.iter().map(|(key, revision)| {
-            let revision = revision.map_or(0, |revision| revision.0 as i64);
-            Compare::mod_revision(self.stored_key(key), CompareOp::Equal, revision)
+        let checks = commit.checks.iter().map(|(key, entry)| match entry {
+            Some(Entry { value, revision, .. }) => {
+                Compare::value(self.stored_key(key), CompareOp::Equal, seal(key, value, *revision))
+            }
+            None => Compare::mod_revision(self.stored_key(key), CompareOp::Equal, 0),
         });
+        let revision = Revision(rand::random());
         let writes = commit.writes.into_iter().map(|(key, value)| match value {
-            Some(value) => TxnOp::put(self.stored_key(&key), value, None),
+            Some(value) => TxnOp::put(self.stored_key(&key), seal(&key, &value, revision), None),
             None => TxnOp::delete(self.stored_key(&key), None),
         });
         let request = Txn::new().when(Vec::from_iter(checks)).and_then(Vec::from_iter(writes));
@@ -105,15 +111,32 @@ impl Etcd {
         loop {
             let (key, options) = (self.stored_key(key), Some(options.clone()));
             attempts_left -= 1;
-            match self.ask(|mut member| async move { member.get(key, options).await }).await {
-                Ok(mut reply) => {
-                    self.check_revision(reply.header(), least)?;
-                    return reply.take_kvs().into_iter().map(|pair| self.entry(pair)).collect();
-                }
-                Err(error) if attempts_left == 0 => return Err(error),
-                Err(_) => {}
+            let turn = self.turn.load(Ordering::Relaxed);
+            let entries =
+                match self.ask(|mut member| async move { member.get(key, options).await }).await {
+                    Ok(reply) => {
+                        self.check_revision(reply.header(), least)?;
+                        self.entries(reply.kvs(), turn)
+                    }
+                    Err(error) => Err(error),
+                };
+            if entries.is_ok() || attempts_left == 0 {
+                return entries;
             }
         }
+    }
+
+    /// Damage is one member's, so it is a reason to turn to the next.
+    fn entries(&self, pairs: &[KeyValue], turn: usize) -> Result<Vec<Entry>> {
+        let entry = |pair: &KeyValue| {
+            unseal(pair.key().get(self.namespace.len()..).unwrap_or_default(), pair.value())
+        };
+        pairs.iter().map(entry).collect::<Result<_>>().map_err(|error| {
+            let member = &self.endpoints[turn % self.endpoints.len()];
+            tracing::error!(%error, member, "a member of etcd is damaged, and should be replaced");
+            self.turn.fetch_max(turn + 1, Ordering::Relaxed);
+            Error::unavailable(format_args!("the catalog (etcd) is unavailable: {error}"))
+        })
     }
 
     async fn ask<T, F>(&self, request: impl FnOnce(KvClient) -> F) -> Result<T>
@@ -147,13 +170,5 @@ impl Etcd {
 
     fn stored_key(&self, key: &str) -> Vec<u8> {
         [self.namespace.as_bytes(), key.as_bytes()].concat()
-    }
-
-    fn entry(&self, pair: KeyValue) -> Result<Entry> {
-        let revision = Revision(pair.mod_revision() as u64);
-        let (mut key, value) = pair.into_key_value();
-        let key = String::from_utf8(key.split_off(self.namespace.len()))
-            .map_err(|_| Error::damaged("a key in the catalog is not text"))?;
-        Ok(Entry { key, value, revision })
     }
 }

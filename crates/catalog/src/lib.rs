@@ -5,6 +5,7 @@
 
 mod embedded;
 mod etcd;
+mod seal;
 mod transaction;
 
 use std::path::Path;
@@ -20,8 +21,8 @@ pub const TRANSACTION_KEYS_MAX: usize = 128;
 /// The most bytes that one transaction may write, with room to spare under etcd's default.
 pub const TRANSACTION_BYTES_MAX: usize = 1 << 20;
 
-/// Numbers the commits. A key that is deleted and put again never repeats a revision.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// Tells commits apart. A key that is deleted and put again never repeats a revision.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Revision(u64);
 
 /// A key, its value, and the commit that wrote it.
@@ -35,8 +36,8 @@ pub struct Entry {
 /// Writes that take effect together, and only if each checked key is still as it was read.
 #[derive(Debug, Default)]
 struct Commit {
-    /// No revision means that the key was absent.
-    checks: Vec<(String, Option<Revision>)>,
+    /// No entry means that the key was absent.
+    checks: Vec<(String, Option<Entry>)>,
     /// No value deletes the key. No key appears twice.
     writes: Vec<(String, Option<Vec<u8>>)>,
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use parking_lot::Mutex;
 use silt_base::Result;
 
-use crate::{Catalog, Commit, Entry, Revision};
+use crate::{Catalog, Commit, Entry};
 
 /// Collects reads and writes. Two transactions that only read the same key do not conflict.
 ///
@@ -60,10 +60,9 @@ impl Transaction {
     /// Applies the writes and returns true, or returns false because a key that was read has
     /// changed. After an `Unavailable` error, the writes may or may not have been applied.
     pub async fn commit(&self) -> Result<bool> {
-        let revision = |entry: Option<Entry>| -> Option<Revision> { Some(entry?.revision) };
         let reads = std::mem::take(&mut *self.reads.lock());
         let writes = std::mem::take(&mut *self.writes.lock());
-        let checks = reads.into_iter().map(|(key, entry)| (key, revision(entry))).collect();
+        let checks = reads.into_iter().collect();
         self.catalog.commit(Commit { checks, writes: writes.into_iter().collect() }).await
     }
 }

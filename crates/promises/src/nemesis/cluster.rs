@@ -168,7 +168,7 @@ fn configure(nodes: &mut [Node], target: &Target) {
                 "--name {name} --data-dir {dir} --initial-cluster {peers} \
                  --listen-peer-urls http://{peer} --initial-advertise-peer-urls http://{peer} \
                  --listen-client-urls http://{public} --advertise-client-urls http://{public} \
-                 --auto-compaction-retention 1m"
+                 --auto-compaction-retention 1m --experimental-initial-corrupt-check"
             ),
             role => format!(
                 "serve {} --name {name} --dir {dir} --listen {peer} --controllers {controllers} \
