@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::Options;
 use crate::fate::Fate;
-use crate::files::{self, Bounds, Disk, Files, Scratch, Tree};
+use crate::files::{self, Bounds, Disk, Files, Lender, Medium, Scratch, Tree};
 use crate::giants::Giants;
 use crate::keeper::{self, Monitor};
 use crate::log::Log;
@@ -46,6 +46,7 @@ pub struct Facilities {
     pub scratch_disk: Arc<Disk>,
     pub spares: Arc<Spares>,
     pub statistics: Arc<Statistics>,
+    pub scratch_memory: Arc<Lender>,
     pub page_cache: Arc<PageCache>,
     pub habits: Arc<Habits>,
 }
@@ -97,7 +98,8 @@ impl Compute {
         let giant_turn = host.giants.turn_for(spec.lineage.tenant);
         let log = Arc::new(Log::new(&boot, standing, pace.clone(), giant_turn, fate.clone()));
         let allotment = host.scratch_disk.allot(spec.lineage.tenant, fate.clone());
-        let scratch = Scratch::new(sandbox.directory.join(SCRATCH_FILE), allotment);
+        let medium = Medium::new(sandbox.directory.join(SCRATCH_FILE), host.scratch_memory.clone());
+        let scratch = Scratch::new(medium, allotment);
         let tree = Tree::new(scratch, &boot.directories, boot.files);
         let warmer =
             Warmer::start(sandbox.orders.clone(), host.habits.clone(), spec.lineage.tenant);
@@ -137,6 +139,7 @@ impl Compute {
         let compute = Arc::new(self);
         let fate = compute.fate();
         fate.spawn(compute.clone().close_when_idle());
+        fate.spawn(compute.files.clone().repay_memory());
         if let Some(interval) = compute.options.drop_cache_every {
             fate.spawn(compute.clone().drop_kernel_cache(interval));
         }

@@ -58,6 +58,9 @@ pub struct Options {
     /// Pages are dropped from the scratch above this size, or above an eighth of its limit
     #[arg(long, env = "SILT_SCRATCH_TARGET", default_value = "1GiB", value_parser = parse_size)]
     pub scratch_target: u64,
+    /// Memory that computes share for the pages which they write in their first half minute
+    #[arg(long, env = "SILT_SCRATCH_MEMORY", default_value = "512MiB", value_parser = parse_size)]
+    pub scratch_memory: u64,
     /// How long a writer keeps its floor, and so holds back the cleanup of history
     #[arg(long, env = "SILT_FLOOR_AGE", default_value = "2m", value_parser = parse_duration)]
     pub floor_age: Duration,

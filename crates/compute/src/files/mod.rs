@@ -6,6 +6,7 @@
 
 mod disk;
 mod file;
+mod medium;
 mod mount;
 mod scratch;
 #[cfg(test)]
@@ -15,16 +16,20 @@ mod tree;
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use fuser::Errno;
 use parking_lot::{Mutex, MutexGuard};
 use silt_base::{Error, Key, Result};
 use silt_postgres::directory::{RelationPath, Snapshot};
 use tokio::sync::Notify;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
 
 use self::disk::STEP_BYTES;
 pub use self::disk::{Bounds, Disk};
 pub use self::file::lay_pieces;
+pub use self::medium::{Lender, Medium};
 pub use self::mount::serve;
 pub use self::scratch::{Epoch, Scratch};
 pub use self::tree::Tree;
@@ -38,6 +43,9 @@ use crate::warming::Warmer;
 
 const PAGE_BYTES: u64 = silt_postgres::page::PAGE_BYTES as u64;
 const DATABASES_DIRECTORY: &str = "base";
+const MEMORY_LENT_FOR: Duration = Duration::from_secs(30);
+/// Leaves the tree's lock to Postgres most of the time.
+const REPAYMENT_PAUSE: Duration = Duration::from_millis(2);
 
 pub struct Files {
     tree: Mutex<Tree>,
@@ -99,7 +107,7 @@ impl Files {
             METRICS.pages_dropped.inc_by(tree.drop_before(epoch));
             files.set_pace(&tree.scratch);
         };
-        if let Err(error) = tokio::task::spawn_blocking(sweep).await {
+        if let Err(error) = spawn_blocking(sweep).await {
             self.fate.end(Error::internal(error));
         }
     }
@@ -117,6 +125,19 @@ impl Files {
         self.set_pace(scratch);
         if is_crowded {
             self.call_keeper(scratch);
+        }
+    }
+
+    /// Once the compute has lived for long, leaves the host's memory to younger ones.
+    pub async fn repay_memory(self: Arc<Self>) {
+        sleep(MEMORY_LENT_FOR).await;
+        loop {
+            let files = self.clone();
+            match spawn_blocking(move || files.with_scratch(Scratch::repay_some)).await {
+                Ok(Ok(true)) => sleep(REPAYMENT_PAUSE).await,
+                Ok(Ok(false)) | Err(_) => return,
+                Ok(Err(error)) => return self.fate.end(error),
+            }
         }
     }
 

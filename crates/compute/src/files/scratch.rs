@@ -1,16 +1,13 @@
-//! The one local file that holds the pages which Postgres has written. It is never synced.
+//! Holds the pages that Postgres has written, in slots of a [`Medium`] that is never synced.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
-use std::fs::{File, OpenOptions};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::PathBuf;
 
-use rustix::fs::{FallocateFlags, fallocate};
 use silt_base::{Context, Error, Result, checksum};
 
 use super::PAGE_BYTES;
 use super::disk::{Allotment, Bounds};
+use super::medium::Medium;
 
 /// The kernel caches and writes back half pages, each on its own.
 pub const HALF_BYTES: u64 = PAGE_BYTES / 2;
@@ -68,9 +65,7 @@ impl Extents {
 /// Invariants: all slots but the holes fit the allotment, every slot is free, a hole or counted in
 /// `census` under its stamp, and a stamp is never later than `epoch` unless it is [`Epoch::KEPT`].
 pub struct Scratch {
-    path: PathBuf,
-    /// Created by the first write.
-    file: Option<File>,
+    medium: Medium,
     allotment: Allotment,
     epoch: Epoch,
     /// For each slot, when it was last written.
@@ -85,9 +80,9 @@ pub struct Scratch {
 }
 
 impl Scratch {
-    pub fn new(path: PathBuf, allotment: Allotment) -> Self {
+    pub fn new(medium: Medium, allotment: Allotment) -> Self {
         let (stamps, checksums, census, free, holes, epoch) = Default::default();
-        Self { path, file: None, allotment, epoch, stamps, checksums, census, free, holes }
+        Self { medium, allotment, epoch, stamps, checksums, census, free, holes }
     }
 
     pub fn bounds(&self) -> Bounds {
@@ -101,13 +96,13 @@ impl Scratch {
 
     /// Returns the room of the free slots to the file system.
     pub fn shrink(&mut self) -> Result<()> {
+        // Done later, this would fill the holes again.
+        while self.repay_some()? {}
         let mut free = Vec::from_iter(self.free.iter().map(|&Reverse(slot)| slot));
         free.sort_unstable();
         for run in free.chunk_by(|slot, next| slot.0 + 1 == next.0) {
-            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-            let punched =
-                fallocate(self.file()?, flags, run[0].offset(), run.len() as u64 * PAGE_BYTES);
-            punched.map_err(std::io::Error::from).context("shrink its scratch")?;
+            let punched = self.medium.punch(run[0].offset(), run.len() as u64 * PAGE_BYTES);
+            punched.context("shrink its scratch")?;
         }
         self.free.clear();
         self.holes.extend(free);
@@ -221,32 +216,23 @@ impl Scratch {
         self.write_halves(offset - kept, &half)
     }
 
+    /// Gives a little of the host's memory back, for good. Says if it has more.
+    pub fn repay_some(&mut self) -> Result<bool> {
+        self.medium.repay_some(self.stamps.len() as u64 * PAGE_BYTES).context("write its scratch")
+    }
+
     fn write_halves(&mut self, offset: u64, bytes: &[u8]) -> Result<()> {
         let sums = &mut self.checksums[(offset / HALF_BYTES) as usize..];
         sums.iter_mut().zip(bytes.chunks(HALF)).for_each(|(sum, half)| *sum = checksum(half));
-        self.file()?.write_all_at(bytes, offset).context("write its scratch")
+        self.medium.write(offset, bytes).context("write its scratch")
     }
 
     fn read_halves(&mut self, offset: u64, bytes: &mut [u8]) -> Result<()> {
-        self.file()?.read_exact_at(bytes, offset).context("read its scratch")?;
+        self.medium.read(offset, bytes).context("read its scratch")?;
         let sums = &self.checksums[(offset / HALF_BYTES) as usize..];
         if bytes.chunks(HALF).zip(sums).any(|(half, &sum)| checksum(half) != sum) {
             return Err(Error::damaged("a page of its scratch fails its checksum"));
         }
         Ok(())
-    }
-
-    fn file(&mut self) -> Result<&File> {
-        let file = match self.file.take() {
-            Some(file) => file,
-            None => OpenOptions::new()
-                .read(true)
-                .write(true)
-                .create_new(true)
-                .mode(0o600)
-                .open(&self.path)
-                .context("create its scratch")?,
-        };
-        Ok(self.file.insert(file))
     }
 }

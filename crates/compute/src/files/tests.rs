@@ -10,7 +10,7 @@ use silt_postgres::directory::{PagedFile, RelationPath};
 use tempfile::TempDir;
 
 use super::tree::Inode;
-use super::{Bounds, Disk, PAGE_BYTES, Scratch, Tree};
+use super::{Bounds, Disk, Lender, Medium, PAGE_BYTES, Scratch, Tree};
 
 const PAGE: usize = PAGE_BYTES as usize;
 const HALF: usize = PAGE / 2;
@@ -28,7 +28,8 @@ impl Fixture {
         let directory = TempDir::new().unwrap();
         let disk = Disk::new(Bounds { limit: (scratch_pages * PAGE) as u64, target: 0 }, u64::MAX);
         let allotment = disk.allot(TenantId(0), Default::default());
-        let scratch = Scratch::new(directory.path().join("scratch"), allotment);
+        let medium = Medium::new(directory.path().join("scratch"), Lender::new(0).into());
+        let scratch = Scratch::new(medium, allotment);
         let mut tree = Tree::new(scratch, &["base".into(), "base/5".into()], Vec::new());
         let base = tree.look_up(Inode::ROOT, "base").unwrap().inode;
         let database = tree.look_up(base, "5").unwrap().inode;

@@ -21,6 +21,7 @@ use tokio::time::timeout;
 
 use self::admission::Admission;
 use self::roster::{Entry, Roster};
+use crate::files::Lender;
 use crate::compute::{Compute, Facilities};
 use crate::files::{Bounds, Disk};
 use crate::metrics::METRICS;
@@ -62,6 +63,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
         admission: Admission::new(options.computes_max),
         lanes: Lanes::new(options.lanes),
         facilities: Facilities {
+            scratch_memory: Arc::new(Lender::new(options.scratch_memory)),
             page_cache: Arc::new(PageCache::new(options.page_cache)),
             habits: Arc::new(Habits::new(options.anticipated_reads)),
             scratch_disk: Disk::new(ample, options.scratch_disk.unwrap_or(u64::MAX)),
