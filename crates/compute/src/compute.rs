@@ -19,7 +19,7 @@ use crate::fate::Fate;
 use crate::files::{self, Bounds, Disk, Files, Lender, Medium, Scratch, Tree};
 use crate::giants::Giants;
 use crate::keeper::{self, Monitor};
-use crate::log::Log;
+use crate::log::{Log, WalWriter};
 use crate::metrics::METRICS;
 use crate::pace::Pace;
 use crate::sandbox::{Order, Sandbox, Socket, Spares};
@@ -96,7 +96,9 @@ impl Compute {
         let (sandbox, device) = host.spares.take(&boot.blueprint).await?;
         let (fate, pace) = (sandbox.fate.clone(), Arc::new(Pace::default()));
         let giant_turn = host.giants.turn_for(spec.lineage.tenant);
-        let log = Arc::new(Log::new(&boot, standing, pace.clone(), giant_turn, fate.clone()));
+        let wal_writer = WalWriter::of(sandbox.postmaster());
+        let log =
+            Arc::new(Log::new(&boot, standing, wal_writer, pace.clone(), giant_turn, fate.clone()));
         let allotment = host.scratch_disk.allot(spec.lineage.tenant, fate.clone());
         let medium = Medium::new(sandbox.directory.join(SCRATCH_FILE), host.scratch_memory.clone());
         let scratch = Scratch::new(medium, allotment);
@@ -190,8 +192,10 @@ impl Compute {
     /// Saves the commits that `synchronous_commit=off` has left in Postgres's memory. Then shuts
     /// Postgres down, only to get its statistics. The sessions must have been closed.
     pub async fn wind_down(&self, shelf: Arc<Statistics>) {
-        let Some(writer) = self.log.writer() else { return };
-        let save = async { Monitor::connect(&self.socket).await?.save_log(writer).await };
+        if self.log.writer().is_none() {
+            return;
+        }
+        let save = async { Monitor::connect(&self.socket).await?.save_log(&self.log).await };
         let saved = self.fate().guard(timeout(SAVE_TIMEOUT, save)).await;
         let saved = saved.and_then(|saved| saved.map_err(Error::unavailable)?);
         if let Err(error) = saved {

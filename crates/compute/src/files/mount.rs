@@ -252,7 +252,7 @@ impl Filesystem for Mount {
 
     fn write(
         &self,
-        _: &Request,
+        request: &Request,
         inode: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -279,7 +279,8 @@ impl Filesystem for Mount {
             });
         }
         let _inside = self.runtime.enter();
-        self.log.write(Lsn(handle.0) + offset, bytes, |done| answer(done.map_err(|_| Errno::EIO)));
+        let done = |done: Result<()>| answer(done.map_err(|_| Errno::EIO));
+        self.log.write(request.pid(), Lsn(handle.0) + offset, bytes, done);
     }
 
     fn opendir(&self, _: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {

@@ -21,9 +21,8 @@ use tokio::time::timeout;
 
 use self::admission::Admission;
 use self::roster::{Entry, Roster};
-use crate::files::Lender;
 use crate::compute::{Compute, Facilities};
-use crate::files::{Bounds, Disk};
+use crate::files::{Bounds, Disk, Lender};
 use crate::metrics::METRICS;
 use crate::sandbox::{Spares, Yard};
 use crate::statistics::Statistics;

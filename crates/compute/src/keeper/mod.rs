@@ -127,7 +127,7 @@ impl Keeper {
             self.end_pinning_transactions(&monitor).await?;
         }
         if epoch > self.releases.borrow().epoch || self.has_old_floor() {
-            let position = monitor.save_log(&self.writer).await?;
+            let position = monitor.save_log(&self.compute.log).await?;
             self.releases.send_replace(Release { epoch, position });
             self.released_at = Instant::now();
         }

@@ -1,12 +1,12 @@
 //! The host's own questions to Postgres, asked in SQL because Postgres is unmodified.
 
 use silt_base::{Error, Lsn, Result};
-use silt_log_client::Writer;
 use silt_postgres::image::{ADMIN_ROLE, APP_DATABASE};
 use tokio_postgres::types::Type;
 use tokio_postgres::{Client, Config, NoTls};
 
 use super::rule::Transaction;
+use crate::log::Log;
 use crate::sandbox::Socket;
 
 /// Any will do, but each of them can be dropped or closed.
@@ -63,10 +63,9 @@ impl Monitor {
     }
 
     /// Saves every record that Postgres has made so far, and returns a position that covers them.
-    pub async fn save_log(&self, writer: &Writer) -> Result<Lsn> {
+    pub async fn save_log(&self, log: &Log) -> Result<Lsn> {
         self.0.batch_execute(FLUSH).await.map_err(failed)?;
-        let end = writer.end();
-        writer.wait_saved(end).await.map(|()| end)
+        log.save().await
     }
 
     pub async fn is_vacuuming(&self) -> Result<bool> {

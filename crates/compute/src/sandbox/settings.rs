@@ -37,6 +37,8 @@ const DEFAULTS: &[(&str, &str)] = &[
     // A backend that finds the log's buffers full writes them out a page at a time, each a request
     // to the host. An eager log writer gets there first, with long writes.
     ("wal_writer_delay", "5ms"),
+    // What it has written counts as flushed at once, so no backend waits for its lock to note that.
+    ("wal_writer_flush_after", "0"),
     // Each prefetch becomes a read that runs beside the others.
     ("effective_io_concurrency", "32"),
     ("maintenance_io_concurrency", "32"),

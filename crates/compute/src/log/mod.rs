@@ -1,6 +1,10 @@
 //! Turns Postgres's writes to its log segments into commits on a majority of acceptors.
 
+mod outbox;
+mod wal_writer;
+
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,6 +15,8 @@ use silt_postgres::directory::Boot;
 use silt_postgres::wal::{Intake, SEGMENT_BYTES, segment_start};
 use tokio::time::Instant;
 
+use self::outbox::Outbox;
+pub use self::wal_writer::WalWriter;
 use crate::fate::Fate;
 use crate::files::lay_pieces;
 use crate::giants::{GIANT_BYTES, Turn};
@@ -22,9 +28,16 @@ use crate::standing::Standing;
 /// how long a deposed compute can go on answering reads, even if it was paused meanwhile.
 const CONFIRMATION_LASTS: Duration = Duration::from_secs(1);
 
-/// Invariant: the writer's end is the intake's, whenever the intake's lock is free.
+/// A run this long is part of a load, and more is likely to follow.
+const BULK_BYTES_MIN: u64 = 128 << 10;
+
+/// Invariant: every run that the intake accepts goes through the outbox to the writer, in order.
 pub struct Log {
     intake: Mutex<Intake>,
+    /// The intake's end, for those who cannot wait for its lock.
+    written: AtomicU64,
+    outbox: Outbox,
+    wal_writer: WalWriter,
     /// The made-up log that Postgres starts from, by position.
     first_pieces: Vec<(u64, Bytes)>,
     pub standing: Standing,
@@ -39,6 +52,7 @@ impl Log {
     pub fn new(
         boot: &Boot,
         standing: Standing,
+        wal_writer: WalWriter,
         pace: Arc<Pace>,
         giant_turn: Turn,
         fate: Fate,
@@ -53,7 +67,19 @@ impl Log {
         }
         let intake = Mutex::new(Intake::new(boot.boundary));
         let confirmed_at = Mutex::new(Instant::now() - CONFIRMATION_LASTS);
-        Self { intake, first_pieces, standing, confirmed_at, pace, giant_turn, fate }
+        let (written, outbox) = (boot.boundary.end.0.into(), Outbox::default());
+        Self {
+            intake,
+            written,
+            outbox,
+            wal_writer,
+            first_pieces,
+            standing,
+            confirmed_at,
+            pace,
+            giant_turn,
+            fate,
+        }
     }
 
     /// `None` for a read-only compute.
@@ -61,12 +87,19 @@ impl Log {
         self.standing.writer()
     }
 
-    /// Takes one write of Postgres's, and calls `done` when that may return.
+    /// Waits until all that Postgres has written so far is saved, and returns its end.
+    pub async fn save(&self) -> Result<Lsn> {
+        let end = self.written.load(Ordering::Acquire);
+        self.writable()?.wait_saved(Lsn(end)).await.map(|()| Lsn(end))
+    }
+
+    /// Takes one write by a `process` of Postgres's, and calls `done` when that may return.
     ///
     /// Blocks while too much is unsaved. A failure ends the compute before Postgres hears of it,
     /// since Postgres would otherwise go on to recover, and could bring back a refused commit.
     pub fn write(
         self: &Arc<Self>,
+        process: u32,
         position: Lsn,
         bytes: &[u8],
         done: impl FnOnce(Result<()>) + Send + 'static,
@@ -76,6 +109,12 @@ impl Log {
             Ok(appended) => appended,
             Err(error) => return done(self.end_on_failure(Err(error))),
         };
+        if appended.must_send && appended.bytes >= BULK_BYTES_MIN {
+            let (log, writer) = (self.clone(), writer.clone());
+            tokio::task::spawn_blocking(move || log.send(&writer));
+        } else if appended.must_send {
+            self.send(writer);
+        }
         let finish = move |log: &Self, saved| done(log.end_on_failure(saved));
         let must_reach = appended.must_wait.then_some(appended.end);
         let resume = self.pace.admit_log(appended.bytes, began);
@@ -99,23 +138,37 @@ impl Log {
             });
         } else {
             finish(self, Ok(()));
+            // Its own short write means that it has caught up; another's, that it is asleep.
+            self.wal_writer.wake((appended.bytes < BULK_BYTES_MIN).then_some(process));
         }
+    }
+
+    fn writable(&self) -> Result<&Writer> {
+        self.writer().ok_or_else(|| Error::denied("a read-only compute wrote log"))
+    }
+
+    fn send(&self, writer: &Writer) {
+        self.outbox.drain(|run| {
+            let expected = run.end();
+            let sent = writer.append(run.bytes);
+            let disagree = || Error::internal("Postgres and its writer disagree on the log's end");
+            let agreed = sent.and_then(|end| (end == expected).then_some(()).ok_or_else(disagree));
+            let _ = self.end_on_failure(agreed);
+        });
     }
 
     fn append(&self, position: Lsn, bytes: &[u8]) -> Result<(&Writer, Appended)> {
         self.fate.check()?;
-        let writer = self.writer().ok_or_else(|| Error::denied("a read-only compute wrote log"))?;
+        let writer = self.writable()?;
         let mut intake = self.intake.lock();
         let run =
             intake.write(position, bytes).map_err(|error| error.context("log was refused"))?;
-        let mut appended =
-            Appended { end: intake.end(), bytes: 0, must_wait: false, needs_turn: false };
+        let mut appended = Appended { end: intake.end(), ..Appended::default() };
         if let Some(run) = run {
             (appended.bytes, appended.must_wait) = (run.bytes.len() as u64, run.must_wait);
             METRICS.log_bytes.inc_by(appended.bytes);
-            if writer.append(run.bytes)? != appended.end {
-                return Err(Error::internal("Postgres and its writer disagree on the log's end"));
-            }
+            appended.must_send = self.outbox.push(run);
+            self.written.store(appended.end.0, Ordering::Release);
             if let Some(turn) = self.giant_turn.hand_over() {
                 writer.when_saved(appended.end, move |_| drop(turn));
             }
@@ -159,11 +212,14 @@ impl Log {
     }
 }
 
+#[derive(Default)]
 struct Appended {
     end: Lsn,
     bytes: u64,
     /// Whether the run holds a record, such as a commit, that is not known to be safe to lose.
     must_wait: bool,
+    /// Whether no other thread will take the run from the outbox.
+    must_send: bool,
     /// Whether Postgres is in the middle of a giant record, and has no turn for it.
     needs_turn: bool,
 }
