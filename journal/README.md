@@ -40,6 +40,7 @@ added it, unless its entry names another.
 - [Stock Postgres on FUSE](stock-postgres-on-fuse.md): the seam is the file system, not a patch.
 - [Cold reads](cold-reads.md): checking the host's copies of pages in bulk, and reading around misses.
 - [Scans and table rewrites](bulk-work.md): short requests, and memory that need not be touched.
+- [Bulk writes](bulk-writes.md): what a loading backend waited for, and why the log is not minimal.
 - [State at every position](state-at-every-position.md): starting anywhere without recovery.
 - [The scratch's rule](scratch-rule.md): when a written page may be forgotten.
 - [Free-space maps](free-space.md): estimated from a log that does not mention them.

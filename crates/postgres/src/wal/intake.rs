@@ -72,9 +72,9 @@ impl Intake {
                 Ok(None) | Err(_) => break,
             };
             let Boundary { last_start, end } = frame.boundary;
-            let (record, effect) = check(frame.record, &mut self.translator)
+            let (is_awaited, effect) = check(frame.record, &mut self.translator)
                 .context(format_args!("refusing the log record at {last_start}"))?;
-            must_wait |= waiting::must_wait(&record);
+            must_wait |= is_awaited;
             match effect {
                 Effect::Transactions(TransactionEffect::Prepare { xid, .. }) => {
                     let raw = &log[..end.since(boundary.end) as usize];
@@ -122,10 +122,11 @@ impl Intake {
     }
 }
 
-/// Does all of ingest's decoding, so that no acknowledged record can fail there.
-fn check<'a>(bytes: &'a [u8], translator: &mut Translator) -> Result<(Record<'a>, Effect<'a>)> {
+/// Does all of ingest's decoding, so that no acknowledged record can fail there. Says whether
+/// the record must be waited for, and what it means.
+fn check<'a>(bytes: &'a [u8], translator: &mut Translator) -> Result<(bool, Effect<'a>)> {
     let record = Record::decode_intact(bytes)?;
     let effect = Effect::decode(&record)?;
     drop(translator.translate(&record)?);
-    Ok((record, effect))
+    Ok((waiting::must_wait(&record), effect))
 }

@@ -12,6 +12,7 @@ const ADD_ROWS: &str = "insert into rows (filler) select repeat(md5(g::text), 30
 
 async fn small_cluster() -> (Cluster, Session) {
     let builder = Cluster::builder().setting("SILT_SCRATCH_LIMIT", LIMIT);
+    let builder = builder.setting("SILT_SCRATCH_MEMORY", "1MiB");
     let cluster = builder.setting("SILT_DROP_CACHE_EVERY", "200ms").start().await;
     let session = cluster.create_tenant("shop").await;
     session

@@ -1,0 +1,74 @@
+# Bulk writes
+
+[The first attempt](bulk-work.md) left a table rewrite no faster than it found it. This one began by
+accounting for all of a backend's time.
+
+The figures are from one 8-core VM that held the whole cluster and a stock Postgres, set up as
+`pr-run`'s is. The host's other guests changed its speed by up to a half, so the designs took turns,
+statement by statement, and figures compare only within a row. Each statement ran on a new fork of
+`pr-run`'s schema whose tables had been read once. Times are medians in ms.
+
+## What the backend waited for
+
+A trace of context switches, with 30,000 pull requests and 150,000 comments:
+
+| | Widen a column | `CREATE TABLE AS` |
+|---|---|---|
+| Log written, MiB | 22 | 43 |
+| On a processor | 264 | 187 |
+| Waiting for a lock, which we take for the log writer's | 24 | 125 |
+| Writing log itself, a page at a time, at 220 µs each | 37 | 38 |
+| Closing files, which waits for their write-back | 13 | under 1 |
+| Opening files, some 100 requests | 12 | 25 |
+
+Postgres frees its log's buffers only when a whole write has returned, and the host returned only
+once it had sent the log to three acceptors. And the log writer sleeps 5 ms after every write, or 125
+once it has been idle, which it is during every sort.
+
+## What was kept
+
+1. **A long run is sent by another thread.** The write returns once its records are checked, unless
+   one of them must be waited for, as before. At most 4 MiB wait to be sent.
+2. **The host wakes the log writer**, after a long write, and when a backend has had to write for it.
+3. **A young scratch is in recycled memory.** This VM hands free memory back to its host within two
+   seconds, so a cache that grows is dear: in one rewrite, clearing new pages for the scratch file
+   took 210 of the 520 ms that the mount's threads ran.
+
+| 30,000 pull requests, seven turns | Stock | Before | 1 and 2 | **All three** |
+|---|---|---|---|---|
+| Widen a column | 197 | 291 | 335 | 252 |
+| Add a stored column | 869 | 923 | 792 | 815 |
+| `CREATE INDEX` | 106 | 122 | 132 | 116 |
+| `CREATE TABLE AS` | 151 | 329 | 194 | 198 |
+
+| 100,000, three turns | Stock | Before | **All three** |
+|---|---|---|---|
+| Widen a column | 819 | 955 | 703 |
+| Add a stored column | 2,440 | 3,153 | 2,437 |
+| `CREATE INDEX` | 324 | 502 | 397 |
+| `CREATE TABLE AS` | 639 | 1,032 | 603 |
+
+None of this is a setting that stock Postgres lacked. The price is up to 512 MiB on each host.
+
+## What was not
+
+**`wal_level=minimal`**, with `wal_skip_threshold` at its maximum, logs a new relation as page images
+at commit. On stock Postgres it gained nothing but in `COPY`:
+
+| | Add a column | Widen | Index | `UPDATE` | `CREATE TABLE AS` | `COPY` |
+|---|---|---|---|---|---|---|
+| `replica` | 848 | 237 | 109 | 1,240 | 193 | 419 |
+| `minimal` | 881 | 234 | 111 | 1,378 | 193 | 315 |
+
+It would also lose data. Whatever the threshold, Postgres syncs a new relation instead of logging it
+if its transaction has truncated it (`smgrDoPendingSyncs`), and `CREATE DATABASE` logs no pages.
+
+**Settings alone**, before the changes above, seven turns:
+
+| | Stock | As it was | `wal_buffers` 16 MB | `wal_writer_delay` 1 ms | Both |
+|---|---|---|---|---|---|
+| Widen a column | 200 | 283 | 343 | 275 | 338 |
+| Add a stored column | 667 | 784 | 776 | 765 | 706 |
+| `CREATE TABLE AS` | 187 | 358 | 281 | 252 | 250 |
+
+They gain less, and every compute would pay, in memory or in five times the idle wake-ups.
