@@ -93,7 +93,7 @@ impl Compute {
             return Err(Error::damaged(format_args!("no record ends at {started_at}")));
         }
 
-        let (sandbox, device) = host.spares.take(&boot.blueprint).await?;
+        let (sandbox, devices) = host.spares.take(&boot.blueprint).await?;
         let (fate, pace) = (sandbox.fate.clone(), Arc::new(Pace::default()));
         let giant_turn = host.giants.turn_for(spec.lineage.tenant);
         let wal_writer = WalWriter::of(sandbox.postmaster());
@@ -112,7 +112,7 @@ impl Compute {
         let earlier = || host.statistics.load(spec.lineage.timeline.id);
         let statistics = log.writer().and_then(|_| sandbox.pass_statistics(earlier()));
         sandbox.bind(&boot.label)?;
-        files::serve(device, files.clone(), log.clone(), sandbox.user())?;
+        files::serve(devices, &files, &log, sandbox.user())?;
         let is_backlog_bound = sandbox.tune(options.unwritten_bytes_max());
         let socket = sandbox.ready().await.context("start Postgres")?;
         files.note_start();

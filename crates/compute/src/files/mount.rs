@@ -1,11 +1,12 @@
-//! Answers the kernel's requests for one mount.
+//! Answers the kernel's requests for a compute's two mounts.
 //!
 //! Nothing but Postgres changes the files, so the kernel may cache names, sizes and pages for as
-//! long as it likes. Only the log bypasses its cache: there a write must reach us to be a commit.
+//! long as it likes, and need not tell us when a file is opened. Only the log bypasses its cache:
+//! there a write must reach us to be a commit. That can be said only in answer to an open, so the
+//! log has a mount of its own. A commit then also waits behind no page.
 
 use std::collections::HashMap;
 use std::ffi::OsStr;
-use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -23,21 +24,29 @@ use silt_base::{Context, Error, Lsn, Result};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep_until};
 
-use super::tree::{Attributes, Inode, Kind, Listing};
+use super::tree::{Attributes, Inode, Kind, LOG_DIRECTORY, Listing};
 use super::{Files, PAGE_BYTES};
 use crate::log::Log;
+use crate::sandbox::Devices;
 
 const FOREVER: Duration = Duration::from_secs(365 * 86_400);
 /// Bounds reads and writes alike. Reads this short run side by side, and other tenants' commits
 /// wait at an acceptor for one write of a bulk load.
 const REQUEST_BYTES_MAX: u32 = 256 << 10;
 const BACKGROUND_REQUESTS_MAX: u16 = 64;
-/// A write to the log may hold its thread under back-pressure, and there is one such at a time.
-const THREADS: usize = 2;
-/// The handle of a file that is no segment. A segment's is the position at which it begins.
-const PLAIN_FILE: FileHandle = FileHandle(u64::MAX);
+/// What the kernel takes for the handle of a file whose opening it did not report. A segment's
+/// handle is the position at which it begins, and the log has no position zero.
+const PLAIN_FILE: FileHandle = FileHandle(0);
+
+/// Invariant: the log's directory is found only in the log's mount, so no segment is ever cached.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Side {
+    Data,
+    Log,
+}
 
 struct Mount {
+    side: Side,
     files: Arc<Files>,
     log: Arc<Log>,
     runtime: Handle,
@@ -48,19 +57,22 @@ struct Mount {
     last_listing: AtomicU64,
 }
 
-/// Serves the mount behind `device` until it is unmounted.
-pub fn serve(device: OwnedFd, files: Arc<Files>, log: Arc<Log>, user: u32) -> Result<()> {
-    let fate = files.fate.clone();
-    let (listings, last_listing) = Default::default();
-    let mount = Mount { files, log, runtime: Handle::current(), user, listings, last_listing };
-    let mut config = Config::default();
-    config.n_threads = Some(THREADS);
-    let session = Session::from_fd(mount, device, SessionACL::All, config).context("mount")?;
-    std::thread::Builder::new().name("mount".into()).spawn(move || {
-        if let Err(error) = session.run() {
-            fate.end(Error::internal(format_args!("its mount failed: {error}")));
-        }
-    })?;
+/// Serves the mounts behind `devices` until they are unmounted.
+pub fn serve(devices: Devices, files: &Arc<Files>, log: &Arc<Log>, user: u32) -> Result<()> {
+    // Postgres makes one write to its log at a time, and goes on as soon as it can see the log.
+    for (side, device, threads) in [(Side::Data, devices.data, 2), (Side::Log, devices.log, 1)] {
+        let (files, log, fate) = (files.clone(), log.clone(), files.fate.clone());
+        let (runtime, (listings, last_listing)) = (Handle::current(), Default::default());
+        let mount = Mount { side, files, log, runtime, user, listings, last_listing };
+        let mut config = Config::default();
+        config.n_threads = Some(threads);
+        let session = Session::from_fd(mount, device, SessionACL::All, config).context("mount")?;
+        std::thread::Builder::new().name("mount".into()).spawn(move || {
+            if let Err(error) = session.run() {
+                fate.end(Error::internal(format_args!("its mount failed: {error}")));
+            }
+        })?;
+    }
     Ok(())
 }
 
@@ -105,6 +117,10 @@ impl Filesystem for Mount {
     }
 
     fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        if Inode::from(parent) == Inode::ROOT && (name == LOG_DIRECTORY) != (self.side == Side::Log)
+        {
+            return reply.error(Errno::ENOENT);
+        }
         let (files, name, user) = (self.files.clone(), name.to_owned(), self.user);
         self.begin(async move {
             let found = async { files.look_up(parent.into(), text(&name)?).await }.await;
@@ -221,6 +237,10 @@ impl Filesystem for Mount {
     }
 
     fn open(&self, _: &Request, inode: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+        if self.side == Side::Data {
+            // The kernel will not ask again, and keeps what it has cached.
+            return reply.error(Errno::ENOSYS);
+        }
         match self.open_file(inode) {
             Ok((handle, flags)) => reply.opened(handle, flags),
             Err(error) => reply.error(error),

@@ -11,7 +11,7 @@ use silt_postgres::wal;
 use super::file::{Base, File};
 use super::scratch::{Epoch, Scratch};
 
-const LOG_DIRECTORY: &str = "pg_wal";
+pub const LOG_DIRECTORY: &str = "pg_wal";
 
 /// Never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -1,10 +1,10 @@
 //! The directory that Postgres is started in.
 //!
-//! All that outlives a compute is a link into the mount. The rest, which Postgres would clear or
+//! All that outlives a compute is a link into a mount. The rest, which Postgres would clear or
 //! rebuild after a crash anyway, is local, and so costs no request to the host.
 //!
 //! Postgres is started before there is a branch for it. Until then the links lead to a blank
-//! directory, with which it gets as far as its first look at the log, and waits there for the mount.
+//! directory, with which it gets as far as its first look at the log, and waits for that mount.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::Write;
@@ -17,6 +17,7 @@ use silt_postgres::directory::TRANSIENT_DIRECTORIES;
 /// The entries of a launcher's working directory.
 pub const DATA: &str = "data";
 pub const MOUNT: &str = "storage";
+pub const LOG_MOUNT: &str = "log";
 const BLANK: &str = "blank";
 /// A link to the blank directory, and later to the mount.
 const CURRENT: &str = "current";
@@ -36,7 +37,6 @@ const MOUNTED: &[&str] = &[
     "pg_multixact",
     "pg_tblspc",
     "pg_twophase",
-    "pg_wal",
     "pg_xact",
     "standby.signal",
 ];
@@ -54,6 +54,7 @@ pub fn create(configuration: &str, control_file: &[u8], user: Option<u32>) -> st
     for name in MOUNTED {
         symlink(Path::new("..").join(CURRENT).join(name), data.join(name))?;
     }
+    symlink(Path::new("..").join(LOG_MOUNT).join("pg_wal"), data.join("pg_wal"))?;
     let files = [
         ("postgresql.conf", configuration),
         ("pg_hba.conf", AUTHENTICATION),
@@ -74,7 +75,6 @@ fn create_blank(control_file: &[u8], user: Option<u32>) -> std::io::Result<()> {
     fs::write(blank.join("PG_VERSION"), format!("{MAJOR_VERSION}\n"))?;
     fs::write(blank.join("global/pg_control"), control_file)?;
     lchown(blank.join("global/pg_control"), user, user)?;
-    symlink(Path::new("..").join(MOUNT).join("pg_wal"), blank.join("pg_wal"))?;
     symlink(BLANK, CURRENT)?;
     symlink(MOUNT, CURRENT_DRAFT)
 }

@@ -21,7 +21,10 @@ use rustix::process::{self, Pid, Signal, WaitOptions};
 use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space, unshare_unsafe};
 use silt_base::{Context, Error, Result};
 
-use super::data_directory::MOUNT;
+use super::data_directory::{LOG_MOUNT, MOUNT};
+
+/// In the order in which their devices are sent to the host.
+pub const MOUNTS: [&str; 2] = [MOUNT, LOG_MOUNT];
 
 /// A compute's user id is this plus its launcher's process id, so no two on a machine share one.
 const FIRST_USER: u32 = 0x6000_0000;
@@ -43,24 +46,28 @@ pub fn user_of(launcher: u32) -> Option<u32> {
     is_private().then_some(FIRST_USER + launcher)
 }
 
-/// Dropping it ends every process in it and removes the mount.
+/// Dropping it ends every process in it and removes the mounts.
 pub struct Enclosure {
     user: Option<u32>,
     postmaster: Option<Pid>,
 }
 
 impl Enclosure {
-    /// Moves into a directory that holds the mount, and sends the mount's device to `host`.
+    /// Moves into a directory that holds the mounts, and sends their devices to `host`.
     pub fn enter(directory: &Path, host: &UnixStream, has_small_scratch: bool) -> Result<Self> {
         let user = user_of(std::process::id());
         if let Some(user) = user {
             enter_namespaces().context("create namespaces, which needs CAP_SYS_ADMIN")?;
             name_user(user).context("name the user")?;
-            mount_directly(host).context("mount through /dev/fuse")?;
+            for place in MOUNTS {
+                mount_directly(place, host).context("mount through /dev/fuse")?;
+            }
         } else {
             std::env::set_current_dir(directory).context(directory.display())?;
             process::set_child_subreaper(Some(process::getpid())).map_err(std::io::Error::from)?;
-            mount_with_helper(has_small_scratch).context(FUSERMOUNT)?;
+            for place in MOUNTS {
+                mount_with_helper(place, has_small_scratch).context(FUSERMOUNT)?;
+            }
         }
         Ok(Self { user, postmaster: None })
     }
@@ -89,12 +96,14 @@ impl Drop for Enclosure {
             if let Some(postmaster) = self.postmaster.filter(|&pid| is_running_child(pid)) {
                 let _ = process::kill_process(postmaster, Signal::KILL);
             }
-            let _ = unmount(MOUNT, UnmountFlags::FORCE | UnmountFlags::DETACH);
+            for place in MOUNTS {
+                let _ = unmount(place, UnmountFlags::FORCE | UnmountFlags::DETACH);
+            }
             while process::wait(WaitOptions::empty()).is_ok() {}
         } else {
             kill_descendants();
             self.postmaster.into_iter().for_each(remove_shared_memory);
-            unmount_with_helper(Path::new(MOUNT));
+            MOUNTS.map(Path::new).into_iter().for_each(unmount_with_helper);
         }
     }
 }
@@ -122,12 +131,12 @@ fn name_user(user: u32) -> std::io::Result<()> {
     Ok(mount_bind("passwd", "/etc/passwd")?)
 }
 
-fn mount_directly(host: &UnixStream) -> std::io::Result<()> {
-    fs::create_dir(MOUNT)?;
+fn mount_directly(place: &str, host: &UnixStream) -> std::io::Result<()> {
+    fs::create_dir(place)?;
     let device = OpenOptions::new().read(true).write(true).open("/dev/fuse")?;
     let descriptor = device.as_raw_fd();
     let options = format!("fd={descriptor},rootmode=40000,user_id=0,group_id=0,allow_other");
-    mount("silt", MOUNT, "fuse.silt", HARMLESS, CString::new(options)?.as_c_str())?;
+    mount("silt", place, "fuse.silt", HARMLESS, CString::new(options)?.as_c_str())?;
 
     let descriptors = [device.as_fd()];
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
@@ -141,11 +150,11 @@ fn mount_directly(host: &UnixStream) -> std::io::Result<()> {
 ///
 /// An ordinary user cannot bound the kernel's backlog of writes. So if the scratch is small there is
 /// none: each write waits for the host, which can then pace it.
-fn mount_with_helper(has_small_scratch: bool) -> Result<()> {
+fn mount_with_helper(place: &str, has_small_scratch: bool) -> Result<()> {
     let writes = if has_small_scratch { "sync" } else { "async" };
-    fs::create_dir(MOUNT)?;
+    fs::create_dir(place)?;
     let output = Command::new(FUSERMOUNT)
-        .args(["-o", &format!("fsname=silt,subtype=silt,noexec,noatime,{writes}"), "--", MOUNT])
+        .args(["-o", &format!("fsname=silt,subtype=silt,noexec,noatime,{writes}"), "--", place])
         .env("_FUSE_COMMFD", "0")
         .stdin(Stdio::inherit())
         .output()?;

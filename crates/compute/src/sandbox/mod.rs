@@ -35,7 +35,7 @@ use tokio::sync::{Mutex, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use self::data_directory::{DATA, MOUNT, SOCKET};
+use self::data_directory::{DATA, SOCKET};
 use self::launcher::Launched;
 pub use self::launcher::run_launcher_if_asked;
 pub use self::orders::Order;
@@ -67,6 +67,12 @@ pub struct Sandbox {
     cleared: CancellationToken,
 }
 
+/// The FUSE devices of a sandbox's mounts.
+pub struct Devices {
+    pub data: OwnedFd,
+    pub log: OwnedFd,
+}
+
 /// The way to a sandbox's launcher, until the sandbox ends.
 #[derive(Clone)]
 pub struct Orders {
@@ -88,8 +94,8 @@ impl Yard {
         Ok(Self { root: root.canonicalize()?, postgres, options, sandboxes: TaskTracker::new() })
     }
 
-    /// Returns the sandbox with the FUSE device of its mount.
-    pub async fn build(&self, blueprint: &Blueprint) -> Result<(Sandbox, OwnedFd)> {
+    /// Returns once Postgres waits for its mounts to be served.
+    pub async fn build(&self, blueprint: &Blueprint) -> Result<(Sandbox, Devices)> {
         let directory = self.root.join(ComputeId::generate().to_string());
         fs::create_dir(&directory).context(directory.display())?;
         let (mut socket, child) = self.spawn_launcher(&directory, blueprint).inspect_err(|_| {
@@ -106,7 +112,7 @@ impl Yard {
             clearing.cancel();
         });
 
-        let Ok((device, launched)) = greet(&mut socket).await else {
+        let Ok((devices, launched)) = greet(&mut socket).await else {
             drop(socket);
             return Err(fate.ended().await);
         };
@@ -114,7 +120,7 @@ impl Yard {
         tokio::spawn(hang_up_at_end(orders.socket.clone(), fate.clone()));
         let sandbox = Sandbox { fate, directory, launcher, launched, orders, stage, cleared };
         sandbox.reach(Stage::Waiting).await.context("start Postgres")?;
-        Ok((sandbox, device))
+        Ok((sandbox, devices))
     }
 
     /// Waits until every sandbox, each of which must have been ended, is cleared away.
@@ -253,7 +259,7 @@ impl Socket {
     }
 }
 
-async fn greet(launcher: &mut UnixStream) -> std::io::Result<(OwnedFd, Launched)> {
+async fn greet(launcher: &mut UnixStream) -> std::io::Result<(Devices, Launched)> {
     let receive_device = || {
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let mut messages = RecvAncillaryBuffer::new(&mut space);
@@ -265,9 +271,10 @@ async fn greet(launcher: &mut UnixStream) -> std::io::Result<(OwnedFd, Launched)
         });
         device.ok_or(std::io::ErrorKind::UnexpectedEof.into())
     };
-    let device = launcher.async_io(Interest::READABLE, receive_device).await?;
+    let data = launcher.async_io(Interest::READABLE, receive_device).await?;
+    let log = launcher.async_io(Interest::READABLE, receive_device).await?;
     let postmaster = launcher.read_u32().await?;
-    Ok((device, Launched { postmaster, device: launcher.read_u32().await? }))
+    Ok((Devices { data, log }, Launched { postmaster, device: launcher.read_u32().await? }))
 }
 
 /// Returns once the launcher and all of Postgres have ended.
@@ -290,9 +297,10 @@ fn control_group(directory: &Path, options: &Options) -> Option<PathBuf> {
 
 fn clear(directory: &Path, options: &Options) {
     // A mount point that cannot be removed is still mounted, because its launcher was killed.
-    let mount = directory.join(MOUNT);
-    if fs::remove_dir(&mount).is_err_and(|error| error.kind() != std::io::ErrorKind::NotFound) {
-        enclosure::unmount_with_helper(&mount);
+    for mount in enclosure::MOUNTS.map(|place| directory.join(place)) {
+        if fs::remove_dir(&mount).is_err_and(|error| error.kind() != std::io::ErrorKind::NotFound) {
+            enclosure::unmount_with_helper(&mount);
+        }
     }
     if let Some(group) = control_group(directory, options) {
         let _ = fs::remove_dir(group);

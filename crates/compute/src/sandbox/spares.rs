@@ -2,7 +2,6 @@
 //! shared memory.
 
 use std::collections::VecDeque;
-use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +9,7 @@ use parking_lot::Mutex;
 use silt_base::Result;
 use silt_postgres::directory::Blueprint;
 
-use super::{Sandbox, Yard, enclosure, memory};
+use super::{Devices, Sandbox, Yard, enclosure, memory};
 
 /// A spare that is taken sooner than this is one of a burst, which has no processor time to spare.
 const TOUCHED_AFTER: Duration = Duration::from_millis(300);
@@ -25,7 +24,7 @@ pub struct Spares {
 #[derive(Default)]
 struct Stock {
     /// Oldest first. Nearly all branches have the same blueprint.
-    ready: VecDeque<(Blueprint, Sandbox, OwnedFd)>,
+    ready: VecDeque<(Blueprint, Sandbox, Devices)>,
     building: usize,
     is_closed: bool,
 }
@@ -37,8 +36,8 @@ impl Spares {
         Arc::new(Self { yard, wanted, stock: Mutex::default() })
     }
 
-    /// A sandbox whose Postgres began from this blueprint, with the FUSE device of its mount.
-    pub async fn take(&self, blueprint: &Blueprint) -> Result<(Sandbox, OwnedFd)> {
+    /// A sandbox whose Postgres began from this blueprint.
+    pub async fn take(&self, blueprint: &Blueprint) -> Result<(Sandbox, Devices)> {
         let spare = {
             let ready = &mut self.stock.lock().ready;
             ready.retain(|(_, sandbox, _)| sandbox.fate.check().is_ok());
@@ -47,7 +46,7 @@ impl Spares {
             ready.remove(suitable.unwrap_or(0)).filter(|_| suitable.is_some())
         };
         match spare {
-            Some((_, sandbox, device)) => Ok((sandbox, device)),
+            Some((_, sandbox, devices)) => Ok((sandbox, devices)),
             None => self.yard.build(blueprint).await,
         }
     }
@@ -69,7 +68,7 @@ impl Spares {
             stock.building -= 1;
             match built {
                 Ok(_) if stock.is_closed => {}
-                Ok((sandbox, device)) => stock.ready.push_back((blueprint, sandbox, device)),
+                Ok((sandbox, devices)) => stock.ready.push_back((blueprint, sandbox, devices)),
                 Err(error) => tracing::warn!(%error, "cannot prepare a spare compute"),
             }
         }
