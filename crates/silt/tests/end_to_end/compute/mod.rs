@@ -5,3 +5,4 @@ mod host;
 mod postgres_state;
 mod scratch;
 mod scratch_rule;
+mod warm_starts;

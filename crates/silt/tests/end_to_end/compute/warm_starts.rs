@@ -1,0 +1,59 @@
+//! Spares and habits make starts faster, and must change nothing that a client sees.
+
+use std::time::Duration;
+
+use silt_testkit::{Cluster, until};
+
+const BY_KEY: &str = "select sum((select version from rows where id = wanted))
+    from generate_series(1, 50000, 500) wanted";
+
+#[tokio::test]
+async fn siblings_that_share_habits_each_see_their_own_moment() {
+    let cluster = Cluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    main.execute(
+        "create table rows (id int primary key, version int, filler text);
+         insert into rows select id, 0, repeat('x', 200) from generate_series(1, 50000) id",
+    )
+    .await;
+    for round in 1..=8 {
+        main.execute("update rows set version = version + 1 where id % 500 = 1").await;
+        if round == 6 {
+            // What was guessed now names files that are gone.
+            main.execute("vacuum full rows").await;
+        }
+        cluster.silt(&format!("branch create shop/run-{round} --from main")).await;
+        let fork = cluster.connect(&format!("shop/run-{round}")).await;
+        assert_eq!(fork.number(BY_KEY).await, 100 * round);
+        fork.execute("update rows set version = -1 where id % 500 = 1").await;
+        assert_eq!(fork.number(BY_KEY).await, -100);
+        cluster.silt(&format!("compute stop shop/run-{round}")).await;
+    }
+    until("the host has reported guesses", async || {
+        cluster.figure("compute-1", "guesses").await > 0
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_spare_that_has_waited_past_its_checkpoint_timeout_serves_writers_and_readers() {
+    const CHECKPOINT_TIMEOUT_MIN: Duration = Duration::from_secs(30);
+    let setting = format!("checkpoint_timeout={}s", CHECKPOINT_TIMEOUT_MIN.as_secs());
+    let cluster = Cluster::builder().setting("SILT_POSTGRES_SETTINGS", setting).start().await;
+    let main = cluster.create_tenant("shop").await;
+    main.execute("create table rows as select 1 n").await;
+    let past = format!("shop/main --at {}", cluster.lsn("shop/main").await);
+    // Each of these leaves a spare of its kind.
+    cluster.silt("branch create shop/first --from main").await;
+    cluster.connect("shop/first").await;
+    cluster.connect(&past).await;
+    tokio::time::sleep(CHECKPOINT_TIMEOUT_MIN + Duration::from_secs(2)).await;
+
+    main.execute("insert into rows values (2)").await;
+    let past = format!("shop/main --at {}", cluster.lsn("shop/main").await);
+    assert_eq!(cluster.connect(&past).await.number("select sum(n) from rows").await, 3);
+    cluster.silt("branch create shop/second --from main").await;
+    cluster.connect("shop/second").await.execute("insert into rows values (3); checkpoint").await;
+    cluster.silt("compute stop shop/second --kill").await;
+    assert_eq!(cluster.connect("shop/second").await.number("select sum(n) from rows").await, 6);
+}
