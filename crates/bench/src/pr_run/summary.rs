@@ -9,8 +9,8 @@ use super::Options;
 use super::plan::{Kind, PlannedRun};
 use super::run::{Finished, Run};
 use super::tenants::Phase;
-use crate::application::MigrationClass;
-use crate::harness::{Report, Samples, milliseconds};
+use crate::application::{MigrationClass, Outcome};
+use crate::harness::{Report, Samples, milliseconds, progress};
 
 /// How much longer than on stock Postgres the SQL may take without counting as excess.
 const ALLOWANCE: f64 = 1.25;
@@ -52,6 +52,7 @@ pub fn of_runs(
     by_class(report, "wait_ms", &judged, Judged::wait_ms);
     by_class(report, "stock_sql_ms", &judged, |run| run.stock_ms);
     by_step(report, &judged);
+    describe_slowest(&judged);
 
     let all: Samples = judged.iter().map(Judged::excess_ms).collect();
     let goal = if options.burst { HARD_EXCESS_GOAL_MS } else { EXCESS_GOAL_MS };
@@ -89,6 +90,30 @@ fn judge<'a>(
         judged.push(Judged { planned, finished: finished.ok(), stock_ms: milliseconds(stock) });
     }
     judged
+}
+
+/// The goal is about these few, and percentiles do not say what they have in common.
+fn describe_slowest(judged: &[Judged]) {
+    const DESCRIBED: usize = 10;
+    let mut slowest = Vec::from_iter(judged);
+    slowest.sort_by(|one, other| other.excess_ms().total_cmp(&one.excess_ms()));
+    for run in slowest.into_iter().take(DESCRIBED) {
+        let (Some(finished), planned) = (&run.finished, run.planned) else { continue };
+        let Outcome { migration_time, tests_time, .. } = finished.outcome;
+        let [fork, connect, migrate, tests] =
+            [finished.fork_time, finished.connect_time, migration_time, tests_time]
+                .map(milliseconds);
+        progress(format_args!(
+            "run {} of tenant {} ({}, {}): excess {:.0} ms = {fork:.0} + {connect:.0} + \
+             {migrate:.0} + {tests:.0} - {ALLOWANCE} × {:.0}",
+            planned.number,
+            planned.tenant,
+            planned.kind.name(),
+            planned.class.name(),
+            run.excess_ms(),
+            run.stock_ms,
+        ));
+    }
 }
 
 fn excess_of(judged: &[Judged], kind: Kind) -> Samples {

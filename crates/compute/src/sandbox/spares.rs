@@ -11,6 +11,8 @@ use silt_postgres::directory::Blueprint;
 
 use super::{Devices, Sandbox, Yard, enclosure, memory};
 
+/// Making a spare would otherwise compete with the first queries of the one just taken.
+const RESTOCKED_AFTER: Duration = Duration::from_millis(150);
 /// A spare that is taken sooner than this is one of a burst, which has no processor time to spare.
 const TOUCHED_AFTER: Duration = Duration::from_millis(300);
 
@@ -56,11 +58,17 @@ impl Spares {
         let mut stock = self.stock.lock();
         while !stock.is_closed && stock.ready.len() + stock.building < self.wanted {
             stock.building += 1;
-            tokio::spawn(self.clone().add(blueprint.clone()));
+            let is_urgent = stock.ready.len() + stock.building <= self.wanted.div_ceil(2);
+            let delay = if is_urgent { Duration::ZERO } else { RESTOCKED_AFTER };
+            tokio::spawn(self.clone().add(blueprint.clone(), delay));
         }
     }
 
-    async fn add(self: Arc<Self>, blueprint: Blueprint) {
+    async fn add(self: Arc<Self>, blueprint: Blueprint, delay: Duration) {
+        tokio::time::sleep(delay).await;
+        if self.stock.lock().is_closed {
+            return;
+        }
         let built = self.yard.build(&blueprint).await;
         let postmaster = built.as_ref().ok().map(|(sandbox, _)| sandbox.postmaster());
         {
