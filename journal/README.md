@@ -39,6 +39,7 @@ added it, unless its entry names another.
 
 - [Stock Postgres on FUSE](stock-postgres-on-fuse.md): the seam is the file system, not a patch.
 - [Cold reads](cold-reads.md): checking the host's copies of pages in bulk, and reading around misses.
+- [Warm starts](warm-starts.md): spares that wait for a backup label, and habits that lapse.
 - [Scans and table rewrites](bulk-work.md): short requests, and memory that need not be touched.
 - [Bulk writes](bulk-writes.md): what a loading backend waited for, and why the log is not minimal.
 - [State at every position](state-at-every-position.md): starting anywhere without recovery.

@@ -53,7 +53,8 @@ async fn a_spare_that_has_waited_past_its_checkpoint_timeout_serves_writers_and_
     let past = format!("shop/main --at {}", cluster.lsn("shop/main").await);
     assert_eq!(cluster.connect(&past).await.number("select sum(n) from rows").await, 3);
     cluster.silt("branch create shop/second --from main").await;
-    cluster.connect("shop/second").await.execute("insert into rows values (3); checkpoint").await;
+    let second = cluster.connect("shop/second --admin").await;
+    second.execute("insert into rows values (3); checkpoint").await;
     cluster.silt("compute stop shop/second --kill").await;
     assert_eq!(cluster.connect("shop/second").await.number("select sum(n) from rows").await, 6);
 }
