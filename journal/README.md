@@ -11,6 +11,7 @@ added it, unless its entry names another.
 - [The main job](main-job-and-target.md): why one number, the p99 of a pull-request run's excess.
 - [The baseline](baseline.md): the first version that worked, and the burst that broke it.
 - [The main job on 17 machines](many-machines.md): what doubling gains, and the tenant that capped it.
+- [What is idle costs a row](idle-costs-a-row.md): no node hears of a branch until it is used.
 - [An idle fleet, and failover](idle-fleet.md): 100,000 branches, huge pages, and a leak that was none.
 - [The hard cases of history](hard-cases-of-history.md): a hot page, thousands of branch points, a large tenant.
 
@@ -38,6 +39,7 @@ added it, unless its entry names another.
 ## Postgres
 
 - [Stock Postgres on FUSE](stock-postgres-on-fuse.md): the seam is the file system, not a patch.
+- [The write is the commit](write-is-the-commit.md): why not synchronous replication.
 - [Cold reads](cold-reads.md): checking the host's copies of pages in bulk, and reading around misses.
 - [Warm starts](warm-starts.md): spares that wait for a backup label, and habits that lapse.
 - [Scans and table rewrites](bulk-work.md): short requests, and memory that need not be touched.
@@ -50,6 +52,7 @@ added it, unless its entry names another.
 
 ## The control plane
 
+- [Two catalogs](embedded-or-etcd.md): an embedded one and etcd, behind one interface.
 - [Ordering in the catalog](ordering-in-the-catalog.md): forks, leases and deletions without locks.
 - [A commit to the catalog](catalog-commit.md): one flush, against a quick restart.
 - [An old catalog](an-old-catalog.md): noticing a restored backup before it does harm.

@@ -24,8 +24,8 @@ gained at most 20 µs, and would have cost us the page cache, from which page se
 ## Threads and batches
 
 `cargo bench -p silt-acceptor -- commit` runs three acceptors and their writers in one process, with
-400-byte commits and loaders that send 1 MiB runs. `acceptor-commit-path.patch` adds the losing
-designs, chosen by `VARIANT`. Each cell has three alternating runs. The machine was busy with
+400-byte commits and loaders that send 1 MiB runs. [The patch](acceptor-commit-path.patch), against
+`68bce2c`, adds the losing designs, chosen by `VARIANT`. Each cell has three alternating runs. The machine was busy with
 compilers (load average 39 to 57), so only large differences mean anything.
 
 | Design | Alone, p50 µs | Beside one loader, p99 ms | Beside four, p99 ms |

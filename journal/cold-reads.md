@@ -31,7 +31,7 @@ We kept 6. Designs 4 and 6 are level within the noise, so the choice fell on oth
 slows every start by 10 to 15 ms, fills the kernel's cache with what may not be read, and blinds
 itself: once a region is pushed, nobody sees whether it was needed, so it has to withhold guesses
 now and then. Design 6 sends only version numbers ahead, and still sees every region that Postgres
-touches. Design 4 is in [the patch](cold-reads-push-at-start.patch), against commit `85624f5`, with its
+touches. Design 4 is in [the patch](cold-reads-push-at-start.patch), against commit `41b6d1c`, with its
 experiment switches.
 
 ## Why the cache cannot be stale

@@ -78,35 +78,17 @@ pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
     let (rate, seed) = (options.records.into(), random.random());
     let mut primary =
         Primary::start(&main.url, dataset.clone(), history.clone(), rate, seed).await?;
-    let stored =
-        async || Ok::<_, silt_base::Error>(cluster.api.storage(&main.tenant).await?.bytes as f64);
-    let clean = async || cluster.api.cleanup(&main.tenant, &main.name).await.context("clean up");
     let mut report = Report::new("history");
 
     progress(format_args!("forking {} branches", options.branches));
     let forks = tenant.fork_many(options.branches, options.interval).await?;
     main.upload().await?;
-    report.figure("stored_bytes_before", stored().await?);
-
-    primary.measure().await;
-    tokio::time::sleep(QUIET).await;
-    let quiet = Samples::of_durations(primary.measure().await.commits);
+    report.figure("stored_bytes_before", main.stored_bytes().await?);
 
     progress("deleting nine in ten, and cleaning up");
     let (survivors, doomed): (Vec<_>, Vec<_>) =
         forks.into_iter().partition(|_| random.random_bool(SURVIVING_SHARE));
-    delete_all(&doomed).await?;
-    primary.measure().await;
-    let (_, window) = Window::around(clean()).await?;
-    let busy = Samples::of_durations(primary.measure().await.commits);
-    report.figure("cleanup_seconds", (window.closed - window.opened).as_secs_f64());
-    report.goal(
-        "commit_p99_during_cleanup_over_without",
-        busy.p99() / quiet.p99(),
-        COMMIT_SLOWDOWN_GOAL,
-    );
-    report.distribution("commit_ms", "without cleanup", quiet);
-    report.distribution("commit_ms", "during cleanup", busy);
+    clean_beside_commits(main, &doomed, &mut primary, &mut report).await?;
 
     // The running primary's lease has kept its recent past.
     primary.stop().await?;
@@ -114,8 +96,8 @@ pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
     main.stop_compute().await?;
     tokio::time::sleep(HISTORY_WINDOW).await;
     main.upload().await?;
-    clean().await?;
-    let stored_after = stored().await?;
+    main.clean().await?;
+    let stored_after = main.stored_bytes().await?;
     report.figure("stored_bytes_after", stored_after);
 
     progress(format_args!("checking {} survivors from object storage", survivors.len()));
@@ -127,15 +109,50 @@ pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
     cluster.api.scrub(&main.tenant).await?.problems.iter().for_each(|found| report.problem(found));
 
     progress("deleting the survivors");
-    delete_all(&survivors).await?;
+    leave_only_main(main, &survivors, live_pages as f64 * PAGE_BYTES, &mut report).await?;
+    Ok(report)
+}
+
+/// Deletes `doomed` and cleans up, and holds the primary's commits meanwhile against those before.
+async fn clean_beside_commits(
+    main: &Branch,
+    doomed: &[Fork],
+    primary: &mut Primary,
+    report: &mut Report,
+) -> Result<()> {
+    primary.measure().await;
+    tokio::time::sleep(QUIET).await;
+    let quiet = Samples::of_durations(primary.measure().await.commits);
+
+    delete_all(doomed).await?;
+    primary.measure().await;
+    let (_, window) = Window::around(main.clean()).await?;
+    let busy = Samples::of_durations(primary.measure().await.commits);
+
+    report.figure("cleanup_seconds", (window.closed - window.opened).as_secs_f64());
+    let slowdown = busy.p99() / quiet.p99();
+    report.goal("commit_p99_during_cleanup_over_without", slowdown, COMMIT_SLOWDOWN_GOAL);
+    report.distribution("commit_ms", "without cleanup", quiet);
+    report.distribution("commit_ms", "during cleanup", busy);
+    Ok(())
+}
+
+/// Deletes the last forks, and holds what then stays stored against the `live_bytes` of `main`.
+async fn leave_only_main(
+    main: &Branch,
+    forks: &[Fork],
+    live_bytes: f64,
+    report: &mut Report,
+) -> Result<()> {
+    delete_all(forks).await?;
     let deadline = Instant::now() + RECLAIM_PATIENCE;
-    while clean().await?.points > 0 && Instant::now() < deadline {
+    while main.clean().await?.points > 0 && Instant::now() < deadline {
         tokio::time::sleep(HISTORY_WINDOW).await;
     }
-    let live = live_pages as f64 * PAGE_BYTES;
-    report.figure("live_bytes", live);
-    report.goal("stored_over_live_with_no_branch_left", stored().await? / live, STORED_GOAL);
-    Ok(report)
+    report.figure("live_bytes", live_bytes);
+    let ratio = main.stored_bytes().await? / live_bytes;
+    report.goal("stored_over_live_with_no_branch_left", ratio, STORED_GOAL);
+    Ok(())
 }
 
 async fn delete_all(forks: &[Fork]) -> Result<()> {

@@ -58,8 +58,15 @@ struct Line {
     leaf: Branch,
     hot_key: String,
     once_key: String,
-    /// Positions, each with the hot row's value there. `main` wrote the first.
-    versions: Vec<(Lsn, u64)>,
+    /// Of the hot row. `main` wrote the first.
+    versions: Vec<Version>,
+}
+
+/// What a row holds at a position.
+#[derive(Clone, Copy)]
+struct Version {
+    at: Lsn,
+    value: u64,
 }
 
 struct Reading {
@@ -96,8 +103,10 @@ async fn measure(
     for _ in 0..reads {
         let version = choose();
         hot.push(read(cluster, &line.leaf, &line.hot_key, version).await?);
-        inherited.push(read(cluster, &line.leaf, &line.once_key, (version.0, 0)).await?);
-        plain.push(read(cluster, &line.main, &line.once_key, (first.0, 0)).await?);
+        inherited.push(
+            read(cluster, &line.leaf, &line.once_key, Version { value: 0, ..version }).await?,
+        );
+        plain.push(read(cluster, &line.main, &line.once_key, Version { value: 0, ..first }).await?);
     }
     let mut by_sql = Vec::new();
     for _ in 0..SQL_READS {
@@ -148,7 +157,8 @@ impl Line {
         let session = self.leaf.connect().await?;
         session.text("set synchronous_commit = off").await?;
         for position in session.text(&format!("call churn({times}, null)")).await?.split(' ') {
-            self.versions.push((position.parse()?, self.versions.len() as u64 + 1));
+            let value = self.versions.len() as u64 + 1;
+            self.versions.push(Version { at: position.parse()?, value });
         }
         // One ordinary commit saves all that came before it.
         session.text("set synchronous_commit = on; insert into warm_up values (0)").await?;
@@ -168,7 +178,7 @@ async fn read(
     cluster: &Cluster,
     of: &Branch,
     key: &str,
-    (at, value): (Lsn, u64),
+    Version { at, value }: Version,
 ) -> Result<Reading> {
     let started = Instant::now();
     let page = cluster.api.page(&of.tenant, &of.name, key, Some(At::Position(at))).await?;
@@ -185,7 +195,7 @@ async fn read(
 }
 
 /// Times the hot row's first read on a new compute, whose catalogs another query has read.
-async fn first_sql_read(leaf: &Branch, (at, value): (Lsn, u64)) -> Result<Duration> {
+async fn first_sql_read(leaf: &Branch, Version { at, value }: Version) -> Result<Duration> {
     let fork = leaf.fork("reader", Some(at)).await?;
     let session = fork.connect().await?;
     session.text("select value from warm_up").await?;

@@ -89,7 +89,10 @@ pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
         records = crash.count_records(&stock).await?;
         theirs.push(crash.recover(&mut stock).await?);
     }
+    Ok(compare(records, ours, theirs))
+}
 
+fn compare(records: u64, ours: Vec<Duration>, theirs: Vec<Duration>) -> Report {
     let mut report = Report::new("ingest");
     report.figure("records", records as f64);
     let mut median = |side: &str, times: Vec<Duration>| {
@@ -98,7 +101,7 @@ pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
     };
     let ratio = median("silt", ours) / median("stock", theirs);
     report.goal_at_least("over_crash_recovery", ratio, GOAL);
-    Ok(report)
+    report
 }
 
 /// Runs TPC-B inside the server, with some accounts far busier than others, until the log is long

@@ -49,10 +49,16 @@ struct Traffic {
 
 /// What happened while the acceptors came and went.
 struct Story {
-    /// Each phase with its start and end, the one with all acceptors up first.
-    phases: Vec<(&'static str, Instant, Instant)>,
+    /// The one with all acceptors up first, and then the laggard's absence.
+    phases: Vec<Phase>,
     bytes_missed: u64,
     time_to_vote: Duration,
+}
+
+struct Phase {
+    name: &'static str,
+    began: Instant,
+    ended: Instant,
 }
 
 pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
@@ -115,11 +121,11 @@ impl Traffic {
         Ok(Story { phases, bytes_missed, time_to_vote })
     }
 
-    async fn phase(&self, name: &'static str, bytes: u64) -> (&'static str, Instant, Instant) {
+    async fn phase(&self, name: &'static str, bytes: u64) -> Phase {
         progress(format_args!("{name}: writing {} MB", bytes / 1_000_000));
         let began = Instant::now();
         tokio::join!(advance(&self.position, bytes), advance(&self.commits, 1));
-        (name, began, Instant::now())
+        Phase { name, began, ended: Instant::now() }
     }
 
     async fn load(&self) -> Result<()> {
@@ -183,17 +189,18 @@ impl Traffic {
 
 impl Story {
     fn tell(&self, commits: &[(Instant, Duration)], report: &mut Report) {
-        let during = |&(_, from, to): &(&str, Instant, Instant)| {
-            let within =
-                commits.iter().filter(|(began, took)| *began <= to && *began + *took >= from);
+        let during = |phase: &Phase| {
+            let within = commits
+                .iter()
+                .filter(|(began, took)| *began <= phase.ended && *began + *took >= phase.began);
             Samples::of_durations(within.map(|&(_, took)| took))
         };
         let usual = during(&self.phases[0]).p99();
         let worst = self.phases[1..].iter().map(|phase| during(phase).p99()).fold(0.0, f64::max);
         for phase in &self.phases {
-            report.distribution("commit_ms", phase.0, during(phase));
+            report.distribution("commit_ms", phase.name, during(phase));
         }
-        let (_, stopped, returned) = self.phases[1];
+        let Phase { began: stopped, ended: returned, .. } = self.phases[1];
         let megabytes = self.bytes_missed as f64 / 1e6;
         report.figure("log_missed_mb", megabytes);
         report.figure("log_mb_per_second", megabytes / (returned - stopped).as_secs_f64());

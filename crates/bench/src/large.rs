@@ -54,8 +54,7 @@ pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
     main.upload().await?;
     report.figure("database_bytes", size as f64);
     report.figure("load_and_upload_mib_per_second", speed(started));
-    let stored = cluster.api.storage(&main.tenant).await?.bytes;
-    report.figure("stored_bytes_per_live_byte", stored as f64 / size as f64);
+    report.figure("stored_bytes_per_live_byte", main.stored_bytes().await? / size as f64);
 
     progress("reading it back on a new compute, with empty caches");
     cluster.api.evict(&main.tenant).await?;

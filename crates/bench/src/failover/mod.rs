@@ -14,7 +14,7 @@ use silt_base::{Error, Result};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use self::probe::{Probe, Timing};
+use self::probe::{Probe, Record, Timing};
 use crate::harness::{Cluster, LocalNode, Report, Samples, progress};
 use crate::pr_run;
 
@@ -64,28 +64,36 @@ pub async fn run(cluster: &Cluster, job: pr_run::Options) -> Result<Report> {
     for (probe, record) in probes.iter().zip(&records) {
         probe.check(record).await.unwrap_or_else(|error| report.problem(error));
     }
+    report.figure("outage_seconds", part.as_secs_f64());
+    summarize(&mut report, &job, &phases, &records);
+    Ok(report)
+}
+
+fn summarize(report: &mut Report, job: &Report, phases: &[Phase], records: &[Record]) {
     let commits = Vec::from_iter(records.iter().flat_map(|record| &record.commits).copied());
     let reads = Vec::from_iter(records.iter().flat_map(|record| &record.reads).copied());
-    tabulate(&mut report, "commit_ms", &phases, &commits);
-    tabulate(&mut report, "read_ms", &phases, &reads);
+    tabulate(report, "commit_ms", phases, &commits);
+    tabulate(report, "read_ms", phases, &reads);
     report.distribution("main_job_ms", "wait", job.samples("wait_ms", "all"));
     report.distribution("main_job_ms", "excess", job.samples("excess_ms", "all"));
     let primary = job.samples("busiest_primary_commit_ms", "with runs");
     report.distribution("main_job_ms", "busiest primary's commit", primary);
 
     let delay = |role, timings| {
-        during(&phases, |phase| phase.role == Some(role), timings).max()
-            - during(&phases, |phase| phase.role.is_none(), timings).median()
+        during(phases, |phase| phase.role == Some(role), timings).max()
+            - during(phases, |phase| phase.role.is_none(), timings).median()
     };
-    report.figure("outage_seconds", part.as_secs_f64());
     report.goal("commit_delay_max_ms", delay(NodeRole::Acceptor, &commits), COMMIT_DELAY_GOAL_MS);
     // A host may have read a probe's pages ahead, but every run has to ask a page server.
     let read_delay = delay(NodeRole::Pageserver, &reads).max(job.samples("excess_ms", "all").max());
     report.goal("read_delay_max_ms", read_delay, READ_DELAY_GOAL_MS);
-    Ok(report)
 }
 
-type Victim<'a> = (NodeRole, &'a LocalNode, Fault);
+struct Victim<'a> {
+    role: NodeRole,
+    node: &'a LocalNode,
+    fault: Fault,
+}
 
 fn victims(cluster: &Cluster) -> Result<Vec<Victim<'_>>> {
     let mut victims = Vec::new();
@@ -96,7 +104,7 @@ fn victims(cluster: &Cluster) -> Result<Vec<Victim<'_>>> {
             return Err(Error::invalid(format_args!("this benchmark needs {needed}")));
         }
         for fault in [Fault::Killed, Fault::Frozen] {
-            victims.extend(nodes.iter().map(|&node| (role, node, fault)));
+            victims.extend(nodes.iter().map(|&node| Victim { role, node, fault }));
         }
     }
     Ok(victims)
@@ -105,7 +113,7 @@ fn victims(cluster: &Cluster) -> Result<Vec<Victim<'_>>> {
 async fn strike_each(victims: &[Victim<'_>], part: Duration) -> Result<Vec<Phase>> {
     let mut phases = Vec::new();
     let mut end_phase = |name, role| phases.push(Phase { name, role, ended: Instant::now() });
-    for &(role, node, fault) in victims {
+    for &Victim { role, node, fault } in victims {
         sleep(part).await;
         end_phase("calm".to_owned(), None);
         let (out, back) = match fault {

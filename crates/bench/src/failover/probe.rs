@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use rand::seq::SliceRandom;
 use silt_api::CreateTenant;
-use silt_base::{Error, Result};
+use silt_base::Result;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -89,9 +89,6 @@ impl Probe {
 
 async fn time(session: &Session, sql: &str, expected: &str) -> Result<Timing> {
     let began = Instant::now();
-    let found = session.text(sql).await?;
-    if found != expected {
-        return Err(Error::damaged(format_args!("{sql} gives {found:?}, not {expected:?}")));
-    }
+    session.expect(sql, expected).await?;
     Ok(Timing { ended: Instant::now(), took: began.elapsed() })
 }

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use silt_api::CreateTenant;
-use silt_base::{Error, Result};
+use silt_base::{Context, Error, Result};
 
 use crate::harness::{Branch, Cluster, Report, Samples, Zipf, progress};
 
@@ -139,11 +139,7 @@ fn note_of(branch: &Branch) -> String {
 }
 
 async fn expect(branch: &Branch, sql: &str, expected: &str) -> Result<()> {
-    let found = branch.connect().await?.text(sql).await?;
-    if found != expected {
-        let name = note_of(branch);
-        return Err(Error::damaged(format_args!("on {name}, {sql} gives {found:?}")));
-    }
+    branch.connect().await?.expect(sql, expected).await.context(note_of(branch))?;
     branch.stop_compute().await
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use silt_api::{
-    At, Client, CreateBranch, CreateTenant, FIRST_BRANCH, NodeRole, StopCompute, UrlQuery,
+    At, Cleaned, Client, CreateBranch, CreateTenant, FIRST_BRANCH, NodeRole, StopCompute, UrlQuery,
 };
 use silt_base::{Context, Error, Lsn, Result};
 
@@ -123,6 +123,16 @@ impl Branch {
     /// Returns once all that is saved is in object storage.
     pub async fn upload(&self) -> Result<()> {
         self.api.upload(&self.tenant, &self.name).await.map(drop).context("upload")
+    }
+
+    /// Returns once the branch and its ancestors keep only what someone can still read.
+    pub async fn clean(&self) -> Result<Cleaned> {
+        self.api.cleanup(&self.tenant, &self.name).await.context("clean up")
+    }
+
+    /// What its whole tenant keeps in object storage.
+    pub async fn stored_bytes(&self) -> Result<f64> {
+        Ok(self.api.storage(&self.tenant).await?.bytes as f64)
     }
 
     pub async fn delete(&self) -> Result<()> {

@@ -26,14 +26,21 @@ const MAINTENANCE_DATABASE: &str = "postgres";
 const LEFT_BEHIND: [&str; 4] =
     ["standby.signal", "recovery.signal", "tablespace_map", "postmaster.pid"];
 
+/// Postgres gives its first role the OID 10, and what users make OIDs from 16384 on.
 const FIRST_SUPERUSER: &str = "SELECT rolname FROM pg_authid WHERE oid = 10";
+/// A connection limit of -2 marks a database that is half dropped.
 const DATABASES: &str = "SELECT datname FROM pg_database WHERE datallowconn AND datconnlimit <> -2";
 const TABLE_COUNT: &str = "SELECT count(*) FROM pg_class WHERE oid >= 16384 AND relkind = 'r'";
 const MISSING_EXTENSIONS: &str =
     "SELECT extname FROM pg_extension EXCEPT SELECT name FROM pg_available_extensions";
 
-/// Returns the databases that take connections, each with its number of tables.
-pub fn adopt(workshop: &Workshop) -> Result<Vec<(String, u64)>> {
+/// A database of the source that takes connections.
+pub struct Adopted {
+    name: String,
+    tables: u64,
+}
+
+pub fn adopt(workshop: &Workshop) -> Result<Vec<Adopted>> {
     let has_data_checksums = make_startable(workshop)?;
     let first =
         workshop.query(TEMPLATE_DATABASE, FIRST_SUPERUSER).context("recovering the copy")?;
@@ -60,7 +67,8 @@ pub fn adopt(workshop: &Workshop) -> Result<Vec<(String, u64)>> {
     for database in databases {
         let script = if is_export { String::new() } else { [&preamble, ADOPT_DATABASE].join("\n") };
         let tables = adopt_database(workshop, &database, &script);
-        counted.push((database.clone(), tables.context(format_args!("database {database:?}"))?));
+        let tables = tables.context(format_args!("database {database:?}"))?;
+        counted.push(Adopted { name: database, tables });
     }
     if !is_export {
         workshop.execute(TEMPLATE_DATABASE, GRANT_OWNERS)?;
@@ -71,19 +79,18 @@ pub fn adopt(workshop: &Workshop) -> Result<Vec<(String, u64)>> {
 /// The database for a tenant's URLs: the one that `wanted` names, or else the one in which a
 /// connection to the source `landed` if that has tables, or else the one with the most.
 pub fn choose_database(
-    databases: Vec<(String, u64)>,
+    databases: Vec<Adopted>,
     wanted: Option<&str>,
     landed: Option<&str>,
 ) -> Result<String> {
-    let names: Vec<_> = databases.iter().map(|(name, _)| name.clone()).collect();
-    let rank = |(name, tables): &(String, u64)| {
+    let names: Vec<_> = databases.iter().map(|database| database.name.clone()).collect();
+    let rank = |Adopted { name, tables }: &Adopted| {
         let is_built_in = [TEMPLATE_DATABASE, MAINTENANCE_DATABASE].contains(&name.as_str());
         let is_landing = landed == Some(name) && (*tables > 0 || !is_built_in);
         (is_landing, *tables, name == APP_DATABASE, !is_built_in, name == MAINTENANCE_DATABASE)
     };
-    let allowed =
-        databases.into_iter().filter(|(name, _)| wanted.is_none_or(|wanted| wanted == name));
-    allowed.max_by_key(rank).map(|(name, _)| name).ok_or_else(|| {
+    let allowed = databases.into_iter().filter(|it| wanted.is_none_or(|wanted| wanted == it.name));
+    allowed.max_by_key(rank).map(|database| database.name).ok_or_else(|| {
         let wanted = wanted.unwrap_or_default();
         Error::invalid(format_args!("the source has no database {wanted:?}, only {names:?}"))
     })

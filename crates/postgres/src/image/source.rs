@@ -84,8 +84,8 @@ fn copy_directory(source: &Path, target: &Path, progress: Progress) -> Result<()
             mirror_directories(&source.join(&name), &target.join(&name), &mut files)?;
         }
     }
-    let (mut done, total) = (0, files.iter().map(|(_, _, length)| length).sum());
-    for (from, to, _) in files {
+    let (mut done, total) = (0, files.iter().map(|file| file.length).sum());
+    for FileToCopy { from, to, .. } in files {
         done += fs::copy(&from, to).context(from.display())?;
         progress(done, total);
     }
@@ -110,13 +110,15 @@ fn stopped_control(directory: &Path) -> Result<Vec<u8>> {
     fs::read(directory.join(CONTROL_FILE)).context(CONTROL_FILE)
 }
 
+struct FileToCopy {
+    from: PathBuf,
+    to: PathBuf,
+    length: u64,
+}
+
 /// Makes the directories of a tree and lists its files. Links are followed, so the copy has none
 /// through which Postgres could reach the source.
-fn mirror_directories(
-    from: &Path,
-    to: &Path,
-    files: &mut Vec<(PathBuf, PathBuf, u64)>,
-) -> Result<()> {
+fn mirror_directories(from: &Path, to: &Path, files: &mut Vec<FileToCopy>) -> Result<()> {
     let metadata = fs::metadata(from).context(from.display())?;
     if metadata.is_dir() {
         fs::create_dir(to)?;
@@ -127,7 +129,7 @@ fn mirror_directories(
             }
         }
     } else if metadata.is_file() {
-        files.push((from.into(), to.into(), metadata.len()));
+        files.push(FileToCopy { from: from.into(), to: to.into(), length: metadata.len() });
     }
     Ok(())
 }

@@ -73,13 +73,7 @@ impl Transactions {
                 self.truncate(Area::Outcomes, output);
             }
             TransactionEffect::TruncateCommitTimes { oldest } => {
-                self.next_xid.reach(oldest);
-                if let Some(span) = &mut self.counters.commit_times
-                    && follows(oldest, span.oldest)
-                {
-                    span.oldest = oldest;
-                }
-                self.truncate(Area::CommitTimes, output);
+                self.truncate_commit_times(oldest, output)
             }
             TransactionEffect::TruncateMultis { oldest, database, oldest_member } => {
                 if follows(oldest, self.counters.next_multi) {
@@ -157,6 +151,16 @@ impl Transactions {
         } else if self.counters.commit_times.take().is_some() {
             output.erase(Area::CommitTimes.range());
         }
+    }
+
+    fn truncate_commit_times(&mut self, oldest: u32, output: &mut Output) {
+        self.next_xid.reach(oldest);
+        if let Some(span) = &mut self.counters.commit_times
+            && follows(oldest, span.oldest)
+        {
+            span.oldest = oldest;
+        }
+        self.truncate(Area::CommitTimes, output);
     }
 
     fn truncate(&self, area: Area, output: &mut Output) {

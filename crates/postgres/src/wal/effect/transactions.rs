@@ -22,6 +22,12 @@ const HAS_ORIGIN: u32 = 1 << 5;
 const HAS_PREPARED_NAME: u32 = 1 << 7;
 const HAS_DROPPED_STATISTICS: u32 = 1 << 8;
 
+/// The sizes of the entries of those parts that are skipped.
+const DATABASE_BYTES: usize = 8;
+const DROPPED_STATISTIC_BYTES: usize = 12;
+const INVALIDATION_BYTES: usize = 16;
+const ORIGIN_POSITION_BYTES: usize = 8;
+
 const PREPARE_MAGIC: u32 = 0x57F9_4534;
 const PREPARE_HEADER_BYTES: usize = 72;
 const PREPARE_SUBTRANSACTIONS_AT: usize = 28;
@@ -177,21 +183,22 @@ impl<'a> Ending<'a> {
         let has = |part| flags & part != 0;
 
         if has(HAS_DATABASE) {
-            main.skip(8)?;
+            main.skip(DATABASE_BYTES)?;
         }
         let subtransactions = if has(HAS_SUBTRANSACTIONS) { main.counted()? } else { &[] };
         let dropped = if has(HAS_DROPPED_RELATIONS) { main.counted()? } else { &[] };
         if has(HAS_DROPPED_STATISTICS) {
-            main.counted::<12>()?;
+            main.counted::<DROPPED_STATISTIC_BYTES>()?;
         }
         if has(HAS_INVALIDATIONS) {
-            main.counted::<16>()?;
+            main.counted::<INVALIDATION_BYTES>()?;
         }
         let xid = if has(HAS_PREPARED_XID) { main.u32()? } else { record.xid };
         if has(HAS_PREPARED_NAME) {
             while main.u8()? != 0 {}
         }
-        let origin_time = if has(HAS_ORIGIN) { main.skip(8)?.u64()? as i64 } else { time };
+        let origin_time =
+            if has(HAS_ORIGIN) { main.skip(ORIGIN_POSITION_BYTES)?.u64()? as i64 } else { time };
         let origin = record.origin;
         Ok(Self { xid, outcome, was_prepared, time, origin_time, origin, subtransactions, dropped })
     }
