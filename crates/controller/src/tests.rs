@@ -23,7 +23,7 @@ use tempfile::TempDir;
 
 use crate::branches::BranchPath;
 use crate::rows::{
-    Image, Lane, Pin, RequestId, Row, Rows, Task, Tenant, Timeline, TimelineRef, Uploads, Work,
+    Image, Lane, Milestones, Pin, RequestId, Row, Rows, Task, Tenant, Timeline, TimelineRef, Uploads, Work,
 };
 use crate::tenants::Origin;
 use crate::upkeep::{Running, queue};
@@ -99,6 +99,10 @@ impl Bench {
     async fn end_after_an_upload(&self) {
         self.put(&Uploads { shards: vec![Lsn(200)], ..Uploads::none(&self.main) }).await;
         self.put(&Timeline { is_ended: true, horizon: Lsn::MAX, ..self.main.clone() }).await;
+    }
+
+    async fn slow_tasks(&self) -> Vec<Task> {
+        self.controller.rows.all(Task::in_lane(Lane::Slow)).await.unwrap()
     }
 
     async fn raise_horizon(&self, horizon: u64) {
@@ -271,6 +275,49 @@ async fn cleanup_discards_the_archived_log_that_an_unasked_upload_covers() {
     cleaner.clean_queued(main.reference()).await.unwrap();
     let reach = async |from| archive::reach(objects, tenant, main.id, from).await.unwrap();
     assert_eq!([reach(START).await, reach(uploaded).await], [START, Lsn(300)]);
+}
+
+#[tokio::test]
+async fn an_upload_queues_one_cleanup_for_when_it_expires_and_reclaiming_cancels_it() {
+    let bench = Bench::new().await;
+    let Bench { controller, main, tenant, .. } = &bench;
+    let generation = controller.shards.claim(name("first"), main.tenant.id, Shard::WHOLE).await;
+    let (generation, began) = (generation.unwrap(), Timestamp::now());
+    for uploaded in [200, 300, 400].map(Lsn) {
+        let uploader = &controller.uploader;
+        uploader.confirm(main.reference(), Shard::WHOLE, generation, uploaded).await.unwrap();
+    }
+    let tasks = bench.slow_tasks().await;
+    let expiry = began + tenant.history..=Timestamp::now() + tenant.history + tenant.history / 8;
+    assert!(matches!(&tasks[..], [task] if expiry.contains(&task.due)), "{tasks:?}");
+
+    bench.end_after_an_upload().await;
+    controller.worker.reclaimer.reclaim(main.reference()).await.unwrap();
+    assert!(bench.slow_tasks().await.is_empty());
+}
+
+#[tokio::test]
+async fn the_next_cleanup_waits_for_the_oldest_history_that_is_left() {
+    const DAY: Duration = Duration::from_secs(24 * 3600);
+    let bench = Bench::new().await;
+    let Bench { controller: Controller { rows, cleaner, .. }, main, .. } = &bench;
+    let now = Timestamp::now();
+    let plan = async |uploaded, days_ago, cleaned| {
+        let (shards, advanced_at) = (vec![Lsn(uploaded)], now - DAY * days_ago);
+        let uploads = &Uploads { shards, advanced_at, ..Uploads::none(main) };
+        let plan = rows.transact(|it| async move {
+            cleaner.pace.plan(&it, main.reference(), uploads, Lsn(cleaned), DAY * 8).await
+        });
+        plan.await.unwrap();
+        rows.get(&Milestones::at(main.id)).await.unwrap().map(|row| row.cleanup_due)
+    };
+    let is_after_days = |due: Option<Timestamp>, days| {
+        (now + DAY * days..Timestamp::now() + DAY * (days + 1)).contains(&due.unwrap())
+    };
+    assert!(is_after_days(plan(200, 20, 100).await, 0), "it is overdue");
+    assert!(is_after_days(plan(300, 3, 100).await, 0));
+    assert!(is_after_days(plan(300, 3, 200).await, 5));
+    assert_eq!(plan(300, 3, 300).await, None);
 }
 
 #[tokio::test]

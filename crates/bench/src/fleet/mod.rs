@@ -21,9 +21,6 @@ const SLOWDOWN_GOAL: f64 = 1.2;
 const RESTART_SECONDS_GOAL: f64 = 5.0;
 /// By default a log is uploaded after three minutes, and its timeline leaves five minutes later.
 const SLEEP_PATIENCE: Duration = Duration::from_secs(20 * 60);
-/// Until its history has left the window, a written branch is opened for a cleanup about once a day.
-/// So of thousands a few are always in memory, and they are weighed with the rest.
-const WRITTEN_PER_AWAKE: usize = 100;
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Debug, clap::Args)]
@@ -39,7 +36,7 @@ pub struct Options {
 }
 
 pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
-    let storage = Storage::of(cluster, options.shape.written / WRITTEN_PER_AWAKE)?;
+    let storage = Storage::of(cluster)?;
     let Options { shape, watch, job } = options;
     shape.check()?;
     let (mut report, job) = (Report::new("fleet"), job.seeded());
@@ -112,18 +109,16 @@ async fn restart_each_node(
 struct Storage<'a> {
     cluster: &'a Cluster,
     nodes: Vec<&'a LocalNode>,
-    /// A node with no more timelines than this in memory counts as idle.
-    awake_max: u64,
 }
 
 impl<'a> Storage<'a> {
-    fn of(cluster: &'a Cluster, awake_max: usize) -> Result<Self> {
+    fn of(cluster: &'a Cluster) -> Result<Self> {
         let nodes = [NodeRole::Acceptor, NodeRole::Pageserver].map(|it| cluster.local_nodes(it));
         match nodes.concat() {
             nodes if nodes.is_empty() => {
                 Err(Error::invalid("this benchmark needs a local cluster"))
             }
-            nodes => Ok(Self { cluster, nodes, awake_max: awake_max as u64 }),
+            nodes => Ok(Self { cluster, nodes }),
         }
     }
 
@@ -148,7 +143,7 @@ impl<'a> Storage<'a> {
     }
 
     async fn until_idle(&self) -> Result<()> {
-        let is_awake = |node: &silt_api::Node| node.load.get("timelines") > Some(&self.awake_max);
+        let is_awake = |node: &silt_api::Node| node.load.get("timelines") > Some(&0);
         loop {
             // First, so that the figures are from after the last write.
             sleep(POLL_INTERVAL).await;

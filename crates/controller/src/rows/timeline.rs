@@ -170,6 +170,41 @@ impl Row for Uploads {
     }
 }
 
+/// The age of a timeline's uploaded history. The row exists while some lies beyond the horizon, and
+/// a cleanup is then queued.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Milestones {
+    pub timeline: TimelineId,
+    /// The last upload of each period that had one, the oldest first.
+    pub unexpired: Vec<Milestone>,
+    pub cleanup_due: Timestamp,
+}
+
+/// Every shard had uploaded this far at that time.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Milestone {
+    pub uploaded: Lsn,
+    pub at: Timestamp,
+}
+
+impl Milestones {
+    pub fn at(timeline: TimelineId) -> Key<Self> {
+        Key::new(timeline)
+    }
+
+    pub fn uploaded_by(&self, time: Timestamp) -> Option<Lsn> {
+        self.unexpired.iter().rfind(|milestone| milestone.at <= time).map(|it| it.uploaded)
+    }
+}
+
+impl Row for Milestones {
+    const TABLE: &str = "milestones";
+
+    fn key(&self) -> Key<Self> {
+        Self::at(self.timeline)
+    }
+}
+
 /// Indexes timelines by the members of their log, old and new.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Seat {

@@ -8,7 +8,6 @@
 //! 3. Only then read the pins. All that committed earlier are among them.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::future::try_join_all;
@@ -18,36 +17,15 @@ use silt_log_client::archive;
 use silt_objects::Objects;
 use silt_wire::protocol::pages::Moment;
 
-use super::LONG_CALL;
+use super::pace::window;
+use super::{LONG_CALL, Pace};
 use crate::cluster::Shards;
 use crate::computes::Computes;
 use crate::history::{self, History};
-use crate::rows::{Key, Pin, Row, Rows, Task, Tenant, Timeline, TimelineRef, Uploads, Work};
+use crate::rows::{Key, Milestones, Pin, Row, Rows, Timeline, TimelineRef, Uploads};
 
-/// History outstays its window by at most this part of it.
-const CLEANUPS_PER_WINDOW: u32 = 8;
-const PERIOD_MAX: Duration = Duration::from_secs(24 * 3600);
 const PINS_PER_PAGE: usize = 1000;
 const WRITES_AT_ONCE: usize = 64;
-
-/// How often timelines are cleaned.
-#[derive(Clone, Copy)]
-pub struct Pace {
-    pub period_min: Duration,
-}
-
-impl Pace {
-    /// For a timeline that has lost a pin or its name.
-    pub fn prompt_cleanup(self, timeline: TimelineRef) -> Task {
-        Work::Clean(timeline).within(self.period_min, Timestamp::now())
-    }
-
-    /// For a timeline with history that will leave the window.
-    pub async fn next_cleanup(self, rows: &Rows, timeline: &Timeline) -> Result<Task> {
-        let period = (window(rows, timeline).await? / CLEANUPS_PER_WINDOW).min(PERIOD_MAX);
-        Ok(Work::Clean(timeline.reference()).within(period.max(self.period_min), Timestamp::now()))
-    }
-}
 
 pub struct Cleaner {
     pub rows: Rows,
@@ -66,11 +44,14 @@ impl Cleaner {
         let uploaded = self.history.uploads(&timeline).await?.everywhere();
         // An upload that a page server made unasked has not discarded the log that it covers.
         archive::discard_before(&self.objects, reference.tenant, reference.id, uploaded).await?;
-        if horizon < uploaded {
-            let next = self.pace.next_cleanup(&self.rows, &timeline).await?;
-            self.rows.write(|transaction| transaction.put(&next)).await?;
-        }
-        Ok(())
+        let window = window(&self.rows, &timeline).await?;
+        let plan = self.rows.transact(|transaction| async move {
+            match transaction.get(&Uploads::at(reference.id)).await? {
+                Some(now) => self.pace.plan(&transaction, reference, &now, horizon, window).await,
+                None => Ok(()),
+            }
+        });
+        plan.await
     }
 
     pub async fn queue_tenant(&self, tenant: TenantId) -> Result<()> {
@@ -124,7 +105,7 @@ impl Cleaner {
     }
 
     /// Keeps every position that was the head within the window. Records between two commits have
-    /// no time of their own, so they stay until the later commit, or the last upload, is too old.
+    /// no time of their own, so they stay until the later commit, or an upload of them, is too old.
     async fn horizon_for(&self, timeline: &Timeline, uploads: &Uploads) -> Result<Lsn> {
         let mut wanted = uploads.everywhere();
         if wanted <= timeline.horizon {
@@ -132,14 +113,14 @@ impl Cleaner {
         }
         let edge = Timestamp::now() - window(&self.rows, timeline).await?;
         if uploads.advanced_at > edge {
-            wanted = match self
-                .history
-                .locate(timeline, Moment::LastCommitBy(edge.into()), wanted)
-                .await
-            {
+            let moment = Moment::LastCommitBy(edge.into());
+            let last_commit = match self.history.locate(timeline, moment, wanted).await {
                 Err(error) if error.kind() == ErrorKind::NotKept => timeline.horizon,
                 found => found?,
             };
+            let milestones = self.rows.get(&Milestones::at(timeline.id)).await?;
+            let expired = milestones.and_then(|milestones| milestones.uploaded_by(edge));
+            wanted = last_commit.max(expired.unwrap_or_default().min(wanted));
         }
         match self.computes.lowest_floor(timeline.id).await? {
             floor if floor >= wanted => Ok(wanted),
@@ -191,14 +172,4 @@ impl Cleaner {
         });
         try_join_all(cleanups).await.map(drop)
     }
-}
-
-/// How far back the timeline's history is to be kept.
-async fn window(rows: &Rows, timeline: &Timeline) -> Result<Duration> {
-    if timeline.horizon == Lsn::MAX {
-        return Ok(Duration::ZERO);
-    }
-    let tenant = rows.get(&Tenant::at(&timeline.tenant.name)).await?;
-    let tenant = tenant.filter(|tenant| tenant.facts.id == timeline.tenant.id);
-    Ok(tenant.map_or(Duration::ZERO, |tenant| tenant.history))
 }

@@ -3,6 +3,7 @@
 mod audit;
 mod cleanup;
 mod foundation;
+mod pace;
 pub mod queue;
 mod reclaim;
 mod running;
@@ -13,7 +14,8 @@ mod worker;
 use std::time::Duration;
 
 pub use audit::Auditor;
-pub use cleanup::{Cleaner, Pace};
+pub use cleanup::Cleaner;
+pub use pace::Pace;
 pub use foundation::{Foundation, is_refusal};
 pub use reclaim::Reclaimer;
 pub use running::Running;

@@ -97,6 +97,7 @@ impl Reclaimer {
             transaction.delete(timeline.key());
             if transaction.get(&Uploads::at(timeline.id)).await?.is_some() {
                 transaction.delete(Uploads::at(timeline.id));
+                self.pace.cancel(&transaction, reference).await?;
                 transaction.put(&Work::Sweep(reference).at(Timestamp::now() + LATE_UPLOADS_WITHIN));
             }
             timeline.seats().for_each(|seat| transaction.delete(seat.key()));

@@ -9,6 +9,7 @@ use silt_log_client::archive;
 use silt_objects::Objects;
 use silt_wire::protocol::control::{LogAdvice, LogReport};
 
+use super::pace::window;
 use super::{LONG_CALL, Pace, Running};
 use crate::cluster::Shards;
 use crate::history::History;
@@ -110,7 +111,8 @@ impl Uploader {
                 *furthest = uploaded;
                 uploads.advanced_at = Timestamp::now();
                 transaction.put(&uploads);
-                transaction.put(&self.pace.next_cleanup(&self.rows, &timeline).await?);
+                let window = window(&self.rows, &timeline).await?;
+                self.pace.plan(&transaction, reference, &uploads, timeline.start, window).await?;
             }
             Ok(Ok(uploads.shards[usize::from(shard.number)]))
         });
