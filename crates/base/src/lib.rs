@@ -11,6 +11,7 @@ mod lsn;
 mod membership;
 pub mod metrics;
 pub mod planted;
+pub mod runtimes;
 mod size;
 
 pub use change::{Change, Replay, Value};

@@ -1,7 +1,7 @@
 //! A runtime apart from the caller's, so that no read queues behind a flush or a merge.
 
-use silt_base::{Context, Error, Result};
-use tokio::runtime::{Builder, Runtime};
+use silt_base::{Context, Error, Result, runtimes};
+use tokio::runtime::Runtime;
 use tokio::task::JoinHandle;
 
 /// `None` stands for the caller's runtime.
@@ -12,9 +12,7 @@ impl Threads {
         if count == 0 {
             return Ok(Self(None));
         }
-        let mut builder = Builder::new_multi_thread();
-        builder.worker_threads(count).thread_name("layers").enable_all();
-        Ok(Self(Some(builder.build().context("start background threads")?)))
+        Ok(Self(Some(runtimes::start("layers", count).context("start background threads")?)))
     }
 
     pub fn spawn<T: Send + 'static>(

@@ -11,12 +11,12 @@ mod room;
 
 pub(crate) use feed::Feed;
 pub(crate) use room::{Room, Share};
-use silt_base::Result;
+use silt_base::{Result, runtimes};
 use silt_log_client::Acceptors;
 use silt_objects::Objects;
 use silt_wire::Node;
 use silt_wire::protocol::control;
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::{Handle, Runtime};
 use tokio::task::JoinHandle;
 
 /// Threads for background work, so that none of it delays a read, and where it finds the log.
@@ -32,8 +32,7 @@ pub(crate) struct Threads(Option<Runtime>);
 
 impl Workshop {
     pub fn start(node: &Node, objects: Objects, threads: usize) -> Result<(Self, Threads)> {
-        let mut builder = Builder::new_multi_thread();
-        let runtime = builder.worker_threads(threads).thread_name("ingest").enable_all().build()?;
+        let runtime = runtimes::start("ingest", threads)?;
         let workshop = Self {
             threads: runtime.handle().clone(),
             acceptors: Acceptors::new(node.dialer()),

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use silt_base::runtimes;
 use silt_wire::Role;
 
 const RETURN_INTERVAL: Duration = Duration::from_secs(5);
@@ -15,6 +16,8 @@ pub fn keep_tight(role: Role) {
     {
         tracing::warn!(%error, "cannot do without huge pages");
     }
+    runtimes::return_memory_with(return_free_memory);
+    tokio::spawn(runtimes::keep_returning_memory());
     std::thread::spawn(keep_returning);
 }
 
@@ -23,7 +26,12 @@ pub fn keep_tight(role: Role) {
 fn keep_returning() {
     loop {
         std::thread::sleep(RETURN_INTERVAL);
-        // SAFETY: it has no preconditions, and any thread may call it at any time.
-        unsafe { libmimalloc_sys::mi_collect(true) };
+        return_free_memory();
     }
+}
+
+/// The calling thread's free pages, and those that belong to none.
+fn return_free_memory() {
+    // SAFETY: it has no preconditions, and any thread may call it at any time.
+    unsafe { libmimalloc_sys::mi_collect(true) };
 }
