@@ -79,6 +79,7 @@ impl Compute {
 
         let servers = host.servers.with_dialer(dialer);
         let client = PageClient::for_compute(servers, spec.lineage.clone(), spec.routes.clone());
+        client.begin_with(&spec.stand_ins);
         let storage = Arc::new(Storage::new(
             client.with_cache(host.page_cache.clone()).with_deadline(options.read_timeout),
             started_at,

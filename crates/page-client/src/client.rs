@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use silt_base::{Error, Key, KeyRange, Lineage, Lsn, Result, Shard};
+use silt_base::{Error, Key, KeyRange, Lineage, Lsn, NodeName, Result, Shard};
 use silt_wire::protocol::pages::{KEYS_PER_READ_MAX, KEYS_PER_SCAN_MAX, Subject};
 
 use crate::failover::ShardRoute;
@@ -15,6 +15,7 @@ use crate::{Moment, Page, PageCache, Routes, Servers};
 
 /// Long enough for every server of a shard to restart, because a read that fails fails a query.
 const DEFAULT_DEADLINE: Duration = Duration::from_secs(120);
+const STAND_IN_SERVES: Duration = Duration::from_secs(60);
 const BATCHES_IN_FLIGHT_MAX: usize = 16;
 
 /// Reads one timeline. Clones share their routes.
@@ -75,6 +76,14 @@ impl PageClient {
             if !order.is_empty() {
                 shard.set_order(order);
             }
+        }
+    }
+
+    /// Reads each shard from its stand-in, if it has one, for about as long as a brief branch lives.
+    /// One that lives longer returns to the owner, which has to ingest its log anyway.
+    pub fn begin_with(&self, stand_ins: &[Option<NodeName>]) {
+        for (shard, stand_in) in self.shards.iter().zip(stand_ins) {
+            stand_in.inspect(|&server| shard.detour_for(server, STAND_IN_SERVES));
         }
     }
 

@@ -40,7 +40,7 @@ pub(crate) struct ShardRoute {
     detour: Mutex<Option<Detour>>,
 }
 
-/// A server that is asked first because the owner let a request down.
+/// A server that is asked first because the owner let a request down, or is busy.
 struct Detour {
     server: NodeName,
     next_return: Instant,
@@ -60,6 +60,11 @@ impl ShardRoute {
             *self.detour.lock() = None;
             self.order.send_replace(order);
         }
+    }
+
+    /// Asks `server` first, and leaves the owner alone for `time` unless `server` fails.
+    pub fn detour_for(&self, server: NodeName, time: Duration) {
+        *self.detour.lock() = Some(Detour { server, next_return: Instant::now() + time });
     }
 
     pub async fn call<R: Request>(

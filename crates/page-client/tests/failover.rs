@@ -209,6 +209,17 @@ async fn a_failing_owner_is_left_and_later_returned_to() {
 }
 
 #[tokio::test]
+async fn a_stand_in_spares_the_owner_until_it_fails() {
+    let rig = rig(&[Mood::Healthy, Mood::Healthy], 1);
+    rig.client.begin_with(&[Some(rig.names[1])]);
+    rig.client.set_routes(vec![rig.names.clone()]);
+    read_one(rig.client.clone()).await.unwrap();
+    assert_eq!(rig.servers[1].reads.load(SeqCst), 1);
+    rig.servers[1].mood.send_replace(Mood::Failing(ErrorKind::Unavailable));
+    read_one(rig.client.clone()).await.unwrap();
+}
+
+#[tokio::test]
 async fn an_owner_that_is_ingesting_is_waited_for() {
     let rig = rig(&[Mood::Ingesting, Mood::Healthy], 1);
     let read = tokio::spawn(read_one(rig.client.clone()));

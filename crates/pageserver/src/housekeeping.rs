@@ -25,6 +25,8 @@ pub(crate) async fn run(node: &Node, residents: &Residents, options: &Options) -
         residents.evict(options.timeline_idle);
         let all = residents.all();
         publish(node, &all, residents.store().disk_bytes(), options);
+        let popular = residents.tenants().popular();
+        node.update_status(|status| status.popular = popular);
         reliefs.retain(|_, relief| !relief.is_finished());
         for resident in overloaded(all, options) {
             if reliefs.len() < RELIEFS_MAX {

@@ -1,6 +1,7 @@
 //! Reads at a position: from the timeline that holds it, once that is ingested.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -109,6 +110,7 @@ impl Reads {
         read: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let tenant = &resident.tenant;
+        tenant.keys_read_lately.fetch_add(keys as u64, Relaxed);
         let _share =
             tenant.keys_in_flight.acquire_many(keys as u32).await.map_err(Error::internal)?;
         let _room = self.keys_in_flight.acquire_many(keys as u32).await.map_err(Error::internal)?;

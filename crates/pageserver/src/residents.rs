@@ -60,6 +60,10 @@ impl Residents {
         &self.workshop
     }
 
+    pub fn tenants(&self) -> &Tenants {
+        &self.tenants
+    }
+
     pub fn store(&self) -> &Store {
         &self.store
     }

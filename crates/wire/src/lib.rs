@@ -9,6 +9,7 @@
 mod directory;
 pub mod http;
 mod node;
+mod processors;
 pub mod protocol;
 pub mod security;
 pub mod transport;

@@ -107,6 +107,8 @@ impl Node {
             let stopping = node.stopping().clone();
             tokio::spawn(stopping.run_until_cancelled_owned(node.clone().send_heartbeats(index)));
         }
+        let watch = crate::processors::watch(node.clone());
+        tokio::spawn(node.stopping().clone().run_until_cancelled_owned(watch));
         Ok(node)
     }
 

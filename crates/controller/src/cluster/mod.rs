@@ -2,6 +2,7 @@
 //!
 //! [`roster`] and [`placement`] decide and do no I/O. The rest act on what they decide.
 
+mod balance;
 mod healing;
 mod memberships;
 mod nodes;

@@ -1,4 +1,4 @@
-//! Chooses nodes, by health first, then by zone, then by load.
+//! Chooses nodes, by health first, then by zone, then by their work and their load.
 
 #[cfg(test)]
 mod tests;
@@ -15,10 +15,20 @@ const MEMBERS: usize = 3;
 const ROUTE_LENGTH: usize = 3;
 /// A shard leaves for a newer page server only if its owner carries twice as much and this more.
 const IMBALANCE_MIN: u64 = 8;
+/// A host is passed over for a fork once it has one compute more than the lightest, and one more for
+/// each so many that the lightest has.
+const COMPUTES_PER_SLACK: u64 = 8;
 
-/// The least loaded compute host with room, other than those in `avoid`. If all are full, one is
-/// still asked, since only it knows whether another tenant must give way.
-pub fn host<'a>(roster: &'a Roster, avoid: &[NodeName]) -> Result<&'a Known> {
+/// A compute host with room, other than those in `avoid`. If all are full, one is still asked,
+/// since only it knows whether another tenant must give way.
+///
+/// The forks of one tenant go to the same hosts while those have little more to do than the rest,
+/// because a host keeps the pages that its computes have read. Others go to the lightest.
+pub fn host<'a>(
+    roster: &'a Roster,
+    fork_of: Option<TenantId>,
+    avoid: &[NodeName],
+) -> Result<&'a Known> {
     let has_room =
         |node: &&Known| node.status.capacity.is_none_or(|limit| node.status.load < limit);
     let mut hosts = roster.of(Role::Compute).filter(|node| node.takes_work()).peekable();
@@ -27,8 +37,19 @@ pub fn host<'a>(roster: &'a Roster, avoid: &[NodeName]) -> Result<&'a Known> {
     }
     let hosts = hosts.filter(|node| !avoid.contains(&node.row.name));
     let hosts = hosts.filter(|node| avoid.is_empty() || has_room(node));
-    let best = hosts.min_by_key(|node| (!has_room(node), node.health, node.load()));
-    best.ok_or_else(|| Error::busy("every compute host is full; retry later"))
+    let hosts = Vec::from_iter(hosts);
+    let fitness = |node: &&Known| (!has_room(node), node.health);
+    let best = hosts.iter().copied().min_by_key(|node| (fitness(node), node.load()));
+    let lightest = best.ok_or_else(|| Error::busy("every compute host is full; retry later"))?;
+
+    let load_max = lightest.load().saturating_add(1 + lightest.load() / COMPUTES_PER_SLACK);
+    let is_light = |node: &&Known| fitness(node) == fitness(&lightest) && node.load() <= load_max;
+    let light = Vec::from_iter(hosts.into_iter().filter(is_light));
+    let chosen = light.iter().copied().min_by_key(|node| {
+        let liking = fork_of.map(|tenant| rank_for(tenant, node));
+        (is_overworked(node, &light), liking, node.load())
+    });
+    Ok(chosen.unwrap_or(lightest))
 }
 
 /// The first acceptors of a timeline. One that is down is taken if there is no other, since the
@@ -89,10 +110,10 @@ pub fn successors(roster: &Roster, members: &[Member]) -> Option<Vec<Member>> {
 
 /// An owner for a shard whose siblings are owned by `siblings`.
 pub fn owner(roster: &Roster, siblings: &[NodeName]) -> Option<NodeName> {
-    let servers = roster.of(Role::PageServer).filter(|node| node.takes_work());
-    let best = servers.min_by_key(|node| {
-        let crowd = same_zone(roster, node, siblings);
-        (node.health, count_of(node.row.name, siblings), crowd, node.load())
+    let servers = Vec::from_iter(roster.of(Role::PageServer).filter(|node| node.takes_work()));
+    let best = servers.iter().min_by_key(|node| {
+        let crowd = (count_of(node.row.name, siblings), same_zone(roster, node, siblings));
+        (node.health, crowd, is_overworked(node, &servers), node.load())
     });
     best.map(|node| node.row.name)
 }
@@ -122,10 +143,7 @@ pub fn reliever(roster: &Roster, current: Owner, siblings: &[NodeName]) -> Optio
 pub fn route(roster: &Roster, tenant: TenantId, owner: NodeName) -> Vec<NodeName> {
     let mut others =
         Vec::from_iter(roster.of(Role::PageServer).filter(|node| node.row.name != owner));
-    others.sort_by_cached_key(|node| {
-        let seed = u128::from(checksum(node.row.name.as_str().as_bytes()));
-        (!node.takes_work(), (tenant.0 ^ seed).wrapping_mul(tenant.0 | 1))
-    });
+    others.sort_by_cached_key(|node| (!node.takes_work(), rank_for(tenant, node)));
     let others = others.into_iter().map(|node| node.row.name);
     std::iter::once(owner).chain(others).take(ROUTE_LENGTH).collect()
 }
@@ -141,6 +159,16 @@ pub fn check_can_drain(roster: &Roster, name: NodeName) -> Result<()> {
         )));
     }
     Ok(())
+}
+
+/// Puts nodes in an order that looks random, differs between tenants, and that every controller has.
+fn rank_for(tenant: TenantId, node: &Known) -> u128 {
+    let seed = u128::from(checksum(node.row.name.as_str().as_bytes()));
+    (tenant.0 ^ seed).wrapping_mul(tenant.0 | 1)
+}
+
+fn is_overworked(node: &Known, peers: &[&Known]) -> bool {
+    peers.iter().any(|peer| node.is_busier_than(peer))
 }
 
 fn count_of(node: NodeName, nodes: &[NodeName]) -> usize {

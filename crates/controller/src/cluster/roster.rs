@@ -13,6 +13,9 @@ use silt_wire::protocol::control::{Heartbeat, NodeStatus};
 
 use crate::rows::Node;
 
+/// Machines that differ by less than this are as busy as each other.
+const BUSY_MARGIN_PERCENT: u8 = 15;
+
 /// How fit a node is for work, the fittest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Health {
@@ -52,6 +55,10 @@ impl Known {
 
     pub fn load(&self) -> u64 {
         self.status.load.saturating_add(self.placed)
+    }
+
+    pub fn is_busier_than(&self, other: &Self) -> bool {
+        self.status.busy_percent.saturating_sub(other.status.busy_percent) >= BUSY_MARGIN_PERCENT
     }
 
     pub fn is_down(&self) -> bool {

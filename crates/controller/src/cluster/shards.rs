@@ -14,7 +14,7 @@ use silt_wire::Dialer;
 use silt_wire::protocol::pages::{self, Routes};
 
 use super::roster::Roster;
-use super::{Nodes, placement};
+use super::{Nodes, balance, placement};
 use crate::metrics::METRICS;
 use crate::rows::{Owned, Owner, Owners, Row, Rows, Transaction};
 
@@ -23,7 +23,9 @@ const RELIEF_INTERVAL: Duration = Duration::from_secs(1);
 const FORGET_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Picks a new owner for a shard, given its owner and those of its siblings.
-type Mover = fn(&Roster, Owner, &[NodeName]) -> Option<NodeName>;
+trait Mover: Fn(&Roster, Owner, &[NodeName]) -> Option<NodeName> + Copy {}
+
+impl<F: Fn(&Roster, Owner, &[NodeName]) -> Option<NodeName> + Copy> Mover for F {}
 
 pub struct Shards {
     rows: Rows,
@@ -55,9 +57,13 @@ impl Shards {
         Ok(self.move_shards(tenant, placement::rescuer, usize::MAX).await?.0)
     }
 
-    /// Moves one shard of an awake tenant to a new page server, if load calls for it.
+    /// Moves one shard of an awake tenant to another page server, if work or load calls for it.
     pub async fn relieve(&self, tenant: TenantId) -> Result<()> {
-        if self.move_shards(tenant, placement::reliever, 1).await?.1 > 0 {
+        let mover = |roster: &Roster, owner, siblings: &[NodeName]| {
+            balance::new_owner(roster, tenant, owner, siblings, Timestamp::now())
+                .or_else(|| placement::reliever(roster, owner, siblings))
+        };
+        if self.move_shards(tenant, mover, 1).await?.1 > 0 {
             *self.last_relief.lock() = Instant::now();
         }
         Ok(())
@@ -71,7 +77,7 @@ impl Shards {
     async fn move_shards(
         &self,
         tenant: TenantId,
-        mover: Mover,
+        mover: impl Mover,
         moves_max: usize,
     ) -> Result<(Owners, usize)> {
         let update = self.rows.transact(|transaction| async move {
@@ -95,6 +101,13 @@ impl Shards {
             .iter()
             .map(|owner| placement::route(&roster, tenant, owner.node))
             .collect())
+    }
+
+    /// For each of a new fork's `routes`, a server that should answer in place of a busy owner.
+    pub fn stand_ins(&self, tenant: TenantId, routes: &Routes) -> Vec<Option<NodeName>> {
+        let roster = self.nodes.roster();
+        let choose = |route: &Vec<_>| balance::stand_in(&roster, tenant, route, rand::random());
+        routes.iter().map(choose).collect()
     }
 
     /// Hands `node` a generation that nobody has had, if the shard is its own.
@@ -209,7 +222,7 @@ pub fn set_owners(transaction: &Transaction, before: Option<&Owners>, after: Opt
     }
 }
 
-fn plan_moves(roster: &mut Roster, before: &Owners, mover: Mover, limit: usize) -> (Owners, usize) {
+fn plan_moves(roster: &mut Roster, before: &Owners, mover: impl Mover, limit: usize) -> (Owners, usize) {
     // Each move may delete one index row and add another, all in one transaction.
     let limit = limit.min(silt_catalog::TRANSACTION_KEYS_MAX / 2 - 1);
     let mut after = before.clone();

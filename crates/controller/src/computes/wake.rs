@@ -79,7 +79,7 @@ impl Waker {
                 Attempt::Refused(error) => return Err(error.context(format_args!("start {path}"))),
                 Attempt::Elsewhere(error) => {
                     avoid.push(reserved.compute.host);
-                    if placement::host(&self.computes.nodes.roster(), &avoid).is_err() {
+                    if placement::host(&self.computes.nodes.roster(), None, &avoid).is_err() {
                         if error.kind() == ErrorKind::Busy {
                             return Err(error);
                         }
@@ -185,7 +185,8 @@ impl Waker {
 
     fn place(&self, timeline: &Timeline, avoid: &[NodeName]) -> Result<Compute> {
         let mut roster = self.computes.nodes.roster();
-        let host = &placement::host(&roster, avoid)?.row;
+        let fork_of = timeline.parent.map(|_| timeline.tenant.id);
+        let host = &placement::host(&roster, fork_of, avoid)?.row;
         let compute = Compute {
             id: ComputeId::generate(),
             host: host.name,
@@ -273,6 +274,10 @@ impl Waker {
         let issued_at = SystemTime::now();
         let bearer = Principal::Compute { id, lineage: lineage.clone(), access, issued_at };
         let token = self.secrets.sign(&bearer)?;
-        Ok(ComputeSpec { id, label: path.to_string(), lineage, access, routes, token })
+        let stand_ins = match timeline.parent {
+            Some(_) => self.computes.shards.stand_ins(timeline.tenant.id, &routes),
+            None => Vec::new(),
+        };
+        Ok(ComputeSpec { id, label: path.to_string(), lineage, access, routes, stand_ins, token })
     }
 }

@@ -100,6 +100,7 @@ async fn show(controller: &Shared, node: Known) -> Result<Node> {
     };
     let mut load = node.status.figures;
     load.insert("load".into(), node.status.load);
+    load.insert("busy_percent".into(), node.status.busy_percent.into());
     load.extend(node.status.capacity.map(|capacity| ("capacity".into(), capacity)));
     let crate::rows::Node { name, zone, address, .. } = node.row;
     Ok(Node { name, role, state, zone, address, load })

@@ -21,6 +21,8 @@ pub struct ComputeSpec {
     pub lineage: Arc<Lineage>,
     pub access: Access,
     pub routes: Routes,
+    /// For each shard, a server to read from at first, because the owner is busy.
+    pub stand_ins: Vec<Option<NodeName>>,
     /// The compute's own credentials, for acceptors and page servers.
     pub token: Token,
 }

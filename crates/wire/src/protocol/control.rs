@@ -43,6 +43,10 @@ pub struct NodeStatus {
     pub load: u64,
     /// The most that it will carry, if there is a limit.
     pub capacity: Option<u64>,
+    /// How busy the processors of the node's machine have been in the last few seconds.
+    pub busy_percent: u8,
+    /// The tenants that each make a large part of a page server's reads.
+    pub popular: Vec<TenantId>,
     /// Figures for operators, such as `disk_bytes` or `ingest_lag_bytes`.
     pub figures: BTreeMap<String, u64>,
     /// The few timelines of which an acceptor holds the most log, for operators.

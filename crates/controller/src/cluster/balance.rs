@@ -1,0 +1,108 @@
+//! Takes work off a page server whose machine is much busier than others.
+//!
+//! Any page server can read for any shard, once it follows the log too. That is worth its cost for
+//! a popular tenant, whom no move would help, so others stand in for some of its forks. The shards
+//! of all other tenants move.
+
+use std::time::Duration;
+
+use silt_api::Timestamp;
+use silt_base::{NodeName, TenantId};
+use silt_wire::Role;
+
+use super::roster::{Health, Known, Roster};
+use crate::rows::Owner;
+
+/// Below this a server answers about as fast as an idle one, and its caches are the warmest.
+const SHARES_READS_FROM_PERCENT: u8 = 50;
+const SHEDS_SHARDS_FROM_PERCENT: u8 = 70;
+/// A shard that is itself the cause of the work moves no more often than this.
+const STAY_MIN: Duration = Duration::from_secs(300);
+
+/// The server that a new fork should read from in place of the owner, who is first in `route`.
+///
+/// The two share forks in proportion to their idle time, as `lot`, from 0 to 1, falls.
+pub fn stand_in(
+    roster: &Roster,
+    tenant: TenantId,
+    route: &[NodeName],
+    lot: f64,
+) -> Option<NodeName> {
+    let mut servers = route.iter().filter_map(|name| roster.get(*name));
+    let owner = servers.next().filter(|owner| {
+        owner.status.busy_percent >= SHARES_READS_FROM_PERCENT
+            && owner.status.popular.contains(&tenant)
+    })?;
+    let other = servers.find(|other| can_help(other, owner))?;
+    let idle = |node: &Known| 100.0 - f64::from(node.status.busy_percent);
+    (lot * (idle(owner) + idle(other)) < idle(other)).then_some(other.row.name)
+}
+
+/// Where a shard of an awake tenant should go because its owner is overworked.
+pub fn new_owner(
+    roster: &Roster,
+    tenant: TenantId,
+    current: Owner,
+    siblings: &[NodeName],
+    now: Timestamp,
+) -> Option<NodeName> {
+    let owner = roster.get(current.node).filter(|owner| {
+        owner.status.busy_percent >= SHEDS_SHARDS_FROM_PERCENT
+            && !owner.status.popular.contains(&tenant)
+            && current.since + STAY_MIN <= now
+    })?;
+    let others = roster.of(Role::PageServer).filter(|other| {
+        let has_room = other.status.busy_percent < SHARES_READS_FROM_PERCENT;
+        has_room && can_help(other, owner) && !siblings.contains(&other.row.name)
+    });
+    others.min_by_key(|other| other.status.busy_percent).map(|other| other.row.name)
+}
+
+fn can_help(other: &Known, owner: &Known) -> bool {
+    other.health == Health::Up && other.takes_work() && owner.is_busier_than(other)
+}
+
+#[cfg(test)]
+mod tests {
+    use silt_base::Generation;
+
+    use super::*;
+    use crate::cluster::roster::tests::{hear, name, roster_of};
+
+    const POPULAR: TenantId = TenantId(1);
+    const ORDINARY: TenantId = TenantId(2);
+
+    fn servers(busy_percents: [u8; 3]) -> Roster {
+        let mut roster = roster_of(Role::PageServer, &[]);
+        for (server, percent) in ["a", "b", "c"].into_iter().zip(busy_percents) {
+            hear(&mut roster, Role::PageServer, server, |node| {
+                node.status.busy_percent = percent;
+                node.status.popular = vec![POPULAR];
+            });
+        }
+        roster
+    }
+
+    #[test]
+    fn a_popular_tenant_s_forks_go_to_the_first_server_that_is_much_less_busy() {
+        let route = ["a", "b", "c"].map(name);
+        let chosen = |percents, tenant, lot| stand_in(&servers(percents), tenant, &route, lot);
+        assert_eq!(chosen([80, 20, 0], POPULAR, 0.79), Some(name("b")));
+        assert_eq!(chosen([80, 20, 0], POPULAR, 0.81), None);
+        assert_eq!(chosen([80, 75, 40], POPULAR, 0.0), Some(name("c")));
+        assert_eq!(chosen([80, 20, 0], ORDINARY, 0.0), None);
+        assert_eq!(chosen([40, 0, 0], POPULAR, 0.0), None);
+        assert_eq!(chosen([95, 94, 93], POPULAR, 0.0), None, "they may share one machine");
+    }
+
+    #[test]
+    fn other_tenants_leave_an_overworked_server_but_do_not_keep_moving() {
+        let owner = Owner { node: name("a"), generation: Generation(1), since: Timestamp(0) };
+        let later = owner.since + STAY_MIN;
+        let chosen = |percents, tenant, now| new_owner(&servers(percents), tenant, owner, &[], now);
+        assert_eq!(chosen([80, 30, 10], ORDINARY, later), Some(name("c")));
+        assert_eq!(chosen([80, 30, 10], ORDINARY, Timestamp(1)), None);
+        assert_eq!(chosen([80, 30, 10], POPULAR, later), None);
+        assert_eq!(chosen([80, 60, 60], ORDINARY, later), None);
+    }
+}
