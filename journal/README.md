@@ -12,6 +12,7 @@ added it, unless its entry names another.
 - [The baseline](baseline.md): the first version that worked, and the burst that broke it.
 - [The main job on 17 machines](many-machines.md): what doubling gains, and the tenant that capped it.
 - [What is idle costs a row](idle-costs-a-row.md): no node hears of a branch until it is used.
+- [Balancing by work](balancing-by-work.md): stand-ins for a popular tenant, and a gateway beside each host.
 - [An idle fleet, and failover](idle-fleet.md): 100,000 branches, huge pages, and a leak that was none.
 - [The hard cases of history](hard-cases-of-history.md): a hot page, thousands of branch points, a large tenant.
 

@@ -74,12 +74,13 @@ impl Compute {
     pub async fn start(spec: &ComputeSpec, host: &Facilities, closing: Fate) -> Result<Arc<Self>> {
         let options = host.options.clone();
         let dialer = host.dialer.with_token(spec.token.clone());
+        let servers = host.servers.with_dialer(dialer.clone());
+        let client = PageClient::for_compute(servers, spec.lineage.clone(), spec.routes.clone());
+        client.begin_with(&spec.stand_ins);
+        client.connect_early();
         let (standing, started_at) = Standing::claim(spec, &dialer, host).await?;
         let writer = standing.writer();
 
-        let servers = host.servers.with_dialer(dialer);
-        let client = PageClient::for_compute(servers, spec.lineage.clone(), spec.routes.clone());
-        client.begin_with(&spec.stand_ins);
         let storage = Arc::new(Storage::new(
             client.with_cache(host.page_cache.clone()).with_deadline(options.read_timeout),
             started_at,

@@ -116,11 +116,18 @@ impl Service for Controller {
         self.logins.password(&branch, &login.role)
     }
 
-    async fn wake(&self, caller: &Principal, login: Login, proven: Password) -> Result<Placement> {
+    async fn wake(
+        &self,
+        caller: &Principal,
+        gateway: NodeName,
+        login: Login,
+        proven: Password,
+    ) -> Result<Placement> {
         caller.require(&[Role::Gateway])?;
         let _admitted = self.admission.admit(&login.tenant)?;
         let tenant = &self.tenants.get(&login.tenant).await?;
-        let occasion = Occasion::Login { role: &login.role, proven: &proven, at: login.at };
+        let occasion =
+            Occasion::Login { gateway, role: &login.role, proven: &proven, at: login.at };
         let (compute, _) =
             self.waker.wake(BranchPath { tenant, name: &login.branch }, occasion).await?;
         Ok(Placement { host: compute.host, compute: compute.id })

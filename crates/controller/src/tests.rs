@@ -23,7 +23,8 @@ use tempfile::TempDir;
 
 use crate::branches::BranchPath;
 use crate::rows::{
-    Image, Lane, Milestones, Pin, RequestId, Row, Rows, Task, Tenant, Timeline, TimelineRef, Uploads, Work,
+    Image, Lane, Milestones, Pin, RequestId, Row, Rows, Task, Tenant, Timeline, TimelineRef,
+    Uploads, Work,
 };
 use crate::tenants::Origin;
 use crate::upkeep::{Running, queue};
@@ -340,7 +341,7 @@ async fn users_computes_and_other_roles_cannot_make_a_role_s_calls() {
         let beat = heartbeat(Role::Acceptor, "other");
         let confirm =
             controller.confirm_upload(caller, tenant, shard, Generation(9), main.id, START);
-        let wake = controller.wake(caller, login.clone(), Password(String::new()));
+        let wake = controller.wake(caller, node, login.clone(), Password(String::new()));
         let outcomes = [
             (Role::Acceptor, kind(controller.heartbeat(caller, beat, None).await)),
             (Role::Acceptor, kind(controller.mark_disk(caller, member, 1).await)),

@@ -91,7 +91,7 @@ impl Router {
         let mut is_first = true;
         loop {
             let (login, password) = (proven.login.clone(), proven.password.clone());
-            let placement = self.node.control().wake(login, password).await?;
+            let placement = self.node.control().wake(self.node.name(), login, password).await?;
             match self.ask_host(placement).await {
                 Ok(Ok(session)) => {
                     let (password, salted) = (proven.password.clone(), proven.salted.clone());

@@ -87,6 +87,11 @@ impl PageClient {
         }
     }
 
+    /// Starts the handshakes, which take three round trips, ahead of the first read.
+    pub fn connect_early(&self) {
+        self.shards.iter().for_each(|shard| shard.connect_early());
+    }
+
     pub async fn get(&self, key: Key, at: Lsn) -> Result<Page> {
         let page = self.read_batch(vec![key], at).await?.pop();
         page.ok_or_else(|| Error::internal("an empty reply passed its check"))

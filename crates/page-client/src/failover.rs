@@ -67,6 +67,13 @@ impl ShardRoute {
         *self.detour.lock() = Some(Detour { server, next_return: Instant::now() + time });
     }
 
+    pub fn connect_early(&self) {
+        if let Some(&first) = self.candidates(self.order.borrow().clone()).first() {
+            let client = self.servers.client(first).with_timeout(PROBE_TIMEOUT);
+            tokio::spawn(async move { client.ping().await });
+        }
+    }
+
     pub async fn call<R: Request>(
         self: &Arc<Self>,
         request: R,

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use silt_base::{Error, Lsn, Result};
+use silt_wire::Node;
 use silt_wire::protocol::control::{Login, Password};
-use silt_wire::{Node, Role};
 
-use crate::cluster::Nodes;
+use crate::cluster::{Nodes, hosts};
 use crate::rows::{Branch, Tenant};
 
 const PASSWORD_BYTES: usize = 16;
@@ -42,19 +42,17 @@ impl Logins {
             at,
         };
         let Password(password) = self.password(branch, role)?;
-        let (gateway, database) = (self.gateway()?, utf8_percent_encode(&tenant.database, ESCAPED));
+        let (gateway, database) =
+            (self.gateway(branch)?, utf8_percent_encode(&tenant.database, ESCAPED));
         let settings = if self.node.tls().is_some() { "?sslmode=require" } else { "" };
         Ok(format!("postgresql://{login}:{password}@{gateway}/{database}{settings}"))
     }
 
-    fn gateway(&self) -> Result<String> {
-        let first_that_is_up = || {
-            let roster = self.nodes.roster();
-            let gateways =
-                roster.of(Role::Gateway).filter(|node| node.row.public_address.is_some());
-            gateways.min_by_key(|node| !node.takes_work())?.row.public_address.clone()
-        };
-        let address = self.gateway_address.clone().or_else(first_that_is_up);
+    /// A tenant's forks share a gateway, and so the pages of a compute host that is beside it.
+    fn gateway(&self, branch: &Branch) -> Result<String> {
+        let id = if branch.parent.is_some() { branch.tenant.0 } else { branch.id.0 };
+        let chosen = || hosts::gateway(&self.nodes.roster(), id);
+        let address = self.gateway_address.clone().or_else(chosen);
         address.ok_or_else(|| Error::unavailable("no gateway has joined the cluster yet"))
     }
 }

@@ -4,6 +4,7 @@
 
 mod balance;
 mod healing;
+pub mod hosts;
 mod memberships;
 mod nodes;
 pub mod placement;

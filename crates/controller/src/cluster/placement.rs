@@ -1,9 +1,9 @@
-//! Chooses nodes, by health first, then by zone, then by their work and their load.
+//! Chooses storage nodes, by health first, then by zone, then by their work and their load.
 
 #[cfg(test)]
 mod tests;
 
-use silt_base::{Error, Member, NodeName, Result, TenantId, checksum};
+use silt_base::{Error, Member, NodeName, Result, TenantId};
 use silt_wire::Role;
 
 use super::roster::{Health, Known, Roster};
@@ -15,43 +15,6 @@ const MEMBERS: usize = 3;
 const ROUTE_LENGTH: usize = 3;
 /// A shard leaves for a newer page server only if its owner carries twice as much and this more.
 const IMBALANCE_MIN: u64 = 8;
-/// A host is passed over for a fork once it has one compute more than the lightest, and one more for
-/// each so many that the lightest has.
-const COMPUTES_PER_SLACK: u64 = 8;
-
-/// A compute host with room, other than those in `avoid`. If all are full, one is still asked,
-/// since only it knows whether another tenant must give way.
-///
-/// The forks of one tenant go to the same hosts while those have little more to do than the rest,
-/// because a host keeps the pages that its computes have read. Others go to the lightest.
-pub fn host<'a>(
-    roster: &'a Roster,
-    fork_of: Option<TenantId>,
-    avoid: &[NodeName],
-) -> Result<&'a Known> {
-    let has_room =
-        |node: &&Known| node.status.capacity.is_none_or(|limit| node.status.load < limit);
-    let mut hosts = roster.of(Role::Compute).filter(|node| node.takes_work()).peekable();
-    if hosts.peek().is_none() {
-        return Err(Error::unavailable("no compute host is up"));
-    }
-    let hosts = hosts.filter(|node| !avoid.contains(&node.row.name));
-    let hosts = hosts.filter(|node| avoid.is_empty() || has_room(node));
-    let hosts = Vec::from_iter(hosts);
-    let fitness = |node: &&Known| (!has_room(node), node.health);
-    let best = hosts.iter().copied().min_by_key(|node| (fitness(node), node.load()));
-    let lightest = best.ok_or_else(|| Error::busy("every compute host is full; retry later"))?;
-
-    let load_max = lightest.load().saturating_add(1 + lightest.load() / COMPUTES_PER_SLACK);
-    let is_light = |node: &&Known| fitness(node) == fitness(&lightest) && node.load() <= load_max;
-    let light = Vec::from_iter(hosts.into_iter().filter(is_light));
-    let chosen = light.iter().copied().min_by_key(|node| {
-        let liking = fork_of.map(|tenant| rank_for(tenant, node));
-        (is_overworked(node, &light), liking, node.load())
-    });
-    Ok(chosen.unwrap_or(lightest))
-}
-
 /// The first acceptors of a timeline. One that is down is taken if there is no other, since the
 /// other two are a majority.
 pub fn members(roster: &Roster) -> Result<Vec<Member>> {
@@ -113,7 +76,7 @@ pub fn owner(roster: &Roster, siblings: &[NodeName]) -> Option<NodeName> {
     let servers = Vec::from_iter(roster.of(Role::PageServer).filter(|node| node.takes_work()));
     let best = servers.iter().min_by_key(|node| {
         let crowd = (count_of(node.row.name, siblings), same_zone(roster, node, siblings));
-        (node.health, crowd, is_overworked(node, &servers), node.load())
+        (node.health, crowd, node.is_overworked_among(&servers), node.load())
     });
     best.map(|node| node.row.name)
 }
@@ -143,7 +106,7 @@ pub fn reliever(roster: &Roster, current: Owner, siblings: &[NodeName]) -> Optio
 pub fn route(roster: &Roster, tenant: TenantId, owner: NodeName) -> Vec<NodeName> {
     let mut others =
         Vec::from_iter(roster.of(Role::PageServer).filter(|node| node.row.name != owner));
-    others.sort_by_cached_key(|node| (!node.takes_work(), rank_for(tenant, node)));
+    others.sort_by_cached_key(|node| (!node.takes_work(), node.rank_for(tenant.0)));
     let others = others.into_iter().map(|node| node.row.name);
     std::iter::once(owner).chain(others).take(ROUTE_LENGTH).collect()
 }
@@ -159,16 +122,6 @@ pub fn check_can_drain(roster: &Roster, name: NodeName) -> Result<()> {
         )));
     }
     Ok(())
-}
-
-/// Puts nodes in an order that looks random, differs between tenants, and that every controller has.
-fn rank_for(tenant: TenantId, node: &Known) -> u128 {
-    let seed = u128::from(checksum(node.row.name.as_str().as_bytes()));
-    (tenant.0 ^ seed).wrapping_mul(tenant.0 | 1)
-}
-
-fn is_overworked(node: &Known, peers: &[&Known]) -> bool {
-    peers.iter().any(|peer| node.is_busier_than(peer))
 }
 
 fn count_of(node: NodeName, nodes: &[NodeName]) -> usize {

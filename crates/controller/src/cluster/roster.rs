@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use silt_api::Timestamp;
-use silt_base::NodeName;
+use silt_base::{NodeName, checksum};
 use silt_wire::Role;
 use silt_wire::protocol::control::{Heartbeat, NodeStatus};
 
@@ -59,6 +59,21 @@ impl Known {
 
     pub fn is_busier_than(&self, other: &Self) -> bool {
         self.status.busy_percent.saturating_sub(other.status.busy_percent) >= BUSY_MARGIN_PERCENT
+    }
+
+    pub fn is_overworked_among(&self, peers: &[&Self]) -> bool {
+        peers.iter().any(|peer| self.is_busier_than(peer))
+    }
+
+    /// Puts nodes in an order that looks random, differs between ids, and that all controllers have.
+    pub fn rank_for(&self, id: u128) -> u128 {
+        let seed = u128::from(checksum(self.row.name.as_str().as_bytes()));
+        (id ^ seed).wrapping_mul(id | 1)
+    }
+
+    /// The name by which others reach its machine.
+    pub fn machine(&self) -> Option<&str> {
+        self.row.address.rsplit_once(':').map(|(machine, _port)| machine)
     }
 
     pub fn is_down(&self) -> bool {

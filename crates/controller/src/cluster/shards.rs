@@ -222,7 +222,12 @@ pub fn set_owners(transaction: &Transaction, before: Option<&Owners>, after: Opt
     }
 }
 
-fn plan_moves(roster: &mut Roster, before: &Owners, mover: impl Mover, limit: usize) -> (Owners, usize) {
+fn plan_moves(
+    roster: &mut Roster,
+    before: &Owners,
+    mover: impl Mover,
+    limit: usize,
+) -> (Owners, usize) {
     // Each move may delete one index row and add another, all in one transaction.
     let limit = limit.min(silt_catalog::TRANSACTION_KEYS_MAX / 2 - 1);
     let mut after = before.clone();

@@ -11,6 +11,7 @@ use silt_wire::{Access, Principal, Secrets};
 
 use super::Computes;
 use crate::branches::{BranchPath, Branches, Logins};
+use crate::cluster::hosts::{self, Wishes};
 use crate::cluster::{placement, set_membership};
 use crate::history::History;
 use crate::metrics::METRICS;
@@ -27,6 +28,7 @@ const DEPOSED_MAX: usize = 8;
 pub enum Occasion<'a> {
     /// Someone logged in as `role` with the password `proven`, read-only if `at` is given.
     Login {
+        gateway: NodeName,
         role: &'a str,
         proven: &'a Password,
         at: Option<Lsn>,
@@ -69,8 +71,13 @@ impl Waker {
     ) -> Result<(Compute, ComputeInfo)> {
         let began = Instant::now();
         let mut avoid = Vec::new();
+        let gateway = match occasion {
+            Occasion::Login { gateway, .. } => Some(gateway),
+            Occasion::Start | Occasion::Takeover(_) => None,
+        };
         loop {
-            let reserved = self.reserve(path, occasion, &avoid).await?;
+            let wishes = Wishes { gateway, fork_of: None, avoid: &avoid };
+            let reserved = self.reserve(path, occasion, wishes).await?;
             let failure = match self.reach(path, &reserved).await? {
                 Attempt::Running(info) => {
                     METRICS.wake_seconds.observe(began.elapsed().as_secs_f64());
@@ -79,7 +86,8 @@ impl Waker {
                 Attempt::Refused(error) => return Err(error.context(format_args!("start {path}"))),
                 Attempt::Elsewhere(error) => {
                     avoid.push(reserved.compute.host);
-                    if placement::host(&self.computes.nodes.roster(), None, &avoid).is_err() {
+                    let any_other = Wishes { avoid: &avoid, ..Wishes::default() };
+                    if hosts::host(&self.computes.nodes.roster(), any_other).is_err() {
                         if error.kind() == ErrorKind::Busy {
                             return Err(error);
                         }
@@ -103,7 +111,7 @@ impl Waker {
         &self,
         path: BranchPath<'_>,
         occasion: Occasion<'_>,
-        avoid: &[NodeName],
+        wishes: Wishes<'_>,
     ) -> Result<Reserved> {
         let reserve = self.computes.rows.transact(|transaction| async move {
             let (branch, timeline) = self.branches.open(&transaction, path).await?;
@@ -114,14 +122,14 @@ impl Waker {
                     Err(Error::denied("the password has changed"))
                 }
                 Occasion::Login { at: Some(at), .. } => {
-                    self.reserve_reader(&transaction, &timeline, at, avoid).await
+                    self.reserve_reader(&transaction, &timeline, at, wishes).await
                 }
                 Occasion::Takeover(request) => {
                     let is_first = transaction.get(&Receipt::at(request)).await?.is_none();
                     transaction.put(&Receipt::new(request));
-                    self.reserve_writer(&transaction, timeline, is_first, avoid).await
+                    self.reserve_writer(&transaction, timeline, is_first, wishes).await
                 }
-                _ => self.reserve_writer(&transaction, timeline, false, avoid).await,
+                _ => self.reserve_writer(&transaction, timeline, false, wishes).await,
             }
         });
         reserve.await
@@ -132,7 +140,7 @@ impl Waker {
         transaction: &Transaction,
         mut timeline: Timeline,
         takes_over: bool,
-        avoid: &[NodeName],
+        wishes: Wishes<'_>,
     ) -> Result<Reserved> {
         let slot = transaction.get(&Slot::at(timeline.id, None)).await?;
         let mut slot = slot.unwrap_or_else(|| Slot::empty(timeline.id, None));
@@ -150,7 +158,7 @@ impl Waker {
             let first = Membership { generation: Generation(1), members, successors: None };
             set_membership(transaction, &mut timeline, first);
         }
-        let compute = self.place(&timeline, avoid)?;
+        let compute = self.place(&timeline, wishes)?;
         transaction.put(&compute);
         transaction.put(&Slot { current: Some(compute.clone()), ..slot });
         Ok(Reserved { compute, fresh: Some(timeline) })
@@ -161,7 +169,7 @@ impl Waker {
         transaction: &Transaction,
         timeline: &Timeline,
         at: Lsn,
-        avoid: &[NodeName],
+        wishes: Wishes<'_>,
     ) -> Result<Reserved> {
         let existing = async |position| -> Result<_> {
             let slot = transaction.get(&Slot::at(timeline.id, Some(position))).await?;
@@ -175,7 +183,7 @@ impl Waker {
         if let Some(reserved) = existing(point.position).await? {
             return Ok(reserved);
         }
-        let mut compute = self.place(timeline, avoid)?;
+        let mut compute = self.place(timeline, wishes)?;
         transaction.put(compute.pin.insert(point.pin(compute.id.0)));
         transaction.put(&compute);
         let slot = Slot::empty(timeline.id, Some(point.position));
@@ -183,10 +191,10 @@ impl Waker {
         Ok(Reserved { compute, fresh: Some(point.timeline) })
     }
 
-    fn place(&self, timeline: &Timeline, avoid: &[NodeName]) -> Result<Compute> {
+    fn place(&self, timeline: &Timeline, wishes: Wishes<'_>) -> Result<Compute> {
         let mut roster = self.computes.nodes.roster();
         let fork_of = timeline.parent.map(|_| timeline.tenant.id);
-        let host = &placement::host(&roster, fork_of, avoid)?.row;
+        let host = &hosts::host(&roster, Wishes { fork_of, ..wishes })?.row;
         let compute = Compute {
             id: ComputeId::generate(),
             host: host.name,

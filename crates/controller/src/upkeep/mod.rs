@@ -15,8 +15,8 @@ use std::time::Duration;
 
 pub use audit::Auditor;
 pub use cleanup::Cleaner;
-pub use pace::Pace;
 pub use foundation::{Foundation, is_refusal};
+pub use pace::Pace;
 pub use reclaim::Reclaimer;
 pub use running::Running;
 pub use uploads::Uploader;

@@ -194,7 +194,7 @@ crate::service! {
 
     /// From a gateway: the compute for `login`, started if need be. Fails with `Denied` unless
     /// `proven` is still the password.
-    fn wake(login: Login, proven: Password) -> Placement;
+    fn wake(gateway: NodeName, login: Login, proven: Password) -> Placement;
 
     /// With a controller's credentials: what it takes to call a branch's storage nodes directly.
     fn locate(tenant: String, branch: String) -> (Arc<Lineage>, Routes);

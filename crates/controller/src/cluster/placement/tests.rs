@@ -55,37 +55,6 @@ fn an_acceptor_is_replaced_only_when_gone_and_only_by_one_that_is_up() {
 }
 
 #[test]
-fn a_burst_of_wakes_is_spread_and_full_hosts_say_so() {
-    let mut roster = roster_of(Role::Compute, &[("a", 0), ("b", 1)]);
-    let placed = [(); 4].map(|()| {
-        let chosen = host(&roster, None, &[]).unwrap().row.name;
-        roster.count_placed(chosen);
-        chosen
-    });
-    assert_eq!(placed, ["a", "a", "b", "a"].map(name));
-    hear(&mut roster, Role::Compute, "a", |node| node.status.capacity = Some(0));
-    assert_eq!(host(&roster, None, &[name("b")]).unwrap_err().kind(), ErrorKind::Busy);
-    assert_eq!(host(&roster, None, &[]).unwrap().row.name, name("b"));
-    hear(&mut roster, Role::Compute, "b", |node| node.status.capacity = Some(0));
-    assert!(host(&roster, None, &[]).is_ok(), "a full host may still make room");
-}
-
-#[test]
-fn a_tenant_s_forks_keep_to_one_host_until_it_has_more_to_do_than_the_rest() {
-    let mut roster = roster_of(Role::Compute, &[("a", 16), ("b", 16), ("c", 16)]);
-    let tenant = Some(TenantId::generate());
-    let chosen = |roster: &Roster, tenant| host(roster, tenant, &[]).unwrap().row.name;
-    let liked = chosen(&roster, tenant);
-    assert!((0..200).any(|_| chosen(&roster, Some(TenantId::generate())) != liked));
-    for (load, busy_percent, stays) in [(19, 10, true), (20, 0, false), (16, 20, false)] {
-        hear(&mut roster, Role::Compute, liked.as_str(), |node| {
-            (node.status.load, node.status.busy_percent) = (load, busy_percent);
-        });
-        assert_eq!(chosen(&roster, tenant) == liked, stays, "{load} at {busy_percent}%");
-    }
-}
-
-#[test]
 fn a_new_shard_avoids_a_server_with_few_timelines_but_much_work() {
     let mut roster = roster_of(Role::PageServer, &[("many", 50)]);
     hear(&mut roster, Role::PageServer, "few", |node| node.status.busy_percent = 60);

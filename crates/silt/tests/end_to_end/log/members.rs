@@ -86,6 +86,21 @@ async fn commits_go_on_while_each_acceptor_in_turn_is_frozen_or_killed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_rolling_restart_of_storage_and_the_controller_fails_no_commit() {
+    let cluster = Cluster::builder().setting("SILT_LOG_UPLOAD_AGE", "1s").start().await;
+    let mut ledger = Ledger::create(&cluster, "shop").await;
+    let load = ledger.begin_load(&cluster).await;
+    let storage = ["acceptor-1", "acceptor-2", "acceptor-3", "pageserver-1", "pageserver-2"];
+    for node in storage.into_iter().chain(["controller-1"]) {
+        cluster.silt(&format!("node stop {node}")).await;
+        load.make_progress().await;
+        cluster.start_node(node).await;
+    }
+    ledger.end_load(load).await;
+    ledger.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn without_a_majority_a_connection_is_refused_long_before_a_commit_would_be() {
     let cluster = Cluster::builder().setting("SILT_QUORUM_PATIENCE", "1h").start().await;
     let (awake, asleep) =

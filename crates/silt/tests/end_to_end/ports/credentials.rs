@@ -72,7 +72,9 @@ async fn no_node_lets_a_compute_touch_another_tenant() {
     let controller = control::Client::new(dialer, "controller-1".parse().unwrap());
     let login = || "app.shop.main".parse().unwrap();
     assert_denied(controller.password(login()).await);
-    assert_denied(controller.wake(login(), Password(String::new())).await);
+    assert_denied(
+        controller.wake("gateway-1".parse().unwrap(), login(), Password(String::new())).await,
+    );
     assert_denied(controller.membership(shop.tenant, shop.timeline.id).await);
     let server = "pageserver-1".parse().unwrap();
     assert_denied(controller.claim_shard(server, shop.tenant, Shard::of(Key::MIN, 1)).await);

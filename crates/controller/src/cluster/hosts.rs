@@ -1,0 +1,138 @@
+//! Chooses the host of a new compute, and the gateway that a branch's URL names.
+//!
+//! Two things make one host better than another, as long as it has little more to do. On the
+//! machine of the client's gateway, every query is spared a trip. And a host that has run the
+//! tenant's forks has their pages.
+
+use silt_base::{Error, NodeName, Result, TenantId};
+use silt_wire::Role;
+
+use super::roster::{Known, Roster};
+
+/// How much more than the lightest host another may carry, and still be chosen.
+#[derive(Clone, Copy)]
+struct Slack {
+    computes: u64,
+    /// And one more for each so many that the lightest has.
+    one_in: u64,
+}
+
+const SLACK_FOR_CACHE: Slack = Slack { computes: 1, one_in: 8 };
+const SLACK_FOR_GATEWAY: Slack = Slack { computes: 4, one_in: 8 };
+/// From here on, waiting for a processor can cost more than the trip to a less busy machine.
+const CROWDED_PERCENT: u8 = 70;
+
+#[derive(Clone, Copy, Default)]
+pub struct Wishes<'a> {
+    /// The one that the first client has reached.
+    pub gateway: Option<NodeName>,
+    /// Unless it is the tenant's first timeline, whose pages no other compute has read.
+    pub fork_of: Option<TenantId>,
+    pub avoid: &'a [NodeName],
+}
+
+/// A compute host with room. If all are full, one is still asked, since only it knows whether
+/// another tenant must give way.
+pub fn host<'a>(roster: &'a Roster, wishes: Wishes) -> Result<&'a Known> {
+    let hosts = fittest(roster, wishes.avoid)?;
+    let machine = wishes.gateway.and_then(|gateway| roster.get(gateway)?.machine());
+    let mut near = within(SLACK_FOR_GATEWAY, &hosts);
+    near.retain(|node| {
+        let is_crowded = node.status.busy_percent >= CROWDED_PERCENT;
+        machine.is_some_and(|it| node.machine() == Some(it))
+            && !(is_crowded && node.is_overworked_among(&hosts))
+    });
+    let light = within(SLACK_FOR_CACHE, if near.is_empty() { &hosts } else { &near });
+    let best = light.iter().copied().min_by_key(|node| {
+        let liking = wishes.fork_of.map(|tenant| node.rank_for(tenant.0));
+        (node.is_overworked_among(&light), liking, node.load())
+    });
+    best.ok_or_else(|| Error::busy("every compute host is full; retry later"))
+}
+
+/// The address of the same gateway for one `id`, as long as that one takes work.
+pub fn gateway(roster: &Roster, id: u128) -> Option<String> {
+    let gateways = roster.of(Role::Gateway).filter(|node| node.row.public_address.is_some());
+    gateways.min_by_key(|node| (!node.takes_work(), node.rank_for(id)))?.row.public_address.clone()
+}
+
+/// The hosts that are equally fit, and fitter than the rest.
+fn fittest<'a>(roster: &'a Roster, avoid: &[NodeName]) -> Result<Vec<&'a Known>> {
+    let mut hosts = Vec::from_iter(roster.of(Role::Compute).filter(|node| node.takes_work()));
+    if hosts.is_empty() {
+        return Err(Error::unavailable("no compute host is up"));
+    }
+    let is_full = |node: &Known| node.status.capacity.is_some_and(|it| node.status.load >= it);
+    hosts.retain(|node| avoid.is_empty() || !avoid.contains(&node.row.name) && !is_full(node));
+    let fitness = |node: &&Known| (is_full(node), node.health);
+    let best = hosts.iter().map(fitness).min();
+    hosts.retain(|node| Some(fitness(node)) == best);
+    Ok(hosts)
+}
+
+fn within<'a>(slack: Slack, hosts: &[&'a Known]) -> Vec<&'a Known> {
+    let least = hosts.iter().map(|node| node.load()).min().unwrap_or_default();
+    let most = least.saturating_add(slack.computes + least / slack.one_in);
+    hosts.iter().copied().filter(|node| node.load() <= most).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use silt_base::ErrorKind;
+
+    use super::*;
+    use crate::cluster::roster::tests::{hear, name, roster_of};
+
+    fn chosen(roster: &Roster, wishes: Wishes) -> NodeName {
+        host(roster, wishes).unwrap().row.name
+    }
+
+    fn report(roster: &mut Roster, host: NodeName, load: u64, busy_percent: u8) {
+        hear(roster, Role::Compute, host.as_str(), |node| {
+            (node.status.load, node.status.busy_percent) = (load, busy_percent);
+            node.row.address = format!("{host}:7403");
+        });
+    }
+
+    #[test]
+    fn a_burst_of_wakes_is_spread_and_full_hosts_say_so() {
+        let (mut roster, any) =
+            (roster_of(Role::Compute, &[("a", 0), ("b", 1)]), Wishes::default());
+        let placed = [(); 4].map(|()| {
+            let chosen = chosen(&roster, any);
+            roster.count_placed(chosen);
+            chosen
+        });
+        assert_eq!(placed, ["a", "a", "b", "a"].map(name));
+        hear(&mut roster, Role::Compute, "a", |node| node.status.capacity = Some(0));
+        let not_b = Wishes { avoid: &[name("b")], ..any };
+        assert_eq!(host(&roster, not_b).unwrap_err().kind(), ErrorKind::Busy);
+        assert_eq!(chosen(&roster, any), name("b"));
+        hear(&mut roster, Role::Compute, "b", |node| node.status.capacity = Some(0));
+        assert!(host(&roster, any).is_ok(), "a full host may still make room");
+    }
+
+    #[test]
+    fn a_tenant_s_forks_keep_to_one_host_until_it_has_more_to_do_than_the_rest() {
+        let mut roster = roster_of(Role::Compute, &[("a", 16), ("b", 16), ("c", 16)]);
+        let new_tenant = || Wishes { fork_of: Some(TenantId::generate()), ..Wishes::default() };
+        let fork = new_tenant();
+        let liked = chosen(&roster, fork);
+        assert!((0..200).any(|_| chosen(&roster, new_tenant()) != liked));
+        for (load, busy_percent, stays) in [(19, 10, true), (20, 0, false), (16, 20, false)] {
+            report(&mut roster, liked, load, busy_percent);
+            assert_eq!(chosen(&roster, fork) == liked, stays, "{load} at {busy_percent}%");
+        }
+    }
+
+    #[test]
+    fn a_compute_starts_beside_its_gateway_unless_that_machine_is_crowded() {
+        let mut roster = roster_of(Role::Compute, &[("a", 0), ("c", 0)]);
+        hear(&mut roster, Role::Gateway, "gate", |node| node.row.address = "b:7404".into());
+        let wishes = Wishes { gateway: Some(name("gate")), ..Wishes::default() };
+        for (load, busy_percent, is_near) in [(4, 60, true), (5, 0, false), (0, 80, false)] {
+            report(&mut roster, name("b"), load, busy_percent);
+            assert_eq!(chosen(&roster, wishes) == name("b"), is_near, "{load} at {busy_percent}%");
+        }
+    }
+}
