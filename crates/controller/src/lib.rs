@@ -41,7 +41,7 @@ use silt_wire::Node;
 
 /// Serves until the node is asked to stop.
 pub async fn run(node: Node, options: Options) -> Result<()> {
-    let rows = rows::Rows::new(options.open_catalog(node.dir()).await?);
+    let rows = rows::Rows::new(options.open_catalog(node.options()).await?);
     let objects = silt_objects::open(node.object_store()?)?;
     let litter = silt_objects::Litter::of(node.object_store()?);
     let controller = Arc::new(Controller::new(node.clone(), rows, objects, litter, &options));

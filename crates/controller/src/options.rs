@@ -7,6 +7,7 @@ use std::time::Duration;
 use humantime::parse_duration;
 use silt_base::{Context, Result};
 use silt_catalog::{Catalog, EtcdOptions, EtcdTls};
+use silt_wire::NodeOptions;
 
 const CATALOG_FILE: &str = "catalog.redb";
 
@@ -45,17 +46,24 @@ pub struct Options {
 }
 
 impl Options {
-    pub(crate) async fn open_catalog(&self, node_dir: &Path) -> Result<Catalog> {
+    pub(crate) async fn open_catalog(&self, node: &NodeOptions) -> Result<Catalog> {
         if self.etcd.is_empty() {
-            return Catalog::embedded(&node_dir.join(CATALOG_FILE));
+            return Catalog::embedded(&node.dir.join(CATALOG_FILE));
         }
         Catalog::etcd(EtcdOptions {
-            endpoints: self.etcd.clone(),
+            endpoints: nearest_first(&self.etcd, node.advertise.as_deref()),
             namespace: self.etcd_namespace.clone(),
             tls: self.etcd_tls_dir.as_deref().map(read_tls).transpose()?,
         })
         .await
     }
+}
+
+/// The first member is used until it fails, and one member should not answer every controller.
+fn nearest_first(members: &[String], machine: Option<&str>) -> Vec<String> {
+    let mut members = members.to_vec();
+    members.sort_by_key(|url| machine.is_none_or(|it| !url.contains(&format!("//{it}:"))));
+    members
 }
 
 fn read_tls(directory: &Path) -> Result<EtcdTls> {

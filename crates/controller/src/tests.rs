@@ -65,7 +65,7 @@ impl Bench {
         let secrets = ClusterSecrets::generate(&[]).unwrap().of(Role::Controller);
         let place = NodeOptions::on_loopback(name("controller"), dir.path().into());
         let node = Node::start(Role::Controller, place, secrets).unwrap();
-        let rows = Rows::new(options.open_catalog(dir.path()).await.unwrap());
+        let rows = Rows::new(options.open_catalog(node.options()).await.unwrap());
         let litter = silt_objects::Litter::of(&dir.path().join("objects").display().to_string());
         let controller = Controller::new(node, rows, objects, litter, &options);
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use silt_base::{Context, Error, NodeName, Result};
+use silt_base::{Context, Error, NodeName, Result, checksum};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -103,7 +103,13 @@ impl Node {
             stopping: CancellationToken::new(),
             options,
         }));
-        for index in 0..node.options().controllers.len() {
+        let controller_count = node.options().controllers.len();
+        // Their calls grow with the runs. Acceptors stay with one, which then asks for an upload once.
+        if matches!(role, Role::Gateway | Role::Compute) && controller_count > 0 {
+            let lot = checksum(node.name().as_str().as_bytes()) as usize;
+            node.control().0.prefer(lot % controller_count);
+        }
+        for index in 0..controller_count {
             let stopping = node.stopping().clone();
             tokio::spawn(stopping.run_until_cancelled_owned(node.clone().send_heartbeats(index)));
         }
