@@ -58,8 +58,8 @@ Waits for pages fell from 260 to about 40, and for names from 140 to about 20.
 ## What it costs
 
 - A spare holds about 50 MB instead of 5, and so does the compute made from it.
-- A spare fits only branches with the same `pg_control`, less its checkpoint. All tenants made by
-  `tenant create` share one. Each imported tenant has its own, and so do read-only computes; the stock
+- A spare fits only branches with the same `pg_control`, less its checkpoint. So every image is given
+  the same system identifier. Read-only computes, and a tenant's very first, still differ; the stock
   follows demand, and a start that finds no spare builds one.
 - An ordinary user runs `fusermount3` twice.
 

@@ -100,6 +100,8 @@ impl Snapshot {
         let file = SmallFile::new(path::CONTROL_FILE, control::encode(&control, &checkpoint));
         files.push(SmallFile { length: control::FILE_BYTES, ..file });
 
+        // It only disguises failed logins by password, and a compute is given none.
+        control.authentication_nonce = Default::default();
         let pinned = settings::PINNED.map(|(name, value)| (name, value.to_owned()));
         Boot {
             boundary: Boundary { last_start: start, end: after + run.len() as u64 },

@@ -13,11 +13,14 @@ use crate::directory::control::ControlFile;
 use crate::directory::path::{self, FILE_BLOCKS, RelationPath};
 use crate::key::{self, Database};
 use crate::page::PAGE_BYTES;
-use crate::state::{CommitTime, Item, LastRecord};
+use crate::state::{CommitTime, Control, Item, LastRecord};
 use crate::status::{Area, SEGMENT_PAGES};
 use crate::wal::layout::{self, Boundary, LOG_PAGE_BYTES, SEGMENT_BYTES};
 use crate::{Fork, RelationFile};
 
+/// Postgres uses this to tell its own log from another cluster's, and an image leaves its log
+/// behind. Having one for all tenants lets a Postgres be started before its tenant is known.
+const SYSTEM_IDENTIFIER: u64 = u64::from_be_bytes(*b"Silt\0\0\0\0");
 /// Where a page's header says that its special space, which only indexes have, begins.
 const SPECIAL_OFFSET_AT: u64 = 16;
 
@@ -67,7 +70,12 @@ impl Contents {
             }
         }
         let stopped = SystemTime::UNIX_EPOCH + Duration::from_secs(file.checkpoint.time);
-        contents.add_item(&file.control);
+        let ControlFile { control, .. } = file;
+        contents.add_item(&Control::new(
+            SYSTEM_IDENTIFIER,
+            control.authentication_nonce,
+            control.parameters,
+        ));
         contents.add_item(&counters);
         contents.add_item(&file.checkpoint.next_xid);
         contents.add_item(&CommitTime::of(stopped));

@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use futures::executor::block_on;
 use silt_base::{ErrorKind, Lsn};
-use silt_postgres::directory::Snapshot;
+use silt_postgres::directory::{Access, Snapshot};
 use silt_postgres::history;
 use silt_postgres::image::DirectoryImage;
 use silt_postgres::wal::SEGMENT_BYTES;
@@ -107,6 +107,16 @@ fn a_relation_past_a_gigabyte_has_a_second_file() {
     let is_stored = |key| memory.read(key, memory.end()).is_some();
     assert!(!is_stored(first.key_at(0)) && is_stored(first.key_at((1 << 30) - 1)));
     assert!(is_stored(second.key_at(0)));
+}
+
+#[test]
+fn unrelated_clusters_start_from_the_same_blueprint() {
+    let [one, other] = [(); 2].map(|()| {
+        let memory = Memory::new(DirectoryImage::initdb().unwrap());
+        let snapshot = block_on(Snapshot::read(&memory, memory.start)).unwrap();
+        snapshot.boot(Access::Write, SystemTime::now()).blueprint
+    });
+    assert_eq!(one, other);
 }
 
 #[test]
