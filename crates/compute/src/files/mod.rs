@@ -185,7 +185,12 @@ impl Files {
             let stored = self.fetch(self.storage.at_floor(ask), false).await?;
             self.tree()?.settle(directory, None, stored);
         }
-        self.tree()?.list(directory)
+        let mut listing = self.tree()?.list(directory)?;
+        if let Some(path) = self.tree()?.path(directory).filter(|_| !has_started) {
+            // A start would try to reset the unlogged relations that guesses are bringing in.
+            listing.retain(|(name, _)| RelationPath::parse(&format!("{path}/{name}")).is_none());
+        }
+        Ok(listing)
     }
 
     async fn read(&self, inode: Inode, offset: u64, size: u64) -> Result<Vec<u8>, Errno> {

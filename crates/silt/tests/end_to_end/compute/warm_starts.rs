@@ -58,3 +58,24 @@ async fn a_spare_that_has_waited_past_its_checkpoint_timeout_serves_writers_and_
     cluster.silt("compute stop shop/second --kill").await;
     assert_eq!(cluster.connect("shop/second").await.number("select sum(n) from rows").await, 6);
 }
+
+/// A starting Postgres resets the unlogged tables that it finds, while guesses make more appear.
+#[tokio::test]
+async fn guesses_about_unlogged_tables_in_a_tablespace_fail_no_start() {
+    let cluster = Cluster::start().await;
+    cluster.create_tenant("shop").await;
+    let admin = cluster.connect("shop/main --admin").await;
+    admin.execute("set allow_in_place_tablespaces = on").await;
+    admin.execute("create tablespace annex location ''").await;
+    let tables = Vec::from_iter((0..40).map(|number| format!("table t{number}")));
+    for table in &tables {
+        // Uses up object ids, so that each table is looked up by itself.
+        admin.execute("select lo_unlink(lo_create(0)) from generate_series(1, 256)").await;
+        admin.execute(&format!("create unlogged {table} (n int) tablespace annex")).await;
+    }
+    for _ in 0..20 {
+        cluster.silt("compute stop shop/main --kill").await;
+        let session = cluster.connect("shop/main --admin").await;
+        assert_eq!(session.rows(&tables.join(" union all ")).await, [""; 0]);
+    }
+}
