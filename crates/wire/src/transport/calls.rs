@@ -16,6 +16,7 @@ use silt_base::{Context, Error, Result};
 use tokio::sync::{Semaphore, oneshot};
 
 use super::handshake::Identity;
+use super::messages::backlog_of_all;
 use super::{Peer, Protocol, Receiver, Sender, Stream, channel, connection_failed, frame};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -24,6 +25,8 @@ const RUNNING_CALLS_MAX: usize = 1024;
 const UNSENT_BYTES_MAX: usize = 8 << 20;
 /// Calls that were running by then still end. Past this much unsent, their answers are dropped.
 const HOARDED_BYTES_MAX: usize = 64 << 20;
+/// Once all connections together have this much unsent, each may have only the second figure.
+const HOARDED_BY_ALL_MAX: (usize, usize) = (128 << 20, 1 << 20);
 
 /// Declares a protocol's calls: a `Client` that makes them, a `Service` trait that answers them,
 /// and `serve`, which connects that trait to an [`Incoming`](crate::Incoming).
@@ -96,7 +99,7 @@ impl Reply {
         tokio::spawn(async move {
             let reply = self;
             let mut answer = answer.await;
-            if reply.sender.queued_bytes() > HOARDED_BYTES_MAX {
+            if reply.sender.queued_bytes() > hoard_allowed() {
                 answer = Err(Error::unavailable("earlier answers have not been read yet"));
             }
             if let Err(error) = reply.sender.send_any(&(reply.id, answer)) {
@@ -105,6 +108,11 @@ impl Reply {
             }
         });
     }
+}
+
+fn hoard_allowed() -> usize {
+    let (all_max, each_then) = HOARDED_BY_ALL_MAX;
+    if backlog_of_all() > all_max { each_then } else { HOARDED_BYTES_MAX }
 }
 
 pub async fn serve<Request: DeserializeOwned>(stream: Stream, answer: impl Fn(Request, Reply)) {
@@ -268,10 +276,11 @@ async fn deliver_replies(mut receiver: Receiver<()>, waiting: Arc<Mutex<Waiting>
 mod tests {
     use super::*;
 
-    #[tokio::test]
-    async fn a_caller_that_does_not_read_pins_only_so_much_memory() {
-        const ANSWER_BYTES: usize = 1 << 20;
-        const CALLS: usize = 4 * HOARDED_BYTES_MAX / ANSWER_BYTES;
+    const ANSWER_BYTES: usize = 1 << 20;
+    const CALLS: usize = 4 * HOARDED_BYTES_MAX / ANSWER_BYTES;
+
+    /// A caller that has made many calls, and read none of the answers.
+    async fn hoarder() -> Stream {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let caller = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let (mut caller, server) = (Stream::Left(caller), listener.accept().await.unwrap().0);
@@ -288,12 +297,25 @@ mod tests {
             frame::write_message(&mut caller, &(id, ())).await.unwrap();
         }
         all_running.wait().await;
+        caller
+    }
 
-        let (_sender, mut replies) = channel::<(), (u64, Result<Bytes>)>(caller);
-        let mut answered = 0;
-        for _ in 0..CALLS {
-            answered += usize::from(replies.receive().await.unwrap().1.is_ok());
+    #[tokio::test]
+    async fn callers_that_do_not_read_pin_only_so_much_memory() {
+        let mut callers = Vec::new();
+        for _ in 0..8 {
+            callers.push(hoarder().await);
         }
-        assert!((1..CALLS / 2).contains(&answered), "{answered} of {CALLS}");
+        let mut answered_in_all = 0;
+        for caller in callers {
+            let (_sender, mut replies) = channel::<(), (u64, Result<Bytes>)>(caller);
+            let mut answered = 0;
+            for _ in 0..CALLS {
+                answered += usize::from(replies.receive().await.unwrap().1.is_ok());
+            }
+            assert!((1..CALLS / 2).contains(&answered), "{answered} of {CALLS}");
+            answered_in_all += answered;
+        }
+        assert!(answered_in_all * ANSWER_BYTES < 3 * HOARDED_BY_ALL_MAX.0, "{answered_in_all}");
     }
 }

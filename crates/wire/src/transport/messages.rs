@@ -9,6 +9,7 @@ use std::io;
 use std::marker::PhantomData;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker, ready};
 
 use bytes::{Buf, Bytes, BytesMut};
@@ -30,6 +31,30 @@ const QUEUE_BYTES_MAX: usize = 2 * MESSAGE_BYTES_MAX;
 const IDLE_BUFFER_BYTES_MAX: usize = 4 << 20;
 const READ_BYTES_MIN: usize = 16 << 10;
 
+/// What all channels of this process have queued for peers that are not reading it.
+static BACKLOG_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+pub(super) fn backlog_of_all() -> usize {
+    BACKLOG_BYTES.load(Relaxed)
+}
+
+/// One channel's part of [`BACKLOG_BYTES`].
+#[derive(Default)]
+struct Backlog(usize);
+
+impl Backlog {
+    fn set(&mut self, bytes: usize) {
+        BACKLOG_BYTES.fetch_add(bytes.wrapping_sub(self.0), Relaxed);
+        self.0 = bytes;
+    }
+}
+
+impl Drop for Backlog {
+    fn drop(&mut self) {
+        self.set(0);
+    }
+}
+
 type ReadHalf = Box<dyn AsyncRead + Send + Sync + Unpin>;
 type WriteHalf = Box<dyn AsyncWrite + Send + Unpin>;
 
@@ -46,7 +71,12 @@ pub fn channel<Out, In>(stream: Stream) -> (Sender<Out>, Receiver<In>) {
         }
     };
     let shared = Arc::new(Shared {
-        outbox: Mutex::new(Outbox { writer, queue: BytesMut::new(), is_stalled: false }),
+        outbox: Mutex::new(Outbox {
+            writer,
+            queue: BytesMut::new(),
+            is_stalled: false,
+            backlog: Backlog::default(),
+        }),
         stalled: Notify::new(),
         progressed: Notify::new(),
         closed: CancellationToken::new(),
@@ -63,9 +93,16 @@ struct Outbox {
     queue: BytesMut,
     /// While set, only the flushing task touches `writer`, so its waker stays registered.
     is_stalled: bool,
+    backlog: Backlog,
 }
 
 impl Outbox {
+    fn count_backlog(&mut self) {
+        if self.backlog.0 != self.queue.len() {
+            self.backlog.set(self.queue.len());
+        }
+    }
+
     fn poll_drain(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         while !self.queue.is_empty() {
             match ready!(Pin::new(&mut self.writer).poll_write(context, &self.queue))? {
@@ -100,7 +137,10 @@ impl Shared {
                 let is_last =
                     abandoned.run_until_cancelled(self.stalled.notified()).await.is_none();
                 let drained = poll_fn(|context| {
-                    let progress = self.outbox.lock().poll_drain(context);
+                    let mut outbox = self.outbox.lock();
+                    let progress = outbox.poll_drain(context);
+                    outbox.count_backlog();
+                    drop(outbox);
                     self.progressed.notify_waiters();
                     progress
                 });
@@ -114,6 +154,7 @@ impl Shared {
         self.closed.run_until_cancelled(flush).await;
         let mut outbox = self.outbox.lock();
         outbox.queue = BytesMut::new();
+        outbox.count_backlog();
         outbox.writer = Box::new(tokio::io::sink());
     }
 }
@@ -157,6 +198,7 @@ impl<T> Sender<T> {
                 }
             }
         }
+        outbox.count_backlog();
         Ok(())
     }
 
