@@ -39,7 +39,14 @@ so a timeline whose log ended in a giant kept 47 MiB.
 With twelve tenants that each wrote a record of 46 MiB, all ingested at once, and caches of 32 MiB, the
 server first peaked at 563 MiB, still over its limit of 544. The reader asked a second and a third
 acceptor after 40 ms, which a giant always takes, and the joining buffer grew by doubling. With both
-mended, and room for two giants instead of three, the peak was 242 MiB. Each figure is one run.
+mended, and room for two giants instead of three, the peak was 242 MiB. That test then passed with
+the budget switched off as well, because ingest kept up with the acceptors. So it now first makes
+ingest hang, and without the budget the server takes 676 MiB. With it, it took 212, and 314 once
+ingest ran. Each figure is one run.
+
+Answers that a caller does not read had a limit only for each connection. They now have one in all.
+The rest of the 512 MiB that a page server may use beside its caches is still a sum of such bounds,
+and not a limit on the process: each connection and each timeline in memory adds a little.
 
 ## Readers at the acceptors' limit
 

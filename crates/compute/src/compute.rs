@@ -148,7 +148,7 @@ impl Compute {
             fate.spawn(compute.clone().drop_kernel_cache(interval));
         }
         keeper::start(&compute);
-        if let Standing::StandIn { log, .. } = &compute.log.standing {
+        if let Standing::Caretaker { log, .. } = &compute.log.standing {
             tracing::warn!(compute = compute.label, "read-only while acceptors' disks are full");
             let (log, closing) = (log.clone(), compute.sessions.closing.clone());
             fate.spawn(async move {
@@ -232,7 +232,7 @@ impl Compute {
 
     async fn close_when_idle(self: Arc<Self>) {
         let limit = match self.log.standing {
-            Standing::Writer(_) | Standing::StandIn { .. } => self.options.idle_timeout,
+            Standing::Writer(_) | Standing::Caretaker { .. } => self.options.idle_timeout,
             Standing::Reader => self.options.read_only_idle_timeout,
         };
         while self.sessions.closing.check().is_ok() {

@@ -18,7 +18,7 @@ pub enum Standing {
     Reader,
     /// Should write, but the acceptors have no room even for its first checkpoint. So it serves
     /// reads for as long as `head` is the head.
-    StandIn {
+    Caretaker {
         log: Log,
         head: Lsn,
     },
@@ -56,13 +56,13 @@ impl Standing {
             Err(error) => return Err(error),
         }
         let head = log.head().await?;
-        Ok((Self::StandIn { log: log.clone(), head }, head))
+        Ok((Self::Caretaker { log: log.clone(), head }, head))
     }
 
     pub fn writer(&self) -> Option<&Writer> {
         match self {
             Self::Writer(writer) => Some(writer),
-            Self::Reader | Self::StandIn { .. } => None,
+            Self::Reader | Self::Caretaker { .. } => None,
         }
     }
 
@@ -70,10 +70,10 @@ impl Standing {
     pub async fn confirm(&self) -> Result<()> {
         match self {
             Self::Writer(writer) => writer.confirm().await.map(drop),
-            Self::StandIn { log, head } if log.head().await? != *head => {
+            Self::Caretaker { log, head } if log.head().await? != *head => {
                 Err(Error::superseded("its branch has moved on"))
             }
-            Self::Reader | Self::StandIn { .. } => Ok(()),
+            Self::Reader | Self::Caretaker { .. } => Ok(()),
         }
     }
 
@@ -81,7 +81,7 @@ impl Standing {
     pub async fn outage(&self, patience: Duration) -> Error {
         match self {
             Self::Writer(writer) => writer.outage(patience).await,
-            Self::StandIn { log, .. } => log.outage(patience).await,
+            Self::Caretaker { log, .. } => log.outage(patience).await,
             Self::Reader => std::future::pending().await,
         }
     }

@@ -54,6 +54,7 @@ async fn a_tenant_that_fills_the_hosts_disk_gives_way_to_its_neighbour() {
         format!("create unlogged table hoard as {rows}; checkpoint")
     }
     let builder = Cluster::builder().setting("SILT_SCRATCH_LIMIT", DISK);
+    let builder = builder.setting("SILT_SCRATCH_MEMORY", 0);
     let cluster = &builder.setting("SILT_SCRATCH_DISK", DISK).start().await;
     cluster.create_tenant("neighbour").await;
     cluster.create_tenant("shop").await.execute("create table rows as select 1").await;
@@ -61,12 +62,12 @@ async fn a_tenant_that_fills_the_hosts_disk_gives_way_to_its_neighbour() {
     for fork in ["shop/a", "shop/b", "shop/c", "shop/d"] {
         cluster.silt(&format!("branch create {fork}")).await;
         let session = cluster.connect(&format!("{fork} --admin")).await;
-        session.execute(&hoard(28)).await;
+        session.execute(&hoard(24)).await;
         forks.push((fork, session));
     }
 
     let neighbour = cluster.connect("neighbour/main --admin").await;
-    neighbour.execute(&hoard(50)).await;
+    neighbour.execute(&hoard(40)).await;
     let computes = cluster.dir_of("compute-1").join("computes");
     until("the host is within its budget", async || {
         let scratches = std::fs::read_dir(&computes).unwrap().flatten();
@@ -80,7 +81,7 @@ async fn a_tenant_that_fills_the_hosts_disk_gives_way_to_its_neighbour() {
         assert_eq!(reconnect(cluster, fork).await.number("table rows").await, 1);
     }
     assert!((1..=2).contains(&ended), "{ended} gave way");
-    assert_eq!(neighbour.number("select count(*) from hoard").await, 45_000);
+    assert_eq!(neighbour.number("select count(*) from hoard").await, 36_000);
 }
 
 #[tokio::test]

@@ -1,7 +1,10 @@
 //! Tenants larger than a page server, and timelines that should cost it nothing.
 
+use std::time::Duration;
+
 use futures::future::try_join_all;
-use silt_testkit::{Cluster, Session, bytes_under, until};
+use silt_testkit::{Cluster, Session, bytes_under, eventually, until};
+use tokio::time::timeout;
 
 use super::support::*;
 
@@ -67,7 +70,7 @@ async fn one_record_may_copy_a_database_larger_than_memory() {
 #[tokio::test(flavor = "multi_thread")]
 async fn giant_records_of_many_branches_at_once_keep_within_the_memory_limit() {
     const GIANT: &str = "select pg_logical_emit_message(true, 'silt', repeat('x', 46 << 20))";
-    let builder = Cluster::builder().arguments("--pageservers 1");
+    let builder = Cluster::builder().embedded().arguments("--pageservers 1");
     let builder =
         builder.setting("SILT_LOG_UPLOAD_AGE", "1h").setting("SILT_LOG_DISK_LIMIT", "8GiB");
     let builder = builder.setting("SILT_MEMORY_CACHE", 16 * MIB);
@@ -78,13 +81,26 @@ async fn giant_records_of_many_branches_at_once_keep_within_the_memory_limit() {
         cluster.silt(&format!("compute stop {tenant}/main --kill")).await;
     }
     let api = cluster.api().await;
-    try_join_all(tenants.iter().map(|tenant| api.upload(tenant, "main"))).await.unwrap();
+    let ingest_all = || try_join_all(tenants.iter().map(|tenant| api.upload(tenant, "main")));
 
+    // First the log arrives while none of it can be ingested.
+    let mend = hang_layers(cluster, &cluster.dir().join("objects/images")).await;
+    timeout(Duration::from_secs(5), ingest_all()).await.unwrap_err();
+    assert_peak_within_limit(cluster).await;
+    cluster.kill_node(SERVERS[0]).await;
+    mend();
+    cluster.start_node(SERVERS[0]).await;
+    eventually("all is ingested", async || ingest_all().await.ok()).await;
+    assert_peak_within_limit(cluster).await;
+}
+
+async fn assert_peak_within_limit(cluster: &Cluster) {
     let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.pid_of(SERVERS[0])));
     let status = status.unwrap();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
     let peak = peak.unwrap().trim().parse::<u64>().unwrap() << 10;
-    let limit = cluster.figure(SERVERS[0], "memory_limit_bytes").await;
+    let limit = async || cluster.try_figure(SERVERS[0], "memory_limit_bytes").await;
+    let limit = eventually("the server reports its limit", limit).await;
     println!("the page server took {} of {} MiB", peak / MIB, limit / MIB);
     assert!(peak <= limit);
 }

@@ -1,10 +1,8 @@
 //! A tenant that takes all that a page server gives it, and never lets go, holds up no other.
 
-use std::fs;
 use std::time::Duration;
 
 use futures::future::join_all;
-use rustix::fs::{CWD, Mode, mkfifoat};
 use silt_base::Key;
 use silt_postgres::directory::RelationPath;
 use silt_testkit::{Cluster, Credentials, PATIENCE};
@@ -39,14 +37,7 @@ async fn a_tenants_flood_of_reads_and_of_log_starves_no_other() {
     let insider = Credentials::of_writer(cluster, "loud").await;
     let server = insider.server(SERVERS[0]).with_timeout(10 * PATIENCE);
 
-    // Opening a pipe waits for a writer, so whatever needs these layers hangs.
-    cluster.kill_node(SERVERS[0]).await;
-    let is_layer = |path: &std::path::PathBuf| !path.to_str().unwrap().contains("manifest");
-    for layer in cluster.tenant_objects().into_iter().filter(is_layer) {
-        fs::remove_file(&layer).unwrap();
-        mkfifoat(CWD, &layer, Mode::RUSR).unwrap();
-    }
-    cluster.start_node(SERVERS[0]).await;
+    drop(hang_layers(cluster, &cluster.dir().join("objects/tenants")).await);
 
     let reads = join_all((0..CALLS).map(|_| server.read(OWN, head, keys.clone(), vec![])));
     let ingests = join_all(FORKS.map(|fork| api.upload("loud", fork)));

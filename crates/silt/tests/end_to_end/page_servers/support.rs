@@ -1,8 +1,11 @@
 //! A table whose contents a test can name, and a look at what page servers hold.
 
+use std::fs;
+use std::path::Path;
 use std::time::Duration;
 
-use silt_testkit::{Cluster, Session, eventually, until};
+use rustix::fs::{CWD, Mode, mkfifoat};
+use silt_testkit::{Cluster, Session, eventually, files_under, until};
 
 pub const SERVERS: [&str; 2] = ["pageserver-1", "pageserver-2"];
 
@@ -64,5 +67,24 @@ pub async fn until_the_log_is_trimmed(cluster: &Cluster) {
             cluster.try_figure(acceptor, "upload_lag_bytes").await == Some(0)
         })
         .await;
+    }
+}
+
+/// Restarts the only page server such that whatever needs a layer under `objects` hangs, as opening
+/// a pipe waits for a writer. The result puts the layers back.
+pub async fn hang_layers(cluster: &Cluster, objects: &Path) -> impl FnOnce() + use<> {
+    cluster.kill_node(SERVERS[0]).await;
+    let mut layers = files_under(objects);
+    layers.retain(|path| path.parent().unwrap().ends_with("layers"));
+    let contents = Vec::from_iter(layers.iter().map(|layer| fs::read(layer).unwrap()));
+    for layer in &layers {
+        fs::remove_file(layer).unwrap();
+        mkfifoat(CWD, layer, Mode::RUSR).unwrap();
+    }
+    cluster.start_node(SERVERS[0]).await;
+    move || {
+        for (layer, bytes) in layers.iter().zip(contents) {
+            fs::remove_file(layer).and_then(|()| fs::write(layer, bytes)).unwrap();
+        }
     }
 }
