@@ -17,6 +17,7 @@ const ALONE_GOAL: f64 = 0.8;
 const STANDBYS_GOAL: f64 = 1.0;
 const WARM_UP_SECONDS: u32 = 2;
 const STANDBY_POLL: Duration = Duration::from_millis(10);
+const IN_QUORUM: &str = "select count(*) from pg_stat_replication where sync_state = 'quorum'";
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
@@ -35,6 +36,10 @@ pub struct Options {
     /// Fixes the transactions [default: a new one]
     #[arg(long)]
     seed: Option<u64>,
+    /// A superuser's URL of a stock Postgres with two synchronous standbys, to use instead of
+    /// local ones. Put them as far from it as the acceptors are from the compute host
+    #[arg(long, env = "SILT_REPLICATED_URL", hide_env_values = true)]
+    replicated_url: Option<String>,
     #[command(flatten)]
     stock: StockOptions,
 }
@@ -54,11 +59,18 @@ pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
     let buffers = format!("shared_buffers={buffers}");
     let settings = [&buffers, "max_wal_size=16GB", "full_page_writes=off"];
     let alone = StockPostgres::create(&options.stock, &settings).await?;
-    let primary = StockPostgres::create(&options.stock, &settings).await?;
+    let (primary, replicated_url) = match &options.replicated_url {
+        Some(url) => (None, check_replication(url).await.map(|()| url.clone())?),
+        None => {
+            let primary = StockPostgres::create(&options.stock, &settings).await?;
+            let url = primary.url("postgres");
+            (Some(primary), url)
+        }
+    };
     let mut servers = [
         ("silt", main.url.clone()),
         ("stock", alone.url("postgres")),
-        ("standbys", primary.url("postgres")),
+        ("standbys", replicated_url),
     ]
     .map(|(name, url)| Server { name, url, transactions: 0 });
 
@@ -66,7 +78,10 @@ pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
     for server in &servers {
         pgbench::initialize(&options.stock, &server.url, options.scale).await?;
     }
-    let _standbys = synchronous_standbys(&primary, &options.stock).await?;
+    let _standbys = match &primary {
+        Some(primary) => Some(synchronous_standbys(primary, &options.stock).await?),
+        None => None,
+    };
     main.upload().await?;
     // No side is to pay for writing back another's load.
     rustix::fs::sync();
@@ -111,11 +126,15 @@ impl Server {
     }
 }
 
+async fn check_replication(url: &str) -> Result<()> {
+    let session = Session::connect(url).await?;
+    session.expect(IN_QUORUM, "2").await.context("count the synchronous standbys")
+}
+
 async fn synchronous_standbys(
     primary: &StockPostgres,
     options: &StockOptions,
 ) -> Result<[StockPostgres; 2]> {
-    const IN_QUORUM: &str = "select count(*) from pg_stat_replication where sync_state = 'quorum'";
     let standbys = [primary.standby(options).await?, primary.standby(options).await?];
     let session = primary.connect("postgres").await?;
     session.text("alter system set synchronous_standby_names = 'any 1 (*)'").await?;
