@@ -71,7 +71,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
         router: Router::new(node.clone()),
         cancel_keys: CancelKeys::default(),
         sessions: Semaphore::new(options.sessions_max),
-        lanes: Lanes::new(options.lanes),
+        lanes: Lanes::separate(options.lanes),
         node: node.clone(),
     });
     // Clients that have not proven a password yet cannot use up the sessions of those that have.

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use silt_base::{ComputeId, Error, Result};
 use silt_page_client::{PageCache, Servers};
 use silt_wire::protocol::compute::{self, ComputeInfo, ComputeSpec};
-use silt_wire::transport::lanes::{LaneOptions, Lanes};
+use silt_wire::transport::lanes::Lanes;
 use silt_wire::transport::{read_message, write_message};
 use silt_wire::{Incoming, Node, Principal, Role};
 use tokio::sync::Notify;
@@ -60,7 +60,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     let host = Arc::new(Host {
         node: node.clone(),
         admission: Admission::new(options.computes_max),
-        lanes: Lanes::new(options.lanes),
+        lanes: Lanes::separate(options.lanes),
         facilities: Facilities {
             scratch_memory: Arc::new(Lender::new(options.scratch_memory)),
             page_cache: Arc::new(PageCache::new(options.page_cache)),
@@ -69,7 +69,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
             options,
             servers: Servers::new(dialer.clone()),
             dialer,
-            log_lanes: Arc::new(Lanes::new(LaneOptions { busy_poll: Duration::ZERO })),
+            log_lanes: Arc::new(Lanes::shared()),
             spares,
             giants: Default::default(),
             statistics: Arc::new(statistics),

@@ -1,8 +1,7 @@
 //! Threads for tasks that only pass small messages on.
 //!
-//! Waking a thread on an idle processor costs several times more than relaying a query. So such
-//! tasks share a few threads, each with a runtime of its own that wakes no other, and a thread
-//! that has just had work keeps looking for more for a moment, if the machine is half idle.
+//! Waking a thread on an idle processor costs several times more than relaying a query. So each
+//! lane has a runtime of its own that wakes no other thread, and no long task gets in its way.
 
 use std::cell::Cell;
 use std::fs::File;
@@ -25,8 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Stream;
 
-/// Another lane is opened when all have this many tasks, until there is one for each processor.
-const TASKS_PER_LANE: usize = 8;
+const TASKS_PER_SHARED_LANE: usize = 8;
 /// How long one count of the running threads is believed.
 const CENSUS_LASTS: Duration = Duration::from_millis(1);
 
@@ -45,7 +43,9 @@ pub struct LaneOptions {
 }
 
 pub struct Lanes {
-    options: LaneOptions,
+    /// Another lane is opened when all have this many tasks, until there is one for each processor.
+    tasks_per_lane: usize,
+    busy_poll: Duration,
     processors: usize,
     open: Mutex<Vec<Lane>>,
 }
@@ -58,13 +58,24 @@ struct Lane {
 }
 
 impl Lanes {
-    pub fn new(options: LaneOptions) -> Self {
-        let processors = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-        Self { options, processors, open: Mutex::default() }
+    /// For relays. A relay spends most of its time waking those at its two ends, so a second one on
+    /// its lane would often wait for it.
+    pub fn separate(options: LaneOptions) -> Self {
+        Self { tasks_per_lane: 1, busy_poll: options.busy_poll, ..Self::shared() }
     }
 
-    /// Runs `work` on a lane, until it ends or this is dropped. It must never block or compute for
-    /// long, and should [`adopt`] its streams.
+    /// For tasks whose messages tend to come together, so that one wake-up serves several.
+    pub fn shared() -> Self {
+        Self {
+            tasks_per_lane: TASKS_PER_SHARED_LANE,
+            busy_poll: Duration::ZERO,
+            processors: std::thread::available_parallelism().map_or(1, NonZeroUsize::get),
+            open: Mutex::default(),
+        }
+    }
+
+    /// Runs `work` on a lane, until it ends or this is dropped. The lane's other tasks wait while
+    /// it blocks or computes. It should [`adopt`] its streams.
     pub async fn run<T: Send + 'static>(
         &self,
         work: impl Future<Output = Result<T>> + Send + 'static,
@@ -85,9 +96,9 @@ impl Lanes {
 
     fn choose(&self) -> Result<(Handle, Arc<Notify>)> {
         let mut open = self.open.lock();
-        let has_room = |lane: &Lane| lane.tasks() < TASKS_PER_LANE;
+        let has_room = |lane: &Lane| lane.tasks() < self.tasks_per_lane;
         if !open.iter().any(has_room) && open.len() < self.processors {
-            open.push(Lane::open(self.options, self.processors)?);
+            open.push(Lane::open(self.busy_poll, self.processors)?);
         }
         let lightest = || open.iter().min_by_key(|lane| lane.tasks());
         let lane = open.iter().find(|lane| has_room(lane)).or_else(lightest).expect("one is open");
@@ -96,11 +107,11 @@ impl Lanes {
 }
 
 impl Lane {
-    fn open(options: LaneOptions, processors: usize) -> Result<Self> {
+    fn open(busy_poll: Duration, processors: usize) -> Result<Self> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let (worked, stop) = (Arc::new(Notify::new()), CancellationToken::new());
         let handle = runtime.handle().clone();
-        handle.spawn(poll_after_work(worked.clone(), options.busy_poll, Census::new(processors)));
+        handle.spawn(poll_after_work(worked.clone(), busy_poll, Census::new(processors)));
         let stopped = stop.clone().cancelled_owned();
         let thread = std::thread::Builder::new().name("lane".into());
         // A runtime must not be dropped inside another, as it would be if no thread took it.
@@ -190,9 +201,8 @@ mod tests {
 
     use super::*;
 
-    async fn threads_used_by(tasks: usize) -> usize {
-        let options = LaneOptions { busy_poll: Duration::from_micros(100) };
-        let lanes = Arc::new(Lanes { processors: 3, ..Lanes::new(options) });
+    async fn threads_used_by(tasks: usize, lanes: Lanes) -> usize {
+        let lanes = Arc::new(Lanes { processors: 3, ..lanes });
         let all_running = Arc::new(Barrier::new(tasks));
         let mut running = JoinSet::new();
         for (lanes, all_running) in std::iter::repeat_n((lanes, all_running), tasks) {
@@ -207,9 +217,16 @@ mod tests {
 
     #[tokio::test]
     async fn few_tasks_share_a_thread_and_many_get_one_for_each_processor() {
-        assert_eq!(threads_used_by(TASKS_PER_LANE).await, 1);
-        assert_eq!(threads_used_by(TASKS_PER_LANE + 1).await, 2);
-        assert_eq!(threads_used_by(TASKS_PER_LANE * 10).await, 3);
+        assert_eq!(threads_used_by(TASKS_PER_SHARED_LANE, Lanes::shared()).await, 1);
+        assert_eq!(threads_used_by(TASKS_PER_SHARED_LANE + 1, Lanes::shared()).await, 2);
+        assert_eq!(threads_used_by(TASKS_PER_SHARED_LANE * 10, Lanes::shared()).await, 3);
+    }
+
+    #[tokio::test]
+    async fn relays_share_no_thread_while_there_are_processors() {
+        let lanes = || Lanes::separate(LaneOptions { busy_poll: Duration::from_micros(100) });
+        assert_eq!(threads_used_by(2, lanes()).await, 2);
+        assert_eq!(threads_used_by(4, lanes()).await, 3);
     }
 
     #[test]
