@@ -1,12 +1,13 @@
 //! The two threads that drive the store.
 //!
-//! A commit changes threads once: the task that reads the socket queues it, and the committer's
-//! thread writes it, syncs it and sends the acknowledgement itself.
+//! A small commit that finds the disk idle changes no threads: the one that read it from its socket
+//! writes it, syncs it and acknowledges it. The committer's thread takes everything else.
 
 mod queue;
 #[cfg(test)]
 mod tests;
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -43,12 +44,41 @@ pub struct Engine {
     pub damage_seen: Notify,
     /// Cancelled when the engine is stopped or fails. It answers nothing after that.
     pub halted: CancellationToken,
+    /// Batches are taken from the queue only under this lock, which keeps them in order. It is
+    /// empty once the engine has halted.
+    committer: Mutex<Option<Committer>>,
     /// Those who submit limit what they have waiting.
     queue: Mutex<Queue<Job>>,
     has_work: Condvar,
     failure: OnceLock<Error>,
     slow_reads: Semaphore,
     threads: Mutex<Vec<JoinHandle<()>>>,
+}
+
+/// Dropping it leaves what is queued to the committer's thread.
+pub struct Submitted<'a>(&'a Engine);
+
+impl Submitted<'_> {
+    /// Blocks for one short batch, unless another is being written or bulk log is waiting.
+    pub fn commit_here(self) {
+        let engine = self.0;
+        let Some(mut committer) = engine.committer.try_lock() else { return };
+        let Some(committer) = committer.as_mut() else { return };
+        let Some(batch) = engine.queue.lock().take_if_light() else { return };
+        let had_deadline = committer.deadline().is_some();
+        engine.commit_or_halt(committer, batch);
+        if !had_deadline && committer.deadline().is_some() {
+            engine.has_work.notify_one();
+        }
+    }
+}
+
+impl Drop for Submitted<'_> {
+    fn drop(&mut self) {
+        if !self.0.queue.lock().is_empty() {
+            self.0.has_work.notify_one();
+        }
+    }
 }
 
 impl Engine {
@@ -64,33 +94,33 @@ impl Engine {
             progress,
             damage_seen,
             halted,
+            committer: Mutex::new(Some(committer)),
             queue,
             has_work,
             failure,
             slow_reads,
             threads,
         });
-        engine.spawn("committer", move |engine| engine.commit_until_halted(committer))?;
+        engine.spawn("committer", Self::commit_until_halted)?;
         engine.spawn("reclaimer", move |engine| engine.reclaim_until_halted(reclaimer))?;
         Ok(engine)
     }
 
-    /// Queues `task`. `done` runs on the committer's thread, so it must not block. If the engine
+    /// Queues `task`. `done` runs on the thread that commits it, so it must not block. If the engine
     /// halts first, it is dropped.
     pub fn submit(
         &self,
         id: LogId,
         task: Task,
         done: impl FnOnce(Result<Answer>) + Send + 'static,
-    ) {
+    ) -> Submitted<'_> {
         let bytes = JOB_BYTES + task.log_bytes();
         let job = Job { task, queued: Instant::now(), done: Box::new(done) };
         let mut queue = self.queue.lock();
         if !self.halted.is_cancelled() {
             queue.push(id, bytes, job);
         }
-        drop(queue);
-        self.has_work.notify_one();
+        Submitted(self)
     }
 
     /// Carries out `tasks`, which may share syncs.
@@ -172,45 +202,56 @@ impl Engine {
         Ok(())
     }
 
-    fn commit_until_halted(&self, mut committer: Committer) -> Result<()> {
-        while let Some(batch) = self.next_batch(committer.deadline()) {
-            let now = Instant::now();
-            let (mut tasks, mut waiting) = (Vec::new(), Vec::new());
-            for (id, Job { task, queued, done }) in batch {
-                METRICS.queue_seconds.observe((now - queued).as_secs_f64());
-                tasks.push((id, task));
-                waiting.push(done);
-            }
-            match committer.commit(tasks, now) {
-                Ok(_) if self.halted.is_cancelled() => break,
-                Ok(answers) => {
-                    waiting.into_iter().zip(answers).for_each(|(done, answer)| done(Ok(answer)))
+    fn commit_until_halted(&self) -> Result<()> {
+        loop {
+            let mut held = self.committer.lock();
+            held.take_if(|_| self.halted.is_cancelled());
+            let Some(committer) = held.as_mut() else { return Ok(()) };
+            let (mut queue, deadline) = (self.queue.lock(), committer.deadline());
+            if !queue.is_empty() || deadline.is_some_and(|due| due <= Instant::now()) {
+                let batch = queue.take_batch();
+                drop(queue);
+                self.commit_or_halt(committer, batch);
+            } else if !self.halted.is_cancelled() {
+                drop(held);
+                match deadline {
+                    Some(deadline) => drop(self.has_work.wait_until(&mut queue, deadline)),
+                    None => self.has_work.wait(&mut queue),
                 }
-                Err(error) if error.kind() == ErrorKind::Busy => {
-                    waiting.into_iter().for_each(|done| done(Err(error.clone())));
-                }
-                Err(error) => return Err(error),
-            }
-            self.progress.notify_one();
-            if self.queue.lock().is_empty() {
-                committer.rest()?;
             }
         }
-        Ok(())
     }
 
-    fn next_batch(&self, deadline: Option<Instant>) -> Option<Vec<(LogId, Job)>> {
-        let mut queue = self.queue.lock();
-        while queue.is_empty() && !self.halted.is_cancelled() {
-            match deadline {
-                Some(deadline) if self.has_work.wait_until(&mut queue, deadline).timed_out() => {
-                    break;
-                }
-                Some(_) => {}
-                None => self.has_work.wait(&mut queue),
-            }
+    /// Halts before the committer's lock is given up, so nobody uses one that has failed.
+    fn commit_or_halt(&self, committer: &mut Committer, batch: Vec<(LogId, Job)>) {
+        catch_unwind(AssertUnwindSafe(|| self.commit(committer, batch)))
+            .unwrap_or_else(|_| Err(Error::internal("the committer panicked")))
+            .unwrap_or_else(|error| self.fail(error));
+    }
+
+    fn commit(&self, committer: &mut Committer, batch: Vec<(LogId, Job)>) -> Result<()> {
+        let now = Instant::now();
+        let (mut tasks, mut waiting) = (Vec::new(), Vec::new());
+        for (id, Job { task, queued, done }) in batch {
+            METRICS.queue_seconds.observe((now - queued).as_secs_f64());
+            tasks.push((id, task));
+            waiting.push(done);
         }
-        (!self.halted.is_cancelled()).then(|| queue.take_batch())
+        match committer.commit(tasks, now) {
+            Ok(_) if self.halted.is_cancelled() => return Ok(()),
+            Ok(answers) => {
+                waiting.into_iter().zip(answers).for_each(|(done, answer)| done(Ok(answer)))
+            }
+            Err(error) if error.kind() == ErrorKind::Busy => {
+                waiting.into_iter().for_each(|done| done(Err(error.clone())));
+            }
+            Err(error) => return Err(error),
+        }
+        self.progress.notify_one();
+        if self.queue.lock().is_empty() {
+            committer.rest()?;
+        }
+        Ok(())
     }
 
     fn reclaim_until_halted(&self, mut reclaimer: Reclaimer) -> Result<()> {

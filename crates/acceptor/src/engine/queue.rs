@@ -52,6 +52,12 @@ impl<Job> Queue<Job> {
         lane.jobs.push_back((bytes, job));
     }
 
+    /// A batch, if there are jobs and all of them together are light.
+    pub fn take_if_light(&mut self) -> Option<Vec<(LogId, Job)>> {
+        let bytes = self.lanes.values().map(|lane| lane.bytes).sum();
+        (1..=LIGHT_BYTES_MAX).contains(&bytes).then(|| self.take_batch())
+    }
+
     /// Light and bulk batches take turns, so that a small commit's own sync is small too.
     pub fn take_batch(&mut self) -> Vec<(LogId, Job)> {
         let has = |is_bulk| self.lanes.values().any(|lane| lane.is_bulk() == is_bulk);

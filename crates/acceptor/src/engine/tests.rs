@@ -5,8 +5,7 @@ use silt_base::{Lsn, TenantId, TimelineId};
 use super::*;
 use crate::disk::breakable::BreakableDisk;
 
-#[tokio::test]
-async fn a_failed_sync_is_never_acknowledged_and_never_retried() {
+fn start() -> (BreakableDisk, Arc<Engine>) {
     let disk = BreakableDisk::new(0);
     let node = "acceptor-1".parse().unwrap();
     let (store, committer, mut reclaimer) = Store::open(
@@ -19,7 +18,12 @@ async fn a_failed_sync_is_never_acknowledged_and_never_retried() {
     .unwrap();
     // Leaves the reclaimer nothing to sync for a long while.
     reclaimer.tick(Instant::now() + Duration::from_secs(3600)).unwrap();
-    let engine = Engine::start(store, committer, reclaimer).unwrap();
+    (disk, Engine::start(store, committer, reclaimer).unwrap())
+}
+
+#[tokio::test]
+async fn a_failed_sync_is_never_acknowledged_and_never_retried() {
+    let (disk, engine) = start();
     let id = LogId { tenant: TenantId(1), timeline: TimelineId(1) };
     let write = || engine.perform(vec![(id, Task::Offload(Lsn(1)))]);
     write().await.unwrap();
@@ -29,4 +33,21 @@ async fn a_failed_sync_is_never_acknowledged_and_never_retried() {
     assert!(write().await.is_err(), "the disk works again, but what it holds is unknown");
     let failure = engine.stop().unwrap_err();
     assert_eq!(failure.kind(), ErrorKind::Internal, "the node stops, and keeps its disk");
+}
+
+#[tokio::test]
+async fn a_sync_that_fails_on_the_callers_thread_halts_the_engine_too() {
+    let (disk, engine) = start();
+    let id = LogId { tenant: TenantId(1), timeline: TimelineId(1) };
+    let write_here = async || {
+        let (done, answer) = oneshot::channel();
+        engine.submit(id, Task::Offload(Lsn(1)), |it| drop(done.send(it))).commit_here();
+        matches!(answer.await, Ok(Ok(_)))
+    };
+    assert!(write_here().await);
+
+    disk.fail_next_sync();
+    assert!(!write_here().await);
+    assert!(!write_here().await);
+    assert_eq!(engine.stop().unwrap_err().kind(), ErrorKind::Internal);
 }

@@ -1,8 +1,11 @@
 //! A writer's own connection: the path of every commit.
 
+use std::sync::Arc;
+
 use silt_base::Result;
 use silt_consensus::Reply;
 use silt_wire::protocol::log::Envelope;
+use silt_wire::transport::lanes;
 use silt_wire::{Incoming, channel};
 use tokio::runtime::Handle;
 
@@ -14,10 +17,12 @@ use crate::store::Answer;
 /// A connection is not read while it has this much waiting for the disk, or unsent.
 const CONNECTION_BYTES_MAX: usize = 8 << 20;
 
-pub async fn serve(incoming: Incoming, server: &Server) -> Result<()> {
+/// Runs on a lane, and leaves reading the disk to `runtime`.
+pub async fn serve(mut incoming: Incoming, server: Arc<Server>, runtime: Handle) -> Result<()> {
     let engine = running(&server.trusted).await?;
+    lanes::adopt(&mut incoming.stream)?;
     let (replies, mut requests) = channel::<Reply, Envelope>(incoming.stream);
-    let (budget, runtime) = (Budget::of(CONNECTION_BYTES_MAX), Handle::current());
+    let budget = Budget::of(CONNECTION_BYTES_MAX);
     let serving = async {
         loop {
             replies.queue_below(CONNECTION_BYTES_MAX).await;
@@ -36,7 +41,7 @@ pub async fn serve(incoming: Incoming, server: &Server) -> Result<()> {
 
             // The writer repeats a request that has no reply, so failures need no message.
             let (replies, reader, runtime) = (replies.clone(), engine.clone(), runtime.clone());
-            begin(&engine, &incoming.principal, envelope, move |answer| {
+            let submitted = begin(&engine, &incoming.principal, envelope, move |answer| {
                 match (answer, (own, shared)) {
                     (Ok(Answer { reply: Some(reply), fetched: None }), _) => {
                         drop(replies.send(&reply))
@@ -52,6 +57,13 @@ pub async fn serve(incoming: Incoming, server: &Server) -> Result<()> {
                     _ => {}
                 }
             });
+            let is_lone = bytes <= LIGHT_BYTES_MAX && !requests.has_buffered();
+            let submitted = submitted.filter(|_| is_lone);
+            // The lane's other writers get to join this sync, or to pass this bulk.
+            tokio::task::yield_now().await;
+            if let Some(submitted) = submitted {
+                submitted.commit_here();
+            }
         }
     };
     let ended = engine.halted.run_until_cancelled(serving).await;

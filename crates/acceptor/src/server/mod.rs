@@ -12,12 +12,14 @@ use bytes::Bytes;
 use silt_base::{Error, Lsn, Member, Result, TenantId, TimelineId};
 use silt_consensus::{Action, BATCH_BYTES, Fate, Mark, Outcome, RUN_BYTES_MAX, Reply};
 use silt_wire::protocol::log::{self, Envelope, Excerpt};
+use silt_wire::transport::lanes::Lanes;
 use silt_wire::{Incoming, Node, Principal, Role};
+use tokio::runtime::Handle;
 use tokio::sync::{Mutex, oneshot, watch};
 use tokio::time::{timeout, timeout_at};
 
 use self::limits::{Budget, Connections, weight};
-use crate::engine::Engine;
+use crate::engine::{Engine, Submitted};
 use crate::store::{Answer, LogId, Task};
 
 /// How long a request waits for a starting acceptor.
@@ -38,6 +40,8 @@ pub struct Server {
     confirmed: watch::Sender<Option<Arc<Engine>>>,
     budget: Budget,
     connections: Connections,
+    /// For writers' connections, whose threads also write their small commits.
+    lanes: Lanes,
 }
 
 /// One connection that carries calls.
@@ -53,7 +57,7 @@ impl Server {
     pub fn new(node: &Node) -> Self {
         let (witness, trusted, confirmed, connections) = Default::default();
         let (node, budget) = (node.clone(), Budget::of(BULK_BYTES_MAX));
-        Self { node, witness, trusted, confirmed, budget, connections }
+        Self { node, witness, trusted, confirmed, budget, connections, lanes: Lanes::shared() }
     }
 
     pub fn testify_from(&self, engine: &Arc<Engine>) {
@@ -90,7 +94,7 @@ impl Server {
             let calls = Calls { server: self.clone(), budget, asking: Mutex::default() };
             log::serve(incoming, Arc::new(calls)).await;
         } else if incoming.protocol == log::WRITER_PROTOCOL {
-            channel::serve(incoming, self).await?;
+            self.lanes.run(channel::serve(incoming, self.clone(), Handle::current())).await?;
         }
         Ok(())
     }
@@ -171,12 +175,12 @@ async fn running(slot: &watch::Sender<Option<Arc<Engine>>>) -> Result<Arc<Engine
 }
 
 /// Starts on a request, unless it proves that the disk is an old copy.
-fn begin(
-    engine: &Engine,
+fn begin<'a>(
+    engine: &'a Engine,
     caller: &Principal,
     envelope: Envelope,
     done: impl FnOnce(Result<Answer>) + Send + 'static,
-) {
+) -> Option<Submitted<'a>> {
     let Envelope { tenant, timeline, mut request } = envelope;
     // A compute must not escape a writer's limits by passing its log off as a repair.
     request.from_writer |=
@@ -188,8 +192,9 @@ fn begin(
         let reply = engine.check(engine.store.poll(id, request, Instant::now()));
         done(reply.map(|reply| Answer { reply, fetched: None }));
     } else {
-        engine.submit(id, Task::Request(request), done);
+        return Some(engine.submit(id, Task::Request(request), done));
     }
+    None
 }
 
 /// Reads into the reply the log that a fetch asked for.

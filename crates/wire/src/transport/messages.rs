@@ -255,6 +255,11 @@ impl<T> Receiver<T> {
         self.read_frame().await.inspect_err(|_| self.closed.cancel())
     }
 
+    /// Whether more has already arrived.
+    pub fn has_buffered(&self) -> bool {
+        !self.buffer.is_empty()
+    }
+
     async fn read_frame(&mut self) -> Result<Bytes> {
         loop {
             let mut missing = 0;
