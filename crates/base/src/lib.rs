@@ -12,6 +12,7 @@ mod membership;
 pub mod metrics;
 pub mod planted;
 pub mod runtimes;
+pub mod scheduling;
 mod size;
 
 pub use change::{Change, Replay, Value};

@@ -110,11 +110,11 @@ impl Compute {
         let files =
             Files::new(tree, storage.clone(), warmer, snapshot, pace.clone(), fate, &options);
         let files = Arc::new(files);
-        sandbox.offer_to_memory_killer(!spec.lineage.ancestors.is_empty());
+        let rank = Arc::new(sandbox.rank(!spec.lineage.ancestors.is_empty()));
         let earlier = || host.statistics.load(spec.lineage.timeline.id);
         let statistics = log.writer().and_then(|_| sandbox.pass_statistics(earlier()));
         sandbox.bind(&boot.label)?;
-        files::serve(devices, &files, &log, sandbox.user())?;
+        files::serve(devices, &files, &log, &rank, sandbox.user())?;
         let is_backlog_bound = sandbox.tune(options.unwritten_bytes_max());
         let socket = sandbox.ready().await.context("start Postgres")?;
         files.note_start();

@@ -27,7 +27,7 @@ use tokio::time::{Instant, sleep_until};
 use super::tree::{Attributes, Inode, Kind, LOG_DIRECTORY, Listing};
 use super::{Files, PAGE_BYTES};
 use crate::log::Log;
-use crate::sandbox::Devices;
+use crate::sandbox::{Devices, Rank};
 
 const FOREVER: Duration = Duration::from_secs(365 * 86_400);
 /// Bounds reads and writes alike. Reads this short run side by side, and other tenants' commits
@@ -49,6 +49,7 @@ struct Mount {
     side: Side,
     files: Arc<Files>,
     log: Arc<Log>,
+    rank: Arc<Rank>,
     runtime: Handle,
     /// Whom Postgres runs as.
     user: u32,
@@ -58,16 +59,24 @@ struct Mount {
 }
 
 /// Serves the mounts behind `devices` until they are unmounted.
-pub fn serve(devices: Devices, files: &Arc<Files>, log: &Arc<Log>, user: u32) -> Result<()> {
+pub fn serve(
+    devices: Devices,
+    files: &Arc<Files>,
+    log: &Arc<Log>,
+    rank: &Arc<Rank>,
+    user: u32,
+) -> Result<()> {
     // Postgres makes one write to its log at a time, and goes on as soon as it can see the log.
     for (side, device, threads) in [(Side::Data, devices.data, 2), (Side::Log, devices.log, 1)] {
         let (files, log, fate) = (files.clone(), log.clone(), files.fate.clone());
         let (runtime, (listings, last_listing)) = (Handle::current(), Default::default());
-        let mount = Mount { side, files, log, runtime, user, listings, last_listing };
+        let (slice, rank) = (rank.slice(), rank.clone());
+        let mount = Mount { side, files, log, rank, runtime, user, listings, last_listing };
         let mut config = Config::default();
         config.n_threads = Some(threads);
         let session = Session::from_fd(mount, device, SessionACL::All, config).context("mount")?;
         std::thread::Builder::new().name("mount".into()).spawn(move || {
+            slice.give_to(None);
             if let Err(error) = session.run() {
                 fate.end(Error::internal(format_args!("its mount failed: {error}")));
             }
@@ -116,7 +125,8 @@ impl Filesystem for Mount {
         Ok(())
     }
 
-    fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        self.rank.note_request_of(request.pid());
         if Inode::from(parent) == Inode::ROOT && (name == LOG_DIRECTORY) != (self.side == Side::Log)
         {
             return reply.error(Errno::ENOENT);
@@ -172,7 +182,7 @@ impl Filesystem for Mount {
 
     fn create(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         _: Mode,
@@ -183,6 +193,7 @@ impl Filesystem for Mount {
         _: &[SecurityContext<'_>],
         reply: ReplyCreate,
     ) {
+        self.rank.note_request_of(request.pid());
         let create = || {
             let file = self.files.tree()?.create_file(parent.into(), text(name)?)?;
             let file = file.for_kernel(self.user);
@@ -236,7 +247,8 @@ impl Filesystem for Mount {
         });
     }
 
-    fn open(&self, _: &Request, inode: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+    fn open(&self, request: &Request, inode: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+        self.rank.note_request_of(request.pid());
         if self.side == Side::Data {
             // The kernel will not ask again, and keeps what it has cached.
             return reply.error(Errno::ENOSYS);
@@ -249,7 +261,7 @@ impl Filesystem for Mount {
 
     fn read(
         &self,
-        _: &Request,
+        request: &Request,
         inode: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -258,6 +270,7 @@ impl Filesystem for Mount {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
+        self.rank.note_request_of(request.pid());
         if handle != PLAIN_FILE {
             return reply.data(&self.log.read(Lsn(handle.0), offset, size.into()));
         }

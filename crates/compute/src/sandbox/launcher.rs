@@ -70,6 +70,8 @@ pub fn run_launcher_if_asked() {
 
 fn launch(arguments: &Arguments) -> Result<()> {
     let _ = rustix::thread::set_name(c"silt-launcher");
+    // Out of reach of signals for the host's group, and of the host's share of the processors.
+    process::setsid().map_err(std::io::Error::from)?;
     let mut host = UnixStream::from(std::io::stdin().as_fd().try_clone_to_owned()?);
     if let Some(group) = &arguments.cgroup {
         cgroup::enter(group, arguments.memory_limit)?;

@@ -10,6 +10,7 @@ mod launcher;
 mod memory;
 mod orders;
 mod output;
+mod rank;
 mod settings;
 mod spares;
 
@@ -40,6 +41,7 @@ use self::launcher::Launched;
 pub use self::launcher::run_launcher_if_asked;
 pub use self::orders::Order;
 use self::output::Stage;
+pub use self::rank::Rank;
 pub use self::spares::Spares;
 use crate::Options;
 use crate::fate::Fate;
@@ -153,7 +155,6 @@ impl Yard {
             .stdin(OwnedFd::from(theirs))
             .stdout(Stdio::null())
             .stderr(Stdio::piped())
-            .process_group(0)
             .spawn()
             .context("start a launcher")?;
         Ok((UnixStream::from_std(ours)?, child))
@@ -171,11 +172,9 @@ impl Sandbox {
         enclosure::user_of(self.launcher).unwrap_or_else(|| rustix::process::geteuid().as_raw())
     }
 
-    /// Should the machine run out of memory, forks go first, then other computes, then nodes.
-    /// Backends inherit this, so it must come before the mount is served.
-    pub fn offer_to_memory_killer(&self, is_fork: bool) {
-        let score = if is_fork { "900" } else { "500" };
-        let _ = fs::write(format!("/proc/{}/oom_score_adj", self.postmaster()), score);
+    /// Must come before the mount is served.
+    pub fn rank(&self, is_fork: bool) -> Rank {
+        Rank::give(self.postmaster(), is_fork)
     }
 
     /// Sizes the kernel's read-ahead and its backlog of writes, which only root may do. The

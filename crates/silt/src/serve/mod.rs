@@ -85,7 +85,7 @@ impl<RoleOptions: clap::Args> Settings<RoleOptions> {
         run: impl AsyncFnOnce(Node, RoleOptions) -> Result<()>,
     ) -> Result<()> {
         start_logging(&self.log, self.log_json)?;
-        priority::raise();
+        priority::raise(role);
         allow_many_open_files()?;
         std::fs::create_dir_all(&self.node.dir).context(self.node.dir.display())?;
         let pid_file = PidFile::hold(&self.pid_file.unwrap_or(self.node.dir.join("node.pid")))?;

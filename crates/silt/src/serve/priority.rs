@@ -6,27 +6,25 @@
 use std::fs;
 
 use rustix::process::{Pid, getpriority_process, setpriority_process};
+use silt_base::scheduling::{Kin, Slice, set_session_niceness};
+use silt_wire::Role;
 
 const THREAD_ADVANTAGE: i32 = 5;
-/// Where Linux shares processors between sessions first, each backend being one, only this counts.
-const SESSION_NICENESS: &str = "-15";
+const SESSION_NICENESS: i32 = -15;
 
-/// Does nothing without the privilege to.
-pub fn raise() {
+/// Does only part of this without the privilege to.
+pub fn raise(role: Role) {
+    // Lanes, and the other threads of a commit's path, ask for short slices themselves.
+    let slice = if role == Role::Acceptor { Slice::Short } else { Slice::Long };
     let Ok(niceness) = getpriority_process(None) else { return };
     for thread in fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
         let thread = thread.file_name().to_str().and_then(|id| Pid::from_raw(id.parse().ok()?));
         let _ = setpriority_process(thread, niceness - THREAD_ADVANTAGE);
+        slice.give_to(thread);
     }
-    if session_leader() == Some(std::process::id()) {
-        let _ = fs::write("/proc/self/autogroup", SESSION_NICENESS);
+    // No commit waits for a page server, whose work is mostly for forks.
+    let me = std::process::id();
+    if role != Role::PageServer && Kin::of(me).is_some_and(|kin| kin.session_leader == me) {
+        set_session_niceness(me, SESSION_NICENESS);
     }
-}
-
-/// Zero if the session began outside this PID namespace, which rustix's `getsid` cannot return.
-fn session_leader() -> Option<u32> {
-    /// In proc_pid_stat(5), counted from the field after the command's name.
-    const SESSION_FIELD: usize = 3;
-    let stat = fs::read_to_string("/proc/self/stat").ok()?;
-    stat.rsplit_once(')')?.1.split_whitespace().nth(SESSION_FIELD)?.parse().ok()
 }

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use silt_base::scheduling::Slice;
 use silt_base::{Context, Error, Result};
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle};
@@ -116,7 +117,11 @@ impl Lane {
         let thread = std::thread::Builder::new().name("lane".into());
         // A runtime must not be dropped inside another, as it would be if no thread took it.
         let (give, take) = std::sync::mpsc::channel::<tokio::runtime::Runtime>();
-        match thread.spawn(move || take.recv().map(|runtime| runtime.block_on(stopped))) {
+        let run = move || {
+            Slice::Short.give_to(None);
+            take.recv().map(|runtime| runtime.block_on(stopped))
+        };
+        match thread.spawn(run) {
             Ok(_) => give.send(runtime).map_err(Error::internal)?,
             Err(error) => {
                 runtime.shutdown_background();
