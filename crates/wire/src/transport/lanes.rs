@@ -26,6 +26,8 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Stream;
 
 const TASKS_PER_SHARED_LANE: usize = 8;
+/// More than one, since many sessions are idle, and two busy ones should seldom meet.
+const SEPARATE_LANES_PER_PROCESSOR: usize = 4;
 /// How long one count of the running threads is believed.
 const CENSUS_LASTS: Duration = Duration::from_millis(1);
 
@@ -44,8 +46,9 @@ pub struct LaneOptions {
 }
 
 pub struct Lanes {
-    /// Another lane is opened when all have this many tasks, until there is one for each processor.
+    /// Another lane is opened when all have this many tasks, until there are `lanes_max`.
     tasks_per_lane: usize,
+    lanes_max: usize,
     busy_poll: Duration,
     processors: usize,
     open: Mutex<Vec<Lane>>,
@@ -62,15 +65,19 @@ impl Lanes {
     /// For relays. A relay spends most of its time waking those at its two ends, so a second one on
     /// its lane would often wait for it.
     pub fn separate(options: LaneOptions) -> Self {
-        Self { tasks_per_lane: 1, busy_poll: options.busy_poll, ..Self::shared() }
+        let shared = Self::shared();
+        let lanes_max = SEPARATE_LANES_PER_PROCESSOR * shared.processors;
+        Self { tasks_per_lane: 1, lanes_max, busy_poll: options.busy_poll, ..shared }
     }
 
     /// For tasks whose messages tend to come together, so that one wake-up serves several.
     pub fn shared() -> Self {
+        let processors = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
         Self {
             tasks_per_lane: TASKS_PER_SHARED_LANE,
+            lanes_max: processors,
             busy_poll: Duration::ZERO,
-            processors: std::thread::available_parallelism().map_or(1, NonZeroUsize::get),
+            processors,
             open: Mutex::default(),
         }
     }
@@ -98,7 +105,7 @@ impl Lanes {
     fn choose(&self) -> Result<(Handle, Arc<Notify>)> {
         let mut open = self.open.lock();
         let has_room = |lane: &Lane| lane.tasks() < self.tasks_per_lane;
-        if !open.iter().any(has_room) && open.len() < self.processors {
+        if !open.iter().any(has_room) && open.len() < self.lanes_max {
             open.push(Lane::open(self.busy_poll, self.processors)?);
         }
         let lightest = || open.iter().min_by_key(|lane| lane.tasks());
@@ -207,7 +214,7 @@ mod tests {
     use super::*;
 
     async fn threads_used_by(tasks: usize, lanes: Lanes) -> usize {
-        let lanes = Arc::new(Lanes { processors: 3, ..lanes });
+        let lanes = Arc::new(Lanes { lanes_max: 3, ..lanes });
         let all_running = Arc::new(Barrier::new(tasks));
         let mut running = JoinSet::new();
         for (lanes, all_running) in std::iter::repeat_n((lanes, all_running), tasks) {
@@ -228,7 +235,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn relays_share_no_thread_while_there_are_processors() {
+    async fn relays_share_no_thread_until_the_lanes_run_out() {
         let lanes = || Lanes::separate(LaneOptions { busy_poll: Duration::from_micros(100) });
         assert_eq!(threads_used_by(2, lanes()).await, 2);
         assert_eq!(threads_used_by(4, lanes()).await, 3);
