@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use silt_base::scheduling::Slice;
-use silt_base::{Context, Error, Result};
+use silt_base::{Context, Error, Result, runtimes};
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::Notify;
@@ -120,6 +120,7 @@ impl Lane {
         let (worked, stop) = (Arc::new(Notify::new()), CancellationToken::new());
         let handle = runtime.handle().clone();
         handle.spawn(poll_after_work(worked.clone(), busy_poll, Census::new(processors)));
+        handle.spawn(runtimes::keep_returning_memory());
         let stopped = stop.clone().cancelled_owned();
         let thread = std::thread::Builder::new().name("lane".into());
         // A runtime must not be dropped inside another, as it would be if no thread took it.
