@@ -1,7 +1,10 @@
 //! Blanks what a running Postgres changes without logging it: the same bytes that its own
 //! `wal_consistency_checking` ignores, and no others.
 
+use std::sync::LazyLock;
+
 use silt_base::{Lsn, Result};
+use silt_postgres::Binaries;
 use silt_postgres::page::{
     Field, HEADER_BYTES, LinePointer, LineState, PAGE_BYTES, Page, Tid, aligned, header,
 };
@@ -27,6 +30,27 @@ pub fn mask(manager: Manager, block: u32, page: &mut Page) -> Result<()> {
         Manager::Brin => brin(page),
         _ => page.zero_free_space(),
     }
+}
+
+/// Older releases of Postgres flag the GiST pages that have lost a tuple, and never read the flag.
+/// 15.20 does not set it, and neither does Silt.
+pub fn without_obsolete_flag(page: &Page) -> Page {
+    const GIST_PAGE: u16 = 0xFF81;
+    const TUPLES_DELETED: u16 = 1 << 2;
+    static IS_OLDER: LazyLock<bool> = LazyLock::new(|| minor_version() < 20);
+
+    let mut page = page.clone();
+    if *IS_OLDER && page.get(LAST_WORD) == GIST_PAGE {
+        clear(&mut page, FLAGS, TUPLES_DELETED);
+    }
+    page
+}
+
+fn minor_version() -> u32 {
+    let output = Binaries::find().unwrap().command("postgres").arg("--version").output().unwrap();
+    let text = String::from_utf8(output.stdout).unwrap();
+    let numbers = text.split(|character: char| !character.is_ascii_digit());
+    numbers.filter(|number| !number.is_empty()).nth(1).unwrap().parse().unwrap()
 }
 
 fn heap(page: &mut Page, block: u32) -> Result<()> {

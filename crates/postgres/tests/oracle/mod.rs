@@ -38,6 +38,7 @@ pub fn run_workloads(server: &Server) {
 
 /// Where two pages differ, if they do.
 pub fn difference(ours: &Page, theirs: &Page) -> Option<String> {
+    let [ours, theirs] = [ours, theirs].map(masks::without_obsolete_flag);
     if ours == theirs {
         return None;
     }

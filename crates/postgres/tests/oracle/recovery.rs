@@ -1,7 +1,7 @@
 //! The second witness: the files that Postgres's own recovery makes from the same log.
 //!
 //! Nothing is masked. Lock bits, visibility bits, stamps, padding and even the leftovers in free
-//! space must be the same.
+//! space must be the same. (Only against older releases is one obsolete flag ignored.)
 
 use std::collections::BTreeSet;
 use std::path::Path;

@@ -6,7 +6,13 @@ CREATE EXTENSION amcheck;
 CREATE EXTENSION pg_visibility;
 CREATE TABLE accounts (id serial PRIMARY KEY, balance int, note text);
 INSERT INTO accounts (balance, note) SELECT n, repeat('x', n % 200) FROM generate_series(1, 5000) n;
+SELECT :SERVER_VERSION_NUM >= 150019 AS recovers_unlogged_sequences \gset
+\if :recovers_unlogged_sequences
 CREATE UNLOGGED TABLE fleeting (id serial PRIMARY KEY);
+\else
+CREATE SEQUENCE fleeting_ids;
+CREATE UNLOGGED TABLE fleeting (id int PRIMARY KEY DEFAULT nextval('fleeting_ids'));
+\endif
 INSERT INTO fleeting SELECT FROM generate_series(1, 100);
 
 -- Prepared transactions, one of which outlives the workload.
