@@ -6,7 +6,17 @@
 //!                         keeper
 //! ```
 //!
-//! `host` answers the controller and owns the computes, and `compute` joins the parts of one.
+//! | Module | Job |
+//! |---|---|
+//! | `host` | answers the controller, and admits and owns the computes |
+//! | `compute`, `fate` | joins the parts of one compute, and ends them together |
+//! | `session` | carries a client's bytes |
+//! | `sandbox` | starts Postgres, confines it, and clears it away |
+//! | `files`, `storage` | the data directory: written pages laid over those of page servers |
+//! | `warming` | reads ahead of Postgres |
+//! | `log`, `standing`, `giants` | turns writes to the log into commits, while it is the writer |
+//! | `keeper`, `pace` | drop written pages once storage has them, or else slow the writer |
+//! | `statistics` | carries autovacuum's counts from one compute to the next |
 
 mod allocator;
 mod compute;

@@ -28,6 +28,13 @@ pub struct Request {
     pub action: Action,
 }
 
+impl Request {
+    /// The only request of a client that is no writer and has seen nothing before.
+    pub fn lone(to: Member, start: Lsn, membership: Arc<Membership>, action: Action) -> Self {
+        Self { id: 0, to, start, membership, marks: Vec::new(), from_writer: false, action }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Action {
     /// Asks for the status and changes nothing, not even the membership.

@@ -135,11 +135,6 @@ pub(crate) async fn image_manifest(objects: &Objects, id: ImageId) -> Result<Man
     })
 }
 
-/// The position of a finished image.
-pub async fn image_position(objects: &Objects, id: ImageId) -> Result<Lsn> {
-    Ok(image_manifest(objects, id).await?.position)
-}
-
 /// Deletes an image, finished or not. It may be repeated.
 pub async fn delete_image(objects: &Objects, id: ImageId) -> Result<()> {
     Home::Image(id).delete(objects).await

@@ -28,7 +28,7 @@ mod version;
 
 pub use batch::Batch;
 pub use compaction::Cleaned;
-pub use image::{Image, ImageWriter, delete_image, image_position};
+pub use image::{Image, ImageWriter, delete_image};
 pub use options::{Options, Tuning};
 pub use read::Read;
 pub use scrub::{Scrub, scrub_image, scrub_timeline};

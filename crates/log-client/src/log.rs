@@ -243,15 +243,8 @@ impl Log {
         action: Action,
     ) -> FuturesUnordered<impl Future<Output = Option<Reply>> + use<>> {
         let ask = |to: Member| {
-            let envelope = self.envelope(Request {
-                id: 0,
-                to,
-                start: self.start,
-                membership: membership.clone(),
-                marks: Vec::new(),
-                from_writer: false,
-                action: action.clone(),
-            });
+            let envelope =
+                self.envelope(Request::lone(to, self.start, membership.clone(), action.clone()));
             let client = self.client(to.node, COURTESY_TIMEOUT);
             async move {
                 let reply = client.step(envelope).await.ok()?;

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
-use silt_base::{Generation, Lsn, Result, TimelineSpec};
+use silt_base::{Generation, Lsn, Result};
 use silt_consensus::{Reach, WRITER_SILENCE};
 use silt_log_client::Acceptors;
 use tokio::time::sleep;
@@ -51,10 +51,8 @@ impl Duties {
 }
 
 async fn catch_up(acceptors: &Acceptors, holding: Holding) -> Option<(LogId, Sighting)> {
-    let Holding { id, start, ref status, .. } = holding;
-    let timeline =
-        TimelineSpec { id: id.timeline, start, membership: Some((*status.membership).clone()) };
-    let result = acceptors.log(id.tenant, &timeline).with_patience(PATIENCE).catch_up().await;
+    let id = holding.id;
+    let result = acceptors.log(id.tenant, &holding.spec()).with_patience(PATIENCE).catch_up().await;
     let is_level =
         result.inspect_err(|error| tracing::debug!(%error, %id.timeline, "cannot catch up"));
     is_level.ok()?.then(|| (id, sighting(&holding)))

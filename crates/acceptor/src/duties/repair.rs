@@ -112,16 +112,8 @@ impl Duties {
                 return Ok(Some(cure));
             }
         }
-        let (membership, action) = (status.membership.clone(), Action::Fetch { term, from });
-        let request = Request {
-            id: 0,
-            to: peer,
-            start,
-            membership,
-            marks: Vec::new(),
-            from_writer: false,
-            action,
-        };
+        let request =
+            Request::lone(peer, start, status.membership.clone(), Action::Fetch { term, from });
         let reply =
             client.step(Envelope { tenant: id.tenant, timeline: id.timeline, request }).await?;
         Ok(match reply.map(|reply| reply.outcome) {

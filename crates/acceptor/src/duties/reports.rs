@@ -2,11 +2,10 @@
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use silt_base::{Lsn, Membership, Result, TimelineSpec};
+use silt_base::{Lsn, Result};
 use silt_consensus::{Action, Request};
 use silt_log_client::{Acceptors, archive};
 use silt_wire::protocol::control::{LogAdvice, LogReport};
@@ -89,27 +88,15 @@ impl Duties {
 
     /// A timeline leaves the catalog only after a majority hold its tombstone. If they still
     /// have its log, it is the catalog that has lost something.
-    async fn was_deleted(&self, Holding { id, start, status, .. }: &Holding) -> bool {
-        let membership = Some((*status.membership).clone());
-        let timeline = TimelineSpec { id: id.timeline, start: *start, membership };
-        let log = Acceptors::new(self.node.dialer()).log(id.tenant, &timeline);
+    async fn was_deleted(&self, holding: &Holding) -> bool {
+        let log = Acceptors::new(self.node.dialer()).log(holding.id.tenant, &holding.spec());
         log.is_gone().await
     }
 
     fn tasks_for(&self, holding: &Holding, advice: LogAdvice) -> [Option<Task>; 3] {
         let Holding { start, ref status, offloaded, .. } = *holding;
-        let request = |membership: Arc<Membership>, action| {
-            let (to, marks) = (self.me(), Vec::new());
-            Task::Request(Request {
-                id: 0,
-                to,
-                start,
-                membership,
-                marks,
-                from_writer: false,
-                action,
-            })
-        };
+        let request =
+            |membership, action| Task::Request(Request::lone(self.me(), start, membership, action));
         let forget = |is_needless: bool| {
             (is_needless && offloaded > Lsn::ZERO).then(|| self.drop_archive(holding))
         };

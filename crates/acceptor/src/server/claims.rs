@@ -71,8 +71,7 @@ impl Doubt<'_> {
 
     async fn membership_at(&self, node: &Node, to: Member) -> Option<Arc<Membership>> {
         let Request { start, ref membership, .. } = self.envelope.request;
-        let (membership, marks, action) = (membership.clone(), Vec::new(), Action::Poll);
-        let request = Request { id: 0, to, start, membership, marks, from_writer: false, action };
+        let request = Request::lone(to, start, membership.clone(), Action::Poll);
         let client = log::Client::new(node.dialer(), to.node).with_timeout(WITNESS_TIMEOUT);
         let reply = client.step(Envelope { request, ..*self.envelope }).await.ok()??;
         Some(reply.status.membership)

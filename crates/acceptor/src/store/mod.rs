@@ -33,6 +33,7 @@ pub use room::Space;
 use serde::{Deserialize, Serialize};
 use silt_base::{
     Error, Incarnation, Lsn, Member, Membership, NodeName, Result, TenantId, TimelineId,
+    TimelineSpec,
 };
 use silt_consensus::{Acceptor, Mark, Reply, Request, Status, Surroundings};
 use tables::{Resident, Tables};
@@ -61,6 +62,12 @@ pub struct Holding {
 }
 
 impl Holding {
+    /// The timeline as this acceptor knows it, for asking the other members.
+    pub fn spec(&self) -> TimelineSpec {
+        let membership = Some((*self.status.membership).clone());
+        TimelineSpec { id: self.id.timeline, start: self.start, membership }
+    }
+
     pub fn bytes(&self) -> u64 {
         self.status.end.since(self.status.trimmed)
     }

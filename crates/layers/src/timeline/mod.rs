@@ -201,12 +201,6 @@ impl Timeline {
         self.core.owner()
     }
 
-    /// Gives up ownership, waits for the uploads under way, and deletes this shard's objects.
-    pub async fn delete(&self) -> Result<()> {
-        self.core.resign().await;
-        delete_timeline(&self.core.shared.objects, self.name).await
-    }
-
     /// Checks what is stored of this shard, of its ancestors and of its image.
     pub async fn scrub(&self) -> Result<Scrub> {
         let objects = &self.core.shared.objects;

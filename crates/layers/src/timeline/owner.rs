@@ -97,18 +97,6 @@ impl Core {
     pub(super) fn owner(self: &Arc<Self>) -> Option<Owner> {
         Some(Owner { core: self.clone(), ownership: self.snapshot().ownership.clone()? })
     }
-
-    /// Returns once nothing more will be uploaded.
-    pub(super) async fn resign(&self) {
-        let runs = self.update(|snapshot| {
-            snapshot.ownership = None;
-            snapshot.stored.clone()
-        });
-        for run in runs {
-            drop(run.claim.lock().await);
-        }
-        drop(self.publishing.lock().await);
-    }
 }
 
 impl Ownership {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::ready;
 use silt_base::{Error, ErrorKind, Generation, Lsn, Retention};
-use silt_layers::Confirm;
+use silt_layers::{Confirm, delete_timeline};
 
 use crate::support::*;
 
@@ -135,29 +135,14 @@ async fn a_reader_reloads_when_the_owner_deletes_a_layer_under_it() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn deleting_a_timeline_waits_for_its_merges_and_leaves_no_object() {
-    let world = World::new().await;
-    let node = world.node();
-    node.link.faults.lock().delay_max_ms = 50;
-    let timeline = node.root(name(1)).await;
-    let owner = node.own(&timeline).await;
-    for seed in 0..6 {
-        write_pages(&timeline, 0..200, seed).await;
-        owner.upload().await.unwrap();
-    }
-    timeline.delete().await.unwrap();
-    quiesce().await;
-    assert_eq!(world.list("tenants").await, []);
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_missing_manifest_is_damage_unless_the_timeline_was_reclaimed_meanwhile() {
     let world = World::new().await;
     let node = world.node();
     let timeline = node.root(name(1)).await;
     write_pages(&timeline, 0..10, 1).await;
     let uploaded = node.own(&timeline).await.upload().await.unwrap();
-    timeline.delete().await.unwrap();
+    delete_timeline(&world.objects, name(1)).await.unwrap();
+    assert_eq!(world.list("tenants").await, []);
 
     let reclaimed = Err(Error::not_found("the timeline was deleted"));
     for (word, expected) in [(Ok(()), ErrorKind::Damaged), (reclaimed, ErrorKind::NotFound)] {

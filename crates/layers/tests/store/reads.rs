@@ -1,7 +1,7 @@
 //! What a read returns and what it costs, through branches and images.
 
 use silt_base::{Change, ErrorKind, ImageId, Key, Lsn, Shard};
-use silt_layers::{Batch, ImageWriter, Origin, TimelineName, delete_image, image_position};
+use silt_layers::{Batch, ImageWriter, Origin, TimelineName, delete_image};
 
 use crate::support::*;
 
@@ -174,7 +174,8 @@ async fn an_image_exists_only_once_finished_and_only_once() {
         writer.put(key(5), &noise(seed, 9)).await.unwrap();
         assert_eq!(writer.put(key(5), b"").await.unwrap_err().kind(), ErrorKind::Invalid);
     }
-    assert_eq!(image_position(&world.objects, id).await.unwrap_err().kind(), ErrorKind::NotFound);
+    let unfinished = world.node().store.image(id).await.err();
+    assert_eq!(unfinished.map(|error| error.kind()), Some(ErrorKind::NotFound));
     let [winner, loser] = writers;
     winner.finish(Lsn(7)).await.unwrap();
     assert_eq!(loser.finish(Lsn(8)).await.unwrap_err().kind(), ErrorKind::Conflict);

@@ -55,7 +55,7 @@ fn latencies(events: &[Event], x: impl Fn(Time) -> u64) -> Vec<String> {
         shapes.push(format!("<text x='4' y='{y}'>{label}</text>"));
     }
     let mut columns: BTreeMap<u64, Vec<Time>> = BTreeMap::new();
-    for (span, ..) in acknowledged(events) {
+    for span in acknowledged(events).map(|it| it.span) {
         columns.entry(x(span.start)).or_default().push(span.end - span.start);
     }
     let (mut medians, mut slowest) = (String::new(), String::new());

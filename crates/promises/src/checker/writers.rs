@@ -3,6 +3,8 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
+use silt_base::Lsn;
+
 use super::chains::Write;
 use super::{Highest, Promise, Verdict};
 use crate::record::*;
@@ -26,7 +28,7 @@ impl Writers {
                 *first = span.end.min(*first);
             }
         }
-        for (span, commit, _) in acknowledged(events) {
+        for Acknowledged { span, commit, .. } in acknowledged(events) {
             let last = writers.last_commit.entry((commit.branch, commit.compute)).or_default();
             *last = span.start.max(*last);
         }
@@ -61,47 +63,34 @@ impl Writers {
                 _ => {}
             }
         }
-        for entry in acknowledged(events) {
-            commits.entry(entry.1.branch).or_default().push(entry);
+        for it in acknowledged(events) {
+            commits.entry(it.commit.branch).or_default().push(it);
         }
+        let commits_of = |branch| commits.get(&branch).map_or(&[][..], Vec::as_slice);
         for (branch, commits) in &commits {
             self.judge_turns(commits, takeovers.get(branch).map_or(&[], Vec::as_slice), verdict);
         }
         for (branch, deleted) in deletions {
-            let late =
-                commits.get(&branch).and_then(|all| all.iter().find(|it| it.0.start > deleted));
+            let late = commits_of(branch).iter().find(|it| it.span.start > deleted);
             let complaint = format_args!("a deleted branch acknowledged {late:?}");
-            verdict.expect(
-                Promise::OneWriter,
-                late.is_none(),
-                Span { start: deleted, end: deleted },
-                complaint,
-            );
+            let span = Span { start: deleted, end: deleted };
+            verdict.expect(Promise::OneWriter, late.is_none(), span, complaint);
         }
         for (branch, heads) in heads {
-            let commits = commits.get(&branch).into_iter().flatten();
-            let commits = commits.map(|(span, _, positions)| (span.end, positions.changed + 1));
-            let earlier = heads.iter().map(|&(span, position)| (span.end, position));
-            let saved: Highest<_> = commits.chain(earlier).collect();
-            for (span, head) in heads {
-                let least = saved.before(span.start).unwrap_or_default();
-                let complaint =
-                    format_args!("branch {branch} has its head at {head}, below {least}");
-                verdict.expect(Promise::SavedCommitsSurvive, head >= least, span, complaint);
-            }
+            judge_heads(branch, &heads, commits_of(branch), verdict);
         }
     }
 
     fn judge_turns(&self, commits: &[Acknowledged], takeovers: &[Span], verdict: &mut Verdict) {
         // The first commit of each compute.
         let mut reigns: HashMap<ComputeId, Span> = HashMap::new();
-        for &(span, commit, _) in commits {
+        for &Acknowledged { span, commit, .. } in commits {
             reigns.entry(commit.compute).or_insert(span);
         }
         let successions: Highest<_> =
             reigns.values().map(|first| (first.end, first.start)).collect();
         let takeovers: Highest<_> = takeovers.iter().map(|it| (it.end, it.start)).collect();
-        for &(span, commit, _) in commits {
+        for &Acknowledged { span, commit, .. } in commits {
             let first_answer = self.first_answer.get(&(commit.branch, commit.compute));
             let is_succeeded = successions.before(span.start) > Some(reigns[&commit.compute].end);
             let is_taken_over =
@@ -112,12 +101,34 @@ impl Writers {
     }
 }
 
-type Acknowledged = (Span, Commit, Positions);
+/// A head is past every commit that was acknowledged, and every head that was told, before it.
+fn judge_heads(
+    branch: BranchId,
+    heads: &[(Span, Lsn)],
+    commits: &[Acknowledged],
+    verdict: &mut Verdict,
+) {
+    let commits = commits.iter().map(|it| (it.span.end, it.positions.changed + 1));
+    let earlier = heads.iter().map(|&(span, position)| (span.end, position));
+    let saved: Highest<_> = commits.chain(earlier).collect();
+    for &(span, head) in heads {
+        let least = saved.before(span.start).unwrap_or_default();
+        let complaint = format_args!("branch {branch} has its head at {head}, below {least}");
+        verdict.expect(Promise::SavedCommitsSurvive, head >= least, span, complaint);
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Acknowledged {
+    pub span: Span,
+    commit: Commit,
+    positions: Positions,
+}
 
 pub fn acknowledged(events: &[Event]) -> impl Iterator<Item = Acknowledged> {
     events.iter().filter_map(|event| match event.operation {
         Operation::Commit(commit @ Commit { outcome: Outcome::Acknowledged(positions), .. }) => {
-            Some((event.span, commit, positions))
+            Some(Acknowledged { span: event.span, commit, positions })
         }
         _ => None,
     })

@@ -153,9 +153,7 @@ impl World {
 
     /// Sends one request under the catalog's membership, as a client that then goes away.
     pub fn inject(&mut self, to: Member, action: Action) {
-        let (membership, marks) = (self.membership(), Vec::new());
-        let request =
-            Request { id: 0, to, start: START, membership, marks, from_writer: false, action };
+        let request = Request::lone(to, START, self.membership(), action);
         self.transmit(Event::Request(NOBODY, request));
     }
 
