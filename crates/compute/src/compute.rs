@@ -55,6 +55,7 @@ pub struct Facilities {
 pub struct Compute {
     pub label: String,
     pub lineage: Arc<Lineage>,
+    is_fork: bool,
     pub ready_at: Instant,
     pub options: Arc<Options>,
     pub storage: Arc<Storage>,
@@ -110,7 +111,7 @@ impl Compute {
         let files =
             Files::new(tree, storage.clone(), warmer, snapshot, pace.clone(), fate, &options);
         let files = Arc::new(files);
-        let rank = Arc::new(sandbox.rank(!spec.lineage.ancestors.is_empty()));
+        let rank = Arc::new(sandbox.rank(spec.is_fork));
         let earlier = || host.statistics.load(spec.lineage.timeline.id);
         let statistics = log.writer().and_then(|_| sandbox.pass_statistics(earlier()));
         sandbox.bind(&boot.label)?;
@@ -124,6 +125,7 @@ impl Compute {
         let compute = Self {
             label,
             lineage: spec.lineage.clone(),
+            is_fork: spec.is_fork,
             ready_at: Instant::now(),
             statistics,
             options,
@@ -170,9 +172,9 @@ impl Compute {
         &self.sandbox.fate
     }
 
-    /// Whether it writes its tenant's first timeline.
+    /// Whether it writes a branch that is no fork.
     pub fn is_primary(&self) -> bool {
-        self.lineage.ancestors.is_empty() && self.log.writer().is_some()
+        !self.is_fork && self.log.writer().is_some()
     }
 
     pub fn scratch_bounds(&self) -> Bounds {

@@ -11,7 +11,7 @@ use silt_base::scheduling::{Kin, Slice, set_session_niceness};
 const FORK_NICENESS: i32 = 8;
 const PROCESSES_REMEMBERED: usize = 1024;
 
-/// Nodes come first, then tenants' first timelines, and forks last.
+/// Nodes come first, then tenants' first branches, and forks last.
 pub struct Rank {
     postmaster: u32,
     is_fork: bool,

@@ -45,6 +45,13 @@ struct Reserved {
     fresh: Option<Timeline>,
 }
 
+/// The branch that a compute is for.
+#[derive(Clone, Copy)]
+struct Woken<'a> {
+    path: BranchPath<'a>,
+    is_fork: bool,
+}
+
 /// How an attempt to reach a compute ended.
 enum Attempt {
     Running(ComputeInfo),
@@ -77,8 +84,8 @@ impl Waker {
         };
         loop {
             let wishes = Wishes { gateway, fork_of: None, avoid: &avoid };
-            let reserved = self.reserve(path, occasion, wishes).await?;
-            let failure = match self.reach(path, &reserved).await? {
+            let (reserved, is_fork) = self.reserve(path, occasion, wishes).await?;
+            let failure = match self.reach(Woken { path, is_fork }, &reserved).await? {
                 Attempt::Running(info) => {
                     METRICS.wake_seconds.observe(began.elapsed().as_secs_f64());
                     return Ok((reserved.compute, info));
@@ -106,16 +113,16 @@ impl Waker {
     }
 
     /// The one transaction of a wake: it finds the compute, or picks a host, takes the lease and,
-    /// the first time, picks the acceptors.
+    /// the first time, picks the acceptors. Also says whether the branch is a fork.
     async fn reserve(
         &self,
         path: BranchPath<'_>,
         occasion: Occasion<'_>,
         wishes: Wishes<'_>,
-    ) -> Result<Reserved> {
+    ) -> Result<(Reserved, bool)> {
         let reserve = self.computes.rows.transact(|transaction| async move {
             let (branch, timeline) = self.branches.open(&transaction, path).await?;
-            match occasion {
+            let reserved = match occasion {
                 Occasion::Login { role, proven, .. }
                     if self.logins.password(&branch, role)? != *proven =>
                 {
@@ -130,7 +137,8 @@ impl Waker {
                     self.reserve_writer(&transaction, timeline, is_first, wishes).await
                 }
                 _ => self.reserve_writer(&transaction, timeline, false, wishes).await,
-            }
+            };
+            Ok((reserved?, branch.parent.is_some()))
         });
         reserve.await
     }
@@ -207,10 +215,10 @@ impl Waker {
         Ok(compute)
     }
 
-    async fn reach(&self, path: BranchPath<'_>, reserved: &Reserved) -> Result<Attempt> {
+    async fn reach(&self, branch: Woken<'_>, reserved: &Reserved) -> Result<Attempt> {
         let compute = &reserved.compute;
         if let Some(timeline) = &reserved.fresh {
-            return self.start(path, compute, timeline).await;
+            return self.start(branch, compute, timeline).await;
         }
         let error = match self.computes.inspect(compute).await {
             Ok(info) => return Ok(Attempt::Running(info)),
@@ -220,7 +228,7 @@ impl Waker {
         if self.computes.has_lost_host(compute) {
             self.computes.record_gone(compute).await?;
         } else if error.kind() == ErrorKind::NotFound {
-            return self.join(path, compute).await;
+            return self.join(branch, compute).await;
         } else {
             tokio::time::sleep(PAUSE).await;
         }
@@ -228,13 +236,13 @@ impl Waker {
     }
 
     /// Waits for a compute that another request recorded: it is starting, or has ended.
-    async fn join(&self, path: BranchPath<'_>, compute: &Compute) -> Result<Attempt> {
+    async fn join(&self, branch: Woken<'_>, compute: &Compute) -> Result<Attempt> {
         let mut shown = compute.timeline;
         shown.id = compute.pin.map_or(shown.id, |pin| pin.timeline);
         let Some(timeline) = self.computes.rows.get(&Timeline::at(shown)).await? else {
             return Ok(Attempt::Again(Error::not_found("its timeline was deleted")));
         };
-        Ok(match self.start(path, compute, &timeline).await? {
+        Ok(match self.start(branch, compute, &timeline).await? {
             Attempt::Refused(error) if error.kind() == ErrorKind::Unavailable => {
                 Attempt::Refused(error)
             }
@@ -245,11 +253,11 @@ impl Waker {
 
     async fn start(
         &self,
-        path: BranchPath<'_>,
+        branch: Woken<'_>,
         compute: &Compute,
         timeline: &Timeline,
     ) -> Result<Attempt> {
-        let spec = self.spec(path, compute, timeline).await?;
+        let spec = self.spec(branch, compute, timeline).await?;
         let host = self.computes.host(compute);
         let error = match self.computes.nodes.unless_down(compute.host, host.start(spec)).await {
             Ok(info) => return Ok(Attempt::Running(info)),
@@ -271,7 +279,7 @@ impl Waker {
 
     async fn spec(
         &self,
-        path: BranchPath<'_>,
+        branch: Woken<'_>,
         compute: &Compute,
         timeline: &Timeline,
     ) -> Result<ComputeSpec> {
@@ -286,6 +294,7 @@ impl Waker {
             Some(_) => self.computes.shards.stand_ins(timeline.tenant.id, &routes),
             None => Vec::new(),
         };
-        Ok(ComputeSpec { id, label: path.to_string(), lineage, access, routes, stand_ins, token })
+        let (label, is_fork) = (branch.path.to_string(), branch.is_fork);
+        Ok(ComputeSpec { id, label, lineage, access, is_fork, routes, stand_ins, token })
     }
 }

@@ -20,6 +20,8 @@ pub struct ComputeSpec {
     /// A writer's timeline has a membership.
     pub lineage: Arc<Lineage>,
     pub access: Access,
+    /// Forks give way first. The lineage cannot tell, since a restore forks a first branch too.
+    pub is_fork: bool,
     pub routes: Routes,
     /// For each shard, a server to read from at first, because the owner is busy.
     pub stand_ins: Vec<Option<NodeName>>,

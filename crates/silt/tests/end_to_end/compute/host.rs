@@ -222,3 +222,19 @@ async fn a_program_in_one_compute_cannot_reach_another() {
     assert_eq!(attempt(format!("ls {}", victim.dir)).await, !are_apart);
     assert_eq!(attempt(format!("kill -0 {}", victim.pid)).await, !are_apart);
 }
+
+#[tokio::test]
+async fn a_restored_first_branch_still_outranks_forks() {
+    let cluster = Cluster::start().await;
+    cluster.create_tenant("shop").await.execute("create table rows ()").await;
+    let now = cluster.lsn("shop/main").await;
+    cluster.silt(&format!("branch restore shop/main --at {now}")).await;
+    cluster.silt("branch create shop/fork").await;
+    let expendability = async |branch: &str| {
+        let _session = cluster.connect(&format!("shop/{branch}")).await;
+        let pid = compute_of(&cluster, branch).await.unwrap().pid;
+        let score = fs::read_to_string(format!("/proc/{pid}/oom_score_adj")).unwrap();
+        score.trim().parse::<i32>().unwrap()
+    };
+    assert!(expendability("main").await < expendability("fork").await);
+}
