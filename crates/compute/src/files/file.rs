@@ -7,6 +7,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use silt_base::{Error, Key, Result, planted};
 use silt_postgres::page::{may_be_sequence, was_never_logged};
+use silt_postgres::redo::restore_hints;
 
 use super::PAGE_BYTES;
 use super::scratch::{Epoch, Extent, Extents, HALF_BYTES, Scratch, Slot};
@@ -63,9 +64,10 @@ impl Reading {
     pub fn complete(mut self, values: &[Option<Bytes>]) -> Result<Vec<u8>> {
         for (missing, page) in self.missing.iter().zip(values) {
             let Some(page) = page else { continue };
-            if page.len() as u64 != PAGE_BYTES {
+            let Ok(mut page) = page[..].try_into() else {
                 return Err(Error::damaged(format_args!("{} is not a whole page", missing.key)));
-            }
+            };
+            restore_hints(missing.key, &mut page);
             let part = &page[missing.in_page.clone()];
             self.bytes[missing.in_buffer..][..part.len()].copy_from_slice(part);
         }

@@ -74,6 +74,20 @@ pub struct Layout {
     pub special: usize,
 }
 
+impl Layout {
+    #[inline]
+    pub fn of(page: &[u8; PAGE_BYTES]) -> Result<Self> {
+        let [lower, upper, special] = [header::LOWER, header::UPPER, header::SPECIAL]
+            .map(|field| u16::load(&page[field.range()]).into());
+        let layout = Self { lower, upper, special };
+        if [HEADER_BYTES, lower, upper, special, PAGE_BYTES].is_sorted() {
+            Ok(layout)
+        } else {
+            Err(Error::damaged(format_args!("the page is absent or damaged: {layout:?}")))
+        }
+    }
+}
+
 impl Page {
     /// A page that was never written.
     pub const ZEROED: Self = Self([0; PAGE_BYTES]);
@@ -128,14 +142,7 @@ impl Page {
 
     #[inline]
     pub fn layout(&self) -> Result<Layout> {
-        let [lower, upper, special] =
-            [header::LOWER, header::UPPER, header::SPECIAL].map(|field| self.get(field).into());
-        let layout = Layout { lower, upper, special };
-        if [HEADER_BYTES, lower, upper, special, PAGE_BYTES].is_sorted() {
-            Ok(layout)
-        } else {
-            Err(Error::damaged(format_args!("the page is absent or damaged: {layout:?}")))
-        }
+        Layout::of(&self.0)
     }
 
     pub fn zero_free_space(&mut self) -> Result<()> {

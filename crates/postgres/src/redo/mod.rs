@@ -30,6 +30,7 @@ use bytes::Bytes;
 use silt_base::{Error, Lsn, Result, Value};
 
 use self::delta::Deltas;
+pub use self::heap::restore_hints;
 use self::translation::Translation;
 use crate::PageId;
 use crate::page::Page;

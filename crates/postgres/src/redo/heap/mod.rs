@@ -1,6 +1,7 @@
 //! Tables. Their records outgrew one resource manager, so there are two.
 
 mod edit;
+mod hints;
 mod maintenance;
 mod rows;
 mod tuple;
@@ -8,6 +9,7 @@ mod tuple;
 use silt_base::Result;
 
 pub(super) use self::edit::HeapEdit;
+pub use self::hints::restore_hints;
 use super::translation::Translation;
 
 /// Set on top of the type when the record puts the first rows on a page.
