@@ -13,6 +13,9 @@ use crate::version::{Entry, Tag};
 /// These keep a directory, which is loaded whole, to a few hundred kilobytes.
 const LAYER_KEYS_MAX: u32 = 32 << 10;
 const LAYER_BLOCKS_MAX: usize = 4 << 10;
+/// A block grows this many times longer before one key's versions are parted. Images of one page
+/// are much alike, but are compressed against each other only within a block.
+const ONE_KEY_STRETCH: usize = 4;
 /// What a version's header is reckoned at.
 const HEADER_BYTES: u64 = 8;
 
@@ -115,15 +118,15 @@ impl LayerBuilder {
             _ => self.directory.push_key(entry.key, Links { follows: entry.follows, last, depth }),
         }
         let key_number = self.directory.key_count() - 1;
+        if self.block.weight() >= block_bytes * if continues { ONE_KEY_STRETCH } else { 1 } {
+            self.finish_block();
+        }
         if self.block.is_empty() {
             self.block_start = (key_number, if continues { entry.position } else { Lsn::ZERO });
         }
         self.block.push(key_number, entry.position, entry.kind, value);
         self.newest = self.newest.max(entry.position);
         self.raw_bytes += raw_size(value);
-        if self.block.weight() >= block_bytes {
-            self.finish_block();
-        }
     }
 
     fn finish_block(&mut self) {
