@@ -61,42 +61,26 @@ pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
     pgbench::initialize(&options.stock, &main.url, options.scale).await?;
     main.stop_compute().await?;
     main.upload().await?;
-    let fork = main.fork("writer", None).await?;
-    let stored = cluster.api.storage(&main.tenant).await?.objects;
 
-    progress(format_args!("writing {} MB of log", options.bytes / 1_000_000));
-    let transactions = write(&fork, &options, random.random()).await?;
-    let (insider, end) = (cluster.insider(&fork).await?, fork.head().await?);
-    let log = insider.log(end).await.context("read the log back")?;
-    let mut ours = Vec::new();
-    for _ in 0..options.rounds {
-        cluster.api.evict(&main.tenant).await?;
-        ours.push(ingest(&insider, end).await?);
-    }
-    if cluster.api.storage(&main.tenant).await?.objects > stored {
-        return Err(Error::invalid("part of the log was uploaded meanwhile: use fewer --bytes"));
-    }
-    pgbench::check(&fork.connect().await?, transactions).await?;
-    fork.stop_compute().await?;
-
-    progress("recovering stock Postgres from the same log");
-    let (start, database) = (insider.start(), cluster.api.tenant(&main.tenant).await?.database);
-    let export = export(cluster, &fork, start).await?;
-    let crash = Crash { export, database, start, log, transactions };
-    let (mut theirs, mut records) = (Vec::new(), 0);
-    for _ in 0..options.rounds {
+    let (mut ours, mut theirs, mut records) = (Vec::new(), Vec::new(), 0);
+    for round in 1..=options.rounds {
+        progress(format_args!("round {round}: writing {} MB of log", options.bytes / 1_000_000));
+        let fork = main.fork(format!("writer-{round}"), None).await?;
+        let transactions = write(&fork, &options, random.random()).await?;
+        let (time, crash) = time_ingest(cluster, &fork, transactions).await?;
+        fork.delete().await?;
         let mut stock = crash.stage(&options.stock).await?;
         records = crash.count_records(&stock).await?;
-        theirs.push(crash.recover(&mut stock).await?);
+        ours.push(records as f64 / time.as_secs_f64());
+        theirs.push(records as f64 / crash.recover(&mut stock).await?.as_secs_f64());
     }
     Ok(compare(records, ours, theirs))
 }
 
-fn compare(records: u64, ours: Vec<Duration>, theirs: Vec<Duration>) -> Report {
+fn compare(records: u64, ours: Vec<f64>, theirs: Vec<f64>) -> Report {
     let mut report = Report::new("ingest");
     report.figure("records", records as f64);
-    let mut median = |side: &str, times: Vec<Duration>| {
-        let speeds: Vec<_> = times.iter().map(|time| records as f64 / time.as_secs_f64()).collect();
+    let mut median = |side: &str, speeds: Vec<f64>| {
         report.rounds(&format!("{side}_records_per_second"), &speeds)
     };
     let ratio = median("silt", ours) / median("stock", theirs);
@@ -132,6 +116,29 @@ async fn write(fork: &Branch, options: &Options, seed: f64) -> Result<u64> {
     session.text(&transact).await?;
     let transactions = session.number("select count(*) from pgbench_history").await?;
     fork.stop_compute().await.map(|()| transactions)
+}
+
+/// Each log is timed once, because a page server that has ingested it may go on to upload it.
+async fn time_ingest(
+    cluster: &Cluster,
+    fork: &Branch,
+    transactions: u64,
+) -> Result<(Duration, Crash)> {
+    let (insider, end) = (cluster.insider(fork).await?, fork.head().await?);
+    let log = insider.log(end).await.context("read the log back")?;
+    cluster.api.evict(&fork.tenant).await?;
+    if insider.has_uploads().await? {
+        return Err(Error::invalid("part of the log was uploaded already: use fewer --bytes"));
+    }
+    // Asking has opened the timeline again.
+    cluster.api.evict(&fork.tenant).await?;
+    let time = ingest(&insider, end).await?;
+    pgbench::check(&fork.connect().await?, transactions).await?;
+    fork.stop_compute().await?;
+
+    let (start, database) = (insider.start(), cluster.api.tenant(&fork.tenant).await?.database);
+    let export = export(cluster, fork, start).await?;
+    Ok((time, Crash { export, database, start, log, transactions }))
 }
 
 async fn ingest(insider: &Insider, end: Lsn) -> Result<Duration> {

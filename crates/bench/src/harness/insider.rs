@@ -7,7 +7,7 @@ use silt_api::{Client, NodeRole, NodeState};
 use silt_base::{ComputeId, Error, Lineage, Lsn, Result};
 use silt_log_client::Acceptors;
 use silt_page_client::{PageClient, Routes, Servers};
-use silt_wire::protocol::control;
+use silt_wire::protocol::{control, pages};
 use silt_wire::{Access, Dialer, Directory, NodeEntry, Principal, Role, Secrets};
 
 use super::Branch;
@@ -60,6 +60,17 @@ impl Insider {
         })?;
         let servers = Servers::new(self.dialer.with_token(token));
         Ok(PageClient::for_compute(servers, self.lineage.clone(), self.routes.clone()))
+    }
+
+    /// Whether any of the branch's own log has become layers in object storage.
+    pub async fn has_uploads(&self) -> Result<bool> {
+        let token = self.secrets.sign(&Principal::Node(Role::Controller))?;
+        let owner = self.routes.iter().flatten().next();
+        let owner = *owner.ok_or_else(|| Error::unavailable("no page server is up"))?;
+        let subject = pages::Subject { lineage: Some(self.lineage.clone()), shard: 0 };
+        let stored =
+            pages::Client::new(&self.dialer.with_token(token), owner).scrub(subject).await?;
+        Ok(stored.reaches > self.start())
     }
 
     /// Where the branch's own log begins.
