@@ -3,6 +3,7 @@
 //! The two halves cost about the same. So while there is a backlog, one thread appends a batch as
 //! another decodes the next.
 
+use std::sync::Arc;
 use std::task::Poll;
 
 use bytes::Bytes;
@@ -17,7 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::metrics::METRICS;
 
 /// After this many records a batch is appended and the thread offered to other timelines.
-const RECORDS_PER_BATCH: u64 = 1024;
+const RECORDS_PER_BATCH: u64 = 2048;
 
 /// After any error it is discarded, and a new one resumes from what the layers hold.
 pub(super) struct Decoder<'a> {
@@ -32,12 +33,15 @@ struct Pending<'a> {
     batch: Mutex<Batch>,
     /// The append of the batch before, on another thread. If it fails, so does every later one.
     earlier: Shared<BoxFuture<'static, Result<()>>>,
+    /// That batch. It is freed here, where it was allocated, since appending is the slower half.
+    earlier_batch: Option<Arc<Batch>>,
 }
 
 impl<'a> Decoder<'a> {
     pub fn new(layers: &'a Timeline, position: Lsn) -> Self {
         let batch = Mutex::new(Batch::new(position));
-        let pending = Pending { layers, batch, earlier: ready(Ok(())).boxed().shared() };
+        let earlier = ready(Ok(())).boxed().shared();
+        let pending = Pending { layers, batch, earlier, earlier_batch: None };
         Self { ingest: Ingest::new(layers.name().shard, position), pending }
     }
 
@@ -51,6 +55,8 @@ impl<'a> Decoder<'a> {
         self.ingest.push(log);
         loop {
             let decoded = self.decode_batch().await;
+            // Dropped only after stepping aside, so that the append need not wait for that.
+            let _spent = self.pending.earlier_batch.take();
             let is_full = decoded == Ok(RECORDS_PER_BATCH);
             if is_full && has_second_thread {
                 self.pending.begin_append().await?;
@@ -109,7 +115,8 @@ impl Pending<'_> {
     async fn begin_append(&mut self) -> Result<()> {
         self.earlier.clone().await?;
         let (layers, next) = (self.layers.clone(), self.batch.get_mut().successor());
-        let batch = std::mem::replace(self.batch.get_mut(), next);
+        let batch = Arc::new(std::mem::replace(self.batch.get_mut(), next));
+        self.earlier_batch = Some(batch.clone());
         let append = tokio::spawn(async move { layers.append(&batch).await });
         let append = AbortOnDropHandle::new(append).map(|ended| ended.map_err(Error::internal)?);
         self.earlier = append.boxed().shared();

@@ -104,8 +104,16 @@ impl Page {
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        let wrong = |_| Error::damaged(format_args!("{} bytes are not a page", bytes.len()));
-        bytes.try_into().map(Self).map_err(wrong)
+        let mut page = Self::ZEROED;
+        page.copy_from(bytes).map(|()| page)
+    }
+
+    pub fn copy_from(&mut self, bytes: &[u8]) -> Result<()> {
+        if bytes.len() != PAGE_BYTES {
+            return Err(Error::damaged(format_args!("{} bytes are not a page", bytes.len())));
+        }
+        self.0.copy_from_slice(bytes);
+        Ok(())
     }
 
     pub fn bytes(&self) -> &[u8; PAGE_BYTES] {

@@ -92,11 +92,23 @@ fn unknown_type() -> Result<()> {
 
 /// Applies `deltas`, oldest first, to a page. An absent page is all zeros.
 pub fn replay(base: Option<&[u8]>, deltas: &[(Lsn, Bytes)]) -> Result<Bytes> {
-    let mut page = base.map_or(Ok(Page::ZEROED), Page::from_bytes)?;
+    // Built where it will stay: moving a page costs as much as several records.
+    let mut page = Box::new(Page::ZEROED);
+    if let Some(base) = base {
+        page.copy_from(base)?;
+    }
     for (position, delta) in deltas {
         apply(&mut page, *position, delta)?;
     }
-    Ok(Bytes::from_owner(page))
+    Ok(Bytes::from_owner(Replayed(page)))
+}
+
+struct Replayed(Box<Page>);
+
+impl AsRef<[u8]> for Replayed {
+    fn as_ref(&self) -> &[u8] {
+        self.0.bytes()
+    }
 }
 
 /// Applies the delta of the record that ends at `position`. If it fails, discard the page.

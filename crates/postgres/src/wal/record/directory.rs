@@ -42,6 +42,7 @@ pub(super) fn find_parts<'a>(body: &'a [u8], record: &mut Record<'a>) -> Result<
     if reader.rest().len() != blocks_bytes + main_bytes {
         return Err(Error::damaged("its parts do not add up to its length"));
     }
+    record.blocks.reserve_exact(entries.len());
     for entry in &entries {
         record.blocks.push(entry.attach(&mut reader)?);
     }

@@ -10,7 +10,6 @@ mod pglz;
 #[cfg(test)]
 mod tests;
 
-use arrayvec::ArrayVec;
 use silt_base::{Error, Lsn, Result};
 
 pub use self::image::{Compression, Image};
@@ -96,7 +95,8 @@ pub struct Record<'a> {
     pub origin: u16,
     /// The transaction above `xid`, where the record names it, or zero.
     pub top_xid: u32,
-    pub blocks: ArrayVec<Block<'a>, BLOCKS_MAX>,
+    /// On the heap: room for the most that there can be would be copied with every record.
+    pub blocks: Vec<Block<'a>>,
     pub main: &'a [u8],
 }
 
@@ -119,7 +119,7 @@ impl<'a> Record<'a> {
             operation: header.info & OPERATION_MASK,
             origin: 0,
             top_xid: 0,
-            blocks: ArrayVec::new(),
+            blocks: Vec::new(),
             main: &[],
         };
         directory::find_parts(&bytes[HEADER_BYTES..], &mut record)
