@@ -15,7 +15,7 @@ pub mod runtimes;
 pub mod scheduling;
 mod size;
 
-pub use change::{Change, Replay, Value};
+pub use change::{Change, Held, Replay, Value};
 pub use error::{Context, Error, ErrorKind, Result};
 pub use id::{ComputeId, Generation, ImageId, Incarnation, NodeName, TenantId, Term, TimelineId};
 pub use key::{Key, KeyRange, Shard};

@@ -9,6 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use silt_base::{Error, Key, KeyRange, Lineage, Lsn, NodeName, Result, Shard};
 use silt_wire::protocol::pages::{KEYS_PER_READ_MAX, KEYS_PER_SCAN_MAX, Subject};
 
+use crate::cache::Point;
 use crate::failover::ShardRoute;
 use crate::request::{Ingest, Read, Resolve, Scan};
 use crate::{Moment, Page, PageCache, Routes, Servers};
@@ -150,15 +151,15 @@ impl PageClient {
             return shard.call(Read { timeline, at, keys, held: Vec::new() }, self.deadline).await;
         };
         let offers: Vec<_> = keys.iter().map(|&key| cache.offer(&self.lineage, key)).collect();
-        let held = offers.iter().map(|offer| offer.as_ref().map(|held| held.version)).collect();
+        let held = offers.iter().map(|offer| Some(offer.as_ref()?.held(&self.lineage))).collect();
         let mut pages = shard.call(Read { timeline, at, keys, held }, self.deadline).await?;
+        let here = Point::of(&self.lineage, at);
         for (page, offer) in pages.iter_mut().zip(offers) {
-            match &page.value {
-                Some(value) => cache.keep(&self.lineage, page.key, page.version, value.clone()),
-                None => {
-                    page.value =
-                        offer.filter(|held| held.version == page.version).map(|held| held.value);
-                }
+            if let Some(value) = &page.value {
+                cache.keep(&self.lineage, page.key, page.version, value.clone(), here);
+            } else if let Some(offer) = offer.filter(|offer| offer.version() == page.version) {
+                offer.confirm(here);
+                page.value = Some(offer.value.clone());
             }
         }
         Ok(pages)

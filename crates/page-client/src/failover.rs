@@ -150,7 +150,8 @@ impl ShardRoute {
         if !pause.is_zero() {
             sleep(pause).await;
         }
-        let answer = request.send(&self.servers.client(server), self.subject.clone()).await;
+        let client = self.servers.client_on(server, request.line());
+        let answer = request.send(&client, self.subject.clone()).await;
         (server, pause, answer.context(server))
     }
 

@@ -2,8 +2,13 @@
 
 use std::time::Duration;
 
-use silt_base::{Error, Key, KeyRange, Lsn, Result, TimelineId};
+use silt_base::{Error, Held, Key, KeyRange, Lsn, Result, TimelineId};
 use silt_wire::protocol::pages::{Client, Moment, Page, Pages, Subject};
+
+use crate::servers::Line;
+
+/// A read of this many keys is part of a scan.
+const LONG_READ_KEYS: usize = 16;
 
 pub(crate) trait Request: Clone + Send + Sync + 'static {
     type Reply: Send;
@@ -14,6 +19,10 @@ pub(crate) trait Request: Clone + Send + Sync + 'static {
     /// How long a healthy server may take on purpose.
     fn patience(&self) -> Duration {
         Duration::ZERO
+    }
+
+    fn line(&self) -> Line {
+        Line::default()
     }
 
     /// Whether `reply` shows that its server has ingested what the request needs.
@@ -30,7 +39,7 @@ pub(crate) struct Read {
     pub timeline: TimelineId,
     pub at: Lsn,
     pub keys: Vec<Key>,
-    pub held: Vec<Option<Lsn>>,
+    pub held: Vec<Option<Held>>,
 }
 
 impl Request for Read {
@@ -38,6 +47,11 @@ impl Request for Read {
 
     fn needs(&self) -> Lsn {
         self.at
+    }
+
+    fn line(&self) -> Line {
+        let lacking = self.keys.len() - self.held.iter().flatten().count();
+        if lacking >= LONG_READ_KEYS { Line::for_long_answer() } else { Line::default() }
     }
 
     async fn send(&self, to: &Client, about: Subject) -> Result<Vec<Page>> {

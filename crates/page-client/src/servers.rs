@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -13,11 +14,24 @@ const PING_INTERVAL: Duration = Duration::from_millis(500);
 /// A server that stays silent this long is forgotten, as it may have left the cluster.
 const SILENCE_REMEMBERED: Duration = Duration::from_secs(600);
 
-/// One connection to each page server that has been asked something. Clones share them.
+/// One of several connections to the same server. A connection is written and read by one thread
+/// at a time, which is too slow for a scan, and short answers would wait behind a scan's.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Line(usize);
+
+impl Line {
+    /// Takes each in turn, but never the default.
+    pub fn for_long_answer() -> Self {
+        static TURNS: AtomicUsize = AtomicUsize::new(0);
+        Self(1 + TURNS.fetch_add(1, Relaxed) % (pages::CONNECTIONS_PER_CLIENT - 1))
+    }
+}
+
+/// Connections to the page servers that have been asked something. Clones share them.
 #[derive(Clone)]
 pub struct Servers {
     dialer: Dialer,
-    clients: Arc<Mutex<HashMap<NodeName, pages::Client>>>,
+    clients: Arc<Mutex<HashMap<(NodeName, Line), pages::Client>>>,
     /// Each has a task that pings it, and removes it when it answers.
     silent: Arc<Mutex<HashSet<NodeName>>>,
 }
@@ -36,8 +50,12 @@ impl Servers {
 
     /// Calls one server, without failover.
     pub fn client(&self, server: NodeName) -> pages::Client {
-        let mut clients = self.clients.lock();
-        clients.entry(server).or_insert_with(|| pages::Client::new(&self.dialer, server)).clone()
+        self.client_on(server, Line::default())
+    }
+
+    pub(crate) fn client_on(&self, server: NodeName, line: Line) -> pages::Client {
+        let connect = || pages::Client::new(&self.dialer, server);
+        self.clients.lock().entry((server, line)).or_insert_with(connect).clone()
     }
 
     pub(crate) fn is_silent(&self, server: NodeName) -> bool {

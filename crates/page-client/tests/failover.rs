@@ -64,7 +64,7 @@ impl pages::Service for Scripted {
         of: Subject,
         at: Lsn,
         keys: Vec<Key>,
-        _: Vec<Option<Lsn>>,
+        _: Vec<Option<Held>>,
     ) -> Result<Pages> {
         self.answer(of, at, keys).await
     }

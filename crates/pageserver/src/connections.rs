@@ -5,10 +5,11 @@ use std::collections::{HashMap, VecDeque};
 use parking_lot::Mutex;
 use silt_base::ComputeId;
 use silt_wire::Principal;
+use silt_wire::protocol::pages::CONNECTIONS_PER_CLIENT;
 use tokio_util::sync::CancellationToken;
 
-/// A compute needs one. The others allow for those that it has left without our knowing yet.
-const CONNECTIONS_PER_COMPUTE: usize = 4;
+/// Half of them allow for those that it has left without our knowing yet.
+const CONNECTIONS_PER_COMPUTE: usize = 2 * CONNECTIONS_PER_CLIENT;
 
 /// Each compute's open connections, the oldest first. Cancelling one closes it.
 #[derive(Default)]

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use silt_base::{Error, ErrorKind, Key, KeyRange, Lsn, Result, planted};
+use silt_base::{Error, ErrorKind, Held, Key, KeyRange, Lsn, Result, planted};
 use silt_layers::{Read, Timeline};
 use silt_postgres::history;
 use silt_wire::protocol::pages::Moment;
@@ -31,7 +31,7 @@ impl Reads {
         &self,
         target: &Target,
         keys: &[Key],
-        held: &[Option<Lsn>],
+        held: &[Option<Held>],
         mut at: Lsn,
     ) -> Result<Vec<Read>> {
         if planted::is_on("pages-come-from-the-newest-position") {

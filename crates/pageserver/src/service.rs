@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use silt_base::{Error, Key, KeyRange, Lsn, Result, Retention, TenantId, TimelineId};
+use silt_base::{Error, Held, Key, KeyRange, Lsn, Result, Retention, TenantId, TimelineId};
 use silt_wire::protocol::pages::{
     KEYS_PER_READ_MAX, KEYS_PER_SCAN_MAX, Moment, Page, Pages, ScrubReport, Service, Subject,
 };
@@ -55,7 +55,7 @@ impl Service for PageServer {
         subject: Subject,
         at: Lsn,
         keys: Vec<Key>,
-        held: Vec<Option<Lsn>>,
+        held: Vec<Option<Held>>,
     ) -> Result<Pages> {
         let started = Instant::now();
         let target = Target::to_read(caller, subject, at)?;

@@ -1,10 +1,10 @@
 //! The versions that make up one key's value, gathered from the newest back.
 
 use bytes::Bytes;
-use silt_base::{Error, Key, Lsn, Result};
+use silt_base::{Error, Held, Key, Lsn, Result, Retention};
 
 use super::Read;
-use crate::storage::{Cache, Home, VersionName};
+use crate::storage::{Cache, Home, Reuse, VersionName};
 use crate::store::Shared;
 use crate::timeline::Core;
 use crate::version::{Kind, Tag};
@@ -23,9 +23,18 @@ pub enum Purpose {
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Copies {
     /// The version that the reader has already.
-    pub held: Option<Lsn>,
+    pub held: Option<Held>,
     /// The reader alone caches the value, so the store does not.
     pub is_left_to_reader: bool,
+}
+
+impl Purpose {
+    fn held(self) -> Option<Held> {
+        match self {
+            Self::Read(copies) => copies.held,
+            Self::Rebuild | Self::Measure => None,
+        }
+    }
 }
 
 pub struct Chain {
@@ -38,6 +47,8 @@ pub struct Chain {
     /// What the next version must be, according to the delta that was taken last.
     pub expects: Option<Tag>,
     pub layers_visited: u32,
+    /// The reader's copy, for as long as it can be confirmed without finding its version.
+    trusted: Option<Held>,
     version: Lsn,
     newest: Option<Tag>,
     /// The name under which to cache the replayed value.
@@ -57,12 +68,44 @@ impl Chain {
             erased_at: None,
             expects: None,
             layers_visited: 0,
+            trusted: purpose.held(),
             version: Lsn::ZERO,
             newest: None,
             name: None,
             depth: 0,
             records: Vec::new(),
             base: None,
+        }
+    }
+
+    /// Enters a timeline that forks at `start`, and is read at `at`.
+    ///
+    /// What changed since a position shows only while that position is kept: cleanup drops an
+    /// erasure together with the last version that it hides.
+    pub fn enter(&mut self, start: Lsn, kept: &Retention, at: Lsn) {
+        let clipped = self.trusted.map(|held| Held { through: held.through.min(at), ..held });
+        self.trusted = clipped
+            .filter(|held| held.version <= held.through)
+            .filter(|held| held.through <= start || kept.keeps(held.through));
+    }
+
+    /// Whether the reader's copy is the answer, unless the key changed after `position`.
+    pub fn is_held_through(&self, position: Lsn) -> bool {
+        let is_open = !self.is_complete && self.newest.is_none();
+        is_open && self.trusted.is_some_and(|held| position <= held.through)
+    }
+
+    pub fn take_held(&mut self) {
+        if let Some(held) = self.trusted {
+            (self.version, self.is_complete) = (held.version, true);
+        }
+    }
+
+    /// A reader that caches will not ask again, unless the key keeps changing.
+    pub fn reuse(&self) -> Reuse {
+        match self.purpose {
+            Purpose::Read(Copies { held: None, is_left_to_reader: true }) => Reuse::Unlikely,
+            _ => Reuse::Likely,
         }
     }
 
@@ -117,7 +160,7 @@ impl Chain {
     }
 
     fn is_held(&self) -> bool {
-        matches!(self.purpose, Purpose::Read(copies) if copies.held == Some(self.version))
+        self.purpose.held().is_some_and(|held| held.version == self.version)
     }
 
     fn find_replayed(&mut self, cache: &Cache, writer: Home) -> bool {

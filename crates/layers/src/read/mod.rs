@@ -1,8 +1,8 @@
 //! Reads: a key at a position, several keys, or a range.
 //!
-//! A read is a synchronous walk over whatever is in memory. If it lacks a part of a layer it says
-//! so, the part is loaded, and the walk starts again. So a cached read never suspends, a batch
-//! loads all that it lacks at once, and no lock is held while waiting.
+//! A read is a synchronous walk over whatever is in memory, ours or the kernel's. If it lacks a part
+//! of a layer it says so, the part is loaded, and the walk starts again. So a cached read never
+//! suspends, a batch loads all that it lacks at once, and no lock is held while waiting.
 
 mod chain;
 mod parts;
@@ -12,18 +12,16 @@ mod walk;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use silt_base::{Error, Key, Lsn, Result};
+use silt_base::{Error, Held, Key, Lsn, Result};
 
 use self::chain::{Chain, Copies, Purpose};
 use self::parts::{Parts, Stop};
+use self::walk::Walk;
 use crate::timeline::Core;
 use crate::version::Tag;
 
 /// How many keys of a batch load their blocks together. It bounds the memory that a read pins.
 const KEYS_AT_ONCE: usize = 256;
-/// A batch this long is a scan's. If its reader caches, a second copy here would only crowd out
-/// other pages.
-const SCAN_KEYS_MIN: usize = 16;
 
 /// The answer to a read, and what it took.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,7 +37,7 @@ pub struct Read {
 
 impl Core {
     pub fn get_cached(self: &Arc<Self>, key: Key, at: Lsn) -> Option<Result<Read>> {
-        match self.try_get(key, at, Copies::default(), &mut Parts::new(&self.shared.cache)) {
+        match self.try_get(key, at, &mut Parts::only_from_memory(&self.shared.cache)) {
             Ok(read) => Some(Ok(read)),
             Err(Stop::Failed(error)) => Some(Err(error)),
             Err(Stop::Lacking) => None,
@@ -47,28 +45,34 @@ impl Core {
     }
 
     pub async fn get(self: &Arc<Self>, key: Key, at: Lsn) -> Result<Read> {
-        let attempt = |parts: &mut Parts| self.try_get(key, at, Copies::default(), parts);
-        Parts::new(&self.shared.cache).complete(attempt).await
+        Parts::new(&self.shared.cache).complete(|parts| self.try_get(key, at, parts)).await
     }
 
     pub async fn get_many(
         self: &Arc<Self>,
         keys: &[Key],
-        held: &[Option<Lsn>],
+        held: &[Option<Held>],
         at: Lsn,
     ) -> Result<Vec<Read>> {
-        let is_left_to_reader = held.len() >= SCAN_KEYS_MIN;
-        let copies = |place| Copies { held: held.get(place).copied().flatten(), is_left_to_reader };
+        keys.iter().try_for_each(|key| self.check_shard(*key))?;
+        let is_left_to_reader = !held.is_empty();
+        let walk = |place: usize| {
+            let copies = Copies { held: held.get(place).copied().flatten(), is_left_to_reader };
+            Walk::new(keys[place], Purpose::Read(copies))
+        };
         let mut reads = vec![None; keys.len()];
         for (first, reads) in (0..).step_by(KEYS_AT_ONCE).zip(reads.chunks_mut(KEYS_AT_ONCE)) {
             let attempt = |parts: &mut Parts| {
-                for (place, read) in (first..).zip(&mut *reads).filter(|(_, read)| read.is_none()) {
-                    match self.try_get(keys[place], at, copies(place), parts) {
+                let open = (first..).zip(&*reads).filter(|(_, read)| read.is_none());
+                let mut walks: Vec<Walk> = open.map(|(place, _)| walk(place)).collect();
+                self.descend(&mut walks, at, parts)?;
+                for (read, walk) in reads.iter_mut().filter(|read| read.is_none()).zip(walks) {
+                    match walk.finish() {
                         Err(Stop::Lacking) => {}
-                        outcome => *read = Some(outcome?),
+                        chain => *read = Some(chain?.replay(&self.shared)?),
                     }
                 }
-                parts.have_all()
+                reads.iter().all(Option::is_some).then_some(()).ok_or(Stop::Lacking)
             };
             Parts::new(&self.shared.cache).complete(attempt).await?;
         }
@@ -90,17 +94,26 @@ impl Core {
         Parts::new(&self.shared.cache).complete(|parts| self.walk(key, at, purpose, parts)).await
     }
 
-    fn try_get(
+    fn try_get(self: &Arc<Self>, key: Key, at: Lsn, parts: &mut Parts) -> Result<Read, Stop> {
+        self.check_shard(key)?;
+        Ok(self.walk(key, at, Purpose::Read(Copies::default()), parts)?.replay(&self.shared)?)
+    }
+
+    fn walk(
         self: &Arc<Self>,
         key: Key,
         at: Lsn,
-        copies: Copies,
+        purpose: Purpose,
         parts: &mut Parts,
-    ) -> Result<Read, Stop> {
-        if !self.shard().holds(key) {
-            return Err(Error::invalid(format_args!("key {key} is not on {}", self.home)).into());
-        }
-        Ok(self.walk(key, at, Purpose::Read(copies), parts)?.replay(&self.shared)?)
+    ) -> Result<Chain, Stop> {
+        let mut walk = Walk::new(key, purpose);
+        self.descend(std::slice::from_mut(&mut walk), at, parts)?;
+        walk.finish()
+    }
+
+    fn check_shard(&self, key: Key) -> Result<()> {
+        let stray = || Error::invalid(format_args!("key {key} is not on {}", self.home));
+        self.shard().holds(key).then_some(()).ok_or_else(stray)
     }
 
     /// This timeline and its ancestors, each with the position at which a read at `at` sees it.

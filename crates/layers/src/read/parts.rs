@@ -1,16 +1,19 @@
 //! The parts of layers that one read has loaded, and those that it still lacks.
 
-use std::collections::HashMap;
+use std::collections::VecDeque;
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use futures::{StreamExt, stream};
 use silt_base::{Error, Result};
 
 use crate::format::{Block, Directory, Extent, LayerId};
-use crate::storage::{Cache, Item, Layer, Part};
+use crate::storage::{Cache, Item, Layer, Part, Reuse};
 use crate::timeline::Core;
 
 const LOADS_AT_ONCE: usize = 32;
+/// Keys ascend, but the blocks of each are read backwards. So its last is not the last one read.
+const BLOCKS_AT_HAND: usize = 3;
 /// How often one read may have layers deleted from under it before it gives up.
 const RECOVERIES_MAX: usize = 16;
 
@@ -36,14 +39,23 @@ struct Want {
 
 pub struct Parts<'a> {
     pub cache: &'a Cache,
+    reads_files: bool,
     /// Held here so that the read ends even if the cache keeps nothing.
     loaded: HashMap<(LayerId, Part), Item>,
     wanted: Vec<Want>,
+    /// The next key is likely to need the same, and the cache is shared between threads.
+    last_directory: Option<(LayerId, Arc<Directory>)>,
+    last_blocks: VecDeque<((LayerId, Part), Arc<Block>)>,
 }
 
 impl<'a> Parts<'a> {
     pub fn new(cache: &'a Cache) -> Self {
-        Self { cache, loaded: HashMap::new(), wanted: Vec::new() }
+        let (loaded, wanted, last_blocks) = Default::default();
+        Self { cache, reads_files: true, loaded, wanted, last_directory: None, last_blocks }
+    }
+
+    pub fn only_from_memory(cache: &'a Cache) -> Self {
+        Self { reads_files: false, ..Self::new(cache) }
     }
 
     /// Repeats `attempt`, loading what it lacks in between, until it has an answer.
@@ -87,10 +99,14 @@ impl<'a> Parts<'a> {
     }
 
     pub fn directory(&mut self, core: &Arc<Core>, layer: &Arc<Layer>) -> Option<Arc<Directory>> {
-        match self.find(core, layer, Part::Directory, layer.record.directory)? {
-            Item::Directory(directory) => Some(directory),
-            _ => unreachable!("an item is of the kind that its name says"),
+        let (id, extent) = (layer.record.id, layer.record.directory);
+        if self.last_directory.as_ref().is_none_or(|(last, _)| *last != id) {
+            match self.find(core, layer, Part::Directory, extent, Reuse::Likely)? {
+                Item::Directory(directory) => self.last_directory = Some((id, directory)),
+                _ => unreachable!("an item is of the kind that its name says"),
+            }
         }
+        self.last_directory.as_ref().map(|(_, directory)| directory.clone())
     }
 
     pub fn block(
@@ -99,11 +115,20 @@ impl<'a> Parts<'a> {
         layer: &Arc<Layer>,
         directory: &Directory,
         number: usize,
-    ) -> Option<Arc<Block>> {
-        match self.find(core, layer, Part::Block(number), directory.blocks[number].extent)? {
-            Item::Block(block) => Some(block),
-            _ => unreachable!("an item is of the kind that its name says"),
+        reuse: Reuse,
+    ) -> Option<&Block> {
+        let name = (layer.record.id, Part::Block(number));
+        if let Some(place) = self.last_blocks.iter().position(|(last, _)| *last == name) {
+            return Some(&self.last_blocks[place].1);
         }
+        let Item::Block(block) =
+            self.find(core, layer, name.1, directory.blocks[number].extent, reuse)?
+        else {
+            unreachable!("an item is of the kind that its name says")
+        };
+        self.last_blocks.truncate(BLOCKS_AT_HAND - 1);
+        self.last_blocks.push_front((name, block));
+        self.last_blocks.front().map(|(_, block)| &**block)
     }
 
     fn find(
@@ -112,11 +137,19 @@ impl<'a> Parts<'a> {
         layer: &Arc<Layer>,
         part: Part,
         extent: Extent,
+        reuse: Reuse,
     ) -> Option<Item> {
         let id = layer.record.id;
-        let item = self.loaded.get(&(id, part)).cloned().or_else(|| self.cache.part(id, part));
-        let is_same = |want: &Want| want.part == part && want.layer.record.id == id;
-        if item.is_none() && !self.wanted.iter().rev().any(is_same) {
+        if let Some(item) = self.loaded.get(&(id, part)) {
+            return Some(item.clone());
+        }
+        if self.wanted.iter().rev().any(|want| want.part == part && want.layer.record.id == id) {
+            return None;
+        }
+        let load =
+            || self.reads_files.then(|| self.cache.load_at_once(layer, part, extent, reuse))?;
+        let item = self.cache.part(id, part).or_else(load);
+        if item.is_none() {
             self.wanted.push(Want { core: core.clone(), layer: layer.clone(), part, extent });
         }
         item

@@ -1,77 +1,144 @@
-//! The descent for one key: through memtables and runs, newest first, then through ancestors.
+//! The descent through memtables and runs, newest first, and then through ancestors.
+//!
+//! All keys of a batch descend together, so that neighbours share each lock, directory and block.
 
 use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use silt_base::{Key, Lsn, Result};
 
 use super::chain::{Chain, Purpose};
 use super::parts::{Parts, Stop};
 use crate::format::Directory;
-use crate::memtable::Memtable;
+use crate::memtable::Contents;
 use crate::run::Run;
 use crate::storage::Layer;
-use crate::timeline::Core;
+use crate::timeline::{Core, Snapshot};
+use crate::version::Kind;
 
 /// A cold read asks for this many directories at once, rather than a round trip for each.
 const DIRECTORIES_AHEAD: usize = 16;
+const DELTA_COPIES_BYTES: usize = 2 << 10;
 
-struct Walk<'a, 'cache> {
+/// One key's way down.
+pub struct Walk {
     chain: Chain,
-    parts: &'a mut Parts<'cache>,
     /// Once a directory is lacking, the walk goes on only to note which others are.
     directories_lacking: usize,
+    /// It cannot go on, or need not, until what is lacking has been loaded.
+    is_stuck: bool,
 }
 
 impl Core {
-    pub(super) fn walk(
+    /// Takes each of `walks` as far as the parts that are at hand allow. They share one purpose.
+    pub(super) fn descend(
         self: &Arc<Self>,
-        key: Key,
+        walks: &mut [Walk],
         at: Lsn,
-        purpose: Purpose,
         parts: &mut Parts,
-    ) -> Result<Chain, Stop> {
-        let mut walk = Walk { chain: Chain::new(key, purpose), parts, directories_lacking: 0 };
+    ) -> Result<()> {
         for (core, at) in self.lineage(at) {
+            if going(walks).next().is_none() {
+                break;
+            }
             let snapshot = core.snapshot();
-            if matches!(purpose, Purpose::Read(_)) || !Arc::ptr_eq(core, self) {
-                match snapshot.check_readable(core, at) {
-                    Err(_) if walk.directories_lacking > 0 => break,
-                    outcome => outcome?,
-                }
+            let is_ancestor = !Arc::ptr_eq(core, self);
+            if going(walks).any(|walk| walk.needs_check(is_ancestor)) {
+                snapshot.check_readable(core, at)?;
             }
-            for memtable in snapshot.memtables().filter(|memtable| memtable.after < at) {
-                walk.visit_memtable(core, memtable, at)?;
-                if walk.chain.is_complete {
-                    return Ok(walk.chain);
-                }
-            }
-            for run in snapshot.runs().filter(|run| run.after < at) {
-                walk.visit_run(core, run, at)?;
-                if walk.chain.is_complete {
-                    return Ok(walk.chain);
-                }
+            core.visit(&snapshot, walks, at, parts)?;
+        }
+        Ok(())
+    }
+
+    fn visit(
+        self: &Arc<Self>,
+        snapshot: &Snapshot,
+        walks: &mut [Walk],
+        at: Lsn,
+        parts: &mut Parts,
+    ) -> Result<()> {
+        for walk in going(walks) {
+            walk.chain.enter(self.start, &snapshot.kept, at);
+            walk.note_seen_after(at);
+        }
+        for memtable in snapshot.memtables().filter(|memtable| memtable.after < at) {
+            let mut locked = None;
+            for walk in going(walks) {
+                let contents = locked.get_or_insert_with(|| memtable.contents.read());
+                walk.visit_memtable(self, contents, at)?;
+                walk.note_seen_after(memtable.after);
             }
         }
-        if walk.directories_lacking > 0 {
-            return Err(Stop::Lacking);
+        for run in snapshot.runs().filter(|run| run.after < at) {
+            for walk in going(walks) {
+                walk.visit_run(self, run, at, parts)?;
+                walk.note_seen_after(run.after);
+            }
         }
-        walk.chain.link(None)?;
-        Ok(walk.chain)
+        Ok(())
     }
 }
 
-impl Walk<'_, '_> {
-    fn visit_memtable(&mut self, core: &Core, memtable: &Memtable, at: Lsn) -> Result<()> {
+fn going(walks: &mut [Walk]) -> impl Iterator<Item = &mut Walk> {
+    walks.iter_mut().filter(|walk| !walk.chain.is_complete && !walk.is_stuck)
+}
+
+/// Deltas are small and are dropped together, so they share allocations.
+fn copy_into(shared: &mut BytesMut, kind: Kind, value: &[u8]) -> Bytes {
+    if kind != Kind::Delta {
+        return Bytes::copy_from_slice(value);
+    }
+    if shared.capacity() < value.len() {
+        *shared = BytesMut::with_capacity(value.len().max(DELTA_COPIES_BYTES));
+    }
+    shared.extend_from_slice(value);
+    shared.split().freeze()
+}
+
+impl Walk {
+    pub fn new(key: Key, purpose: Purpose) -> Self {
+        Self { chain: Chain::new(key, purpose), directories_lacking: 0, is_stuck: false }
+    }
+
+    pub fn finish(mut self) -> Result<Chain, Stop> {
+        if self.is_stuck || self.directories_lacking > 0 {
+            return Err(Stop::Lacking);
+        }
+        if !self.chain.is_complete {
+            self.chain.link(None)?;
+        }
+        Ok(self.chain)
+    }
+
+    /// Whether it relies on the position being readable in the timeline that it enters.
+    fn needs_check(&self, is_ancestor: bool) -> bool {
+        self.directories_lacking == 0
+            && (is_ancestor || matches!(self.chain.purpose, Purpose::Read(_)))
+    }
+
+    /// Notes that the walk has been through all that happened after `position`.
+    fn note_seen_after(&mut self, position: Lsn) {
+        if self.is_stuck || !self.chain.is_held_through(position) {
+            return;
+        }
+        match self.directories_lacking {
+            0 => self.chain.take_held(),
+            _ => self.is_stuck = true,
+        }
+    }
+
+    fn visit_memtable(&mut self, core: &Core, contents: &Contents, at: Lsn) -> Result<()> {
         if self.directories_lacking > 0 {
             return Ok(());
         }
-        let (chain, contents) = (&mut self.chain, memtable.contents.read());
+        let chain = &mut self.chain;
         chain.erased_at = contents.erasures.latest(chain.key, at);
         if let Some((versions, follows)) = contents.versions(chain.key, at) {
             chain.layers_visited += 1;
+            let mut copies = BytesMut::new();
             for (position, kind, value) in versions {
-                chain.take(core, position, kind, || Bytes::copy_from_slice(value))?;
+                chain.take(core, position, kind, || copy_into(&mut copies, kind, value))?;
                 if chain.is_complete {
                     return Ok(());
                 }
@@ -82,16 +149,16 @@ impl Walk<'_, '_> {
         Ok(())
     }
 
-    fn visit_run(&mut self, core: &Arc<Core>, run: &Run, at: Lsn) -> Result<(), Stop> {
+    fn visit_run(&mut self, core: &Arc<Core>, run: &Run, at: Lsn, parts: &mut Parts) -> Result<()> {
         for layer in run.layers_of(self.chain.key, at) {
-            match self.parts.directory(core, layer) {
+            match parts.directory(core, layer) {
                 Some(directory) if self.directories_lacking == 0 => {
-                    self.visit_layer(core, layer, &directory, at)?;
+                    self.visit_layer(core, layer, &directory, at, parts)?;
                 }
                 Some(_) => {}
                 None => self.directories_lacking += 1,
             }
-            if self.chain.is_complete {
+            if self.chain.is_complete || self.is_stuck {
                 return Ok(());
             }
             // The earlier layers of a key that fills several are seldom needed.
@@ -101,7 +168,7 @@ impl Walk<'_, '_> {
         }
         match self.directories_lacking {
             0 => self.chain.is_complete = self.chain.erased_at.is_some(),
-            DIRECTORIES_AHEAD.. => return Err(Stop::Lacking),
+            DIRECTORIES_AHEAD.. => self.is_stuck = true,
             _ => {}
         }
         Ok(())
@@ -113,19 +180,27 @@ impl Walk<'_, '_> {
         layer: &Arc<Layer>,
         directory: &Directory,
         at: Lsn,
-    ) -> Result<(), Stop> {
+        parts: &mut Parts,
+    ) -> Result<()> {
         let chain = &mut self.chain;
         chain.erased_at = directory.erasures.latest(chain.key, at);
         let Ok(key_number) = directory.search(chain.key) else { return Ok(()) };
+        if chain.erased_at.is_none() && chain.is_held_through(layer.record.newest) {
+            chain.take_held();
+            return Ok(());
+        }
         let links = directory.links(key_number);
         let sees_last = layer.record.newest <= at && chain.erased_at.is_none();
         if let (Purpose::Measure, true, Some(depth)) = (chain.purpose, sees_last, links.depth) {
-            return Ok(chain.take_summary(links.last, depth)?);
+            return chain.take_summary(links.last, depth);
         }
         chain.layers_visited += 1;
         let mut took_any = false;
         for number in directory.blocks_of(key_number, at) {
-            let block = self.parts.block(core, layer, directory, number).ok_or(Stop::Lacking)?;
+            let Some(block) = parts.block(core, layer, directory, number, chain.reuse()) else {
+                self.is_stuck = true;
+                return Ok(());
+            };
             for version in block.versions_of(key_number, at) {
                 chain.take(core, version.position, version.kind, || block.value(version))?;
                 if chain.is_complete {

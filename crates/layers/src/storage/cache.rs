@@ -36,6 +36,13 @@ pub enum Part {
     Block(usize),
 }
 
+/// Whether a part is worth a place in memory.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reuse {
+    Likely,
+    Unlikely,
+}
+
 /// A version, named by the timeline that wrote it, so that all its descendants share the value.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct VersionName(pub TimelineId, pub Key, pub Lsn);
@@ -51,6 +58,15 @@ pub enum Item {
     Directory(Arc<Directory>),
     Block(Arc<Block>),
     Bytes(Bytes),
+}
+
+impl Item {
+    fn decode(part: Part, bytes: &[u8]) -> Result<Self> {
+        match part {
+            Part::Directory => Directory::decode(bytes).map(|it| Self::Directory(it.into())),
+            Part::Block(_) => Block::decode(bytes).map(|it| Self::Block(it.into())),
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -107,6 +123,40 @@ impl Cache {
 
     pub fn part(&self, layer: LayerId, part: Part) -> Option<Item> {
         self.memory.get(&Name::Part(layer, part)).map(|entry| entry.0)
+    }
+
+    /// Loads a part from a local file, if the kernel has that in memory. Whatever goes wrong here
+    /// is left for [`Self::load`] to meet.
+    pub fn load_at_once(
+        &self,
+        layer: &Layer,
+        part: Part,
+        extent: Extent,
+        reuse: Reuse,
+    ) -> Option<Item> {
+        let bytes = self.read_at_once(layer, extent.range())?;
+        let item = extent.verify(&bytes).and_then(|()| Item::decode(part, &bytes)).ok()?;
+        METRICS.memory_cache_misses.inc();
+        if reuse == Reuse::Likely {
+            self.memory
+                .insert(Name::Part(layer.record.id, part), Entry(item.clone(), layer.home.into()));
+        }
+        Some(item)
+    }
+
+    /// Unverified.
+    fn read_at_once(&self, layer: &Layer, range: Range<u64>) -> Option<Vec<u8>> {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        if let Some(spill) = &layer.spill {
+            return spill.read_at_once(&mut bytes, range.start).then_some(bytes);
+        }
+        let is_read = self.chunks(range.clone()).all(|number| {
+            let chunk = number * self.chunk_bytes..(number + 1) * self.chunk_bytes;
+            let (from, to) = (range.start.max(chunk.start), range.end.min(chunk.end));
+            let piece = &mut bytes[(from - range.start) as usize..(to - range.start) as usize];
+            self.disk.read_at_once((layer.record.id, number), piece, from - chunk.start)
+        });
+        is_read.then_some(bytes)
     }
 
     pub fn value(&self, version: VersionName) -> Option<Bytes> {
@@ -170,11 +220,7 @@ impl Cache {
         let decode = async {
             METRICS.memory_cache_misses.inc();
             let bytes = self.read_verified(layer, extent).await?;
-            let item = match part {
-                Part::Directory => Directory::decode(&bytes).map(|it| Item::Directory(it.into())),
-                Part::Block(_) => Block::decode(&bytes).map(|it| Item::Block(it.into())),
-            };
-            item.map(|item| Entry(item, layer.home.into())).context(layer)
+            Item::decode(part, &bytes).map(|item| Entry(item, layer.home.into())).context(layer)
         };
         Ok(self.memory.get_or_insert_async(&Name::Part(layer.record.id, part), decode).await?.0)
     }

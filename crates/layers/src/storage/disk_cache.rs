@@ -3,7 +3,7 @@
 //! A slot may be reused while it is being read. No lock prevents that, because whatever is read
 //! here is verified against a checksum that is kept elsewhere, and fetched again if it fails.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -11,6 +11,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use silt_base::Result;
 
@@ -56,6 +57,12 @@ impl DiskCache {
     pub async fn read(&self, name: ChunkName, within: Range<u64>) -> Option<Bytes> {
         let start = self.table.lock().find(name)? as u64 * self.chunk_bytes;
         files::read_at(&self.file, start + within.start..start + within.end).await.ok()
+    }
+
+    /// Fills `buffer` from `offset` of a chunk, unverified, if that needs no wait.
+    pub fn read_at_once(&self, name: ChunkName, buffer: &mut [u8], offset: u64) -> bool {
+        let Some(slot) = self.table.lock().find(name) else { return false };
+        files::read_without_waiting(&self.file, buffer, slot as u64 * self.chunk_bytes + offset)
     }
 
     /// Blocks. A failed write costs only the copy.

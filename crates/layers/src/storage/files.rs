@@ -51,6 +51,11 @@ impl Spill {
 }
 
 impl SpillFile {
+    /// Fills `buffer`, if that needs no wait.
+    pub fn read_at_once(&self, buffer: &mut [u8], offset: u64) -> bool {
+        read_without_waiting(&self.file, buffer, offset)
+    }
+
     pub async fn read(&self, range: Range<u64>) -> Result<Bytes> {
         let bytes = read_at(&self.file, range).await;
         bytes.map_err(|error| Error::damaged(format_args!("{}: {error}", self.path.display())))
@@ -82,7 +87,7 @@ pub async fn read_at(file: &Arc<File>, range: Range<u64>) -> io::Result<Bytes> {
     tokio::task::spawn_blocking(read).await?
 }
 
-fn read_without_waiting(file: &File, buffer: &mut [u8], offset: u64) -> bool {
+pub fn read_without_waiting(file: &File, buffer: &mut [u8], offset: u64) -> bool {
     let (length, flags) = (buffer.len(), rustix::io::ReadWriteFlags::NOWAIT);
     rustix::io::preadv2(file, &mut [io::IoSliceMut::new(buffer)], offset, flags) == Ok(length)
 }

@@ -6,7 +6,7 @@ mod files;
 mod home;
 mod layer;
 
-pub use cache::{Cache, Item, Part, VersionName};
+pub use cache::{Cache, Item, Part, Reuse, VersionName};
 pub use files::Spill;
 pub use home::{Home, ManifestName, TimelineName, delete_all, layers_of};
 pub use layer::Layer;

@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use silt_base::{Error, Generation, Key, KeyRange, Lsn, Result, Shard, TenantId};
+use silt_base::{Error, Generation, Held, Key, KeyRange, Lsn, Result, Shard, TenantId};
 use silt_objects::Objects;
 use tokio::sync::{Mutex, watch};
 
@@ -150,7 +150,7 @@ impl Timeline {
     pub async fn get_unless_held(
         &self,
         keys: &[Key],
-        held: &[Option<Lsn>],
+        held: &[Option<Held>],
         at: Lsn,
     ) -> Result<Vec<Read>> {
         self.core.get_many(keys, held, at).await

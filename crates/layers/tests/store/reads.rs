@@ -1,6 +1,6 @@
 //! What a read returns and what it costs, through branches and images.
 
-use silt_base::{Change, ErrorKind, ImageId, Key, Lsn, Shard};
+use silt_base::{Change, ErrorKind, Held, ImageId, Key, Lsn, Shard};
 use silt_layers::{Batch, ImageWriter, Origin, TimelineName, delete_image};
 
 use crate::support::*;
@@ -20,7 +20,7 @@ async fn entering_an_ancestor_never_raises_the_position() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_reader_with_a_cache_gets_only_what_it_lacks_and_keeps_its_scans_itself() {
+async fn a_reader_with_a_cache_gets_only_what_it_lacks_and_keeps_it_itself() {
     let node = World::new().await.node();
     let timeline = node.root(name(1)).await;
     let keys: Vec<Key> = (0..300).map(key).collect();
@@ -30,7 +30,8 @@ async fn a_reader_with_a_cache_gets_only_what_it_lacks_and_keeps_its_scans_itsel
     let late = append(&timeline, change_all(2).step_by(7)).await;
 
     let scanned = timeline.get_unless_held(&keys, &[None; 300], early).await.unwrap();
-    let held: Vec<_> = scanned.iter().map(|read| Some(read.version)).collect();
+    let held: Vec<_> =
+        scanned.iter().map(|read| Some(Held { version: read.version, through: early })).collect();
     let checked = timeline.get_unless_held(&keys, &held, late).await.unwrap();
     let whole = timeline.get_many(&keys, late).await.unwrap();
     for (block, ((scanned, checked), whole)) in scanned.iter().zip(&checked).zip(&whole).enumerate()

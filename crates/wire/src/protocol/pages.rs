@@ -5,13 +5,15 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use silt_base::{Key, KeyRange, Lineage, Lsn, NodeName, Retention, TenantId, TimelineId};
+use silt_base::{Held, Key, KeyRange, Lineage, Lsn, NodeName, Retention, TenantId, TimelineId};
 
 use crate::{Protocol, Role};
 
 /// The most keys that one call may ask for.
 pub const KEYS_PER_READ_MAX: usize = 256;
 pub const KEYS_PER_SCAN_MAX: usize = 1024;
+/// How many connections a client keeps to one server.
+pub const CONNECTIONS_PER_CLIENT: usize = 4;
 
 /// For each shard of a tenant, the page servers to ask, in order. The first is its owner.
 pub type Routes = Vec<Vec<NodeName>>;
@@ -77,8 +79,8 @@ crate::service! {
 
     /// The values of `keys` at `at`, in order. Waits for ingest, or fails; never stale.
     ///
-    /// `held` is empty, or gives for each key a version whose value the caller has already.
-    fn read(subject: Subject, at: Lsn, keys: Vec<Key>, held: Vec<Option<Lsn>>) -> Pages;
+    /// `held` is empty, or says for each key what the caller has already.
+    fn read(subject: Subject, at: Lsn, keys: Vec<Key>, held: Vec<Option<Held>>) -> Pages;
 
     /// The first `limit` keys of `range` that this shard holds and that exist at `at`.
     fn scan(subject: Subject, at: Lsn, range: KeyRange, limit: u32) -> Pages;

@@ -102,7 +102,7 @@ impl Reply {
             if reply.sender.queued_bytes() > hoard_allowed() {
                 answer = Err(Error::unavailable("earlier answers have not been read yet"));
             }
-            if let Err(error) = reply.sender.send_any(&(reply.id, answer)) {
+            if let Err(error) = reply.sender.send_beside_others(&(reply.id, answer)) {
                 // An oversized answer becomes an error. On a closed connection this fails too.
                 let _ = reply.sender.send_any(&(reply.id, Err::<(), _>(error)));
             }

@@ -181,6 +181,21 @@ impl<T: Serialize> Sender<T> {
 
 impl<T> Sender<T> {
     pub(super) fn send_any(&self, message: &impl Serialize) -> Result<()> {
+        self.enqueue(|queue| frame::encode(message, queue))
+    }
+
+    /// For one of many threads that send at once: it encodes before it takes its turn.
+    pub(super) fn send_beside_others(&self, message: &impl Serialize) -> Result<()> {
+        let length = postcard::experimental::serialized_size(message).unwrap_or_default();
+        let mut encoded = BytesMut::with_capacity(HEADER_BYTES + length.min(MESSAGE_BYTES_MAX));
+        frame::encode(message, &mut encoded)?;
+        self.enqueue(|queue| {
+            queue.unsplit(encoded);
+            Ok(())
+        })
+    }
+
+    fn enqueue(&self, add: impl FnOnce(&mut BytesMut) -> Result<()>) -> Result<()> {
         let mut outbox = self.shared.outbox.lock();
         if self.is_closed() {
             return Err(connection_failed("it is closed"));
@@ -188,7 +203,7 @@ impl<T> Sender<T> {
         if outbox.queue.len() > QUEUE_BYTES_MAX {
             return Err(self.fail("the peer is not reading"));
         }
-        frame::encode(message, &mut outbox.queue)?;
+        add(&mut outbox.queue)?;
         if !outbox.is_stalled {
             match outbox.poll_drain(&mut Context::from_waker(Waker::noop())) {
                 Poll::Ready(result) => result.map_err(|error| self.fail(error))?,

@@ -5,11 +5,11 @@ use std::collections::HashMap;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
-use silt_base::{ErrorKind, Key, KeyRange, Lsn, Result, Shard};
+use silt_base::{ErrorKind, Held, Key, KeyRange, Lsn, Result, Shard};
 use silt_layers::{Batch, Origin, Owner, Read, Timeline, TimelineName, Tuning};
 
 use super::truth::Truth;
-use crate::support::{IMAGE, Node, World, name};
+use crate::support::{IMAGE, Node, START, World, name};
 
 /// Faults are random, so an operation that keeps failing this often is stuck.
 const ATTEMPTS_MAX: usize = 200;
@@ -171,11 +171,36 @@ impl Cluster {
                 "{records_replayed} replayed"
             );
         }
+        self.check_held(&timeline, branch, at, &keys).await?;
         let live = self.truth.keys.iter().filter(|it| range.contains(it) && self.shard.holds(**it));
         let live = live.filter_map(|key| Some((*key, self.truth.read(branch, *key, at)?.1)));
         let is_right =
             timeline.scan(range.clone(), at, limit).await?.into_iter().eq(live.take(limit));
         assert!(is_right, "wrong answer for a scan of branch {branch} at {at}");
+        Ok(())
+    }
+
+    /// Reads as one who has cached each key at some other position, which may no longer be kept.
+    async fn check_held(
+        &mut self,
+        timeline: &Timeline,
+        branch: usize,
+        at: Lsn,
+        keys: &[Key],
+    ) -> Result<()> {
+        let head = self.truth.branches[branch].head();
+        let cache = |key: &Key| {
+            let through = Lsn(self.random.random_range(START.0..=head.0));
+            self.truth.read(branch, *key, through).map(|(version, _)| Held { version, through })
+        };
+        let held: Vec<_> = keys.iter().map(cache).collect();
+        let reads = timeline.get_unless_held(keys, &held, at).await?;
+        for ((key, held), read) in keys.iter().zip(held).zip(reads) {
+            let (version, value) = self.truth.read(branch, *key, at).unzip();
+            let value = value.filter(|_| version != held.map(|held| held.version));
+            let is_right = (read.version, read.value) == (version.unwrap_or_default(), value);
+            assert!(is_right, "wrong answer for {key} of branch {branch} at {at}, given {held:?}");
+        }
         Ok(())
     }
 }
