@@ -45,6 +45,7 @@ added it, unless its entry names another.
 - [Warm starts](warm-starts.md): spares that wait for a backup label, and habits that lapse.
 - [Scans and table rewrites](bulk-work.md): short requests, and memory that need not be touched.
 - [Bulk writes](bulk-writes.md): what a loading backend waited for, and why the log is not minimal.
+- [Cold scans](cold-scans.md): where 50 µs a page go, hints, and confirming pages without reading them.
 - [State at every position](state-at-every-position.md): starting anywhere without recovery.
 - [The scratch's rule](scratch-rule.md): when a written page may be forgotten.
 - [Free-space maps](free-space.md): estimated from a log that does not mention them.

@@ -47,6 +47,14 @@ const MEMORY_LENT_FOR: Duration = Duration::from_secs(30);
 /// Leaves the tree's lock to Postgres most of the time.
 const REPAYMENT_PAUSE: Duration = Duration::from_millis(2);
 
+/// For whom the kernel reads.
+#[derive(Clone, Copy)]
+enum Reader {
+    Postgres,
+    /// On the host's own orders.
+    Launcher,
+}
+
 pub struct Files {
     tree: Mutex<Tree>,
     /// Held while storage is asked about names, since one answer settles many.
@@ -193,19 +201,27 @@ impl Files {
         Ok(listing)
     }
 
-    async fn read(&self, inode: Inode, offset: u64, size: u64) -> Result<Vec<u8>, Errno> {
+    async fn read(
+        &self,
+        inode: Inode,
+        offset: u64,
+        size: u64,
+        reader: Reader,
+    ) -> Result<Vec<u8>, Errno> {
         self.note_cached(inode);
-        let reading = {
+        let (reading, length) = {
             let mut tree = self.tree()?;
             let (file, scratch) = tree.file(inode)?;
-            self.or_discard(file.read(scratch, offset, size))?
+            (self.or_discard(file.read(scratch, offset, size))?, file.length())
         };
         if reading.missing.is_empty() {
             return Ok(reading.bytes);
         }
         let path = self.tree()?.path(inode).filter(|path| RelationPath::parse(path).is_some());
         let is_relation = path.is_some();
-        path.into_iter().for_each(|path| self.warmer.note_miss(path, offset, size));
+        if let (Some(path), Reader::Postgres) = (path, reader) {
+            self.warmer.note_miss(path, offset..offset + size, length);
+        }
         // The floor is read after the scratch, and rises before a page leaves it.
         let keys: Vec<Key> = reading.missing.iter().map(|missing| missing.key).collect();
         let refetched = reading.missing.iter().filter(|missing| missing.was_dropped).count() as u64;

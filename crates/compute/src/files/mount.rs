@@ -25,14 +25,15 @@ use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep_until};
 
 use super::tree::{Attributes, Inode, Kind, LOG_DIRECTORY, Listing};
-use super::{Files, PAGE_BYTES};
+use super::{Files, PAGE_BYTES, Reader};
 use crate::log::Log;
-use crate::sandbox::{Devices, Rank};
+use crate::sandbox::{Devices, LAUNCHER_MARK, Rank};
 
 const FOREVER: Duration = Duration::from_secs(365 * 86_400);
-/// Bounds reads and writes alike. Reads this short run side by side, and other tenants' commits
-/// wait at an acceptor for one write of a bulk load.
-const REQUEST_BYTES_MAX: u32 = 256 << 10;
+/// Each request wakes four threads, so a scan's are long.
+const DATA_REQUEST_BYTES_MAX: u32 = 1 << 20;
+/// Other tenants' commits wait at an acceptor for one write of a bulk load.
+const LOG_REQUEST_BYTES_MAX: u32 = 256 << 10;
 const BACKGROUND_REQUESTS_MAX: u16 = 64;
 /// What the kernel takes for the handle of a file whose opening it did not report. A segment's
 /// handle is the position at which it begins, and the log has no position zero.
@@ -120,7 +121,10 @@ impl Filesystem for Mount {
         let needed = InitFlags::FUSE_WRITEBACK_CACHE | InitFlags::FUSE_PARALLEL_DIROPS;
         let lacking = |flags| std::io::Error::other(format!("the kernel lacks {flags:?}"));
         config.add_capabilities(needed).map_err(lacking)?;
-        let _ = config.set_max_write(REQUEST_BYTES_MAX);
+        let _ = config.set_max_write(match self.side {
+            Side::Data => DATA_REQUEST_BYTES_MAX,
+            Side::Log => LOG_REQUEST_BYTES_MAX,
+        });
         let _ = config.set_max_background(BACKGROUND_REQUESTS_MAX);
         Ok(())
     }
@@ -266,7 +270,7 @@ impl Filesystem for Mount {
         handle: FileHandle,
         offset: u64,
         size: u32,
-        _: OpenFlags,
+        flags: OpenFlags,
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
@@ -274,9 +278,10 @@ impl Filesystem for Mount {
         if handle != PLAIN_FILE {
             return reply.data(&self.log.read(Lsn(handle.0), offset, size.into()));
         }
+        let reader = if flags.0 & LAUNCHER_MARK == 0 { Reader::Postgres } else { Reader::Launcher };
         let files = self.files.clone();
         self.begin(async move {
-            match files.read(inode.into(), offset, size.into()).await {
+            match files.read(inode.into(), offset, size.into(), reader).await {
                 Ok(bytes) => reply.data(&bytes),
                 Err(error) => reply.error(error),
             }

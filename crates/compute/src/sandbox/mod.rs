@@ -39,15 +39,15 @@ use tokio_util::task::TaskTracker;
 use self::data_directory::{DATA, SOCKET};
 use self::launcher::Launched;
 pub use self::launcher::run_launcher_if_asked;
-pub use self::orders::Order;
+pub use self::orders::{LAUNCHER_MARK, Order};
 use self::output::Stage;
 pub use self::rank::Rank;
 pub use self::spares::Spares;
 use crate::Options;
 use crate::fate::Fate;
 
-/// Many requests long, so that a page server replays a scan's pages on several cores.
-const READ_AHEAD_KIB: u32 = 4096;
+/// One request. Scans are led further by the host.
+const READ_AHEAD_BYTES: u64 = 1 << 20;
 
 /// Makes sandboxes, each with a directory of its own under `root`.
 pub struct Yard {
@@ -181,7 +181,7 @@ impl Sandbox {
     /// mount's handshake resets them, so this comes after it. Returns whether the backlog is bound.
     pub fn tune(&self, unwritten_bytes_max: u64) -> bool {
         let device = PathBuf::from(format!("/sys/class/bdi/0:{}", self.launched.device));
-        let _ = fs::write(device.join("read_ahead_kb"), READ_AHEAD_KIB.to_string());
+        let _ = fs::write(device.join("read_ahead_kb"), (READ_AHEAD_BYTES >> 10).to_string());
         let present = fs::read_to_string(device.join("max_bytes")).ok();
         present.and_then(|bytes| bytes.trim().parse::<u64>().ok()).is_some_and(|present| {
             present <= unwritten_bytes_max

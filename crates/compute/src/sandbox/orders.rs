@@ -4,22 +4,29 @@
 
 use std::fs::File;
 use std::num::NonZero;
-use std::os::unix::fs::FileExt;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, SyncSender};
 
 use parking_lot::Mutex;
-use rustix::fs::Advice;
+use rustix::fs::{Advice, OFlags};
 use rustix::process::{self, Pid, Signal};
 
 use super::data_directory::MOUNT;
+use super::{READ_AHEAD_BYTES, enclosure};
 use crate::warming::REGION_BYTES;
 
 /// Each waits for what it reads. So no more than this many regions are ahead of Postgres's own reads.
 const READERS: usize = 3;
 /// Reads that wait for a reader. More are forgotten.
 const WAITING_MAX: usize = 4096;
+
+/// The most that the kernel reads on one piece of advice, unless root has raised it.
+const UNTUNED_ADVICE_BYTES: u64 = 128 << 10;
+/// A flag that means nothing for a file, and by which the host knows the reads that it ordered.
+pub const LAUNCHER_MARK: i32 = OFlags::NONBLOCK.bits() as i32;
 
 /// One line from the host. Paths are relative to the mount.
 #[derive(Debug, PartialEq, Eq)]
@@ -34,6 +41,10 @@ pub enum Order<'a> {
     LookUp(&'a str),
     /// Have the kernel read the region of one file that begins at `offset`.
     ReadAhead { path: &'a str, offset: u64 },
+    /// Have the kernel begin to read a stretch that a scan is about to reach.
+    Lead { path: &'a str, start: u64, end: u64 },
+    /// Have the kernel reuse the memory of a stretch that a scan has passed.
+    Forget { path: &'a str, start: u64, end: u64 },
 }
 
 /// The launcher's side.
@@ -50,6 +61,8 @@ impl<'a> Order<'a> {
             Self::DropCache(path) => format!("drop {path}\n"),
             Self::LookUp(path) => format!("look-up {path}\n"),
             Self::ReadAhead { path, offset } => format!("read {path} {offset}\n"),
+            Self::Lead { path, start, end } => format!("lead {path} {start} {end}\n"),
+            Self::Forget { path, start, end } => format!("forget {path} {start} {end}\n"),
         }
     }
 
@@ -60,6 +73,12 @@ impl<'a> Order<'a> {
             ["drop", path] => Self::DropCache(path),
             ["look-up", path] => Self::LookUp(path),
             ["read", path, offset] => Self::ReadAhead { path, offset: offset.parse().ok()? },
+            ["lead", path, start, end] => {
+                Self::Lead { path, start: start.parse().ok()?, end: end.parse().ok()? }
+            }
+            ["forget", path, start, end] => {
+                Self::Forget { path, start: start.parse().ok()?, end: end.parse().ok()? }
+            }
             _ => return None,
         })
     }
@@ -77,9 +96,12 @@ impl<'a> Order<'a> {
             }
             Self::LookUp(path) => drop(in_mount(path).metadata()?),
             Self::ReadAhead { path, offset } => {
+                begin_reading(path, offset..offset + REGION_BYTES)?.read_at(&mut [0], offset)?;
+            }
+            Self::Lead { path, start, end } => drop(begin_reading(path, start..end)?),
+            Self::Forget { path, start, end } => {
                 let file = File::open(in_mount(path))?;
-                rustix::fs::fadvise(&file, offset, NonZero::new(REGION_BYTES), Advice::WillNeed)?;
-                file.read_at(&mut [0], offset)?;
+                rustix::fs::fadvise(file, start, NonZero::new(end - start), Advice::DontNeed)?;
             }
         }
         Ok(())
@@ -104,11 +126,23 @@ impl Obedience {
     /// Returns at once from a read, which may have to wait for storage.
     pub fn obey(&self, line: String) {
         match Order::decode(&line) {
-            Some(Order::LookUp(_) | Order::ReadAhead { .. }) => drop(self.reads.try_send(line)),
-            Some(order) => drop(order.carry_out(self.postmaster)),
+            Some(order @ (Order::WriteBack | Order::DropCache(_) | Order::ShutDown)) => {
+                drop(order.carry_out(self.postmaster))
+            }
+            Some(_) => drop(self.reads.try_send(line)),
             None => {}
         }
     }
+}
+
+fn begin_reading(path: &str, range: Range<u64>) -> std::io::Result<File> {
+    let file = File::options().read(true).custom_flags(LAUNCHER_MARK).open(in_mount(path))?;
+    let step = if enclosure::is_private() { READ_AHEAD_BYTES } else { UNTUNED_ADVICE_BYTES };
+    for start in range.clone().step_by(step as usize) {
+        let length = NonZero::new(step.min(range.end - start));
+        rustix::fs::fadvise(&file, start, length, Advice::WillNeed)?;
+    }
+    Ok(file)
 }
 
 fn in_mount(path: &str) -> PathBuf {
@@ -125,7 +159,11 @@ mod tests {
         let read = Order::ReadAhead { path, offset: 3 * REGION_BYTES };
         let others =
             [Order::DropCache(path), Order::LookUp(path), Order::WriteBack, Order::ShutDown];
-        for order in others.into_iter().chain([read]) {
+        for order in others.into_iter().chain([
+            read,
+            Order::Lead { path, start: 1, end: 2 },
+            Order::Forget { path, start: 1, end: 2 },
+        ]) {
             assert_eq!(Order::decode(&order.encode()), Some(order));
         }
     }

@@ -2,13 +2,15 @@
 //!
 //! A page that Postgres waits for costs many times one that comes with its neighbours. So a region
 //! in which Postgres keeps missing is read whole ([`misses`]), and a new compute begins by reading
-//! what its siblings needed ([`habits`]). The launcher asks the kernel for all of it, so it takes
-//! the path of any other read, and a wrong guess costs nothing but work.
+//! what its siblings needed ([`habits`]). Scans are led ([`scans`]). The launcher asks the kernel
+//! for all of it, so it takes the path of any other read, and a wrong guess costs nothing but work.
 
 mod habits;
 mod misses;
+mod scans;
 
 use std::collections::HashSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -21,12 +23,13 @@ use tokio::sync::mpsc;
 pub use self::habits::Habits;
 use self::habits::Missed;
 use self::misses::Misses;
+use self::scans::{Advice, Scans};
 use crate::metrics::METRICS;
 use crate::sandbox::{Order, Orders};
 
 const REGION_PAGES: u64 = 64;
 pub const REGION_BYTES: u64 = REGION_PAGES * PAGE_BYTES as u64;
-/// A longer read is the kernel's own reading ahead of a scan, which needs no help.
+/// A longer read is the kernel's own reading ahead of what may be a scan.
 const RANDOM_READ_BYTES_MAX: u64 = 32 << 10;
 /// Regions that wait for the launcher. More are forgotten.
 const WAITING_MAX: usize = 256;
@@ -52,7 +55,9 @@ pub enum Need {
 
 pub struct Warmer {
     misses: Mutex<Misses>,
+    scans: Mutex<Scans>,
     wanted: mpsc::Sender<Need>,
+    advised: mpsc::Sender<(String, Vec<Advice>)>,
     lesson: Arc<Mutex<Option<Lesson>>>,
 }
 
@@ -80,6 +85,7 @@ impl Warmer {
             lesson.into_iter().for_each(|lesson| habits.learn(tenant, lesson.missed));
         });
 
+        let advised = pass_on_advice(launcher.clone());
         let (wanted, mut waiting) = mpsc::channel::<Need>(WAITING_MAX);
         launcher.fate.clone().spawn(async move {
             launcher.give_all(guesses.iter().map(Need::order)).await;
@@ -88,7 +94,7 @@ impl Warmer {
                 launcher.give(need.order()).await;
             }
         });
-        Self { misses: Mutex::default(), wanted, lesson }
+        Self { misses: Mutex::default(), scans: Mutex::default(), wanted, advised, lesson }
     }
 
     /// Notes that the kernel did not know the relation file at `path`.
@@ -96,9 +102,13 @@ impl Warmer {
         self.note(&Need::Name(path));
     }
 
-    /// Notes that neither the kernel nor the scratch had `size` bytes at `offset`.
-    pub fn note_miss(&self, path: String, offset: u64, size: u64) {
-        if size > RANDOM_READ_BYTES_MAX {
+    /// Notes that neither the kernel nor the scratch had `range` of a file of `length`.
+    pub fn note_miss(&self, path: String, range: Range<u64>, length: u64) {
+        let offset = range.start;
+        if let Some(advice) = self.scans.lock().note(&path, range, length) {
+            if !advice.is_empty() {
+                let _ = self.advised.try_send((path, advice));
+            }
             return;
         }
         let region = Region { path, offset: offset - offset % REGION_BYTES };
@@ -116,6 +126,26 @@ impl Warmer {
             && lesson.known.insert(need.clone())
         {
             lesson.missed.push((need.clone(), lesson.began.elapsed()));
+        }
+    }
+}
+
+fn pass_on_advice(launcher: Orders) -> mpsc::Sender<(String, Vec<Advice>)> {
+    let (advised, mut waiting) = mpsc::channel::<(String, Vec<Advice>)>(WAITING_MAX);
+    launcher.fate.clone().spawn(async move {
+        while let Some((path, advice)) = waiting.recv().await {
+            let orders: Vec<_> = advice.into_iter().map(|advice| advice.order(&path)).collect();
+            launcher.give_all(orders).await;
+        }
+    });
+    advised
+}
+
+impl Advice {
+    fn order(self, path: &str) -> Order<'_> {
+        match self {
+            Self::Read(Range { start, end }) => Order::Lead { path, start, end },
+            Self::Forget(Range { start, end }) => Order::Forget { path, start, end },
         }
     }
 }

@@ -3,6 +3,7 @@
 mod abuse;
 mod host;
 mod postgres_state;
+mod scans;
 mod scratch;
 mod scratch_rule;
 mod warm_starts;

@@ -1,0 +1,41 @@
+//! Reading whole tables on a new compute.
+
+use silt_testkit::Cluster;
+
+const FILL: &str = "CREATE TABLE t (id int PRIMARY KEY, n int, padding text)
+    WITH (autovacuum_enabled = off, fillfactor = 10);
+    INSERT INTO t SELECT id, 0, repeat('x', 500) FROM generate_series(1, 18000) id";
+
+#[tokio::test]
+async fn a_fork_need_not_write_the_vacuumed_pages_that_it_reads() {
+    const BY_KEY: &str = "SET enable_seqscan = off; SET enable_bitmapscan = off;
+        EXPLAIN (ANALYZE, BUFFERS) SELECT sum(n) FROM t WHERE id <= 500";
+    let cluster = Cluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    main.execute(&FILL.replace("18000", "500")).await;
+    cluster.silt("branch create shop/before --from main").await;
+    main.execute("VACUUM t").await;
+    main.execute("CREATE TABLE to_flush_the_log ()").await;
+    cluster.silt("branch create shop/after --from main").await;
+
+    for (branch, is_dirtied) in [("shop/before", true), ("shop/after", false)] {
+        let plan = cluster.connect(branch).await.rows(BY_KEY).await;
+        let buffers = plan.iter().find(|line| line.contains("Buffers")).unwrap();
+        assert_eq!(buffers.contains("dirtied"), is_dirtied, "{plan:#?}");
+    }
+}
+
+/// At one row a page, the table is large enough to be forgotten behind its first scan.
+#[tokio::test]
+async fn a_scan_that_writes_loses_nothing_that_is_forgotten_behind_it() {
+    let cluster = Cluster::start().await;
+    cluster.create_tenant("shop").await.execute(FILL).await;
+    cluster.silt("branch create shop/fork --from main").await;
+
+    let fork = cluster.connect("shop/fork").await;
+    assert!(fork.number("SELECT pg_relation_size('t')").await > 128 << 20);
+    fork.execute("UPDATE t SET n = id").await;
+    assert_eq!(fork.number("SELECT count(*) FROM t WHERE n = id").await, 18000);
+    let main = cluster.connect("shop/main").await;
+    assert_eq!(main.number("SELECT count(*) FROM t WHERE n = 0").await, 18000);
+}
