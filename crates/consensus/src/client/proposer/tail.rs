@@ -5,8 +5,9 @@ use std::collections::VecDeque;
 use bytes::{Bytes, BytesMut};
 use silt_base::Lsn;
 
-/// Small runs that an acceptor has missed are sent again in messages of about this size.
-const MESSAGE_BYTES: usize = 1 << 20;
+/// Runs that an acceptor has yet to get are joined into messages of up to this size. A bulk load
+/// that outruns the acceptor is sent so, and other tenants' commits wait for one such message.
+const MESSAGE_BYTES: usize = 256 << 10;
 
 #[derive(Debug)]
 pub(super) struct Tail {
