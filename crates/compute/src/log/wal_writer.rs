@@ -12,8 +12,8 @@ use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
 pub struct WalWriter {
     postmaster: u32,
-    /// Looked for once, at the first need. Without it, loads are only slower.
-    found: OnceLock<Option<(u32, OwnedFd)>>,
+    /// It starts later than the first writes. Without it, loads are only slower.
+    found: OnceLock<(u32, OwnedFd)>,
 }
 
 impl WalWriter {
@@ -23,7 +23,8 @@ impl WalWriter {
 
     /// Wakes it, unless its process id is `except`.
     pub fn wake(&self, except: Option<u32>) {
-        if let Some((id, process)) = self.found.get_or_init(|| self.find())
+        let look = || self.find().map(|found| self.found.get_or_init(|| found));
+        if let Some((id, process)) = self.found.get().or_else(look)
             && except != Some(*id)
         {
             let _ = pidfd_send_signal(process, Signal::USR1);
