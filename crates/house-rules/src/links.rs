@@ -1,4 +1,4 @@
-//! Links between documents lead somewhere.
+//! Links between documents lead somewhere, and so do the names of source files in them.
 
 use std::path::Path;
 
@@ -15,6 +15,26 @@ fn no_relative_link_is_broken() {
         broken.extend(dead.map(|link| format!("{}: {link}", document.display())));
     }
     assert_none("these links lead nowhere", broken);
+}
+
+/// The journal is left out, since it tells of the past.
+#[test]
+fn every_source_file_that_a_document_names_exists() {
+    let sources = files_of_kind(&["rs"]);
+    let exists = |name: &str| sources.iter().any(|(path, _)| path.ends_with(name));
+    let mut missing = Vec::new();
+    for (document, text) in files_of_kind(&["md"]) {
+        for event in Parser::new(&text) {
+            if let Event::Code(name) = event
+                && name.ends_with(".rs")
+                && !exists(name.trim_start_matches("../"))
+                && !document.with_file_name("").ends_with("journal")
+            {
+                missing.push(format!("{}: {name}", document.display()));
+            }
+        }
+    }
+    assert_none("these files do not exist", missing);
 }
 
 fn links(markdown: &str) -> impl Iterator<Item = String> {
