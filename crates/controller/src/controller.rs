@@ -12,12 +12,13 @@ use crate::admission::Admission;
 use crate::branches::{Branches, Logins};
 use crate::cluster::{Healer, Memberships, Nodes, Shards};
 use crate::computes::{Computes, Waker};
+use crate::foundation::{Foundation, Witness};
 use crate::history::History;
 use crate::rows::Rows;
 use crate::tenants::Tenants;
 use crate::tokens::Tokens;
 use crate::transfers::{Leases, Transfers};
-use crate::upkeep::{Auditor, Cleaner, Foundation, Pace, Reclaimer, Uploader, Witness, Worker};
+use crate::upkeep::{Auditor, Cleaner, Pace, Reclaimer, Uploader, Worker};
 
 /// All that requests and background work need. Nothing in it has to survive a restart.
 pub struct Controller {

@@ -6,25 +6,29 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `http`, `control` | requests from users, and from other nodes |
+//! | `http`, `service` | requests from users, and from other nodes |
+//! | `admission` | how many requests may run at once |
 //! | `tenants`, `branches`, `tokens` | what users create and delete |
+//! | `transfers` | imports and exports |
 //! | `computes` | waking, stopping, leases |
 //! | `history` | lineages, heads, positions, pins |
-//! | `upkeep` | uploads, cleanup, reclaiming, the queue of tasks |
+//! | `upkeep` | uploads, cleanup, reclaiming, scrubs, the queue of tasks |
 //! | `cluster` | liveness, placement, shards' owners, logs' members |
+//! | `foundation` | the catalog's tie to object storage, and the empty database |
 //! | `rows` | the catalog's tables |
 
 mod admission;
 mod branches;
 mod cluster;
 mod computes;
-mod control;
 mod controller;
+mod foundation;
 mod history;
 mod http;
 mod metrics;
 mod options;
 mod rows;
+mod service;
 mod tenants;
 #[cfg(test)]
 mod tests;
@@ -46,7 +50,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     let litter = silt_objects::Litter::of(node.object_store()?);
     let controller = Arc::new(Controller::new(node.clone(), rows, objects, litter, &options));
     let checked = match controller.foundation.check_catalog().await {
-        Err(error) if upkeep::is_refusal(&error) => return Err(error),
+        Err(error) if foundation::is_refusal(&error) => return Err(error),
         checked => checked,
     };
     let (listener, address) = node.bind_public(options.http_listen)?;

@@ -26,9 +26,15 @@ pub struct Spares {
 #[derive(Default)]
 struct Stock {
     /// Oldest first. Nearly all branches have the same blueprint.
-    ready: VecDeque<(Blueprint, Sandbox, Devices)>,
+    ready: VecDeque<Spare>,
     building: usize,
     is_closed: bool,
+}
+
+struct Spare {
+    blueprint: Blueprint,
+    sandbox: Sandbox,
+    devices: Devices,
 }
 
 impl Spares {
@@ -42,13 +48,13 @@ impl Spares {
     pub async fn take(&self, blueprint: &Blueprint) -> Result<(Sandbox, Devices)> {
         let spare = {
             let ready = &mut self.stock.lock().ready;
-            ready.retain(|(_, sandbox, _)| sandbox.fate.check().is_ok());
-            let suitable = ready.iter().position(|(its, ..)| its == blueprint);
+            ready.retain(|spare| spare.sandbox.fate.check().is_ok());
+            let suitable = ready.iter().position(|spare| spare.blueprint == *blueprint);
             // An unsuitable one makes room, so that the stock follows what is asked for.
             ready.remove(suitable.unwrap_or(0)).filter(|_| suitable.is_some())
         };
         match spare {
-            Some((_, sandbox, devices)) => Ok((sandbox, devices)),
+            Some(Spare { sandbox, devices, .. }) => Ok((sandbox, devices)),
             None => self.yard.build(blueprint).await,
         }
     }
@@ -76,7 +82,9 @@ impl Spares {
             stock.building -= 1;
             match built {
                 Ok(_) if stock.is_closed => {}
-                Ok((sandbox, devices)) => stock.ready.push_back((blueprint, sandbox, devices)),
+                Ok((sandbox, devices)) => {
+                    stock.ready.push_back(Spare { blueprint, sandbox, devices })
+                }
                 Err(error) => tracing::warn!(%error, "cannot prepare a spare compute"),
             }
         }
@@ -87,7 +95,8 @@ impl Spares {
     }
 
     fn touch(&self, postmaster: u32) {
-        let is_spare = || self.stock.lock().ready.iter().any(|it| it.1.postmaster() == postmaster);
+        let is_spare =
+            || self.stock.lock().ready.iter().any(|it| it.sandbox.postmaster() == postmaster);
         if let Err(error) = memory::touch(postmaster, self.yard.options.spare_memory, is_spare) {
             tracing::debug!(%error, "cannot allocate a spare's memory");
         }

@@ -2,25 +2,21 @@
 
 mod audit;
 mod cleanup;
-mod foundation;
 mod pace;
 pub mod queue;
 mod reclaim;
 mod running;
 mod uploads;
-mod witness;
 mod worker;
 
 use std::time::Duration;
 
 pub use audit::Auditor;
 pub use cleanup::Cleaner;
-pub use foundation::{Foundation, is_refusal};
 pub use pace::Pace;
 pub use reclaim::Reclaimer;
 pub use running::Running;
 pub use uploads::Uploader;
-pub use witness::Witness;
 pub use worker::Worker;
 
 /// For a call to a page server that reads or rewrites a whole shard.

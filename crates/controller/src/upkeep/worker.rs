@@ -8,9 +8,10 @@ use futures::{StreamExt, TryStreamExt};
 use silt_api::Timestamp;
 use silt_base::Result;
 
-use super::{Cleaner, Foundation, Reclaimer, Running, queue};
+use super::{Cleaner, Reclaimer, Running, queue};
 use crate::branches::Branches;
 use crate::cluster::{Memberships, Nodes};
+use crate::foundation::Foundation;
 use crate::rows::{Branch, Key, Lane, Receipt, Row, Rows, Task, Work};
 use crate::tenants::Tenants;
 use crate::transfers::Leases;

@@ -1,6 +1,8 @@
 //! What a cluster makes once: the tie between its catalog and its object storage, and the image of
 //! an empty database.
 
+mod witness;
+
 use std::time::Duration;
 
 use object_store::path::Path;
@@ -11,7 +13,7 @@ use silt_objects::{Objects, classify};
 use silt_postgres::image::DirectoryImage;
 use tokio::sync::watch;
 
-use super::Witness;
+pub use self::witness::Witness;
 use crate::rows::{Cluster, Image, Key, Rows};
 
 const CLUSTER_OBJECT: &str = "cluster";
