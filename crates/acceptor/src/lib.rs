@@ -56,7 +56,9 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     };
     let listener = server.clone();
     let listening = node.accept(move |incoming| listener.clone().serve(incoming));
-    tokio::try_join!(lives, listening).map(drop)
+    tokio::try_join!(lives, listening)?;
+    server.until_connections_end().await;
+    Ok(())
 }
 
 /// Serves from what is on the disk now. `Damaged` means that it must not be used again.

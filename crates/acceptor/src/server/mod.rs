@@ -17,6 +17,7 @@ use silt_wire::{Incoming, Node, Principal, Role};
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, oneshot, watch};
 use tokio::time::{timeout, timeout_at};
+use tokio_util::task::TaskTracker;
 
 use self::limits::{Budget, Connections, weight};
 use crate::engine::{Engine, Submitted};
@@ -42,6 +43,8 @@ pub struct Server {
     connections: Connections,
     /// For writers' connections, whose threads also write their small commits.
     lanes: Lanes,
+    /// Each of these may hold the disk open.
+    tasks: TaskTracker,
 }
 
 /// One connection that carries calls.
@@ -55,9 +58,18 @@ struct Calls {
 
 impl Server {
     pub fn new(node: &Node) -> Self {
-        let (witness, trusted, confirmed, connections) = Default::default();
+        let (witness, trusted, confirmed, connections, tasks) = Default::default();
         let (node, budget) = (node.clone(), Budget::of(BULK_BYTES_MAX));
-        Self { node, witness, trusted, confirmed, budget, connections, lanes: Lanes::shared() }
+        Self {
+            node,
+            witness,
+            trusted,
+            confirmed,
+            budget,
+            connections,
+            lanes: Lanes::shared(),
+            tasks,
+        }
     }
 
     pub fn testify_from(&self, engine: &Arc<Engine>) {
@@ -78,8 +90,14 @@ impl Server {
         self.trusted.send_replace(None);
     }
 
+    /// For a node that is stopping. Until then, a successor would find the disk locked.
+    pub async fn until_connections_end(&self) {
+        self.tasks.close();
+        self.tasks.wait().await;
+    }
+
     pub async fn serve(self: Arc<Self>, incoming: Incoming) {
-        if let Err(error) = self.serve_within_limits(incoming).await {
+        if let Err(error) = self.tasks.track_future(self.serve_within_limits(incoming)).await {
             tracing::debug!(%error, "a connection ended");
         }
     }
@@ -94,7 +112,8 @@ impl Server {
             let calls = Calls { server: self.clone(), budget, asking: Mutex::default() };
             log::serve(incoming, Arc::new(calls)).await;
         } else if incoming.protocol == log::WRITER_PROTOCOL {
-            self.lanes.run(channel::serve(incoming, self.clone(), Handle::current())).await?;
+            let serving = channel::serve(incoming, self.clone(), Handle::current());
+            self.lanes.run(self.tasks.track_future(serving)).await?;
         }
         Ok(())
     }
