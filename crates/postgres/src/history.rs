@@ -1,12 +1,13 @@
 //! Finds positions in a timeline's past, without its log.
 
+use std::fmt::Display;
 use std::ops::RangeInclusive;
 use std::time::SystemTime;
 
 use silt_base::{Error, ErrorKind, Lsn, Result};
 
 use crate::Store;
-use crate::state::{self, CommitTime, LastRecord};
+use crate::state::{self, CommitTime, LastRecord, Setback, Setbacks};
 use crate::wal::Boundary;
 
 /// The last record that lies wholly before `at`.
@@ -14,9 +15,28 @@ pub async fn last_record(store: &impl Store, at: Lsn) -> Result<Boundary> {
     state::read::<LastRecord>(store, at).await.map(Boundary::from)
 }
 
+/// The position with just the commits made by `time`. If a clock was set back across that time
+/// there is none, and nothing tells whether the clock was wrong before or after.
+pub async fn position_at(
+    store: &impl Store,
+    time: SystemTime,
+    range: RangeInclusive<Lsn>,
+) -> Result<Lsn> {
+    let setbacks = state::read::<Setbacks>(store, *range.end()).await?;
+    let first = before_first_commit_after(store, time, range).await;
+    let Some(Setback { to, from }) = setbacks.around(CommitTime::of(time)) else { return first };
+    let [to, from] = [to, from].map(|it| readable(it));
+    let hint =
+        first.map(|first| format!(", such as {first}, where it first came")).unwrap_or_default();
+    Err(Error::invalid(format_args!(
+        "that time came twice, since a compute's clock went back from {from} to {to}; \
+         give a position{hint}"
+    )))
+}
+
 /// The end of the last record before the first commit made after `time`, which is where Postgres's
 /// own recovery to that time stops. The earlier positions of `range` may no longer be kept.
-pub async fn position_at(
+async fn before_first_commit_after(
     store: &impl Store,
     time: SystemTime,
     range: RangeInclusive<Lsn>,
@@ -53,7 +73,8 @@ pub async fn last_commit_by(
     time: SystemTime,
     range: RangeInclusive<Lsn>,
 ) -> Result<Lsn> {
-    let (mut low, mut high) = (*range.start(), position_at(store, time, range).await?);
+    let (mut low, mut high) =
+        (*range.start(), before_first_commit_after(store, time, range).await?);
     let last_commit = time_at(store, high).await?;
     while low < high {
         let middle = low + high.since(low) / 2;
@@ -69,6 +90,11 @@ pub async fn last_commit_by(
 /// When the last commit at or before `at` was made.
 pub async fn last_commit_time(store: &impl Store, at: Lsn) -> Result<SystemTime> {
     state::read(store, at).await.map(CommitTime::to_system_time)
+}
+
+/// A hostile log can name a time that has no such form.
+fn readable(time: CommitTime) -> impl Display {
+    humantime::format_rfc3339_micros(time.min(CommitTime::LATEST_READABLE).to_system_time())
 }
 
 async fn time_at(store: &impl Store, position: Lsn) -> Result<Option<CommitTime>> {

@@ -13,7 +13,7 @@ use crate::directory::control::ControlFile;
 use crate::directory::path::{self, FILE_BLOCKS, RelationPath};
 use crate::key::{self, Database};
 use crate::page::PAGE_BYTES;
-use crate::state::{CommitTime, Control, Item, LastRecord};
+use crate::state::{CommitTime, Control, Item, LastRecord, Setbacks};
 use crate::status::{Area, SEGMENT_PAGES};
 use crate::wal::layout::{self, Boundary, LOG_PAGE_BYTES, SEGMENT_BYTES};
 use crate::{Fork, RelationFile};
@@ -79,6 +79,7 @@ impl Contents {
         contents.add_item(&counters);
         contents.add_item(&file.checkpoint.next_xid);
         contents.add_item(&CommitTime::of(stopped));
+        contents.add_item(&Setbacks::default());
         contents.add_item(&LastRecord::from(Boundary { last_start, end: position }));
         contents.add_prepared()?;
         contents.add_databases()?;

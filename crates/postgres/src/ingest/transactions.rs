@@ -4,7 +4,7 @@ use silt_base::{Result, Value, checksum};
 
 use super::{Before, Output};
 use crate::state::{
-    self, CommitTime, CommitTimeSpan, Control, Counters, NextXid, Parameters, follows,
+    self, CommitTime, CommitTimeSpan, Control, Counters, NextXid, Parameters, Setbacks, follows,
 };
 use crate::status::{Area, Outcome, Patches};
 use crate::wal::checkpoint::Checkpoint;
@@ -17,17 +17,19 @@ pub struct Transactions {
     counters: Counters,
     next_xid: NextXid,
     commit_time: CommitTime,
+    setbacks: Setbacks,
 }
 
 impl Transactions {
     pub async fn read(&Before { store, at }: &Before<'_, impl Store>) -> Result<Self> {
-        let (control, counters, next_xid, commit_time) = futures::try_join!(
+        let (control, counters, next_xid, commit_time, setbacks) = futures::try_join!(
+            state::read(store, at),
             state::read(store, at),
             state::read(store, at),
             state::read(store, at),
             state::read(store, at)
         )?;
-        Ok(Self { control, counters, next_xid, commit_time })
+        Ok(Self { control, counters, next_xid, commit_time, setbacks })
     }
 
     /// Applies one record, written by transaction `xid`.
@@ -45,6 +47,9 @@ impl Transactions {
             }
             if self.commit_time != old.commit_time {
                 output.item(&self.commit_time);
+            }
+            if self.setbacks != old.setbacks {
+                output.item(&self.setbacks);
             }
         }
         if self.next_xid != next_xid {
@@ -107,6 +112,7 @@ impl Transactions {
         }
         patches.into_changes().for_each(|change| output.push(change));
         if committed {
+            self.setbacks.note(self.commit_time, CommitTime(ending.time));
             self.commit_time = self.commit_time.max(CommitTime(ending.time));
         }
         if ending.was_prepared {

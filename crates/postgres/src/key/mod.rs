@@ -6,7 +6,7 @@
 //! | free space | database | relation | fork | block | a page of a free-space map |
 //! | size | database | relation | fork | | the fork's length in blocks |
 //! | status | | area | | page | a page of transaction status |
-//! | state | | item | | | counters, settings, the last record, the latest commit time |
+//! | state | | item | | | counters, settings, the last record, commit times |
 //! | tablespace | | tablespace | | | nothing |
 //! | database | database | | | | the relation map, if the directory has one |
 //! | prepared | | transaction | | | its two-phase file |

@@ -4,6 +4,7 @@
 //! the log. They are split by how often they change.
 
 mod counters;
+mod setbacks;
 
 use std::time::{Duration, SystemTime};
 
@@ -13,11 +14,12 @@ use serde::{Deserialize, Serialize};
 use silt_base::{Error, Key, Lsn, Result};
 
 pub use self::counters::{CommitTimeSpan, Counters, NextXid, follows};
+pub use self::setbacks::{Setback, Setbacks};
 use crate::wal::Boundary;
 use crate::{Store, key};
 
 /// The version of all that this crate stores: keys, values and deltas.
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 /// A value with a key of its own, which every timeline has at every position.
 pub trait Item: Serialize + DeserializeOwned {
@@ -45,7 +47,7 @@ macro_rules! items {
     )*};
 }
 
-items!(0 => Control, 1 => Counters, 2 => NextXid, 3 => CommitTime, 4 => LastRecord);
+items!(0 => Control, 1 => Counters, 2 => NextXid, 3 => CommitTime, 4 => LastRecord, 5 => Setbacks);
 
 /// What `pg_control` says of the cluster, apart from its last checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,10 +87,12 @@ impl Parameters {
 
 /// The latest time in any commit record so far, in microseconds since 2000. It never decreases,
 /// though commits reach the log slightly out of order and clocks are set back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CommitTime(pub i64);
 
 impl CommitTime {
+    /// The end of the year 9999.
+    pub const LATEST_READABLE: Self = Self(252_455_615_999_999_999);
     const EPOCH_SINCE_UNIX: Duration = Duration::from_secs(946_684_800);
 
     pub fn of(time: SystemTime) -> Self {

@@ -22,7 +22,7 @@ const MIXED: &str = "CREATE TABLE t (id serial PRIMARY KEY, body text);
     SELECT pg_logical_emit_message(false, '', repeat('x', 50000));";
 
 /// The records that lie on one page, each with the boundary before it.
-fn short_records(memory: &Memory, log: &[u8]) -> Vec<(Boundary, Vec<u8>)> {
+pub fn short_records(memory: &Memory, log: &[u8]) -> Vec<(Boundary, Vec<u8>)> {
     let boundary = |at| block_on(history::last_record(memory, at)).unwrap();
     let pairs = memory.positions.windows(2).map(|pair| (boundary(pair[0]), boundary(pair[1])));
     pairs
@@ -42,7 +42,7 @@ fn offer(before: Boundary, bytes: &[u8]) -> silt_base::Result<Option<silt_postgr
     Intake::new(before).write(before.end, &padded)
 }
 
-fn reseal(bytes: &mut [u8]) {
+pub fn reseal(bytes: &mut [u8]) {
     let checksum = record::checksum(bytes);
     bytes[HEADER_BYTES - 4..HEADER_BYTES].copy_from_slice(&checksum.to_le_bytes());
 }

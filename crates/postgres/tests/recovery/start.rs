@@ -8,10 +8,12 @@ use silt_postgres::directory::{Access, Snapshot};
 use silt_postgres::history;
 use silt_postgres::image::DirectoryImage;
 use silt_postgres::wal::SEGMENT_BYTES;
+use silt_postgres::wal::record::{HEADER_BYTES, Header, Manager};
 
 use crate::exported::Exported;
-use crate::ingested;
+use crate::intake::{reseal, short_records};
 use crate::memory::Memory;
+use crate::{ingested, record};
 
 const LOG_PAGE_BYTES: u64 = 8192;
 
@@ -87,6 +89,40 @@ fn a_time_finds_the_last_position_before_the_next_commit() {
         let inside = Lsn(pair[1].0 - 1);
         assert_eq!(block_on(history::last_record(&memory, inside)).unwrap().end, pair[0]);
     }
+}
+
+#[test]
+fn a_time_that_a_clock_passed_twice_is_refused() {
+    const HOUR: Duration = Duration::from_secs(3600);
+    let (mut before, mut ahead) = (SystemTime::now(), Lsn::ZERO);
+    let (mut memory, log) = record(|stock| {
+        stock.sql("CREATE TABLE t ()");
+        (before, ahead) = (SystemTime::now(), stock.insert_position());
+        (0..5).for_each(|_| drop(stock.sql("INSERT INTO t DEFAULT VALUES")));
+    });
+    let mut right = memory.clone();
+    right.ingest(&log);
+    let is_ending = |bytes| Header::decode(bytes).unwrap().manager == Manager::Transaction as u8;
+    let records = short_records(&right, &log);
+    let (start, mut commit) = records
+        .iter()
+        .find(|(start, bytes)| start.end > ahead && is_ending(bytes))
+        .unwrap()
+        .clone();
+    // Its time follows the two bytes that announce its data.
+    let time = commit[HEADER_BYTES + 2..].first_chunk_mut().unwrap();
+    *time = (u64::from_le_bytes(*time) + HOUR.as_micros() as u64).to_le_bytes();
+    reseal(&mut commit);
+    let mut log = log.to_vec();
+    log[start.end.since(memory.start) as usize..][..commit.len()].copy_from_slice(&commit);
+    memory.ingest(&log.into());
+
+    let (all, now) = (memory.start..=memory.end(), SystemTime::now());
+    let find = |time| block_on(history::position_at(&memory, time, all.clone()));
+    assert_eq!(find(now).unwrap_err().kind(), ErrorKind::Invalid, "it would miss commits");
+    assert_eq!(find(before), block_on(history::position_at(&right, before, all.clone())));
+    assert_eq!(find(now + HOUR), Ok(memory.end()));
+    assert!(block_on(history::last_commit_by(&memory, now, all.clone())).unwrap() <= start.end);
 }
 
 #[test]
