@@ -14,7 +14,7 @@ use silt_base::Result;
 
 use self::nemesis::{Cluster, Layout};
 use self::record::FaultKind;
-use self::workload::{Target, Workload};
+use self::workload::{Bulk, Target, Workload};
 
 /// Set for the copy of this program that runs in namespaces of its own.
 const ISOLATED: &str = "PROMISES_ISOLATED";
@@ -87,7 +87,7 @@ async fn local(run: &Run, layout: Layout, faults: &[FaultKind]) -> Result<bool> 
     begin(run)?;
     let programs = program.parent().unwrap_or(Path::new("."));
     let cluster = Cluster::start(programs, &run.record, layout, is_isolated).await?;
-    let workload = Workload::start(&cluster.target, run.seed, &run.record).await?;
+    let workload = Workload::start(&cluster.target, run.seed, Bulk::local(), &run.record).await?;
     let raged = nemesis::rage(&cluster, faults, run.seed, run.length, &run.record).await;
     workload.finish().await;
     cluster.stop().await;
@@ -97,7 +97,7 @@ async fn local(run: &Run, layout: Layout, faults: &[FaultKind]) -> Result<bool> 
 
 async fn remote(run: &Run, target: &Target) -> Result<bool> {
     begin(run)?;
-    let workload = Workload::start(target, run.seed, &run.record).await?;
+    let workload = Workload::start(target, run.seed, Bulk::FULL, &run.record).await?;
     tokio::time::sleep(run.length).await;
     workload.finish().await;
     Ok(true)

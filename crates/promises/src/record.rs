@@ -22,7 +22,7 @@ pub const LANES: usize = 5;
 /// The lane whose writes may be migrations.
 pub const MIGRATING_LANE: usize = 0;
 /// The rows of the table `stock` before any migration.
-pub const FIRST_ITEMS: u64 = 10_000;
+pub const FIRST_ITEMS: u64 = 2000;
 /// How many of its newest writes a lane keeps as rows.
 pub const ENTRIES_KEPT: u64 = 64;
 /// The furthest that a fault sets a clock off.

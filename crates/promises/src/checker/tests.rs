@@ -164,7 +164,7 @@ fn a_migration_shows_wholly_with_its_write_or_not_at_all() {
         let lanes = story.lanes(tip);
         story.then(Operation::Read { branch: MAIN, source: ON_NEW, lanes, stock: Some(stock) })
     };
-    let (old, new) = (Stock { items: 10_000, total: 50_005_000 }, Stock { items: 3, total: 36 });
+    let (old, new) = (Stock { items: 2000, total: 2_001_000 }, Stock { items: 3, total: 36 });
     audit(2, [old, old]).breaks(&[]);
     audit(3, [new, new]).breaks(&[]);
     audit(2, [new, new]).breaks(&[ExactReads]);

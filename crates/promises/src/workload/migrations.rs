@@ -11,6 +11,7 @@ use crate::record::{Migration, WriteId};
 
 /// From a few pages to more than a compute reads ahead.
 const BATCHES: [u64; 6] = [100, 2000, 5000, 10_000, 20_000, 60_000];
+const CORES_FOR_FULL_BULK: u64 = 8;
 /// As in `schema.sql`.
 const LABEL_LENGTH: usize = 120;
 const STEP_MAX: u64 = 1_000_000;
@@ -34,8 +35,22 @@ const REBUILDS: [&str; 4] = [
     "savepoint undone; truncate stock; rollback to undone; reindex index by_value",
 ];
 
-pub fn any(random: &mut impl Rng) -> Migration {
-    let items = *BATCHES.choose(random).expect("there are some");
+/// How many times smaller and rarer migrations are than in full.
+#[derive(Clone, Copy)]
+pub struct Bulk(pub u64);
+
+impl Bulk {
+    pub const FULL: Self = Self(1);
+
+    /// For a cluster on this machine. On few cores, full migrations would starve all else.
+    pub fn local() -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        Self((CORES_FOR_FULL_BULK / cores as u64).max(1))
+    }
+}
+
+pub fn any(Bulk(divisor): Bulk, random: &mut impl Rng) -> Migration {
+    let items = BATCHES.choose(random).expect("there are some") / divisor;
     let step = random.random_range(1..STEP_MAX);
     match random.random_range(0..10) {
         0..2 => Migration::Reload { items, step },

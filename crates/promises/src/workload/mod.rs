@@ -22,6 +22,7 @@ use silt_base::Result;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+pub use self::migrations::Bulk;
 use self::world::{Shape, World};
 use crate::record::{LANES, MIGRATING_LANE, Operation, now};
 
@@ -67,8 +68,8 @@ pub struct Workload {
 
 impl Workload {
     /// Makes the tenants, which needs a healthy cluster, and starts their clients.
-    pub async fn start(target: &Target, seed: u64, out: &Path) -> Result<Self> {
-        let world = Arc::new(World::create(target, seed, out, &TENANTS).await?);
+    pub async fn start(target: &Target, seed: u64, bulk: Bulk, out: &Path) -> Result<Self> {
+        let world = Arc::new(World::create(target, seed, bulk, out, &TENANTS).await?);
         world.record(now(), Operation::Begin { seed });
         let workload = Self { world, clients: TaskTracker::new(), stop: CancellationToken::new() };
         let mut seeds = ChaCha8Rng::seed_from_u64(seed);

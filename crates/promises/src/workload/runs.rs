@@ -22,7 +22,7 @@ const KILL_DELAY_MS_MAX: u64 = 200;
 
 impl Client {
     pub async fn run_pull_requests(mut self) {
-        while self.rest(RUN_PAUSE_MS).await {
+        while self.rest(RUN_PAUSE_MS * self.world.bulk.0).await {
             let parent = self.world.tenants[self.tenant].any_branch(&mut self.random);
             let landmark = parent.any_landmark(&mut self.random).filter(|_| self.random.random());
             let mut sibling = self.twin();

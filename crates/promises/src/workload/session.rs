@@ -165,7 +165,7 @@ impl LaneWriter {
     pub async fn migrate(&mut self, world: &World, random: &mut (impl Rng + Send)) -> Result<()> {
         assert_eq!(self.lane, MIGRATING_LANE);
         let ending = if random.random_ratio(1, 8) { Ending::RollBack } else { Ending::Commit };
-        let migration = migrations::any(random);
+        let migration = migrations::any(world.bulk, random);
         self.record(world, random, Some(migration), ending).await
     }
 

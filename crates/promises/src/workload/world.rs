@@ -14,8 +14,8 @@ use silt_base::{Error, ErrorKind, Lsn, Result, TenantId};
 use silt_wire::{Role, Secrets};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-use super::Target;
 use super::session::Session;
+use super::{Bulk, Target};
 use crate::record::*;
 
 /// After this long a client gives up on a request, whose outcome is then unknown.
@@ -38,6 +38,7 @@ pub struct World {
     pub api: silt_api::Client,
     pub tls: MakeRustlsConnect,
     pub target: Target,
+    pub bulk: Bulk,
     pub tenants: Vec<Tenant>,
     recorder: Recorder,
     branches_made: AtomicU32,
@@ -72,12 +73,19 @@ pub struct Landmark {
 }
 
 impl World {
-    pub async fn create(target: &Target, seed: u64, out: &Path, shapes: &[Shape]) -> Result<Self> {
+    pub async fn create(
+        target: &Target,
+        seed: u64,
+        bulk: Bulk,
+        out: &Path,
+        shapes: &[Shape],
+    ) -> Result<Self> {
         let tls = Secrets::load(&target.secrets, Role::Gateway)?.tls_client()?;
         let mut world = Self {
             api: target.api()?,
             tls: MakeRustlsConnect::new((*tls).clone()),
             target: target.clone(),
+            bulk,
             tenants: Vec::new(),
             recorder: Recorder::create(&out.join(OPERATIONS_FILE))?,
             branches_made: AtomicU32::new(0),
