@@ -20,3 +20,7 @@ window lies before it. Alone, it would keep for ever whatever follows an idle br
 such as a vacuum, and would queue cleanups for ever. So one milestone is kept after all: once the
 last upload is older than the window, the horizon is that upload, and the timeline leaves the queue.
 The same steps then gave a horizon of `0/20012A8`, and the fork succeeded.
+
+Milestones were [added later](idle-fleet.md#no-io-until-there-is-something-to-free), to know when a
+cleanup is worth running. The horizon is the later of the last commit and the last milestone before
+the window.

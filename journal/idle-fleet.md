@@ -5,7 +5,7 @@ tenant, and writes 2,000 once. All figures are from release builds on one virtua
 EPYC cores, with the embedded catalog. Memory is the anonymous resident memory of three acceptors and
 two page servers together, against the same processes before the fleet was made.
 
-## Memory: at the goal, and not safely under it
+## Memory
 
 | Version | Growth | For each branch (goal: 1,000 bytes) |
 |---|---|---|
@@ -22,20 +22,37 @@ The first guess was the cache, and mending that alone changed nothing. It was hu
 allocator asks for them, and a few live bytes then keep 2 MB. Storage nodes now turn them off.
 `silt bench pages` did not suffer: 0.61 and 0.73 of a bare server without them, 0.62 and 0.65 with.
 
-What is left is mostly not per branch. With 1,000 written branches instead of 2,000 the growth was
-no smaller (116 MB, on a busier machine): it is the shared image, the caches' tables and the
-allocator's pages. Charged to the written branches alone it would be 50 to 67 KB each. The next thing
-to try is to have every thread give back its own free pages, which only one does now.
+What was left was mostly not per branch. With 1,000 written branches instead of 2,000 the growth was
+no smaller (116 MB, on a busier machine). Nearly all of it was in the allocator's own region. Each
+thread owns some pages there, and only that thread can give them back. A page server has 17 workers,
+and they were asleep by the time that another thread freed their timelines. Now a runtime that has
+been idle for five seconds wakes each of its workers to do so.
 
-## "No I/O" is not quite true
+| 2,000 written branches, short timers | Acceptors | Page servers | Growth in all |
+|---|---|---|---|
+| Empty | 11 to 14 MB | 9 or 10 MB | |
+| One thread gives memory back | 23, 23, 24 MB | 63, 73 MB | 146 MB |
+| Every thread does | 18, 16, 15 MB | 18, 16 MB | **26 MB** |
+
+## No I/O, until there is something to free
 
 With timers cut to seconds, idle storage nodes read and wrote 0 bytes. With the default timers the
 benchmark waited twenty minutes for the last timeline to leave memory, and gave up. It looked like a
-leak. But a written branch is due for cleanup eight times during its history window, at times that are
-spread evenly, and each time a page server opens it to find where the window ends. With 2,000 of them
-that is one every 40 s, and each stays for five minutes; four to six were seen. After the window it
-stops for good. The benchmark now waits until at most 1% are awake, and weighs those too. Knowing a
-timeline's age would spare these visits, but its row does not have it.
+leak. But a written branch was due for cleanup eight times during its history window, and each time a
+page server opened it to find where the window ends. With 2,000 of them that is one every 40 s, and
+each stays for five minutes. For a while the benchmark let 1% be awake. It lets none again.
+
+The catalog did not know how old a timeline's history is. The simplest cure is for each upload to
+queue a cleanup for a window later. But 6,000 branches an hour could then leave a million tasks behind
+them, and a shortened window would find its tasks days away. So a row of *milestones* keeps the last
+upload of each eighth of the window, and the time of the one task that is queued, for when the oldest
+expires. A branch that is written once is opened once more, a week later, and deleting it deletes the
+task. Milestones also carry the horizon past what follows a last commit, such as a vacuum, which would
+otherwise look overdue at every later visit.
+
+The price: log that acceptors had moved to object storage, and that a page server then uploaded
+unasked, is discarded by the next upload or cleanup. On a branch that falls idle just then it can
+stay for a window, where it used to stay for an eighth of one.
 
 ## The rest
 
