@@ -27,7 +27,7 @@ begin as if they had failed over. That took one new call in the client. Three th
 
 | Runs an hour | Two of each | Four of each | Ratio | Four page servers, busy | Four hosts |
 |---|---|---|---|---|---|
-| By counts of timelines | 35,928 | 38,938 | 1.08 | 13 to 100% | 63 to 79% |
+| By counts of timelines | 35,928 | 38,938 | 1.08 | 13 to 100% | 60 to 76% |
 | With stand-ins | 36,337 | 68,653 | **1.89** | 24 to 66% | 83 to 90% |
 
 A server that is full of many small tenants has no popular one, so there shards do move, from 70%.

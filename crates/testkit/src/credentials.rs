@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use silt_base::{ComputeId, Lineage, TimelineSpec};
+use silt_base::{ComputeId, Lineage};
 use silt_wire::protocol::{control, pages};
 use silt_wire::{Access, Dialer, Directory, NodeEntry, Principal, Role, Secrets, Token};
 
@@ -24,22 +24,11 @@ impl Credentials {
             (node.name, NodeEntry { role: role.unwrap(), address: node.address })
         }));
         let uses_tls = cluster.api_url().await.starts_with("https:");
-        let dialer = Dialer::new(directory, &secrets(cluster, Role::PageServer), uses_tls).unwrap();
-
-        let branch = api.branch(tenant, "main").await.unwrap();
-        let tenant = api.tenant(tenant).await.unwrap().id;
+        let secrets = secrets(cluster, Role::Controller);
+        let dialer = Dialer::new(directory, &secrets, uses_tls).unwrap();
         let controller = control::Client::new(&dialer, "controller-1".parse().unwrap());
-        let membership = controller.membership(tenant, branch.timeline).await.unwrap();
-        let image = cluster.dir().join("objects/images").read_dir().unwrap().next().unwrap();
-        let lineage = Arc::new(Lineage {
-            tenant,
-            shard_count: 1,
-            timeline: TimelineSpec { id: branch.timeline, start: branch.forked_at, membership },
-            ancestors: Vec::new(),
-            image: image.unwrap().file_name().to_str().unwrap().parse().unwrap(),
-        });
-        let token = secrets(cluster, Role::Controller).token().clone();
-        Self { dialer: dialer.with_token(token.clone()), lineage, token }
+        let (lineage, _routes) = controller.locate(tenant.into(), "main".into()).await.unwrap();
+        Self { dialer, lineage, token: secrets.token().clone() }
     }
 
     pub async fn of_writer(cluster: &Cluster, tenant: &str) -> Self {

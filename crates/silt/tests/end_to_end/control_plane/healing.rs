@@ -160,7 +160,11 @@ async fn a_page_server_that_starts_takes_awake_tenants_from_a_busy_one() {
         session.execute(&format!("create table steps as select {number} step")).await;
         sessions.push(session);
     }
-    let moves = async || shop.cluster.figure("controller-1", "shards_moved").await;
+    // Whichever controller hears from the compute host moves them.
+    let moves = async || -> u64 {
+        let nodes = shop.api.nodes().await.unwrap();
+        nodes.iter().filter_map(|node| node.load.get("shards_moved")).sum()
+    };
     let before = moves().await;
     shop.cluster.start_node("pageserver-2").await;
     until("shards move to it", async || moves().await >= before + 2).await;
