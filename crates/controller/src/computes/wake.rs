@@ -290,11 +290,11 @@ impl Waker {
         let issued_at = SystemTime::now();
         let bearer = Principal::Compute { id, lineage: lineage.clone(), access, issued_at };
         let token = self.secrets.sign(&bearer)?;
-        let stand_ins = match timeline.parent {
-            Some(_) => self.computes.shards.stand_ins(timeline.tenant.id, &routes),
-            None => Vec::new(),
-        };
         let (label, is_fork) = (branch.path.to_string(), branch.is_fork);
+        let stand_ins = match is_fork {
+            true => self.computes.shards.stand_ins(timeline.tenant.id, &routes),
+            false => Vec::new(),
+        };
         Ok(ComputeSpec { id, label, lineage, access, is_fork, routes, stand_ins, token })
     }
 }
