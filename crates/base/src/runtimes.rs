@@ -22,11 +22,28 @@ pub fn return_memory_with(call: fn()) {
     RETURN_MEMORY.get_or_init(|| call);
 }
 
-pub fn start(name: &str, threads: usize) -> io::Result<Runtime> {
-    let mut builder = Builder::new_multi_thread();
-    let runtime = builder.worker_threads(threads).thread_name(name).enable_all().build()?;
-    runtime.spawn(keep_returning_memory());
-    Ok(runtime)
+/// Threads for background work. Dropping it abandons their work, so it may be done in a task.
+pub struct Background(Option<Runtime>);
+
+impl Background {
+    pub fn start(name: &str, threads: usize) -> io::Result<Self> {
+        let mut builder = Builder::new_multi_thread();
+        let runtime = builder.worker_threads(threads).thread_name(name).enable_all().build()?;
+        runtime.spawn(keep_returning_memory());
+        Ok(Self(Some(runtime)))
+    }
+
+    pub fn handle(&self) -> &Handle {
+        self.0.as_ref().expect("only dropping it takes the runtime").handle()
+    }
+}
+
+impl Drop for Background {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
 }
 
 /// Looks after the runtime that it runs on.

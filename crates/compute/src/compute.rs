@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 use silt_base::{Context, Error, ErrorKind, Lineage, Lsn, Result};
 use silt_log_client::Writer;
 use silt_page_client::{PageCache, PageClient, Servers};
-use silt_postgres::directory::{self, Snapshot};
+use silt_postgres::directory::{Access, Boot, Snapshot};
 use silt_wire::Dialer;
 use silt_wire::protocol::compute::{ComputeInfo, ComputeSpec};
 use silt_wire::transport::lanes::Lanes;
@@ -17,14 +17,12 @@ use tokio::time::{sleep, timeout};
 use crate::Options;
 use crate::fate::Fate;
 use crate::files::{self, Bounds, Disk, Files, Lender, Medium, Scratch, Tree};
-use crate::giants::Giants;
 use crate::keeper::{self, Monitor};
-use crate::log::{Log, WalWriter};
+use crate::log::{Giants, Log, Standing, WalWriter, until_room};
 use crate::metrics::METRICS;
 use crate::pace::Pace;
 use crate::sandbox::{Order, Sandbox, Socket, Spares};
 use crate::session::Sessions;
-use crate::standing::{Standing, until_room};
 use crate::statistics::Statistics;
 use crate::storage::Storage;
 use crate::warming::{Habits, Warmer};
@@ -51,6 +49,22 @@ pub struct Facilities {
     pub habits: Arc<Habits>,
 }
 
+impl Facilities {
+    /// Begins to connect, so that it is ready by the time the election is won.
+    fn page_client(&self, spec: &ComputeSpec, dialer: &Dialer) -> PageClient {
+        let servers = self.servers.with_dialer(dialer.clone());
+        let client = PageClient::for_compute(servers, spec.lineage.clone(), spec.routes.clone());
+        client.begin_with(&spec.stand_ins);
+        client.connect_early();
+        client.with_cache(self.page_cache.clone()).with_deadline(self.options.read_timeout)
+    }
+
+    fn scratch(&self, spec: &ComputeSpec, sandbox: &Sandbox) -> Scratch {
+        let medium = Medium::new(sandbox.directory.join(SCRATCH_FILE), self.scratch_memory.clone());
+        Scratch::new(medium, self.scratch_disk.allot(spec.lineage.tenant, sandbox.fate.clone()))
+    }
+}
+
 /// A Postgres that accepts connections.
 pub struct Compute {
     pub label: String,
@@ -75,26 +89,11 @@ impl Compute {
     pub async fn start(spec: &ComputeSpec, host: &Facilities, closing: Fate) -> Result<Arc<Self>> {
         let options = host.options.clone();
         let dialer = host.dialer.with_token(spec.token.clone());
-        let servers = host.servers.with_dialer(dialer.clone());
-        let client = PageClient::for_compute(servers, spec.lineage.clone(), spec.routes.clone());
-        client.begin_with(&spec.stand_ins);
-        client.connect_early();
+        let client = host.page_client(spec, &dialer);
         let (standing, started_at) = Standing::claim(spec, &dialer, host).await?;
-        let writer = standing.writer();
-
-        let storage = Arc::new(Storage::new(
-            client.with_cache(host.page_cache.clone()).with_deadline(options.read_timeout),
-            started_at,
-        ));
+        let storage = Arc::new(Storage::new(client, started_at));
         let snapshot = Snapshot::read(&*storage, started_at).await.context("read its state")?;
-        let access =
-            if writer.is_some() { directory::Access::Write } else { directory::Access::Read };
-        let boot = snapshot.boot(access, SystemTime::now());
-        if let Some(writer) = writer
-            && writer.append(boot.run.clone())? != boot.boundary.end
-        {
-            return Err(Error::damaged(format_args!("no record ends at {started_at}")));
-        }
+        let boot = end_in_checkpoint(&snapshot, standing.writer(), started_at)?;
 
         let (sandbox, devices) = host.spares.take(&boot.blueprint).await?;
         let (fate, pace) = (sandbox.fate.clone(), Arc::new(Pace::default()));
@@ -102,15 +101,13 @@ impl Compute {
         let wal_writer = WalWriter::of(sandbox.postmaster());
         let log =
             Arc::new(Log::new(&boot, standing, wal_writer, pace.clone(), giant_turn, fate.clone()));
-        let allotment = host.scratch_disk.allot(spec.lineage.tenant, fate.clone());
-        let medium = Medium::new(sandbox.directory.join(SCRATCH_FILE), host.scratch_memory.clone());
-        let scratch = Scratch::new(medium, allotment);
-        let tree = Tree::new(scratch, &boot.directories, boot.files);
+        let tree = Tree::new(host.scratch(spec, &sandbox), &boot.directories, boot.files);
         let warmer =
             Warmer::start(sandbox.orders.clone(), host.habits.clone(), spec.lineage.tenant);
         let files =
             Files::new(tree, storage.clone(), warmer, snapshot, pace.clone(), fate, &options);
         let files = Arc::new(files);
+
         let rank = Arc::new(sandbox.rank(spec.is_fork));
         let earlier = || host.statistics.load(spec.lineage.timeline.id);
         let statistics = log.writer().and_then(|_| sandbox.pass_statistics(earlier()));
@@ -270,4 +267,16 @@ impl Compute {
             sleep(WRITE_BACK_CHECK).await;
         }
     }
+}
+
+/// Makes up a shutdown checkpoint for Postgres to start from. A writer appends it to the log too.
+fn end_in_checkpoint(snapshot: &Snapshot, writer: Option<&Writer>, at: Lsn) -> Result<Boot> {
+    let access = if writer.is_some() { Access::Write } else { Access::Read };
+    let boot = snapshot.boot(access, SystemTime::now());
+    if let Some(writer) = writer
+        && writer.append(boot.run.clone())? != boot.boundary.end
+    {
+        return Err(Error::damaged(format_args!("no record ends at {at}")));
+    }
+    Ok(boot)
 }

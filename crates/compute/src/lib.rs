@@ -14,7 +14,7 @@
 //! | `sandbox` | starts Postgres, confines it, and clears it away |
 //! | `files`, `storage` | the data directory: written pages laid over those of page servers |
 //! | `warming` | reads ahead of Postgres |
-//! | `log`, `standing`, `giants` | turns writes to the log into commits, while it is the writer |
+//! | `log` | turns writes to the log into commits, while it is the writer |
 //! | `keeper`, `pace` | drop written pages once storage has them, or else slow the writer |
 //! | `statistics` | carries autovacuum's counts from one compute to the next |
 
@@ -22,7 +22,6 @@ mod allocator;
 mod compute;
 mod fate;
 mod files;
-mod giants;
 mod host;
 mod keeper;
 mod log;
@@ -31,7 +30,6 @@ mod options;
 mod pace;
 mod sandbox;
 mod session;
-mod standing;
 mod statistics;
 mod storage;
 mod warming;

@@ -1,6 +1,8 @@
 //! Turns Postgres's writes to its log segments into commits on a majority of acceptors.
 
+mod giants;
 mod outbox;
+mod standing;
 mod wal_writer;
 
 use std::sync::Arc;
@@ -15,14 +17,15 @@ use silt_postgres::directory::Boot;
 use silt_postgres::wal::{Intake, SEGMENT_BYTES, segment_start};
 use tokio::time::Instant;
 
+pub use self::giants::Giants;
+use self::giants::{GIANT_BYTES, Turn};
 use self::outbox::Outbox;
+pub use self::standing::{Standing, until_room};
 pub use self::wal_writer::WalWriter;
 use crate::fate::Fate;
 use crate::files::lay_pieces;
-use crate::giants::{GIANT_BYTES, Turn};
 use crate::metrics::METRICS;
 use crate::pace::Pace;
-use crate::standing::Standing;
 
 /// No request reaches Postgres unless a majority has confirmed the term this recently. So this is
 /// how long a deposed compute can go on answering reads, even if it was paused meanwhile.

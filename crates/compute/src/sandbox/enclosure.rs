@@ -19,6 +19,7 @@ use rustix::mount::{
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use rustix::process::{self, Pid, Signal, WaitOptions};
 use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space, unshare_unsafe};
+use silt_base::scheduling::Kin;
 use silt_base::{Context, Error, Result};
 
 use super::data_directory::{LOG_MOUNT, MOUNT};
@@ -184,10 +185,9 @@ fn kill_descendants() {
 fn children() -> impl Iterator<Item = Pid> {
     let processes = fs::read_dir("/proc").into_iter().flatten().flatten();
     processes.filter_map(|entry| {
-        let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
-        let status = fs::read_to_string(entry.path().join("stat")).ok()?;
-        let parent = status.rsplit_once(')')?.1.split_whitespace().nth(1)?;
-        (parent.parse() == Ok(std::process::id())).then_some(pid)
+        let id: u32 = entry.file_name().to_str()?.parse().ok()?;
+        let is_child = Kin::of(id)?.parent == std::process::id();
+        Pid::from_raw(id.cast_signed()).filter(|_| is_child)
     })
 }
 

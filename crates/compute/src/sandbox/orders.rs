@@ -94,7 +94,7 @@ impl<'a> Order<'a> {
                 file.sync_data()?;
                 rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?;
             }
-            Self::LookUp(path) => drop(in_mount(path).metadata()?),
+            Self::LookUp(path) => _ = in_mount(path).metadata()?,
             Self::ReadAhead { path, offset } => {
                 begin_reading(path, offset..offset + REGION_BYTES)?.read_at(&mut [0], offset)?;
             }

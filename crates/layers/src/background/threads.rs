@@ -1,18 +1,18 @@
 //! A runtime apart from the caller's, so that no read queues behind a flush or a merge.
 
-use silt_base::{Context, Error, Result, runtimes};
-use tokio::runtime::Runtime;
+use silt_base::runtimes::Background;
+use silt_base::{Context, Error, Result};
 use tokio::task::JoinHandle;
 
 /// `None` stands for the caller's runtime.
-pub struct Threads(Option<Runtime>);
+pub struct Threads(Option<Background>);
 
 impl Threads {
     pub fn new(count: usize) -> Result<Self> {
         if count == 0 {
             return Ok(Self(None));
         }
-        Ok(Self(Some(runtimes::start("layers", count).context("start background threads")?)))
+        Ok(Self(Some(Background::start("layers", count).context("start background threads")?)))
     }
 
     pub fn spawn<T: Send + 'static>(
@@ -20,7 +20,7 @@ impl Threads {
         work: impl Future<Output = T> + Send + 'static,
     ) -> JoinHandle<T> {
         match &self.0 {
-            Some(runtime) => runtime.spawn(work),
+            Some(runtime) => runtime.handle().spawn(work),
             None => tokio::spawn(work),
         }
     }
@@ -31,14 +31,6 @@ impl Threads {
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
         self.spawn(work).await.map_err(Error::internal)?
-    }
-}
-
-impl Drop for Threads {
-    fn drop(&mut self) {
-        if let Some(runtime) = self.0.take() {
-            runtime.shutdown_background();
-        }
     }
 }
 

@@ -11,12 +11,13 @@ mod room;
 
 pub(crate) use feed::Feed;
 pub(crate) use room::{Room, Share};
-use silt_base::{Result, runtimes};
+use silt_base::Result;
+use silt_base::runtimes::Background;
 use silt_log_client::Acceptors;
 use silt_objects::Objects;
 use silt_wire::Node;
 use silt_wire::protocol::control;
-use tokio::runtime::{Handle, Runtime};
+use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
 /// Threads for background work, so that none of it delays a read, and where it finds the log.
@@ -27,19 +28,17 @@ pub(crate) struct Workshop {
     pub objects: Objects,
 }
 
-/// Stops a workshop's threads when dropped.
-pub(crate) struct Threads(Option<Runtime>);
-
 impl Workshop {
-    pub fn start(node: &Node, objects: Objects, threads: usize) -> Result<(Self, Threads)> {
-        let runtime = runtimes::start("ingest", threads)?;
+    /// Dropping the [`Background`] stops its threads.
+    pub fn start(node: &Node, objects: Objects, threads: usize) -> Result<(Self, Background)> {
+        let runtime = Background::start("ingest", threads)?;
         let workshop = Self {
             threads: runtime.handle().clone(),
             acceptors: Acceptors::new(node.dialer()),
             control: node.control().clone(),
             objects,
         };
-        Ok((workshop, Threads(Some(runtime))))
+        Ok((workshop, runtime))
     }
 
     pub fn spawn<T: Send + 'static>(
@@ -47,13 +46,5 @@ impl Workshop {
         work: impl Future<Output = T> + Send + 'static,
     ) -> JoinHandle<T> {
         self.threads.spawn(work)
-    }
-}
-
-impl Drop for Threads {
-    fn drop(&mut self) {
-        if let Some(runtime) = self.0.take() {
-            runtime.shutdown_background();
-        }
     }
 }
