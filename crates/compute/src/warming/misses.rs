@@ -1,40 +1,90 @@
-//! Decides when one compute has missed often enough in a region to read all of it.
+//! Decides when one compute has missed often enough in a region, or a file, to read all of it.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use super::Region;
+use super::{REGION_BYTES, Region};
 
 /// One miss says little, and in a huge table few regions ever see a second.
 const MISSES_NEEDED: u32 = 2;
+/// A file is read whole once it has had a miss for this many of its regions that are unread.
+const REGIONS_PER_MISS: u32 = 8;
+const WHOLE_FILE_BYTES_MAX: u64 = 128 << 20;
 /// For this long after a region was asked for, its misses are taken for that very read.
 const READING_LASTS: Duration = Duration::from_secs(10);
 const REGIONS_MAX: usize = 4096;
 
+#[derive(Clone, Copy)]
 enum State {
     Missed(u32),
     ReadWhole(Instant),
 }
 
 #[derive(Default)]
-pub struct Misses(HashMap<Region, State>);
+pub struct Misses {
+    by_path: HashMap<String, FileMisses>,
+    /// How many states the files have together.
+    regions: usize,
+}
+
+#[derive(Default)]
+struct FileMisses {
+    /// Since the file was last read whole.
+    count: u32,
+    by_offset: HashMap<u64, State>,
+}
 
 impl Misses {
-    /// Returns whether to read the region now.
-    pub fn note(&mut self, region: &Region, now: Instant) -> bool {
-        let count = match self.0.get(region) {
-            Some(State::ReadWhole(at)) if now < *at + READING_LASTS => return false,
+    /// Notes a miss in a file of `file_bytes`, and returns the regions to read now.
+    pub fn note(&mut self, region: &Region, file_bytes: u64, now: Instant) -> Vec<Region> {
+        // Forgetting is also what keeps a table far larger than memory from being read in vain.
+        if self.regions >= REGIONS_MAX {
+            *self = Self::default();
+        }
+        let file = self.by_path.entry(region.path.clone()).or_default();
+        let before = file.by_offset.len();
+        let offsets = file.note(region.offset, file_bytes, now);
+        self.regions += file.by_offset.len() - before;
+        offsets.into_iter().map(|offset| Region { offset, ..region.clone() }).collect()
+    }
+
+    /// Notes that `region` is being read for another reason.
+    pub fn note_reading(&mut self, region: &Region, now: Instant) {
+        let file = self.by_path.entry(region.path.clone()).or_default();
+        let former = file.by_offset.insert(region.offset, State::ReadWhole(now));
+        self.regions += usize::from(former.is_none());
+    }
+}
+
+impl FileMisses {
+    fn note(&mut self, offset: u64, file_bytes: u64, now: Instant) -> Vec<u64> {
+        let in_region = match self.by_offset.get(&offset) {
+            Some(State::ReadWhole(at)) if now < *at + READING_LASTS => return Vec::new(),
             Some(State::Missed(count)) => count + 1,
             _ => 1,
         };
-        let is_enough = count >= MISSES_NEEDED;
-        let state = if is_enough { State::ReadWhole(now) } else { State::Missed(count) };
-        // Forgetting is also what keeps a table far larger than memory from being read in vain.
-        if self.0.len() >= REGIONS_MAX {
-            self.0.clear();
+        self.by_offset.insert(offset, State::Missed(in_region));
+        self.count += 1;
+        let wanted = match self.rest_if_worth_reading(file_bytes) {
+            Some(rest) => {
+                self.count = 0;
+                rest
+            }
+            None => Vec::from_iter((in_region >= MISSES_NEEDED).then_some(offset)),
+        };
+        self.by_offset.extend(wanted.iter().map(|&offset| (offset, State::ReadWhole(now))));
+        wanted
+    }
+
+    fn rest_if_worth_reading(&self, file_bytes: u64) -> Option<Vec<u64>> {
+        if file_bytes > WHOLE_FILE_BYTES_MAX || self.count < MISSES_NEEDED {
+            return None;
         }
-        self.0.insert(region.clone(), state);
-        is_enough
+        let is_unread =
+            |offset: &u64| !matches!(self.by_offset.get(offset), Some(State::ReadWhole(_)));
+        let rest = Vec::from_iter((0..file_bytes).step_by(REGION_BYTES as usize).filter(is_unread));
+        let is_worth_it = (1..=(self.count * REGIONS_PER_MISS) as usize).contains(&rest.len());
+        is_worth_it.then_some(rest)
     }
 }
 
@@ -42,22 +92,35 @@ impl Misses {
 mod tests {
     use super::*;
 
-    fn region(offset: u64) -> Region {
-        Region { path: "base/5/16384".into(), offset }
+    const HUGE: u64 = 1 << 30;
+
+    fn region(number: u64) -> Region {
+        Region { path: "base/5/16384".into(), offset: number * REGION_BYTES }
     }
 
     #[test]
     fn a_second_miss_reads_the_region_once_until_it_is_missed_anew() {
         let (mut misses, now) = (Misses::default(), Instant::now());
-        assert_eq!([(); 4].map(|()| misses.note(&region(0), now)), [false, true, false, false]);
+        assert_eq!([(); 4].map(|()| misses.note(&region(0), HUGE, now).len()), [0, 1, 0, 0]);
         let later = now + READING_LASTS;
-        assert_eq!([(); 2].map(|()| misses.note(&region(0), later)), [false, true]);
+        assert_eq!([(); 2].map(|()| misses.note(&region(0), HUGE, later).len()), [0, 1]);
     }
 
     #[test]
-    fn misses_far_apart_read_nothing_more() {
+    fn misses_far_apart_in_a_huge_file_read_nothing_more() {
         let (mut misses, now) = (Misses::default(), Instant::now());
         let mut twice_around = (0..2).flat_map(|_| 0..2 * REGIONS_MAX as u64);
-        assert!(!twice_around.any(|offset| misses.note(&region(offset), now)));
+        assert!(twice_around.all(|number| misses.note(&region(number), HUGE, now).is_empty()));
+    }
+
+    #[test]
+    fn scattered_misses_read_the_rest_of_a_small_file() {
+        let (mut misses, now) = (Misses::default(), Instant::now());
+        let regions = u64::from(3 * REGIONS_PER_MISS) + 1;
+        misses.note_reading(&region(0), now);
+        let mut miss = |number| misses.note(&region(number), regions * REGION_BYTES, now);
+        assert_eq!([0, 5, 9].map(&mut miss), [[], [], []]);
+        assert_eq!(miss(2), Vec::from_iter((1..regions).map(region)));
+        assert_eq!(miss(7), []);
     }
 }

@@ -1,9 +1,10 @@
 //! Fills the kernel's caches of names and pages ahead of Postgres.
 //!
 //! A page that Postgres waits for costs many times one that comes with its neighbours. So a region
-//! in which Postgres keeps missing is read whole ([`misses`]), and a new compute begins by reading
-//! what its siblings needed ([`habits`]). Scans are led ([`scans`]). The launcher asks the kernel
-//! for all of it, so it takes the path of any other read, and a wrong guess costs nothing but work.
+//! or a file in which Postgres keeps missing is read whole ([`misses`]), a new compute begins by
+//! reading what its siblings needed ([`habits`]), and scans are led ([`scans`]). The launcher asks
+//! the kernel for all of it, so it takes the path of any other read, and a wrong guess costs
+//! nothing but work.
 
 mod habits;
 mod misses;
@@ -32,7 +33,7 @@ pub const REGION_BYTES: u64 = REGION_PAGES * PAGE_BYTES as u64;
 /// A longer read is the kernel's own reading ahead of what may be a scan.
 const RANDOM_READ_BYTES_MAX: u64 = 32 << 10;
 /// Regions that wait for the launcher. More are forgotten.
-const WAITING_MAX: usize = 256;
+const WAITING_MAX: usize = 1024;
 /// What a compute misses later than this says little about how the next will begin.
 const LESSON_LASTS: Duration = Duration::from_secs(5);
 const LESSON_NEEDS_MAX: usize = 4096;
@@ -74,6 +75,12 @@ impl Warmer {
     pub fn start(launcher: Orders, habits: Arc<Habits>, tenant: TenantId) -> Self {
         let guesses = habits.predict(tenant);
         METRICS.guesses.inc_by(guesses.len() as u64);
+        let mut misses = Misses::default();
+        for guess in &guesses {
+            if let Need::Region(region) = guess {
+                misses.note_reading(region, Instant::now());
+            }
+        }
         let known = guesses.iter().cloned().collect();
         let lesson = Lesson { began: Instant::now(), known, missed: Vec::new() };
         let lesson = Arc::new(Mutex::new(Some(lesson)));
@@ -94,7 +101,7 @@ impl Warmer {
                 launcher.give(need.order()).await;
             }
         });
-        Self { misses: Mutex::default(), scans: Mutex::default(), wanted, advised, lesson }
+        Self { misses: misses.into(), scans: Mutex::default(), wanted, advised, lesson }
     }
 
     /// Notes that the kernel did not know the relation file at `path`.
@@ -112,11 +119,10 @@ impl Warmer {
             return;
         }
         let region = Region { path, offset: offset - offset % REGION_BYTES };
-        let is_worth_reading = self.misses.lock().note(&region, Instant::now());
-        let need = Need::Region(region);
-        self.note(&need);
-        if is_worth_reading {
-            let _ = self.wanted.try_send(need);
+        let worth_reading = self.misses.lock().note(&region, length, Instant::now());
+        self.note(&Need::Region(region));
+        for region in worth_reading {
+            let _ = self.wanted.try_send(Need::Region(region));
         }
     }
 
