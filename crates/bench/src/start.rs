@@ -12,7 +12,7 @@ use silt_base::{Error, Result, parse_size};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::application::Documents;
+use crate::application::{Documents, ballast};
 use crate::harness::{
     Branch, Cluster, Report, Samples, Session, StockOptions, StockPostgres, choose_seed, progress,
 };
@@ -26,7 +26,6 @@ const JOBS_GOAL: f64 = 0.5;
 const SMALL_BYTES: u64 = 10_000_000;
 const FEW_TABLES: u64 = 10;
 const LOADED_TABLES: u64 = 4;
-const TABLES_PER_COMMIT: usize = 100;
 const JOBS_AT_ONCE: usize = 8;
 /// Lets one trial's clean-up finish before the next is timed.
 const TRIAL_PAUSE: Duration = Duration::from_millis(150);
@@ -106,14 +105,7 @@ impl Tenant {
         let table =
             Documents::load_many(&main.url, LOADED_TABLES, bytes, random).await?.swap_remove(0);
         let session = main.connect().await?;
-        let others: Vec<String> = (LOADED_TABLES + 1..tables)
-            .map(|n| {
-                format!("create table t{n} (id bigint primary key); insert into t{n} values (1);")
-            })
-            .collect();
-        for statements in others.chunks(TABLES_PER_COMMIT) {
-            session.text(&statements.concat()).await?;
-        }
+        ballast::add_tables(&session, tables.saturating_sub(LOADED_TABLES + 1)).await?;
         session.text(NOTES).await?;
         main.stop_compute().await?;
         main.upload().await?;
@@ -123,14 +115,7 @@ impl Tenant {
     /// A small tenant that is forked at the end of a line of `depth` branches, each written once.
     async fn load_deep(cluster: &Cluster, depth: u64, random: &mut impl Rng) -> Result<Self> {
         let mut tenant = Self::load(cluster, "deep", SMALL_BYTES, FEW_TABLES, random).await?;
-        for level in 1..=depth {
-            tenant.main = tenant.main.fork(format!("level-{level}"), None).await?;
-            let session = tenant.main.connect().await?;
-            session.text(&format!("insert into notes values ({level})")).await?;
-            session.expect("select count(*) from notes", &level.to_string()).await?;
-            tenant.main.stop_compute().await?;
-            tenant.main.upload().await?;
-        }
+        tenant.main = ballast::add_ancestors(tenant.main, depth).await?;
         Ok(tenant)
     }
 

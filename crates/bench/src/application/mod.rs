@@ -6,6 +6,7 @@
 //!
 //! Benchmarks that need only bulk use [`Documents`], and those of commits use [`pgbench`].
 
+pub mod ballast;
 mod dataset;
 mod documents;
 mod history;

@@ -25,7 +25,7 @@ pub async fn time(options: &StockOptions, plan: &Plan, runs: &[Arc<Run>]) -> Res
         admin.text(&format!("create database tenant_{rank}")).await?;
         let session = stock.connect(&format!("tenant_{rank}")).await?;
         session.text("create extension pg_prewarm").await?;
-        tenant.dataset.load(&session).await?;
+        tenant.load(&session).await?;
     }
     let mut times = Vec::new();
     for run in runs {

@@ -50,6 +50,12 @@ pub struct Options {
     /// Pull requests in the largest tenant, at about 3 KB each
     #[arg(long, default_value_t = 30_000)]
     largest: usize,
+    /// Tables in each tenant that no run uses
+    #[arg(long, default_value_t = 0)]
+    extra_tables: u64,
+    /// Written ancestors of the branch that each primary writes
+    #[arg(long, default_value_t = 0)]
+    ancestors: u64,
     /// Shards of the most popular tenant; the nth has an nth as many
     #[arg(long, default_value_t = 1)]
     shards: u8,

@@ -6,10 +6,11 @@ use std::time::Duration;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use silt_base::Result;
 
 use super::Options;
-use crate::application::{Dataset, MigrationClass, Script};
-use crate::harness::{Zipf, exponential};
+use crate::application::{Dataset, MigrationClass, Script, ballast};
+use crate::harness::{Session, Zipf, exponential};
 
 /// How many forks deep a tenant's stack of long-lived branches goes.
 pub const STACK_DEPTH: usize = 3;
@@ -63,11 +64,20 @@ pub struct Plan {
 
 pub struct PlannedTenant {
     pub dataset: Arc<Dataset>,
+    pub extra_tables: u64,
+    pub ancestors: u64,
     pub shards: u8,
     pub records_per_second: f64,
     pub primary_seed: u64,
     /// The script that each branch of its stack was made with, the eldest first.
     pub stack: Vec<Script>,
+}
+
+impl PlannedTenant {
+    pub async fn load(&self, session: &Session) -> Result<()> {
+        self.dataset.load(session).await?;
+        ballast::add_tables(session, self.extra_tables).await
+    }
 }
 
 pub struct PlannedRun {
@@ -126,6 +136,8 @@ fn draw_tenant(options: &Options, rank: usize, random: &mut impl Rng) -> Planned
     PlannedTenant {
         stack: (0..STACK_DEPTH).map(script).collect(),
         dataset: Arc::new(dataset),
+        extra_tables: options.extra_tables,
+        ancestors: options.ancestors,
         shards: usize::from(options.shards).div_ceil(rank + 1) as u8,
         records_per_second: f64::from(options.records) / ((rank + 1) as f64).powi(2),
         primary_seed: random.random(),

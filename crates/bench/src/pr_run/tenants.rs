@@ -12,7 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::plan::{Kind, Plan, PlannedRun, PlannedTenant};
 use super::run::{Run, Source};
-use crate::application::{History, Model, Moment, Primary, Window};
+use crate::application::{History, Model, Moment, Primary, Window, ballast};
 use crate::harness::{Branch, Cluster};
 
 const SET_UPS_AT_ONCE: usize = 4;
@@ -30,7 +30,8 @@ impl Tenant {
     async fn load(cluster: &Cluster, name: String, planned: &Arc<PlannedTenant>) -> Result<Self> {
         let wanted = CreateTenant { shards: Some(planned.shards), ..CreateTenant::named(name) };
         let main = cluster.create_tenant(wanted).await?;
-        planned.dataset.load(&main.connect().await?).await.context("load a tenant")?;
+        planned.load(&main.connect().await?).await.context("load a tenant")?;
+        let main = ballast::add_ancestors(main, planned.ancestors).await?;
         let first_mark = Window::around(main.head()).await?;
         let marks = Mutex::new(vec![first_mark]);
         Ok(Self { planned: Arc::clone(planned), main, history: Arc::default(), marks })
