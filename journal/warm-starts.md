@@ -32,8 +32,12 @@ taken within 300 ms is left alone, since a burst has no processor time to give.
 
 **Habits that lapse.** The earlier entry rejected pushing the usual regions into the kernel, since it
 slowed the start and blinded itself. Now three threads of the launcher do the reading, each waiting
-for its region, and they look up names too. A guess lapses after 8 computes or more, and comes back
+for its region, and they look up names too. A guess lapses after 32 computes or more, and comes back
 for twice as long if it is missed again. This replaced the bulk check of versions, and is less code.
+
+**Small files, whole.** A tenant that the host has not seen has no habits, and such runs were now the
+slowest. So a file of up to 128 MiB is read whole once it has had a miss for every 16 regions, until
+a compute has asked for 256 MiB.
 
 **Sizes in batches.** One question now settles all catalogs of a database, or 256 user numbers.
 
@@ -55,12 +59,35 @@ host had become busy: stock Postgres's median drifted from 52 to 71 ms. Medians,
 
 Waits for pages fell from 260 to about 40, and for names from 140 to about 20.
 
+On a 32-core machine that ran nothing else, in alternating turns, the median excess was 222, 256 and
+247 ms before, and 143, 153 and 151 after. There waking an idle core costs about 0.1 ms, and a backend
+waits 77 ms for its client alone. Single turns of 70 runs on such a machine, p50 / worst:
+
+| Design | Excess | Connect |
+|---|---|---|
+| as above | 155 / 381, 141 / 353 | 53, 49 |
+| no habits | 279 / 438 | 56 |
+| relays poll for 2 ms, not 0.1 | 142 / 388 | 49 |
+| four runtime threads a node, not 32 | 136 / 329 | 48 |
+| everything, the benchmark too, confined to 8 of the cores | 105 / 259 | 42 |
+| *on a second machine:* as above | 157 / 386, 130 / 364 | 51, 54 |
+| files whole at a miss for 8 regions | 149 / 311, and 186 / 422 while the host was contended | 53, 60 |
+| at a miss for 32 | 143 / 294 | 53 |
+| at 8, and six readers | 167 / 323 | 64 |
+| at 8, and terms of 32 computes, not 8 | 147 / 336 | 53 |
+| at 8, and six runtime threads | 157 / 317 | 54 |
+
+The worst run is a cold tenant's wherever we looked. Longer terms were kept for the 8-core machine's
+sake, where they gave 51 against 59 and 63. Polling and fewer threads did not repeat clearly enough.
+
 ## What it costs
 
 - A spare holds about 50 MB instead of 5, and so does the compute made from it.
 - A spare fits only branches with the same `pg_control`, less its checkpoint. So every image is given
   the same system identifier. Read-only computes, and a tenant's very first, still differ; the stock
   follows demand, and a start that finds no spare builds one.
+- Reading ahead reads pages that nobody wanted. In the alternating turns, runs a core-hour fell from
+  about 7,400 to 5,500, not counting the primaries.
 - An ordinary user runs `fusermount3` twice.
 
 ## Rejected

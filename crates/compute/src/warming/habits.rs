@@ -19,8 +19,9 @@ use super::Need;
 
 const TENANTS_REMEMBERED: usize = 256;
 /// A need becomes a guess if it is missed again within this many computes.
-const PROBATION: u32 = 3;
-const FIRST_TERM: u32 = 8;
+const PROBATION: u32 = 8;
+const FIRST_TERM: u32 = 32;
+const ENTRIES_PER_GUESS: usize = 3;
 const TERM_MAX: u32 = 128;
 
 /// What one compute waited for, each once, with how long after its start.
@@ -91,7 +92,7 @@ impl Habit {
         let now = self.computes;
         self.entries.retain(|_, entry| entry.lapses_at + PROBATION >= now);
         for (need, needed_after) in missed {
-            let has_room = self.entries.len() < limit * PROBATION as usize;
+            let has_room = self.entries.len() < limit * ENTRIES_PER_GUESS;
             match self.entries.get_mut(&need) {
                 // This compute started before the guess was made.
                 Some(entry) if entry.lapses_at >= now => {}

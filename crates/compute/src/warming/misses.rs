@@ -8,8 +8,11 @@ use super::{REGION_BYTES, Region};
 /// One miss says little, and in a huge table few regions ever see a second.
 const MISSES_NEEDED: u32 = 2;
 /// A file is read whole once it has had a miss for this many of its regions that are unread.
-const REGIONS_PER_MISS: u32 = 8;
+const REGIONS_PER_MISS: u32 = 16;
 const WHOLE_FILE_BYTES_MAX: u64 = 128 << 20;
+/// No more files are read whole once a compute has asked for this many regions, or it would read
+/// all of a huge database that has many tables.
+const EAGER_REGIONS_MAX: usize = 512;
 /// For this long after a region was asked for, its misses are taken for that very read.
 const READING_LASTS: Duration = Duration::from_secs(10);
 const REGIONS_MAX: usize = 4096;
@@ -25,6 +28,7 @@ pub struct Misses {
     by_path: HashMap<String, FileMisses>,
     /// How many states the files have together.
     regions: usize,
+    regions_read: usize,
 }
 
 #[derive(Default)]
@@ -39,11 +43,15 @@ impl Misses {
     pub fn note(&mut self, region: &Region, file_bytes: u64, now: Instant) -> Vec<Region> {
         // Forgetting is also what keeps a table far larger than memory from being read in vain.
         if self.regions >= REGIONS_MAX {
-            *self = Self::default();
+            self.by_path.clear();
+            self.regions = 0;
         }
         let file = self.by_path.entry(region.path.clone()).or_default();
         let before = file.by_offset.len();
-        let offsets = file.note(region.offset, file_bytes, now);
+        let may_read_whole =
+            file_bytes <= WHOLE_FILE_BYTES_MAX && self.regions_read < EAGER_REGIONS_MAX;
+        let offsets = file.note(region.offset, may_read_whole.then_some(file_bytes), now);
+        self.regions_read += offsets.len();
         self.regions += file.by_offset.len() - before;
         offsets.into_iter().map(|offset| Region { offset, ..region.clone() }).collect()
     }
@@ -57,7 +65,8 @@ impl Misses {
 }
 
 impl FileMisses {
-    fn note(&mut self, offset: u64, file_bytes: u64, now: Instant) -> Vec<u64> {
+    /// `file_bytes` is `None` unless the file may be read whole.
+    fn note(&mut self, offset: u64, file_bytes: Option<u64>, now: Instant) -> Vec<u64> {
         let in_region = match self.by_offset.get(&offset) {
             Some(State::ReadWhole(at)) if now < *at + READING_LASTS => return Vec::new(),
             Some(State::Missed(count)) => count + 1,
@@ -65,7 +74,7 @@ impl FileMisses {
         };
         self.by_offset.insert(offset, State::Missed(in_region));
         self.count += 1;
-        let wanted = match self.rest_if_worth_reading(file_bytes) {
+        let wanted = match file_bytes.and_then(|bytes| self.rest_if_worth_reading(bytes)) {
             Some(rest) => {
                 self.count = 0;
                 rest
@@ -77,7 +86,7 @@ impl FileMisses {
     }
 
     fn rest_if_worth_reading(&self, file_bytes: u64) -> Option<Vec<u64>> {
-        if file_bytes > WHOLE_FILE_BYTES_MAX || self.count < MISSES_NEEDED {
+        if self.count < MISSES_NEEDED {
             return None;
         }
         let is_unread =
@@ -122,5 +131,17 @@ mod tests {
         assert_eq!([0, 5, 9].map(&mut miss), [[], [], []]);
         assert_eq!(miss(2), Vec::from_iter((1..regions).map(region)));
         assert_eq!(miss(7), []);
+    }
+
+    #[test]
+    fn only_so_many_files_are_read_whole() {
+        let (mut misses, now) = (Misses::default(), Instant::now());
+        let regions = u64::from(REGIONS_PER_MISS);
+        let mut miss = |file: u32, number| {
+            let region = Region { path: format!("base/5/{file}"), ..region(number) };
+            misses.note(&region, regions * REGION_BYTES, now).len()
+        };
+        let read: usize = (0..1000).map(|file| miss(file, 0) + miss(file, 1)).sum();
+        assert_eq!(read, EAGER_REGIONS_MAX);
     }
 }
