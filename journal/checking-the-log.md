@@ -24,7 +24,9 @@ stands the four bugs fall to seeds 0 (flush), 212 (donor), 50 (term start) and 8
 | 10,504 | a head went back | a real bug, told in [head.md](head.md) |
 | 111,146 | "a sealed log grew" | the oracle's: a deletion had erased bytes before it saw them, so its copy was shorter, not longer |
 
-After those, 1,000,000 seeds passed, in 826 s on eight threads of a busy machine.
+After those, 1,000,000 seeds passed, in 826 s on eight threads of a busy machine. That was before
+[the review](review-of-the-log.md) and its fixes. Run again on `b522c52`, which has them, all
+1,000,000 passed, in 3,303 s on six threads at low priority.
 
 ## The model
 
