@@ -20,6 +20,11 @@ const RECHECK_INTERVAL: Duration = Duration::from_millis(10);
 /// Processors are short when each has this many threads waiting, and this many computes in use.
 const RUNNABLE_PER_CORE: usize = 3;
 const IN_USE_PER_CORE: usize = 4;
+/// They are also short when all are wanted, and each has a compute in use that is this young. More
+/// brief runs at once would finish no more of them, and would only hold up commits.
+const YOUTH: Duration = Duration::from_secs(2);
+/// Lets a small host take up many long jobs before their wait in line runs out.
+const YOUNG_ALLOWED_MIN: usize = 8;
 /// Memory is short when less than this part of it is available.
 const MEMORY_RESERVE: u64 = 10;
 
@@ -45,6 +50,7 @@ struct Load {
     is_hosting: bool,
     /// Computes that are starting or answering queries.
     in_use: usize,
+    young_in_use: usize,
     runnable_threads: usize,
     memory_total: u64,
     memory_available: u64,
@@ -58,8 +64,11 @@ impl Load {
         } else if self.memory_available < self.memory_total / MEMORY_RESERVE && self.is_hosting {
             Some(Shortage::Memory)
         } else {
-            let is_crowded = self.runnable_threads >= RUNNABLE_PER_CORE * cores;
-            (is_crowded && self.in_use >= IN_USE_PER_CORE * cores).then_some(Shortage::Processors)
+            let is_crowded = self.runnable_threads >= RUNNABLE_PER_CORE * cores
+                && self.in_use >= IN_USE_PER_CORE * cores;
+            let is_rushed =
+                self.runnable_threads > cores && self.young_in_use >= cores.max(YOUNG_ALLOWED_MIN);
+            (is_crowded || is_rushed).then_some(Shortage::Processors)
         }
     }
 }
@@ -120,7 +129,8 @@ impl Admission {
 
     fn measure(&self, running: &[Arc<Compute>]) -> Load {
         let free_places = self.computes_max - self.line.places_taken();
-        let idle = running.iter().filter(|compute| !compute.sessions.are_active()).count();
+        let starting = (self.computes_max - free_places).saturating_sub(running.len());
+        let active = || running.iter().filter(|compute| compute.sessions.are_active());
         let memory = fs::read_to_string("/proc/meminfo").unwrap_or_default();
         let kibibytes = |name| {
             let line = memory.lines().find_map(|line| line.strip_prefix(name))?;
@@ -131,7 +141,8 @@ impl Admission {
         Load {
             free_places,
             is_hosting: free_places < self.computes_max,
-            in_use: (self.computes_max - free_places).saturating_sub(idle),
+            in_use: starting + active().count(),
+            young_in_use: starting + active().filter(|it| it.ready_at.elapsed() < YOUTH).count(),
             runnable_threads: runnable.unwrap_or(0),
             memory_total: kibibytes("MemTotal:").unwrap_or(0),
             memory_available: kibibytes("MemAvailable:").unwrap_or(u64::MAX),
@@ -174,6 +185,10 @@ mod tests {
         let crowded = Load { runnable_threads: 90, ..calm };
         assert_eq!(shortage(Load { in_use: 7, ..crowded }), None);
         assert_eq!(shortage(Load { in_use: 8, ..crowded }), Some(Shortage::Processors));
+        assert_eq!(shortage(Load { young_in_use: 8, runnable_threads: 2, ..calm }), None);
+        let rushed = Load { young_in_use: 8, runnable_threads: 3, ..calm };
+        assert_eq!(shortage(rushed), Some(Shortage::Processors));
+        assert_eq!(shortage(Load { young_in_use: 7, ..rushed }), None);
         let cramped = Load { memory_available: 9, ..calm };
         assert_eq!(shortage(cramped), None);
         assert_eq!(shortage(Load { is_hosting: true, ..cramped }), Some(Shortage::Memory));
