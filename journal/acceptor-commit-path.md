@@ -45,4 +45,4 @@ compilers (load average 39 to 57), so only large differences mean anything.
   against 552, 592, 548, 559. It stays because it does less.
 - Spinning was meant to save the one wake-up that remains. On a busy machine it made things worse.
 
-Not tried: syncing on the socket's own thread when the journal is idle, and an idle machine.
+Syncing on the socket's own thread, when the journal is idle, [came later](commit-throughput.md).

@@ -59,7 +59,7 @@ of the same setting differ by up to 15%.
 The wrong guess was that the disk mattered most, with three acceptors syncing on it. With their
 directories in memory, a primary's median commit was still 0.61 ms, against 0.84.
 
-## Where it stands
+## After the first round
 
 `silt bench commit`, as the ratio of the medians of three alternating turns. Stock runs with
 `full_page_writes` off, as Silt does, which makes it faster than its default.
@@ -76,5 +76,60 @@ strictly comparable. With 16 clients a quarter of the machine is still idle. Pos
 one flush at a time and holds row locks until then, so the length of one commit is probably the
 limit, and that is still five wake-ups in a row.
 
-The comparison at a round trip of 1 ms was not made. The benchmark starts its standbys on its own
-machine, and the kernel there lacked the queueing discipline to delay chosen loopback ports.
+## Second round
+
+A build that noted the time of each step split a lone commit of 0.9 ms, where stock took 0.3:
+
+| Into the host and back, with the relay | To the second acceptor | Its queue | Its sync | Back |
+|---|---|---|---|---|
+| 295 µs | 134 | 6 | 395 | 67 |
+
+That is after the changes below. The machine's speed swung by half within seconds, so each setting had
+a cluster of its own, and they took turns of one to four seconds. These use a small table of accounts
+and 50 branches. Transactions a second:
+
+| Series | Design | 1 client | 16 clients |
+|---|---|---|---|
+| 1, one turn | stock | 654 | 5,496 |
+| | Silt | 233 | 2,269 |
+| | with no relay: pgbench on the backend's own socket | 350 | 3,464 |
+| 2, three turns | stock | 539, 656, 671 | 5,152, 4,557, 4,999 |
+| | as it was | 218, 273, 289 | 2,600, 1,612, 2,593 |
+| | **the acceptor's lane commits by itself** | 356, 316, 391 | 2,480, 1,764, 3,112 |
+| | and **a lane for each relay**, one to a core | 345, 295, 302 | 3,291, 2,215, 2,659 |
+| | or polling for 1 ms | 397, 306, 324 | 2,701, 1,765, 2,754 |
+| | or that, and polling for acknowledgements | 286, 254, 377 | 2,881, 2,944, 2,896 |
+| | or only two acceptors running | 277, 252, 327 | 2,845, 2,992, 2,908 |
+| 3, medians of seven | stock | 835 | 7,387 |
+| | both changes | 529 | 3,459 |
+| | without polling | 421 | 3,421 |
+| | with `commit_delay` of 100 µs | 563 | 3,482 |
+| | with **two lanes to a core** | 528 | 3,914 |
+
+- **The relay was the largest cost with 16 clients**, and not the commit, as the first round had
+  guessed. Eight sessions shared a lane, which spends its time waking others, so queries queued there:
+  `BEGIN` took 0.53 ms against 0.24 with no relay. With a lane each it takes 0.20 to stock's 0.13.
+  Up to four lanes to a core are allowed, since sessions are often idle.
+- **Committing on the lane** takes the wait in the acceptor's queue from 65 µs to 10, and with 16
+  clients from 140 to 15. Unlike `block_in_place`, it wakes nobody. The lane first yields once, so its
+  other writers join the same sync.
+- **Direct I/O** with `O_DSYNC`, in a script with three writers on the one disk: the second finished
+  after 352 µs, against 375 with `fdatasync` (medians of five rounds). Page servers would have lost the
+  cache that they read recent log from. A first trial had shown 65 µs, with files zeroed in one write.
+- **Sending to two acceptors first** can gain no more than running only two, which could not be told
+  from the noise. It would delay every commit whose chosen acceptor is slow.
+
+Three designs were thought through and not built:
+
+- **No relay.** The gateway has read the start-up packet before it knows the branch, and a stock
+  backend cannot be given a socket afterwards. A BPF socket map could forward in the kernel and check
+  the term's lease there. But it needs root and no TLS, has no back-pressure, and hides the bounds of
+  messages, by which the host adds its last error.
+- **Returning from the write at once, and holding replies in the relay** until the log is saved.
+  Flushes would overlap, but every reply of every session would have to wait for the commits in flight,
+  since it may show them. And `postgres_fdw` does not pass the relay.
+- **The host as a synchronous standby** overlaps flushes too, but a cancelled wait makes an unsaved
+  commit [visible](write-is-the-commit.md).
+
+What remains is the design's own. Postgres flushes one write at a time, so with 16 clients a commit
+waits for about two flushes, and a flush is four wake-ups and a sync beside two others on one disk.
