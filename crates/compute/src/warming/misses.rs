@@ -7,6 +7,9 @@ use super::{REGION_BYTES, Region};
 
 /// One miss says little, and in a huge table few regions ever see a second.
 const MISSES_NEEDED: u32 = 2;
+/// But where this share of a file's missed regions have seen a second, the first is enough.
+const REPEATED_ONE_IN: usize = 8;
+const REPEATS_MIN: usize = 16;
 /// A file is read whole once it has had a miss for this many of its regions that are unread.
 const REGIONS_PER_MISS: u32 = 16;
 const WHOLE_FILE_BYTES_MAX: u64 = 128 << 20;
@@ -35,6 +38,8 @@ pub struct Misses {
 struct FileMisses {
     /// Since the file was last read whole.
     count: u32,
+    /// How many regions were missed more than once.
+    repeats: usize,
     by_offset: HashMap<u64, State>,
 }
 
@@ -74,12 +79,14 @@ impl FileMisses {
         };
         self.by_offset.insert(offset, State::Missed(in_region));
         self.count += 1;
+        self.repeats += usize::from(in_region >= MISSES_NEEDED);
+        let is_dense = self.repeats >= REPEATS_MIN.max(self.by_offset.len() / REPEATED_ONE_IN);
         let wanted = match file_bytes.and_then(|bytes| self.rest_if_worth_reading(bytes)) {
             Some(rest) => {
                 self.count = 0;
                 rest
             }
-            None => Vec::from_iter((in_region >= MISSES_NEEDED).then_some(offset)),
+            None => Vec::from_iter((is_dense || in_region >= MISSES_NEEDED).then_some(offset)),
         };
         self.by_offset.extend(wanted.iter().map(|&offset| (offset, State::ReadWhole(now))));
         wanted
@@ -120,6 +127,15 @@ mod tests {
         let (mut misses, now) = (Misses::default(), Instant::now());
         let mut twice_around = (0..2).flat_map(|_| 0..2 * REGIONS_MAX as u64);
         assert!(twice_around.all(|number| misses.note(&region(number), HUGE, now).is_empty()));
+    }
+
+    #[test]
+    fn a_first_miss_is_enough_only_while_second_ones_are_common() {
+        let (mut misses, now) = (Misses::default(), Instant::now());
+        let mut miss = |number| misses.note(&region(number as u64), HUGE, now).len();
+        assert!((0..REPEATS_MIN).all(|number| [miss(number), miss(number)] == [0, 1]));
+        let read: usize = (REPEATS_MIN..1000).map(miss).sum();
+        assert!((1..REPEATS_MIN * REPEATED_ONE_IN).contains(&read), "{read}");
     }
 
     #[test]
