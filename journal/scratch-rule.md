@@ -59,8 +59,8 @@ Only the third was built.
 
 With 2 MiB of shared buffers, a target of 256 KiB and the kernel's cache dropped every 100 ms, the
 regression suite (221 tests) and the isolation suite (123) pass. In one run 116,685 and 15,415 pages
-came back from storage after being dropped. The limit there is 256 MiB: at 128 MiB the isolation
-suite's largest transaction was ended, as the rule says it must be.
+came back from storage after being dropped. The limit there is 128 MiB, but 256 MiB for the isolation
+suite: at 128 MiB its largest transaction was ended, as the rule says it must be.
 
 ## An ordinary user's backlog
 

@@ -20,18 +20,21 @@ pub struct Setback {
 }
 
 impl Setbacks {
-    /// Notes a commit at `time` that follows one at `latest`. If need be the shortest is forgotten.
+    /// Notes a commit at `time` that follows one at `latest`.
     pub fn note(&mut self, latest: CommitTime, time: CommitTime) {
         let new = Setback { to: time, from: latest };
-        if new.length() <= DISORDER_MAX {
+        if new.length() <= DISORDER_MAX || self.0.iter().any(|old| old.joined(new) == *old) {
             return;
         }
         if let Some(old) = self.0.iter_mut().find(|old| old.length() > 0 && old.meets(new)) {
-            *old = Setback { to: old.to.min(new.to), from: old.from.max(new.from) };
-        } else if let Some(shortest) = self.0.iter_mut().min_by_key(|old| old.length())
-            && shortest.length() < new.length()
-        {
-            *shortest = new;
+            *old = old.joined(new);
+        } else if let Some(unused) = self.0.iter_mut().find(|old| old.length() == 0) {
+            *unused = new;
+        } else {
+            // None may be forgotten. The two oldest are the likeliest to have left the history.
+            self.0.sort_by_key(|old| old.to);
+            self.0[0] = self.0[0].joined(self.0[1]);
+            self.0[1] = new;
         }
     }
 
@@ -43,6 +46,10 @@ impl Setbacks {
 impl Setback {
     fn length(self) -> i64 {
         self.from.0.saturating_sub(self.to.0)
+    }
+
+    fn joined(self, other: Self) -> Self {
+        Self { to: self.to.min(other.to), from: self.from.max(other.from) }
     }
 
     fn meets(self, other: Self) -> bool {
@@ -71,10 +78,10 @@ mod tests {
     }
 
     #[test]
-    fn many_short_ones_do_not_crowd_out_a_long_one() {
+    fn beyond_its_room_it_doubts_more_of_the_oldest_times_and_forgets_none() {
         let mut setbacks = Setbacks::default();
-        setbacks.note(seconds(200), seconds(100));
-        (1..100).for_each(|step| setbacks.note(seconds(300 * step + 2), seconds(300 * step)));
-        assert!(setbacks.around(seconds(150)).is_some());
+        (1..20).for_each(|step| setbacks.note(seconds(100 * step + 2), seconds(100 * step)));
+        assert!((1..20).all(|step| setbacks.around(seconds(100 * step + 1)).is_some()));
+        assert!((12..20).all(|step| setbacks.around(seconds(100 * step + 50)).is_none()));
     }
 }
