@@ -67,7 +67,7 @@ Medians of nine rewrites, in ms, in two series:
 Sort files cost 1.5 ms of waiting, so they stay in the mount, where their limit holds. Sending long
 messages from a task instead of the FUSE thread gave 445, 524, 477 against 463, 479, 510.
 
-**Nothing that we kept makes the rewrite itself faster.**
+**Nothing that we kept makes the rewrite itself faster.** [A later attempt](bulk-writes.md) did.
 
 ## Commits beside it
 

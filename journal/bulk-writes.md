@@ -48,9 +48,40 @@ once it has been idle, which it is during every sort.
 | `CREATE INDEX` | 324 | 502 | 397 |
 | `CREATE TABLE AS` | 639 | 1,032 | 603 |
 
+| 300,000, about 900 MB, three turns | Stock | **All three** |
+|---|---|---|
+| Add a stored column | 9,119 | 7,806 |
+| `CREATE TABLE AS` | 1,939 | 2,131 |
+| `UPDATE` of every comment | 15,752 | 19,490 |
+
+Where Silt is ahead, its backend spent less time in Postgres's own code; we did not find out why.
 None of this is a setting that stock Postgres lacked. The price is up to 512 MiB on each host.
 
-## What was not
+## The neighbours paid
+
+A load that is twice as fast keeps the disk twice as busy. Another tenant committed 1,000 rows a second
+meanwhile, and a trace put its slow commits in the disk's flush, which three acceptors share here.
+So while small commits come, an acceptor now rests after each bulk batch for as long as that took.
+Nine turns; each cell is the statement's time, then the neighbour's commit p99 during it:
+
+| | Before | No rest | **As long a rest** | Twice as long |
+|---|---|---|---|---|
+| `CREATE TABLE AS` | 298, 3.5 | 172, 6.1 | 246, 4.9 | 295, 4.7 |
+| Widen a column | 261, 2.9 | 221, 4.0 | 219, 3.9 | 224, 4.0 |
+| Add a stored column | 777, 2.8 | 702, 4.3 | 648, 3.5 | 718, 3.7 |
+
+A rewrite loses nothing, as its log catches up during the index builds. A bare load gives back much of
+its gain while a neighbour commits. **The neighbour is still worse off than before**, for a shorter
+time. The last three columns also have later, unrelated changes; the three above alone, in another
+series, took its p99 from 5.2 to 7.9 beside the load and from 3.1 to 3.5 beside the stored column.
+
+The main job could not tell the difference. In `pr-run --runs 130 --rate 12000 --tenants 2 --seed 1`
+the primary's commit p99 was 5.4 and 5.0 ms without the rest, and 5.1 twice with it.
+
+A writer also joins the runs that an acceptor is behind on into messages of 256 KiB now, not 1 MiB.
+That is for slower disks: here it changed nothing (6.6 against 6.5 ms beside the load).
+
+## What was not kept
 
 **`wal_level=minimal`**, with `wal_skip_threshold` at its maximum, logs a new relation as page images
 at commit. On stock Postgres it gained nothing but in `COPY`:
@@ -72,3 +103,22 @@ if its transaction has truncated it (`smgrDoPendingSyncs`), and `CREATE DATABASE
 | `CREATE TABLE AS` | 187 | 358 | 281 | 252 | 250 |
 
 They gain less, and every compute would pay, in memory or in five times the idle wake-ups.
+
+**`maintenance_work_mem`** of 128 or 256 MB allows a third process in an index build, as it would on
+stock. That took `CREATE INDEX` from 119 to 105 ms, and from 397 to 328 at 100,000, but no rewrite
+gained, and a busy host has no processor to spare.
+
+**Keeping bulk log out of the acceptors' page cache** ([patch](bulk-writes-uncached-journal.patch)).
+In one rewrite on a new cluster, clearing pages was 450 of the 790 ms that their committers ran. But
+segments are recycled with their pages, and it had vanished from a profile of the main job.
+
+**Not ingesting a young fork's log, however long**, was tried by raising the limits that ask for it.
+
+| | As kept | Uncached | Not ingested |
+|---|---|---|---|
+| `CREATE TABLE AS`, 100,000 | 641 | 627 | 584 |
+| `CREATE TABLE AS`, 300,000 | 2,131 | 2,146 | 2,178 |
+| Add a stored column, 300,000 | 7,806 | 8,130 | 8,233 |
+
+Not tried: FUSE passthrough, whose writes the [scratch rule](scratch-rule.md) would not see; and
+compressing the log on the wire and in the journal, which is the likeliest help for the neighbours.

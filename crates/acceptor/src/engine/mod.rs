@@ -16,7 +16,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::{Condvar, Mutex};
 pub use queue::LIGHT_BYTES_MAX;
-use queue::Queue;
+use queue::{JOB_BYTES, Queue};
 use silt_base::{Error, ErrorKind, Result};
 use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio_util::sync::CancellationToken;
@@ -25,8 +25,6 @@ use crate::metrics::METRICS;
 use crate::store::{Answer, Committer, LogId, Reading, Reclaimer, Store, Task};
 
 const RECLAIM_INTERVAL: Duration = Duration::from_millis(50);
-/// What a job is taken to add to a batch, besides its log.
-const JOB_BYTES: usize = 128;
 /// Reads that may go to the disk at once. More would only delay commits.
 const SLOW_READS_MAX: usize = 8;
 
@@ -207,11 +205,13 @@ impl Engine {
             let mut held = self.committer.lock();
             held.take_if(|_| self.halted.is_cancelled());
             let Some(committer) = held.as_mut() else { return Ok(()) };
-            let (mut queue, deadline) = (self.queue.lock(), committer.deadline());
-            if !queue.is_empty() || deadline.is_some_and(|due| due <= Instant::now()) {
-                let batch = queue.take_batch();
+            let (mut queue, now) = (self.queue.lock(), Instant::now());
+            let deadline = committer.deadline().into_iter().chain(queue.ready_at(now)).min();
+            if deadline.is_some_and(|due| due <= now) {
+                let batch = queue.take_batch(now);
                 drop(queue);
                 self.commit_or_halt(committer, batch);
+                self.queue.lock().note_written(now, Instant::now());
             } else if !self.halted.is_cancelled() {
                 drop(held);
                 match deadline {

@@ -5,6 +5,7 @@
 //! before their timelines do, so more branches buy no larger share of the disk.
 
 use std::collections::{HashMap, VecDeque};
+use std::time::{Duration, Instant};
 
 use crate::store::LogId;
 
@@ -13,6 +14,11 @@ pub const LIGHT_BYTES_MAX: usize = 64 << 10;
 /// A batch stops growing here. A single job may be larger. It is a little less than a compute's
 /// longest write, so that two of those never share a sync that small commits wait for.
 const BATCH_BYTES: usize = 192 << 10;
+/// What a job is taken to add to a batch, besides its log.
+pub const JOB_BYTES: usize = 128;
+/// For this long after a small commit, bulk log leaves the disk idle for half of the time.
+const COMMITS_EXPECTED_FOR: Duration = Duration::from_millis(20);
+const REST_MAX: Duration = Duration::from_millis(2);
 
 struct Lane<Job> {
     jobs: VecDeque<(usize, Job)>,
@@ -20,6 +26,10 @@ struct Lane<Job> {
 }
 
 impl<Job> Lane<Job> {
+    fn has_log(&self) -> bool {
+        self.bytes > self.jobs.len() * JOB_BYTES
+    }
+
     fn is_bulk(&self) -> bool {
         self.bytes > LIGHT_BYTES_MAX
     }
@@ -30,11 +40,17 @@ pub struct Queue<Job> {
     /// The keys of `lanes`, in one list for each tenant, which is never empty. Longest waiting first.
     turns: VecDeque<VecDeque<LogId>>,
     last_was_bulk: bool,
+    last_loader: Option<LogId>,
+    /// When a light batch last held log of a timeline other than `last_loader`.
+    last_commit: Option<Instant>,
+    /// No bulk batch begins before then.
+    rests_until: Option<Instant>,
 }
 
 impl<Job> Default for Queue<Job> {
     fn default() -> Self {
-        Self { lanes: HashMap::new(), turns: VecDeque::new(), last_was_bulk: false }
+        let (lanes, turns, last_loader, last_commit, rests_until) = Default::default();
+        Self { lanes, turns, last_was_bulk: false, last_loader, last_commit, rests_until }
     }
 }
 
@@ -55,18 +71,38 @@ impl<Job> Queue<Job> {
     /// A batch, if there are jobs and all of them together are light.
     pub fn take_if_light(&mut self) -> Option<Vec<(LogId, Job)>> {
         let bytes = self.lanes.values().map(|lane| lane.bytes).sum();
-        (1..=LIGHT_BYTES_MAX).contains(&bytes).then(|| self.take_batch())
+        (1..=LIGHT_BYTES_MAX).contains(&bytes).then(|| self.take_batch(Instant::now()))
+    }
+
+    /// When the next batch may begin, if there are jobs.
+    pub fn ready_at(&self, now: Instant) -> Option<Instant> {
+        let is_all_bulk = self.lanes.values().all(Lane::is_bulk);
+        (!self.is_empty()).then(|| self.rests_until.filter(|_| is_all_bulk).unwrap_or(now))
+    }
+
+    /// Takes note of how long the last batch took.
+    pub fn note_written(&mut self, began: Instant, now: Instant) {
+        if self.last_was_bulk && self.last_commit.is_some_and(|at| now < at + COMMITS_EXPECTED_FOR)
+        {
+            self.rests_until = Some(now + (now - began).min(REST_MAX));
+        }
     }
 
     /// Light and bulk batches take turns, so that a small commit's own sync is small too.
-    pub fn take_batch(&mut self) -> Vec<(LogId, Job)> {
+    pub fn take_batch(&mut self, now: Instant) -> Vec<(LogId, Job)> {
         let has = |is_bulk| self.lanes.values().any(|lane| lane.is_bulk() == is_bulk);
-        self.last_was_bulk = has(true) && !(self.last_was_bulk && has(false));
+        let is_rested = self.rests_until.is_none_or(|until| until <= now);
+        self.last_was_bulk = is_rested && has(true) && !(self.last_was_bulk && has(false));
 
         let (mut batch, mut bytes) = (Vec::new(), 0);
         while bytes < BATCH_BYTES
             && let Some(id) = self.take_turn(self.last_was_bulk)
         {
+            if self.last_was_bulk {
+                self.last_loader = Some(id);
+            } else if self.last_loader != Some(id) && self.lanes[&id].has_log() {
+                self.last_commit = Some(now);
+            }
             self.drain(id, &mut batch, &mut bytes);
         }
         batch
@@ -116,7 +152,7 @@ mod tests {
     }
 
     fn take(queue: &mut Queue<&'static str>) -> String {
-        queue.take_batch().into_iter().map(|(_, job)| job).collect()
+        queue.take_batch(Instant::now()).into_iter().map(|(_, job)| job).collect()
     }
 
     #[test]
@@ -129,6 +165,29 @@ mod tests {
             queue.push(id(2), bytes, "q");
             assert!((take(&mut queue) + &take(&mut queue)).starts_with("Lq"));
         }
+    }
+
+    #[test]
+    fn a_load_rests_as_long_as_it_wrote_while_others_commit() {
+        let (mut queue, start) = (Queue::default(), Instant::now());
+        (0..9).for_each(|_| queue.push(id(1), BATCH_BYTES, "L"));
+        let rest_after_batch = |queue: &mut Queue<_>, began| {
+            assert_eq!(queue.take_batch(began).len(), 1);
+            let ended = began + REST_MAX / 2;
+            queue.note_written(began, ended);
+            queue.ready_at(ended).unwrap() - ended
+        };
+        assert_eq!(rest_after_batch(&mut queue, start), Duration::ZERO);
+        for (bytes, rest) in [(JOB_BYTES, Duration::ZERO), (JOB_BYTES + 1, REST_MAX / 2)] {
+            queue.push(id(2), bytes, "q");
+            assert_eq!(queue.take_batch(start), [(id(2), "q")]);
+            assert_eq!(rest_after_batch(&mut queue, start), rest);
+        }
+        assert!(queue.take_batch(start).is_empty());
+        queue.push(id(2), JOB_BYTES, "q");
+        assert_eq!(queue.ready_at(start), Some(start));
+        assert_eq!(queue.take_batch(start), [(id(2), "q")]);
+        assert_eq!(rest_after_batch(&mut queue, start + COMMITS_EXPECTED_FOR), Duration::ZERO);
     }
 
     #[test]
