@@ -37,16 +37,17 @@ fn has_option(help: &str, word: &str) -> bool {
 /// Whether `line`, which follows the word `silt`, names a command and only options of it.
 fn is_command(manual: &Manual, line: &str) -> bool {
     let ends = |word: &&str| !["--", "|", "#", "&&"].contains(word);
-    let words = Vec::from_iter(line.split_whitespace().take_while(ends));
-    let is_prefix = |command: &[String]| command.iter().eq(words.iter().take(command.len()));
-    let (command, help) = manual.iter().rfind(|(command, _)| is_prefix(command)).unwrap();
-    let rest = &words[command.len()..];
+    let mut rest = line.split_whitespace().take_while(ends).peekable();
+    let (mut command, mut help) = (Vec::new(), &manual[&Vec::new()]);
     // A group of commands may be followed by a placeholder in capitals, but by no other name.
-    let is_unknown = |word: &&str| word.starts_with(char::is_lowercase);
-    if help.contains("Commands:") && rest.first().is_some_and(is_unknown) {
-        return false;
+    while help.contains("Commands:") {
+        rest.next_if(|_| help.contains("> <COMMAND>"));
+        let Some(name) = rest.next_if(|word| word.starts_with(char::is_lowercase)) else { break };
+        command.push(name.to_owned());
+        let Some(found) = manual.get(&command) else { return false };
+        help = found;
     }
-    let mut options = rest.iter().map(|word| word.trim_start_matches('['));
+    let mut options = rest.map(|word| word.trim_start_matches('['));
     options.all(|word| !word.starts_with("--") || has_option(help, word))
 }
 

@@ -31,8 +31,8 @@ pub struct Options {
     #[arg(long, default_value_t = 10)]
     seconds: u32,
     /// How many turns each server has with each number of clients
-    #[arg(long, default_value_t = 3)]
-    rounds: usize,
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
+    rounds: u32,
     /// Fixes the transactions [default: a new one]
     #[arg(long)]
     seed: Option<u64>,
@@ -88,25 +88,7 @@ pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
 
     let mut report = Report::new("commit");
     for &clients in &options.clients {
-        progress(format_args!("{clients} clients"));
-        let mut speeds = servers.each_ref().map(|_| Vec::new());
-        for server in &mut servers {
-            server
-                .turn(&options, clients, WARM_UP_SECONDS.min(options.seconds), random.random())
-                .await?;
-        }
-        for _ in 0..options.rounds {
-            let seed = random.random();
-            for (server, speeds) in servers.iter_mut().zip(&mut speeds) {
-                speeds.push(server.turn(&options, clients, options.seconds, seed).await?);
-            }
-        }
-        let [silt, stock, standbys] = std::array::from_fn(|side| {
-            report.rounds(&format!("{}_tps_with_{clients}", servers[side].name), &speeds[side])
-        });
-        report.goal_at_least(format!("over_stock_with_{clients}"), silt / stock, ALONE_GOAL);
-        let name = format!("over_standbys_with_{clients}");
-        report.goal_at_least(name, silt / standbys, STANDBYS_GOAL);
+        compare(&mut servers, &options, clients, random, &mut report).await?;
     }
 
     progress("checking every balance, on a new compute");
@@ -115,6 +97,35 @@ pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
         pgbench::check(&Session::connect(&url).await?, transactions).await.context(name)?;
     }
     Ok(report)
+}
+
+/// Lets the servers take turns with one number of clients.
+async fn compare(
+    servers: &mut [Server; 3],
+    options: &Options,
+    clients: u32,
+    random: &mut SmallRng,
+    report: &mut Report,
+) -> Result<()> {
+    progress(format_args!("{clients} clients"));
+    let mut speeds = servers.each_ref().map(|_| Vec::new());
+    for server in &mut *servers {
+        server
+            .turn(options, clients, WARM_UP_SECONDS.min(options.seconds), random.random())
+            .await?;
+    }
+    for _ in 0..options.rounds {
+        let seed = random.random();
+        for (server, speeds) in servers.iter_mut().zip(&mut speeds) {
+            speeds.push(server.turn(options, clients, options.seconds, seed).await?);
+        }
+    }
+    let [silt, stock, standbys] = std::array::from_fn(|side| {
+        report.rounds(&format!("{}_tps_with_{clients}", servers[side].name), &speeds[side])
+    });
+    report.goal_at_least(format!("over_stock_with_{clients}"), silt / stock, ALONE_GOAL);
+    report.goal_at_least(format!("over_standbys_with_{clients}"), silt / standbys, STANDBYS_GOAL);
+    Ok(())
 }
 
 impl Server {

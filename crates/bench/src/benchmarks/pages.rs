@@ -40,8 +40,8 @@ pub struct Options {
     #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
     turn: Duration,
     /// How many turns each side has, after one to warm up
-    #[arg(long, default_value_t = 3)]
-    rounds: usize,
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
+    rounds: u32,
     /// Fixes the data and the pages that are read [default: a new one]
     #[arg(long)]
     seed: Option<u64>,

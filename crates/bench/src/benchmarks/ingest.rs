@@ -37,8 +37,8 @@ pub struct Options {
     #[arg(long, default_value_t = 10)]
     scale: u32,
     /// How many turns each side has
-    #[arg(long, default_value_t = 3)]
-    rounds: usize,
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
+    rounds: u32,
     /// Fixes the transactions [default: a new one]
     #[arg(long)]
     seed: Option<u64>,

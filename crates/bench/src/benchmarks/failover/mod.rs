@@ -15,8 +15,8 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use self::probe::{Probe, Record, Timing};
+use super::pr_run;
 use crate::harness::{Cluster, LocalNode, Report, Samples, progress};
-use crate::pr_run;
 
 const COMMIT_DELAY_GOAL_MS: f64 = 50.0;
 const READ_DELAY_GOAL_MS: f64 = 5000.0;

@@ -34,8 +34,8 @@ pub struct Options {
     #[arg(long, default_value_t = 5000)]
     selects: usize,
     /// How many turns each side has, each with new data
-    #[arg(long, default_value_t = 3)]
-    rounds: usize,
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
+    rounds: u32,
     /// Fixes the data and the keys [default: a new one]
     #[arg(long)]
     seed: Option<u64>,

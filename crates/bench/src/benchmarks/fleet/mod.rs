@@ -13,8 +13,8 @@ use silt_base::{Error, Result};
 use tokio::time::{sleep, timeout};
 
 use self::population::{Population, Shape};
+use super::pr_run;
 use crate::harness::{Cluster, LocalNode, Report, progress};
-use crate::pr_run;
 
 const IDLE_BYTES_GOAL: f64 = 1000.0;
 const SLOWDOWN_GOAL: f64 = 1.2;

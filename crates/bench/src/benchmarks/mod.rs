@@ -1,0 +1,79 @@
+//! The benchmarks. Each is a module with its `Options`, and a `run` that returns a [`Report`].
+
+mod cold;
+mod commit;
+mod failover;
+mod fleet;
+mod history;
+mod hot_page;
+mod ingest;
+mod laggard;
+mod large;
+mod pages;
+mod pr_run;
+mod start;
+
+use silt_base::Result;
+
+use crate::harness::{self, Cluster, Report};
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Benchmark {
+    /// Fork, connect, migrate, test and drop, while primaries commit
+    PrRun(pr_run::Options),
+    /// Keep many pull-request runs going at once, to find the most an hour
+    Peak(pr_run::peak::Options),
+    /// Fork and get a first answer, against a bare Postgres start
+    Start(start::Options),
+    /// Select and scan on a new compute, against a restarted Postgres
+    Cold(cold::Options),
+    /// Run pgbench, against Postgres alone and with synchronous standbys
+    Commit(commit::Options),
+    /// Read random pages from a page server, against a bare TCP server
+    Pages(pages::Options),
+    /// Ingest a log, against Postgres's crash recovery of the same bytes
+    Ingest(ingest::Options),
+    /// Read a page that was updated 50,000 times, at old positions through many branches
+    HotPage(hot_page::Options),
+    /// Pin history with thousands of branches, delete most, and clean up under load
+    History(history::Options),
+    /// Write 30 GB past a stopped acceptor, then bring it back
+    Laggard(laggard::Options),
+    /// Load and read a sharded tenant that is far larger than the caches
+    Large(large::Options),
+    /// Make 40,000 tenants and 100,000 branches, and see what they cost while idle
+    Fleet(fleet::Options),
+    /// Kill and freeze each storage node during pull-request runs
+    Failover(pr_run::Options),
+}
+
+impl Benchmark {
+    /// Deletes the tenants that it made, however it ends.
+    pub async fn run(self, cluster: &Cluster) -> Result<Report> {
+        let measure = async {
+            match self {
+                Self::PrRun(options) => pr_run::run(cluster, options).await,
+                Self::Peak(options) => pr_run::peak::run(cluster, options).await,
+                Self::Start(options) => start::run(cluster, options).await,
+                Self::Cold(options) => cold::run(cluster, options).await,
+                Self::Commit(options) => commit::run(cluster, options).await,
+                Self::Pages(options) => pages::run(cluster, options).await,
+                Self::Ingest(options) => ingest::run(cluster, options).await,
+                Self::HotPage(options) => hot_page::run(cluster, options).await,
+                Self::History(options) => history::run(cluster, options).await,
+                Self::Laggard(options) => laggard::run(cluster, options).await,
+                Self::Large(options) => large::run(cluster, options).await,
+                Self::Fleet(options) => fleet::run(cluster, options).await,
+                Self::Failover(options) => failover::run(cluster, options).await,
+            }
+        };
+        let report = tokio::select! {
+            report = measure => report,
+            _ = tokio::signal::ctrl_c() => Err(silt_base::Error::unavailable("interrupted")),
+        };
+        if let Err(error) = cluster.delete_tenants().await {
+            harness::progress(format_args!("some tenants are left behind: {error}"));
+        }
+        report
+    }
+}
