@@ -25,7 +25,7 @@ pub async fn position_at(
     let setbacks = state::read::<Setbacks>(store, *range.end()).await?;
     let first = before_first_commit_after(store, time, range).await;
     let Some(Setback { to, from }) = setbacks.around(CommitTime::of(time)) else { return first };
-    let [to, from] = [to, from].map(|it| readable(it));
+    let [to, from] = [to, from].map(readable);
     let hint =
         first.map(|first| format!(", such as {first}, where it first came")).unwrap_or_default();
     Err(Error::invalid(format_args!(
