@@ -32,3 +32,26 @@ waits for its own thread, so the two would never have overlapped. A task that wa
 taken by an idle thread.
 
 The busiest primary that Silt is meant for writes 20,000 records a second, an eightieth of this.
+
+## A second round
+
+**The benchmark could pass falsely.** It timed one log several times, and a page server may upload a
+log that it has just ingested. A count of objects guarded against that, until a merge hid the new
+ones, and three rounds in five "ingested" two billion records a second. Each round now writes its own
+log, and asks the page server whether any is uploaded. No figure above is of that kind.
+
+Copying was 17% of the two threads. A decoded record had room for 33 blocks and was moved several
+times, as was each replayed page. Both now stay where they are built, and a batch is freed by the
+thread that made it. On another machine, where stock varied as much as the designs:
+
+| Millions of records a second | Silt | Stock, same run | Ratio of medians |
+|---|---|---|---|
+| batches of 2,048 records | 1.53, 1.47, 1.68 | 1.64, 1.66, 1.45 | 0.93 |
+| the same again | 1.33, 1.27, 1.43 | 1.13, 1.45, 1.64 | 0.92 |
+| **8,192** | 1.15, 1.53, 1.61 | 1.44, 1.45, 1.52 | 1.05 |
+| 16,384 | 1.47, 1.58, 1.59 | 1.52, 1.54, 1.52 | 1.04 |
+| 8,192, and two threads cut chains ([the patch](ingest-speed.patch)) | 1.55, 1.34, 1.56, 1.42 | 1.52, 1.61, 1.37, 1.48 | 0.96 |
+| the same again | 1.31, 1.36, 1.32 | 1.52, 1.48, 1.48 | 0.89 |
+
+We had taken appending for the slower half. But the two threads keep 1.6 cores busy, and relieving
+one gains nothing. Ingest is level with recovery, within the noise, and no better.

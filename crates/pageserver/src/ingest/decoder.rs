@@ -18,7 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::metrics::METRICS;
 
 /// After this many records a batch is appended and the thread offered to other timelines.
-const RECORDS_PER_BATCH: u64 = 2048;
+const RECORDS_PER_BATCH: u64 = 8192;
 
 /// After any error it is discarded, and a new one resumes from what the layers hold.
 pub(super) struct Decoder<'a> {
