@@ -6,12 +6,12 @@ use silt_base::Result;
 use silt_consensus::Reply;
 use silt_wire::protocol::log::Envelope;
 use silt_wire::transport::lanes;
-use silt_wire::{Incoming, channel};
+use silt_wire::{Incoming, Sender, channel};
 use tokio::runtime::Handle;
 
 use super::limits::{Budget, weight};
 use super::{Server, access, begin, claims, complete, running};
-use crate::engine::LIGHT_BYTES_MAX;
+use crate::engine::{Engine, LIGHT_BYTES_MAX};
 use crate::store::Answer;
 
 /// A connection is not read while it has this much waiting for the disk, or unsent.
@@ -39,24 +39,8 @@ pub async fn serve(mut incoming: Incoming, server: Arc<Server>, runtime: Handle)
             let shared =
                 server.budget.take(if bytes > LIGHT_BYTES_MAX { bytes } else { 0 }).await?;
 
-            // The writer repeats a request that has no reply, so failures need no message.
-            let (replies, reader, runtime) = (replies.clone(), engine.clone(), runtime.clone());
-            let submitted = begin(&engine, &incoming.principal, envelope, move |answer| {
-                match (answer, (own, shared)) {
-                    (Ok(Answer { reply: Some(reply), fetched: None }), _) => {
-                        drop(replies.send(&reply))
-                    }
-                    (Ok(answer @ Answer { fetched: Some(_), .. }), permits) => {
-                        drop(runtime.spawn(async move {
-                            if let Ok(Some(reply)) = complete(&reader, answer).await {
-                                replies.send(&reply).ok();
-                            }
-                            drop(permits);
-                        }))
-                    }
-                    _ => {}
-                }
-            });
+            let done = reply_to(replies.clone(), engine.clone(), runtime.clone(), (own, shared));
+            let submitted = begin(&engine, &incoming.principal, envelope, done);
             let is_lone = bytes <= LIGHT_BYTES_MAX && !requests.has_buffered();
             let submitted = submitted.filter(|_| is_lone);
             // The lane's other writers get to join this sync, or to pass this bulk.
@@ -69,4 +53,24 @@ pub async fn serve(mut incoming: Incoming, server: Arc<Server>, runtime: Handle)
     let ended = engine.halted.run_until_cancelled(serving).await;
     replies.close();
     ended.unwrap_or(Ok(()))
+}
+
+/// Sends an answer, and holds `permits` until then. The writer repeats a request that has no reply,
+/// so a failure needs no message.
+fn reply_to(
+    replies: Sender<Reply>,
+    engine: Arc<Engine>,
+    runtime: Handle,
+    permits: impl Send + 'static,
+) -> impl FnOnce(Result<Answer>) + Send + 'static {
+    move |answer| match answer {
+        Ok(Answer { reply: Some(reply), fetched: None }) => drop(replies.send(&reply)),
+        Ok(answer @ Answer { fetched: Some(_), .. }) => drop(runtime.spawn(async move {
+            if let Ok(Some(reply)) = complete(&engine, answer).await {
+                replies.send(&reply).ok();
+            }
+            drop(permits);
+        })),
+        _ => {}
+    }
 }

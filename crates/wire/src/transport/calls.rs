@@ -25,8 +25,9 @@ const RUNNING_CALLS_MAX: usize = 1024;
 const UNSENT_BYTES_MAX: usize = 8 << 20;
 /// Calls that were running by then still end. Past this much unsent, their answers are dropped.
 const HOARDED_BYTES_MAX: usize = 64 << 20;
-/// Once all connections together have this much unsent, each may have only the second figure.
-const HOARDED_BY_ALL_MAX: (usize, usize) = (128 << 20, 1 << 20);
+/// Once all connections together have this much unsent, each may have only a ration.
+const HOARDED_BY_ALL_MAX: usize = 128 << 20;
+const RATION_BYTES: usize = 1 << 20;
 
 /// Declares a protocol's calls: a `Client` that makes them, a `Service` trait that answers them,
 /// and `serve`, which connects that trait to an [`Incoming`](crate::Incoming).
@@ -111,8 +112,7 @@ impl Reply {
 }
 
 fn hoard_allowed() -> usize {
-    let (all_max, each_then) = HOARDED_BY_ALL_MAX;
-    if backlog_of_all() > all_max { each_then } else { HOARDED_BYTES_MAX }
+    if backlog_of_all() > HOARDED_BY_ALL_MAX { RATION_BYTES } else { HOARDED_BYTES_MAX }
 }
 
 pub async fn serve<Request: DeserializeOwned>(stream: Stream, answer: impl Fn(Request, Reply)) {
@@ -316,6 +316,6 @@ mod tests {
             assert!((1..CALLS / 2).contains(&answered), "{answered} of {CALLS}");
             answered_in_all += answered;
         }
-        assert!(answered_in_all * ANSWER_BYTES < 3 * HOARDED_BY_ALL_MAX.0, "{answered_in_all}");
+        assert!(answered_in_all * ANSWER_BYTES < 3 * HOARDED_BY_ALL_MAX, "{answered_in_all}");
     }
 }
