@@ -17,12 +17,12 @@ that the host lacks, from a profile taken midway, when the scan took 900 ms:
 | The kernel's cache of the mount | 7 | it has only 4 KiB pages, added and removed one by one |
 | Postgres | 6 | stock took 4 in all, when the machine was faster |
 
-At 1.5 times stock, all eight cores together have 17 to 26 µs for a page. No one part is the cost.
+At 1.5 times stock, all eight cores together have 16 to 26 µs for a page. No one part is the cost.
 And the scan gets only five or six of them: in one scan our threads waited 2.8 s for a processor and
 ran for 3.8 s, while 43% of the machine was idle. This VM's kernel packs threads onto few processors.
 
 A cache that grows is worse. Memory that the VM has freed is taken back by its host, and the first
-scan of a benchmark often took 2.1 s for that alone.
+scan of a benchmark took 2.1 s both times, which we put down to that.
 
 ## What was tried
 
@@ -50,7 +50,7 @@ What lost:
 
 - **Keeping a large scan out of the host's cache** until it is made again
   ([the patch](cold-scans.patch), against `d7dffbb`). The second scans, which filled the cache, took
-  711 to 938 ms, no more than the first. So it only made two scans cold instead of one.
+  711 to 938 ms (and once 1,822), about as long as the first. So it only made two scans cold instead of one.
 - **Pinning each server thread to a processor.** For the page server it changed nothing (759, 729,
   783 against 1,348, 722, 725), and for the host too it was worse (1,037, 1,521, 1,506).
 
@@ -83,6 +83,16 @@ Postgres prunes most such pages anyway.
 
 `pr-run --runs 130 --rate 12000 --tenants 3`, once each with one seed, had an excess of 109 ms at the
 median, 313 at the p90 and 421 at the p99 before all of the above, and 99, 196 and 483 after.
+
+## Larger tenants
+
+With a largest tenant of 900 MB (`pr-run --runs 40 --largest 300000`, one seed), the worst excess was
+2.2 s, and 3.0 s under the profiler. We suspected caches of 1 GiB for 2.4 GB of tenants, but with
+4 GiB on the host and on page servers it was 2.1 s, so their defaults stay. The five slowest runs
+came in a row: a rewrite and an index build, of 2 to 3 s each, and three small runs whose tests took
+1.4 to 2.2 s beside them. The profile of the whole is flat: Postgres has a third of the busy time,
+the servers' request threads a quarter, and no function more than 4%. So the excess still grows with
+size, and we did not find one cause.
 
 ## Selects by key
 

@@ -38,7 +38,8 @@ The busiest primary that Silt is meant for writes 20,000 records a second, an ei
 **The benchmark could pass falsely.** It timed one log several times, and a page server may upload a
 log that it has just ingested. A count of objects guarded against that, until a merge hid the new
 ones, and three rounds in five "ingested" two billion records a second. Each round now writes its own
-log, and asks the page server whether any is uploaded. No figure above is of that kind.
+log, and asks the page server whether any is uploaded. No figure above is that absurd, but an
+upload of part of a log could have flattered one.
 
 Copying was 17% of the two threads. A decoded record had room for 33 blocks and was moved several
 times, as was each replayed page. Both now stay where they are built, and a batch is freed by the
