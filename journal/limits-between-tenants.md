@@ -64,6 +64,12 @@ The price is one break at each end, since Postgres cannot take back a commit rec
 written, nor be promoted without one. The start waits for room as long as a commit would, or a
 moment's shortage would fail a pull-request run with "read-only".
 
+## Checked by taking each away
+
+With the budget of scratches, the limit on uncommitted log, the read-only start, or a tenant's share of
+a page server's reads switched off, the test of each failed. The hostile writer then held 216 MiB of a
+disk of 320, against 80 with the limit.
+
 ## `ALTER SYSTEM` on a pinned setting
 
 This is accepted and has no effect, as on any Postgres that has the setting on its command line. We
