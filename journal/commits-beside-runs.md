@@ -2,7 +2,8 @@
 
 The busiest primary's commit p99 should rise no more than 1.5 times while runs go on. In the
 [baseline](baseline.md) it rose 2.13 times. This page has two rounds of work; the second, on
-[the scheduler](#second-round-who-gets-a-processor), brought most of the gain.
+[the scheduler](#second-round-who-gets-a-processor), shields primaries in a burst. At the ordinary
+rate the ratio is now 1.4 to 2.1, so the goal is not reliably met.
 
 The trials were `silt bench pr-run --runs 70 --tenants 4 --quiet 5s --seed 5` on a virtual machine
 with 8 cores that ran nothing else. Each figure is one trial.
@@ -114,12 +115,19 @@ the second also has a lane for each relay and the warmer starts:
 | before | 2.68 | 5.41 | 2.02 |
 | after | 2.39 | 3.56 | 1.49 |
 
+**That did not hold.** A later build, with faster bulk writes and scans and so with sharper bursts of
+work, gave 2.09 over 200 runs, and then 2.05 and 1.39 in two more switching series. In those, nothing
+else helped: primaries as heavy as nodes (5.1 ms against 4.6), launchers as light as forks too (4.5),
+or lighter acceptors (4.5 against 3.7) and a lighter host too (4.0). In the worse series, bulk log was
+being written during two fifths of the slow commits. Their largest single step is the last, to the
+benchmark's own client, which shares the machine at ordinary priority.
+
 A journal of its own for bulk log was not built. Bulk batches were near a fifth of the slow commits,
 whose wait in the acceptor's queue was 0.1 of their 3.4 ms, and both journals would share one disk.
 
 ## Bursts
 
-At ten times the rate, 8 cores finish about 41,000 runs an hour of the 60,000 that arrive. A profile
+At ten times the rate, 8 cores finish about 35,000 runs an hour of the 60,000 that arrive. A profile
 of ten seconds of that, with the changes above:
 
 | Share of the machine | |
@@ -143,7 +151,8 @@ go. **The burst's goal stays missed on 8 cores**, and it was not run on 16.
 
 What could be done was to shield primaries. The scheduling above keeps the busiest at its full 20,000
 records a second, where it fell to 11,500, and halves its p99. And the host admitted too much: four
-computes to a core. `peak --runs 250 --at-once 48`, once each, with eight of the computes primaries:
+computes to a core. `peak --runs 250 --at-once 48`, once each, with eight of the computes primaries. The rates
+include runs that were turned away, of which the lower limits had more, but under a tenth:
 
 | Computes in use at most | Runs an hour | Primary's commit p50, ms | p99 |
 |---|---|---|---|
@@ -152,4 +161,6 @@ computes to a core. `peak --runs 250 --at-once 48`, once each, with eight of the
 | 14 | 40,963 | 2.0 | 9.2 |
 
 A lower limit on all computes would let a few long jobs keep everyone out. So it counts only those
-under two seconds old, one to a core, and only while no core is idle.
+under two seconds old, one to a core, and only while no core is idle. With that,
+`pr-run --burst --runs 400` turned 78 away, and finished about 36,000 an hour. The primary kept its
+rate, at a commit p99 of 11.6 ms, against 1.9 without runs and 47 before this round.

@@ -238,3 +238,22 @@ async fn a_restored_first_branch_still_outranks_forks() {
     };
     assert!(expendability("main").await < expendability("fork").await);
 }
+
+#[tokio::test]
+async fn a_forks_postgres_gets_less_of_a_processor_than_a_primarys() {
+    /// In proc_pid_stat(5), counted from the field after the command's name.
+    const NICENESS_FIELD: usize = 16;
+    const NICEST: i32 = 19;
+    let cluster = Cluster::start().await;
+    cluster.create_tenant("shop").await.execute("create table rows ()").await;
+    cluster.silt("branch create shop/fork").await;
+    let niceness = async |branch: &str| {
+        let _session = cluster.connect(&format!("shop/{branch}")).await;
+        let pid = compute_of(&cluster, branch).await.unwrap().pid;
+        let stat = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap();
+        let field = stat.rsplit_once(')').unwrap().1.split_whitespace().nth(NICENESS_FIELD);
+        field.unwrap().parse::<i32>().unwrap()
+    };
+    let primary = niceness("main").await;
+    assert!(niceness("fork").await > primary || primary == NICEST);
+}
