@@ -142,7 +142,9 @@ impl Admission {
             free_places,
             is_hosting: free_places < self.computes_max,
             in_use: starting + active().count(),
-            young_in_use: starting + active().filter(|it| it.ready_at.elapsed() < YOUTH).count(),
+            // A start that takes longer is waiting for storage, and must keep no other out.
+            young_in_use: self.line.starts_younger_than(YOUTH)
+                + active().filter(|it| it.ready_at.elapsed() < YOUTH).count(),
             runnable_threads: runnable.unwrap_or(0),
             memory_total: kibibytes("MemTotal:").unwrap_or(0),
             memory_available: kibibytes("MemAvailable:").unwrap_or(u64::MAX),
@@ -174,6 +176,17 @@ fn make_room(running: &[Arc<Compute>]) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn starts_that_are_stuck_soon_stop_counting_as_a_rush() {
+        let admission = Admission::new(100);
+        let tickets = [(); YOUNG_ALLOWED_MIN].map(|()| admission.line.join(TenantId(1)));
+        assert!(tickets.iter().all(|ticket| ticket.take_place(100)));
+        tickets[0].note_started();
+        assert_eq!(admission.line.starts_younger_than(Duration::MAX), tickets.len() - 1);
+        std::thread::sleep(YOUTH);
+        assert_eq!(admission.measure(&[]).young_in_use, 0);
+    }
 
     #[test]
     fn a_host_is_short_only_of_what_its_own_computes_use() {

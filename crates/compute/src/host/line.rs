@@ -1,6 +1,7 @@
 //! The order in which starts get a place: the tenant that holds the fewest goes first.
 
 use std::collections::HashMap;
+use std::time::{Duration, Instant};
 
 use silt_base::TenantId;
 use tokio::sync::watch;
@@ -14,6 +15,8 @@ struct State {
     waiting: Vec<(u64, TenantId)>,
     /// Holds no zeros.
     places: HashMap<TenantId, usize>,
+    /// When each got its place, until its compute has started.
+    starting: HashMap<u64, Instant>,
     first: Option<u64>,
     tickets_issued: u64,
 }
@@ -55,6 +58,10 @@ impl Line {
         self.0.borrow().places.values().sum()
     }
 
+    pub fn starts_younger_than(&self, age: Duration) -> usize {
+        self.0.borrow().starting.values().filter(|placed| placed.elapsed() < age).count()
+    }
+
     fn change(&self, change: impl FnOnce(&mut State)) {
         self.0.send_if_modified(|state| {
             change(state);
@@ -78,15 +85,21 @@ impl Ticket {
                 state.places.values().sum::<usize>() < places_max && state.leave(self.number);
             if is_placed {
                 *state.places.entry(self.tenant).or_default() += 1;
+                state.starting.insert(self.number, Instant::now());
             }
         });
         is_placed
+    }
+
+    pub fn note_started(&self) {
+        self.line.change(|state| _ = state.starting.remove(&self.number));
     }
 }
 
 impl Drop for Ticket {
     fn drop(&mut self) {
         self.line.change(|state| {
+            state.starting.remove(&self.number);
             if !state.leave(self.number) {
                 match state.places.get_mut(&self.tenant) {
                     Some(places) if *places > 1 => *places -= 1,

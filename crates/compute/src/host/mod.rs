@@ -123,10 +123,11 @@ impl Host {
         };
         let started = entry.closing.guard(start).await.flatten();
         let reason = match started {
-            Ok((_room, compute)) => {
+            Ok((room, compute)) => {
                 METRICS.start_seconds.observe(began.elapsed().as_secs_f64());
                 tracing::info!(compute = spec.label, took = ?began.elapsed(), "started");
                 entry.announce(Ok(compute.clone()));
+                room.note_started();
                 live(&compute, &entry, &self.facilities).await
             }
             Err(error) => {
