@@ -57,6 +57,15 @@ once it has been idle, which it is during every sort.
 Where Silt is ahead, its backend spent less time in Postgres's own code; we did not find out why.
 None of this is a setting that stock Postgres lacked. The price is up to 512 MiB on each host.
 
+In the main job, with only these changes, `pr-run --runs 130 --rate 9000 --tenants 2 --seed 2` twice:
+
+| | Before | After |
+|---|---|---|
+| Worst excess of a rewrite | 436, 479 | 307, 403 |
+| Excess, p99 | 500, 449 | 402, 428 |
+| Adding the column in the largest tenant (stock: 630 to 638) | 836, 778 | 766, 743 |
+| The primary's commit p99 | 6.4, 6.0 | 6.1, 5.3 |
+
 ## The neighbours paid
 
 A load that is twice as fast keeps the disk twice as busy. Another tenant committed 1,000 rows a second
@@ -77,6 +86,15 @@ series, took its p99 from 5.2 to 7.9 beside the load and from 3.1 to 3.5 beside 
 
 The main job could not tell the difference. In `pr-run --runs 130 --rate 12000 --tenants 2 --seed 1`
 the primary's commit p99 was 5.4 and 5.0 ms without the rest, and 5.1 twice with it.
+
+The rest also limits what a disk can take. `laggard --bytes 3GiB`, whose phases have only some 450
+commits each, so that its ratio is mostly noise:
+
+| | Before | No rest | **The rest** |
+|---|---|---|---|
+| Log written, MB/s | 196, 198 | 265, 240, 239 | 188, 193, 161, 149 |
+| Commit p99 with all acceptors up | 4.5, 6.2 | 5.1, 5.1, 5.7 | 3.6, 3.8, 4.3, 3.9 |
+| The worst phase over that (goal: 1.5) | 1.8, 1.0 | 1.3, 1.5, 1.5 | 2.4, 2.3, 1.2, 2.3 |
 
 A writer also joins the runs that an acceptor is behind on into messages of 256 KiB now, not 1 MiB.
 That is for slower disks: here it changed nothing (6.6 against 6.5 ms beside the load).
