@@ -67,5 +67,6 @@ added it, unless its entry names another.
 - [An S3 server for tests](test-s3.md): one that flushes, and lets one of racing puts win.
 - [Checking the log](checking-the-log.md): simulation, a model, and the bugs that they must catch.
 - [A review of the log](review-of-the-log.md): what one part took on trust from another.
+- [A review of the speed work](review-of-speed.md): three defects, none of them a wrong answer.
 - [Limits between tenants](limits-between-tenants.md): disks and memory that one tenant could take from all.
 - [A review of history](review-of-history.md): two ways to lose a branch, and several leaks.
