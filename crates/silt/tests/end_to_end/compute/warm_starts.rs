@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use silt_testkit::{Cluster, until};
+use silt_base::Lsn;
+use silt_postgres::wal::SEGMENT_BYTES;
+use silt_testkit::{Cluster, Session, until};
 
 const BY_KEY: &str = "select sum((select version from rows where id = wanted))
     from generate_series(1, 50000, 500) wanted";
@@ -77,5 +79,62 @@ async fn guesses_about_unlogged_tables_in_a_tablespace_fail_no_start() {
         cluster.silt("compute stop shop/main --kill").await;
         let session = cluster.connect("shop/main --admin").await;
         assert_eq!(session.rows(&tables.join(" union all ")).await, [""; 0]);
+    }
+}
+
+/// Logs messages until one ends `room` bytes before a multiple of `unit`, and returns its end.
+async fn pad(admin: &Session, unit: u64, room: u64) -> Lsn {
+    let script = format!(
+        "do $$ declare gap int; ends pg_lsn; begin loop
+            gap := {unit} - {room} - (pg_current_wal_insert_lsn() - '0/0') % {unit};
+            if gap not between 400 and 8000 then
+                perform pg_logical_emit_message(false, '', repeat('x', 4000));
+            else
+                -- Headers and the prefix take 54 bytes.
+                ends := pg_logical_emit_message(false, '', repeat('x', gap - 54));
+                exit when (ends - '0/0' + {room}) % {unit} = 0;
+            end if;
+        end loop; perform set_config('pad.ends', ends::text, false); end $$"
+    );
+    admin.execute(&script).await;
+    admin.value("show pad.ends").await.parse().unwrap()
+}
+
+/// A writer's start logs two checkpoints of 120 bytes: the host's, and the one that ends recovery.
+#[tokio::test]
+async fn a_backup_label_leads_to_the_same_state_wherever_the_checkpoints_fall() {
+    const LOG_PAGE_BYTES: u64 = 8192;
+    const STATE: &str = "select count(*), max(pg_xact_commit_timestamp(xmin)),
+        (select sum(n) from locked) from places";
+    let setting = "track_commit_timestamp=on";
+    let cluster = Cluster::builder().setting("SILT_POSTGRES_SETTINGS", setting).start().await;
+    cluster.create_tenant("shop").await;
+    let main = cluster.connect("shop/main --admin").await;
+    main.execute("create table places (); create table locked as select 0 n").await;
+    // The two locks on one row make a multixact.
+    main.execute("begin; select from locked for key share; prepare transaction 'locker'").await;
+    main.execute("begin; savepoint s; update locked set n = 1; prepare transaction 'writer'").await;
+
+    let in_page = [0, 8, 24, 112, 120, 128, 240].map(|room| (LOG_PAGE_BYTES, room));
+    let in_segment = [0, 16, 120, 136, 240].map(|room| (SEGMENT_BYTES, room));
+    for (count, (unit, room)) in (1..).zip(in_page.into_iter().chain(in_segment)) {
+        main.execute("insert into places default values").await;
+        let (state, at) = (main.value(STATE).await, pad(&main, unit, room).await);
+        // Saves the padding.
+        main.execute("create temporary table saved () on commit drop").await;
+        let reader = cluster.connect(&format!("shop/main --admin --at {at}")).await;
+        assert_eq!(reader.value(STATE).await, state, "reading at {at}");
+
+        let name = format!("shop/at-{count}");
+        cluster.silt(&format!("branch create {name} --from main --at {at}")).await;
+        let fork = cluster.connect(&format!("{name} --admin")).await;
+        assert_eq!(fork.value(STATE).await, state, "forked at {at}");
+        fork.execute("commit prepared 'writer'").await;
+        cluster.silt(&format!("compute stop {name} --kill")).await;
+        let fork = cluster.connect(&format!("{name} --admin")).await;
+        assert_eq!(fork.rows("select gid from pg_prepared_xacts").await, ["locker"]);
+        assert_eq!(fork.number("select n from locked").await, 1);
+        assert_eq!(fork.number("select count(*) from places").await, count);
+        cluster.silt(&format!("branch delete {name}")).await;
     }
 }
