@@ -1,5 +1,7 @@
 # Cold reads: check the host's copies in bulk, and read around misses
 
+The bulk check has since been replaced: see [warm starts](warm-starts.md).
+
 ## The problem
 
 In [the baseline](baseline.md) a run's 40 tests took 263 ms against about 40 on warm Postgres. The

@@ -101,6 +101,9 @@ sake, where they gave 51 against 59 and 63. Polling and fewer threads did not re
 
 ## Wrong guesses
 
+- **That an empty recovery does nothing.** It resets every unlogged relation that it finds. With
+  habits, the launcher's look-ups had just put some in view, in a tablespace, and the start failed. A
+  review found it, and a starting Postgres is now shown no relation anywhere.
 - **That reading ahead on idle cores is free.** With habits, the backend's opens took two to four
   times as long, because they queued behind the pages being pushed. That is what made the second
   mount worth building.

@@ -11,8 +11,7 @@ WIDTH, HEIGHT = 400, 250
 LEFT, RIGHT, TOP, BOTTOM = 50, 375, 55, 205
 COLOURS = ["#c2410c", "#1d4ed8", "#6b7280"]
 EXCESS_GOAL_MS = 250
-LOGARITHMIC_TICKS = [10, 30, 100, 300, 1000, 3000, 10000]
-LINEAR_TICKS = [0, 20, 40, 60, 80]
+TICKS = [10, 30, 100, 300, 1000, 3000, 10000]
 
 
 def text(x, y, words, anchor="middle", colour="#111"):
@@ -23,23 +22,21 @@ def rule(y, style):
     return f'<path d="M{LEFT} {y:.0f}H{RIGHT}" {style}/>'
 
 
-def plot(name, title, x_title, labels, series, logarithmic, joined=True):
+def plot(name, title, x_title, labels, series, joined=True):
     """Each of `series` has a value, or None, for each of the evenly spaced `labels`."""
-    ticks, scale = (LOGARITHMIC_TICKS, math.log) if logarithmic else (LINEAR_TICKS, float)
-    low, high = scale(ticks[0]), scale(ticks[-1])
+    low, high = math.log(TICKS[0]), math.log(TICKS[-1])
     xs = [LEFT + (RIGHT - LEFT) * (index + 0.5) / len(labels) for index in range(len(labels))]
 
     def y_of(value):
-        return BOTTOM - (BOTTOM - TOP) * (scale(value) - low) / (high - low)
+        return BOTTOM - (BOTTOM - TOP) * (math.log(value) - low) / (high - low)
 
     parts = [text(WIDTH / 2, 18, title), text(WIDTH / 2, HEIGHT - 8, x_title)]
     parts += [text(x, BOTTOM + 17, label) for x, label in zip(xs, labels)]
-    for tick in ticks:
+    for tick in TICKS:
         y = y_of(tick)
         parts += [rule(y, 'stroke="#e5e7eb"'), text(LEFT - 5, y + 4, f"{tick:,}", "end")]
-    if logarithmic:
-        y = y_of(EXCESS_GOAL_MS)
-        parts += [rule(y, 'stroke="#111" stroke-dasharray="3"'), text(RIGHT, y + 12, "goal", "end")]
+    y = y_of(EXCESS_GOAL_MS)
+    parts += [rule(y, 'stroke="#111" stroke-dasharray="3"'), text(RIGHT, y + 12, "goal", "end")]
     for index, ((legend, values), colour) in enumerate(zip(series.items(), COLOURS)):
         parts.append(text(LEFT + 160 * index, 40, f"● {legend}", "start", colour))
         points = [(round(x), round(y_of(value))) for x, value in zip(xs, values) if value]
@@ -72,15 +69,7 @@ def percentiles(runs, table, row, percentile):
 def plot_excess(name, option, x_title):
     runs = measurements(f"{name}.jsonl")
     series = {which: percentiles(runs, "excess_ms", "all", which) for which in ["p99", "p50"]}
-    plot(f"excess-by-{name}", "Excess, ms", x_title, values_of(option, runs), series, True)
-
-
-def plot_first_answer(name, row, x_title):
-    runs = measurements("start.jsonl")
-    rows = {"Silt": row, "a bare Postgres start": "bare Postgres"}
-    series = {side: percentiles(runs, "first_answer_ms", it, "p50") for side, it in rows.items()}
-    title = "Fork to first answer, median, ms"
-    plot(f"start-by-{name}", title, x_title, values_of(f"--{name}", runs), series, False)
+    plot(f"excess-by-{name}", "Excess, ms", x_title, values_of(option, runs), series)
 
 
 def plot_against_baseline():
@@ -89,11 +78,11 @@ def plot_against_baseline():
     for index, turn in enumerate(turns):
         series[turn["commit"]][index] = float(turn["excess_p99_ms"])
     labels = [turn["turn"] for turn in turns]
-    plot("against-baseline", "p99 of excess, ms", "Turn", labels, series, True, joined=False)
+    plot("against-baseline", "p99 of excess, ms", "Turn", labels, series, joined=False)
 
 
 plot_against_baseline()
 plot_excess("size", "--largest", "Pull requests in the largest tenant, at 3 KB each")
 plot_excess("load", "--rate", "Runs an hour")
-plot_first_answer("tables", "many-tables", "Tables")
-plot_first_answer("depth", "deep", "Written ancestors")
+plot_excess("tables", "--extra-tables", "Further tables in each tenant")
+plot_excess("depth", "--ancestors", "Written ancestors of each primary")
