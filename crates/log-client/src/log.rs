@@ -100,6 +100,14 @@ impl Log {
         Ok(self.achieve(Goal::Head).await?.position)
     }
 
+    /// Like [`Self::head`], but fails as `Superseded` if the log was sealed before the call.
+    pub async fn head_unless_sealed(&self) -> Result<Lsn> {
+        let Some(membership) = self.membership() else { return Ok(self.start) };
+        let (head, errand) = self.run(Goal::Head, membership).await?;
+        let is_open = errand.fate() == Fate::Open;
+        is_open.then_some(head.position).ok_or_else(|| Error::superseded("its log has been sealed"))
+    }
+
     /// Fences every writer for good and returns the final end. The log stays readable.
     pub async fn seal(&self) -> Result<Lsn> {
         Ok(self.achieve(Goal::Seal).await?.position)

@@ -17,7 +17,7 @@ pub enum Standing {
     /// Shows one position, whatever comes after it.
     Reader,
     /// Should write, but the acceptors have no room even for its first checkpoint. So it serves
-    /// reads for as long as `head` is the head.
+    /// reads for as long as `head` is the head, and the log is not sealed.
     Caretaker {
         log: Log,
         head: Lsn,
@@ -70,7 +70,7 @@ impl Standing {
     pub async fn confirm(&self) -> Result<()> {
         match self {
             Self::Writer(writer) => writer.confirm().await.map(drop),
-            Self::Caretaker { log, head } if log.head().await? != *head => {
+            Self::Caretaker { log, head } if log.head_unless_sealed().await? != *head => {
                 Err(Error::superseded("its branch has moved on"))
             }
             Self::Reader | Self::Caretaker { .. } => Ok(()),

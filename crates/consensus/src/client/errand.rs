@@ -124,6 +124,11 @@ impl Errand {
         self.peers.membership()
     }
 
+    /// The furthest fate that any member has shown. A quorum has been heard once there is a head.
+    pub fn fate(&self) -> Fate {
+        self.peers.fate()
+    }
+
     /// The writer that a successful [`Goal::Lead`] has elected.
     pub fn into_proposer(self, patience: Duration, now: Duration) -> Option<Proposer> {
         let elected = self.goal == Goal::Lead && matches!(self.result, Some(Ok(_)));

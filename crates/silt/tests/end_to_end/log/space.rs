@@ -1,8 +1,10 @@
 //! Acceptors' disks stay small whatever else is down.
 
 use std::fs;
+use std::path::PathBuf;
 use std::time::Duration;
 
+use silt_api::NodeState;
 use silt_testkit::{Cluster, Session, bytes_under, eventually, files_under, until};
 
 use super::ledger::Ledger;
@@ -129,9 +131,9 @@ async fn with_object_storage_down_the_heavy_tenant_is_refused_and_resumes_by_its
     light.check(&cluster).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn at_the_limit_a_branch_is_read_only_and_keeps_its_readers_until_there_is_room() {
-    const PATIENCE: Duration = Duration::from_secs(5);
+/// Writes to `shop/main` until the acceptors are full, which they stay until the path is removed.
+/// Also returns the number of inserts that were acknowledged.
+async fn full_cluster() -> (Cluster, PathBuf, i64) {
     let builder = Cluster::builder().embedded().setting("SILT_LOG_DISK_LIMIT", LIMIT);
     let cluster = builder.setting("SILT_QUORUM_PATIENCE", "5s").start().await;
     warmed_up(&cluster, "shop").await;
@@ -144,6 +146,40 @@ async fn at_the_limit_a_branch_is_read_only_and_keeps_its_readers_until_there_is
     while writer.try_rows(BULK_INSERT).await.is_ok() {
         acknowledged += 1;
     }
+    (cluster, obstacle, acknowledged)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_fences_a_caretaker_that_no_controller_reaches() {
+    let (cluster, ..) = full_cluster().await;
+    let stale = cluster.connect("shop/main").await;
+    assert_eq!(stale.value("show transaction_read_only").await, "on");
+    assert!(stale.number("select count(*) from bulk").await > 0);
+    let api = cluster.api().await;
+    let empty = api.branch("shop", "main").await.unwrap().forked_at;
+
+    cluster.pause_node("compute-1");
+    // Over an open connection, the order to stop would wait for the host.
+    cluster.kill_node("controller-1").await;
+    cluster.start_node("controller-1").await;
+    until("the host counts as down", async || {
+        let nodes = api.nodes().await.unwrap();
+        nodes.iter().any(|it| it.name.as_str() == "compute-1" && it.state == NodeState::Down)
+    })
+    .await;
+    cluster.silt(&format!("branch restore shop/main --at {empty}")).await;
+    // With no controller to tell it, only the acceptors stand in its way.
+    cluster.kill_node("controller-1").await;
+    cluster.resume_node("compute-1");
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let answer = stale.try_rows("select count(*) from bulk").await;
+    assert!(answer.is_err(), "it showed what the restore took away: {answer:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn at_the_limit_a_branch_is_read_only_and_keeps_its_readers_until_there_is_room() {
+    const PATIENCE: Duration = Duration::from_secs(5);
+    let (cluster, obstacle, acknowledged) = full_cluster().await;
     let reader = cluster.connect("shop/main").await;
     let rows = reader.number("select count(*) from bulk").await;
     assert!((acknowledged..=acknowledged + 1).contains(&(rows / 1000)));
