@@ -108,6 +108,11 @@ impl Log {
         is_open.then_some(head.position).ok_or_else(|| Error::superseded("its log has been sealed"))
     }
 
+    /// Fences the present writer, if there is one, and leaves the log open to the next.
+    pub async fn depose(&self) -> Result<()> {
+        self.achieve(Goal::Lead).await.map(drop)
+    }
+
     /// Fences every writer for good and returns the final end. The log stays readable.
     pub async fn seal(&self) -> Result<Lsn> {
         Ok(self.achieve(Goal::Seal).await?.position)

@@ -142,6 +142,10 @@ impl Branches {
         });
         let branch = update.await?;
         self.computes.stop_all(branch.timeline, false).await?;
+        // A host that counts as down has not been told, and clients may still reach it.
+        if let Some(timeline) = self.rows.get(&Timeline::at(branch.timeline_ref())).await? {
+            self.history.log(&timeline).depose().await?;
+        }
         Ok(branch)
     }
 

@@ -1,6 +1,7 @@
 //! Secrets can be replaced while the cluster runs, and the old ones then open nothing.
 
-use silt_testkit::{Cluster, Session, postgres_program, run};
+use silt_api::NodeState;
+use silt_testkit::{Cluster, Session, postgres_program, run, until};
 
 #[tokio::test]
 async fn a_new_password_ends_the_old_ones_sessions_and_leaves_other_branches_alone() {
@@ -19,6 +20,31 @@ async fn a_new_password_ends_the_old_ones_sessions_and_leaves_other_branches_alo
         assert!(refusal.contains("password authentication failed"), "{refusal}");
     }
     Session::connect(&fork).await;
+}
+
+#[tokio::test]
+async fn a_new_password_fences_a_writer_that_no_controller_reaches() {
+    let cluster = Cluster::start_embedded().await;
+    let session = cluster.create_tenant("shop").await;
+    session.execute("create table notes (note text)").await;
+    let (api, old) = (cluster.api().await, cluster.url("shop/main").await);
+    cluster.pause_node("compute-1");
+    // Over an open connection, the order to stop would wait for the host.
+    cluster.kill_node("controller-1").await;
+    cluster.start_node("controller-1").await;
+    until("the host counts as down", async || {
+        let nodes = api.nodes().await.unwrap();
+        nodes.iter().any(|it| it.name.as_str() == "compute-1" && it.state == NodeState::Down)
+    })
+    .await;
+
+    cluster.silt("branch rotate-password shop/main").await;
+    // The gateway now goes by what it remembers, and nobody tells the host to stop.
+    cluster.kill_node("controller-1").await;
+    cluster.resume_node("compute-1");
+    let has_written = session.try_rows("insert into notes values ('late')").await.is_ok();
+    let has_logged_in = Session::try_connect(&old).await.is_ok();
+    assert_eq!((has_written, has_logged_in), (false, false));
 }
 
 #[tokio::test]
