@@ -62,6 +62,9 @@ fn run(command: Command, output: Output) -> Result<ExitCode> {
     } else {
         tokio::runtime::Builder::new_current_thread()
     };
+    if matches!(&command, Command::Serve(role) if matches!(**role, serve::Serve::PageServer(_))) {
+        runtime.max_blocking_threads(serve::PAGE_SERVER_FILE_THREADS_MAX);
+    }
     let runtime = runtime.enable_all().build()?;
     let outcome = runtime.block_on(command.run(&Context::from_environment(output)?));
     runtime.shutdown_background();

@@ -7,6 +7,9 @@ use std::time::Duration;
 use silt_base::runtimes;
 use silt_wire::Role;
 
+/// Threads that wait for files on behalf of reads. Cold scans would start hundreds, and the
+/// allocator keeps megabytes for each.
+pub const PAGE_SERVER_FILE_THREADS_MAX: usize = 24;
 const RETURN_INTERVAL: Duration = Duration::from_secs(5);
 
 pub fn keep_tight(role: Role) {

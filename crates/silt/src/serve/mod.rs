@@ -18,6 +18,7 @@ use tracing_subscriber::EnvFilter;
 use crate::interruption::StopRequests;
 
 pub use config_file::with_defaults_from_file;
+pub use memory::PAGE_SERVER_FILE_THREADS_MAX;
 pub use pid_file::{PidFile, Process};
 pub use variables::check_variables;
 
