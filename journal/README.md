@@ -23,7 +23,7 @@ added it, unless its entry names another.
 - [The acceptor's commit path](acceptor-commit-path.md): segments, threads and batches.
 - [The acceptor's disk](acceptor-disk.md): one journal, an index, and disks that fill or lie.
 - [Commit throughput](commit-throughput.md): fewer wake-ups on the way of a query, and still a miss.
-- [Commits beside runs](commits-beside-runs.md): a primary's p99 waits for processors, not for the disk.
+- [Commits beside runs](commits-beside-runs.md): a primary's p99 waits for processors; who gets them first, and bursts.
 - [Our own transport](own-transport.md): a small framing, chosen by counting thread hand-offs.
 
 ## Pages and history

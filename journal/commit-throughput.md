@@ -133,3 +133,22 @@ Three designs were thought through and not built:
 
 What remains is the design's own. Postgres flushes one write at a time, so with 16 clients a commit
 waits for about two flushes, and a flush is four wake-ups and a sync beside two others on one disk.
+
+## Where it stands
+
+`28d9033`, three times each; the reports are in [`commit.jsonl`](../docs/results/commit.jsonl).
+
+| Acceptors and standbys | Clients | Silt, tps | Over stock | Over standbys |
+|---|---|---|---|---|
+| on the same machine | 1 | 718; 688; 789 | 0.64, 0.58, 0.66 | 1.00, 0.97, 1.01 |
+| on the same machine | 16 | 4,699; 5,348; 5,095 | 0.58, 0.57, 0.51 | 0.74, 0.85, 0.74 |
+| 1.0 to 1.5 ms away | 1 | 333; 339; 334 | 0.26, 0.28, 0.26 | 0.88, 0.86, 0.86 |
+| 1.0 to 1.5 ms away | 16 | 2,864; 2,920; 2,888 | 0.28, 0.27, 0.28 | 0.64, 0.65, 0.66 |
+
+**Both goals are still missed**, though one client is level with the standbys on one machine.
+
+For the lower rows, three machines of 2 cores each had an acceptor, and two of them a standby as well.
+Everything else stayed on the first, where `silt bench commit --seconds 5 --replicated-url URL` ran.
+Silt and the replicated Postgres both used TLS, so Silt had two relays. The stock Postgres alone had
+neither TLS nor a network. Distance does not help us: a primary with standbys waits
+for them outside the lock on its log, so its round trips overlap, and ours follow one another.
