@@ -63,7 +63,7 @@ added it, unless its entry names another.
 
 ## Checks and reviews
 
-- [Checking the promises](promise-check.md): what ran under faults, and the wrong answer that it found.
+- [Checking the promises](promise-check.md): what ran under faults, and the wrong answers that it found.
 - [An S3 server for tests](test-s3.md): one that flushes, and lets one of racing puts win.
 - [Checking the log](checking-the-log.md): simulation, a model, and the bugs that they must catch.
 - [A review of the log](review-of-the-log.md): what one part took on trust from another.

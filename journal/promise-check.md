@@ -16,7 +16,8 @@ implementation was read afterwards, to plant bugs and to explain failures.
 
 ## What ran
 
-All on 4 January 2027, with debug assertions and TLS, on virtual machines.
+All on 4 January 2027, on virtual machines with Postgres 15.18. Unless a row says otherwise: a build
+with assertions, TLS, three acceptors and the tiny limits. No run lost an acknowledged commit.
 
 | Where | Commit | Load | Seed | Faults | Operations checked | Verdict |
 |---|---|---|---|---|---|---|
@@ -27,23 +28,42 @@ All on 4 January 2027, with debug assertions and TLS, on virtual machines.
 | one machine, 8 cores | `4562c38` | 18 min | 1150 | 204 | 903,900 | all kept |
 | one machine, 8 cores | `a23f1c5` | 15 min | 1210 | 184 | 753,120 | all kept |
 | separate machines | `a23f1c5` | 10.5 min | 1208 | 45 | 399,617 | all kept |
-| one machine, 8 cores, after the last fixes | `0462533` | 5 min | 1126357139 | 59 | 252,032 | all kept |
+| one machine, 8 cores | `0462533` | 5 min | 1126357139 | 59 | 252,032 | all kept |
+| one machine, 8 cores, release | `b522c52` | 62 min | 1258 | 713 | 3,250,829 | all kept |
+| separate machines, release | `b522c52` | 38 min | 1300 | 170 | 1,193,996 | all kept |
+| *From here on with migrations, times, drains and etcd's disks:* | | | | | | |
+| one machine, only etcd damaged | `b522c52`² | 200 s | 727915913 | 10 | 61,261 | **a panic**, and damaged rows: etcd, below |
+| the same, with the fix | before `43f88a3`² | 200 s | 727915913 | 8 | 67,006 | all kept |
+| one machine, 6 cores, five acceptors, no TLS | before `977b3b8`² | 12 min | 1329 | 132 | 439,484 | all kept |
+| one machine, 6 cores, roomy³, no TLS | `55f2502` | 10 min | 1342 | 111 | 381,395 | all kept |
+| separate machines | `55f2502` | 10 min | 1340 | 41 | 253,684 | **wrong moments**: the clock, below |
+| one machine, 6 cores, four acceptors | `49009e0` | 12 min | 1354 | 129 | 418,713 | all kept |
+| separate machines, with the fix | `49009e0`² | 10 min | 1340 | 41 | 258,652 | all kept |
+| one machine, 8 cores, only damaged etcd and old disks | `49009e0`² | 10 min | 1402 | 36 | 421,453 | all kept |
+| one machine, 6 cores, roomy³, five acceptors, no TLS | `d50b2c1` | 10 min | 1411 | 105 | 507,141 | all kept |
+| one machine, 8 cores | `9f7743d` | 12 min | 1415 | 129 | 509,165 | all kept |
+| separate machines | `9f7743d` | 5 min | 1417 | 29 | 150,469 | all kept |
+| separate machines, release | `28d9033` | 12 min⁴ | 1432 | 58 | 377,195 | no violation |
+| one machine, 6 cores, roomy³, five acceptors, no TLS | `28d9033` | 12 min⁴ | 1433 | 116 | 559,043 | no violation |
 
 ¹ With the first version of the check on top, and the fix for PID namespaces.
+² With changes on top that were committed soon after.
+³ Buffers of 128 MiB, the default scratch, and the kernel's cache left alone.
+⁴ Stopped to make way for a newer commit, so without the final examination.
 
-That is 1,845 faults and 9,064,149 operations. The two-minute form that CI runs passed on two cores
-twelve times of twelve as root, and on `a23f1c5` five times of five as an ordinary user, each with a
-new seed.
-
-No run lost an acknowledged commit. **The hour was not clean**: its build was older than the fix
-below, and it met that bug. No fixed build has yet run for a whole hour, nor for half an hour on
-separate machines. `make promises LENGTH=1h` is what remains to be done.
+The two-minute form that CI runs passed on two cores twelve times of twelve as root, and on `a23f1c5`
+five times of five as an ordinary user. With migrations it passed ten times of ten as root, four of
+them with CI's seed. There the final examination took up to 59 of its 120 seconds, so migrations now
+shrink with the number of cores, which brought it to 47.
 
 "Separate machines" were thirteen, and one for the clients: three acceptors, an object store, three
-controllers with etcd, three page servers, two compute hosts and a gateway. In the longer run 121
-faults cut the power, which drops unsynced writes. Of these, 32 took all acceptors and the object
-store at once, 3 all acceptors, and 11 all nine other machines; after 34, the disks were emptied too.
-The rest were 20 partitions (5 of them of a majority), 15 clocks set off by 100 s, and 7 pauses.
+controllers with etcd, three page servers, two compute hosts and a gateway. A power cut there drops
+unsynced writes.
+
+| Seed | Power cuts | of all acceptors and the object store | of all nine others | then an empty disk | Partitions | Clocks off by 100 s | Pauses |
+|---|---|---|---|---|---|---|---|
+| 1124 | 121 | 32 | 11 | 34 | 20 | 15 | 7 |
+| 1300 | 126 | 42 | 17 | 33 | 35 | 9 | 0 |
 
 ![Commits against faults, on separate machines](promise-check-power-loss.svg)
 
@@ -58,6 +78,9 @@ The rest were 20 partitions (5 of them of a majority), 15 clocks set off by 100 
 | `pages-come-from-the-newest-position` | 3 | 2,786 | 4 |
 | `fork-ignores-its-position` | 4 | 135 | 3 |
 | `one-acceptor-commits` | 5 | in 4 outages of 4 | 1 |
+
+On `28d9033`, with the larger workload, all five were caught again: 1,094, 29, 906 and 37 violations,
+and 4 outages of 4.
 
 To see that the power cuts were real, the separate machines ran once with `journal-skips-sync`. We
 expected lost commits. Instead, at the first cut all three acceptors learned from the catalog that
@@ -81,6 +104,35 @@ The scratch now keeps a CRC in memory for each half page, and a mismatch discard
 1143 then passed, with 14 computes discarded. The regression test is
 `a_flipped_bit_in_the_scratch_is_an_error_and_not_a_page`. The cost of the CRC was not measured.
 
+**One damaged member of etcd spoke for the whole catalog.** etcd checks its log, but not what it reads
+back from its database, and a linearizable read comes from one member's copy. Clients heard "a branch
+row cannot be read", and a controller panicked on a key that had become too short. A flip that still
+decoded would have been believed, in a fork's position, say. The first five such faults had met
+nothing: controllers leave a member that has failed once and never return, so the nemesis now restarts
+them first.
+
+Each value now carries a checksum over itself and its key, and a failure turns the controller to the
+next member. That leaves etcd's own revision of the row, which a commit compared: with that damaged,
+one member would report a success that the other two had refused. So a value also carries a random
+revision, and a commit compares whole values. Reading everything from two members would also catch a
+row that is lost or has come back, for twice the load on etcd. It was not built, and
+[limits.md](../docs/limits.md) says what is left. In 18 strikes afterwards, 29 reads met damage and no
+client did. The regression test is `a_damaged_row_is_never_served_and_the_next_member_is_asked`.
+
+**After a clock had been ahead, a time missed commits.** A time was found by binary search over the
+latest commit time so far, as Postgres's own recovery finds it. Six seconds of a clock 100 s ahead
+then made every time in the next 94 s mean the state before them, with no error: 123 wrong answers in ten
+minutes. For a fork that could be a state from before it was made. Only separate machines showed it,
+since on one the skew is a library that Postgres does not inherit.
+
+Taking the *last* commit stamped by then would mend this case and break its mirror: after a clock that
+was briefly behind, yesterday would mean today, and cleanup would drop the difference. The log does not
+say which of the two clocks was wrong. So ingest now notes each stretch of time that came twice, and a
+time within one is refused, with a position to use instead. Cleanup keeps the old rule, which errs
+towards keeping. The same seeds then gave 140 refusals and no wrong answer. Our first version kept the
+eight longest stretches, and so would have given the old answer in a ninth; now the two oldest are
+joined. The regression test is `a_time_that_a_clock_passed_twice_is_refused`.
+
 **No node started in a PID namespace** whose session began outside it, as the check's does. There
 `getsid` gives zero, and a library's assertion failed, in builds with assertions. Every run of the
 check as root repeats this case.
@@ -90,7 +142,12 @@ as damage for nine timelines. Each did so within a tenth of a second and was nev
 no client saw it. Reclaiming deletes a timeline's manifests before its row, and in between the catalog
 still told a new owner how far the timeline had been uploaded. Now the catalog confirms no owner of a
 timeline that nobody can reach, and an owner that misses a manifest asks again before it reports
-damage. Each half has a test.
+damage. Each half has a test. The two long runs on `b522c52` logged it 232 times, and no later one has.
+
+Two other lines in the logs look worse than they are. A page server that was paused or cut off can miss
+a layer that the shard's new owner has deleted; in both cases that we followed up, it learned within a
+tenth of a second that it had lost the shard. And the FUSE library logs an error for each reply that
+the kernel no longer wants, which we take to be for the requests of a Postgres that was killed.
 
 ## What was wrong with the check
 
@@ -102,10 +159,22 @@ damage. Each half has a test.
   two runs. That field says where the branch left its parent. A restore is now judged by the position
   asked for, and the kept branch by what was acknowledged; both records then passed.
 - Run as an ordinary user, three of six runs stopped, because the nemesis tried to copy or wipe the
-  dead mounts of a compute host that it had killed. It now detaches them.
+  dead mounts of a compute host that it had killed. It now waits for them to go.
+
+## Tests that had changed without a second reader
+
+| Change | As strict as before? | What was done |
+|---|---|---|
+| The nemesis detached a killed host's mounts | No: it would have hidden a host that leaves them for good, which the documents rule out | It waits for them to go by themselves, and fails after 30 s |
+| The replay oracle excuses missing visibility bits only where the log carried a bare map | Stricter: it excuses a subset of the pages, and still no extra bit | Nothing |
+| The test of many times the scratch compares each row, instead of counting distinct values | Stricter | Nothing |
+| The same test asked for a table of 7 times the scratch, not 8 | No. 8 had been a miscount, but the test could write more instead | 270 rounds and 8 times |
+| Both suites with tiny limits got a scratch of 256 MiB, not 128 | Only the isolation suite needs it, for a transaction that the rule must end at 128 | The regression suite is back at 128 MiB, and passes |
 
 ## What it does not reach
 
-Reads at a time rather than a position, more than three acceptors, draining, the gateway without
-TLS, old or damaged disks of etcd, and release builds. Only one acceptor of the three ever loses its
-disk in a run. Databases are a few megabytes, though larger than their computes' buffers.
+Only one acceptor and one member of etcd ever lose a disk that holds something. An old or damaged
+member of etcd is replaced within half a minute, and meets no other fault. On one machine Postgres's own clock is never
+wrong. Databases are tens of megabytes at most, though larger than their computes' buffers. Object
+storage is the test server. Import, export, tokens and the limits between tenants are left to the
+end-to-end tests.
