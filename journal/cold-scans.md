@@ -118,3 +118,20 @@ baseline and 0.98 on `b522c52`. But each upload of the busiest tenant had grown 
 16 MB, and blocks had been halved in between. Images of one page compress against each other only
 within a block. So a block now grows to 64 KiB before it parts one key's versions, which took a short
 run from 0.81 to 0.70.
+
+## The result
+
+`silt bench cold` on `28d9033`, three times; the reports are in
+[`storage.jsonl`](../docs/results/storage.jsonl). Both goals are missed.
+
+| | Silt, ms | Over stock | Goal | On `96bf42d`, another machine |
+|---|---|---|---|---|
+| The scan | 574, 511, 516 | 4.6, 4.1, 4.7 | 1.5 | 5.5 |
+| A select | 0.36, 0.36, 0.38 | 2.1, 2.1, 2.2 | 2 | 2.9 |
+
+None of the nine scans took over 660 ms.
+
+Leading had a cost that we saw only then. With more reads of cold layers under way, a page server
+started some 200 threads to wait for files, and the allocator keeps memory for each. `silt bench
+large` took it to 1,509 MiB of its 1,280. With 24 such threads, on `a6d0b40`, it peaked at 1,156; a
+build just before that reached 1,219, and with the default caches 2,040 of 2,048. The margin is thin.

@@ -89,3 +89,15 @@ running and still in memory. Every answer was right.
 | the primary's commit p99 during cleanup, over without | 1.15 |
 | `large`: load; scan; a random row's p99 | 115 MiB/s; 766 MiB/s; 11 ms |
 | a page server's peak memory; opening 2 TB of metadata | 1,131 MiB of 1,280; 90 ms |
+
+## On a real disk
+
+`history` had only run with its files in memory. On an 8-core VM with one disk for everything,
+**a primary's commit p99 during cleanup misses its goal of 1.5 times**: 3.0, 3.4 and 4.1 on `28d9033`,
+or 3.2 to 4.5 ms against 1.1, and 3.1 on the earlier `b522c52`. The cleanup lasts two seconds, and the
+p90 hardly moves. We suspect its flushes on the acceptors' disk, but made no profile and no attempt.
+
+`hot-page` replayed at most 64 records, at 1.0 times the p99 of a page written once through 5
+branches, and 4.3 to 4.5 times through 500. `large` does not fit that VM's disk; in memory it
+[broke its memory limit](cold-scans.md#the-result) until that was mended. All reports are in
+[`storage.jsonl`](../docs/results/storage.jsonl).
