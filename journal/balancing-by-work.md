@@ -1,7 +1,7 @@
 # Balancing by work
 
-All figures are from the [17 machines](many-machines.md), 1.3 ms apart, with tenants made with default
-options. Each is one run.
+All figures are from [17 machines](many-machines.md), 1.3 ms apart, with tenants made with default
+options. Each is one run. [Later runs](many-machines.md#again-on-28d9033) show how much they vary.
 
 ## A popular tenant filled one page server
 

@@ -70,6 +70,25 @@ with 1,000 was the one that gave up waiting.
 With etcd and 40,000 tenants, a page server was killed. All its 20,028 shards had new owners 22 s
 later, on a machine that was overloaded with other work. Awake tenants do not wait for that.
 
+## At full size, on `28d9033`
+
+With the default timers and 750 runs on each side. The reports of this and the last section are in
+[`fleet-and-failover.jsonl`](../docs/results/fleet-and-failover.jsonl).
+
+| | Measured | Goal |
+|---|---|---|
+| Memory for each idle branch | **275 bytes** (66 MB empty, 94 MB full) | 1,000 |
+| The same growth, charged to the written ones alone | 14 KB | |
+| Timelines in memory; bytes read or written in 30 s | none; 0 | none; 0 |
+| Slowest node from its start to a sleeping branch's answer | 0.31 s | 5 s |
+| The main job's median wait, full over empty | 0.76 (116 over 153 ms) | 1.2 |
+| Its p99 of excess, full over empty | 0.18 (172 over 933 ms) | 1.2 |
+
+A full cluster is not faster. The machine was slower during the first job, and eleven runs that
+arrived together made its p99. The ratios show no cost of the fleet, but could not show a small one.
+A trial on `f31976e` gave 293 bytes and no I/O, and ratios of 1.4 from 20 runs, with another benchmark
+running on the same machine.
+
 ## Failover
 
 `silt bench failover` kills and then freezes each of the five storage nodes in turn, during the main
@@ -90,3 +109,26 @@ pages ahead. The benchmark's goal therefore now counts the slowest run as well.
 A run between these two ended early: a killed acceptor could not start, because an outgoing
 connection had taken its port. That machine gives out ports from 16,384 up, so `silt up` now stays
 below.
+
+### At the peak
+
+On `28d9033`, a closed loop finished 64,820 runs an hour on the 8 cores. Failover then ran for two
+minutes at three shares of that, highest first, with each node out for 4 s.
+
+| Runs an hour | 55,000 | 45,000 | 45,000, no faults | 36,000 |
+|---|---|---|---|---|
+| Most delay to a commit from an acceptor (goal: 50 ms) | 19 ms | 26 ms | | 15 ms |
+| Slowest read of an awake tenant with a page server out or returning | 50 ms | 14 ms | | 11 ms |
+| The most excess of any run (goal: 5 s) | **infinite** | **6.2 s** | 1.8 s | 2.6 s |
+| Runs told to retry later | **66 of 1,833** | none | none | none |
+| Failed queries, wrong answers | none | none | none | none |
+
+So **the benchmark's goals hold at 36,000 an hour, and one is missed at 45,000**, which the machine
+sustains without faults. There the ten worst runs spent 5 to 6 s connecting, most likely in the host's
+line for processors. They were due in the first half minute, when only acceptors had been struck. The
+four probing tenants and the restarted nodes take processors that such a rate does not leave; the
+shares of the two were not separated. 55,000 is too much anyway: a slightly earlier build turned away
+133 of 1,666 runs at 50,000 with no faults, and 54 with them.
+
+A still earlier build, on a slower machine, missed both goals at 85% of its peak, with 66 ms and 5.9 s.
+Its slowest commit, 103 ms, came while all was calm.
