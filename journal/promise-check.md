@@ -45,6 +45,7 @@ with assertions, TLS, three acceptors and the tiny limits. No run lost an acknow
 | separate machines | `9f7743d` | 5 min | 1417 | 29 | 150,469 | all kept |
 | separate machines, release | `28d9033` | 12 min⁴ | 1432 | 58 | 377,195 | no violation |
 | one machine, 6 cores, roomy³, five acceptors, no TLS | `28d9033` | 12 min⁴ | 1433 | 116 | 559,043 | no violation |
+| separate machines, release | `7e8b641` | 10 min⁴ | 1446 | 46 | 295,176 | no violation |
 
 ¹ With the first version of the check on top, and the fix for PID namespaces.
 ² With changes on top that were committed soon after.
@@ -79,8 +80,8 @@ unsynced writes.
 | `fork-ignores-its-position` | 4 | 135 | 3 |
 | `one-acceptor-commits` | 5 | in 4 outages of 4 | 1 |
 
-On `28d9033`, with the larger workload, all five were caught again: 1,094, 29, 906 and 37 violations,
-and 4 outages of 4.
+With the larger workload all five were caught again, on `28d9033` (1,094, 29, 906 and 37 violations,
+and 4 outages of 4) and on `7e8b641` (372, 22, 1,192 and 184, and 3 of 3).
 
 To see that the power cuts were real, the separate machines ran once with `journal-skips-sync`. We
 expected lost commits. Instead, at the first cut all three acceptors learned from the catalog that
