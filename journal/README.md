@@ -43,6 +43,7 @@ added it, unless its entry names another.
 - [The write is the commit](write-is-the-commit.md): why not synchronous replication.
 - [Cold reads](cold-reads.md): checking the host's copies of pages in bulk, and reading around misses.
 - [Warm starts](warm-starts.md): spares that wait for a backup label, and habits that lapse.
+- [Crowded runs](crowded-runs.md): the slowest runs now arrive together, and thrift did not help them.
 - [Scans and table rewrites](bulk-work.md): short requests, and memory that need not be touched.
 - [Bulk writes](bulk-writes.md): what a loading backend waited for, and why the log is not minimal.
 - [Cold scans](cold-scans.md): where 50 µs a page go, hints, and confirming pages without reading them.
@@ -57,6 +58,7 @@ added it, unless its entry names another.
 - [Two catalogs](embedded-or-etcd.md): an embedded one and etcd, behind one interface.
 - [Ordering in the catalog](ordering-in-the-catalog.md): forks, leases and deletions without locks.
 - [A commit to the catalog](catalog-commit.md): one flush, against a quick restart.
+- [Two milliseconds for a fork](fork-speed.md): a flush, and a tenth of a millisecond too many.
 - [An old catalog](an-old-catalog.md): noticing a restored backup before it does harm.
 - [Connections that say nothing](strangers.md): a limit on strangers that was itself the attack.
 - [The branch in the user name](branch-in-the-user-name.md): one port for every branch and any client.

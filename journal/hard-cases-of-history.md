@@ -95,7 +95,9 @@ running and still in memory. Every answer was right.
 `history` had only run with its files in memory. On an 8-core VM with one disk for everything,
 **a primary's commit p99 during cleanup misses its goal of 1.5 times**: 3.0, 3.4 and 4.1 on `28d9033`,
 or 3.2 to 4.5 ms against 1.1, and 3.1 on the earlier `b522c52`. The cleanup lasts two seconds, and the
-p90 hardly moves. We suspect its flushes on the acceptors' disk, but made no profile and no attempt.
+p90 hardly moves. The cause is object storage on the acceptors' disk. With only that directory moved
+into memory the ratio was 1.01, against 4.56 in the next run on the same machine. So a cluster on S3
+should not see it, and we have made no attempt to pace the flushes of a local directory.
 
 `hot-page` replayed at most 64 records, at 1.0 times the p99 of a page written once through 5
 branches, and 4.3 to 4.5 times through 500. `large` does not fit that VM's disk; in memory it
