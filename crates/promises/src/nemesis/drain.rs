@@ -8,6 +8,7 @@ use tokio::time::{sleep, timeout};
 
 use super::cluster::Cluster;
 use super::node::Node;
+use crate::record::FaultKind;
 
 /// After this long the operator changes their mind, which is a case worth having too.
 const DRAIN_PATIENCE: Duration = Duration::from_secs(15);
@@ -15,10 +16,14 @@ const POLL_PAUSE: Duration = Duration::from_millis(200);
 /// Outlasts any other fault of the round.
 const API_PATIENCE: Duration = Duration::from_secs(120);
 
-/// Says whether the node came to hold nothing. Then its disk is no loss, whichever node it is.
-pub async fn retire(cluster: &Cluster, node: &Node) -> Result<bool> {
+/// Says how far it came. The disk of a node that holds nothing is no loss, whichever node it is.
+pub async fn retire(cluster: &Cluster, node: &Node) -> Result<Option<FaultKind>> {
     let api = cluster.target.api()?.retrying_for(API_PATIENCE);
-    api.drain_node(&node.name).await?;
+    match api.drain_node(&node.name).await {
+        // Another fault has just taken the nodes that its work would go to.
+        Err(error) if error.kind() == ErrorKind::Conflict => return Ok(None),
+        result => result?,
+    };
     let until_drained = async {
         let is_it = |it: &silt_api::Node| it.name.as_str() == node.name;
         let state = async || api.nodes().await.ok()?.into_iter().find(is_it).map(|it| it.state);
@@ -36,6 +41,6 @@ pub async fn retire(cluster: &Cluster, node: &Node) -> Result<bool> {
     }
     match api.resume_node(&node.name).await {
         Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
-        _ => Ok(is_drained),
+        _ => Ok(Some(if is_drained { FaultKind::Retirement } else { FaultKind::Drain })),
     }
 }

@@ -43,7 +43,7 @@ pub struct Strike<'a> {
 }
 
 impl<'a> Strike<'a> {
-    /// `None` if it met no packet or file, and so was no fault.
+    /// `None` if it met no packet or file, or was refused, and so was no fault.
     pub async fn run(mut self) -> Result<Option<Fault>> {
         let nodes = self.victims();
         let span = match self.kind {
@@ -61,7 +61,7 @@ impl<'a> Strike<'a> {
             FaultKind::FullDisk => Some(self.fill_the_disk().await?),
             FaultKind::FlippedBits => self.flip_bits().await?,
             FaultKind::DamagedCatalog => Some(self.damage_the_catalog().await?),
-            FaultKind::Retirement | FaultKind::Drain => Some(self.drain().await?),
+            FaultKind::Retirement | FaultKind::Drain => self.drain().await?,
             FaultKind::DamagedObjects => Some(self.damage_objects().await?),
             FaultKind::SkewedClock => Some(self.skew_the_clock().await?),
             FaultKind::PowerLoss => return Err(Error::invalid("a process has no power to cut")),
@@ -222,12 +222,11 @@ impl<'a> Strike<'a> {
         Ok(())
     }
 
-    async fn drain(&mut self) -> Result<Span> {
+    async fn drain(&mut self) -> Result<Option<Span>> {
         let start = now();
-        if !drain::retire(self.cluster, self.node).await? {
-            self.kind = FaultKind::Drain;
-        }
-        Ok(Span::since(start))
+        let Some(kind) = drain::retire(self.cluster, self.node).await? else { return Ok(None) };
+        self.kind = kind;
+        Ok(Some(Span::since(start)))
     }
 
     /// Objects have no second copy, so the damage is undone.
