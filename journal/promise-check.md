@@ -46,11 +46,20 @@ with assertions, TLS, three acceptors and the tiny limits. No run lost an acknow
 | separate machines, release | `28d9033` | 12 min⁴ | 1432 | 58 | 377,195 | no violation |
 | one machine, 6 cores, roomy³, five acceptors, no TLS | `28d9033` | 12 min⁴ | 1433 | 116 | 559,043 | no violation |
 | separate machines, release | `7e8b641` | 10 min⁴ | 1446 | 46 | 295,176 | no violation |
+| one machine, 8 cores, release | `28d9033` | 20 min⁵ | 1430 | 212 | 865,085 | all kept |
+| one machine, 6 cores, release, five acceptors, no TLS | `7e8b641` | 48 min | 1445 | 513 | 2,376,762 | all kept |
+| *After the last fix, a cap on page servers' threads:* | | | | | | |
+| one machine, 8 cores, release, four acceptors | `a6d0b40` | 29 min⁵ | 1457 | 273 | 1,294,982 | all kept |
+| separate machines, release | `a6d0b40` | 32 min | 1458 | 152 | 1,000,120 | all kept |
 
 ¹ With the first version of the check on top, and the fix for PID namespaces.
 ² With changes on top that were committed soon after.
 ³ Buffers of 128 MiB, the default scratch, and the kernel's cache left alone.
 ⁴ Stopped to make way for a newer commit, so without the final examination.
+⁵ Meant to be 61 and 37. The nemesis gave up on a refused drain (below), and the final examination ran.
+
+**The only clean hour is on `b522c52`**, before that day's later speed work and with the smaller
+workload. The longest run since is 48 minutes.
 
 The two-minute form that CI runs passed on two cores twelve times of twelve as root, and on `a23f1c5`
 five times of five as an ordinary user. With migrations it passed ten times of ten as root, four of
@@ -65,6 +74,7 @@ unsynced writes.
 |---|---|---|---|---|---|---|---|
 | 1124 | 121 | 32 | 11 | 34 | 20 | 15 | 7 |
 | 1300 | 126 | 42 | 17 | 33 | 35 | 9 | 0 |
+| 1458 | 110 | 38 | 12 | 24 | 25 | 17 | 0 |
 
 ![Commits against faults, on separate machines](promise-check-power-loss.svg)
 
@@ -146,7 +156,7 @@ timeline that nobody can reach, and an owner that misses a manifest asks again b
 damage. Each half has a test. The two long runs on `b522c52` logged it 232 times, and no later one has.
 
 Two other lines in the logs look worse than they are. A page server that was paused or cut off can miss
-a layer that the shard's new owner has deleted; in both cases that we followed up, it learned within a
+a layer that the shard's new owner has deleted; in the three cases that we followed up, it learned within a
 tenth of a second that it had lost the shard. And the FUSE library logs an error for each reply that
 the kernel no longer wants, which we take to be for the requests of a Postgres that was killed.
 
@@ -161,6 +171,9 @@ the kernel no longer wants, which we take to be for the requests of a Postgres t
   asked for, and the kept branch by what was acknowledged; both records then passed.
 - Run as an ordinary user, three of six runs stopped, because the nemesis tried to copy or wipe the
   dead mounts of a compute host that it had killed. It now waits for them to go.
+- The nemesis took a refused drain for an error of its own, and ended two long runs early. Silt was
+  right: another fault had just taken the nodes that the work would go to. Such a drain now counts as
+  no fault. Nobody looked at those runs until they were due, which cost the hour on the last commits.
 
 ## Tests that had changed without a second reader
 
