@@ -14,6 +14,16 @@ with any client, as it is.
 The user name fails most rarely, so it is `role.tenant.branch`, followed by `~position` for a
 read-only view. None of the others was built.
 
+## Read-only views
+
+At first a read-only URL had the branch's password, so its holder could write by deleting the
+position from the user name. Now the timeline and the position go into the keyed hash that gives the
+password. That stores nothing and adds no step to a login. The price is that one such URL cannot be
+voided alone, which would take a catalog row for each; that was not built.
+
+The timeline is there because a reset or a restore reuses positions: without it, an old URL would
+open another history's data.
+
 ## Roles that a tenant makes
 
 Postgres could check such a role's own password, but only after the compute has started, so any

@@ -113,7 +113,7 @@ impl Service for Controller {
         let _admitted = self.admission.admit(&login.tenant)?;
         let tenant = &self.tenants.get(&login.tenant).await?;
         let branch = self.branches.get(BranchPath { tenant, name: &login.branch }).await?;
-        self.logins.password(&branch, &login.role)
+        self.logins.password(&branch, &login.role, login.at)
     }
 
     async fn wake(

@@ -21,9 +21,13 @@ pub struct Logins {
 
 impl Logins {
     /// The admin role has a password of its own. Every other role has the branch's.
-    pub fn password(&self, branch: &Branch, role: &str) -> Result<Password> {
+    ///
+    /// Each position has another two, which open nothing else. They go with the timeline, because
+    /// after a reset or a restore the same position can hold other data.
+    pub fn password(&self, branch: &Branch, role: &str, at: Option<Lsn>) -> Result<Password> {
         let kind = if role == Login::ADMIN_ROLE { Login::ADMIN_ROLE } else { Login::OWNER_ROLE };
-        let purpose = format!("password/{kind}/{:032x}", branch.salt);
+        let view = at.map_or_else(String::new, |at| format!("/{}/{at}", branch.timeline));
+        let purpose = format!("password/{kind}/{:032x}{view}", branch.salt);
         let secret = self.node.secrets().derive(purpose.as_bytes())?;
         Ok(Password(hex::encode(&secret[..PASSWORD_BYTES])))
     }
@@ -41,7 +45,7 @@ impl Logins {
             branch: branch.name.clone(),
             at,
         };
-        let Password(password) = self.password(branch, role)?;
+        let Password(password) = self.password(branch, role, at)?;
         let (gateway, database) =
             (self.gateway(branch)?, utf8_percent_encode(&tenant.database, ESCAPED));
         let settings = if self.node.tls().is_some() { "?sslmode=require" } else { "" };

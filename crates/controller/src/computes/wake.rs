@@ -123,8 +123,8 @@ impl Waker {
         let reserve = self.computes.rows.transact(|transaction| async move {
             let (branch, timeline) = self.branches.open(&transaction, path).await?;
             let reserved = match occasion {
-                Occasion::Login { role, proven, .. }
-                    if self.logins.password(&branch, role)? != *proven =>
+                Occasion::Login { role, proven, at, .. }
+                    if self.logins.password(&branch, role, at)? != *proven =>
                 {
                     Err(Error::denied("the password has changed"))
                 }
@@ -186,7 +186,7 @@ impl Waker {
         if let Some(reserved) = existing(at).await? {
             return Ok(reserved);
         }
-        // A user can write any position into a URL, so it is not taken on trust.
+        // Cleanup may have dropped the position since its URL was given out.
         let point = self.history.resolve(transaction, timeline, Some(At::Position(at))).await?;
         if let Some(reserved) = existing(point.position).await? {
             return Ok(reserved);

@@ -190,6 +190,7 @@ crate::service! {
     ) -> Vec<ComputeAdvice>;
 
     /// From a gateway: the admin password for the admin role, and the branch's own for any other.
+    /// A read-only login has those of its position.
     fn password(login: Login) -> Password;
 
     /// From a gateway: the compute for `login`, started if need be. Fails with `Denied` unless

@@ -4,10 +4,24 @@ use std::process::Stdio;
 
 use futures::{SinkExt, StreamExt, TryStreamExt};
 use silt_testkit::{Cluster, Session, Signal, postgres_program, run, send_signal, until};
-use tokio_postgres::{AsyncMessage, NoTls};
+use tokio_postgres::{AsyncMessage, Config, NoTls};
 
 async fn refusal(url: &str) -> String {
     Session::try_connect(url).await.err().unwrap_or_else(|| panic!("{url} was let in"))
+}
+
+/// `url` with the password of `other`.
+fn with_password_of(other: &str, url: &str) -> String {
+    let password = |url: &str| {
+        let config: Config = url.parse().unwrap();
+        String::from_utf8(config.get_password().unwrap().into()).unwrap()
+    };
+    url.replace(&password(url), &password(other))
+}
+
+async fn assert_wrong_password(url: &str) {
+    let refusal = refusal(url).await;
+    assert!(refusal.contains("password authentication failed"), "{refusal}");
 }
 
 #[tokio::test]
@@ -18,8 +32,7 @@ async fn a_password_opens_one_branch_and_no_superuser() {
     cluster.silt("branch create shop/fork").await;
     let url = cluster.url("shop/main").await;
     for other in ["app.shop.fork", "app.rival.main", "admin.shop.main", "app.shop.absent"] {
-        let refusal = refusal(&url.replace("app.shop.main", other)).await;
-        assert!(refusal.contains("password authentication failed"), "{refusal}");
+        assert_wrong_password(&url.replace("app.shop.main", other)).await;
     }
     assert!(refusal(&url.replace("app.shop.main", "app")).await.contains("role.tenant.branch"));
 
@@ -35,6 +48,44 @@ async fn a_password_opens_one_branch_and_no_superuser() {
     let admin = cluster.connect("shop/main --admin").await;
     admin.execute("create role root login superuser; alter database app set role = app").await;
     assert!(refusal(&url.replace("app.shop", "root.shop")).await.contains("superuser"));
+}
+
+#[tokio::test]
+async fn the_password_of_a_read_only_url_opens_nothing_else() {
+    let cluster = Cluster::start().await;
+    let owner = cluster.create_tenant("shop").await;
+    let mut urls = Vec::new();
+    for change in ["create table notes as select 'public'", "insert into notes values ('secret')"] {
+        owner.execute(change).await;
+        let past = format!("shop/main --at {}", cluster.lsn("shop/main").await);
+        urls.extend([cluster.url(&past).await, cluster.url(&format!("{past} --admin")).await]);
+    }
+    urls.extend([cluster.url("shop/main").await, cluster.url("shop/main --admin").await]);
+    let each_opens_only_itself = async || {
+        for url in &urls {
+            Session::connect(url).await;
+            for other in urls.iter().filter(|other| *other != url) {
+                assert_wrong_password(&with_password_of(other, url)).await;
+            }
+        }
+    };
+    each_opens_only_itself().await;
+    // The gateway now goes by what it remembers.
+    cluster.kill_node("controller-1").await;
+    each_opens_only_itself().await;
+}
+
+#[tokio::test]
+async fn a_read_only_url_never_shows_another_history() {
+    let cluster = Cluster::start().await;
+    let owner = cluster.create_tenant("shop").await;
+    let empty = cluster.lsn("shop/main").await;
+    owner.execute("create table notes as select 'public'").await;
+    let url = cluster.url(&format!("shop/main --at {}", cluster.lsn("shop/main").await)).await;
+    cluster.silt(&format!("branch restore shop/main --at {empty}")).await;
+    let owner = cluster.connect("shop/main").await;
+    owner.execute("create table secrets as select generate_series(1, 100000)").await;
+    assert_wrong_password(&url).await;
 }
 
 #[tokio::test]

@@ -9,11 +9,14 @@ async fn a_new_password_ends_the_old_ones_sessions_and_leaves_other_branches_alo
     let session = cluster.create_tenant("shop").await;
     session.execute("create table notes as select 'kept' as note").await;
     cluster.silt("branch create shop/fork").await;
-    let old = [cluster.url("shop/main").await, cluster.url("shop/main --admin").await];
+    let past = cluster.url(&format!("shop/main --at {}", cluster.lsn("shop/main").await)).await;
+    let reader = Session::connect(&past).await;
+    let old = [cluster.url("shop/main").await, cluster.url("shop/main --admin").await, past];
     let fork = cluster.url("shop/fork").await;
 
     cluster.silt("branch rotate-password shop/main").await;
     session.try_rows("select").await.unwrap_err();
+    reader.try_rows("select").await.unwrap_err();
     assert_eq!(cluster.connect("shop/main").await.value("table notes").await, "kept");
     for url in old {
         let refusal = Session::try_connect(&url).await.err().unwrap();
