@@ -63,6 +63,55 @@ impl Facilities {
         let medium = Medium::new(sandbox.directory.join(SCRATCH_FILE), self.scratch_memory.clone());
         Scratch::new(medium, self.scratch_disk.allot(spec.lineage.tenant, sandbox.fate.clone()))
     }
+
+    fn log(
+        &self,
+        spec: &ComputeSpec,
+        sandbox: &Sandbox,
+        boot: &Boot,
+        standing: Standing,
+        pace: &Arc<Pace>,
+    ) -> Arc<Log> {
+        let wal_writer = WalWriter::of(sandbox.postmaster());
+        let (giant_turn, fate) = (self.giants.turn_for(spec.lineage.tenant), sandbox.fate.clone());
+        Arc::new(Log::new(boot, standing, wal_writer, pace.clone(), giant_turn, fate))
+    }
+
+    /// Also begins to read what the tenant's last computes needed.
+    fn files(
+        &self,
+        spec: &ComputeSpec,
+        sandbox: &Sandbox,
+        tree: Tree,
+        storage: &Arc<Storage>,
+        snapshot: Snapshot,
+        pace: &Arc<Pace>,
+    ) -> Arc<Files> {
+        let (orders, fate) = (sandbox.orders.clone(), sandbox.fate.clone());
+        let warmer = Warmer::start(orders, self.habits.clone(), spec.lineage.tenant);
+        let (storage, pace) = (storage.clone(), pace.clone());
+        Arc::new(Files::new(tree, storage, warmer, snapshot, pace, fate, &self.options))
+    }
+}
+
+/// The moment of its timeline at which a compute begins. It is also the first floor.
+struct Origin {
+    standing: Standing,
+    storage: Arc<Storage>,
+    snapshot: Snapshot,
+    boot: Boot,
+}
+
+impl Origin {
+    async fn claim(spec: &ComputeSpec, host: &Facilities) -> Result<Self> {
+        let dialer = host.dialer.with_token(spec.token.clone());
+        let client = host.page_client(spec, &dialer);
+        let (standing, position) = Standing::claim(spec, &dialer, host).await?;
+        let storage = Arc::new(Storage::new(client, position));
+        let snapshot = Snapshot::read(&*storage, position).await.context("read its state")?;
+        let boot = end_in_checkpoint(&snapshot, standing.writer(), position)?;
+        Ok(Self { standing, storage, snapshot, boot })
+    }
 }
 
 /// A Postgres that accepts connections.
@@ -87,52 +136,37 @@ pub struct Compute {
 impl Compute {
     /// Replays and copies nothing: Postgres finds a log that ends in a shutdown checkpoint.
     pub async fn start(spec: &ComputeSpec, host: &Facilities, closing: Fate) -> Result<Arc<Self>> {
-        let options = host.options.clone();
-        let dialer = host.dialer.with_token(spec.token.clone());
-        let client = host.page_client(spec, &dialer);
-        let (standing, started_at) = Standing::claim(spec, &dialer, host).await?;
-        let storage = Arc::new(Storage::new(client, started_at));
-        let snapshot = Snapshot::read(&*storage, started_at).await.context("read its state")?;
-        let boot = end_in_checkpoint(&snapshot, standing.writer(), started_at)?;
-
+        let Origin { standing, storage, snapshot, boot } = Origin::claim(spec, host).await?;
         let (sandbox, devices) = host.spares.take(&boot.blueprint).await?;
-        let (fate, pace) = (sandbox.fate.clone(), Arc::new(Pace::default()));
-        let giant_turn = host.giants.turn_for(spec.lineage.tenant);
-        let wal_writer = WalWriter::of(sandbox.postmaster());
-        let log =
-            Arc::new(Log::new(&boot, standing, wal_writer, pace.clone(), giant_turn, fate.clone()));
+        let (started_at, pace) = (storage.floor(), Arc::new(Pace::default()));
+        let log = host.log(spec, &sandbox, &boot, standing, &pace);
         let tree = Tree::new(host.scratch(spec, &sandbox), &boot.directories, boot.files);
-        let warmer =
-            Warmer::start(sandbox.orders.clone(), host.habits.clone(), spec.lineage.tenant);
-        let files =
-            Files::new(tree, storage.clone(), warmer, snapshot, pace.clone(), fate, &options);
-        let files = Arc::new(files);
+        let files = host.files(spec, &sandbox, tree, &storage, snapshot, &pace);
 
         let rank = Arc::new(sandbox.rank(spec.is_fork));
         let earlier = || host.statistics.load(spec.lineage.timeline.id);
         let statistics = log.writer().and_then(|_| sandbox.pass_statistics(earlier()));
         sandbox.bind(&boot.label)?;
         files::serve(devices, &files, &log, &rank, sandbox.user())?;
-        let is_backlog_bound = sandbox.tune(options.unwritten_bytes_max());
+        let is_backlog_bound = sandbox.tune(host.options.unwritten_bytes_max());
         let socket = sandbox.ready().await.context("start Postgres")?;
         files.note_start();
         host.spares.restock(&boot.blueprint);
 
-        let (label, sessions) = (spec.label.clone(), Sessions::new(closing));
         let compute = Self {
-            label,
+            label: spec.label.clone(),
             lineage: spec.lineage.clone(),
             is_fork: spec.is_fork,
             ready_at: Instant::now(),
-            statistics,
-            options,
+            options: host.options.clone(),
+            sessions: Sessions::new(closing),
             storage,
             files,
             log,
             pace,
             socket,
-            sessions,
             sandbox,
+            statistics,
             started_at,
         };
         Ok(compute.begin_chores(is_backlog_bound))

@@ -117,17 +117,17 @@ impl Host {
     async fn tend(self: Arc<Self>, spec: ComputeSpec, entry: Arc<Entry>) {
         let began = Instant::now();
         let start = async {
-            let room =
+            let place =
                 self.admission.admit(spec.lineage.tenant, || self.roster.lock().running()).await?;
-            Ok((room, Compute::start(&spec, &self.facilities, entry.closing.clone()).await?))
+            Ok((place, Compute::start(&spec, &self.facilities, entry.closing.clone()).await?))
         };
         let started = entry.closing.guard(start).await.flatten();
         let reason = match started {
-            Ok((room, compute)) => {
+            Ok((place, compute)) => {
                 METRICS.start_seconds.observe(began.elapsed().as_secs_f64());
                 tracing::info!(compute = spec.label, took = ?began.elapsed(), "started");
                 entry.announce(Ok(compute.clone()));
-                room.note_started();
+                place.note_started();
                 live(&compute, &entry, &self.facilities).await
             }
             Err(error) => {

@@ -60,25 +60,14 @@ impl Log {
         giant_turn: Turn,
         fate: Fate,
     ) -> Self {
-        let mut first_pieces = Vec::new();
-        for file in &boot.files {
-            let Some(start) = file.path.rsplit('/').next().and_then(segment_start) else {
-                continue;
-            };
-            first_pieces
-                .extend(file.pieces.iter().map(|(at, piece)| (start.0 + at, piece.clone())));
-        }
-        let intake = Mutex::new(Intake::new(boot.boundary));
-        let confirmed_at = Mutex::new(Instant::now() - CONFIRMATION_LASTS);
-        let (written, outbox) = (boot.boundary.end.0.into(), Outbox::default());
         Self {
-            intake,
-            written,
-            outbox,
+            intake: Mutex::new(Intake::new(boot.boundary)),
+            written: boot.boundary.end.0.into(),
+            outbox: Outbox::default(),
             wal_writer,
-            first_pieces,
+            first_pieces: pieces_of_log(boot),
             standing,
-            confirmed_at,
+            confirmed_at: Mutex::new(Instant::now() - CONFIRMATION_LASTS),
             pace,
             giant_turn,
             fate,
@@ -215,6 +204,18 @@ impl Log {
     }
 }
 
+/// What the segments among `boot`'s files hold, by position.
+fn pieces_of_log(boot: &Boot) -> Vec<(u64, Bytes)> {
+    let mut pieces = Vec::new();
+    for file in &boot.files {
+        if let Some(start) = file.path.rsplit('/').next().and_then(segment_start) {
+            pieces.extend(file.pieces.iter().map(|(at, piece)| (start.0 + at, piece.clone())));
+        }
+    }
+    pieces
+}
+
+/// What one write of Postgres's added to the log.
 #[derive(Default)]
 struct Appended {
     end: Lsn,

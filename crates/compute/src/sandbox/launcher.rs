@@ -133,6 +133,6 @@ fn attend(host: &UnixStream, postmaster: &Child) -> std::io::Result<()> {
         if orders.read_line(&mut line).unwrap_or(0) == 0 {
             return Ok(());
         }
-        obedience.obey(line);
+        obedience.obey(&line);
     }
 }

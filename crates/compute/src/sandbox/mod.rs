@@ -134,11 +134,11 @@ impl Sandbox {
 }
 
 impl Orders {
-    pub async fn give(&self, order: Order<'_>) {
+    pub async fn give(&self, order: Order<&str>) {
         self.give_all([order]).await;
     }
 
-    pub async fn give_all(&self, orders: impl IntoIterator<Item = Order<'_>>) {
+    pub async fn give_all(&self, orders: impl IntoIterator<Item = Order<&str>>) {
         let lines: String = orders.into_iter().map(|order| order.encode()).collect();
         let send = async {
             if let Some(socket) = &mut *self.socket.lock().await {

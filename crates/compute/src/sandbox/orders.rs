@@ -2,6 +2,7 @@
 //!
 //! The host never touches a mount that it serves: killed in the middle, it would wait for itself.
 
+use std::fmt::Display;
 use std::fs::File;
 use std::num::NonZero;
 use std::ops::Range;
@@ -28,32 +29,32 @@ const UNTUNED_ADVICE_BYTES: u64 = 128 << 10;
 /// A flag that means nothing for a file, and by which the host knows the reads that it ordered.
 pub const LAUNCHER_MARK: i32 = OFlags::NONBLOCK.bits() as i32;
 
-/// One line from the host. Paths are relative to the mount.
+/// One line from the host. Each `Name` is a path relative to the mount.
 #[derive(Debug, PartialEq, Eq)]
-pub enum Order<'a> {
+pub enum Order<Name> {
     /// Hand the host all that the kernel has accepted from Postgres.
     WriteBack,
     /// Empty the kernel's cache of one file.
-    DropCache(&'a str),
+    DropCache(Name),
     /// Have Postgres make a fast shutdown.
     ShutDown,
     /// Have the kernel learn whether a file exists.
-    LookUp(&'a str),
+    LookUp(Name),
     /// Have the kernel read the region of one file that begins at `offset`.
-    ReadAhead { path: &'a str, offset: u64 },
+    ReadAhead { path: Name, offset: u64 },
     /// Have the kernel begin to read a stretch that a scan is about to reach.
-    Lead { path: &'a str, start: u64, end: u64 },
+    Lead { path: Name, start: u64, end: u64 },
     /// Have the kernel reuse the memory of a stretch that a scan has passed.
-    Forget { path: &'a str, start: u64, end: u64 },
+    Forget { path: Name, start: u64, end: u64 },
 }
 
 /// The launcher's side.
 pub struct Obedience {
     postmaster: Pid,
-    reads: SyncSender<String>,
+    reads: SyncSender<Order<String>>,
 }
 
-impl<'a> Order<'a> {
+impl<Name: Display> Order<Name> {
     pub fn encode(&self) -> String {
         match self {
             Self::WriteBack => "write-back\n".into(),
@@ -65,42 +66,43 @@ impl<'a> Order<'a> {
             Self::Forget { path, start, end } => format!("forget {path} {start} {end}\n"),
         }
     }
+}
 
-    fn decode(line: &'a str) -> Option<Self> {
-        Some(match line.split_whitespace().collect::<Vec<_>>()[..] {
-            ["write-back"] => Self::WriteBack,
-            ["shut-down"] => Self::ShutDown,
-            ["drop", path] => Self::DropCache(path),
-            ["look-up", path] => Self::LookUp(path),
-            ["read", path, offset] => Self::ReadAhead { path, offset: offset.parse().ok()? },
-            ["lead", path, start, end] => {
-                Self::Lead { path, start: start.parse().ok()?, end: end.parse().ok()? }
-            }
-            ["forget", path, start, end] => {
-                Self::Forget { path, start: start.parse().ok()?, end: end.parse().ok()? }
-            }
+impl Order<String> {
+    fn decode(line: &str) -> Option<Self> {
+        let mut words = line.split_whitespace();
+        let (verb, path) = (words.next()?, words.next().map(str::to_owned));
+        let mut number = || words.next()?.parse().ok();
+        Some(match verb {
+            "write-back" => Self::WriteBack,
+            "shut-down" => Self::ShutDown,
+            "drop" => Self::DropCache(path?),
+            "look-up" => Self::LookUp(path?),
+            "read" => Self::ReadAhead { path: path?, offset: number()? },
+            "lead" => Self::Lead { path: path?, start: number()?, end: number()? },
+            "forget" => Self::Forget { path: path?, start: number()?, end: number()? },
             _ => return None,
         })
     }
 
     /// The file may be gone by now, and an order only ever hastens what would happen anyway. So
     /// callers ignore a failure.
-    fn carry_out(&self, postmaster: Pid) -> std::io::Result<()> {
-        match *self {
+    fn carry_out(self, postmaster: Pid) -> std::io::Result<()> {
+        match self {
             Self::ShutDown => process::kill_process(postmaster, Signal::INT)?,
             Self::WriteBack => rustix::fs::syncfs(File::open(MOUNT)?)?,
             Self::DropCache(path) => {
-                let file = File::open(in_mount(path))?;
+                let file = File::open(in_mount(&path))?;
                 file.sync_data()?;
                 rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?;
             }
-            Self::LookUp(path) => _ = in_mount(path).metadata()?,
+            Self::LookUp(path) => _ = in_mount(&path).metadata()?,
             Self::ReadAhead { path, offset } => {
-                begin_reading(path, offset..offset + REGION_BYTES)?.read_at(&mut [0], offset)?;
+                begin_reading(&path, offset..offset + REGION_BYTES)?.read_at(&mut [0], offset)?;
             }
-            Self::Lead { path, start, end } => drop(begin_reading(path, start..end)?),
+            Self::Lead { path, start, end } => drop(begin_reading(&path, start..end)?),
             Self::Forget { path, start, end } => {
-                let file = File::open(in_mount(path))?;
+                let file = File::open(in_mount(&path))?;
                 rustix::fs::fadvise(file, start, NonZero::new(end - start), Advice::DontNeed)?;
             }
         }
@@ -110,13 +112,13 @@ impl<'a> Order<'a> {
 
 impl Obedience {
     pub fn new(postmaster: Pid) -> std::io::Result<Self> {
-        let (reads, waiting) = mpsc::sync_channel::<String>(WAITING_MAX);
+        let (reads, waiting) = mpsc::sync_channel::<Order<String>>(WAITING_MAX);
         let waiting = Arc::new(Mutex::new(waiting));
         for waiting in std::iter::repeat_n(waiting, READERS) {
             let next = move || waiting.lock().recv().ok();
             std::thread::Builder::new().name("silt-reader".into()).spawn(move || {
-                for line in std::iter::from_fn(next) {
-                    let _ = Order::decode(&line).map(|order| order.carry_out(postmaster));
+                for order in std::iter::from_fn(next) {
+                    let _ = order.carry_out(postmaster);
                 }
             })?;
         }
@@ -124,12 +126,12 @@ impl Obedience {
     }
 
     /// Returns at once from a read, which may have to wait for storage.
-    pub fn obey(&self, line: String) {
-        match Order::decode(&line) {
+    pub fn obey(&self, line: &str) {
+        match Order::decode(line) {
             Some(order @ (Order::WriteBack | Order::DropCache(_) | Order::ShutDown)) => {
                 drop(order.carry_out(self.postmaster))
             }
-            Some(_) => drop(self.reads.try_send(line)),
+            Some(read) => drop(self.reads.try_send(read)),
             None => {}
         }
     }
@@ -155,15 +157,16 @@ mod tests {
 
     #[test]
     fn orders_survive_the_round_trip() {
-        let path = "base/5/16384_vm";
-        let read = Order::ReadAhead { path, offset: 3 * REGION_BYTES };
-        let others =
-            [Order::DropCache(path), Order::LookUp(path), Order::WriteBack, Order::ShutDown];
-        for order in others.into_iter().chain([
-            read,
-            Order::Lead { path, start: 1, end: 2 },
-            Order::Forget { path, start: 1, end: 2 },
-        ]) {
+        let path = || "base/5/16384_vm".to_owned();
+        for order in [
+            Order::WriteBack,
+            Order::DropCache(path()),
+            Order::ShutDown,
+            Order::LookUp(path()),
+            Order::ReadAhead { path: path(), offset: 3 * REGION_BYTES },
+            Order::Lead { path: path(), start: 1, end: 2 },
+            Order::Forget { path: path(), start: 1, end: 2 },
+        ] {
             assert_eq!(Order::decode(&order.encode()), Some(order));
         }
     }

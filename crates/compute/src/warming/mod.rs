@@ -148,7 +148,7 @@ fn pass_on_advice(launcher: Orders) -> mpsc::Sender<(String, Vec<Advice>)> {
 }
 
 impl Advice {
-    fn order(self, path: &str) -> Order<'_> {
+    fn order(self, path: &str) -> Order<&str> {
         match self {
             Self::Read(Range { start, end }) => Order::Lead { path, start, end },
             Self::Forget(Range { start, end }) => Order::Forget { path, start, end },
@@ -157,7 +157,7 @@ impl Advice {
 }
 
 impl Need {
-    fn order(&self) -> Order<'_> {
+    fn order(&self) -> Order<&str> {
         match self {
             Self::Name(path) => Order::LookUp(path),
             Self::Region(Region { path, offset }) => Order::ReadAhead { path, offset: *offset },
