@@ -1,10 +1,10 @@
 //! Benchmarks that drive a running cluster as its users do, and check every answer.
 //!
-//! The `benchmarks` share the [`harness`], and the [`application`] whose data and traffic they use.
+//! The `benchmarks` share the `harness`, and the `application` whose data and traffic they use.
 
-pub mod application;
+mod application;
 mod benchmarks;
-pub mod harness;
+mod harness;
 
 pub use crate::benchmarks::Benchmark;
-pub use crate::harness::{Cluster, Credentials, LocalNode, Report};
+pub use crate::harness::{Cluster, Credentials, LocalNode, Report, trust};

@@ -7,13 +7,26 @@ use silt_base::Result;
 
 use super::history::WRITERS_MAX;
 use super::prose::Prose;
-use crate::harness::{Session, Zipf};
+use crate::harness::{Session, Zipf, exponential};
 
 const COMMENTS_PER_PULL_REQUEST: usize = 5;
 const PULL_REQUESTS_PER_USER: usize = 10;
 const PULL_REQUESTS_PER_REPOSITORY: usize = 100;
 pub(super) const LABELS: usize = 200;
 const OPEN_SHARE: f64 = 0.3;
+
+// Exponents of Zipf's law: the higher, the more goes to the few most popular.
+const USER_SKEW: f64 = 0.8;
+const REPOSITORY_SKEW: f64 = 1.0;
+const FILE_SKEW: f64 = 0.5;
+const PULL_REQUEST_SKEW: f64 = 0.9;
+
+// Means.
+const TITLE_WORDS: f64 = 5.0;
+const DESCRIPTION_WORDS: f64 = 80.0;
+const COMMENT_WORDS: f64 = 25.0;
+/// How many pull requests were opened between a comment's own and the comment.
+const COMMENT_AGE: f64 = 50.0;
 
 pub(super) struct PullRequest {
     pub repository: usize,
@@ -80,14 +93,14 @@ impl Dataset {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let mut dataset = Self {
             prose: Prose::new(random),
-            users: Popularity::new(pull_requests / PULL_REQUESTS_PER_USER, 0.8, random),
+            users: Popularity::new(pull_requests / PULL_REQUESTS_PER_USER, USER_SKEW, random),
             repositories: Popularity::new(
                 pull_requests / PULL_REQUESTS_PER_REPOSITORY,
-                1.0,
+                REPOSITORY_SKEW,
                 random,
             ),
-            files: Popularity::new(pull_requests, 0.5, random),
-            busy_pull_requests: Popularity::new(pull_requests, 0.9, random),
+            files: Popularity::new(pull_requests, FILE_SKEW, random),
+            busy_pull_requests: Popularity::new(pull_requests, PULL_REQUEST_SKEW, random),
             pull_requests: Vec::new(),
             comments: Vec::new(),
         };
@@ -95,7 +108,7 @@ impl Dataset {
         // Comments arrive in time order, so those of one pull request lie near each other.
         let comments = (0..pull_requests * COMMENTS_PER_PULL_REQUEST).map(|id| {
             let newest = id / COMMENTS_PER_PULL_REQUEST;
-            let age = crate::harness::exponential(50.0, random) as usize;
+            let age = exponential(COMMENT_AGE, random) as usize;
             dataset.comment(newest.saturating_sub(age), random)
         });
         dataset.comments = comments.collect();
@@ -107,8 +120,8 @@ impl Dataset {
             repository: self.repositories.choose(random),
             author: self.users.choose(random),
             is_open: random.random_bool(OPEN_SHARE),
-            title: self.prose.words(5.0, random),
-            body: self.prose.words(80.0, random),
+            title: self.prose.words(TITLE_WORDS, random),
+            body: self.prose.words(DESCRIPTION_WORDS, random),
             labels: [random.random_range(0..LABELS), random.random_range(0..LABELS)],
             additions: random.random_range(1..2000),
         }
@@ -118,7 +131,7 @@ impl Dataset {
         Comment {
             pull_request,
             author: self.users.choose(random),
-            body: self.prose.words(25.0, random),
+            body: self.prose.words(COMMENT_WORDS, random),
             file: self.files.choose(random),
             line: random.random_range(1..1000),
         }

@@ -23,7 +23,7 @@ pub use documents::Documents;
 pub use history::{History, Moment, Window};
 pub use migrations::MigrationClass;
 pub use model::Model;
-pub use primary::{Primary, Traffic};
+pub use primary::Primary;
 pub use prose::Prose;
 pub use script::{Outcome, Script};
 

@@ -48,7 +48,7 @@ pub struct Options {
     /// Log records a second on the primary
     #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(1..))]
     records: u32,
-    /// Pull requests in the tenant, at about 3 KB each
+    /// The size of the tenant, in rows of `pull_requests`, which bring about 3 KB each
     #[arg(long, default_value_t = 3000)]
     size: usize,
     /// Fixes the data, and which branches survive [default: a new one]

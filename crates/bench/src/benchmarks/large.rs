@@ -1,8 +1,5 @@
 //! A sharded tenant that is far larger than the page servers' caches, and the metadata of a far
-//! larger one still.
-//!
-//! The caches are the cluster's to set. For the default size, start it with
-//! `SILT_MEMORY_CACHE=256MiB SILT_DISK_CACHE=768MiB`, which gives two page servers a tenth of it.
+//! larger one still. The caches are the cluster's to set.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

@@ -38,12 +38,20 @@ pub enum Benchmark {
     /// Pin history with thousands of branches, delete most, and clean up under load
     History(history::Options),
     /// Write 30 GB past a stopped acceptor, then bring it back
+    ///
+    /// It kills and restarts two acceptors of the local cluster, which must have three.
     Laggard(laggard::Options),
     /// Load and read a sharded tenant that is far larger than the caches
+    ///
+    /// For the default size, start the cluster with `SILT_MEMORY_CACHE=256MiB` and
+    /// `SILT_DISK_CACHE=768MiB`, which gives two page servers a tenth of it.
     Large(large::Options),
     /// Make 40,000 tenants and 100,000 branches, and see what they cost while idle
+    ///
+    /// It kills and restarts every node of the local cluster. Keep that cluster on a disk: the
+    /// kernel counts no input or output for files in memory.
     Fleet(fleet::Options),
-    /// Kill and freeze each storage node during pull-request runs
+    /// Kill and freeze each storage node of the local cluster during pull-request runs
     Failover(pr_run::Options),
 }
 

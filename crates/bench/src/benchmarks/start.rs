@@ -198,33 +198,33 @@ async fn forks_under_commits(main: &Branch, count: usize) -> Result<Samples> {
     Ok(Samples::of_durations(forks.iter().map(|(_, _, time)| *time)))
 }
 
-/// Something on which a job can start a server, write, and get rid of the server.
-enum Lane {
-    Silt { main: Branch, lane: usize },
+/// Does one job after another: starts a server, writes, and gets rid of the server.
+enum Worker {
+    Silt { main: Branch, number: usize },
     Stock(Box<StockPostgres>),
 }
 
 async fn jobs(main: &Branch, options: &Options, report: &mut Report) -> Result<()> {
     let mut sides = [Vec::new(), Vec::new()];
-    for lane in 0..JOBS_AT_ONCE {
+    for number in 0..JOBS_AT_ONCE {
         let mut stock = StockPostgres::create(&options.stock, &[]).await?;
         stock.connect("postgres").await?.text(NOTES).await?;
         stock.stop()?;
-        sides[0].push(Lane::Silt { main: main.clone(), lane });
-        sides[1].push(Lane::Stock(Box::new(stock)));
+        sides[0].push(Worker::Silt { main: main.clone(), number });
+        sides[1].push(Worker::Stock(Box::new(stock)));
     }
     rustix::fs::sync();
 
     let mut speeds = [Vec::new(), Vec::new()];
     for _ in 0..options.rounds {
-        for (lanes, speeds) in sides.iter_mut().zip(&mut speeds) {
+        for (workers, speeds) in sides.iter_mut().zip(&mut speeds) {
             let started = Instant::now();
-            let work = |lane: Lane| tokio::spawn(lane.work_until(started + options.turn));
-            let tasks = lanes.drain(..).map(work).map(AbortOnDropHandle::new);
+            let work = |worker: Worker| tokio::spawn(worker.work_until(started + options.turn));
+            let tasks = workers.drain(..).map(work).map(AbortOnDropHandle::new);
             let mut jobs = 0;
             for finished in try_join_all(tasks).await.map_err(Error::internal)? {
-                let (lane, done) = finished?;
-                lanes.push(lane);
+                let (worker, done) = finished?;
+                workers.push(worker);
                 jobs += done;
             }
             speeds.push(f64::from(jobs) / started.elapsed().as_secs_f64());
@@ -236,14 +236,14 @@ async fn jobs(main: &Branch, options: &Options, report: &mut Report) -> Result<(
     Ok(())
 }
 
-impl Lane {
+impl Worker {
     /// Returns itself, and how many jobs it did.
     async fn work_until(mut self, end: Instant) -> Result<(Self, u32)> {
         let mut jobs = 0;
         while Instant::now() < end {
             match &mut self {
-                Self::Silt { main, lane } => {
-                    let fork = main.fork(format!("job-{lane}"), None).await?;
+                Self::Silt { main, number } => {
+                    let fork = main.fork(format!("job-{number}"), None).await?;
                     write(fork.connect().await?).await?;
                     fork.delete().await?;
                 }

@@ -35,6 +35,7 @@ impl fmt::Display for BranchPath {
 /// A branch, now or at a moment of its past.
 #[derive(clap::Args)]
 pub struct BranchAt {
+    /// A tenant and a branch, like shop/main
     #[arg(value_name = "TENANT/BRANCH")]
     pub path: BranchPath,
     /// A past position like 0/16B3748, or a time like 2027-01-04T10:00:00Z

@@ -6,7 +6,7 @@ use silt_bench::{Benchmark, Cluster, Credentials, LocalNode};
 use crate::context::Context;
 
 pub async fn run(benchmark: Benchmark, context: &Context) -> Result<()> {
-    context.client_options()?.ca_file.as_deref().map(silt_bench::harness::trust).transpose()?;
+    context.client_options()?.ca_file.as_deref().map(silt_bench::trust).transpose()?;
     let cluster = Cluster::new(context.client()?, local_nodes(context)?)
         .with_credentials(credentials(context)?);
     let report = benchmark.run(&cluster).await?;

@@ -69,12 +69,12 @@ pub enum Command {
         #[arg(long, value_name = "DURATION", value_parser = seconds)]
         ttl: Option<u64>,
     },
-    /// Move all of a branch's log into object storage now
+    /// Store all that a branch has committed in object storage now
     Upload {
         #[arg(value_name = "TENANT/BRANCH")]
         path: BranchPath,
     },
-    /// Drop the history of a branch that nobody can read any more, now
+    /// Free the history that has left the window and that no fork needs, now
     Cleanup {
         #[arg(value_name = "TENANT/BRANCH")]
         path: BranchPath,

@@ -16,8 +16,10 @@ use crate::context::Context;
 #[command(after_help = "Examples:\n  silt diff shop/main shop/pr-7\n  \
                         silt diff shop/main@2027-01-04T10:00:00Z shop/main")]
 pub struct Diff {
+    /// The old side, whose own lines are marked with -
     #[arg(value_name = "TENANT/BRANCH[@LSN|TIME]")]
     old: Side,
+    /// The new side, whose own lines are marked with +
     #[arg(value_name = "TENANT/BRANCH[@LSN|TIME]")]
     new: Side,
     /// Exit with 1 if the schemas differ

@@ -28,6 +28,7 @@ Examples:
 All databases and roles are imported. The source is only read; a server must allow a replication
 connection. Unlogged tables arrive empty.")]
 pub struct Import {
+    /// The new tenant
     name: String,
     /// The URL of a running PostgreSQL 15, or the data directory of a stopped one
     #[arg(long, value_name = "URL|DIRECTORY")]
@@ -36,7 +37,7 @@ pub struct Import {
     /// most tables]
     #[arg(long)]
     database: Option<String>,
-    /// How many page servers to stripe it over [default: 1]
+    /// How many page servers share its pages; it cannot be changed later [default: 1]
     #[arg(long)]
     shards: Option<u8>,
     /// How far back any moment can be read and forked [default: 7days]

@@ -38,7 +38,7 @@ pub enum Command {
     /// Start, stop, drain or remove one node
     #[command(subcommand)]
     Node(node::Command),
-    /// Manage databases
+    /// Manage tenants: each is a database with all its branches
     #[command(subcommand)]
     Tenant(tenant::Command),
     /// Fork, list, rewind and delete branches
@@ -60,7 +60,7 @@ pub enum Command {
     /// Look at stored pages
     #[command(subcommand)]
     Page(storage::Page),
-    /// Check that all that any branch can reach exists and is intact
+    /// Check that the stored pages of every branch are there and intact
     Scrub(storage::Scrub),
     /// Measure the cluster, checking every answer
     #[command(subcommand)]

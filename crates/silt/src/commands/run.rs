@@ -31,6 +31,7 @@ const SIGNAL_EXIT_BASE: i32 = 128;
 pub struct Run {
     #[command(flatten)]
     parent: BranchAt,
+    /// The program and its arguments; its exit code becomes that of `silt run`
     #[arg(last = true, required = true)]
     command: Vec<String>,
 }

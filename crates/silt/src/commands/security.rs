@@ -66,7 +66,10 @@ pub enum Token {
     /// List the tokens that are in force
     List,
     /// Make a token useless, at once
-    Revoke { id: String },
+    Revoke {
+        /// As `silt token list` shows it
+        id: String,
+    },
 }
 
 impl Token {

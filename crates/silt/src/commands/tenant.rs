@@ -16,8 +16,9 @@ use crate::output::{table, time};
 pub enum Command {
     /// Make an empty database, with the branch `main`
     Create {
+        /// Up to 63 small letters, digits, hyphens and underscores
         name: String,
-        /// How many page servers to stripe it over [default: 1]
+        /// How many page servers share its pages; it cannot be changed later [default: 1]
         #[arg(long)]
         shards: Option<u8>,
         /// How far back any moment can be read and forked [default: 7days]

@@ -16,6 +16,8 @@ const COMPUTES_AT_ONCE: usize = 8;
 /// For this many written branches, one that was not written is checked too.
 const WRITTEN_PER_UNWRITTEN_CHECK: usize = 4;
 const NOTE_ROWS: usize = 100;
+/// How unevenly the forks fall among the tenants.
+const SKEW: f64 = 0.7;
 
 #[derive(Debug, clap::Args)]
 pub struct Shape {
@@ -127,7 +129,7 @@ impl Population {
 
 /// The tenant of each fork. The first is the widest; the others' shares are uneven, but smaller.
 fn choose_parents(shape: &Shape, random: &mut impl Rng) -> Vec<usize> {
-    let others = Zipf::new(shape.idle_tenants - 1, 0.7);
+    let others = Zipf::new(shape.idle_tenants - 1, SKEW);
     let mut parents = vec![0; shape.widest];
     parents.resize_with(shape.branches - shape.idle_tenants, || 1 + others.choose(random));
     parents.shuffle(random);

@@ -1,6 +1,6 @@
 //! What each run's SQL takes on a running, warm, stock Postgres.
 //!
-//! Every doubt goes against Silt. Stock Postgres has the machine to itself, runs one script at a
+//! The comparison favours stock Postgres. It has the machine to itself, runs one script at a
 //! time, has every page in its buffers, is not charged for the connection, and holds the tenant's
 //! first rows, without the dead ones that a primary leaves behind.
 

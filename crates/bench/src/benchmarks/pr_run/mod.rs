@@ -32,13 +32,13 @@ const WARM_UP: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
-    /// How many runs; a recorded figure needs at least 1000
+    /// How many runs; with fewer than 1000, the p99 rests on very few
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
     runs: u32,
     /// Runs an hour, on average
     #[arg(long, default_value_t = 6000, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
-    /// Ten times the rate
+    /// Ten times the rate, with a goal of 1 s of excess in place of 250 ms
     #[arg(long)]
     burst: bool,
     /// Fixes the data, the arrivals and the SQL [default: a new one]
@@ -47,13 +47,13 @@ pub struct Options {
     /// Tenants with a primary; the nth is an nth of the largest's size
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..))]
     tenants: u32,
-    /// Pull requests in the largest tenant, at about 3 KB each
+    /// The size of the largest tenant, in rows of `pull_requests`, which bring about 3 KB each
     #[arg(long, default_value_t = 30_000)]
     largest: usize,
     /// Tables in each tenant that no run uses
     #[arg(long, default_value_t = 0)]
     extra_tables: u64,
-    /// Written ancestors of the branch that each primary writes
+    /// How many forks deep each primary's branch is; every ancestor has been written once
     #[arg(long, default_value_t = 0)]
     ancestors: u64,
     /// Shards of the most popular tenant; the nth has an nth as many

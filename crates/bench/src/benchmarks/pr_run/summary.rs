@@ -159,7 +159,7 @@ pub fn of_fleet(report: &mut Report, options: &Options, quiet: &Phase, busy: &Ph
         report.figure(format!("busiest_records_per_second_{name}"), rate);
     }
 
-    let hours = |duration: Duration| duration.as_secs_f64() / 3600.0;
+    let hours = |duration: Duration| duration.div_duration_f64(Duration::from_hours(1));
     let runs = f64::from(options.runs);
     report.figure("runs_per_hour", runs / hours(busy.duration));
     if let Some((quiet_use, busy_use)) = quiet.processor_time.zip(busy.processor_time) {
