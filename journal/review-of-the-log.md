@@ -71,6 +71,26 @@ and one failed 14 times in 48 runs made 24 at once. No errand had campaigned: th
 *elected* in term 2, which happened once in 80 further runs. We take the cause to be a repeated vote
 whose refusal overtakes the grant when a sync is slow. They now compare with the term that was won.
 
+## A second reading, before the release
+
+Every file of the log's crates was read again by someone who had written none of it. The rules, the
+journal and the store gave nothing. Two defects were found, and each has tests that failed.
+
+**A peer that came late was never asked.** A starting acceptor gave each peer 250 ms, and once the
+catalog had answered it never asked again. The documents said that a witness which turns up later
+still exposes the copy, and that was true only of the catalog and of writers. So an old disk whose
+only witness was a peer that started after it kept its seat for good, and beside a laggard it was a
+majority without the lost commits. It needs a catalog that has missed them too.
+
+Asking again until every peer has answered is not enough. A peer keeps one mark of each node, and as
+soon as it serves, writers show it the copy's new and higher marks. So a starting acceptor also shows
+each peer the mark that it holds, before it serves. Keeping a mark for each of a peer's starts would
+also cover a partition between the two, but it changes the stored format, and was not built.
+
+**A compute could leave a log that nobody could seal.** Acceptors stored histories of up to 4,096
+terms. One of exactly that length, with nothing committed, has no room for the sealer's term, and the
+seal campaigned until its patience of two minutes ran out. As with terms, computes now get half.
+
 ## Left as it is
 
 - An acceptor that holds none of a timeline's log when it misses the deletion keeps that row for ever.

@@ -5,9 +5,6 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use silt_base::{Lsn, Term};
 
-/// Far more than a history has, since committed terms are forgotten. Histories are stored.
-const TERMS_MAX: usize = 4096;
-
 /// How advanced a log is. The greater of two reaches holds all that is committed in the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Reach {
@@ -25,6 +22,13 @@ pub struct Reach {
 pub struct TermHistory(Vec<(Term, Lsn)>);
 
 impl TermHistory {
+    /// The longest history that an acceptor stores. An honest one has a few terms.
+    pub const TERMS_MAX: usize = 4096;
+
+    pub fn term_count(&self) -> usize {
+        self.0.len()
+    }
+
     /// The term of the writer that made this history, or zero if there has been none.
     pub fn term(&self) -> Term {
         self.0.last().map_or(Term(0), |&(term, _)| term)
@@ -72,7 +76,7 @@ impl TermHistory {
 
     /// Whether a writer could have made this history. Checked on what arrives from the network.
     pub(crate) fn is_well_formed(&self) -> bool {
-        self.0.len() <= TERMS_MAX
+        self.term_count() <= Self::TERMS_MAX
             && self.term() > Term(0)
             && self.0.is_sorted_by(|a, b| a.0 < b.0 && a.1 <= b.1)
     }

@@ -1,9 +1,10 @@
 //! Keeps evidence of how far this disk has come where a rollback of the disk cannot reach it.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use futures::future::join_all;
-use silt_base::{Error, Result};
+use futures::future::try_join_all;
+use silt_base::{Error, NodeName, Result};
 use silt_wire::Role;
 use silt_wire::protocol::log;
 use tokio::time::sleep;
@@ -14,8 +15,12 @@ use super::Duties;
 const MARK_INTERVAL: Duration = Duration::from_millis(50);
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(1);
 const PEER_TIMEOUT: Duration = Duration::from_millis(250);
+/// How often a peer that has not answered since our start is asked again.
+const LATE_PEER_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a start waits for a controller before the word of peers will do.
 const CATALOG_PATIENCE: Duration = Duration::from_secs(2);
+/// No sequence is lower, so reporting this one leaves the catalog's mark as it is.
+const ONLY_ASK: u64 = 0;
 
 impl Duties {
     /// Waits until the catalog, or failing that a peer, has been asked whether it has seen this
@@ -26,12 +31,13 @@ impl Duties {
         }
         let began = Instant::now();
         loop {
-            let (catalog_agrees, a_peer_agrees) =
-                tokio::try_join!(self.mark_catalog(0), self.ask_peers())?;
+            let mut heard = BTreeSet::new();
+            let (catalog_agrees, ()) =
+                tokio::try_join!(self.mark_catalog(ONLY_ASK), self.ask_peers(&mut heard))?;
             if catalog_agrees {
                 return Ok(());
             }
-            if a_peer_agrees && began.elapsed() >= CATALOG_PATIENCE {
+            if !heard.is_empty() && began.elapsed() >= CATALOG_PATIENCE {
                 tracing::warn!(
                     "no controller answers, so only peers vouch for this disk; it elects no new writer yet"
                 );
@@ -44,10 +50,19 @@ impl Duties {
     /// Like [`Self::prove_disk_is_current`], but no peer's word will do, if there is a catalog.
     pub async fn hear_catalog(&self) -> Result<()> {
         let is_needless = self.engine.store.is_new() || self.node.options().controllers.is_empty();
-        while !is_needless && !self.mark_catalog(0).await? {
+        while !is_needless && !self.mark_catalog(ONLY_ASK).await? {
             sleep(MARK_INTERVAL).await;
         }
         Ok(())
+    }
+
+    /// A start does not wait for every peer, but the one that it missed may be the only witness.
+    pub(super) async fn hear_late_peers(&self) -> Result<()> {
+        let mut heard = BTreeSet::new();
+        loop {
+            self.ask_peers(&mut heard).await?;
+            sleep(LATE_PEER_INTERVAL).await;
+        }
     }
 
     pub(super) async fn report_marks(&self) -> Result<()> {
@@ -71,7 +86,7 @@ impl Duties {
     /// After a clean stop, no older copy passes for this disk, however recent.
     pub async fn report_last_mark(&self) {
         let sequence = self.engine.store.mark().sequence;
-        if self.mark_catalog(0).await == Ok(true) {
+        if self.mark_catalog(ONLY_ASK).await == Ok(true) {
             self.mark_catalog(sequence).await.ok();
         }
     }
@@ -87,24 +102,32 @@ impl Duties {
         }
     }
 
-    /// Says whether any peer answered.
-    async fn ask_peers(&self) -> Result<bool> {
-        let (dialer, me) = (self.node.dialer(), self.me());
-        let peers =
-            dialer.directory().nodes_of(Role::Acceptor).into_iter().filter(|&peer| peer != me.node);
-        let ask = async |peer| match log::Client::new(dialer, peer)
-            .with_timeout(PEER_TIMEOUT)
-            .mark_of(me)
-            .await
-        {
-            Ok(Some(mark)) if self.engine.store.is_exposed_by(mark) => Err(Error::damaged(
+    /// Compares marks with every peer that is not in `heard`, and adds those that answer.
+    async fn ask_peers(&self, heard: &mut BTreeSet<NodeName>) -> Result<()> {
+        let mut peers = self.node.dialer().directory().nodes_of(Role::Acceptor);
+        peers.retain(|peer| *peer != self.me().node && !heard.contains(peer));
+        let answers = try_join_all(peers.iter().map(|&peer| self.compare_marks(peer))).await?;
+        heard.extend(peers.into_iter().zip(answers).filter_map(|(peer, did)| did.then_some(peer)));
+        Ok(())
+    }
+
+    /// Each side learns what the other has seen of its disk. Says whether `peer` answered.
+    ///
+    /// The peer may be an old copy that started while we were down. Our evidence against it lasts
+    /// only until we serve again, since clients then show us its newer marks.
+    async fn compare_marks(&self, peer: NodeName) -> Result<bool> {
+        let client = log::Client::new(self.node.dialer(), peer).with_timeout(PEER_TIMEOUT);
+        let show = async {
+            match self.engine.store.witnessed(peer) {
+                Some(mark) => client.show_mark(mark).await,
+                None => Ok(()),
+            }
+        };
+        match tokio::join!(client.mark_of(self.me()), show) {
+            (Ok(Some(mark)), _) if self.engine.store.is_exposed_by(mark) => Err(Error::damaged(
                 format_args!("{peer} has seen this disk further on, so it is an old copy"),
             )),
-            answer => Ok(answer.is_ok()),
-        };
-        join_all(peers.map(ask))
-            .await
-            .into_iter()
-            .try_fold(false, |any, answered| Ok(answered? || any))
+            (asked, shown) => Ok(asked.is_ok() && shown.is_ok()),
+        }
     }
 }

@@ -1,4 +1,4 @@
-//! What an acceptor does unasked. Each duty looks only at timelines that hold log.
+//! What an acceptor does unasked. No duty looks at a timeline that holds no log.
 
 mod catch_up;
 mod marks;
@@ -32,6 +32,7 @@ impl Duties {
     pub async fn run(&self) -> Result<()> {
         tokio::select! {
             result = self.report_marks() => result,
+            result = self.hear_late_peers() => result,
             result = self.repair_damage() => result,
             never = self.report_logs() => never,
             never = self.offload_when_cramped() => never,

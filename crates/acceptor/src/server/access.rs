@@ -1,7 +1,7 @@
 //! Who may ask what.
 
 use silt_base::{Error, Lsn, Result, Term};
-use silt_consensus::{Action, Intent};
+use silt_consensus::{Action, Intent, TermHistory};
 use silt_wire::protocol::log::Envelope;
 use silt_wire::{Access, Principal, Role};
 
@@ -9,10 +9,10 @@ use crate::store::LogId;
 
 /// Far more members than any membership has. What a request names is stored, so it needs a limit.
 const MEMBERS_MAX: usize = 32;
-/// Room for some ten thousand elections in a row with no commit between them.
-const HISTORY_BYTES_MAX: usize = 128 << 10;
 /// The terms above this are kept for those who must be able to fence any compute.
 const COMPUTE_TERM_MAX: Term = Term(u64::MAX / 2);
+/// They must also be able to add terms to any history that a compute has left.
+const COMPUTE_HISTORY_MAX: usize = TermHistory::TERMS_MAX / 2;
 
 pub fn check_step(caller: &Principal, envelope: &Envelope) -> Result<()> {
     let Envelope { tenant, timeline, request } = envelope;
@@ -27,7 +27,7 @@ pub fn check_step(caller: &Principal, envelope: &Envelope) -> Result<()> {
             let may_write = *access == Access::Write
                 && !ends_the_log
                 && request.start == lineage.timeline.start
-                && promise_asked(&request.action) <= COMPUTE_TERM_MAX;
+                && leaves_room_for_fencing(&request.action);
             is_own && (may_write || request.action == Action::Poll)
         }
         _ => false,
@@ -39,19 +39,16 @@ pub fn check_step(caller: &Principal, envelope: &Envelope) -> Result<()> {
     if request.membership.members.len().max(successors).max(request.marks.len()) > MEMBERS_MAX {
         return Err(Error::invalid("the request names too many members"));
     }
-    if let Action::Adopt { history, .. } = &request.action
-        && postcard::to_stdvec(history).is_ok_and(|bytes| bytes.len() > HISTORY_BYTES_MAX)
-    {
-        return Err(Error::invalid("the request's history is too long"));
-    }
     Ok(())
 }
 
-fn promise_asked(action: &Action) -> Term {
+fn leaves_room_for_fencing(action: &Action) -> bool {
     match action {
-        Action::Vote { term, .. } => *term,
-        Action::Adopt { history, .. } => history.term(),
-        _ => Term(0),
+        Action::Vote { term, .. } => *term <= COMPUTE_TERM_MAX,
+        Action::Adopt { history, .. } => {
+            history.term() <= COMPUTE_TERM_MAX && history.term_count() <= COMPUTE_HISTORY_MAX
+        }
+        _ => true,
     }
 }
 

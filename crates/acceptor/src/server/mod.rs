@@ -175,7 +175,18 @@ impl log::Service for Calls {
 
     async fn mark_of(&self, caller: &Principal, member: Member) -> Result<Option<Mark>> {
         caller.require(&[Role::Acceptor])?;
-        Ok(running(&self.server.witness).await?.store.witnessed(member))
+        let engine = running(&self.server.witness).await?;
+        Ok(engine.store.witnessed(member.node).filter(|mark| mark.member == member))
+    }
+
+    async fn show_mark(&self, caller: &Principal, mark: Mark) -> Result<()> {
+        caller.require(&[Role::Acceptor])?;
+        let engine = running(&self.server.witness).await?;
+        if engine.store.is_exposed_by(mark) {
+            engine
+                .fail(Error::damaged("a peer has seen this disk further on, so it is an old copy"));
+        }
+        Ok(())
     }
 }
 

@@ -156,14 +156,8 @@ impl Store {
     }
 
     /// The highest mark of a peer that clients have shown.
-    pub fn witnessed(&self, peer: Member) -> Option<Mark> {
-        self.tables
-            .lock()
-            .summary
-            .witnessed
-            .get(&peer.node)
-            .copied()
-            .filter(|mark| mark.member == peer)
+    pub fn witnessed(&self, peer: NodeName) -> Option<Mark> {
+        self.tables.lock().summary.witnessed.get(&peer).copied()
     }
 
     pub fn space(&self) -> Space {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use silt_base::ErrorKind;
 use silt_consensus::{Action, Mark, Outcome};
 
-use crate::group::{Group, START, Timeline, until};
+use crate::group::{Group, NOWHERE, START, Timeline, until};
 
 const LIMIT: u64 = 256 << 20;
 
@@ -104,6 +104,34 @@ async fn an_old_disk_is_exposed_by_a_peer_before_it_answers() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_old_disk_is_exposed_by_a_peer_that_starts_after_it() {
+    let (mut group, timeline) = group_with_an_old_disk_and_a_laggard().await;
+    group.stop_node(1).await;
+    // The old disk cannot ask, so the witness has to speak up.
+    group.cut(0, 1);
+    group.start_node(0);
+    group.start_node(2);
+    assert_eq!(group.member(0).await, group.members[0], "only the laggard was asked");
+
+    group.start_node(1);
+    until("it is a new member", async || group.member(0).await != group.members[0]).await;
+    group.check(&timeline).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_disk_is_exposed_by_a_peer_that_was_out_of_reach_at_its_start() {
+    let (mut group, timeline) = group_with_an_old_disk_and_a_laggard().await;
+    group.cut(0, 1);
+    group.start_node(0);
+    group.start_node(2);
+    assert_eq!(group.member(0).await, group.members[0], "only the laggard was asked");
+
+    group.heal();
+    until("it is a new member", async || group.member(0).await != group.members[0]).await;
+    group.check(&timeline).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_old_disk_that_no_peer_knows_of_is_exposed_by_a_client() {
     let mut group = Group::start(LIMIT).await;
     let (timeline, me) = (group.timeline(), group.members[0]);
@@ -137,7 +165,7 @@ async fn an_old_disk_and_a_laggard_decide_nothing_before_the_catalog_is_heard() 
     group.stop_node(1).await;
 
     // The laggard saw nothing of what was lost, so it vouches for the old disk.
-    group.controllers = vec!["127.0.0.1:1".to_owned()];
+    group.controllers = vec![NOWHERE.to_owned()];
     group.start_node(0);
     group.start_node(2);
     assert_eq!([group.member(0).await, group.member(2).await], [0, 2].map(|at| group.members[at]));

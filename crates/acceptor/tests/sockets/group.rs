@@ -19,6 +19,8 @@ use tempfile::TempDir;
 use tokio::task::JoinHandle;
 
 pub const START: Lsn = Lsn(1 << 24);
+/// An address at which nothing listens.
+pub const NOWHERE: &str = "127.0.0.1:1";
 const PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct Group {
@@ -31,6 +33,8 @@ pub struct Group {
     pub members: Vec<Member>,
     /// Where nodes that start from now on look for controllers.
     pub controllers: Vec<String>,
+    /// The first node of each pair cannot dial the second.
+    cuts: Vec<(NodeName, NodeName)>,
 }
 
 /// A timeline, and all that was acknowledged on it.
@@ -69,6 +73,7 @@ impl Group {
             running: Default::default(),
             members: Vec::new(),
             controllers: Vec::new(),
+            cuts: Vec::new(),
         };
         std::fs::create_dir(group.objects_dir()).unwrap();
         (0..3).for_each(|index| group.start_node(index));
@@ -93,14 +98,30 @@ impl Group {
         place.object_store = Some(self.objects_dir().display().to_string());
         place.controllers = self.controllers.clone();
         let node = Node::start(Role::Acceptor, place, self.secrets.of(Role::Acceptor)).unwrap();
+        self.share_addresses(Some(&node));
         let task = tokio::spawn(silt_acceptor::run(node.clone(), self.options.clone()));
         self.running[index] = Some((node, task));
+    }
 
-        let nodes = self.running.iter().flatten().map(|(node, _)| node);
-        let entry = |node: &Node| {
-            (node.name(), NodeEntry { role: Role::Acceptor, address: node.address().into() })
-        };
+    /// Keeps node `from`, once it has started again, from dialling node `to`.
+    pub fn cut(&mut self, from: usize, to: usize) {
+        self.cuts.push((name(from), name(to)));
+    }
+
+    pub fn heal(&mut self) {
+        self.cuts.clear();
+        self.share_addresses(None);
+    }
+
+    /// Does for the running nodes, and one that is `starting`, what controllers' heartbeats do.
+    fn share_addresses(&self, starting: Option<&Node>) {
+        let nodes = self.running.iter().flatten().map(|(node, _)| node).chain(starting);
         for learner in nodes.clone().chain([&self.client]) {
+            let entry = |node: &Node| {
+                let is_cut = self.cuts.contains(&(learner.name(), node.name()));
+                let address = if is_cut { NOWHERE } else { node.address() }.to_owned();
+                (node.name(), NodeEntry { role: Role::Acceptor, address })
+            };
             learner.dialer().directory().learn(nodes.clone().map(entry));
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use silt_base::{ComputeId, Generation, ImageId, Lineage, Lsn, Membership, Term};
-use silt_consensus::{Action, Intent, Mark, Reply, Room, TermHistory};
+use silt_consensus::{Action, Intent, Mark, Outcome, Reply, Room, TermHistory};
 use silt_log_client::Acceptors;
 use silt_wire::protocol::log::{self, Envelope};
 use silt_wire::{Access, Dialer, Principal, Role, channel};
@@ -91,6 +91,32 @@ async fn it_cannot_use_up_the_terms_that_fencing_it_needs() {
         assert_eq!(ask_all(&group, &dialer, &timeline, action, |_| {}).await, 0);
     }
     assert_eq!(timeline.log.seal().await, Ok(START));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_cannot_leave_a_history_too_long_for_a_seal_to_continue() {
+    let mut group = Group::start(LIMIT).await;
+    // So that every election hears the one acceptor that has this history.
+    group.stop_node(2).await;
+    let (timeline, member) = (group.timeline(), group.members[0]);
+    let client = log::Client::new(&writer_of(&group, &timeline, Duration::ZERO), name(0));
+    let takes = async |action| {
+        let answer = client.step(timeline.envelope(member, action)).await;
+        answer.is_ok_and(|reply| reply.unwrap().outcome == Outcome::Done)
+    };
+    // A term for each byte, and none of them committed, so that none can be forgotten.
+    let history_of = |terms: u64| {
+        let add = |history: TermHistory, n| history.continued(Term(n + 1), START + n, START);
+        (0..terms).fold(TermHistory::default(), add)
+    };
+    let mut terms = TermHistory::TERMS_MAX as u64;
+    while !takes(Action::Adopt { history: history_of(terms), sealed: false }).await {
+        terms /= 2;
+        assert!(terms > 0);
+    }
+    let bytes = vec![1; terms as usize].into();
+    assert!(takes(Action::Append { term: Term(terms), start: START, bytes, commit: START }).await);
+    assert_eq!(timeline.log.seal().await, Ok(START + terms));
 }
 
 /// To acceptors, a timeline whose tombstones have expired is one that they never heard of.

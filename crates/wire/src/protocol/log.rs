@@ -55,4 +55,7 @@ crate::service! {
 
     /// From a starting acceptor: the highest of its marks that clients have shown to this one.
     fn mark_of(member: Member) -> Option<Mark>;
+
+    /// From a starting acceptor: the highest mark of this one that clients have shown to it.
+    fn show_mark(mark: Mark) -> ();
 }

@@ -39,5 +39,5 @@ fn the_marks_of_peers_survive_a_crash() {
     let request = Request { marks: vec![mark], ..bench.request(Action::Configure) };
     bench.perform(log_id(0), Task::Request(request)).unwrap();
     bench.committer.commit(Vec::new(), bench.committer.deadline().unwrap()).unwrap();
-    assert_eq!(bench.lose_power().store.witnessed(peer), Some(mark));
+    assert_eq!(bench.lose_power().store.witnessed(peer.node), Some(mark));
 }
