@@ -70,6 +70,18 @@ With the budget of scratches, the limit on uncommitted log, the read-only start,
 a page server's reads switched off, the test of each failed. The hostile writer then held 216 MiB of a
 disk of 320, against 80 with the limit.
 
+## Crowded processors
+
+A host starts nothing while its processors are crowded and four computes to a core are in use. Starts
+that waited for storage counted as in use, so one tenant whose storage hung kept all others out. They
+now count for two seconds. That was not the whole defect: a tenant with four endless queries to a core
+did the same, since nobody is displaced for processors. So each other tenant now counts for at most
+half the limit. Its own computes all count, so a host that serves one tenant's burst admits as many
+as before. On a host of one core, each case ended in "short of processors" before the change.
+
+Displacing a compute, as for places, was not built: it would end sessions for a shortage that only
+slows them.
+
 ## `ALTER SYSTEM` on a pinned setting
 
 This is accepted and has no effect, as on any Postgres that has the setting on its command line. We

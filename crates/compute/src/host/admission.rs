@@ -1,6 +1,7 @@
 //! Decides when a compute may start. Overload costs new computes time, and running ones nothing,
 //! unless their tenant keeps others out. A tenant alone may fill the host.
 
+use std::collections::HashMap;
 use std::fs;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +21,8 @@ const RECHECK_INTERVAL: Duration = Duration::from_millis(10);
 /// Processors are short when each has this many threads waiting, and this many computes in use.
 const RUNNABLE_PER_CORE: usize = 3;
 const IN_USE_PER_CORE: usize = 4;
+/// No more of one tenant's count against another, so it cannot keep others out by itself.
+const RIVALS_PER_CORE_MAX: usize = IN_USE_PER_CORE / 2;
 /// They are also short when all are wanted, and each has a compute in use that is this young. More
 /// brief runs at once would finish no more of them, and would only hold up commits.
 const YOUTH: Duration = Duration::from_secs(2);
@@ -48,7 +51,7 @@ enum Shortage {
 struct Load {
     free_places: usize,
     is_hosting: bool,
-    /// Computes that are starting or answering queries.
+    /// Computes that are starting or answering queries, as far as they count against one start.
     in_use: usize,
     young_in_use: usize,
     runnable_threads: usize,
@@ -57,6 +60,22 @@ struct Load {
 }
 
 impl Load {
+    fn of_machine() -> Self {
+        let memory = fs::read_to_string("/proc/meminfo").unwrap_or_default();
+        let kibibytes = |name| {
+            let line = memory.lines().find_map(|line| line.strip_prefix(name))?;
+            line.split_whitespace().next()?.parse().ok()
+        };
+        let averages = fs::read_to_string("/proc/loadavg").unwrap_or_default();
+        let runnable = averages.split([' ', '/']).nth(3).and_then(|count| count.parse().ok());
+        Self {
+            runnable_threads: runnable.unwrap_or(0),
+            memory_total: kibibytes("MemTotal:").unwrap_or(0),
+            memory_available: kibibytes("MemAvailable:").unwrap_or(u64::MAX),
+            ..Self::default()
+        }
+    }
+
     /// Other programs' load alone never keeps out a compute, since waiting would not help it.
     fn shortage(self, cores: usize) -> Option<Shortage> {
         if self.free_places == 0 {
@@ -95,7 +114,7 @@ impl Admission {
             loop {
                 ticket.until_first().await;
                 let running = running();
-                let shortage = match self.measure(&running).shortage(self.cores) {
+                let shortage = match self.measure(tenant, &running).shortage(self.cores) {
                     None if ticket.take_place(self.computes_max) => return,
                     shortage => shortage.unwrap_or(Shortage::Places),
                 };
@@ -127,27 +146,19 @@ impl Admission {
         true
     }
 
-    fn measure(&self, running: &[Arc<Compute>]) -> Load {
+    /// The load that a start of `tenant`'s meets.
+    fn measure(&self, tenant: TenantId, running: &[Arc<Compute>]) -> Load {
         let free_places = self.computes_max - self.line.places_taken();
-        let starting = (self.computes_max - free_places).saturating_sub(running.len());
+        // A start that takes longer is waiting for storage, and must keep no other out.
+        let starting = self.line.starts_younger_than(YOUTH);
         let active = || running.iter().filter(|compute| compute.sessions.are_active());
-        let memory = fs::read_to_string("/proc/meminfo").unwrap_or_default();
-        let kibibytes = |name| {
-            let line = memory.lines().find_map(|line| line.strip_prefix(name))?;
-            line.split_whitespace().next()?.parse().ok()
-        };
-        let averages = fs::read_to_string("/proc/loadavg").unwrap_or_default();
-        let runnable = averages.split([' ', '/']).nth(3).and_then(|count| count.parse().ok());
+        let owners = active().map(|compute| compute.lineage.tenant);
         Load {
             free_places,
             is_hosting: free_places < self.computes_max,
-            in_use: starting + active().count(),
-            // A start that takes longer is waiting for storage, and must keep no other out.
-            young_in_use: self.line.starts_younger_than(YOUTH)
-                + active().filter(|it| it.ready_at.elapsed() < YOUTH).count(),
-            runnable_threads: runnable.unwrap_or(0),
-            memory_total: kibibytes("MemTotal:").unwrap_or(0),
-            memory_available: kibibytes("MemAvailable:").unwrap_or(u64::MAX),
+            in_use: starting + count_against(tenant, owners, RIVALS_PER_CORE_MAX * self.cores),
+            young_in_use: starting + active().filter(|it| it.ready_at.elapsed() < YOUTH).count(),
+            ..Load::of_machine()
         }
     }
 
@@ -159,6 +170,18 @@ impl Admission {
         };
         Error::busy(format_args!("the compute host {problem}: retry later"))
     }
+}
+
+/// Counts computes by their `owners`: all of `tenant`'s, and up to `rival_max` of each other's.
+fn count_against(
+    tenant: TenantId,
+    owners: impl Iterator<Item = TenantId>,
+    rival_max: usize,
+) -> usize {
+    let mut counts = HashMap::<_, usize>::new();
+    owners.for_each(|owner| *counts.entry(owner).or_default() += 1);
+    let own = counts.remove(&tenant).unwrap_or(0);
+    own + counts.into_values().map(|count| count.min(rival_max)).sum::<usize>()
 }
 
 /// Stops the compute that has been idle longest, unless one is stopping already. Returns whether
@@ -178,14 +201,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn starts_that_are_stuck_soon_stop_counting_as_a_rush() {
+    fn starts_that_are_stuck_soon_stop_counting() {
         let admission = Admission::new(100);
         let tickets = [(); YOUNG_ALLOWED_MIN].map(|()| admission.line.join(TenantId(1)));
         assert!(tickets.iter().all(|ticket| ticket.take_place(100)));
         tickets[0].note_started();
         assert_eq!(admission.line.starts_younger_than(Duration::MAX), tickets.len() - 1);
         std::thread::sleep(YOUTH);
-        assert_eq!(admission.measure(&[]).young_in_use, 0);
+        let load = admission.measure(TenantId(1), &[]);
+        assert_eq!((load.in_use, load.young_in_use), (0, 0));
+    }
+
+    #[test]
+    fn a_tenants_own_computes_all_count_and_each_rivals_up_to_a_limit() {
+        let count =
+            |it| count_against(TenantId(it), [1, 1, 1, 1, 2, 3].map(TenantId).into_iter(), 2);
+        assert_eq!([1, 2, 4].map(count), [6, 4, 4]);
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! `silt serve ROLE`: runs one node in this process until it is told to stop.
 
 mod config_file;
+mod logging;
 mod memory;
 mod monitor;
 mod pid_file;
@@ -13,7 +14,6 @@ use std::path::PathBuf;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use silt_base::{Context, Error, Result};
 use silt_wire::{Node, NodeOptions, Role, Secrets};
-use tracing_subscriber::EnvFilter;
 
 use crate::interruption::StopRequests;
 
@@ -85,7 +85,7 @@ impl<RoleOptions: clap::Args> Settings<RoleOptions> {
         role: Role,
         run: impl AsyncFnOnce(Node, RoleOptions) -> Result<()>,
     ) -> Result<()> {
-        start_logging(&self.log, self.log_json)?;
+        logging::start(&self.log, self.log_json)?;
         priority::raise(role);
         allow_many_open_files()?;
         std::fs::create_dir_all(&self.node.dir).context(self.node.dir.display())?;
@@ -113,16 +113,6 @@ impl<RoleOptions: clap::Args> Settings<RoleOptions> {
             failed = announce => failed,
         }
     }
-}
-
-fn start_logging(filter: &str, as_json: bool) -> Result<()> {
-    // The FUSE library warns of each call that a mount declines, which the kernel then stops making.
-    let filter = format!("fuser=error,{filter}");
-    let logs = tracing_subscriber::fmt()
-        .with_env_filter(EnvFilter::try_new(filter).map_err(Error::invalid)?)
-        .with_ansi(false)
-        .with_writer(std::io::stderr);
-    if as_json { logs.json().try_init() } else { logs.try_init() }.map_err(Error::internal)
 }
 
 fn allow_many_open_files() -> Result<()> {

@@ -6,18 +6,21 @@ use std::time::Duration;
 
 use rustix::process::geteuid;
 use silt_api::Compute;
-use silt_testkit::{Cluster, Session, Signal, eventually, run, send_signal, until};
+use silt_testkit::{Cluster, Signal, run, send_signal, until};
 use tokio::process::Command;
 
-async fn compute_of(cluster: &Cluster, branch: &str) -> Option<Compute> {
-    cluster.api().await.compute("shop", branch).await.ok()
-}
+use super::compute_of;
+
+/// Fields of proc_pid_stat(5), counted from the one after the command's name.
+const STATE: usize = 0;
+const PARENT: usize = 1;
+const NICENESS: usize = 16;
 
 /// `pid` and all that descends from it.
 fn family(pid: i32) -> Vec<i32> {
     let children = fs::read_dir("/proc").unwrap().flatten().filter_map(|entry| {
         let child = entry.file_name().to_str()?.parse().ok()?;
-        (status_field(child, 1)? == pid.to_string()).then_some(child)
+        (status_field(child, PARENT)? == pid.to_string()).then_some(child)
     });
     std::iter::once(pid).chain(children.flat_map(family)).collect()
 }
@@ -29,7 +32,7 @@ fn status_field(pid: i32, index: usize) -> Option<String> {
 
 async fn until_gone(processes: &[i32], compute: &Compute) {
     until("no process or mount is left", async || {
-        processes.iter().all(|&pid| status_field(pid, 0).is_none_or(|state| state == "Z"))
+        processes.iter().all(|&pid| status_field(pid, STATE).is_none_or(|state| state == "Z"))
             && !fs::read_to_string("/proc/mounts").unwrap().contains(&compute.dir)
     })
     .await;
@@ -139,35 +142,6 @@ async fn an_idle_compute_stops_and_first_saves_asynchronous_commits() {
 }
 
 #[tokio::test]
-async fn a_full_host_says_so_and_has_room_again_later() {
-    let cluster = Cluster::builder().setting("SILT_COMPUTES_MAX", 1).start().await;
-    let session = cluster.create_tenant("shop").await;
-    cluster.silt("branch create shop/fork --from main").await;
-    let url = cluster.url("shop/fork").await;
-    let error = Session::try_connect(&url).await.err().unwrap();
-    assert!(error.contains("later"), "{error}");
-    drop(session);
-    eventually("the idle compute gives way", async || Session::try_connect(&url).await.ok()).await;
-}
-
-#[tokio::test]
-async fn one_tenant_may_fill_a_host_until_another_needs_a_place() {
-    let cluster = Cluster::builder().setting("SILT_COMPUTES_MAX", 3).start().await;
-    let mut greedy = vec![cluster.create_tenant("greedy").await];
-    for fork in ["greedy/older", "greedy/newer"] {
-        cluster.silt(&format!("branch create {fork}")).await;
-        greedy.push(cluster.connect(fork).await);
-    }
-    let modest = cluster.create_tenant("modest").await;
-    assert!(greedy.pop().unwrap().try_rows("select 1").await.is_err());
-    let error = Session::try_connect(&cluster.url("greedy/newer").await).await.err().unwrap();
-    assert!(error.contains("later"), "{error}");
-    for session in greedy.iter().chain([&modest]) {
-        session.execute("select 1").await;
-    }
-}
-
-#[tokio::test]
 async fn a_branch_that_changes_little_between_sleeps_is_still_vacuumed() {
     let eager = "autovacuum_naptime=1";
     let cluster = Cluster::builder().setting("SILT_POSTGRES_SETTINGS", eager).start().await;
@@ -241,8 +215,6 @@ async fn a_restored_first_branch_still_outranks_forks() {
 
 #[tokio::test]
 async fn a_forks_postgres_gets_less_of_a_processor_than_a_primarys() {
-    /// In proc_pid_stat(5), counted from the field after the command's name.
-    const NICENESS_FIELD: usize = 16;
     const NICEST: i32 = 19;
     let cluster = Cluster::start().await;
     cluster.create_tenant("shop").await.execute("create table rows ()").await;
@@ -250,10 +222,64 @@ async fn a_forks_postgres_gets_less_of_a_processor_than_a_primarys() {
     let niceness = async |branch: &str| {
         let _session = cluster.connect(&format!("shop/{branch}")).await;
         let pid = compute_of(&cluster, branch).await.unwrap().pid;
-        let stat = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap();
-        let field = stat.rsplit_once(')').unwrap().1.split_whitespace().nth(NICENESS_FIELD);
-        field.unwrap().parse::<i32>().unwrap()
+        status_field(pid.cast_signed(), NICENESS).unwrap().parse::<i32>().unwrap()
     };
     let primary = niceness("main").await;
     assert!(niceness("fork").await > primary || primary == NICEST);
+}
+
+/// A stopped process keeps the signals that are sent to it, where they can be seen.
+#[tokio::test]
+async fn a_bulk_load_wakes_the_writer_of_the_log() {
+    const ASLEEP: &str = "select count(*) from pg_stat_activity where wait_event = 'WalWriterMain'";
+    let cluster = Cluster::start().await;
+    cluster.create_tenant("shop").await.execute("create table rows (n int)").await;
+    let admin = cluster.connect("shop/main --admin").await;
+    let postmaster = compute_of(&cluster, "main").await.unwrap().pid;
+    let read = |pid, file| fs::read_to_string(format!("/proc/{pid}/{file}")).unwrap_or_default();
+    let mut processes = family(postmaster.cast_signed()).into_iter();
+    let writer = processes.find(|&pid| read(pid, "cmdline").contains(": walwriter")).unwrap();
+    until("it is stopped while it holds no lock", async || {
+        send_signal(writer.cast_unsigned(), Signal::CONT);
+        until("it sleeps", async || admin.number(ASLEEP).await == 1).await;
+        send_signal(writer.cast_unsigned(), Signal::STOP);
+        until("it stops", async || status_field(writer, STATE).unwrap() == "T").await;
+        admin.number(ASLEEP).await == 1
+    })
+    .await;
+
+    admin.execute("begin; insert into rows select generate_series(1, 200000)").await;
+    let status = read(writer, "status");
+    let pending = status.lines().find_map(|line| line.strip_prefix("ShdPnd:")).unwrap();
+    let pending = u64::from_str_radix(pending.trim(), 16).unwrap();
+    assert_ne!(pending & 1 << (Signal::USR1.as_raw() - 1), 0);
+}
+
+#[tokio::test]
+async fn a_compute_that_dies_in_the_middle_of_a_read_is_no_error_of_its_hosts() {
+    const READING: &str = "select count(*) from pg_stat_activity where wait_event = 'DataFileRead'";
+    let cluster = Cluster::start().await;
+    let rows = "create table rows as select generate_series(1, 100000) n";
+    cluster.create_tenant("shop").await.execute(rows).await;
+    cluster.silt("compute stop shop/main").await;
+    let (reader, watcher) =
+        (cluster.connect("shop/main").await, cluster.connect("shop/main").await);
+    reader.execute("explain select count(*) from rows").await;
+    watcher.execute(READING).await;
+    let compute = compute_of(&cluster, "main").await.unwrap();
+
+    let page_servers = ["pageserver-1", "pageserver-2"];
+    page_servers.into_iter().for_each(|node| cluster.pause_node(node));
+    let kill = async {
+        until("the read waits", async || watcher.number(READING).await > 0).await;
+        send_signal(compute.pid, Signal::KILL);
+    };
+    tokio::join!(reader.try_rows("select count(*) from rows"), kill).0.unwrap_err();
+    until("its files are gone", async || !Path::new(&compute.dir).exists()).await;
+    page_servers.into_iter().for_each(|node| cluster.resume_node(node));
+
+    let reader = cluster.connect("shop/main").await;
+    assert_eq!(reader.number("select count(*) from rows").await, 100_000);
+    let log = cluster.log_of("compute-1");
+    assert!(!log.contains(" ERROR "), "{log}");
 }

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use silt_testkit::{Cluster, Session, Signal, send_signal, try_send_signal, until};
 
+use super::compute_of;
+
 const LIMIT: u64 = 32 << 20;
 /// About a megabyte of table for each call.
 const ADD_ROWS: &str = "insert into rows (filler) select repeat(md5(g::text), 30) \
@@ -21,14 +23,10 @@ async fn small_cluster() -> (Cluster, Session) {
     (cluster, session)
 }
 
-async fn compute_of(cluster: &Cluster) -> silt_api::Compute {
-    cluster.api().await.compute("shop", "main").await.unwrap()
-}
-
 #[tokio::test]
 async fn a_primary_writes_many_times_its_limit_while_a_reader_keeps_a_snapshot() {
     let (cluster, session) = small_cluster().await;
-    let compute = compute_of(&cluster).await;
+    let compute = compute_of(&cluster, "main").await.unwrap();
     session.execute(ADD_ROWS).await;
     let reader = cluster.connect("shop/main").await;
     reader.execute("begin isolation level repeatable read; select count(*) from rows").await;
@@ -44,7 +42,7 @@ async fn a_primary_writes_many_times_its_limit_while_a_reader_keeps_a_snapshot()
     assert_eq!(reader.value(summary).await, "1000|1000|0|1000");
     assert!(session.number("select pg_table_size('rows')").await as u64 > 8 * LIMIT);
     assert!(Path::new(&compute.dir).join("scratch").metadata().unwrap().len() <= LIMIT);
-    assert_eq!(compute_of(&cluster).await.id, compute.id);
+    assert_eq!(compute_of(&cluster, "main").await.unwrap().id, compute.id);
     until("dropped pages have come back", async || {
         cluster.figure("compute-1", "pages_refetched").await > 4 * LIMIT / 8192
     })
@@ -55,7 +53,7 @@ async fn a_primary_writes_many_times_its_limit_while_a_reader_keeps_a_snapshot()
 #[tokio::test]
 async fn a_transaction_that_pins_the_scratch_is_ended_and_others_go_on() {
     let (cluster, session) = small_cluster().await;
-    let compute = compute_of(&cluster).await;
+    let compute = compute_of(&cluster, "main").await.unwrap();
     let idler = cluster.connect("shop/main").await;
     idler.execute("begin; insert into rows (n) values (1)").await;
     for _ in 0..100 {
@@ -70,14 +68,14 @@ async fn a_transaction_that_pins_the_scratch_is_ended_and_others_go_on() {
 
     session.execute(ADD_ROWS).await;
     assert_eq!(session.value("select count(*), sum(n) from rows").await, "101000|0");
-    assert_eq!(compute_of(&cluster).await.id, compute.id);
+    assert_eq!(compute_of(&cluster, "main").await.unwrap().id, compute.id);
 }
 
 #[tokio::test]
 async fn a_compute_that_cannot_store_a_page_is_discarded_and_loses_no_commit() {
     let cluster = Cluster::builder().setting("SILT_SCRATCH_LIMIT", LIMIT).start().await;
     let session = cluster.create_tenant("shop").await;
-    let compute = compute_of(&cluster).await;
+    let compute = compute_of(&cluster, "main").await.unwrap();
     let add_lines = "insert into filler select repeat('x', 1000) from generate_series(1, 1000)";
     session.execute("create table filler (line text) with (autovacuum_enabled = off)").await;
     session.execute(add_lines).await;
@@ -98,7 +96,7 @@ async fn a_compute_that_cannot_store_a_page_is_discarded_and_loses_no_commit() {
     cluster.resume_node("pageserver-1");
     cluster.resume_node("pageserver-2");
     let session = cluster.connect("shop/main").await;
-    assert_ne!(compute_of(&cluster).await.id, compute.id);
+    assert_ne!(compute_of(&cluster, "main").await.unwrap().id, compute.id);
     let found = session.number("select count(*) / 1000 from filler").await;
     assert!((committed..=committed + 1).contains(&found), "{found} of {committed}");
 }
@@ -145,7 +143,7 @@ async fn a_scan_that_writes_no_log_is_slowed_while_nothing_can_be_dropped() {
     }
     session.execute("set max_parallel_workers_per_gather = 0").await;
     // The keeper cannot connect to a paused postmaster, while the scan leaves hints on every page.
-    let postmaster = compute_of(&cluster).await.pid;
+    let postmaster = compute_of(&cluster, "main").await.unwrap().pid;
     send_signal(postmaster, Signal::STOP);
     let resume = async {
         tokio::time::sleep(Duration::from_secs(2)).await;
