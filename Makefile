@@ -8,7 +8,7 @@ demo: build ## Start a local cluster and show a pull-request run
 	scripts/demo.sh
 
 build: setup ## Build target/release/silt
-	cargo build --release --locked
+	cargo build --release --locked --package silt
 
 test: setup-tests ## Run the unit, simulation and end-to-end tests
 	$(NEXTEST) --filterset 'not $(CONFORMANCE)'

@@ -4,9 +4,10 @@ One entry for each decision that shaped Silt: the problem, the options with thei
 wrong guesses. An entry says what was true when it was written; the
 [architecture](../docs/architecture.md) and the [internals](../docs/internals) say what is true now.
 A `.patch` beside an entry is an option that lost, as it was measured: it is against the commit that
-added it, unless its entry names another.
+added it, unless its entry names another. The [glossary](../docs/glossary.md) explains the project's
+own words.
 
-## The goal
+## The goal, and the whole system
 
 - [The main job](main-job-and-target.md): why one number, the p99 of a pull-request run's excess.
 - [The baseline](baseline.md): the first version that worked, and the burst that broke it.

@@ -4,9 +4,9 @@
 set -euo pipefail
 
 PACKAGES=(
-  build-essential ca-certificates curl pkg-config                   # the build
-  libprotobuf-dev protobuf-compiler                                 # the client of etcd
-  fuse3 postgresql-15 postgresql-client-15 procps                   # a cluster, and the demo
+  build-essential ca-certificates curl pkg-config    # the build
+  libprotobuf-dev protobuf-compiler                  # the client of etcd
+  fuse3 jq postgresql-15 postgresql-client-15 procps # a cluster, the demo and docs/start.md
 )
 if [ "${1:-}" = --tests ]; then
   PACKAGES+=(
@@ -14,12 +14,17 @@ if [ "${1:-}" = --tests ]; then
     etcd-client iproute2 libfaketime nftables             # the check of the promises
     chromium chromium-driver python3-selenium             # the console
     prometheus                                            # promtool, for the alerts
-    etcd-server jq openssl python3-psycopg python3-pytest # other tests and scripts
+    etcd-server openssl python3-psycopg python3-pytest    # other tests and scripts
   )
   # Node.js from elsewhere brings its own npm, and conflicts with Debian's.
   command -v npm >/dev/null || PACKAGES+=(npm)
 fi
 RUST_VERSION=1.95
+
+fail() {
+  echo "$*" >&2
+  exit 1
+}
 
 as_root() { if [ "$(id -u)" = 0 ]; then "$@"; else sudo "$@"; fi; }
 
@@ -40,11 +45,15 @@ has_recent_rust() {
   printf '%s\n' "$RUST_VERSION" "$found" | sort --version-sort --check=quiet
 }
 
+install_rustup() {
+  curl --proto '=https' -sSf https://sh.rustup.rs | sh -s -- -y --default-toolchain none ||
+    fail "Could not install rustup. Put Rust $RUST_VERSION or later on your PATH, and try again."
+}
+
 install_rust() {
   export PATH="$HOME/.cargo/bin:$PATH"
   if ! has_recent_rust; then
-    command -v rustup >/dev/null ||
-      curl --proto '=https' -sSf https://sh.rustup.rs | sh -s -- -y --default-toolchain none
+    command -v rustup >/dev/null || install_rustup
     rustup toolchain install "$RUST_VERSION" --profile default
     rustup override set "$RUST_VERSION"
   fi
@@ -54,7 +63,8 @@ install_rust() {
 
 # Debian's udev rules open /dev/fuse to all, but containers and small VMs often run without udev.
 allow_fuse() {
-  [ -e /dev/fuse ] || as_root modprobe fuse
+  [ -e /dev/fuse ] || as_root modprobe fuse ||
+    fail "Silt needs /dev/fuse. A container must be given that device."
   if [ ! -w /dev/fuse ]; then
     echo "Opening /dev/fuse to ordinary users, as Debian normally does."
     as_root chmod a+rw /dev/fuse
