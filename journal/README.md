@@ -3,9 +3,10 @@
 One entry for each decision that shaped Silt: the problem, the options with their numbers, and the
 wrong guesses. An entry says what was true when it was written; the
 [architecture](../docs/architecture.md) and the [internals](../docs/internals) say what is true now.
-A `.patch` beside an entry is an option that lost, as it was measured: it is against the commit that
-added it, unless its entry names another. The [glossary](../docs/glossary.md) explains the project's
-own words.
+The [glossary](../docs/glossary.md) explains the project's own words.
+
+A `.patch` beside an entry is an option that lost, as it was measured. Most no longer apply to the
+newest code: [the list below](#the-patches) names the commit for each.
 
 ## The goal, and the whole system
 
@@ -13,7 +14,7 @@ own words.
 - [The baseline](baseline.md): the first version that worked, and the burst that broke it.
 - [The main job on 17 machines](many-machines.md): what doubling gains, and the tenant that capped it.
 - [What is idle costs a row](idle-costs-a-row.md): no node hears of a branch until it is used.
-- [Balancing by work](balancing-by-work.md): stand-ins for a popular tenant, and a gateway beside each host.
+- [Balancing by work](balancing-by-work.md): other page servers for a popular tenant, and a gateway beside each host.
 - [An idle fleet, and failover](idle-fleet.md): 100,000 branches, huge pages, and a leak that was none.
 - [The hard cases of history](hard-cases-of-history.md): a hot page, thousands of branch points, a large tenant.
 
@@ -23,6 +24,7 @@ own words.
 - [Finding the head](head.md): a fork that needs no word from the writer.
 - [The acceptor's commit path](acceptor-commit-path.md): segments, threads and batches.
 - [The acceptor's disk](acceptor-disk.md): one journal, an index, and disks that fill or lie.
+- [Trimming](trimming.md): the log waits for object storage, and never for a laggard.
 - [Commit throughput](commit-throughput.md): fewer wake-ups on the way of a query, and still a miss.
 - [Commits beside runs](commits-beside-runs.md): a primary's p99 waits for processors; who gets them first, and bursts.
 - [Our own transport](own-transport.md): a small framing, chosen by counting thread hand-offs.
@@ -35,6 +37,7 @@ own words.
 - [Ingest against crash recovery](ingest-speed.md): the same bytes on both sides, and a second thread.
 - [Exact cleanup](exact-cleanup.md): dropping single versions, and knowing when not to.
 - [The end of the history window](history-horizon.md): from "seven days" to a position.
+- [Any page server reads](any-server-reads.md): failover without a controller, and one owner for writes.
 - [Reusing a generation](reusing-a-generation.md): reopening a timeline without deposing its siblings.
 - [Leaving a page server](leaving-a-page-server.md): telling a frozen one from one that is ingesting.
 
@@ -43,7 +46,7 @@ own words.
 - [Stock Postgres on FUSE](stock-postgres-on-fuse.md): the seam is the file system, not a patch.
 - [The write is the commit](write-is-the-commit.md): why not synchronous replication.
 - [Cold reads](cold-reads.md): checking the host's copies of pages in bulk, and reading around misses.
-- [Warm starts](warm-starts.md): spares that wait for a backup label, and habits that lapse.
+- [Warm starts](warm-starts.md): half-started Postgres servers, and reading ahead what the last ones needed.
 - [Crowded runs](crowded-runs.md): the slowest runs now arrive together, and thrift did not help them.
 - [Scans and table rewrites](bulk-work.md): short requests, and memory that need not be touched.
 - [Bulk writes](bulk-writes.md): what a loading backend waited for, and why the log is not minimal.
@@ -73,3 +76,21 @@ own words.
 - [A review of the speed work](review-of-speed.md): three defects, none of them a wrong answer.
 - [Limits between tenants](limits-between-tenants.md): disks and memory that one tenant could take from all.
 - [A review of history](review-of-history.md): two ways to lose a branch, and several leaks.
+
+## The patches
+
+| Patch | Applies to |
+|---|---|
+| [acceptor-commit-path](acceptor-commit-path.patch) | `68bce2c` |
+| [bulk-work](bulk-work.patch) | `572794a` |
+| [bulk-writes-uncached-journal](bulk-writes-uncached-journal.patch) | `84d52a7` |
+| [cold-reads-push-at-start](cold-reads-push-at-start.patch) | `41b6d1c` |
+| [cold-scans](cold-scans.patch) | `d7dffbb` |
+| [commit-throughput-sync-in-place](commit-throughput-sync-in-place.patch) | `fe7b654` |
+| [commits-beside-runs-time-slices](commits-beside-runs-time-slices.patch) | `43819ec` |
+| [crowded-runs-thrift](crowded-runs-thrift.patch) | `a6d0b40` |
+| [head-best-of-quorum](head-best-of-quorum.patch) | `c09eeb0` |
+| [ingest-speed](ingest-speed.patch) | `9d3925c` |
+| [layer-format-zstd](layer-format-zstd.patch) | `023d79c` |
+| [scratch-rule-wait-for-room](scratch-rule-wait-for-room.patch) | `1f3d6f3` |
+| [state-at-every-position-no-futures](state-at-every-position-no-futures.patch) | `7661d11` |

@@ -32,7 +32,7 @@ repeated as anything from 46 to 98 µs.
 
 We began with 32 KiB and moved to 16: it costs 4% in size, and a random read decodes and caches half
 as much. zstd would store a fifth less for 1.7 times the CPU on every flush and every rewrite. The
-main job is judged by latency on shared cores, so we took LZ4. `layer-format-zstd.patch` is the
+main job is judged by latency on shared cores, so we took LZ4. [The patch](layer-format-zstd.patch) is the
 alternative, and is the first thing to try if storage cost comes to matter more.
 
 ## A disk cache without locks or recovery

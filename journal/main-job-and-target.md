@@ -74,3 +74,7 @@ when it is one commit short.
 The default tenants are small, so that a thousand baselines can be copied and timed in minutes;
 `--largest` scales them. Everything shares one machine's cores and disk unless the benchmark is aimed
 at a remote cluster, so there is no network round trip, and object storage is a local directory.
+
+Cold tenants are copies of the smaller half, so by default of 18 MB at most. A fork in the past goes
+back no further than the benchmark's own start. And a cluster that is not run as root has no
+[spares](warm-starts.md), so its runs connect more slowly than the recorded ones.

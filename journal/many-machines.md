@@ -6,7 +6,7 @@ compute hosts (4), a gateway (4), the test S3 server (2), and the benchmark (8).
 Opening a TCP connection between two took **1.0 ms** at the median. Traffic went through tunnels that
 used the machines' own cores, and the hosts under them were shared, so speeds vary.
 
-The first sections are the first attempt. [The last](#again-on-28d9033) is the present state.
+The first sections are the first attempt. [The last](#again-on-28d9033) is a later one.
 
 ## At Tidewell's rate
 

@@ -35,7 +35,7 @@ The same log, release build, one thread, on a machine with a load average near 1
 The first row leaves out the layers, so it does not show that a page server beats recovery.
 
 A quarter of the profile was `memmove`, and we blamed large futures being moved for every record. A
-path without them (`state-at-every-position-no-futures.patch`) left that share at 24%, and its best
+path without them ([patch](state-at-every-position-no-futures.patch)) left that share at 24%, and its best
 run at 0.96 s against 0.99 s. The copies are small and everywhere. We kept the simpler code.
 
 ## What the oracle taught
