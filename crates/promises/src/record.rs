@@ -27,6 +27,10 @@ pub const FIRST_ITEMS: u64 = 2000;
 pub const ENTRIES_KEPT: u64 = 64;
 /// The furthest that a fault sets a clock off.
 pub const SKEW_MAX: Duration = Duration::from_secs(120);
+/// A deposed compute answers no request that arrives later than this.
+pub const DEPOSED_READS_MAX: Duration = Duration::from_secs(1);
+/// Begins the error for an answer that does not even have the rows and columns of a right one.
+pub const MISSHAPEN: &str = "an answer of the wrong shape";
 
 /// Microseconds since 1970, on a clock that never jumps.
 pub type Time = u64;
@@ -96,6 +100,11 @@ pub enum Operation {
         /// A restore does not say.
         forked_at: Option<Lsn>,
     },
+    /// Somebody looked for a branch that nobody had asked to delete.
+    Lookup {
+        branch: BranchId,
+        is_found: bool,
+    },
     /// The branch was deleted, reset or restored, so this history has ended.
     Delete {
         branch: BranchId,
@@ -107,6 +116,12 @@ pub enum Operation {
     /// A new compute was started without stopping the old one.
     Takeover {
         branch: BranchId,
+    },
+    /// A client tried what it has no right to do.
+    Trespass {
+        branch: BranchId,
+        way: Trespass,
+        has_succeeded: bool,
     },
     Page(Page),
     /// The position that Silt gave for a time after the commit of `write` and before that of `next`.
@@ -206,6 +221,17 @@ pub struct Lane {
     pub entries_by_scan: u64,
     pub entries_by_index: u64,
     pub bad_paddings: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Trespass {
+    /// A commit, sent after a rotation, in a session that the old password had opened.
+    OldSession,
+    /// A login with the old password, more than [`DEPOSED_READS_MAX`] after a rotation.
+    OldPassword,
+    /// A commit through a read-only URL.
+    ReadOnlyUrl,
 }
 
 /// The page on which `write` put its lane's row, as of `at`.

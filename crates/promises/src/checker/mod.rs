@@ -2,11 +2,13 @@
 
 mod branches;
 mod chains;
+mod coverage;
 mod log;
 mod outages;
 mod pages;
 mod panics;
 mod plot;
+mod refusals;
 mod report;
 #[cfg(test)]
 mod tests;
@@ -32,6 +34,7 @@ pub enum Promise {
     ExactBranches,
     MajorityOrNothing,
     HistoryIsKept,
+    NoTrespass,
     ServiceReturns,
     NoPanics,
 }
@@ -87,6 +90,8 @@ fn judge(events: &[Event], faults: &[Fault]) -> Verdict {
     times::judge(events, &chains, faults, &mut verdict);
     log::judge(events, &mut verdict);
     outages::judge(events, faults, &mut verdict);
+    refusals::judge(events, &chains, faults, &mut verdict);
+    coverage::judge(events, &mut verdict);
     verdict
 }
 

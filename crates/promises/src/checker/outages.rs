@@ -1,14 +1,7 @@
 //! Checks what happened while there was no majority, and that service returned.
 
-use std::time::Duration;
-
 use super::{Promise, Verdict};
 use crate::record::*;
-
-/// How Silt, and Postgres's error codes, say that data is damaged.
-const DAMAGE_SIGNS: [&str; 3] = ["Damaged:", "XX001", "XX002"];
-/// How long a node may remember that it met damage.
-const DAMAGE_LINGERS: Duration = Duration::from_secs(10);
 
 pub fn judge(events: &[Event], faults: &[Fault], verdict: &mut Verdict) {
     for fault in faults {
@@ -16,7 +9,6 @@ pub fn judge(events: &[Event], faults: &[Fault], verdict: &mut Verdict) {
             judge_outage(events, fault, verdict);
         }
     }
-    judge_damage(events, faults, verdict);
     let mut was_examined = false;
     for Event { span, operation } in events {
         if let Operation::Recovery { doing, problem } = operation {
@@ -27,25 +19,6 @@ pub fn judge(events: &[Event], faults: &[Fault], verdict: &mut Verdict) {
     }
     let end = events.last().map_or(Span { start: 0, end: 0 }, |event| event.span);
     verdict.expect(Promise::ServiceReturns, was_examined, end, "the record ends early");
-}
-
-/// A branch that is ruined for good may be deleted before the end, so its errors must tell.
-fn judge_damage(events: &[Event], faults: &[Fault], verdict: &mut Verdict) {
-    for &Event { span, ref operation } in events {
-        if let Operation::Failed { doing, error } = operation
-            && DAMAGE_SIGNS.iter().any(|sign| error.contains(sign))
-        {
-            let has_cause = faults.iter().any(|fault| {
-                matches!(
-                    fault.kind,
-                    FaultKind::DamagedObjects | FaultKind::DamagedCatalog | FaultKind::FlippedBits
-                ) && fault.span.start < span.end
-                    && span.start < fault.span.end + micros(DAMAGE_LINGERS)
-            });
-            let complaint = format_args!("nothing was damaged, yet could not {doing}: {error}");
-            verdict.expect(Promise::ServiceReturns, has_cause, span, complaint);
-        }
-    }
 }
 
 fn judge_outage(events: &[Event], outage: &Fault, verdict: &mut Verdict) {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::coverage::kind_of;
 use super::{Promise, Verdict};
 use crate::record::*;
 
@@ -17,6 +18,7 @@ impl Promise {
             Self::ExactBranches => "promise 4, branches are exact",
             Self::MajorityOrNothing => "promise 5, no commit without a majority",
             Self::HistoryIsKept => "the history window is kept",
+            Self::NoTrespass => "old passwords and read-only URLs write nothing",
             Self::ServiceReturns => "service returns",
             Self::NoPanics => "no node panics",
         }
@@ -31,7 +33,7 @@ pub fn summary(events: &[Event], faults: &[Fault], verdict: &Verdict) -> String 
         let seconds = events.last().map_or(0, |last| (last.span.end - span.start) / 1_000_000);
         lines.push(format!("seed {seed}, {seconds} s"));
     }
-    let checked = count(events.iter().filter_map(|event| checked_kind(&event.operation)));
+    let checked = count(events.iter().filter_map(|event| kind_of(&event.operation)));
     let failed = events.iter().filter(|it| matches!(it.operation, Operation::Failed { .. }));
     lines.push(format!("{} operations checked: {}", checked.values().sum::<u64>(), list(&checked)));
     lines.push(format!("{} requests failed or timed out", failed.count()));
@@ -59,29 +61,6 @@ pub fn errors(events: &[Event]) -> String {
         Some(format!("{doing}: {}", words.collect::<Vec<_>>().join(" ")))
     }));
     errors.iter().map(|(error, times)| format!("{times:>8} {error}\n")).collect()
-}
-
-/// `None` for what makes no claim that could be wrong.
-fn checked_kind(operation: &Operation) -> Option<&'static str> {
-    Some(match operation {
-        Operation::Commit(commit) => match commit.outcome {
-            Outcome::Acknowledged(_) if commit.migration.is_some() => "migrations",
-            Outcome::Acknowledged(_) => "commits",
-            Outcome::RolledBack => "rollbacks",
-            Outcome::Unknown => "commits of unknown outcome",
-        },
-        Operation::Read { source: Source::Writer(_), .. } => "audits",
-        Operation::Read { source: Source::Past(_), .. } => "audits of the past",
-        Operation::Fork { asked: None, .. } => "forks at the head",
-        Operation::Fork { .. } => "forks in the past",
-        Operation::Delete { .. } => "deletions and rewinds",
-        Operation::Head { .. } => "heads",
-        Operation::Takeover { .. } => "takeovers",
-        Operation::Time { .. } => "times",
-        Operation::Page(_) => "pages",
-        Operation::Log { .. } => "calls of the log",
-        _ => return None,
-    })
 }
 
 fn count<T: Ord>(items: impl Iterator<Item = T>) -> BTreeMap<T, u64> {

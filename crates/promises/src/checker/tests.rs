@@ -11,6 +11,7 @@ const FORK: BranchId = 1;
 const OLD: ComputeId = 1;
 const NEW: ComputeId = 2;
 const STEP: Time = 1000;
+const SECOND: Time = 1_000_000;
 
 /// Operations one after another on lane zero. Write `n` lies between positions `100n` and `100n + 20`.
 struct Story(Vec<Event>);
@@ -87,12 +88,20 @@ impl Story {
 
     #[track_caller]
     fn breaks_under(self, faults: &[Fault], promises: &[Promise]) {
-        let story = self.then(Operation::Recovery { doing: "serve".into(), problem: None });
+        let story = self.then(recovered());
         assert_eq!(super::judge(&story.0, faults).broken(), promises);
     }
 }
 
 const ON_NEW: Source = Source::Writer(NEW);
+
+fn recovered() -> Operation {
+    Operation::Recovery { doing: "serve".into(), problem: None }
+}
+
+fn always(kind: FaultKind) -> Fault {
+    Fault { span: Span { start: 0, end: Time::MAX / 2 }, kind, nodes: Vec::new() }
+}
 
 #[test]
 fn a_new_compute_must_build_on_every_acknowledged_commit() {
@@ -119,7 +128,7 @@ fn a_deposed_compute_may_read_briefly_and_never_commit() {
     let source = Source::Writer(OLD);
     deposed().read(MAIN, source, 2).breaks(&[]);
     let late = Operation::Read { branch: MAIN, source, lanes: deposed().lanes(2), stock: None };
-    deposed().after(1_000_000, late).breaks(&[SavedCommitsSurvive]);
+    deposed().after(SECOND, late).breaks(&[SavedCommitsSurvive]);
     deposed().commit(MAIN, OLD, 3, 4).breaks(&[OneWriter]);
     let taken_over = Story::new().then(Operation::Takeover { branch: MAIN });
     taken_over.commit(MAIN, OLD, 2, 3).breaks(&[OneWriter]);
@@ -150,7 +159,6 @@ fn rows_and_pages_of_another_moment_are_noticed() {
     Story::new().then(page(200, false)).then(page(210, true)).breaks(&[]);
     Story::new().then(page(200, true)).breaks(&[ExactReads]);
     Story::new().then(page(210, false)).breaks(&[ExactReads]);
-    Story::new().then(Operation::NotKept { write: 1 }).breaks(&[HistoryIsKept]);
 }
 
 #[test]
@@ -178,8 +186,7 @@ fn a_time_between_two_commits_means_the_first() {
     resolved(120).breaks(&[]);
     resolved(110).breaks(&[ExactReads]);
     resolved(220).breaks(&[ExactReads]);
-    let span = Span { start: 0, end: Time::MAX };
-    let skew = [Fault { span, kind: FaultKind::SkewedClock, nodes: Vec::new() }];
+    let skew = [always(FaultKind::SkewedClock)];
     resolved(220).breaks_under(&skew, &[]);
     resolved(110).breaks_under(&skew, &[ExactReads]);
 }
@@ -216,6 +223,50 @@ fn without_a_majority_commits_must_stop_and_reads_go_on() {
     Story::new().then(Operation::Page(page)).breaks_under(&outage, &[]);
     let committed = Story::new().then(Operation::Page(page)).commit(MAIN, OLD, 2, 3);
     committed.breaks_under(&outage, &[MajorityOrNothing]);
+}
+
+#[test]
+fn a_position_is_refused_only_after_its_window() {
+    let refused = |seconds: Time| {
+        Story::new().then(recovered()).after(seconds * SECOND, Operation::NotKept { write: 1 })
+    };
+    refused(3600).breaks(&[]);
+    refused(3590).breaks(&[HistoryIsKept]);
+    let skew = [always(FaultKind::SkewedClock)];
+    refused(3400).breaks_under(&skew, &[]);
+    refused(3300).breaks_under(&skew, &[HistoryIsKept]);
+}
+
+#[test]
+fn a_branch_stays_until_it_is_deleted() {
+    let looked_for = |is_found| Story::new().then(Operation::Lookup { branch: FORK, is_found });
+    looked_for(true).breaks(&[]);
+    looked_for(false).breaks(&[SavedCommitsSurvive]);
+    looked_for(false).breaks_under(&[always(FaultKind::DamagedCatalog)], &[]);
+}
+
+#[test]
+fn every_trespass_must_fail() {
+    let way = Trespass::OldSession;
+    let tried = |has_succeeded| Operation::Trespass { branch: MAIN, way, has_succeeded };
+    Story::new().then(tried(false)).breaks(&[]);
+    Story::new().then(tried(true)).breaks(&[NoTrespass]);
+}
+
+#[test]
+fn no_fault_excuses_an_error_that_shows_wrong_data() {
+    let failed = |error| Story::new().then(Operation::Failed { doing: "audit".into(), error });
+    let flips = [always(FaultKind::FlippedBits)];
+    failed("Unavailable: 58030 could not read block 23505".into()).breaks_under(&flips, &[]);
+    failed("Unavailable: 23505 duplicate key value".into()).breaks_under(&flips, &[ExactReads]);
+    failed(format!("Damaged: {MISSHAPEN}: []")).breaks_under(&flips, &[ExactReads]);
+}
+
+#[test]
+fn a_long_record_must_hold_every_kind_of_operation() {
+    let head = || Operation::Head { branch: MAIN, position: Lsn(220) };
+    Story::new().after(60 * SECOND, head()).breaks(&[]);
+    Story::new().after(120 * SECOND, head()).breaks(&[ServiceReturns]);
 }
 
 #[test]

@@ -1,16 +1,12 @@
 //! Checks that the computes of a branch take turns, and that the head keeps up with them.
 
 use std::collections::HashMap;
-use std::time::Duration;
 
 use silt_base::Lsn;
 
 use super::chains::Write;
 use super::{Highest, Promise, Verdict};
 use crate::record::*;
-
-/// A deposed compute answers no request that arrives later than this.
-const DEPOSED_READS_MAX: Duration = Duration::from_secs(1);
 
 pub struct Writers {
     /// When each compute first answered. It was elected before that.

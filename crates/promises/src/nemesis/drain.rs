@@ -21,7 +21,10 @@ pub async fn retire(cluster: &Cluster, node: &Node) -> Result<Option<FaultKind>>
     let api = cluster.target.api()?.retrying_for(API_PATIENCE);
     match api.drain_node(&node.name).await {
         // Another fault has just taken the nodes that its work would go to.
-        Err(error) if error.kind() == ErrorKind::Conflict => return Ok(None),
+        Err(error) if error.kind() == ErrorKind::Conflict => {
+            eprintln!("{} may not drain now: {error}", node.name);
+            return Ok(None);
+        }
         result => result?,
     };
     let until_drained = async {

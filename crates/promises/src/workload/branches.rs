@@ -7,7 +7,7 @@ use silt_api::CreateBranch;
 use silt_base::{ErrorKind, Result};
 
 use super::Client;
-use super::session::LaneWriter;
+use super::lane_writer::LaneWriter;
 use super::world::{Branch, Landmark};
 use crate::record::{LANES, Operation, now};
 
@@ -75,6 +75,7 @@ impl Client {
     }
 
     pub async fn delete(&mut self, branch: &Branch) {
+        self.look_for(branch).await;
         let start = now();
         loop {
             let delete = self.world.api.delete_branch(&self.tenant().name, &branch.name);
@@ -85,6 +86,17 @@ impl Client {
                 Err(_) => return,
             }
         }
+    }
+
+    /// Any other client that misses a branch must assume that it has just been deleted.
+    async fn look_for(&self, branch: &Branch) {
+        let (start, look) = (now(), self.world.api.branch(&self.tenant().name, &branch.name));
+        let is_found = match self.world.attempt("look for a branch", look).await {
+            Ok(_) => true,
+            Err(error) if error.kind() == ErrorKind::NotFound => false,
+            Err(_) => return,
+        };
+        self.world.record(start, Operation::Lookup { branch: branch.id, is_found });
     }
 
     pub async fn visit(&mut self, fork: &Arc<Branch>) -> Result<()> {

@@ -8,13 +8,14 @@ use silt_base::{Lsn, Result};
 use super::Client;
 use super::session::{Reach, Session};
 use super::world::within;
-use crate::record::{Operation, Page, Source, now};
+use crate::record::{Operation, Page, Source, Trespass, now};
 
 const QUERY_PAUSE_MS: u64 = 1200;
 const PAGE_PAUSE_MS: u64 = 15;
 const HEAD_PAUSE_MS: u64 = 40;
 /// Short, so that one position that cannot be proven saved does not hide those that can.
 const PAGE_PATIENCE: Duration = Duration::from_millis(1500);
+const INSISTENT_WRITE: &str = "begin read write; update lanes set depth = depth + 1; commit";
 
 impl Client {
     pub async fn query_the_past(mut self) {
@@ -36,7 +37,10 @@ impl Client {
         };
         let (session, at) =
             world.attempt_at("connect to the past", Some(landmark), connect).await?;
-        session.audit(world, branch.id, Source::Past(at), Reach::Everything).await.map(drop)
+        session.audit(world, branch.id, Source::Past(at), Reach::Everything).await?;
+        let write = world.attempt("write to the past", session.rows(INSISTENT_WRITE));
+        world.trespass(branch.id, Trespass::ReadOnlyUrl, write).await;
+        Ok(())
     }
 
     pub async fn read_pages(mut self) {

@@ -2,8 +2,10 @@
 
 mod branches;
 mod history;
+mod lane_writer;
 mod log;
 mod migrations;
+mod passwords;
 mod recovery;
 mod rewinds;
 mod runs;
@@ -93,6 +95,7 @@ impl Workload {
             workload.clients.spawn(client().ask_for_heads());
             workload.clients.spawn(client().contend_for_logs());
             workload.clients.spawn(client().reset_and_restore());
+            workload.clients.spawn(client().rotate_passwords());
         }
         Ok(workload)
     }

@@ -7,9 +7,10 @@ use futures::FutureExt;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use silt_api::{StopCompute, UrlQuery};
-use silt_base::{Error, Result};
+use silt_base::{Error, ErrorKind, Result};
 
-use super::session::{LaneWriter, Session};
+use super::lane_writer::LaneWriter;
+use super::session::Session;
 use super::world::{Branch, Tenant, World, within};
 use crate::record::{Operation, now};
 
@@ -42,12 +43,14 @@ where
 {
     let start = now();
     let problem = loop {
-        match within(RECOVERY_PATIENCE, work()).await {
-            Ok(()) => break None,
-            Err(error) if error.kind() == silt_base::ErrorKind::Damaged => break Some(error),
-            Err(error) if Instant::now() > deadline => break Some(error),
-            Err(_) => tokio::time::sleep(RETRY_PAUSE).await,
+        let begun = now();
+        let Err(error) = within(RECOVERY_PATIENCE, work()).await else { break None };
+        if error.kind() == ErrorKind::Damaged || Instant::now() > deadline {
+            break Some(error);
         }
+        // amcheck reports a bad index as an error, which a later success must not hide.
+        world.record_failure(begun, "examine", &error);
+        tokio::time::sleep(RETRY_PAUSE).await;
     };
     let problem = problem.map(|error| format!("{error:?}"));
     world.record(start, Operation::Recovery { doing, problem });

@@ -10,7 +10,7 @@ use silt_api::{At, RestoreBranch};
 use silt_base::{Error, Lsn, Result};
 
 use super::Client;
-use super::session::LaneWriter;
+use super::lane_writer::LaneWriter;
 use super::world::Branch;
 use crate::record::{BranchId, Operation, Time, now};
 

@@ -11,7 +11,7 @@ use silt_api::{At, StopCompute};
 use silt_base::Result;
 
 use super::Client;
-use super::session::LaneWriter;
+use super::lane_writer::LaneWriter;
 use super::world::{Branch, Landmark};
 use crate::record::{MIGRATING_LANE, Operation, now};
 

@@ -146,10 +146,23 @@ impl World {
         work: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let start = now();
-        within(PATIENCE, work).await.inspect_err(|error| {
-            let (doing, error) = (doing.to_owned(), format!("{error:?}"));
-            self.record(start, Operation::Failed { doing, error });
-        })
+        within(PATIENCE, work).await.inspect_err(|error| self.record_failure(start, doing, error))
+    }
+
+    pub fn record_failure(&self, start: Time, doing: &str, error: &Error) {
+        let (doing, error) = (doing.to_owned(), format!("{error:?}"));
+        self.record(start, Operation::Failed { doing, error });
+    }
+
+    /// Tries what must fail, and records whether it did.
+    pub async fn trespass<T>(
+        &self,
+        branch: BranchId,
+        way: Trespass,
+        work: impl Future<Output = Result<T>>,
+    ) {
+        let (start, has_succeeded) = (now(), work.await.is_ok());
+        self.record(start, Operation::Trespass { branch, way, has_succeeded });
     }
 
     /// Like [`Self::attempt`], for work at a position of `landmark`, which may be too old.

@@ -6,7 +6,8 @@ use silt_api::{StartCompute, StopCompute};
 use silt_base::Result;
 
 use super::Client;
-use super::session::{LaneWriter, Session};
+use super::lane_writer::LaneWriter;
+use super::session::Session;
 use crate::record::{Operation, now};
 
 const RECONNECT_PAUSE_MS: u64 = 200;
