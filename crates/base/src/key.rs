@@ -53,6 +53,8 @@ impl Shard {
     pub const WHOLE: Self = Self { number: 0, count: 1 };
     /// Neighbouring blocks stay together, so that reading ahead asks one server.
     pub const STRIPE_BLOCKS: u32 = 2048;
+    /// Fibonacci hashing, so that objects begin on different shards. Stored layers depend on it.
+    const SCATTER: u64 = 0x9E37_79B9_7F4A_7C15;
 
     /// The shard that holds `key`. When `count` doubles, a key of shard `n` goes to `n` or to
     /// `n + count`, so both halves of a split can start from the old shard's layers.
@@ -60,7 +62,7 @@ impl Shard {
         if key.kind != Key::STRIPED || count <= 1 {
             return Self { number: 0, count };
         }
-        let first = u64::from(key.object).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
+        let first = u64::from(key.object).wrapping_mul(Self::SCATTER) >> 32;
         let stripe = u64::from(key.block / Self::STRIPE_BLOCKS);
         Self { number: ((first + stripe) % u64::from(count)) as u8, count }
     }

@@ -1,6 +1,7 @@
 //! The vocabulary that every part of Silt shares: ids, positions, keys, lineages and errors.
 //!
-//! Nothing here does I/O or knows about Postgres.
+//! Beside it are a few services that every process needs: [`metrics`], [`runtimes`], [`scheduling`]
+//! and [`planted`] bugs. Nothing here knows about Postgres.
 
 mod change;
 mod error;

@@ -1,9 +1,10 @@
-//! Tells the kernel who should get a processor first. All of it is advice: what the kernel does not
-//! know, or this user may not ask for, is ignored.
+//! Who wants a processor, and who should get one first. The latter is only advice to the kernel:
+//! what it does not know, or this user may not ask for, is ignored.
 //!
 //! A commit wakes about nine threads in turn, each of which may find bulk work on its processor.
 
-use std::fs;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use rustix::process::{Pid, getpriority_process};
@@ -45,6 +46,27 @@ impl Slice {
     }
 }
 
+/// The threads of the whole machine that are running or want to. Keep it, to look again cheaply.
+pub struct RunQueue(Option<File>);
+
+impl RunQueue {
+    pub fn open() -> Self {
+        Self(File::open("/proc/loadavg").ok())
+    }
+
+    /// How many there are now, unless the kernel does not say.
+    pub fn threads(&self) -> Option<usize> {
+        let mut text = [0; 64];
+        let length = self.0.as_ref()?.read_at(&mut text, 0).ok()?;
+        Self::parse(str::from_utf8(&text[..length]).ok()?)
+    }
+
+    fn parse(load_averages: &str) -> Option<usize> {
+        let (runnable, _all) = load_averages.split(' ').nth(3)?.split_once('/')?;
+        runnable.parse().ok()
+    }
+}
+
 /// Where a process stands among the others.
 #[derive(Clone, Copy, Debug)]
 pub struct Kin {
@@ -71,6 +93,12 @@ pub fn set_session_niceness(leader: u32, niceness: i32) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_run_queue_is_the_figure_before_the_slash() {
+        assert_eq!(RunQueue::parse("0.20 0.18 0.12 3/80 11206\n"), Some(3));
+        assert_eq!(RunQueue::parse("0.20 0.18 0.12"), None);
+    }
 
     #[test]
     fn a_process_knows_its_parent() {

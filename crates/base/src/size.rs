@@ -18,3 +18,17 @@ pub fn parse_size(text: &str) -> Result<u64> {
         .and_then(|shift| number.parse::<u64>().ok()?.checked_mul(1 << shift))
         .ok_or_else(|| Error::invalid(format_args!("{text:?} is not a size like 64MiB")))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_unit_is_binary_and_nothing_else_passes() {
+        let sizes = ["4096", "64KiB", "16 MB", "2g"].map(|text| parse_size(text).unwrap());
+        assert_eq!(sizes, [4096, 64 << 10, 16 << 20, 2 << 30]);
+        for bad in ["", "MiB", "-1", "1.5G", "1 parsec", "99999999T"] {
+            assert!(parse_size(bad).is_err(), "{bad}");
+        }
+    }
+}

@@ -6,6 +6,7 @@ use std::fs;
 use std::sync::Arc;
 use std::time::Duration;
 
+use silt_base::scheduling::RunQueue;
 use silt_base::{Error, Result, TenantId};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -66,10 +67,8 @@ impl Load {
             let line = memory.lines().find_map(|line| line.strip_prefix(name))?;
             line.split_whitespace().next()?.parse().ok()
         };
-        let averages = fs::read_to_string("/proc/loadavg").unwrap_or_default();
-        let runnable = averages.split([' ', '/']).nth(3).and_then(|count| count.parse().ok());
         Self {
-            runnable_threads: runnable.unwrap_or(0),
+            runnable_threads: RunQueue::open().threads().unwrap_or(0),
             memory_total: kibibytes("MemTotal:").unwrap_or(0),
             memory_available: kibibytes("MemAvailable:").unwrap_or(u64::MAX),
             ..Self::default()

@@ -4,17 +4,15 @@
 //! lane has a runtime of its own that wakes no other thread, and no long task gets in its way.
 
 use std::cell::Cell;
-use std::fs::File;
 use std::future::poll_fn;
 use std::num::NonZeroUsize;
 use std::os::fd::AsFd;
-use std::os::unix::fs::FileExt;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use silt_base::scheduling::Slice;
+use silt_base::scheduling::{RunQueue, Slice};
 use silt_base::{Context, Error, Result, runtimes};
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle};
@@ -160,30 +158,22 @@ async fn poll_after_work(worked: Arc<Notify>, window: Duration, mut census: Cens
 /// Compares the threads that want to run, on the whole machine, with our processors.
 struct Census {
     processors: usize,
-    load: Option<File>,
+    run_queue: RunQueue,
     last: Option<(Instant, bool)>,
 }
 
 impl Census {
     fn new(processors: usize) -> Self {
-        Self { processors, load: File::open("/proc/loadavg").ok(), last: None }
+        Self { processors, run_queue: RunQueue::open(), last: None }
     }
 
     fn is_half_idle(&mut self) -> bool {
         if let Some((_, answer)) = self.last.filter(|(at, _)| at.elapsed() < CENSUS_LASTS) {
             return answer;
         }
-        let answer = self.running().is_some_and(|running| running <= self.processors / 2);
+        let answer = self.run_queue.threads().is_some_and(|running| running <= self.processors / 2);
         self.last = Some((Instant::now(), answer));
         answer
-    }
-
-    /// The file reads like `0.20 0.18 0.12 3/80 11206`, when three threads of eighty want to run.
-    fn running(&self) -> Option<usize> {
-        let mut text = [0; 64];
-        let length = self.load.as_ref()?.read_at(&mut text, 0).ok()?;
-        let (before, _) = str::from_utf8(&text[..length]).ok()?.split_once('/')?;
-        before.rsplit(' ').next()?.parse().ok()
     }
 }
 
