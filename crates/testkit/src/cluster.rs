@@ -8,13 +8,14 @@ use std::process::{Child, Stdio};
 
 use rustix::process::Signal;
 use serde_json::Value;
-use silt_api::{Client, ClientOptions};
+use silt_api::{Client, ClientOptions, NodeState};
 use silt_base::Lsn;
 use tempfile::TempDir;
 use tokio::process::Command;
 
 use crate::{
     Etcd, Outcome, S3, Session, files_under, own_loopback, postgres_program, run, send_signal,
+    until,
 };
 
 const LOG_LINES_SHOWN: usize = 25;
@@ -230,6 +231,20 @@ impl Cluster {
 
     pub fn resume_node(&self, node: &str) {
         send_signal(self.pid_of(node), Signal::CONT);
+    }
+
+    /// Pauses a compute host, and waits until `controller-1` counts it as down and cannot reach it.
+    pub async fn lose_touch_with_host(&self, host: &str) {
+        let api = self.api().await;
+        self.pause_node(host);
+        // Over an open connection, the controller's orders would wait for the host to resume.
+        self.kill_node("controller-1").await;
+        self.start_node("controller-1").await;
+        until("the host counts as down", async || {
+            let nodes = api.nodes().await.unwrap();
+            nodes.iter().any(|node| node.name.as_str() == host && node.state == NodeState::Down)
+        })
+        .await;
     }
 
     /// The process of a node that is running.

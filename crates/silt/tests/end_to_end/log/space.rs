@@ -4,7 +4,6 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use silt_api::NodeState;
 use silt_testkit::{Cluster, Session, bytes_under, eventually, files_under, until};
 
 use super::ledger::Ledger;
@@ -155,18 +154,9 @@ async fn a_restore_fences_a_caretaker_that_no_controller_reaches() {
     let stale = cluster.connect("shop/main").await;
     assert_eq!(stale.value("show transaction_read_only").await, "on");
     assert!(stale.number("select count(*) from bulk").await > 0);
-    let api = cluster.api().await;
-    let empty = api.branch("shop", "main").await.unwrap().forked_at;
+    let empty = cluster.api().await.branch("shop", "main").await.unwrap().forked_at;
 
-    cluster.pause_node("compute-1");
-    // Over an open connection, the order to stop would wait for the host.
-    cluster.kill_node("controller-1").await;
-    cluster.start_node("controller-1").await;
-    until("the host counts as down", async || {
-        let nodes = api.nodes().await.unwrap();
-        nodes.iter().any(|it| it.name.as_str() == "compute-1" && it.state == NodeState::Down)
-    })
-    .await;
+    cluster.lose_touch_with_host("compute-1").await;
     cluster.silt(&format!("branch restore shop/main --at {empty}")).await;
     // With no controller to tell it, only the acceptors stand in its way.
     cluster.kill_node("controller-1").await;

@@ -1,7 +1,6 @@
 //! Secrets can be replaced while the cluster runs, and the old ones then open nothing.
 
-use silt_api::NodeState;
-use silt_testkit::{Cluster, Session, postgres_program, run, until};
+use silt_testkit::{Cluster, Session, postgres_program, run};
 
 #[tokio::test]
 async fn a_new_password_ends_the_old_ones_sessions_and_leaves_other_branches_alone() {
@@ -30,16 +29,8 @@ async fn a_new_password_fences_a_writer_that_no_controller_reaches() {
     let cluster = Cluster::start_embedded().await;
     let session = cluster.create_tenant("shop").await;
     session.execute("create table notes (note text)").await;
-    let (api, old) = (cluster.api().await, cluster.url("shop/main").await);
-    cluster.pause_node("compute-1");
-    // Over an open connection, the order to stop would wait for the host.
-    cluster.kill_node("controller-1").await;
-    cluster.start_node("controller-1").await;
-    until("the host counts as down", async || {
-        let nodes = api.nodes().await.unwrap();
-        nodes.iter().any(|it| it.name.as_str() == "compute-1" && it.state == NodeState::Down)
-    })
-    .await;
+    let old = cluster.url("shop/main").await;
+    cluster.lose_touch_with_host("compute-1").await;
 
     cluster.silt("branch rotate-password shop/main").await;
     // The gateway now goes by what it remembers, and nobody tells the host to stop.
