@@ -29,11 +29,10 @@ use std::time::{SystemTime, UNIX_EPOCH};
 pub use options::Options;
 use silt_base::{Context, Error, ErrorKind, Result};
 use silt_wire::Node;
-use tokio::task::spawn_blocking;
 
 use crate::disk::Directory;
 use crate::duties::Duties;
-use crate::engine::Engine;
+use crate::engine::{Engine, blocking};
 use crate::metrics::METRICS;
 use crate::server::Server;
 use crate::store::{MarkKey, Store};
@@ -44,6 +43,7 @@ const GIVEN_UP_DIRECTORY: &str = "given-up";
 
 /// Runs until the node is asked to stop, or its disk fails.
 pub async fn run(node: Node, options: Options) -> Result<()> {
+    // The store is opened only when it is needed, but a missing option should show now.
     node.object_store()?;
     let server = Arc::new(Server::new(&node));
     let lives = async {
@@ -61,7 +61,9 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     Ok(())
 }
 
-/// Serves from what is on the disk now. `Damaged` means that it must not be used again.
+/// One life of the disk: serves from what is on it now.
+///
+/// `Damaged` means that it must not be used again.
 async fn live(node: &Node, options: &Options, server: &Server) -> Result<()> {
     let (path, name, limit) =
         (node.dir().join(STORE_DIRECTORY), node.name(), options.log_disk_limit);
@@ -116,10 +118,4 @@ fn replace_directory(from: &Path, to: &Path) -> std::io::Result<()> {
         std::fs::remove_dir_all(to)?;
     }
     std::fs::rename(from, to)
-}
-
-async fn blocking<T: Send + 'static>(
-    work: impl FnOnce() -> Result<T> + Send + 'static,
-) -> Result<T> {
-    spawn_blocking(work).await.map_err(Error::internal)?
 }

@@ -14,7 +14,7 @@ mod rollback;
 pub use acceptor::{Acceptor, Record, Step, Surroundings};
 pub use client::{Client, Conclusion, Errand, Goal, Proposer};
 pub use history::{Reach, TermHistory};
-pub use message::{Action, Fate, Intent, Outcome, Reply, Request, Room, Status};
+pub use message::{Action, Fate, Intent, Outcome, Reply, Request, RequestId, Room, Status};
 pub use rollback::{Boot, Mark, Marks};
 
 /// The longest run that an acceptor takes.

@@ -12,10 +12,24 @@ use silt_base::{Lsn, Member, Membership, Term};
 
 use crate::{Mark, Reach, TermHistory};
 
+/// Numbers one client's requests in the order sent, so a reply shows how recent it is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RequestId(u64);
+
+impl RequestId {
+    /// The default comes before it, and so stands for "none yet".
+    pub(crate) const FIRST: Self = Self(1);
+
+    #[must_use]
+    pub(crate) fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
-    /// Echoed in the reply. One client's ids ascend, so a reply shows that it is recent.
-    pub id: u64,
+    /// Echoed in the reply.
+    pub id: RequestId,
     pub to: Member,
     /// Where the timeline's log begins, for an acceptor that has not heard of it yet.
     pub start: Lsn,
@@ -31,7 +45,8 @@ pub struct Request {
 impl Request {
     /// The only request of a client that is no writer and has seen nothing before.
     pub fn lone(to: Member, start: Lsn, membership: Arc<Membership>, action: Action) -> Self {
-        Self { id: 0, to, start, membership, marks: Vec::new(), from_writer: false, action }
+        let (id, marks) = (RequestId::FIRST, Vec::new());
+        Self { id, to, start, membership, marks, from_writer: false, action }
     }
 }
 
@@ -73,7 +88,7 @@ pub enum Intent {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reply {
-    pub id: u64,
+    pub id: RequestId,
     /// The member that the request was addressed to.
     pub from: Member,
     /// How far the acceptor's journal is durable. The server sets it as the reply leaves.

@@ -95,6 +95,8 @@ pub fn ceiling(membership: &Membership, statuses: &Statuses) -> Option<Lsn> {
     if !membership.is_quorum(|member| statuses.contains_key(member)) {
         return None;
     }
+    // A member that was cut back for sharing no term with a history may have held commits up to
+    // where that history begins.
     let once_reached = |status: &Status| {
         let cut_off = status.history.forgotten().filter(|forgotten| forgotten.end > status.end);
         cut_off.unwrap_or(status.reach())

@@ -139,13 +139,12 @@ impl Log {
     }
 
     /// Delivers the membership to those that answer, so that `former` members drop their log.
-    pub async fn announce(&self, former: &[Member]) -> Result<()> {
-        let Some(membership) = self.membership() else { return Ok(()) };
+    pub async fn announce(&self, former: &[Member]) {
+        let Some(membership) = self.membership() else { return };
         let mut everyone: Vec<Member> = membership.everyone().chain(former.to_vec()).collect();
         everyone.sort_unstable();
         everyone.dedup();
         self.ask_each(everyone, &membership, Action::Configure).count().await;
-        Ok(())
     }
 
     /// The highest position that any acceptor knows to be saved. It needs no majority, so it may
@@ -156,8 +155,7 @@ impl Log {
         };
         let mut saved = None;
         loop {
-            let mut replies =
-                self.ask_each(membership.everyone().collect(), &membership, Action::Poll);
+            let mut replies = self.poll_everyone(&membership);
             while let Some(reply) = replies.next().await {
                 let Some(Reply { status, .. }) = reply else { continue };
                 if status.fate == Fate::Deleted {
@@ -184,8 +182,7 @@ impl Log {
             // An operation that goes well is over by then, and has cost nothing more.
             tokio::time::sleep(OUTAGE_PAUSE).await;
             let Some(membership) = self.membership() else { continue };
-            let mut replies =
-                self.ask_each(membership.everyone().collect(), &membership, Action::Poll);
+            let mut replies = self.poll_everyone(&membership);
             let mut heard = Vec::new();
             while !membership.is_quorum(|member| heard.contains(member))
                 && let Some(reply) = replies.next().await
@@ -208,7 +205,7 @@ impl Log {
     /// Whether a majority says that its disks take more of this log.
     pub async fn has_room(&self) -> bool {
         let Some(membership) = self.membership() else { return true };
-        let mut replies = self.ask_each(membership.everyone().collect(), &membership, Action::Poll);
+        let mut replies = self.poll_everyone(&membership);
         let mut roomy = Vec::new();
         while !membership.is_quorum(|member| roomy.contains(member)) {
             let Some(reply) = replies.next().await else { return false };
@@ -223,7 +220,7 @@ impl Log {
     /// once its tombstones have expired. Neither can be so while the members hold a saved commit.
     pub async fn is_gone(&self) -> bool {
         let Some(membership) = self.membership() else { return true };
-        let replies = self.ask_each(membership.everyone().collect(), &membership, Action::Poll);
+        let replies = self.poll_everyone(&membership);
         let replies = Vec::from_iter(replies.collect::<Vec<_>>().await.into_iter().flatten());
         let is_blank = |reply: &Reply| reply.status.membership.members.is_empty();
         replies.iter().any(|reply| reply.status.fate == Fate::Deleted)
@@ -249,6 +246,14 @@ impl Log {
         Envelope { tenant: self.tenant, timeline: self.timeline, request }
     }
 
+    fn poll_everyone(
+        &self,
+        membership: &Arc<Membership>,
+    ) -> FuturesUnordered<impl Future<Output = Option<Reply>> + use<>> {
+        self.ask_each(membership.everyone().collect(), membership, Action::Poll)
+    }
+
+    /// Asks once. A member that is silent, or has another disk by now, gives `None`.
     fn ask_each(
         &self,
         members: Vec<Member>,

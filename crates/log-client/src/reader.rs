@@ -22,7 +22,7 @@ const SLOW_READ: Duration = Duration::from_secs(5);
 /// How long one acceptor is asked alone: when somebody waits for the log, and when nobody does.
 const URGENT_HEDGE: Duration = Duration::from_millis(40);
 const IDLE_HEDGE: Duration = Duration::from_millis(150);
-/// A run that is longer than a batch takes its time, and each more that is asked sends another copy.
+/// Longer for a run that exceeds a batch: it takes time, and each acceptor asked sends a copy.
 const GIANT_HEDGE: Duration = Duration::from_secs(1);
 
 pub struct Reader {
@@ -37,6 +37,7 @@ pub struct Reader {
     favourite: Option<NodeName>,
     /// What the archive held when it was last listed.
     archived: Vec<Range<Lsn>>,
+    /// The search for the head that [`Self::have_commit_proven`] last began.
     proof: Option<AbortOnDropHandle<Result<Lsn>>>,
 }
 

@@ -12,7 +12,7 @@ use silt_wire::protocol::log::{self, Envelope};
 use tokio::time::{sleep, timeout};
 
 use super::Duties;
-use crate::blocking;
+use crate::engine::blocking;
 use crate::metrics::METRICS;
 use crate::store::{Holding, Task};
 

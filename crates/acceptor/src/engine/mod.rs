@@ -19,6 +19,7 @@ pub use queue::LIGHT_BYTES_MAX;
 use queue::{JOB_BYTES, Queue};
 use silt_base::{Error, ErrorKind, Result};
 use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
 
 use crate::metrics::METRICS;
@@ -139,7 +140,7 @@ impl Engine {
             reading.read()
         } else {
             let _turn = self.slow_reads.acquire().await;
-            crate::blocking(move || reading.read()).await
+            blocking(move || reading.read()).await
         };
         result.inspect_err(|_| self.damage_seen.notify_one()).map_err(Error::unavailable)
     }
@@ -266,4 +267,11 @@ impl Engine {
             None => reclaimer.checkpoint(Instant::now()),
         }
     }
+}
+
+/// Runs disk work on a thread where it holds up no task.
+pub async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    spawn_blocking(work).await.map_err(Error::internal)?
 }

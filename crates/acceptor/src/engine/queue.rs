@@ -18,14 +18,16 @@ const BATCH_BYTES: usize = 192 << 10;
 pub const JOB_BYTES: usize = 128;
 /// For this long after a small commit, bulk log leaves the disk idle for half of the time.
 const COMMITS_EXPECTED_FOR: Duration = Duration::from_millis(20);
+/// The longest that the disk is left idle after one bulk batch.
 const REST_MAX: Duration = Duration::from_millis(2);
 
-struct Lane<Job> {
+/// One timeline's waiting jobs, each with its size.
+struct Backlog<Job> {
     jobs: VecDeque<(usize, Job)>,
     bytes: usize,
 }
 
-impl<Job> Lane<Job> {
+impl<Job> Backlog<Job> {
     fn has_log(&self) -> bool {
         self.bytes > self.jobs.len() * JOB_BYTES
     }
@@ -36,10 +38,11 @@ impl<Job> Lane<Job> {
 }
 
 pub struct Queue<Job> {
-    lanes: HashMap<LogId, Lane<Job>>,
-    /// The keys of `lanes`, in one list for each tenant, which is never empty. Longest waiting first.
+    backlogs: HashMap<LogId, Backlog<Job>>,
+    /// The keys of `backlogs`, in one list for each tenant, which is never empty. Longest waiting first.
     turns: VecDeque<VecDeque<LogId>>,
     last_was_bulk: bool,
+    /// The timeline that the last bulk batch served.
     last_loader: Option<LogId>,
     /// When a light batch last held log of a timeline other than `last_loader`.
     last_commit: Option<Instant>,
@@ -49,8 +52,8 @@ pub struct Queue<Job> {
 
 impl<Job> Default for Queue<Job> {
     fn default() -> Self {
-        let (lanes, turns, last_loader, last_commit, rests_until) = Default::default();
-        Self { lanes, turns, last_was_bulk: false, last_loader, last_commit, rests_until }
+        let (backlogs, turns, last_loader, last_commit, rests_until) = Default::default();
+        Self { backlogs, turns, last_was_bulk: false, last_loader, last_commit, rests_until }
     }
 }
 
@@ -60,23 +63,23 @@ impl<Job> Queue<Job> {
     }
 
     pub fn push(&mut self, id: LogId, bytes: usize, job: Job) {
-        let lane = self.lanes.entry(id).or_insert_with(|| {
+        let backlog = self.backlogs.entry(id).or_insert_with(|| {
             line_up(&mut self.turns, id);
-            Lane { jobs: VecDeque::new(), bytes: 0 }
+            Backlog { jobs: VecDeque::new(), bytes: 0 }
         });
-        lane.bytes += bytes;
-        lane.jobs.push_back((bytes, job));
+        backlog.bytes += bytes;
+        backlog.jobs.push_back((bytes, job));
     }
 
     /// A batch, if there are jobs and all of them together are light.
     pub fn take_if_light(&mut self) -> Option<Vec<(LogId, Job)>> {
-        let bytes = self.lanes.values().map(|lane| lane.bytes).sum();
+        let bytes = self.backlogs.values().map(|backlog| backlog.bytes).sum();
         (1..=LIGHT_BYTES_MAX).contains(&bytes).then(|| self.take_batch(Instant::now()))
     }
 
     /// When the next batch may begin, if there are jobs.
     pub fn ready_at(&self, now: Instant) -> Option<Instant> {
-        let is_all_bulk = self.lanes.values().all(Lane::is_bulk);
+        let is_all_bulk = self.backlogs.values().all(Backlog::is_bulk);
         (!self.is_empty()).then(|| self.rests_until.filter(|_| is_all_bulk).unwrap_or(now))
     }
 
@@ -90,7 +93,7 @@ impl<Job> Queue<Job> {
 
     /// Light and bulk batches take turns, so that a small commit's own sync is small too.
     pub fn take_batch(&mut self, now: Instant) -> Vec<(LogId, Job)> {
-        let has = |is_bulk| self.lanes.values().any(|lane| lane.is_bulk() == is_bulk);
+        let has = |is_bulk| self.backlogs.values().any(|backlog| backlog.is_bulk() == is_bulk);
         let is_rested = self.rests_until.is_none_or(|until| until <= now);
         self.last_was_bulk = is_rested && has(true) && !(self.last_was_bulk && has(false));
 
@@ -100,7 +103,7 @@ impl<Job> Queue<Job> {
         {
             if self.last_was_bulk {
                 self.last_loader = Some(id);
-            } else if self.last_loader != Some(id) && self.lanes[&id].has_log() {
+            } else if self.last_loader != Some(id) && self.backlogs[&id].has_log() {
                 self.last_commit = Some(now);
             }
             self.drain(id, &mut batch, &mut bytes);
@@ -110,7 +113,7 @@ impl<Job> Queue<Job> {
 
     /// The next timeline of that kind. Its tenant goes to the back.
     fn take_turn(&mut self, is_bulk: bool) -> Option<LogId> {
-        let is_of_kind = |id: &LogId| self.lanes[id].is_bulk() == is_bulk;
+        let is_of_kind = |id: &LogId| self.backlogs[id].is_bulk() == is_bulk;
         let mut tenants = self.turns.iter().enumerate();
         let (tenant, place) =
             tenants.find_map(|(tenant, own)| Some((tenant, own.iter().position(is_of_kind)?)))?;
@@ -121,13 +124,13 @@ impl<Job> Queue<Job> {
     }
 
     fn drain(&mut self, id: LogId, batch: &mut Vec<(LogId, Job)>, bytes: &mut usize) {
-        let lane = self.lanes.get_mut(&id).expect("every turn has a lane");
-        while let Some((size, job)) = lane.jobs.pop_front_if(|_| *bytes < BATCH_BYTES) {
-            (lane.bytes, *bytes) = (lane.bytes - size, *bytes + size);
+        let backlog = self.backlogs.get_mut(&id).expect("every turn has a backlog");
+        while let Some((size, job)) = backlog.jobs.pop_front_if(|_| *bytes < BATCH_BYTES) {
+            (backlog.bytes, *bytes) = (backlog.bytes - size, *bytes + size);
             batch.push((id, job));
         }
-        if lane.jobs.is_empty() {
-            self.lanes.remove(&id);
+        if backlog.jobs.is_empty() {
+            self.backlogs.remove(&id);
         } else {
             line_up(&mut self.turns, id);
         }

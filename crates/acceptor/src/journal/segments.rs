@@ -162,6 +162,7 @@ impl Segments {
         Ok(())
     }
 
+    /// Makes the next segment. See [`Self::prepare_spares`] for `fill`.
     fn add_new(&self, fill: bool) -> Result<()> {
         let made = self.make_file(fill).map_err(space_error);
         self.disk_full.store(made.is_err(), Ordering::Relaxed);

@@ -16,7 +16,8 @@ use silt_wire::{Node, Principal};
 use crate::engine::Engine;
 use crate::store::{LogId, TOMBSTONE_LIFE};
 
-/// Younger credentials were issued after any tombstone that has expired. The rest is for clocks.
+/// A timeline that had credentials issued this recently cannot have been deleted and forgotten
+/// since. Half of a tombstone's life leaves the other half for clocks that differ.
 const FRESH_FOR: Duration = Duration::from_secs(TOMBSTONE_LIFE.as_secs() / 2);
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(1);
 

@@ -37,7 +37,7 @@ pub struct Server {
     witness: watch::Sender<Option<Arc<Engine>>>,
     /// Set once the catalog or a peer has found nothing against the disk.
     trusted: watch::Sender<Option<Arc<Engine>>>,
-    /// Set once the catalog has.
+    /// Set once the catalog itself has found nothing against it.
     confirmed: watch::Sender<Option<Arc<Engine>>>,
     budget: Budget,
     connections: Connections,
@@ -72,14 +72,17 @@ impl Server {
         }
     }
 
+    /// The first of three steps of trust: peers may compare marks with the disk.
     pub fn testify_from(&self, engine: &Arc<Engine>) {
         self.witness.send_replace(Some(engine.clone()));
     }
 
+    /// The second: readers and live writers are served.
     pub fn answer_from(&self, engine: &Arc<Engine>) {
         self.trusted.send_replace(Some(engine.clone()));
     }
 
+    /// The third: so are candidates and controllers.
     pub fn vote_from(&self, engine: &Arc<Engine>) {
         self.confirmed.send_replace(Some(engine.clone()));
     }
@@ -190,6 +193,7 @@ impl log::Service for Calls {
     }
 }
 
+/// The engine in one of the server's slots, waiting briefly for an acceptor that is starting.
 async fn running(slot: &watch::Sender<Option<Arc<Engine>>>) -> Result<Arc<Engine>> {
     let is_running = |engine: &Option<Arc<Engine>>| {
         engine.as_ref().is_some_and(|engine| !engine.halted.is_cancelled())

@@ -5,14 +5,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use silt_base::{Error, ErrorKind, Lsn, Result, Term};
-use silt_consensus::{
-    Acceptor, BATCH_BYTES, Mark, Outcome, Record, Reply, Request, Room, Surroundings,
-};
+use silt_base::{Error, ErrorKind, Lsn, NodeName, Result, Term};
+use silt_consensus::{Action, BATCH_BYTES, Mark, Outcome, Record, Reply, Request, Room};
 
 use super::entry::Entry;
-use super::{LogId, Outset, Reading, Store, stamped};
-use crate::journal::{Batch, Journal};
+use super::{Draft, LogId, Reading, Store, stamped};
+use crate::journal::{Address, Batch, Journal};
 use crate::metrics::METRICS;
 
 /// Commit positions and peers' marks are only hints, so they wait this long to share a sync.
@@ -37,9 +35,8 @@ pub enum Task {
 
 impl Task {
     pub fn log_bytes(&self) -> usize {
-        use silt_consensus::Action::Append;
         match self {
-            Self::Request(Request { action: Append { bytes, .. }, .. })
+            Self::Request(Request { action: Action::Append { bytes, .. }, .. })
             | Self::Rewrite { bytes, .. } => bytes.len(),
             _ => 0,
         }
@@ -54,12 +51,11 @@ pub struct Answer {
     pub fetched: Option<Reading>,
 }
 
-/// A timeline as the batch in hand leaves it. Dropping it undoes the batch.
-struct Draft {
-    acceptor: Acceptor,
-    surroundings: Surroundings,
-    takes_uncommitted: bool,
-    heard_writer: bool,
+/// A reply that must wait for its batch to be synced.
+struct Staged {
+    reply: Reply,
+    /// Where the log begins that a fetch asked for.
+    fetch: Option<Lsn>,
 }
 
 pub struct Committer {
@@ -77,7 +73,7 @@ pub struct Committer {
 #[derive(Default)]
 struct Hints {
     commits: BTreeSet<LogId>,
-    peers: BTreeSet<silt_base::NodeName>,
+    peers: BTreeSet<NodeName>,
     due: Option<Instant>,
 }
 
@@ -118,27 +114,18 @@ impl Committer {
         }
         self.write_and_publish(now)?;
         let mark = self.store.mark();
-        let answer = |(id, staged): (LogId, Option<(Reply, Option<Lsn>)>)| match staged {
-            Some((reply, fetch)) => self.answer(id, stamped(reply, mark), fetch, now),
+        let answer = |(id, staged): (LogId, Option<Staged>)| match staged {
+            Some(Staged { reply, fetch }) => self.answer(id, stamped(reply, mark), fetch, now),
             None => Ok(Answer::default()),
         };
         staged.into_iter().map(answer).collect()
     }
 
-    /// Returns the task's reply, and where it fetches from.
-    fn stage(
-        &mut self,
-        id: LogId,
-        task: Task,
-        now: Instant,
-    ) -> Result<Option<(Reply, Option<Lsn>)>> {
+    /// Runs a task on its timeline's draft, and adds what it changes to the batch.
+    fn stage(&mut self, id: LogId, task: Task, now: Instant) -> Result<Option<Staged>> {
         let mut draft = match self.drafts.remove(&id) {
             Some(draft) => draft,
-            None => {
-                let Outset { acceptor, surroundings, takes_uncommitted } =
-                    self.store.outset(id, now)?;
-                Draft { acceptor, surroundings, takes_uncommitted, heard_writer: false }
-            }
+            None => self.store.draft(id, now)?,
         };
         let mut staged = None;
         match task {
@@ -163,15 +150,10 @@ impl Committer {
         Ok(staged)
     }
 
-    fn stage_request(
-        &mut self,
-        id: LogId,
-        draft: &mut Draft,
-        request: Request,
-    ) -> Option<(Reply, Option<Lsn>)> {
+    fn stage_request(&mut self, id: LogId, draft: &mut Draft, request: Request) -> Option<Staged> {
         let Store { me, key, .. } = *self.store;
-        let is_a_peers = |mark: &&Mark| mark.member.node != me.node && key.has_signed(**mark);
-        self.new_marks.extend(request.marks.iter().filter(is_a_peers));
+        let is_of_a_peer = |mark: &&Mark| mark.member.node != me.node && key.has_signed(**mark);
+        self.new_marks.extend(request.marks.iter().filter(is_of_a_peer));
         let mut surroundings = draft.surroundings;
         // Repairs by other nodes go on, since they are what commits log that a writer has left.
         if request.from_writer && !draft.takes_uncommitted {
@@ -185,7 +167,7 @@ impl Committer {
         if step.heard_writer {
             (draft.heard_writer, draft.surroundings.silence) = (true, Duration::ZERO);
         }
-        step.reply.map(|reply| (reply, step.fetch.map(|range| range.start)))
+        step.reply.map(|reply| Staged { reply, fetch: step.fetch.map(|range| range.start) })
     }
 
     fn stage_trim(&mut self, id: LogId, draft: &mut Draft, position: Lsn) {
@@ -236,7 +218,7 @@ impl Committer {
         })
     }
 
-    fn publish(&mut self, start: crate::journal::Address, now: Instant) -> Result<()> {
+    fn publish(&mut self, start: Address, now: Instant) -> Result<()> {
         let mut tables = self.store.tables.lock();
         for entry in self.batch.entries(start) {
             let (span, bytes) = entry?;

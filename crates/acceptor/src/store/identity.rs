@@ -15,10 +15,17 @@ const BOOTS_REMEMBERED: usize = 256;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Identity {
     member: Member,
-    /// Rises with every durable promise, and jumps to the clock at every start.
+    /// Rises with every record that a reply waits for, and jumps to the clock at every start.
     sequence: u64,
-    /// For each start, the sequence that it found and the one that it jumped to.
-    boots: VecDeque<(u64, u64)>,
+    /// One for each start, the oldest first.
+    boots: VecDeque<Jump>,
+}
+
+/// The sequences between these two were never used on this copy of the disk.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Jump {
+    from: u64,
+    to: u64,
 }
 
 impl Identity {
@@ -38,11 +45,11 @@ impl Identity {
         if self.boots.len() == BOOTS_REMEMBERED {
             self.boots.pop_front();
         }
-        self.boots.push_back((self.sequence, first_sequence));
+        self.boots.push_back(Jump { from: self.sequence, to: first_sequence });
         self.sequence = first_sequence;
     }
 
-    pub(super) fn note_promise(&mut self) {
+    pub(super) fn note_durable_record(&mut self) {
         self.sequence += 1;
     }
 
@@ -55,9 +62,9 @@ impl Identity {
             return false;
         }
         let mark = Mark { member: self.member, sequence, proof: 0 };
-        let boot = self.boots.iter().rfind(|&&(found, _)| found < sequence);
-        boot.is_some_and(|&(found, first)| {
-            Boot::new(self.member, found, first).is_exposed_by(mark, self.sequence)
+        let jump = self.boots.iter().rfind(|jump| jump.from < sequence);
+        jump.is_some_and(|jump| {
+            Boot::new(self.member, jump.from, jump.to).is_exposed_by(mark, self.sequence)
         })
     }
 }
@@ -69,7 +76,7 @@ pub struct MarkKey(SipHasher24);
 
 impl MarkKey {
     pub fn new(secret: [u8; 32]) -> Self {
-        Self(SipHasher24::new_with_key(secret.first_chunk().expect("a key is shorter")))
+        Self(SipHasher24::new_with_key(secret.first_chunk().expect("16 of its 32 bytes")))
     }
 
     pub(super) fn sign(self, member: Member, sequence: u64) -> Mark {

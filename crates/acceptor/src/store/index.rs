@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use silt_base::{Context, Error, ErrorKind, NodeName, Result, TenantId, TimelineId, checksum};
 use silt_consensus::{Fate, Mark};
 
-use super::tables::Timeline;
+use super::timeline::Timeline;
 use super::{Identity, LogId};
 use crate::disk::{Disk, File, space_error};
 use crate::journal::{Layout, Position};

@@ -17,6 +17,7 @@ mod room;
 mod tables;
 #[cfg(test)]
 mod tests;
+mod timeline;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -73,11 +74,13 @@ impl Holding {
     }
 }
 
-/// A copy of a timeline as it is on the disk, for requests to be tried on.
-struct Outset {
+/// A copy of a timeline for requests to be tried on. Dropping it undoes them.
+struct Draft {
     acceptor: Acceptor,
     surroundings: Surroundings,
+    /// Whether its writer is still below the limits on log that is not committed.
     takes_uncommitted: bool,
+    heard_writer: bool,
 }
 
 pub struct Store {
@@ -171,7 +174,7 @@ impl Store {
 
     /// Answers a request that changes nothing, without waiting for the committer.
     pub fn poll(&self, id: LogId, request: Request, now: Instant) -> Result<Option<Reply>> {
-        let Outset { mut acceptor, surroundings, .. } = self.outset(id, now)?;
+        let Draft { mut acceptor, surroundings, .. } = self.draft(id, now)?;
         let step = acceptor.handle(request, &surroundings);
         assert!(step.records.is_empty(), "a poll changes nothing");
         Ok(step.reply.map(|reply| stamped(reply, self.mark())))
@@ -187,7 +190,7 @@ impl Store {
     /// A timeline's durable state.
     #[cfg(test)]
     pub fn status(&self, id: LogId, now: Instant) -> Result<Status> {
-        let Outset { acceptor, surroundings, .. } = self.outset(id, now)?;
+        let Draft { acceptor, surroundings, .. } = self.draft(id, now)?;
         Ok(acceptor.status(&surroundings))
     }
 
@@ -215,15 +218,16 @@ impl Store {
         tables.residents().filter_map(holding).collect()
     }
 
-    fn outset(&self, id: LogId, now: Instant) -> Result<Outset> {
+    fn draft(&self, id: LogId, now: Instant) -> Result<Draft> {
         let (space, mut tables) = (self.space(), self.tables.lock());
         let tenant = tables.usage_of(id.tenant);
         let resident = tables.resident(id, now)?;
         let own = resident.timeline.usage();
-        Ok(Outset {
+        Ok(Draft {
             acceptor: resident.timeline.acceptor.clone(),
             surroundings: self.surroundings(resident, space, tenant.held, now),
             takes_uncommitted: space.takes_uncommitted(own.uncommitted, tenant.uncommitted),
+            heard_writer: false,
         })
     }
 

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use silt_base::{ErrorKind, Lsn, Result};
 
-use super::tables::Timeline;
+use super::timeline::Timeline;
 use super::{LogId, Store, Task};
 use crate::journal::Position;
 
@@ -20,10 +20,12 @@ const EVICTION_INTERVAL: Duration = Duration::from_secs(2);
 const FAST_GROWTH: Duration = Duration::from_secs(2);
 /// The newest segments are left alone, as most of their log will soon be trimmed anyway.
 const YOUNG_SEGMENTS: u64 = 4;
-/// A segment is emptied if its live share is at most the first figure, or the second once the
-/// journal has used `CRAMPED_PERCENT` of its limit.
-const SPARSE_PERCENT: (u64, u64) = (20, 50);
+/// A segment is emptied if at most this share of it is live.
+const SPARSE_PERCENT: u64 = 20;
+/// Once the journal has used this share of its limit, checkpoints come at every tick, and fuller
+/// segments are emptied too.
 const CRAMPED_PERCENT: u64 = 50;
+const SPARSE_PERCENT_WHEN_CRAMPED: u64 = 50;
 /// A rewrite is at most this fraction of a segment, so that rewritten log packs well.
 const REWRITES_PER_SEGMENT: usize = 32;
 
@@ -32,9 +34,12 @@ pub struct Reclaimer {
     unix_time_at_open: Duration,
     /// For each timeline that holds log, its bytes in each segment, as the index has them.
     usage: BTreeMap<LogId, BTreeMap<u64, u64>>,
+    /// How far the last checkpoint of this process reached, and when it was made.
     checkpoint: Option<(Position, Instant)>,
     evicted: Instant,
-    head: (u64, Instant),
+    /// The segment being written, and since when.
+    head: u64,
+    head_since: Instant,
     is_growing_fast: bool,
 }
 
@@ -43,16 +48,17 @@ impl Reclaimer {
         let tables = store.tables.lock();
         let holding = tables.residents().filter(|(_, resident)| resident.timeline.is_holding());
         let usage = holding.map(|(&id, resident)| (id, usage_of(&resident.timeline))).collect();
-        let head = (tables.summary.position.address.segment, store.opened);
+        let head = tables.summary.position.address.segment;
         drop(tables);
-        let evicted = store.opened;
+        let opened = store.opened;
         Self {
             store,
             unix_time_at_open,
             usage,
             checkpoint: None,
-            evicted,
+            evicted: opened,
             head,
+            head_since: opened,
             is_growing_fast: false,
         }
     }
@@ -65,9 +71,9 @@ impl Reclaimer {
             (tables.summary.position, !tables.changed.is_empty())
         };
         let segment = position.address.segment;
-        if segment != self.head.0 {
-            self.is_growing_fast = now.saturating_duration_since(self.head.1) < FAST_GROWTH;
-            self.head = (segment, now);
+        if segment != self.head {
+            self.is_growing_fast = now.saturating_duration_since(self.head_since) < FAST_GROWTH;
+            (self.head, self.head_since) = (segment, now);
         }
         let is_cramped = self.store.space().percent_used() >= CRAMPED_PERCENT;
         let is_due = self.checkpoint.is_none_or(|(done, when)| {
@@ -133,10 +139,10 @@ impl Reclaimer {
     /// Old segments that are mostly dead, and together hold at most one segment of log.
     fn sparse_segments(&self, is_cramped: bool) -> BTreeSet<u64> {
         let segment_bytes = u64::from(self.store.segments.layout().segment_bytes);
-        let percent = if is_cramped { SPARSE_PERCENT.1 } else { SPARSE_PERCENT.0 };
+        let percent = if is_cramped { SPARSE_PERCENT_WHEN_CRAMPED } else { SPARSE_PERCENT };
         let mut total = 0;
         let sparse = self.live_bytes().into_iter().filter(|&(segment, bytes)| {
-            segment + YOUNG_SEGMENTS <= self.head.0 && 100 * bytes <= percent * segment_bytes
+            segment + YOUNG_SEGMENTS <= self.head && 100 * bytes <= percent * segment_bytes
         });
         let chosen = sparse.take_while(|(_, bytes)| {
             total += bytes;

@@ -15,9 +15,9 @@ const REFUSED_AT_MULTIPLE: u64 = 4;
 const SLOWING_SECONDS: u64 = 2;
 const SLOWEST_BYTES_PER_SECOND: u64 = 1 << 20;
 
-/// An honest writer sends no more once it has a quarter of this unsaved.
+/// For one timeline. An honest writer stops sending at a quarter of this.
 const UNCOMMITTED_BYTES_MAX: u64 = RUN_BYTES_MAX as u64;
-/// All timelines of a tenant may leave this fraction of the limit uncommitted.
+/// A tenant's timelines together may leave one of this many shares of the limit uncommitted.
 const UNCOMMITTED_SHARES: u64 = 4;
 
 const SEGMENT_BYTES_MIN: u64 = if cfg!(test) { 4 << 10 } else { 2 << 20 };

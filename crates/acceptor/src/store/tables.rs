@@ -5,15 +5,15 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use serde::{Deserialize, Serialize};
-use silt_base::{Lsn, Result, TenantId};
-use silt_consensus::{Acceptor, Mark, Record, WRITER_SILENCE};
+use silt_base::{Result, TenantId};
+use silt_consensus::{Mark, Record, WRITER_SILENCE};
 use tokio::sync::watch;
 
 use super::LogId;
 use super::entry::Entry;
-use super::extents::{Extent, Extents};
+use super::extents::Extent;
 use super::index::{Index, Summary};
+use super::timeline::{Timeline, Usage};
 use crate::journal::Span;
 
 /// A timeline that holds nothing leaves memory after this long. When its writer was last heard is
@@ -22,41 +22,7 @@ pub(super) const IDLE_AFTER: Duration = WRITER_SILENCE.saturating_mul(2);
 /// Peers are never forgotten, so the list needs a limit.
 const PEERS_WITNESSED_MAX: usize = 4096;
 
-/// All that is stored of one timeline. `extents` cover exactly `acceptor.held()`.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Timeline {
-    pub acceptor: Acceptor,
-    pub extents: Extents,
-    /// Log below this may be in object storage. Zero if none is.
-    pub offloaded: Lsn,
-}
-
-impl Timeline {
-    /// Whether someone must still see to its log. Such a timeline stays in memory.
-    pub fn is_holding(&self) -> bool {
-        !self.extents.is_empty() || self.offloaded > Lsn::ZERO
-    }
-
-    pub fn usage(&self) -> Usage {
-        let (held, committed) = (self.acceptor.held(), self.acceptor.committed());
-        Usage { held: held.end.since(held.start), uncommitted: held.end.since(committed.end) }
-    }
-}
-
-/// Bytes of log, of one timeline or of all of a tenant's.
-#[derive(Clone, Copy, Default)]
-pub struct Usage {
-    pub held: u64,
-    pub uncommitted: u64,
-}
-
-impl Usage {
-    fn replace(&mut self, before: Self, after: Self) {
-        self.held = self.held + after.held - before.held;
-        self.uncommitted = self.uncommitted + after.uncommitted - before.uncommitted;
-    }
-}
-
+/// A timeline in memory, with what is known of it but never stored.
 pub struct Resident {
     pub timeline: Timeline,
     pub heard_writer: Option<Instant>,
@@ -180,7 +146,7 @@ impl Tables {
         let after = timeline.usage();
         self.usage.entry(id.tenant).or_default().replace(before, after);
         if record.needs_sync() {
-            self.summary.identity.note_promise();
+            self.summary.identity.note_durable_record();
         }
         Ok(())
     }

@@ -1,28 +1,15 @@
 //! What each kind of credentials reaches.
 
-use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use silt_base::{ComputeId, ErrorKind, ImageId, Lineage, Term};
-use silt_consensus::{Action, Intent, Reply};
+use silt_base::{ErrorKind, Term};
+use silt_consensus::{Action, Intent, Mark, Reply};
 use silt_wire::protocol::log::{self, Envelope};
-use silt_wire::{Access, Dialer, Principal, Role, channel};
+use silt_wire::{Access, Principal, Role, channel};
 
 use crate::group::{Group, START, Timeline, name, until};
 
 const VOTE: Action = Action::Vote { term: Term(9), intent: Intent::Write };
-
-fn dialer_of(group: &Group, principal: &Principal) -> Dialer {
-    group.client.dialer().with_token(group.client.secrets().sign(principal).unwrap())
-}
-
-fn compute_of(timeline: &Timeline, parent: &Timeline, access: Access) -> Principal {
-    let (tenant, timeline, ancestors) =
-        (timeline.tenant, timeline.spec.clone(), vec![parent.spec.clone()]);
-    let lineage = Lineage { tenant, shard_count: 1, timeline, ancestors, image: ImageId(0) };
-    let (id, lineage) = (ComputeId::generate(), Arc::new(lineage));
-    Principal::Compute { id, lineage, access, issued_at: SystemTime::now() }
-}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_compute_reaches_its_own_timeline_and_its_parent_up_to_the_fork() {
@@ -32,10 +19,10 @@ async fn a_compute_reaches_its_own_timeline_and_its_parent_up_to_the_fork() {
     until("it has it all", async || group.serves_all(0, &parent).await).await;
     (child.tenant, child.spec.start) = (parent.tenant, START + 100);
 
-    let writer = compute_of(&child, &parent, Access::Write);
-    let reader = compute_of(&child, &parent, Access::ReadAt(START + 100));
+    let [writer, reader] = [Access::Write, Access::ReadAt(START + 100)]
+        .map(|access| child.compute(vec![parent.spec.clone()], access, Duration::ZERO));
     let (gateway, user) = (Principal::Node(Role::Gateway), Principal::Api { id: 0, tenant: None });
-    let calls = |principal| log::Client::new(&dialer_of(&group, principal), name(0));
+    let calls = |principal| log::Client::new(&group.dialer_of(principal), name(0));
     for (principal, timeline, action, is_allowed) in [
         (&writer, &child, VOTE, true),
         (&writer, &child, Action::Delete, false),
@@ -66,8 +53,10 @@ async fn a_compute_reaches_its_own_timeline_and_its_parent_up_to_the_fork() {
         calls(&writer).mark_of(group.members[1]).await.unwrap_err().kind(),
         ErrorKind::Denied
     );
+    let mark = Mark { member: group.members[0], sequence: 1, proof: 0 };
+    assert_eq!(calls(&writer).show_mark(mark).await.unwrap_err().kind(), ErrorKind::Denied);
 
-    let stream = dialer_of(&group, &writer).dial(name(0), log::WRITER_PROTOCOL).await.unwrap();
+    let stream = group.dialer_of(&writer).dial(name(0), log::WRITER_PROTOCOL).await.unwrap();
     let (requests, mut replies) = channel::<Envelope, Reply>(stream);
     requests.send(&parent.envelope(group.members[0], VOTE)).unwrap();
     assert!(replies.receive().await.is_err());

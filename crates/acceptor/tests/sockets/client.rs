@@ -149,7 +149,7 @@ async fn a_writer_and_a_reader_follow_the_log_to_other_acceptors() {
     let joint = store(&group, &mut timeline, &old, Some(&new));
     let (handed_over, commit) = tokio::join!(joint.hand_over(), timeline.commit(&writer, 100));
     handed_over.and(commit).unwrap();
-    store(&group, &mut timeline, &new, None).announce(&old).await.unwrap();
+    store(&group, &mut timeline, &new, None).announce(&old).await;
     timeline.commit(&writer, 100).await.unwrap();
     timeline.log = stale;
     group.check(&timeline).await;

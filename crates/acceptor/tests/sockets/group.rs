@@ -2,19 +2,20 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use rand::{RngCore, SeedableRng};
 use silt_acceptor::Options;
 use silt_base::{
-    Generation, Lsn, Member, Membership, NodeName, Result, TenantId, TimelineId, TimelineSpec,
+    ComputeId, Generation, ImageId, Lineage, Lsn, Member, Membership, NodeName, Result, TenantId,
+    TimelineId, TimelineSpec,
 };
 use silt_consensus::{Action, Outcome, Reply, Request, Status};
 use silt_log_client::{Acceptors, Log, Writer, WriterOptions};
 use silt_wire::protocol::log::{self, Envelope};
 use silt_wire::security::ClusterSecrets;
-use silt_wire::{Node, NodeEntry, NodeOptions, Role};
+use silt_wire::{Access, Dialer, Node, NodeEntry, NodeOptions, Principal, Role};
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
 
@@ -137,7 +138,7 @@ impl Group {
         let (node, _) = self.running[index].as_ref().unwrap();
         let mut incarnation = None;
         until("the acceptor serves", async || {
-            node.update_status(|status| incarnation = status.incarnation);
+            incarnation = node.status().incarnation;
             incarnation.is_some()
         })
         .await;
@@ -155,6 +156,11 @@ impl Group {
         let tenant = TenantId::generate();
         let log = Acceptors::new(self.client.dialer()).log(tenant, &spec).with_patience(PATIENCE);
         Timeline { tenant, spec, log, saved: Vec::new() }
+    }
+
+    /// Opens connections of its own, with the credentials of `principal`.
+    pub fn dialer_of(&self, principal: &Principal) -> Dialer {
+        self.client.dialer().with_token(self.client.secrets().sign(principal).unwrap())
     }
 
     pub fn calls(&self, index: usize) -> log::Client {
@@ -206,6 +212,19 @@ impl Timeline {
         START + self.saved.len() as u64
     }
 
+    /// A compute of this timeline, whose credentials are `age` old.
+    pub fn compute(
+        &self,
+        ancestors: Vec<TimelineSpec>,
+        access: Access,
+        age: Duration,
+    ) -> Principal {
+        let (tenant, timeline) = (self.tenant, self.spec.clone());
+        let lineage = Lineage { tenant, shard_count: 1, timeline, ancestors, image: ImageId(0) };
+        let (id, lineage) = (ComputeId::generate(), Arc::new(lineage));
+        Principal::Compute { id, lineage, access, issued_at: SystemTime::now() - age }
+    }
+
     pub async fn elect(&self) -> Writer {
         let (writer, end) = self
             .log
@@ -238,15 +257,7 @@ impl Timeline {
 
     pub fn envelope(&self, to: Member, action: Action) -> Envelope {
         let membership = Arc::new(self.spec.membership.clone().unwrap());
-        let request = Request {
-            id: 1,
-            to,
-            start: self.spec.start,
-            membership,
-            marks: Vec::new(),
-            from_writer: false,
-            action,
-        };
+        let request = Request::lone(to, self.spec.start, membership, action);
         Envelope { tenant: self.tenant, timeline: self.spec.id, request }
     }
 }

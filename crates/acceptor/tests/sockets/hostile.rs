@@ -1,9 +1,9 @@
 //! A compute that has genuine credentials for its own timeline, and follows no rules.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use silt_base::{ComputeId, Generation, ImageId, Lineage, Lsn, Membership, Term};
+use silt_base::{Generation, Lsn, Membership, Term};
 use silt_consensus::{Action, Intent, Mark, Outcome, Reply, Room, TermHistory};
 use silt_log_client::Acceptors;
 use silt_wire::protocol::log::{self, Envelope};
@@ -16,16 +16,7 @@ const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// Dials as the writer of `timeline`, with credentials of the given age.
 fn writer_of(group: &Group, timeline: &Timeline, age: Duration) -> Dialer {
-    let (tenant, timeline) = (timeline.tenant, timeline.spec.clone());
-    let lineage =
-        Lineage { tenant, shard_count: 1, timeline, ancestors: vec![], image: ImageId(0) };
-    let compute = Principal::Compute {
-        id: ComputeId::generate(),
-        lineage: Arc::new(lineage),
-        access: Access::Write,
-        issued_at: SystemTime::now() - age,
-    };
-    group.client.dialer().with_token(group.client.secrets().sign(&compute).unwrap())
+    group.dialer_of(&timeline.compute(Vec::new(), Access::Write, age))
 }
 
 /// Sends `action` to every member, changed by `forge`, and returns how many took it.
@@ -146,8 +137,7 @@ async fn it_cannot_make_an_acceptor_forget_how_far_a_peer_has_come() {
     for mark in [genuine, Mark { sequence: u64::MAX, ..genuine }] {
         ask_all(&group, &dialer, &timeline, Action::Configure, |it| it.marks = vec![mark]).await;
     }
-    let as_peer = group.client.secrets().sign(&Principal::Node(Role::Acceptor)).unwrap();
-    let witness = log::Client::new(&group.client.dialer().with_token(as_peer), name(1));
+    let witness = log::Client::new(&group.dialer_of(&Principal::Node(Role::Acceptor)), name(1));
     assert_eq!(witness.mark_of(member).await, Ok(Some(genuine)));
 }
 

@@ -6,14 +6,15 @@ use silt_base::{Member, Term};
 
 use super::peers::Peers;
 use crate::quorum::{self, Mandate, Statuses};
-use crate::{Action, Intent, Outcome, Reply};
+use crate::{Action, Intent, Outcome, Reply, RequestId};
 
 /// Must be dropped when the membership changes.
 #[derive(Debug)]
 pub(super) struct Election {
     term: Term,
     intent: Intent,
-    first_id: u64,
+    /// Replies to earlier requests belong to another campaign.
+    first_id: RequestId,
     votes: Statuses,
     /// Those that had promised this term or a higher one already.
     taken: BTreeSet<Member>,

@@ -67,6 +67,7 @@ pub struct Errand {
     ceiling: Option<Lsn>,
     /// Where the longest log ended when its member first answered. Repairs go no further.
     horizon: Lsn,
+    /// The members that `horizon` has taken into account.
     surveyed: BTreeSet<Member>,
     repair: Repair,
     election: Option<Election>,
@@ -259,6 +260,7 @@ impl Errand {
         }
     }
 
+    /// Between half and all of a time that grows with each contest, drawn from the seed.
     fn backoff(&self) -> Duration {
         let mut dice = DefaultHasher::new();
         (self.seed, self.campaigns).hash(&mut dice);

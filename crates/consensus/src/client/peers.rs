@@ -6,7 +6,7 @@ use std::sync::Arc;
 use silt_base::{Lsn, Member, Membership, Term};
 
 use crate::quorum::Statuses;
-use crate::{Action, Fate, Mark, Marks, Outcome, Reply, Request};
+use crate::{Action, Fate, Mark, Marks, Outcome, Reply, Request, RequestId};
 
 /// Invariant: `statuses` answer requests made under `membership`, and name no newer one. Counting
 /// across memberships could complete a quorum with an answer that a hand-over has made obsolete.
@@ -16,11 +16,11 @@ pub(super) struct Peers {
     from_writer: bool,
     membership: Arc<Membership>,
     /// The first request made under `membership`.
-    first_id: u64,
-    next_id: u64,
+    first_id: RequestId,
+    next_id: RequestId,
     statuses: Statuses,
     /// The request that each status answers.
-    answered: BTreeMap<Member, u64>,
+    answered: BTreeMap<Member, RequestId>,
     marks: Marks,
     outbox: Vec<Request>,
 }
@@ -41,8 +41,8 @@ impl Peers {
             start,
             from_writer,
             membership,
-            first_id: 1,
-            next_id: 1,
+            first_id: RequestId::FIRST,
+            next_id: RequestId::FIRST,
             statuses: Statuses::new(),
             answered: BTreeMap::new(),
             marks: Marks::default(),
@@ -64,7 +64,7 @@ impl Peers {
     }
 
     /// The latest request that `member` has answered.
-    pub fn answered(&self, member: &Member) -> Option<u64> {
+    pub fn answered(&self, member: &Member) -> Option<RequestId> {
         self.answered.get(member).copied()
     }
 
@@ -88,14 +88,14 @@ impl Peers {
         self.statuses.values().map(|status| status.fate).max().unwrap_or_default()
     }
 
-    pub fn next_id(&self) -> u64 {
+    pub fn next_id(&self) -> RequestId {
         self.next_id
     }
 
     /// Queues a request and returns its id.
-    pub fn send(&mut self, to: Member, action: Action) -> u64 {
+    pub fn send(&mut self, to: Member, action: Action) -> RequestId {
         let id = self.next_id;
-        self.next_id += 1;
+        self.next_id = id.next();
         let marks = self.membership.everyone().filter_map(|member| self.marks.of(member)).collect();
         let (start, from_writer) = (self.start, self.from_writer);
         let membership = self.membership.clone();

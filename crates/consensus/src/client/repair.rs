@@ -11,7 +11,7 @@ use silt_base::{Lsn, Member};
 
 use super::peers::Peers;
 use crate::quorum::Mandate;
-use crate::{Action, Fate, Outcome, Reply, Room, Status};
+use crate::{Action, Fate, Outcome, Reply, RequestId, Room, Status};
 
 /// A peer that takes longer over one step is passed over until it answers again.
 const STEP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -26,7 +26,7 @@ pub(super) struct Repair {
 #[derive(Debug)]
 struct Pending {
     /// Who was asked, and with which request. `None` during a pause.
-    request: Option<(Member, u64)>,
+    request: Option<(Member, RequestId)>,
     until: Duration,
 }
 

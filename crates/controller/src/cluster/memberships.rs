@@ -82,7 +82,8 @@ impl Memberships {
             Ok(row)
         });
         let row = end.await?;
-        self.acceptors.log(row.tenant.id, &row.spec()).announce(former).await
+        self.acceptors.log(row.tenant.id, &row.spec()).announce(former).await;
+        Ok(())
     }
 }
 

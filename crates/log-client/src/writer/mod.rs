@@ -144,7 +144,7 @@ impl Writer {
         self.shared().state.lock().proposer.end()
     }
 
-    /// False unless a majority has said that it takes more log.
+    /// False if a majority has answered and too few of them take more log.
     pub fn has_room(&self) -> bool {
         self.shared().state.lock().proposer.room() != Room::Full
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use silt_base::{Error, ErrorKind, Lsn, Result, planted};
-use silt_consensus::{Client, Proposer, Reply};
+use silt_consensus::{Client, Proposer, Reply, RequestId};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
@@ -32,7 +32,7 @@ pub(super) struct State {
     pub proposer: Proposer,
     pub links: Links,
     pub awaiting_save: Waiters<Lsn>,
-    pub awaiting_confirmation: Waiters<u64>,
+    pub awaiting_confirmation: Waiters<RequestId>,
     /// The next append waits until then, if acceptors are short of room.
     pub paced_until: Duration,
     timer_at: Duration,

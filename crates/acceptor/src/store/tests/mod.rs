@@ -74,16 +74,7 @@ impl Bench {
         let to = self.store.member();
         let membership =
             Membership { generation: Generation(1), members: vec![to], successors: None };
-        let membership = Arc::new(membership);
-        Request {
-            id: 0,
-            to,
-            start: START,
-            membership,
-            marks: Vec::new(),
-            from_writer: true,
-            action,
-        }
+        Request { from_writer: true, ..Request::lone(to, START, Arc::new(membership), action) }
     }
 
     fn perform(&mut self, id: LogId, task: Task) -> Result<Answer> {

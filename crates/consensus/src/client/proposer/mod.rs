@@ -16,7 +16,9 @@ use super::Client;
 use super::election::Election;
 use super::peers::{News, Peers};
 use crate::quorum::{self, quorum_value};
-use crate::{Fate, Intent, RUN_BYTES_MAX, Reply, Request, Room, TermHistory, WRITER_SILENCE};
+use crate::{
+    Fate, Intent, RUN_BYTES_MAX, Reply, Request, RequestId, Room, TermHistory, WRITER_SILENCE,
+};
 
 const HEARTBEAT: Duration = Duration::from_millis(250);
 /// A new saved position waits this long for an append to ride on before it is sent by itself.
@@ -43,11 +45,12 @@ pub struct Proposer {
     announce_at: Option<Duration>,
     probe_stranded_at: Option<Duration>,
     /// A quorum has confirmed the term in answer to this request or later ones.
-    confirmed: u64,
+    confirmed: RequestId,
     /// The oldest round of heartbeats that is not confirmed: its first request, and when it left.
-    round: Option<(u64, Duration)>,
+    round: Option<(RequestId, Duration)>,
     /// When the last confirmed round left. No other writer had been elected by then.
     lease_from: Duration,
+    /// When unsaved log last began to wait, or came closer to being saved.
     progress_at: Duration,
     campaign_at: Option<Duration>,
     election: Option<Election>,
@@ -71,7 +74,7 @@ impl Proposer {
             heartbeat_at: now + HEARTBEAT,
             announce_at: None,
             probe_stranded_at: None,
-            confirmed: 0,
+            confirmed: RequestId::default(),
             round: None,
             lease_from: now,
             progress_at: now,
@@ -109,7 +112,7 @@ impl Proposer {
         self.failure.as_ref()
     }
 
-    /// The room that a quorum of acceptors has.
+    /// The room that a quorum of acceptors has, or plenty until a quorum has answered.
     pub fn room(&self) -> Room {
         let room = |member: &Member| Some(self.peers.statuses().get(member)?.room);
         quorum_value(self.membership(), room).unwrap_or(Room::Plenty)
@@ -143,7 +146,7 @@ impl Proposer {
     }
 
     /// Asks every acceptor now. The answers are in once [`Self::confirmed`] reaches the result.
-    pub fn probe(&mut self) -> u64 {
+    pub fn probe(&mut self) -> RequestId {
         let first = self.peers.next_id();
         if self.failure.is_none() {
             self.each_stream(Stream::heartbeat);
@@ -152,7 +155,7 @@ impl Proposer {
     }
 
     /// The latest probe for which a quorum has confirmed that no other writer was elected.
-    pub fn confirmed(&self) -> u64 {
+    pub fn confirmed(&self) -> RequestId {
         self.confirmed
     }
 
@@ -216,9 +219,8 @@ impl Proposer {
             self.announce_at.get_or_insert(now + ANNOUNCE_DELAY);
         }
         let needed = self.streams.values().map(Stream::acknowledged).fold(self.saved(), Lsn::min);
-        self.source
-            .tail
-            .release(needed.max(Lsn(self.saved().0.saturating_sub(self.laggard_bytes))));
+        let oldest_kept = Lsn(self.saved().0.saturating_sub(self.laggard_bytes));
+        self.source.tail.release(needed.max(oldest_kept));
     }
 
     fn advance_confirmed(&mut self) {

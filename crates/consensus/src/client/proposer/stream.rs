@@ -5,7 +5,7 @@ use silt_base::{Lsn, Member};
 
 use super::tail::Tail;
 use crate::client::peers::Peers;
-use crate::{Action, Outcome, Reply, Room, TermHistory};
+use crate::{Action, Outcome, Reply, RequestId, Room, TermHistory};
 
 /// Sent and unacknowledged log, at most. It is all that a frozen acceptor can make the writer queue.
 const WINDOW_BYTES: u64 = 8 << 20;
@@ -26,8 +26,9 @@ pub(super) struct Stream {
     /// Where the next append starts. `None` until the acceptor has adopted our history.
     sent: Option<Lsn>,
     /// Refusals of requests before this one have been acted on already.
-    rewound_at: u64,
+    rewound_at: RequestId,
     acknowledged: Lsn,
+    /// The saved position that the acceptor was last sent.
     announced: Lsn,
     is_full: bool,
 }
@@ -96,7 +97,6 @@ impl Stream {
 
     pub fn receive(&mut self, peers: &mut Peers, source: &Source, reply: &Reply) {
         let (status, term) = (&reply.status, source.history.term());
-
         if reply.id < self.rewound_at {
             return;
         }

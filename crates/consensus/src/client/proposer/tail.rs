@@ -37,9 +37,8 @@ impl Tail {
 
     /// Drops the runs that end at or before `position`.
     pub fn release(&mut self, position: Lsn) {
-        while self.runs.pop_front_if(|(start, run)| *start + run.len() as u64 <= position).is_some()
-        {
-        }
+        let is_released = |(start, run): &mut (Lsn, Bytes)| *start + run.len() as u64 <= position;
+        while self.runs.pop_front_if(is_released).is_some() {}
     }
 
     /// One message's worth of log from `position` to the end of a run, if any is here.

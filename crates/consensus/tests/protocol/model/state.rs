@@ -87,9 +87,8 @@ impl Node {
     }
 
     fn handle(&mut self, to: Member, membership: &Arc<Membership>, action: Action) -> Reply {
-        let (membership, marks) = (membership.clone(), Vec::new());
         let request =
-            Request { id: 0, to, start: START, membership, marks, from_writer: true, action };
+            Request { from_writer: true, ..Request::lone(to, START, membership.clone(), action) };
         let surroundings =
             Surroundings { me: self.me, silence: Duration::ZERO, room: Room::Plenty };
         let before = self.live.clone();

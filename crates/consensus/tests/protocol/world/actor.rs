@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use silt_base::{Lsn, Result};
-use silt_consensus::{Client, Conclusion, Errand, Goal, Proposer};
+use silt_consensus::{Client, Conclusion, Errand, Goal, Proposer, RequestId};
 
 use super::oracle::{Oracle, Past};
 use super::server::Server;
@@ -30,7 +30,7 @@ pub struct Writer {
     pub catch_up: Option<super::ClientId>,
     acknowledged: Lsn,
     unacknowledged: Vec<u8>,
-    probe: Option<(u64, Past)>,
+    probe: Option<(RequestId, Past)>,
 }
 
 impl Actor {
