@@ -30,12 +30,19 @@ impl Fate {
         self.reason.wait().clone()
     }
 
-    /// Runs `work` unless the compute ends first.
+    /// Runs `work`, and gives its result only if the compute is not over by then.
     pub async fn guard<T>(&self, work: impl Future<Output = T>) -> Result<T> {
+        let done = self.interrupt(work).await?;
+        self.check().map(|()| done)
+    }
+
+    /// Runs `work` until the compute ends. Unlike [`Self::guard`] it never drops a result, so it
+    /// suits one that must be cleared away.
+    pub async fn interrupt<T>(&self, work: impl Future<Output = T>) -> Result<T> {
         self.check()?;
         tokio::select! {
             biased;
-            done = work => self.check().map(|()| done),
+            done = work => Ok(done),
             reason = self.ended() => Err(reason),
         }
     }
@@ -43,5 +50,18 @@ impl Fate {
     /// Runs `work` in the background for as long as the compute lives.
     pub fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
         tokio::spawn(self.ended.clone().run_until_cancelled_owned(work));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn work_that_finishes_as_the_compute_ends_is_withheld_only_by_a_guard() {
+        let reason = || Error::unavailable("it was told to");
+        let (guarded, interrupted) = (Fate::default(), Fate::default());
+        assert_eq!(guarded.guard(async { guarded.end(reason()) }).await, Err(reason()));
+        assert_eq!(interrupted.interrupt(async { interrupted.end(reason()) }).await, Ok(()));
     }
 }

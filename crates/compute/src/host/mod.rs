@@ -121,7 +121,8 @@ impl Host {
                 self.admission.admit(spec.lineage.tenant, || self.roster.lock().running()).await?;
             Ok((place, Compute::start(&spec, &self.facilities, entry.closing.clone()).await?))
         };
-        let started = entry.closing.guard(start).await.flatten();
+        // A compute that has started is kept alive by its own chores, until it is ended.
+        let started = entry.closing.interrupt(start).await.flatten();
         let reason = match started {
             Ok((place, compute)) => {
                 METRICS.start_seconds.observe(began.elapsed().as_secs_f64());
