@@ -122,6 +122,7 @@ async fn an_old_disk_is_exposed_by_a_peer_that_starts_after_it() {
 async fn an_old_disk_is_exposed_by_a_peer_that_was_out_of_reach_at_its_start() {
     let (mut group, timeline) = group_with_an_old_disk_and_a_laggard().await;
     group.cut(0, 1);
+    group.cut(1, 0);
     group.start_node(0);
     group.start_node(2);
     assert_eq!(group.member(0).await, group.members[0], "only the laggard was asked");

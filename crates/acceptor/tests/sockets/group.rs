@@ -104,7 +104,7 @@ impl Group {
         self.running[index] = Some((node, task));
     }
 
-    /// Keeps node `from`, once it has started again, from dialling node `to`.
+    /// From the next start of any node on, node `from` cannot dial node `to`.
     pub fn cut(&mut self, from: usize, to: usize) {
         self.cuts.push((name(from), name(to)));
     }
