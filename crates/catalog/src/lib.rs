@@ -2,10 +2,12 @@
 //!
 //! Every read and every commit is linearizable, and a commit is durable before anyone can see it.
 //! The rows and their meaning belong to the controller.
+//!
+//! On etcd, that holds even if one member's copy is damaged: a second member *confirms* each read
+//! and each commit, apart from the reads that say otherwise.
 
 mod embedded;
 mod etcd;
-mod seal;
 mod transaction;
 
 use std::path::Path;
@@ -34,11 +36,11 @@ pub struct Entry {
 }
 
 /// Writes that take effect together, and only if each checked key is still as it was read.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct Commit {
     /// No entry means that the key was absent.
     checks: Vec<(String, Option<Entry>)>,
-    /// No value deletes the key. No key appears twice.
+    /// No value deletes the key. No key appears twice, and there is at least one.
     writes: Vec<(String, Option<Vec<u8>>)>,
 }
 
@@ -69,6 +71,15 @@ impl Catalog {
         }
     }
 
+    /// Faster than [`Catalog::get`], but a damaged member of etcd may miss the key or give an old
+    /// value of it.
+    pub async fn get_unconfirmed(&self, key: &str) -> Result<Option<Entry>> {
+        match &*self.0 {
+            Backend::Embedded(store) => store.get(key),
+            Backend::Etcd(store) => store.get_unconfirmed(key).await,
+        }
+    }
+
     /// Up to `limit` entries, in order, whose keys start with `prefix` and sort after `after`.
     /// One call sees one moment.
     pub async fn range(&self, prefix: &str, after: &str, limit: usize) -> Result<Vec<Entry>> {
@@ -84,6 +95,10 @@ impl Catalog {
 
     pub fn begin(&self) -> Transaction {
         Transaction::new(self.clone())
+    }
+
+    fn can_confirm(&self) -> bool {
+        matches!(&*self.0, Backend::Etcd(store) if store.can_confirm())
     }
 
     async fn commit(&self, commit: Commit) -> Result<bool> {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use silt_base::Result;
 
@@ -9,8 +10,9 @@ use crate::{Catalog, Commit, Entry};
 
 /// Collects reads and writes. Two transactions that only read the same key do not conflict.
 ///
-/// Its reads may come from different moments; only a successful commit shows that they all held at
-/// once. Methods take `&self` so that reads can run side by side.
+/// Its reads may come from different moments, and are unconfirmed; only a successful commit shows
+/// that they were right, and all held at once. Methods take `&self` so that reads can run side by
+/// side.
 pub struct Transaction {
     catalog: Catalog,
     reads: Mutex<BTreeMap<String, Option<Entry>>>,
@@ -28,7 +30,7 @@ impl Transaction {
             return Ok(written.clone());
         }
         let known = self.reads.lock().contains_key(key);
-        let fetched = if known { None } else { self.catalog.get(key).await? };
+        let fetched = if known { None } else { self.catalog.get_unconfirmed(key).await? };
         let mut reads = self.reads.lock();
         let entry = reads.entry(key.to_owned()).or_insert(fetched);
         Ok(entry.as_ref().map(|entry| entry.value.clone()))
@@ -45,12 +47,14 @@ impl Transaction {
     /// Whether every key that was read is still as it was.
     pub async fn is_current(&self) -> Result<bool> {
         let reads = self.reads.lock().clone();
-        for (key, entry) in reads {
-            if self.catalog.get(&key).await? != entry {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+        let present = try_join_all(reads.keys().map(|key| self.catalog.get(key))).await?;
+        Ok(reads.into_values().eq(present))
+    }
+
+    /// Whether its reads were right, for a transaction that has nothing to commit. It costs nothing
+    /// where there is no second copy to ask.
+    pub async fn is_confirmed(&self) -> Result<bool> {
+        Ok(!self.catalog.can_confirm() || self.is_current().await?)
     }
 
     pub fn has_writes(&self) -> bool {
@@ -60,6 +64,9 @@ impl Transaction {
     /// Applies the writes and returns true, or returns false because a key that was read has
     /// changed. After an `Unavailable` error, the writes may or may not have been applied.
     pub async fn commit(&self) -> Result<bool> {
+        if !self.has_writes() {
+            return self.is_current().await;
+        }
         let reads = std::mem::take(&mut *self.reads.lock());
         let writes = std::mem::take(&mut *self.writes.lock());
         let checks = reads.into_iter().collect();

@@ -159,7 +159,9 @@ async fn without_etcd_every_call_fails_retryably() {
     let catalog = store.open().await;
     store.etcd.as_mut().unwrap().kill();
     assert!(catalog.get("key").await.unwrap_err().is_retryable());
-    assert!(catalog.begin().commit().await.unwrap_err().is_retryable());
+    let transaction = catalog.begin();
+    transaction.put("key".into(), Vec::new());
+    assert!(transaction.commit().await.unwrap_err().is_retryable());
 }
 
 /// Two servers stand in for two members of one etcd, of which the first has a row changed.

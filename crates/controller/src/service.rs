@@ -112,7 +112,7 @@ impl Service for Controller {
         caller.require(&[Role::Gateway])?;
         let _admitted = self.admission.admit(&login.tenant)?;
         let tenant = &self.tenants.get(&login.tenant).await?;
-        let branch = self.branches.get(BranchPath { tenant, name: &login.branch }).await?;
+        let branch = self.branches.get_hastily(BranchPath { tenant, name: &login.branch }).await?;
         self.logins.password(&branch, &login.role, login.at)
     }
 

@@ -43,8 +43,11 @@ pub struct Tenants {
 
 impl Tenants {
     pub async fn get(&self, name: &str) -> Result<Tenant> {
-        let tenant = self.rows.get(&Tenant::at(name)).await?;
-        tenant.filter(|tenant| !tenant.is_being_deleted).ok_or_else(|| not_found(name))
+        let get = |transaction: Transaction| async move {
+            let tenant = transaction.get(&Tenant::at(name)).await?;
+            tenant.filter(|tenant| !tenant.is_being_deleted).ok_or_else(|| not_found(name))
+        };
+        self.rows.transact_hastily(get).await
     }
 
     pub async fn create(

@@ -5,7 +5,7 @@ use silt_api::Timestamp;
 use silt_base::{Error, Result, TenantId};
 use silt_wire::{Principal, Secrets};
 
-use crate::rows::{Receipt, RequestId, Row, Rows, Tenant, Token};
+use crate::rows::{Receipt, RequestId, Row, Rows, Tenant, Token, Transaction};
 
 const NOTE_LENGTH_MAX: usize = 200;
 
@@ -36,11 +36,15 @@ impl Tokens {
         let Principal::Api { id, tenant } = principal else {
             return Err(Error::denied("the token is not one for the API"));
         };
-        match self.rows.get(&Token::at(id)).await?.map_or(id != Token::FIRST, |row| row.is_revoked)
-        {
-            true => Err(Error::denied("the token was revoked")),
-            false => Ok(Caller { token: id, tenant }),
-        }
+        let check = |transaction: Transaction| async move {
+            match transaction.get(&Token::at(id)).await? {
+                Some(Token { is_revoked: false, .. }) => Ok(()),
+                None if id == Token::FIRST => Ok(()),
+                _ => Err(Error::denied("the token was revoked")),
+            }
+        };
+        self.rows.transact_hastily(check).await?;
+        Ok(Caller { token: id, tenant })
     }
 
     /// Returns the token with its secret. A repeat of the request makes the same token.

@@ -1,16 +1,20 @@
-//! A one-member etcd that lives as long as one test.
+//! Members of etcd that live as long as one test.
 
 use std::net::TcpListener;
+use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
 use tempfile::TempDir;
 
 use crate::own_loopback;
 
+/// One member.
 pub struct Etcd {
     dir: TempDir,
     client_url: String,
     peer_url: String,
+    /// The peer URL of every member, which is also its name.
+    peers: Vec<String>,
     process: Option<Child>,
 }
 
@@ -22,9 +26,36 @@ impl Etcd {
         etcd
     }
 
+    /// Like [`Etcd::start`], for an etcd of several members.
+    pub fn start_members<const COUNT: usize>() -> [Self; COUNT] {
+        let members = [(); COUNT].map(|()| Self::stopped());
+        let peers = members.each_ref().map(|member| member.peer_url.clone());
+        members.map(|mut member| {
+            member.peers = peers.to_vec();
+            member.restart();
+            member
+        })
+    }
+
     pub fn stopped() -> Self {
-        let dir = TempDir::new().unwrap();
-        Self { dir, client_url: unused_url(), peer_url: unused_url(), process: None }
+        let (dir, peer_url) = (TempDir::new().unwrap(), unused_url());
+        Self {
+            dir,
+            client_url: unused_url(),
+            peers: vec![peer_url.clone()],
+            peer_url,
+            process: None,
+        }
+    }
+
+    /// The file that holds this member's copy of the rows.
+    pub fn database_file(&self) -> PathBuf {
+        self.dir.path().join("member/snap/db")
+    }
+
+    /// The process of a member that is running.
+    pub fn pid(&self) -> u32 {
+        self.process.as_ref().expect("the member runs").id()
     }
 
     pub fn url(&self) -> &str {
@@ -34,12 +65,15 @@ impl Etcd {
     /// Kills it if it runs, and starts it on the same data.
     pub fn restart(&mut self) {
         self.kill();
+        let peers = Vec::from_iter(self.peers.iter().map(|url| format!("{url}={url}")));
         let process = Command::new("etcd")
             .arg("--data-dir")
             .arg(self.dir.path())
             .args(["--listen-client-urls", &self.client_url])
             .args(["--advertise-client-urls", &self.client_url])
             .args(["--listen-peer-urls", &self.peer_url])
+            .args(["--initial-advertise-peer-urls", &self.peer_url])
+            .args(["--name", &self.peer_url, "--initial-cluster", &peers.join(",")])
             .stderr(Stdio::null())
             .spawn();
         self.process = Some(process.expect("etcd is installed"));

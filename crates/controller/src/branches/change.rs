@@ -16,7 +16,10 @@ use crate::rows::{Branch, BranchId, Change, Receipt, RequestId, Row, Timeline, T
 impl Branches {
     pub async fn delete(&self, path: BranchPath<'_>, request: RequestId) -> Result<()> {
         let begin = self.rows.transact(|transaction| async move {
-            if transaction.get(&Receipt::at(request)).await?.is_none() {
+            let receipt = Receipt::at(request);
+            let (receipt, ()) =
+                tokio::try_join!(transaction.get(&receipt), transaction.prefetch(path.key()))?;
+            if receipt.is_none() {
                 record(&transaction, self.settled(&transaction, path).await?, Change::Delete);
                 transaction.put(&Receipt::new(request));
             }
@@ -107,9 +110,9 @@ impl Branches {
         let log = self.history.log(&old);
         // A compute that cannot be stopped is fenced all the same, and is stopped on reclaiming.
         let (end, _) = tokio::join!(log.seal(), self.computes.kill_reachable(old.id));
-        let end = &end;
+        let (end, old, key) = (&end, &old, &branch.key());
         let finish = self.rows.transact(|transaction| async move {
-            match transaction.get(&branch.key()).await? {
+            match tokio::try_join!(transaction.get(key), transaction.prefetch(old.key()))?.0 {
                 Some(now) if now.timeline == branch.timeline && now.change == branch.change => {
                     let fenced = "the change will finish once the branch's writer can be fenced";
                     self.move_name(&transaction, now, end.clone().context(fenced)?).await

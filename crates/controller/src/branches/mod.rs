@@ -54,6 +54,12 @@ impl Branches {
             .await
     }
 
+    /// Like [`Branches::get`], for a client that waits to connect.
+    pub async fn get_hastily(&self, path: BranchPath<'_>) -> Result<Branch> {
+        let get = |transaction| async move { self.settled(&transaction, path).await };
+        self.rows.transact_hastily(get).await
+    }
+
     pub async fn timeline(&self, path: BranchPath<'_>) -> Result<Timeline> {
         let open =
             self.rows.transact(|transaction| async move { self.open(&transaction, path).await });
@@ -81,7 +87,13 @@ impl Branches {
         let from = BranchPath { tenant, name: wanted.from.as_deref().unwrap_or(FIRST_BRANCH) };
         let create = self.rows.transact(|transaction| async move {
             let (receipt, key) = (Receipt::at(request), path.key());
-            match tokio::try_join!(transaction.get(&receipt), transaction.get(&key))? {
+            let (receipt, existing, (), ()) = tokio::try_join!(
+                transaction.get(&receipt),
+                transaction.get(&key),
+                transaction.prefetch(tenant.key()),
+                transaction.prefetch(from.key()),
+            )?;
+            match (receipt, existing) {
                 (Some(_), made) => return made.ok_or_else(|| path.not_found()),
                 (None, Some(_)) => return Err(taken(path)),
                 (None, None) => {}

@@ -80,7 +80,7 @@ impl Shards {
         mover: impl Mover,
         moves_max: usize,
     ) -> Result<(Owners, usize)> {
-        let update = self.rows.transact(|transaction| async move {
+        let update = self.rows.transact_hastily(|transaction| async move {
             let before = stored_owners(&transaction, tenant).await?;
             let (after, moves) = plan_moves(&mut self.nodes.roster(), &before, mover, moves_max);
             if moves > 0 {

@@ -120,7 +120,7 @@ impl Waker {
         occasion: Occasion<'_>,
         wishes: Wishes<'_>,
     ) -> Result<(Reserved, bool)> {
-        let reserve = self.computes.rows.transact(|transaction| async move {
+        let reserve = self.computes.rows.transact_hastily(|transaction| async move {
             let (branch, timeline) = self.branches.open(&transaction, path).await?;
             let reserved = match occasion {
                 Occasion::Login { role, proven, at, .. }

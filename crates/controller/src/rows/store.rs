@@ -35,6 +35,13 @@ struct Trust {
     commits: AtomicU64,
 }
 
+/// How far a transaction that writes nothing makes sure of its rows.
+#[derive(Clone, Copy)]
+enum Reads {
+    Confirmed,
+    Unconfirmed,
+}
+
 impl Rows {
     pub fn new(catalog: Catalog) -> Self {
         let verdict = watch::Sender::new(Err(Error::unavailable("it has not been checked yet")));
@@ -113,13 +120,29 @@ impl Rows {
     where
         F: Future<Output = Result<T>>,
     {
+        self.run(body, Reads::Confirmed).await
+    }
+
+    /// Like [`Rows::transact`], but if `body` succeeds without writing, no second member of etcd
+    /// confirms its rows. For the path of a fork or a connection, where that would take time and
+    /// an old row can do no lasting harm.
+    pub async fn transact_hastily<T, F>(&self, body: impl Fn(Transaction) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        self.run(body, Reads::Unconfirmed).await
+    }
+
+    async fn run<T, F>(&self, body: impl Fn(Transaction) -> F, reads: Reads) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
         let began = Instant::now();
         let mut attempts = 0;
         while began.elapsed() < CONTENTION_PATIENCE {
             let transaction = Arc::new(self.catalog().await?.begin());
             match body(Transaction(transaction.clone())).await {
-                Ok(value) if !transaction.has_writes() => return Ok(value),
-                Ok(value) if self.commit(&transaction).await? => return Ok(value),
+                Ok(value) if self.finish(&transaction, reads).await? => return Ok(value),
                 Err(error) if transaction.is_current().await? => return Err(error),
                 Ok(_) | Err(_) => attempts += 1,
             }
@@ -138,6 +161,15 @@ impl Rows {
         self.commit(&transaction.0).await.map(drop)
     }
 
+    /// Whether what the transaction has decided stands.
+    async fn finish(&self, transaction: &silt_catalog::Transaction, reads: Reads) -> Result<bool> {
+        match reads {
+            _ if transaction.has_writes() => self.commit(transaction).await,
+            Reads::Confirmed => transaction.is_confirmed().await,
+            Reads::Unconfirmed => Ok(true),
+        }
+    }
+
     async fn commit(&self, transaction: &silt_catalog::Transaction) -> Result<bool> {
         let began = Instant::now();
         let outcome = transaction.commit().await;
@@ -154,6 +186,11 @@ impl Transaction {
     pub async fn get<R: Row>(&self, key: &Key<R>) -> Result<Option<R>> {
         METRICS.catalog_reads.inc();
         self.0.get(&key.0).await?.map(|value| decode(&value)).transpose()
+    }
+
+    /// Reads a row beside others, so that a later [`Transaction::get`] of it need not wait.
+    pub async fn prefetch<R>(&self, key: Key<R>) -> Result<()> {
+        self.0.get(&key.0).await.map(drop)
     }
 
     pub fn put(&self, row: &impl Row) {

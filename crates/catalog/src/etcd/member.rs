@@ -1,0 +1,95 @@
+//! Requests to one member of etcd.
+
+use std::time::Duration;
+
+use etcd_client::{Client, ConnectOptions, GetOptions, KeyValue, KvClient, ResponseHeader, Txn};
+use silt_base::{Error, Result};
+
+use super::seal::unseal;
+use crate::Entry;
+
+/// Longer than etcd takes to elect a leader.
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+const REPLY_BYTES_MAX: usize = 64 << 20;
+
+/// etcd's own count of the commits that a member has applied.
+pub type EtcdRevision = i64;
+
+/// A read of one key, or of a range that starts at it.
+#[derive(Clone)]
+pub struct Query {
+    pub key: Vec<u8>,
+    pub options: GetOptions,
+    /// The moment to read at, or `None` for the present.
+    pub at: Option<EtcdRevision>,
+}
+
+pub struct Member {
+    pub url: String,
+    client: KvClient,
+    namespace_bytes: usize,
+}
+
+impl Member {
+    pub async fn connect(url: &str, settings: ConnectOptions, namespace: &str) -> Result<Self> {
+        let client = Client::connect([url], Some(settings)).await;
+        let client = client.map_err(|error| Error::invalid(error).context(url))?;
+        let client = client.kv_client().max_decoding_message_size(REPLY_BYTES_MAX);
+        Ok(Self { url: url.to_owned(), client, namespace_bytes: namespace.len() })
+    }
+
+    /// The entries, and how far this member has come.
+    pub async fn read(&self, query: &Query) -> Result<(Vec<Entry>, EtcdRevision)> {
+        let get = async |options| {
+            patiently(self.client.clone().get(query.key.clone(), Some(options))).await
+        };
+        let options = query.options.clone().with_revision(query.at.unwrap_or_default());
+        // A member that has reached a past moment can read at it without asking the leader. The
+        // second attempt is for one that has not, and for a change of leader.
+        let first = match query.at {
+            Some(_) => options.clone().with_serializable(),
+            None => options.clone(),
+        };
+        let reply = match get(first).await {
+            Ok(reply) => reply,
+            Err(_) => get(options).await?,
+        };
+        let entries = reply.kvs().iter().map(|pair| self.entry(pair)).collect::<Result<_>>()?;
+        Ok((entries, revision_in(reply.header())?))
+    }
+
+    /// The revision of the commit, or `None` if a comparison failed.
+    pub async fn commit(&self, request: Txn) -> Result<Option<EtcdRevision>> {
+        let reply = patiently(self.client.clone().txn(request)).await?;
+        reply.succeeded().then(|| revision_in(reply.header())).transpose()
+    }
+
+    pub fn report_damage(&self, evidence: impl std::fmt::Display) {
+        let member = &self.url;
+        tracing::error!(%evidence, member, "a member of etcd is damaged, and should be replaced");
+    }
+
+    fn entry(&self, pair: &KeyValue) -> Result<Entry> {
+        let key = pair.key().get(self.namespace_bytes..).unwrap_or_default();
+        unseal(key, pair.value())
+            .inspect_err(|error| self.report_damage(error))
+            .map_err(unavailable)
+    }
+}
+
+async fn patiently<T>(request: impl Future<Output = Result<T, etcd_client::Error>>) -> Result<T> {
+    match tokio::time::timeout(REQUEST_TIMEOUT, request).await {
+        Ok(Ok(reply)) => Ok(reply),
+        Ok(Err(etcd_client::Error::GRpcStatus(status))) => Err(unavailable(status.message())),
+        Ok(Err(error)) => Err(unavailable(error)),
+        Err(_) => Err(unavailable("no answer")),
+    }
+}
+
+fn revision_in(header: Option<&ResponseHeader>) -> Result<EtcdRevision> {
+    header.map(ResponseHeader::revision).ok_or_else(|| unavailable("a reply has no header"))
+}
+
+pub fn unavailable(reason: impl std::fmt::Display) -> Error {
+    Error::unavailable(format_args!("the catalog (etcd) is unavailable: {reason}"))
+}

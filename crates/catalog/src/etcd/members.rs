@@ -1,0 +1,198 @@
+//! Has a second member of etcd confirm what the first says.
+//!
+//! etcd agrees on the order of commits, but each member then applies them to its own copy, and
+//! answers from that alone. One whose disk has lost a row, or brought back an old one, says so with
+//! confidence, and can even apply a commit that the others refuse. No checksum shows that. An
+//! answer that two members give is right as long as only one is damaged.
+
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
+
+use etcd_client::Txn;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use silt_base::{Error, Result};
+
+use super::member::{EtcdRevision, Member, Query, unavailable};
+use crate::Entry;
+
+/// With fewer, a second opinion could not be had while one member is down.
+const MEMBERS_FOR_CONFIRMING_MIN: usize = 3;
+/// After this long without an answer, one more member is asked.
+const ASK_ANOTHER_AFTER: Duration = Duration::from_secs(1);
+
+/// Stays with the same members until one fails. Spreading requests over all of them would make a
+/// share of the requests wait for each member that is frozen.
+pub struct Members {
+    all: Vec<Member>,
+    /// Indexes into `all`, in the order in which they are asked.
+    order: Mutex<Vec<usize>>,
+    /// The highest revision that an intact member is known to have reached.
+    reached: AtomicI64,
+}
+
+struct Answer {
+    member: usize,
+    entries: Vec<Entry>,
+    revision: EtcdRevision,
+}
+
+/// The answers to one query, until `needed` of them are alike.
+struct Poll {
+    needed: usize,
+    answers: Vec<Answer>,
+    failure: Option<Error>,
+}
+
+impl Members {
+    pub fn new(all: Vec<Member>) -> Self {
+        let order = Mutex::new(Vec::from_iter(0..all.len()));
+        Self { all, order, reached: AtomicI64::default() }
+    }
+
+    pub fn can_confirm(&self) -> bool {
+        self.all.len() >= MEMBERS_FOR_CONFIRMING_MIN
+    }
+
+    /// What one member says.
+    pub async fn read_unconfirmed(&self, query: Query) -> Result<Vec<Entry>> {
+        let least = self.reached.load(Ordering::Relaxed);
+        let mut poll = self.poll(&query, Poll::until(1)).await;
+        match poll.answers.pop() {
+            Some(answer) if answer.revision >= least => Ok(answer.entries),
+            Some(_) => self.read(query).await,
+            None => Err(poll.into_failure()),
+        }
+    }
+
+    /// What two members say.
+    pub async fn read(&self, query: Query) -> Result<Vec<Entry>> {
+        let least = self.reached.load(Ordering::Relaxed);
+        let mut poll = self.poll(&query, self.new_poll()).await;
+        // Answers also differ if a commit came between them, so they are asked about one moment.
+        if let Some(moment) = poll.moment_of_dispute() {
+            poll = self.poll(&Query { at: Some(moment), ..query }, self.new_poll()).await;
+        }
+        self.conclude(poll, least)
+    }
+
+    /// Whether the commit was applied. If so, a second member has shown `written` under `probe`.
+    ///
+    /// Never repeated here: a second attempt could take the first one's writes for a conflict.
+    pub async fn commit(&self, request: Txn, probe: Query, written: Vec<Entry>) -> Result<bool> {
+        let (least, member) = (self.reached.load(Ordering::Relaxed), self.order.lock()[0]);
+        let commit = async {
+            let Some(revision) = self.all[member].commit(request).await? else { return Ok(false) };
+            let mut poll = self.new_poll();
+            poll.answers.push(Answer { member, entries: written.clone(), revision });
+            let poll = self.poll(&Query { at: Some(revision), ..probe }, poll).await;
+            match self.conclude(poll, least)? == written {
+                true => Ok(true),
+                false => Err(unavailable("its members disagree on whether a change was made")),
+            }
+        };
+        commit.await.inspect_err(|_| self.ask_last(member))
+    }
+
+    fn new_poll(&self) -> Poll {
+        Poll::until(if self.can_confirm() { 2 } else { 1 })
+    }
+
+    /// Asks as few members as it can, side by side, until `poll` is decided or none is left.
+    async fn poll(&self, query: &Query, mut poll: Poll) -> Poll {
+        let mut unasked = self.order.lock().clone().into_iter();
+        let (mut silent, mut replies) = (Vec::new(), FuturesUnordered::new());
+        let mut is_overdue = false;
+        while poll.lacking() > 0 {
+            if (std::mem::take(&mut is_overdue) || replies.len() < poll.lacking())
+                && let Some(member) = unasked.find(|member| !poll.has_heard(*member))
+            {
+                silent.push(member);
+                replies.push(async move { (member, self.all[member].read(query).await) });
+                continue;
+            }
+            match tokio::time::timeout(ASK_ANOTHER_AFTER, replies.next()).await {
+                Ok(Some((member, Ok((entries, revision))))) => {
+                    silent.retain(|other| *other != member);
+                    poll.answers.push(Answer { member, entries, revision });
+                }
+                Ok(Some((_, Err(error)))) => poll.failure = Some(error),
+                Ok(None) => break,
+                Err(_) => is_overdue = true,
+            }
+        }
+        silent.into_iter().for_each(|member| self.ask_last(member));
+        poll
+    }
+
+    /// The answer that was agreed on. All answers are about one moment, so any other is damage.
+    fn conclude(&self, poll: Poll, least: EtcdRevision) -> Result<Vec<Entry>> {
+        let Some(agreed) = poll.agreed().map(<[_]>::to_vec) else {
+            return Err(poll.into_failure());
+        };
+        let (right, wrong): (Vec<_>, Vec<_>) =
+            poll.answers.into_iter().partition(|answer| answer.entries == agreed);
+        for answer in wrong {
+            self.all[answer.member].report_damage("two others give another answer");
+            self.ask_last(answer.member);
+        }
+        // One of the two may still be damaged, and have lost count in either direction.
+        let revisions = || right.iter().map(|answer| answer.revision);
+        check_not_restored(revisions().max().unwrap_or(least), least)?;
+        self.reached.fetch_max(revisions().min().unwrap_or(least), Ordering::Relaxed);
+        Ok(agreed)
+    }
+
+    fn ask_last(&self, member: usize) {
+        self.order.lock().sort_by_key(|other| *other == member);
+    }
+}
+
+impl Poll {
+    fn until(needed: usize) -> Self {
+        Self { needed, answers: Vec::new(), failure: None }
+    }
+
+    fn has_heard(&self, member: usize) -> bool {
+        self.answers.iter().any(|answer| answer.member == member)
+    }
+
+    fn count_like(&self, answer: &Answer) -> usize {
+        self.answers.iter().filter(|other| other.entries == answer.entries).count()
+    }
+
+    /// How many more answers it takes, at the least.
+    fn lacking(&self) -> usize {
+        let most_alike = self.answers.iter().map(|answer| self.count_like(answer)).max();
+        self.needed.saturating_sub(most_alike.unwrap_or_default())
+    }
+
+    fn agreed(&self) -> Option<&[Entry]> {
+        let answer = self.answers.iter().find(|answer| self.count_like(answer) >= self.needed)?;
+        Some(&answer.entries)
+    }
+
+    /// If the answers differ, a moment to ask about again: the second earliest of theirs. That is
+    /// no earlier than an intact member's, and so includes every commit from before the query.
+    fn moment_of_dispute(&self) -> Option<EtcdRevision> {
+        let mut revisions = Vec::from_iter(self.answers.iter().map(|answer| answer.revision));
+        revisions.sort_unstable();
+        (self.count_like(self.answers.first()?) < self.answers.len()).then(|| revisions[1])
+    }
+
+    fn into_failure(self) -> Error {
+        self.failure.unwrap_or_else(|| unavailable("no two of its members agree"))
+    }
+}
+
+/// A reply is never older than one that came before its request, unless etcd was restored.
+fn check_not_restored(revision: EtcdRevision, least: EtcdRevision) -> Result<()> {
+    if revision < least {
+        return Err(Error::damaged(format_args!(
+            "the catalog is an old copy: etcd has gone back from revision {least} to {revision}; \
+             see \"The catalog\" in docs/runbook.md"
+        )));
+    }
+    Ok(())
+}

@@ -1,0 +1,118 @@
+//! The catalog of a cluster on several machines.
+
+mod member;
+mod members;
+mod seal;
+
+use std::time::Duration;
+
+use etcd_client::{
+    Certificate, Compare, CompareOp, ConnectOptions, GetOptions, Identity, TlsOptions, Txn, TxnOp,
+};
+use silt_base::{Error, Result};
+
+use self::member::{Member, Query, REQUEST_TIMEOUT};
+use self::members::Members;
+use self::seal::seal;
+use crate::{Commit, Entry, Revision};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Where etcd is.
+#[derive(Clone)]
+pub struct EtcdOptions {
+    /// The client URL of each member, the nearest first. With fewer than three, no answer is
+    /// confirmed by a second member.
+    pub endpoints: Vec<String>,
+    /// Put before every key, so that several clusters can share one etcd.
+    pub namespace: String,
+    pub tls: Option<EtcdTls>,
+}
+
+/// Mutual TLS with etcd. Each field is PEM.
+#[derive(Clone)]
+pub struct EtcdTls {
+    pub authority: Vec<u8>,
+    pub certificate: Vec<u8>,
+    pub key: Vec<u8>,
+}
+
+pub struct Etcd {
+    members: Members,
+    namespace: String,
+}
+
+impl Etcd {
+    pub async fn connect(options: EtcdOptions) -> Result<Self> {
+        let EtcdOptions { endpoints, namespace, tls } = options;
+        if endpoints.is_empty() {
+            return Err(Error::invalid("give the URL of at least one member of etcd"));
+        }
+        let mut settings = ConnectOptions::new()
+            .with_connect_timeout(CONNECT_TIMEOUT)
+            .with_keep_alive(REQUEST_TIMEOUT * 2, REQUEST_TIMEOUT);
+        if let Some(tls) = tls {
+            settings = settings.with_tls(
+                TlsOptions::new()
+                    .ca_certificate(Certificate::from_pem(tls.authority))
+                    .identity(Identity::from_pem(tls.certificate, tls.key)),
+            );
+        }
+        let mut members = Vec::new();
+        for url in &endpoints {
+            members.push(Member::connect(url, settings.clone(), &namespace).await?);
+        }
+        Ok(Self { members: Members::new(members), namespace })
+    }
+
+    pub fn can_confirm(&self) -> bool {
+        self.members.can_confirm()
+    }
+
+    pub async fn get(&self, key: &str) -> Result<Option<Entry>> {
+        Ok(self.members.read(self.query(key)).await?.pop())
+    }
+
+    pub async fn get_unconfirmed(&self, key: &str) -> Result<Option<Entry>> {
+        Ok(self.members.read_unconfirmed(self.query(key)).await?.pop())
+    }
+
+    pub async fn range(&self, prefix: &str, start: &str, limit: usize) -> Result<Vec<Entry>> {
+        // No UTF-8 text holds this byte, so it sorts after every key with the prefix.
+        let mut end = self.stored_key(prefix);
+        end.push(0xFF);
+        let limit = i64::try_from(limit).unwrap_or(i64::MAX);
+        let options = GetOptions::new().with_range(end).with_limit(limit);
+        self.members.read(Query { options, ..self.query(start) }).await
+    }
+
+    pub async fn commit(&self, commit: Commit) -> Result<bool> {
+        let checks = commit.checks.iter().map(|(key, entry)| match entry {
+            Some(Entry { value, revision, .. }) => {
+                Compare::value(self.stored_key(key), CompareOp::Equal, seal(key, value, *revision))
+            }
+            None => Compare::mod_revision(self.stored_key(key), CompareOp::Equal, 0),
+        });
+        let revision = Revision(rand::random());
+        let writes = commit.writes.iter().map(|(key, value)| match value {
+            Some(value) => TxnOp::put(self.stored_key(key), seal(key, value, revision), None),
+            None => TxnOp::delete(self.stored_key(key), None),
+        });
+        let request = Txn::new().when(Vec::from_iter(checks)).and_then(Vec::from_iter(writes));
+
+        // One write shows that all were made. A put shows it best, since it bears `revision`.
+        let shown = commit.writes.into_iter().max_by_key(|(_, value)| value.is_some());
+        let (key, value) = shown.expect("a commit has writes");
+        let probe = self.query(&key);
+        let written = Vec::from_iter(value.map(|value| Entry { key, value, revision }));
+        self.members.commit(request, probe, written).await
+    }
+
+    fn query(&self, key: &str) -> Query {
+        Query { key: self.stored_key(key), options: GetOptions::new(), at: None }
+    }
+
+    fn stored_key(&self, key: &str) -> Vec<u8> {
+        [self.namespace.as_bytes(), key.as_bytes()].concat()
+    }
+}

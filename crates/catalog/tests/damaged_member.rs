@@ -1,0 +1,143 @@
+//! A real etcd of three members, of which the one that is asked first has a bit flipped on its disk.
+
+use silt_catalog::{Catalog, EtcdOptions};
+use silt_testkit::{Etcd, Signal, eventually, send_signal, until};
+
+/// Between a key and its value, etcd's file has a few small numbers.
+const VALUE_WITHIN_BYTES: usize = 24;
+
+async fn open(members: &[Etcd]) -> Catalog {
+    let endpoints = members.iter().map(|member| member.url().to_owned()).collect();
+    Catalog::etcd(EtcdOptions { endpoints, namespace: String::new(), tls: None }).await.unwrap()
+}
+
+async fn start() -> [Etcd; 3] {
+    let members = Etcd::start_members();
+    until_all_serve(&members).await;
+    members
+}
+
+async fn until_all_serve(members: &[Etcd]) {
+    for member in members.chunks(1) {
+        let alone = open(member).await;
+        until("the member serves", async || alone.get("ready").await.is_ok()).await;
+    }
+}
+
+async fn put(catalog: &Catalog, key: &str, value: &str) {
+    let commit = async || {
+        let transaction = catalog.begin();
+        transaction.put(key.into(), value.into());
+        transaction.commit().await == Ok(true)
+    };
+    until("the row is written", commit).await;
+}
+
+async fn value(catalog: &Catalog, key: &str) -> Option<String> {
+    catalog.get(key).await.unwrap().map(|entry| String::from_utf8(entry.value).unwrap())
+}
+
+/// Flips a bit in the key of the first member's record that `key` was set to `value`.
+async fn lose_write(members: &mut [Etcd], key: &str, value: &str) {
+    let path = members[0].database_file();
+    let records = |file: &[u8]| {
+        let has_value = |rest: &[u8]| {
+            (0..VALUE_WITHIN_BYTES).any(|gap| rest[gap..].starts_with(value.as_bytes()))
+        };
+        let is_record =
+            |at: &usize| file[*at..].strip_prefix(key.as_bytes()).is_some_and(has_value);
+        Vec::from_iter((0..file.len()).filter(is_record))
+    };
+    // A later write in the file shows that this one is there for good, and will not be replayed.
+    let is_stored = async || !records(&std::fs::read(&path).unwrap()).is_empty();
+    until("the member has stored the row", is_stored).await;
+    put(&open(members).await, "later", "a later write").await;
+    let has_later =
+        async || std::fs::read(&path).unwrap().windows(13).any(|bytes| bytes == b"a later write");
+    until("the member has stored a later row", has_later).await;
+
+    members[0].kill();
+    let mut file = std::fs::read(&path).unwrap();
+    records(&file).into_iter().for_each(|at| file[at] ^= 1);
+    std::fs::write(&path, file).unwrap();
+    members[0].restart();
+    until_all_serve(members).await;
+}
+
+#[tokio::test]
+async fn a_row_that_one_member_has_lost_is_still_found() {
+    let mut members = start().await;
+    put(&open(&members).await, "pin/fork", "position").await;
+    lose_write(&mut members, "pin/fork", "position").await;
+    assert_eq!(value(&open(&members[..1]).await, "pin/fork").await, None, "the damage has taken");
+
+    assert_eq!(open(&members).await.range("pin/", "", 9).await.unwrap().len(), 1);
+    assert_eq!(value(&open(&members).await, "pin/fork").await.unwrap(), "position");
+
+    members[2].kill();
+    assert!(open(&members).await.get("pin/fork").await.unwrap_err().is_retryable());
+}
+
+#[tokio::test]
+async fn a_transaction_that_has_read_an_old_row_neither_stands_nor_commits() {
+    let mut members = start().await;
+    for window in ["an hour", "a week"] {
+        put(&open(&members).await, "tenant", window).await;
+    }
+    lose_write(&mut members, "tenant", "a week").await;
+
+    for writes in [false, true] {
+        let misled = async || {
+            let catalog = open(&members).await;
+            let transaction = catalog.begin();
+            (transaction.get("tenant").await.ok()?? == b"an hour").then_some((catalog, transaction))
+        };
+        let (catalog, transaction) = eventually("the damaged member answers", misled).await;
+        if writes {
+            transaction.put("effect".into(), Vec::new());
+            assert!(transaction.commit().await.unwrap_err().is_retryable());
+        } else {
+            assert!(!transaction.is_confirmed().await.unwrap());
+        }
+        let next_attempt = catalog.begin();
+        assert_eq!(next_attempt.get("tenant").await.unwrap().unwrap(), b"a week");
+    }
+    // The damaged member alone has applied that commit, and so is now a revision ahead.
+    assert_eq!(value(&open(&members[..1]).await, "effect").await.unwrap(), "");
+    let catalog = open(&members).await;
+    assert_eq!(value(&catalog, "effect").await, None);
+    assert_eq!(value(&catalog, "tenant").await.unwrap(), "a week");
+}
+
+#[tokio::test]
+async fn reads_keep_up_with_a_row_that_never_stops_changing() {
+    let members = start().await;
+    let (writer, reader) = (open(&members).await, open(&members).await);
+    let written = std::cell::Cell::new(0);
+    let write = async {
+        for count in 1..=200 {
+            put(&writer, "count", &count.to_string()).await;
+            written.set(count);
+        }
+    };
+    let read = async {
+        loop {
+            let least = written.get();
+            assert!(value(&reader, "count").await.map_or(0, |text| text.parse().unwrap()) >= least);
+        }
+    };
+    tokio::select! { () = write => {}, () = read => {} }
+}
+
+#[tokio::test]
+async fn any_one_member_may_be_frozen() {
+    let members = start().await;
+    for member in &members {
+        let catalog = open(&members).await;
+        send_signal(member.pid(), Signal::STOP);
+        put(&catalog, "frozen", member.url()).await;
+        assert_eq!(value(&catalog, "frozen").await.unwrap(), member.url());
+        send_signal(member.pid(), Signal::CONT);
+        until_all_serve(&members).await;
+    }
+}
