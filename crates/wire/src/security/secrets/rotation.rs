@@ -34,7 +34,7 @@ impl Rotation {
         match (self, next_directory.exists()) {
             (Self::Prepare { hosts }, is_repeat) => {
                 if !is_repeat {
-                    if all.roles.values().any(|secrets| secrets.also_trusted.is_some()) {
+                    if trusts_two(&all, directory) {
                         return Err(Error::conflict(
                             "the last rotation is not finished: retire its old secrets",
                         ));
@@ -59,12 +59,23 @@ impl Rotation {
             }
             (Self::Switch, false) => Err(Error::conflict("no new secrets have been prepared")),
             (Self::Retire, true) => Err(Error::conflict("switch to the new secrets first")),
+            (Self::Retire, false) if !trusts_two(&all, directory) => {
+                Err(Error::conflict("no rotation is under way: prepare new secrets first"))
+            }
             (Self::Retire, false) => {
                 all.roles.values_mut().for_each(|secrets| secrets.also_trusted = None);
                 all.write_files(directory)
             }
         }
     }
+}
+
+/// Whether any file still trusts a second set of secrets. Users' file of authorities is written
+/// after the roles' files, so an interrupted step can leave it behind them.
+fn trusts_two(all: &ClusterSecrets, directory: &Path) -> bool {
+    let for_users = std::fs::read_to_string(directory.join(ClusterSecrets::AUTHORITY_FILE));
+    all.roles.values().any(|secrets| secrets.also_trusted.is_some())
+        || for_users.is_ok_and(|pem| pem.matches("BEGIN CERTIFICATE").count() > 1)
 }
 
 fn load(directory: &Path) -> Result<ClusterSecrets> {
@@ -106,6 +117,7 @@ mod tests {
         let (prepare, first) = (Rotation::Prepare { hosts: Vec::new() }, controller());
         for _ in 0..2 {
             let outset = controller();
+            assert!(Rotation::Retire.apply(directory).is_err(), "there is nothing to retire");
             for (step, out_of_turn) in [
                 (&prepare, &Rotation::Retire),
                 (&prepare, &Rotation::Retire),
