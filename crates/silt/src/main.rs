@@ -62,7 +62,7 @@ fn run(command: Command, output: Output) -> Result<ExitCode> {
     } else {
         tokio::runtime::Builder::new_current_thread()
     };
-    if matches!(&command, Command::Serve(role) if matches!(**role, serve::Serve::PageServer(_))) {
+    if command.is_page_server() {
         runtime.max_blocking_threads(serve::PAGE_SERVER_FILE_THREADS_MAX);
     }
     let runtime = runtime.enable_all().build()?;

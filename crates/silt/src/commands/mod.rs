@@ -83,6 +83,10 @@ impl Command {
         matches!(self, Self::Serve(_) | Self::Bench(_))
     }
 
+    pub fn is_page_server(&self) -> bool {
+        matches!(self, Self::Serve(role) if matches!(**role, Serve::PageServer(_)))
+    }
+
     pub async fn run(self, context: &Context) -> Result<ExitCode> {
         match self {
             Self::Up(up) => up.run(context).await?,

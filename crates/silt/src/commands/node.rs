@@ -6,6 +6,7 @@ use silt_api::{Client, Node, NodeState};
 use silt_base::{Error, NodeName, Result};
 
 use crate::context::Context;
+use crate::local::LocalCluster;
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -51,15 +52,29 @@ impl Command {
                 let node = context.client()?.resume_node(name.as_str()).await?;
                 context.output.show(&node, format_args!("{name} is {}.", node.state))
             }
-            Self::Remove { name } => {
-                let client = context.client()?;
-                // The API lets a removal be repeated, and so would pass over a misspelt name.
-                listed(&client, name).await?;
-                client.remove_node(name.as_str()).await?;
-                context.output.done(format_args!("Removed {name}."))
-            }
+            Self::Remove { name } => remove(context, name).await,
         }
     }
+}
+
+async fn remove(context: &Context, name: NodeName) -> Result<()> {
+    let client = context.client()?;
+    let local = (!context.is_remote()).then(|| context.local()).transpose()?;
+    let planned = local.as_ref().and_then(|cluster| Some((cluster, cluster.node(name).ok()?)));
+    match planned {
+        // It may be paused, and then no `silt down` would ever stop it.
+        Some((cluster, node)) if cluster.process_of(node).is_some() => {
+            return Err(Error::conflict(format_args!("drain {name} and switch it off first")));
+        }
+        Some(_) => {}
+        // The API lets a removal be repeated, and so would pass over a misspelt name.
+        None => drop(listed(&client, name).await?),
+    }
+    client.remove_node(name.as_str()).await?;
+    if planned.is_some() {
+        LocalCluster::remove_node(&context.local_dir, name)?;
+    }
+    context.output.done(format_args!("Removed {name}."))
 }
 
 async fn drain(context: &Context, name: NodeName, no_wait: bool) -> Result<()> {

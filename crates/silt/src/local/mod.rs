@@ -65,8 +65,7 @@ impl LocalCluster {
             // It holds secrets, and by default lies in someone's checkout.
             fs::write(dir.join(".gitignore"), "*\n")?;
         }
-        let one_at_a_time = File::open(dir)?;
-        one_at_a_time.lock()?;
+        let _one_at_a_time = lock_plan(dir)?;
         let plan = if Self::exists_in(dir) { Self::open(dir)?.plan } else { Plan::new(shape) };
         let cluster = Self { dir: dir.to_owned(), plan: plan.grown_to(shape)? };
         if !cluster.secrets_dir().exists() {
@@ -75,6 +74,14 @@ impl LocalCluster {
         }
         cluster.store_plan()?;
         Ok(cluster)
+    }
+
+    /// Takes a node out of the cluster in `dir`, so that `silt up` does not start it again.
+    pub fn remove_node(dir: &Path, name: NodeName) -> Result<()> {
+        let _one_at_a_time = lock_plan(dir)?;
+        let mut cluster = Self::open(dir)?;
+        cluster.plan.nodes.retain(|node| node.name != name);
+        cluster.store_plan()
     }
 
     fn store_plan(&self) -> Result<()> {
@@ -185,4 +192,11 @@ impl LocalCluster {
         }
         Ok(())
     }
+}
+
+/// Keeps other commands from changing the plan, until the file is dropped.
+fn lock_plan(dir: &Path) -> Result<File> {
+    let directory = File::open(dir)?;
+    directory.lock()?;
+    Ok(directory)
 }

@@ -14,6 +14,7 @@ use silt_wire::Role;
 const PORTS: Range<u16> = 10_000..16_384;
 const PORTS_PER_NODE: u16 = 3;
 const PORT_ATTEMPTS_MAX: usize = 1000;
+const PAGE_SERVERS_AT_FIRST: u16 = 2;
 /// These say which cluster a command talks to. They are no settings of its nodes.
 const CLIENT_VARIABLES: [&str; 4] = ["SILT_DIR", "SILT_URL", "SILT_TOKEN", "SILT_CA_FILE"];
 
@@ -23,9 +24,9 @@ pub struct Shape {
     /// How many acceptors to run
     #[arg(long, value_name = "COUNT", default_value_t = 3, value_parser = value_parser!(u16).range(3..))]
     acceptors: u16,
-    /// How many page servers to run
-    #[arg(long, value_name = "COUNT", default_value_t = 2, value_parser = value_parser!(u16).range(1..))]
-    pageservers: u16,
+    /// How many page servers to run [default: 2 in a new cluster]
+    #[arg(long, value_name = "COUNT", value_parser = value_parser!(u16).range(1..))]
+    pageservers: Option<u16>,
     /// How many controllers to run; more than one needs etcd, named in SILT_ETCD
     #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
     controllers: u16,
@@ -72,17 +73,17 @@ impl Plan {
     }
 
     pub fn grown_to(mut self, shape: &Shape) -> Result<Self> {
+        let pageservers = if self.nodes.is_empty() { PAGE_SERVERS_AT_FIRST } else { 1 };
         let wanted = [
             (Role::Controller, shape.controllers),
             (Role::Acceptor, shape.acceptors),
-            (Role::PageServer, shape.pageservers),
+            (Role::PageServer, shape.pageservers.unwrap_or(pageservers)),
             (Role::Compute, shape.compute_hosts),
             (Role::Gateway, 1),
         ];
         for (role, count) in wanted {
-            for number in self.nodes_of(role).count() + 1..=count.into() {
-                let port = self.free_ports()?;
-                let name = format!("{role}-{number}").parse()?;
+            while self.nodes_of(role).count() < count.into() {
+                let (name, port) = (self.free_name(role)?, self.free_ports()?);
                 let (public_port, monitor_port) = (port + 1, port + 2);
                 self.nodes.push(LocalNode { name, role, port, public_port, monitor_port });
             }
@@ -114,6 +115,13 @@ impl Plan {
 
     pub fn socket(&self, port: u16) -> SocketAddr {
         SocketAddr::new(self.address, port)
+    }
+
+    /// Such as `acceptor-4`. A node that was removed leaves a gap in the numbers.
+    fn free_name(&self, role: Role) -> Result<NodeName> {
+        let mut names = (1..).map(|number| format!("{role}-{number}"));
+        let is_free = |name: &String| self.nodes.iter().all(|node| node.name.as_str() != name);
+        names.find(is_free).expect("numbers do not run out").parse()
     }
 
     /// The first of a node's neighbouring ports, which neither this cluster nor another program uses.

@@ -136,3 +136,22 @@ async fn a_node_starts_even_if_no_controller_will_list_it() {
     cluster.kill_node("pageserver-1").await;
     cluster.start_node("pageserver-1").await;
 }
+
+#[tokio::test]
+async fn a_removed_node_stays_out_until_the_cluster_is_asked_to_grow() {
+    let cluster = Cluster::start().await;
+    let page_servers = async || {
+        let status = cluster.json("status").await;
+        let names = status["nodes"].as_array().unwrap().iter().map(|node| node["name"].to_string());
+        Vec::from_iter(names.filter(|name| name.contains("pageserver"))).join(" ")
+    };
+    cluster.silt("node stop pageserver-1").await;
+    let remove = async || cluster.try_silt("node remove pageserver-1").await.code == Some(0);
+    until("it is found to be down, and removed", remove).await;
+    cluster.silt("down").await;
+
+    cluster.silt("up --detach").await;
+    assert_eq!(page_servers().await, r#""pageserver-2""#);
+    cluster.silt("up --detach --pageservers 2").await;
+    assert_eq!(page_servers().await, r#""pageserver-2" "pageserver-1""#);
+}
