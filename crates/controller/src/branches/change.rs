@@ -19,14 +19,18 @@ impl Branches {
             let receipt = Receipt::at(request);
             let (receipt, ()) =
                 tokio::try_join!(transaction.get(&receipt), transaction.prefetch(path.key()))?;
-            if receipt.is_none() {
-                record(&transaction, self.settled(&transaction, path).await?, Change::Delete);
-                transaction.put(&Receipt::new(request));
+            if receipt.is_some() {
+                return Ok(None);
             }
-            Ok(())
+            let branch = self.settled(&transaction, path).await?;
+            let timeline = history::row_of(&transaction, branch.timeline_ref()).await?;
+            transaction.put(&Receipt::new(request));
+            Ok(Some((record(&transaction, branch, Change::Delete), timeline)))
         });
-        begin.await?;
-        self.finish_change(path.tenant.facts.id, path.name).await
+        match begin.await? {
+            Some((branch, timeline)) => self.seal_and_move(&branch, &timeline).await,
+            None => self.finish_change(path.tenant.facts.id, path.name).await,
+        }
     }
 
     /// Deletes the branch if there is one and it is `doomed`.
@@ -104,13 +108,18 @@ impl Branches {
         }
         let Some(branch) = &branch.filter(|branch| branch.change.is_some()) else { return Ok(()) };
         // Without its row, the timeline was ended and reclaimed after the branch was read.
-        let Some(old) = self.rows.get(&Timeline::at(branch.timeline_ref())).await? else {
-            return Ok(());
-        };
-        let log = self.history.log(&old);
+        match self.rows.get(&Timeline::at(branch.timeline_ref())).await? {
+            Some(old) => self.seal_and_move(branch, &old).await,
+            None => Ok(()),
+        }
+    }
+
+    /// `branch` has its change recorded, and `old` is its timeline as of then or later.
+    async fn seal_and_move(&self, branch: &Branch, old: &Timeline) -> Result<()> {
+        let log = self.history.log(old);
         // A compute that cannot be stopped is fenced all the same, and is stopped on reclaiming.
         let (end, _) = tokio::join!(log.seal(), self.computes.kill_reachable(old.id));
-        let (end, old, key) = (&end, &old, &branch.key());
+        let (end, key) = (&end, &branch.key());
         let finish = self.rows.transact(|transaction| async move {
             match tokio::try_join!(transaction.get(key), transaction.prefetch(old.key()))?.0 {
                 Some(now) if now.timeline == branch.timeline && now.change == branch.change => {
@@ -178,10 +187,13 @@ impl Branches {
     }
 }
 
-fn record(transaction: &Transaction, branch: Branch, change: Change) {
+/// Takes step 1, and returns the branch as that leaves it.
+fn record(transaction: &Transaction, branch: Branch, change: Change) -> Branch {
     let finish = Work::FinishChange { tenant: branch.tenant, branch: branch.name.clone() };
     transaction.put(&finish.backstop());
-    transaction.put(&Branch { change: Some(change), ..branch });
+    let branch = Branch { change: Some(change), ..branch };
+    transaction.put(&branch);
+    branch
 }
 
 fn record_restore(transaction: &Transaction, branch: Branch, point: &Point, keep_as: &str) {
