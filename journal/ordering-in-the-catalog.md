@@ -1,7 +1,7 @@
 # Forks, leases and deletions without locks
 
 Stateless controllers can order things only through the catalog. These choices were reasoned, not
-measured against each other; the races are played out in `crates/controller/src/tests.rs`.
+measured against each other; the races are played out in `crates/controller/src/tests`.
 
 ## A fork against cleanup
 

@@ -86,9 +86,22 @@ random_id!(
     ComputeId
 );
 random_id!(
+    /// One run of a node's process.
+    BootId
+);
+random_id!(
+    /// Names a token of the HTTP API, so that it can be revoked.
+    TokenId
+);
+random_id!(
     /// One life of a node's disk. An emptied or rolled-back disk gets a new one.
     Incarnation
 );
+
+impl TokenId {
+    /// The first operator's token, which is made before there is a catalog.
+    pub const FIRST: Self = Self(0);
+}
 
 macro_rules! counter {
     ($(#[$doc:meta])* $name:ident) => {

@@ -18,7 +18,10 @@ mod size;
 
 pub use change::{Change, Held, Replay, Value};
 pub use error::{Context, Error, ErrorKind, Result};
-pub use id::{ComputeId, Generation, ImageId, Incarnation, NodeName, TenantId, Term, TimelineId};
+pub use id::{
+    BootId, ComputeId, Generation, ImageId, Incarnation, NodeName, TenantId, Term, TimelineId,
+    TokenId,
+};
 pub use key::{Key, KeyRange, Shard};
 pub use lineage::{Lineage, Retention, TimelineSpec};
 pub use lsn::Lsn;

@@ -37,16 +37,31 @@ pub struct Controller {
     pub waker: Waker,
     pub foundation: Arc<Foundation>,
     pub uploader: Arc<Uploader>,
-    pub cleaner: Arc<Cleaner>,
+    pub cleaner: Cleaner,
     pub auditor: Auditor,
     pub healer: Healer,
     pub worker: Arc<Worker>,
 }
 
-/// Builds a part from clones of the variables that are named like its fields.
-macro_rules! part {
-    ($part:ident { $($field:ident),* $(; $($other:ident: $value:expr),*)? }) => {
-        $part { $($field: $field.clone(),)* $($($other: $value),*)? }
+/// The parts that several others are built from.
+struct Shared {
+    rows: Rows,
+    objects: Objects,
+    pace: Pace,
+    nodes: Arc<Nodes>,
+    shards: Arc<Shards>,
+    memberships: Arc<Memberships>,
+    history: Arc<History>,
+    computes: Arc<Computes>,
+    branches: Arc<Branches>,
+    tenants: Arc<Tenants>,
+    leases: Leases,
+}
+
+/// A struct literal, in which the fields before the semicolon are clones of those of `$shared`.
+macro_rules! from_shared {
+    ($shared:ident, $part:ident { $($field:ident),* $(; $($rest:tt)*)? }) => {
+        $part { $($field: $shared.$field.clone(),)* $($($rest)*)? }
     };
 }
 
@@ -58,59 +73,95 @@ impl Controller {
         litter: Litter,
         options: &Options,
     ) -> Self {
-        let (dialer, secrets) = (node.dialer().clone(), node.secrets().clone());
-        let acceptors = Acceptors::new(&dialer);
-        let pace = Pace { period_min: options.cleanup_period };
-        let gateway_address = options.gateway_address.clone();
-
-        let nodes = Arc::new(Nodes::new(&node, rows.clone(), options));
-        let shards = Arc::new(Shards::new(rows.clone(), nodes.clone(), dialer.clone()));
-        let memberships =
-            Arc::new(Memberships::new(rows.clone(), nodes.clone(), acceptors.clone()));
-        let history = Arc::new(History::new(
-            rows.clone(),
-            shards.clone(),
-            acceptors,
-            Servers::new(dialer.clone()),
-        ));
-        let computes = Arc::new(part!(Computes { rows, nodes, shards, dialer }));
-        let logins = Arc::new(part!(Logins { node, nodes, gateway_address }));
-        let branches = Arc::new(part!(Branches { rows, history, computes }));
-        let tenants = Arc::new(part!(Tenants { rows, shards, branches }));
         let witness =
             Witness::new(node.name(), &rows, objects.clone(), options.lost_catalog_edition);
         let foundation = Arc::new(Foundation::new(rows.clone(), objects.clone(), witness));
-        let cleaner = Arc::new(part!(Cleaner { rows, shards, history, computes, objects, pace }));
-        let reclaimer = part!(Reclaimer { rows, history, computes, objects, litter, shards, pace });
-        let leases = part!(Leases { rows, objects });
+        let shared = Shared::new(&node, rows, objects, options);
+        let logins = Arc::new(shared.logins(&node, options));
         Self {
             admission: Admission::new(options.requests_max),
-            tokens: part!(Tokens { rows, secrets }),
-            transfers: part!(Transfers {
-                rows, objects, leases, history, branches, tenants;
-                places: Default::default()
-            }),
-            waker: part!(Waker { computes, branches, history, logins, secrets }),
-            uploader: Arc::new(part!(Uploader {
-                rows, shards, history, objects, pace; running: Uploader::places()
-            })),
-            auditor: part!(Auditor { rows, shards, history, objects }),
-            healer: part!(Healer { rows, nodes, shards, memberships, computes }),
-            worker: Arc::new(part!(Worker {
-                rows, nodes, foundation, tenants, branches, memberships, cleaner, leases;
-                reclaimer: reclaimer
-            })),
+            tokens: Tokens { rows: shared.rows.clone(), secrets: node.secrets().clone() },
+            transfers: shared.transfers(),
+            waker: shared.waker(&node, logins.clone()),
+            uploader: Arc::new(shared.uploader()),
+            cleaner: shared.cleaner(),
+            auditor: from_shared!(shared, Auditor { rows, shards, history, objects }),
+            healer: from_shared!(shared, Healer { rows, nodes, shards, memberships, computes }),
+            worker: Arc::new(shared.worker(foundation.clone(), litter)),
+            rows: shared.rows,
+            nodes: shared.nodes,
+            shards: shared.shards,
+            history: shared.history,
+            computes: shared.computes,
+            branches: shared.branches,
+            tenants: shared.tenants,
             node,
+            logins,
+            foundation,
+        }
+    }
+}
+
+impl Shared {
+    fn new(node: &Node, rows: Rows, objects: Objects, options: &Options) -> Self {
+        let dialer = node.dialer().clone();
+        let (acceptors, servers) = (Acceptors::new(&dialer), Servers::new(dialer.clone()));
+        let nodes = Arc::new(Nodes::new(node, rows.clone(), options));
+        let shards = Arc::new(Shards::new(rows.clone(), nodes.clone(), dialer.clone()));
+        let memberships =
+            Arc::new(Memberships::new(rows.clone(), nodes.clone(), acceptors.clone()));
+        let history = Arc::new(History::new(rows.clone(), shards.clone(), acceptors, servers));
+        let computes = Arc::new(Computes::new(rows.clone(), nodes.clone(), shards.clone(), dialer));
+        let branches = Arc::new(Branches::new(rows.clone(), history.clone(), computes.clone()));
+        Self {
+            tenants: Arc::new(Tenants::new(rows.clone(), shards.clone(), branches.clone())),
+            leases: Leases { rows: rows.clone(), objects: objects.clone() },
+            pace: Pace { period_min: options.cleanup_period },
             rows,
+            objects,
             nodes,
             shards,
+            memberships,
             history,
             computes,
-            logins,
             branches,
-            tenants,
-            foundation,
-            cleaner,
         }
+    }
+
+    fn logins(&self, node: &Node, options: &Options) -> Logins {
+        let (node, gateway_address) = (node.clone(), options.gateway_address.clone());
+        from_shared!(self, Logins { nodes; node, gateway_address })
+    }
+
+    fn waker(&self, node: &Node, logins: Arc<Logins>) -> Waker {
+        let secrets = node.secrets().clone();
+        from_shared!(self, Waker { computes, branches, history; logins, secrets })
+    }
+
+    fn transfers(&self) -> Transfers {
+        let places = Default::default();
+        from_shared!(self, Transfers { rows, objects, leases, history, branches, tenants; places })
+    }
+
+    fn uploader(&self) -> Uploader {
+        let running = Uploader::places();
+        from_shared!(self, Uploader { rows, shards, history, objects, pace; running })
+    }
+
+    fn cleaner(&self) -> Cleaner {
+        from_shared!(self, Cleaner { rows, shards, history, computes, objects, pace })
+    }
+
+    fn worker(&self, foundation: Arc<Foundation>, litter: Litter) -> Worker {
+        from_shared!(self, Worker {
+            rows, nodes, tenants, branches, memberships, leases;
+            foundation,
+            cleaner: self.cleaner(),
+            reclaimer: self.reclaimer(litter),
+        })
+    }
+
+    fn reclaimer(&self, litter: Litter) -> Reclaimer {
+        from_shared!(self, Reclaimer { rows, history, computes, objects, shards, pace; litter })
     }
 }

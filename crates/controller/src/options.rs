@@ -16,7 +16,7 @@ pub struct Options {
     /// Where to serve the HTTP API
     #[arg(long, env = "SILT_HTTP_LISTEN", default_value = "127.0.0.1:0")]
     pub http_listen: SocketAddr,
-    /// The client URLs of etcd [default: a catalog in this node's directory, for one controller]
+    /// The client URL of every member of etcd [default: a catalog in this node's directory, for one controller]
     #[arg(long, env = "SILT_ETCD", value_delimiter = ',')]
     pub etcd: Vec<String>,
     /// Put before every key in etcd

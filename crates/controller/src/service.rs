@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use silt_base::{
-    ComputeId, Error, Generation, Lineage, Lsn, Member, Membership, NodeName, Result, Shard,
-    TenantId, TimelineId,
+    BootId, ComputeId, Error, Generation, Lineage, Lsn, Member, Membership, NodeName, Result,
+    Shard, TenantId, TimelineId,
 };
 use silt_wire::protocol::control::{
     ComputeAdvice, DirectoryNews, Heartbeat, LogAdvice, LogReport, Login, Password, Placement,
@@ -100,7 +100,7 @@ impl Service for Controller {
         &self,
         caller: &Principal,
         host: NodeName,
-        boot: u128,
+        boot: BootId,
         running: Vec<ComputeId>,
         ended: Vec<ComputeId>,
     ) -> Result<Vec<ComputeAdvice>> {

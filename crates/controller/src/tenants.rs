@@ -11,7 +11,8 @@ use silt_postgres::image::APP_DATABASE;
 use crate::branches::{Branches, new_branch};
 use crate::cluster::{Shards, set_owners};
 use crate::rows::{
-    Branch, Image, Receipt, RequestId, Row, Rows, Tenant, TenantFacts, Timeline, Transaction, Work,
+    Branch, Image, Receipt, RequestId, Row, Rows, Tenant, TenantFacts, Timeline, Transaction,
+    TransferId, Work,
 };
 use crate::transfers;
 
@@ -36,12 +37,16 @@ impl Origin<'_> {
 }
 
 pub struct Tenants {
-    pub rows: Rows,
-    pub shards: Arc<Shards>,
-    pub branches: Arc<Branches>,
+    rows: Rows,
+    shards: Arc<Shards>,
+    branches: Arc<Branches>,
 }
 
 impl Tenants {
+    pub fn new(rows: Rows, shards: Arc<Shards>, branches: Arc<Branches>) -> Self {
+        Self { rows, shards, branches }
+    }
+
     pub async fn get(&self, name: &str) -> Result<Tenant> {
         let get = |transaction: Transaction| async move {
             let tenant = transaction.get(&Tenant::at(name)).await?;
@@ -65,7 +70,7 @@ impl Tenants {
                 (None, None) => {}
             }
             if let Origin::Import { image, .. } = origin {
-                transfers::complete(&transaction, image.id.0).await?;
+                transfers::complete(&transaction, TransferId::of_import(image.id)).await?;
             }
             let owners = self.shards.place(tenant.facts.id, tenant.facts.shard_count)?;
             let timeline = Timeline::first(tenant.facts.clone(), origin.image().position);

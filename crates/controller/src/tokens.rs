@@ -2,7 +2,7 @@
 //! that they can be revoked.
 
 use silt_api::Timestamp;
-use silt_base::{Error, Result, TenantId};
+use silt_base::{Error, Result, TenantId, TokenId};
 use silt_wire::{Principal, Secrets};
 
 use crate::rows::{Receipt, RequestId, Row, Rows, Tenant, Token, Transaction};
@@ -12,7 +12,7 @@ const NOTE_LENGTH_MAX: usize = 200;
 /// Who sent an API request.
 #[derive(Clone, Copy, Debug)]
 pub struct Caller {
-    pub token: u128,
+    pub token: TokenId,
     /// The one tenant that the caller reaches. An operator has none, and reaches all.
     pub tenant: Option<TenantId>,
 }
@@ -39,7 +39,7 @@ impl Tokens {
         let check = |transaction: Transaction| async move {
             match transaction.get(&Token::at(id)).await? {
                 Some(Token { is_revoked: false, .. }) => Ok(()),
-                None if id == Token::FIRST => Ok(()),
+                None if id == TokenId::FIRST => Ok(()),
                 _ => Err(Error::denied("the token was revoked")),
             }
         };
@@ -61,18 +61,18 @@ impl Tokens {
         }
         let create = self.rows.transact(|transaction| async move {
             if let Some(receipt) = transaction.get(&Receipt::at(request)).await? {
-                let id = parse_id(&receipt.made.unwrap_or_default())?;
+                let id = receipt.made.unwrap_or_default().parse()?;
                 return transaction.get(&Token::at(id)).await?.ok_or_else(|| not_found(id));
             }
             let token = Token {
-                id: rand::random(),
+                id: TokenId::generate(),
                 tenant: tenant.map(|tenant| (tenant.facts.id, tenant.facts.name.clone())),
                 note: note.to_owned(),
                 created_at: Timestamp::now(),
                 is_revoked: false,
             };
             transaction.put(&token);
-            transaction.put(&Receipt { made: Some(print_id(token.id)), ..Receipt::new(request) });
+            transaction.put(&Receipt { made: Some(token.id.to_string()), ..Receipt::new(request) });
             Ok(token)
         });
         let token = create.await?;
@@ -81,12 +81,12 @@ impl Tokens {
         Ok((token, secret))
     }
 
-    pub async fn revoke(&self, id: u128, request: RequestId) -> Result<()> {
+    pub async fn revoke(&self, id: TokenId, request: RequestId) -> Result<()> {
         let revoke = self.rows.transact(|transaction| async move {
             if transaction.get(&Receipt::at(request)).await?.is_some() {
                 return Ok(());
             }
-            if id == Token::FIRST {
+            if id == TokenId::FIRST {
                 let (note, created_at) = (String::new(), Timestamp::now());
                 transaction.put(&Token { id, tenant: None, note, created_at, is_revoked: true });
             } else {
@@ -100,15 +100,6 @@ impl Tokens {
     }
 }
 
-pub fn print_id(id: u128) -> String {
-    format!("{id:032x}")
-}
-
-pub fn parse_id(text: &str) -> Result<u128> {
-    u128::from_str_radix(text, 16)
-        .map_err(|_| Error::invalid(format_args!("{text:?} is not the id of a token")))
-}
-
-fn not_found(id: u128) -> Error {
-    Error::not_found(format_args!("there is no token {}", print_id(id)))
+fn not_found(id: TokenId) -> Error {
+    Error::not_found(format_args!("there is no token {id}"))
 }

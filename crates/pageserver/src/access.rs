@@ -124,7 +124,10 @@ mod tests {
         assert_eq!(refusal(Target::to_read(&reader, OWN, Lsn(36))), ErrorKind::Denied);
         assert_eq!(refusal(Target::to_read(&writer, other(), Lsn(15))), ErrorKind::Denied);
         assert_eq!(refusal(Target::to_manage(&writer, OWN)), ErrorKind::Denied);
-        for stranger in [Principal::Node(Role::Gateway), Principal::Api { id: 0, tenant: None }] {
+        for stranger in [
+            Principal::Node(Role::Gateway),
+            Principal::Api { id: silt_base::TokenId::FIRST, tenant: None },
+        ] {
             assert_eq!(refusal(Target::to_read(&stranger, other(), Lsn(15))), ErrorKind::Denied);
         }
         let third_shard = Subject { lineage: None, shard: 2 };

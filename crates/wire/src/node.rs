@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use silt_base::{Context, Error, NodeName, Result, checksum};
+use silt_base::{BootId, Context, Error, NodeName, Result, checksum};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -72,7 +72,7 @@ struct Inner {
     options: NodeOptions,
     address: String,
     /// Tells this run of the process from earlier ones.
-    boot: u128,
+    boot: BootId,
     greeter: Greeter,
     listener: Mutex<Option<TcpListener>>,
     dialer: Dialer,
@@ -93,7 +93,7 @@ impl Node {
         let tls = (!options.plaintext).then(|| secrets.tls_server()).transpose()?;
         let node = Self(Arc::new(Inner {
             address: advertised(listener.local_addr()?, &options)?,
-            boot: silt_base::Incarnation::generate().0,
+            boot: BootId::generate(),
             greeter: Greeter { name: options.name, role, secrets, tls: tls.map(Into::into) },
             listener: Mutex::new(Some(listener)),
             control: control::Client(dialer.caller_of_any(controllers, control::PROTOCOL)),
@@ -126,7 +126,7 @@ impl Node {
         self.0.greeter.role
     }
 
-    pub fn boot(&self) -> u128 {
+    pub fn boot(&self) -> BootId {
         self.0.boot
     }
 

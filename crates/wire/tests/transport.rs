@@ -106,7 +106,10 @@ async fn only_this_clusters_nodes_are_let_in() {
     let fixture = Fixture::start(Role::Acceptor, true);
     let name = fixture.server.name();
     let foreign = ClusterSecrets::generate(&[]).unwrap().of(Role::Gateway).token().clone();
-    let user = fixture.secrets.of(Role::Controller).sign(&Principal::Api { id: 1, tenant: None });
+    let user = fixture
+        .secrets
+        .of(Role::Controller)
+        .sign(&Principal::Api { id: silt_base::TokenId::FIRST, tenant: None });
     for token in [Token::from_text(""), foreign, user.unwrap()] {
         let client = echo::Client::new(&fixture.dialer(name).with_token(token), name);
         assert_eq!(client.refuse().await.unwrap_err().kind(), ErrorKind::Denied);

@@ -21,7 +21,10 @@ async fn a_compute_reaches_its_own_timeline_and_its_parent_up_to_the_fork() {
 
     let [writer, reader] = [Access::Write, Access::ReadAt(START + 100)]
         .map(|access| child.compute(vec![parent.spec.clone()], access, Duration::ZERO));
-    let (gateway, user) = (Principal::Node(Role::Gateway), Principal::Api { id: 0, tenant: None });
+    let (gateway, user) = (
+        Principal::Node(Role::Gateway),
+        Principal::Api { id: silt_base::TokenId::FIRST, tenant: None },
+    );
     let calls = |principal| log::Client::new(&group.dialer_of(principal), name(0));
     for (principal, timeline, action, is_allowed) in [
         (&writer, &child, VOTE, true),

@@ -41,12 +41,16 @@ impl std::fmt::Display for BranchPath<'_> {
 }
 
 pub struct Branches {
-    pub rows: Rows,
-    pub history: Arc<History>,
-    pub computes: Arc<Computes>,
+    rows: Rows,
+    history: Arc<History>,
+    computes: Arc<Computes>,
 }
 
 impl Branches {
+    pub fn new(rows: Rows, history: Arc<History>, computes: Arc<Computes>) -> Self {
+        Self { rows, history, computes }
+    }
+
     /// The branch, after finishing any change that it is in the middle of.
     pub async fn get(&self, path: BranchPath<'_>) -> Result<Branch> {
         self.rows
@@ -174,6 +178,7 @@ impl Branches {
         Ok((branch, timeline))
     }
 
+    /// The branch, once it is in the middle of no change.
     async fn settled(&self, transaction: &Transaction, path: BranchPath<'_>) -> Result<Branch> {
         let branch = transaction.get(&path.key()).await?.ok_or_else(|| path.not_found())?;
         if branch.change.is_none() {

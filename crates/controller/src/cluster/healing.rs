@@ -47,7 +47,7 @@ impl Healer {
     }
 
     async fn heal_for_ever(&self, role: Role) {
-        // The acceptors that were found with seats of no earlier disk.
+        // Acceptors whose earlier disks hold no seats, and so need not be looked at in each pass.
         let mut settled = HashSet::new();
         for pass in 0_u64.. {
             tokio::time::sleep(PASS_INTERVAL).await;

@@ -1,6 +1,6 @@
 //! The nodes, and what is placed on them.
 //!
-//! [`roster`] and [`placement`] decide and do no I/O. The rest act on what they decide.
+//! [`roster`], [`placement`], [`hosts`] and `balance` decide and do no I/O. The rest act on what they decide.
 
 mod balance;
 mod healing;

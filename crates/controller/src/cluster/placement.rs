@@ -15,6 +15,7 @@ const MEMBERS: usize = 3;
 const ROUTE_LENGTH: usize = 3;
 /// A shard leaves for a newer page server only if its owner carries twice as much and this more.
 const IMBALANCE_MIN: u64 = 8;
+
 /// The first acceptors of a timeline. One that is down is taken if there is no other, since the
 /// other two are a majority.
 pub fn members(roster: &Roster) -> Result<Vec<Member>> {

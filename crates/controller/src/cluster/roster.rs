@@ -171,7 +171,7 @@ impl Roster {
 
 #[cfg(test)]
 pub mod tests {
-    use silt_base::Incarnation;
+    use silt_base::{BootId, Incarnation};
 
     use super::*;
 
@@ -189,7 +189,7 @@ pub mod tests {
             role,
             address: String::new(),
             zone: Some(node[..1].to_owned()),
-            boot: 1,
+            boot: BootId(1),
             is_serving: true,
             status: NodeStatus { incarnation: Some(Incarnation(1)), ..NodeStatus::default() },
         };

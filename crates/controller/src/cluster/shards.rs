@@ -80,6 +80,7 @@ impl Shards {
         mover: impl Mover,
         moves_max: usize,
     ) -> Result<(Owners, usize)> {
+        // An old owner is only asked in vain: generations are checked in transactions of their own.
         let update = self.rows.transact_hastily(|transaction| async move {
             let before = stored_owners(&transaction, tenant).await?;
             let (after, moves) = plan_moves(&mut self.nodes.roster(), &before, mover, moves_max);

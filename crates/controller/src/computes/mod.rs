@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use silt_api::Timestamp;
-use silt_base::{ComputeId, ErrorKind, Lsn, NodeName, Result, TenantId, TimelineId};
+use silt_base::{BootId, ComputeId, ErrorKind, Lsn, NodeName, Result, TenantId, TimelineId};
 use silt_wire::Dialer;
 use silt_wire::protocol::compute::{self, ComputeInfo};
 use silt_wire::protocol::control::ComputeAdvice;
@@ -24,13 +24,17 @@ const PROMPT_ANSWER: Duration = Duration::from_secs(2);
 const START_WITHIN: Duration = Duration::from_secs(60);
 
 pub struct Computes {
-    pub rows: Rows,
-    pub nodes: Arc<Nodes>,
-    pub shards: Arc<Shards>,
-    pub dialer: Dialer,
+    rows: Rows,
+    nodes: Arc<Nodes>,
+    shards: Arc<Shards>,
+    dialer: Dialer,
 }
 
 impl Computes {
+    pub fn new(rows: Rows, nodes: Arc<Nodes>, shards: Arc<Shards>, dialer: Dialer) -> Self {
+        Self { rows, nodes, shards, dialer }
+    }
+
     fn host(&self, compute: &Compute) -> compute::Client {
         compute::Client::new(&self.dialer, compute.host)
     }
@@ -102,7 +106,7 @@ impl Computes {
     pub async fn hear_report(
         &self,
         host: NodeName,
-        boot: u128,
+        boot: BootId,
         running: &[ComputeId],
         ended: &[ComputeId],
     ) -> Result<Vec<ComputeAdvice>> {
@@ -131,6 +135,7 @@ impl Computes {
         &self,
         tenants: HashSet<TenantId>,
     ) -> Result<HashMap<TenantId, ComputeAdvice>> {
+        // One tenant for each report, and a hash set's first is a different one each time.
         if let Some(&any) = tenants.iter().next().filter(|_| self.shards.may_relieve()) {
             self.shards.relieve(any).await.ok();
         }
@@ -170,7 +175,7 @@ async fn remove(transaction: &Transaction, compute: &Compute) -> Result<()> {
 /// What a host said of its computes.
 struct Report {
     /// The run of the host that spoke, unless a later run has been heard since.
-    newest_boot: Option<u128>,
+    newest_boot: Option<BootId>,
     running: HashSet<ComputeId>,
     ended: HashSet<ComputeId>,
     at: Timestamp,
@@ -197,16 +202,16 @@ mod tests {
         let compute = Compute {
             id,
             host: "host".parse().unwrap(),
-            host_boot: 7,
+            host_boot: BootId(7),
             timeline: TimelineRef { tenant: TenantId(1), id: TimelineId(1) },
             pin: None,
             created_at: Timestamp(0),
         };
         let (soon, late) = (Timestamp(1), Timestamp(1) + START_WITHIN);
-        let gone = |newest_boot, running: &[ComputeId], ended: &[ComputeId], at| {
+        let gone = |boot: Option<u128>, running: &[ComputeId], ended: &[ComputeId], at| {
             let (running, ended) =
                 (running.iter().copied().collect(), ended.iter().copied().collect());
-            Report { newest_boot, running, ended, at }.shows_gone(&compute)
+            Report { newest_boot: boot.map(BootId), running, ended, at }.shows_gone(&compute)
         };
         assert!(!gone(Some(7), &[], &[], soon), "its start may be on its way");
         assert!(!gone(Some(7), &[id], &[], late));

@@ -15,7 +15,7 @@ use crate::cluster::hosts::{self, Wishes};
 use crate::cluster::{placement, set_membership};
 use crate::history::History;
 use crate::metrics::METRICS;
-use crate::rows::{Compute, Receipt, RequestId, Slot, Timeline, Transaction};
+use crate::rows::{Compute, Holder, Receipt, RequestId, Slot, Timeline, Transaction};
 
 /// Long enough for a silent host to be found down, and shorter than a gateway waits.
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -192,7 +192,9 @@ impl Waker {
             return Ok(reserved);
         }
         let mut compute = self.place(timeline, wishes)?;
-        transaction.put(compute.pin.insert(point.pin(compute.id.0)));
+        let pin = point.pin(Holder(compute.id.0));
+        compute.pin = Some(pin);
+        transaction.put(&pin);
         transaction.put(&compute);
         let slot = Slot::empty(timeline.id, Some(point.position));
         transaction.put(&Slot { current: Some(compute.clone()), ..slot });

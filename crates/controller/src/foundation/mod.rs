@@ -14,7 +14,7 @@ use silt_postgres::image::DirectoryImage;
 use tokio::sync::watch;
 
 pub use self::witness::Witness;
-use crate::rows::{Cluster, Image, Key, Rows};
+use crate::rows::{Cluster, ClusterId, Image, Key, Rows};
 
 const CLUSTER_OBJECT: &str = "cluster";
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -107,7 +107,7 @@ impl Foundation {
                     return Ok(cluster);
                 }
                 Some(cluster) => Cluster { empty_image: image, ..cluster },
-                None => Cluster { id: rand::random(), empty_image: image },
+                None => Cluster { id: ClusterId(rand::random()), empty_image: image },
             };
             transaction.put(&cluster);
             Ok(cluster)
@@ -115,7 +115,7 @@ impl Foundation {
         update.await
     }
 
-    async fn claim_objects(&self, cluster: u128) -> Result<()> {
+    async fn claim_objects(&self, ClusterId(cluster): ClusterId) -> Result<()> {
         let (path, id) = (Path::from(CLUSTER_OBJECT), format!("{cluster:032x}"));
         let put = self.objects.put_opts(&path, id.clone().into(), PutMode::Create.into()).await;
         match put.map_err(classify) {

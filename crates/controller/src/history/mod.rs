@@ -19,7 +19,7 @@ use silt_page_client::{PageClient, Servers};
 use silt_wire::protocol::pages::Moment;
 
 use crate::cluster::Shards;
-use crate::rows::{Pin, Row, Rows, Timeline, TimelineRef, Transaction, Uploads};
+use crate::rows::{Holder, Pin, Row, Rows, Timeline, TimelineRef, Transaction, Uploads};
 
 /// How long to wait for a majority of acceptors. Longer than settling a log takes.
 const LOG_PATIENCE: Duration = Duration::from_secs(5);
@@ -40,7 +40,7 @@ pub struct Point {
 }
 
 impl Point {
-    pub fn pin(&self, holder: u128) -> Pin {
+    pub fn pin(&self, holder: Holder) -> Pin {
         Pin { timeline: self.timeline.id, position: self.position, holder }
     }
 }

@@ -6,7 +6,7 @@ use silt_api::Timestamp;
 use silt_base::{Result, TenantId};
 
 use super::Point;
-use crate::rows::{Pin, Row, Timeline, TimelineRef, Transaction, Work};
+use crate::rows::{Holder, Pin, Row, Timeline, TimelineRef, Transaction, Work};
 
 /// Releases within this time of each other cause one piece of work.
 const RELEASES_GATHERED_FOR: Duration = Duration::from_secs(2);
@@ -18,7 +18,7 @@ const RELEASES_GATHERED_FOR: Duration = Duration::from_secs(2);
 pub fn add_fork(transaction: &Transaction, point: &Point) -> Timeline {
     let child = point.timeline.child(point.position);
     transaction.put(&child);
-    transaction.put(&point.pin(child.id.0));
+    transaction.put(&point.pin(Holder(child.id.0)));
     child
 }
 

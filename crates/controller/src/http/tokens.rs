@@ -10,7 +10,6 @@ use utoipa_axum::routes;
 use super::extract::{Body, Operator, Path, Query};
 use super::{Reply, Routes, Shared, list};
 use crate::rows;
-use crate::tokens::{parse_id, print_id};
 
 pub fn routes() -> Routes {
     Routes::new().routes(routes!(list_tokens, create_token)).routes(routes!(revoke_token))
@@ -33,14 +32,8 @@ async fn list_tokens(
     Query(query): Query<ListQuery>,
 ) -> Reply<List<Token>> {
     let unless_revoked = |token: rows::Token| (!token.is_revoked).then(|| show(token));
-    list(
-        &controller.rows,
-        &query,
-        rows::Token::starting,
-        |token| print_id(token.id),
-        unless_revoked,
-    )
-    .await
+    let name = |token: &rows::Token| token.id.to_string();
+    list(&controller.rows, &query, rows::Token::starting, name, unless_revoked).await
 }
 
 /// Makes a token for an operator or for one tenant.
@@ -68,11 +61,17 @@ async fn revoke_token(
     Operator(call): Operator,
     Path(named): Path<Named>,
 ) -> Reply<Done> {
-    controller.tokens.revoke(parse_id(&named.id)?, call.request).await?;
+    controller.tokens.revoke(named.id.parse()?, call.request).await?;
     Ok(Json(Done {}))
 }
 
 fn show(token: rows::Token) -> Token {
     let rows::Token { id, tenant, note, created_at, .. } = token;
-    Token { id: print_id(id), tenant: tenant.map(|(_, name)| name), note, created_at, secret: None }
+    Token {
+        id: id.to_string(),
+        tenant: tenant.map(|(_, name)| name),
+        note,
+        created_at,
+        secret: None,
+    }
 }

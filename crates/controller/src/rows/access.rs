@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use silt_api::Timestamp;
+use silt_base::{TenantId, TokenId};
 
 use super::{Key, Row};
 
@@ -9,18 +10,16 @@ use super::{Key, Row};
 /// made before there is a catalog, needs no row and gets one only to be revoked.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Token {
-    pub id: u128,
-    pub tenant: Option<(silt_base::TenantId, String)>,
+    pub id: TokenId,
+    pub tenant: Option<(TenantId, String)>,
     pub note: String,
     pub created_at: Timestamp,
     pub is_revoked: bool,
 }
 
 impl Token {
-    pub const FIRST: u128 = 0;
-
-    pub fn at(id: u128) -> Key<Self> {
-        Key::new(format_args!("{id:032x}"))
+    pub fn at(id: TokenId) -> Key<Self> {
+        Key::new(id)
     }
 
     pub fn starting(digits: &str) -> Key<Self> {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use silt_api::Timestamp;
-use silt_base::{ComputeId, Lsn, NodeName, TimelineId};
+use silt_base::{BootId, ComputeId, Lsn, NodeName, TimelineId};
 
 use super::{Key, Pin, Row, TimelineRef};
 
@@ -13,7 +13,7 @@ pub struct Compute {
     pub id: ComputeId,
     pub host: NodeName,
     /// The run of the host's process that it was given to. It does not outlive that.
-    pub host_boot: u128,
+    pub host_boot: BootId,
     /// The timeline of the branch that it was started for.
     pub timeline: TimelineRef,
     /// What it shows if it is read-only. This may lie in an ancestor.

@@ -4,6 +4,7 @@
 
 mod access;
 mod branch;
+mod cluster;
 mod compute;
 mod node;
 mod store;
@@ -17,6 +18,7 @@ use std::marker::PhantomData;
 
 pub use access::*;
 pub use branch::*;
+pub use cluster::*;
 pub use compute::*;
 pub use node::*;
 use serde::Serialize;
@@ -75,7 +77,8 @@ mod tests {
 
     #[test]
     fn an_unknown_format_is_refused() {
-        let mut value = encode(&Pin { timeline: TimelineId(1), position: Lsn(2), holder: 3 });
+        let mut value =
+            encode(&Pin { timeline: TimelineId(1), position: Lsn(2), holder: Holder(3) });
         assert_eq!(decode::<Pin>(&value).unwrap().position, Lsn(2));
         value[0] += 1;
         assert_eq!(decode::<Pin>(&value).unwrap_err().kind(), ErrorKind::Damaged);

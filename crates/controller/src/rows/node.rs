@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use silt_api::Timestamp;
-use silt_base::{Incarnation, Member, NodeName};
+use silt_base::{BootId, Incarnation, Member, NodeName};
 use silt_wire::Role;
 use silt_wire::protocol::control::Heartbeat;
 
@@ -18,7 +18,7 @@ pub struct Node {
     pub zone: Option<String>,
     /// The last disk with which an acceptor was ready to vote.
     pub incarnation: Option<Incarnation>,
-    pub boot: u128,
+    pub boot: BootId,
     pub booted_at: Timestamp,
     pub is_draining: bool,
 }

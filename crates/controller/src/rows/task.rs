@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use silt_api::Timestamp;
 use silt_base::{TenantId, checksum};
 
-use super::{Key, Row, Tenant, TenantFacts, TimelineRef};
+use super::{Key, Row, Tenant, TenantFacts, TimelineRef, TransferId};
 
 const BACKSTOP_DELAY: Duration = Duration::from_secs(5);
 
@@ -35,7 +35,7 @@ pub enum Work {
     /// Queues a cleanup of each of a tenant's timelines, after its window has changed.
     CleanTenant(TenantId),
     /// Releases what an import or an export held, should its request not have.
-    ExpireTransfer(u128),
+    ExpireTransfer(TransferId),
 }
 
 /// Keeps work that takes minutes from holding up work that takes milliseconds.
@@ -106,7 +106,7 @@ impl fmt::Display for Work {
             Self::FinishMove(timeline) => write!(formatter, "move/{timeline}"),
             Self::Clean(timeline) => write!(formatter, "clean/{timeline}"),
             Self::CleanTenant(tenant) => write!(formatter, "clean-tenant/{tenant}"),
-            Self::ExpireTransfer(id) => write!(formatter, "expire-transfer/{id:032x}"),
+            Self::ExpireTransfer(id) => write!(formatter, "expire-transfer/{id}"),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Tenants, the owners of their shards, and the one row about the whole cluster.
+//! Tenants, and the owners of their shards.
 
 use std::time::Duration;
 
@@ -13,22 +13,6 @@ use super::{Key, Row};
 pub struct Image {
     pub id: ImageId,
     pub position: Lsn,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Cluster {
-    /// Also kept in object storage, so that a new catalog is never used with old data.
-    pub id: u128,
-    /// What new tenants fork from.
-    pub empty_image: Option<Image>,
-}
-
-impl Row for Cluster {
-    const TABLE: &str = "cluster";
-
-    fn key(&self) -> Key<Self> {
-        Key::all()
-    }
 }
 
 /// What never changes about a tenant. Each of its timelines holds a copy.
@@ -115,17 +99,5 @@ impl Row for Owned {
 
     fn key(&self) -> Key<Self> {
         Key::new(format_args!("{}/{}", self.node, self.tenant))
-    }
-}
-
-/// Rises soon after every change to the catalog, and so tells it from an old copy of itself.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Edition(pub u64);
-
-impl Row for Edition {
-    const TABLE: &str = "edition";
-
-    fn key(&self) -> Key<Self> {
-        Key::all()
     }
 }

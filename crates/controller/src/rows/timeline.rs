@@ -84,7 +84,11 @@ impl Timeline {
 
     /// The pin by which it holds its parent.
     pub fn pin(&self) -> Option<Pin> {
-        self.parent.map(|timeline| Pin { timeline, position: self.start, holder: self.id.0 })
+        self.parent.map(|timeline| Pin {
+            timeline,
+            position: self.start,
+            holder: Holder(self.id.0),
+        })
     }
 
     /// Its rows in the index by acceptor.
@@ -102,7 +106,7 @@ impl Row for Timeline {
     }
 }
 
-/// Keeps one position of a timeline, for a child or for a read-only compute.
+/// Keeps one position of a timeline, for its holder.
 ///
 /// A pin is added only at or above the horizon, or beside another pin at the same position. So a
 /// position below the horizon that has no pin will never have one.
@@ -110,9 +114,12 @@ impl Row for Timeline {
 pub struct Pin {
     pub timeline: TimelineId,
     pub position: Lsn,
-    /// The id of the child or of the compute.
-    pub holder: u128,
+    pub holder: Holder,
 }
+
+/// The id of whatever a pin is for: a child, a read-only compute or an export.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder(pub u128);
 
 impl Pin {
     pub fn on(timeline: TimelineId) -> Key<Self> {
@@ -122,13 +129,18 @@ impl Pin {
     pub fn on_position(timeline: TimelineId, position: Lsn) -> Key<Self> {
         Key::new(format_args!("{timeline}/{:016x}/", position.0))
     }
+
+    /// Sorts after every pin on `position`.
+    pub fn past(timeline: TimelineId, position: Lsn) -> Key<Self> {
+        Key::new(format_args!("{timeline}/{:016x}/~", position.0))
+    }
 }
 
 impl Row for Pin {
     const TABLE: &str = "pin";
 
     fn key(&self) -> Key<Self> {
-        Key::new(format_args!("{}/{:016x}/{:032x}", self.timeline, self.position.0, self.holder))
+        Key::new(format_args!("{}/{:016x}/{:032x}", self.timeline, self.position.0, self.holder.0))
     }
 }
 

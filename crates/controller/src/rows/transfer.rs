@@ -1,16 +1,42 @@
 //! Imports and exports that are under way.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 use silt_api::Timestamp;
 use silt_base::{ImageId, TenantId};
 
-use super::{Key, Pin, Row};
+use super::{Holder, Key, Pin, Row};
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TransferId(u128);
+
+impl TransferId {
+    pub fn generate() -> Self {
+        Self(rand::random())
+    }
+
+    /// An import goes by the id of the image that it writes.
+    pub fn of_import(image: ImageId) -> Self {
+        Self(image.0)
+    }
+
+    pub fn as_holder(self) -> Holder {
+        Holder(self.0)
+    }
+}
+
+impl fmt::Display for TransferId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:032x}", self.0)
+    }
+}
 
 /// A lease on what a long request needs. It is renewed as bytes move, so a controller that dies
 /// leaves nothing behind for long.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Transfer {
-    pub id: u128,
+    pub id: TransferId,
     pub holds: Held,
     /// `None` once it has been given up, and can no longer be renewed or completed.
     pub renewed_at: Option<Timestamp>,
@@ -25,8 +51,8 @@ pub enum Held {
 }
 
 impl Transfer {
-    pub fn at(id: u128) -> Key<Self> {
-        Key::new(format_args!("{id:032x}"))
+    pub fn at(id: TransferId) -> Key<Self> {
+        Key::new(id)
     }
 }
 

@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 use super::{Leases, STALL_MAX, Transfers};
 use crate::branches::BranchPath;
 use crate::history::{Pages, Point};
-use crate::rows::{Held, Transfer};
+use crate::rows::{Held, Transfer, TransferId};
 
 const CHUNKS_AHEAD: usize = 4;
 
@@ -24,14 +24,13 @@ pub struct Archive {
 impl Transfers {
     pub async fn export(&self, path: BranchPath<'_>, at: Option<At>) -> Result<Archive> {
         let place = self.places.take()?;
-        let id = rand::random();
+        let id = TransferId::generate();
         let pin = self.rows.transact(|transaction| async move {
             let (_, timeline) = self.branches.open(&transaction, path).await?;
             let point = self.history.resolve(&transaction, &timeline, at).await?;
-            transaction.put(&point.pin(id));
-            let lease =
-                Leases::take(&transaction, id, Held::Position(timeline.tenant.id, point.pin(id)));
-            Ok((point, lease))
+            let pin = point.pin(id.as_holder());
+            transaction.put(&pin);
+            Ok((point, Leases::take(&transaction, id, Held::Position(timeline.tenant.id, pin))))
         });
         let (point, lease) = pin.await?;
         let (pages, export) = match self.begin(&point).await {

@@ -7,7 +7,7 @@ use silt_base::{Error, ImageId, Result};
 use silt_layers::ImageWriter;
 
 use super::{Leases, STALL_MAX, Transfers};
-use crate::rows::{Held, Image, RequestId, Tenant, Transfer};
+use crate::rows::{Held, Image, RequestId, Tenant, Transfer, TransferId};
 use crate::tenants::{self, Origin};
 
 impl Transfers {
@@ -24,7 +24,7 @@ impl Transfers {
         let _place = self.places.take()?;
         let image = ImageId::generate();
         let take = |transaction| async move {
-            Ok(Leases::take(&transaction, image.0, Held::Image(image)))
+            Ok(Leases::take(&transaction, TransferId::of_import(image), Held::Image(image)))
         };
         let lease = self.rows.transact(take).await?;
 

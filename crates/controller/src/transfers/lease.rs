@@ -7,7 +7,7 @@ use silt_base::{Error, Result};
 use silt_objects::Objects;
 
 use crate::history;
-use crate::rows::{Held, Row, Rows, Transaction, Transfer, Work};
+use crate::rows::{Held, Row, Rows, Transaction, Transfer, TransferId, Work};
 
 const RENEWED_EVERY: Duration = Duration::from_secs(30);
 const EXPIRES_AFTER: Duration = Duration::from_secs(600);
@@ -20,7 +20,7 @@ pub struct Leases {
 
 impl Leases {
     /// `transaction` also makes sure of what is held.
-    pub fn take(transaction: &Transaction, id: u128, holds: Held) -> Transfer {
+    pub fn take(transaction: &Transaction, id: TransferId, holds: Held) -> Transfer {
         let now = Timestamp::now();
         let transfer = Transfer { id, holds, renewed_at: Some(now) };
         transaction.put(&transfer);
@@ -43,19 +43,23 @@ impl Leases {
     }
 
     /// For the request that took the lease. If this fails, the lease expires later.
-    pub async fn give_up(&self, id: u128) {
+    pub async fn give_up(&self, id: TransferId) {
         if let Err(error) = self.end_if(id, |_| true).await {
             tracing::warn!(%error, "cannot yet release what a transfer held");
         }
     }
 
     /// Fails as busy while the transfer is still being renewed.
-    pub async fn expire(&self, id: u128) -> Result<()> {
+    pub async fn expire(&self, id: TransferId) -> Result<()> {
         self.end_if(id, |renewed| renewed + EXPIRES_AFTER <= Timestamp::now()).await
     }
 
     /// Marks the row first, so that no tenant can be made of an image that is being deleted.
-    async fn end_if(&self, id: u128, is_over: impl Fn(Timestamp) -> bool + Copy) -> Result<()> {
+    async fn end_if(
+        &self,
+        id: TransferId,
+        is_over: impl Fn(Timestamp) -> bool + Copy,
+    ) -> Result<()> {
         let mark = self.rows.transact(|transaction| async move {
             let Some(transfer) = transaction.get(&Transfer::at(id)).await? else { return Ok(None) };
             if !transfer.renewed_at.is_none_or(is_over) {
@@ -79,11 +83,11 @@ impl Leases {
 }
 
 /// Ends a lease without releasing what it held, which `transaction` gives another owner.
-pub async fn complete(transaction: &Transaction, id: u128) -> Result<()> {
+pub async fn complete(transaction: &Transaction, id: TransferId) -> Result<()> {
     check_live(transaction, id).await.map(|()| transaction.delete(Transfer::at(id)))
 }
 
-async fn check_live(transaction: &Transaction, id: u128) -> Result<()> {
+async fn check_live(transaction: &Transaction, id: TransferId) -> Result<()> {
     match transaction.get(&Transfer::at(id)).await? {
         Some(Transfer { renewed_at: Some(_), .. }) => Ok(()),
         _ => Err(Error::superseded("the transfer stood still for too long, and was given up")),

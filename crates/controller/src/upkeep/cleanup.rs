@@ -22,7 +22,7 @@ use super::{LONG_CALL, Pace};
 use crate::cluster::Shards;
 use crate::computes::Computes;
 use crate::history::{self, History};
-use crate::rows::{Key, Milestones, Pin, Row, Rows, Timeline, TimelineRef, Uploads};
+use crate::rows::{Milestones, Pin, Rows, Timeline, TimelineRef, Uploads};
 
 const PINS_PER_PAGE: usize = 1000;
 const WRITES_AT_ONCE: usize = 64;
@@ -62,8 +62,9 @@ impl Cleaner {
         self.rows.scan(Timeline::of(tenant)).try_for_each_concurrent(WRITES_AT_ONCE, queue).await
     }
 
-    /// Unless `insists`, page servers are left alone if they have applied this retention before.
-    pub async fn clean(&self, timeline: &Timeline, insists: bool) -> Result<Retention> {
+    /// Returns what is kept. Page servers that have applied that before are told again only if
+    /// `is_forced`.
+    pub async fn clean(&self, timeline: &Timeline, is_forced: bool) -> Result<Retention> {
         let uploads = self.history.uploads(timeline).await?;
         let horizon = self.advance_horizon(timeline, &uploads).await?;
         let retention =
@@ -71,12 +72,12 @@ impl Cleaner {
 
         let summary = Some((horizon, retention.points.len()));
         let is_news = horizon > timeline.start && uploads.cleaned != summary;
-        if uploads.everywhere() > timeline.start && (is_news || insists) {
+        if uploads.everywhere() > timeline.start && (is_news || is_forced) {
             self.apply(timeline, &retention).await?;
             let note = self.rows.transact(|transaction| async move {
-                let uploads = transaction.get(&Uploads::at(timeline.id)).await?;
-                uploads
-                    .inspect(|now| transaction.put(&Uploads { cleaned: summary, ..now.clone() }));
+                if let Some(now) = transaction.get(&Uploads::at(timeline.id)).await? {
+                    transaction.put(&Uploads { cleaned: summary, ..now });
+                }
                 Ok(())
             });
             note.await?;
@@ -146,14 +147,14 @@ impl Cleaner {
     /// Each page starts at a new position. A page that began among the pins of one position could
     /// miss a new one before it while the last old one after it went.
     async fn points_below(&self, timeline: TimelineId, horizon: Lsn) -> Result<Vec<Lsn>> {
-        let (prefix, mut after) = (Pin::on(timeline), None::<Key<Pin>>);
+        let (prefix, mut after) = (Pin::on(timeline), None);
         let mut points = Vec::new();
         loop {
             let page = self.rows.page(&prefix, after.as_ref(), PINS_PER_PAGE).await?;
             points.extend(page.iter().map(|pin| pin.position).filter(|point| *point < horizon));
             points.dedup();
             match page.get(PINS_PER_PAGE - 1).filter(|last| last.position < horizon) {
-                Some(&last) => after = Some(Pin { holder: u128::MAX, ..last }.key()),
+                Some(last) => after = Some(Pin::past(timeline, last.position)),
                 None => break,
             }
         }

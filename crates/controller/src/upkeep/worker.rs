@@ -32,7 +32,7 @@ pub struct Worker {
     pub tenants: Arc<Tenants>,
     pub branches: Arc<Branches>,
     pub memberships: Arc<Memberships>,
-    pub cleaner: Arc<Cleaner>,
+    pub cleaner: Cleaner,
     pub leases: Leases,
     pub reclaimer: Reclaimer,
 }

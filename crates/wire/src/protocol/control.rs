@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use silt_base::{
-    ComputeId, Error, Generation, Incarnation, Lineage, Lsn, Member, Membership, NodeName, Result,
-    Shard, TenantId, TimelineId,
+    BootId, ComputeId, Error, Generation, Incarnation, Lineage, Lsn, Member, Membership, NodeName,
+    Result, Shard, TenantId, TimelineId,
 };
 
 use super::pages::Routes;
@@ -22,7 +22,7 @@ pub struct Heartbeat {
     pub address: String,
     pub zone: Option<String>,
     /// Differs for each run of the process.
-    pub boot: u128,
+    pub boot: BootId,
     /// False while the node is starting.
     pub is_serving: bool,
     pub status: NodeStatus,
@@ -184,7 +184,7 @@ crate::service! {
     /// advice for each that runs, in order.
     fn report_computes(
         host: NodeName,
-        boot: u128,
+        boot: BootId,
         running: Vec<ComputeId>,
         ended: Vec<ComputeId>,
     ) -> Vec<ComputeAdvice>;

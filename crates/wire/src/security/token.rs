@@ -8,7 +8,7 @@ use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, UnparsedPublicKey};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
 use serde::{Deserialize, Serialize};
-use silt_base::{ComputeId, Error, Lineage, Lsn, Result, TenantId};
+use silt_base::{ComputeId, Error, Lineage, Lsn, Result, TenantId, TokenId};
 
 use crate::Role;
 
@@ -36,7 +36,7 @@ pub enum Principal {
     },
     /// A user of the HTTP API: one tenant's, or with none an operator. Revoked by its `id`.
     Api {
-        id: u128,
+        id: TokenId,
         tenant: Option<TenantId>,
     },
     /// Reads metrics, and nothing else.

@@ -13,7 +13,7 @@ use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair as _};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use serde::{Deserialize, Serialize};
-use silt_base::{Context, Error, Result};
+use silt_base::{Context, Error, Result, TokenId};
 use tokio_rustls::rustls::crypto::{self, CryptoProvider};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
@@ -24,7 +24,7 @@ use super::{Principal, Token};
 use crate::Role;
 
 const NAME_BYTES: usize = 6;
-const FIRST_OPERATOR: Principal = Principal::Api { id: 0, tenant: None };
+const FIRST_OPERATOR: Principal = Principal::Api { id: TokenId::FIRST, tenant: None };
 
 /// What one role needs. Only a controller's holds the key that signs tokens.
 #[derive(Clone, Serialize, Deserialize)]

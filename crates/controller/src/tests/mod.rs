@@ -1,150 +1,71 @@
 //! The races that the catalog's transactions order, each played out step by step on a controller
 //! that has no other node to talk to.
 
+mod fixture;
+
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
-use clap::{Args, FromArgMatches};
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
-use silt_api::{CreateBranch, CreateTenant, FIRST_BRANCH, Timestamp};
+use silt_api::{CreateBranch, FIRST_BRANCH, Timestamp};
 use silt_base::{
-    ComputeId, ErrorKind, Generation, ImageId, Incarnation, Lsn, Member, NodeName, Result, Shard,
-    TenantId, TimelineId,
+    BootId, ComputeId, ErrorKind, Generation, Incarnation, Lsn, Member, Shard, TenantId,
+    TimelineId, TokenId,
 };
 use silt_log_client::archive;
 use silt_objects::{Objects, timeline_prefix};
-use silt_wire::protocol::control::{Heartbeat, Login, NodeStatus, Password, Service};
-use silt_wire::security::ClusterSecrets;
-use silt_wire::{Access, Node, NodeOptions, Principal, Role};
-use tempfile::TempDir;
+use silt_wire::protocol::control::{Login, Password, Service};
+use silt_wire::{Access, Principal, Role};
 
+use self::fixture::{Fixture, START, heartbeat, kind, name};
+use crate::Controller;
 use crate::branches::BranchPath;
 use crate::rows::{
-    Image, Lane, Milestones, Pin, RequestId, Row, Rows, Task, Tenant, Timeline, TimelineRef,
+    Holder, Lane, Milestones, Owner, Owners, Pin, RequestId, Row, Task, Timeline, TimelineRef,
     Uploads, Work,
 };
-use crate::tenants::Origin;
 use crate::upkeep::{Running, queue};
-use crate::{Controller, Options, history};
-
-const START: Lsn = Lsn(100);
-
-struct Bench {
-    controller: Controller,
-    tenant: Tenant,
-    main: Timeline,
-    _dir: TempDir,
-}
-
-fn name(text: &str) -> NodeName {
-    text.parse().unwrap()
-}
-
-fn heartbeat(role: Role, node: &str) -> Heartbeat {
-    let (address, status) = ("127.0.0.1:1".to_owned(), NodeStatus::default());
-    Heartbeat { name: name(node), role, address, zone: None, boot: 1, is_serving: true, status }
-}
-
-fn kind<T>(outcome: Result<T>) -> Option<ErrorKind> {
-    outcome.err().map(|error| error.kind())
-}
-
-impl Bench {
-    /// One tenant, whose only shard belongs to the page server `first`.
-    async fn new() -> Self {
-        Self::with_objects(Arc::new(InMemory::new())).await
-    }
-
-    async fn with_objects(objects: Objects) -> Self {
-        let dir = TempDir::new().unwrap();
-        let matches = Options::augment_args(clap::Command::new("test")).get_matches_from(["test"]);
-        let options = Options { etcd: Vec::new(), ..Options::from_arg_matches(&matches).unwrap() };
-        let secrets = ClusterSecrets::generate(&[]).unwrap().of(Role::Controller);
-        let place = NodeOptions::on_loopback(name("controller"), dir.path().into());
-        let node = Node::start(Role::Controller, place, secrets).unwrap();
-        let rows = Rows::new(options.open_catalog(node.options()).await.unwrap());
-        let litter = silt_objects::Litter::of(&dir.path().join("objects").display().to_string());
-        let controller = Controller::new(node, rows, objects, litter, &options);
-
-        controller.foundation.check_catalog().await.unwrap();
-        controller.nodes.hear(&heartbeat(Role::PageServer, "first")).unwrap();
-        let origin = Origin::Empty(Image { id: ImageId(1), position: START });
-        let wanted = CreateTenant::named("shop");
-        let tenant = controller.tenants.create(&wanted, origin, RequestId(1)).await.unwrap();
-        let path = BranchPath { tenant: &tenant, name: FIRST_BRANCH };
-        let main = controller.branches.timeline(path).await.unwrap();
-        Self { controller, tenant, main, _dir: dir }
-    }
-
-    async fn put(&self, row: &impl Row) {
-        self.controller.rows.write(|transaction| transaction.put(row)).await.unwrap();
-    }
-
-    /// Forks `main` at `position`, with `meanwhile` done between the first check and its commit.
-    async fn fork_around(&self, position: Lsn, meanwhile: impl AsyncFn()) -> Result<Timeline> {
-        let (is_first, meanwhile) = (&AtomicBool::new(true), &meanwhile);
-        let fork = self.controller.rows.transact(|transaction| async move {
-            let point =
-                self.controller.history.kept_point(&transaction, &self.main, position).await?;
-            if is_first.swap(false, Ordering::Relaxed) {
-                meanwhile().await;
-            }
-            Ok(history::add_fork(&transaction, &point))
-        });
-        fork.await
-    }
-
-    async fn end_after_an_upload(&self) {
-        self.put(&Uploads { shards: vec![Lsn(200)], ..Uploads::none(&self.main) }).await;
-        self.put(&Timeline { is_ended: true, horizon: Lsn::MAX, ..self.main.clone() }).await;
-    }
-
-    async fn slow_tasks(&self) -> Vec<Task> {
-        self.controller.rows.all(Task::in_lane(Lane::Slow)).await.unwrap()
-    }
-
-    async fn raise_horizon(&self, horizon: u64) {
-        self.put(&Timeline { horizon: Lsn(horizon), ..self.main.clone() }).await;
-    }
-}
 
 #[tokio::test]
 async fn a_fork_loses_to_a_horizon_that_passes_it_before_it_commits() {
-    let bench = Bench::new().await;
-    let overtaken = bench.fork_around(Lsn(150), async || bench.raise_horizon(200).await).await;
+    let fixture = Fixture::new().await;
+    let overtaken = fixture.fork_around(Lsn(150), async || fixture.raise_horizon(200).await).await;
     assert_eq!(kind(overtaken), Some(ErrorKind::NotKept));
-    bench.fork_around(Lsn(300), async || bench.raise_horizon(300).await).await.unwrap();
+    fixture.fork_around(Lsn(300), async || fixture.raise_horizon(300).await).await.unwrap();
 }
 
 #[tokio::test]
 async fn a_fork_below_the_horizon_loses_to_the_release_of_the_last_pin_there() {
-    let bench = Bench::new().await;
-    let pin = Pin { timeline: bench.main.id, position: Lsn(150), holder: 1 };
-    bench.put(&pin).await;
-    bench.raise_horizon(200).await;
-    let release = async || bench.controller.rows.write(|it| it.delete(pin.key())).await.unwrap();
-    assert_eq!(kind(bench.fork_around(pin.position, release).await), Some(ErrorKind::NotKept));
+    let fixture = Fixture::new().await;
+    let pin = Pin { timeline: fixture.main.id, position: Lsn(150), holder: Holder(1) };
+    fixture.put(&pin).await;
+    fixture.raise_horizon(200).await;
+    let release = async || fixture.controller.rows.write(|it| it.delete(pin.key())).await.unwrap();
+    assert_eq!(kind(fixture.fork_around(pin.position, release).await), Some(ErrorKind::NotKept));
 }
 
 #[tokio::test]
 async fn cleanup_sees_every_pin_below_the_horizon_however_many_share_a_position() {
-    let bench = Bench::new().await;
+    let fixture = Fixture::new().await;
     let positions = (0..2500).map(|index| Lsn(101 + index / 7));
-    let pins =
-        positions.map(|position| Pin { timeline: bench.main.id, position, holder: rand::random() });
-    futures::future::join_all(pins.map(async |pin| bench.put(&pin).await)).await;
-    bench.raise_horizon(450).await;
-    let retention = bench.controller.cleaner.clean(&bench.main, false).await.unwrap();
+    let pins = positions.map(|position| Pin {
+        timeline: fixture.main.id,
+        position,
+        holder: Holder(rand::random()),
+    });
+    futures::future::join_all(pins.map(async |pin| fixture.put(&pin).await)).await;
+    fixture.raise_horizon(450).await;
+    let retention = fixture.controller.cleaner.clean(&fixture.main, false).await.unwrap();
     assert_eq!(retention.horizon, Lsn(450));
     assert_eq!(retention.points, Vec::from_iter((101..450).map(Lsn)));
 }
 
 #[tokio::test]
 async fn a_fork_of_an_unwritten_branch_is_its_sibling() {
-    let Bench { controller, tenant, main, .. } = &Bench::new().await;
+    let Fixture { controller, tenant, main, .. } = &Fixture::new().await;
     for (request, (name, from)) in
         [("child", FIRST_BRANCH), ("grandchild", "child")].into_iter().enumerate()
     {
@@ -157,7 +78,7 @@ async fn a_fork_of_an_unwritten_branch_is_its_sibling() {
 
 #[tokio::test]
 async fn a_replaced_owner_can_neither_claim_nor_let_log_be_trimmed() {
-    let Bench { controller, main, .. } = &Bench::new().await;
+    let Fixture { controller, main, .. } = &Fixture::new().await;
     let claim =
         async |node| controller.shards.claim(name(node), main.tenant.id, Shard::WHOLE).await;
     let confirm = async |generation, uploaded| {
@@ -178,24 +99,48 @@ async fn a_replaced_owner_can_neither_claim_nor_let_log_be_trimmed() {
 }
 
 #[tokio::test]
+async fn a_shard_leaves_an_overworked_server_once_and_its_old_owner_is_fenced() {
+    let fixture = Fixture::new().await;
+    let (controller, tenant) = (&fixture.controller, fixture.main.tenant.id);
+    let owner = Owner { node: name("first"), generation: Generation(1), since: Timestamp(0) };
+    fixture.put(&Owners { tenant, shards: vec![owner] }).await;
+    let owner_after = async |busy_percents: [u8; 2]| {
+        for (server, percent) in ["first", "second"].into_iter().zip(busy_percents) {
+            let mut beat = heartbeat(Role::PageServer, server);
+            beat.status.busy_percent = percent;
+            controller.nodes.hear(&beat).unwrap();
+        }
+        controller.shards.relieve(tenant).await.unwrap();
+        controller.shards.routes(tenant).await.unwrap()[0][0]
+    };
+    assert_eq!(owner_after([60, 10]).await, name("first"));
+    assert_eq!(owner_after([90, 10]).await, name("second"));
+    assert_eq!(owner_after([10, 90]).await, name("second"), "it has only just moved");
+
+    let timeline = fixture.main.reference();
+    let late = controller.uploader.confirm(timeline, Shard::WHOLE, owner.generation, Lsn(200));
+    assert_eq!(kind(late.await), Some(ErrorKind::Superseded));
+}
+
+#[tokio::test]
 async fn a_task_that_is_asked_for_again_while_it_runs_is_not_lost() {
-    let bench = &Bench::new().await;
-    let (task, runs) = (&Work::Reclaim(bench.main.reference()).now(), &AtomicU32::new(0));
-    bench.put(task).await;
+    let fixture = &Fixture::new().await;
+    let (task, runs) = (&Work::Reclaim(fixture.main.reference()).now(), &AtomicU32::new(0));
+    fixture.put(task).await;
     let perform = || async move {
         if runs.fetch_add(1, Ordering::Relaxed) == 0 {
-            bench.put(task).await;
+            fixture.put(task).await;
         }
         Ok(())
     };
-    queue::attempt(&bench.controller.rows, task, perform).await.unwrap();
-    let is_queued = bench.controller.rows.get(&task.key()).await.unwrap().is_some();
+    queue::attempt(&fixture.controller.rows, task, perform).await.unwrap();
+    let is_queued = fixture.controller.rows.get(&task.key()).await.unwrap().is_some();
     assert!(is_queued || runs.load(Ordering::Relaxed) == 2);
 }
 
 #[tokio::test]
 async fn neither_repeats_of_a_long_task_nor_a_tenant_s_backlog_hold_up_another_tenant() {
-    let bench = Bench::new().await;
+    let fixture = Fixture::new().await;
     let clean = |tenant, id, due| {
         let timeline = TimelineRef { tenant: TenantId(tenant), id: TimelineId(id) };
         Work::Clean(timeline).at(Timestamp(due))
@@ -203,17 +148,18 @@ async fn neither_repeats_of_a_long_task_nor_a_tenant_s_backlog_hold_up_another_t
     let repeats = (0..200).map(|due| clean(1, 1, due));
     let backlog = (200..400).map(|due| clean(2, due.into(), due));
     let tasks = repeats.chain(backlog).chain([clean(3, 3, 400), clean(4, 4, u64::MAX)]);
-    futures::future::join_all(tasks.map(async |task| bench.put(&task).await)).await;
-    let taken = queue::take_due(&bench.controller.rows, Lane::Slow, &mut Running::new(8, 4)).await;
+    futures::future::join_all(tasks.map(async |task| fixture.put(&task).await)).await;
+    let taken =
+        queue::take_due(&fixture.controller.rows, Lane::Slow, &mut Running::new(8, 4)).await;
     let tenants = Vec::from_iter(taken.iter().map(|task| task.work.tenant().unwrap().0));
     assert_eq!(tenants, [1, 2, 2, 2, 2, 3]);
 }
 
 #[tokio::test]
 async fn a_timeline_that_had_uploads_is_swept_again_after_it_is_reclaimed() {
-    let bench = Bench::new().await;
-    let Bench { controller, main, .. } = &bench;
-    bench.end_after_an_upload().await;
+    let fixture = Fixture::new().await;
+    let Fixture { controller, main, .. } = &fixture;
+    fixture.end_after_an_upload().await;
     controller.worker.reclaimer.reclaim(main.reference()).await.unwrap();
     let tasks = controller.rows.all(Task::in_lane(Lane::Quick)).await.unwrap();
     assert!(matches!(&tasks[..], [Task { work: Work::Sweep(_), .. }]), "{tasks:?}");
@@ -224,9 +170,9 @@ async fn reclaiming_never_leaves_a_manifest_without_its_layers() {
     let slow =
         ThrottleConfig { wait_delete_per_call: Duration::from_millis(20), ..Default::default() };
     let objects: Objects = Arc::new(ThrottledStore::new(InMemory::new(), slow));
-    let bench = Bench::with_objects(objects.clone()).await;
-    let Bench { controller, main, .. } = &bench;
-    bench.end_after_an_upload().await;
+    let fixture = Fixture::with_objects(objects.clone()).await;
+    let Fixture { controller, main, .. } = &fixture;
+    fixture.end_after_an_upload().await;
     let home = timeline_prefix(main.tenant.id, main.id).join(Shard::WHOLE.to_string());
     let [layer, manifest] =
         ["layers", "manifests"].map(|kind| home.clone().join(kind).join("1.1-0"));
@@ -245,34 +191,34 @@ async fn reclaiming_never_leaves_a_manifest_without_its_layers() {
 
 #[tokio::test]
 async fn nobody_is_confirmed_as_owner_of_a_timeline_that_is_being_reclaimed() {
-    let bench = Bench::new().await;
-    let Bench { controller, main, .. } = &bench;
+    let fixture = Fixture::new().await;
+    let Fixture { controller, main, .. } = &fixture;
     let owner = controller.shards.claim(name("first"), main.tenant.id, Shard::WHOLE).await.unwrap();
     let confirm = || controller.uploader.confirm(main.reference(), Shard::WHOLE, owner, Lsn::ZERO);
     confirm().await.unwrap();
-    bench.end_after_an_upload().await;
+    fixture.end_after_an_upload().await;
     assert_eq!(kind(confirm().await), Some(ErrorKind::NotFound));
 }
 
 #[tokio::test]
 async fn scrub_passes_over_a_timeline_that_is_being_reclaimed() {
-    let bench = Bench::new().await;
-    bench.end_after_an_upload().await;
-    let problems = bench.controller.auditor.scrub(&bench.tenant).await.unwrap().problems;
+    let fixture = Fixture::new().await;
+    fixture.end_after_an_upload().await;
+    let problems = fixture.controller.auditor.scrub(&fixture.tenant).await.unwrap().problems;
     assert!(problems.iter().all(|problem| problem.starts_with("the image")), "{problems:?}");
 }
 
 #[tokio::test]
 async fn cleanup_discards_the_archived_log_that_an_unasked_upload_covers() {
-    let bench = Bench::new().await;
-    let Bench { controller: Controller { cleaner, .. }, main, .. } = &bench;
+    let fixture = Fixture::new().await;
+    let Fixture { controller: Controller { cleaner, .. }, main, .. } = &fixture;
     let (objects, tenant, uploaded) = (&cleaner.objects, main.tenant.id, Lsn(200));
     for start in [START, uploaded] {
         archive::put(objects, tenant, main.id, start, vec![0; 100].into()).await.unwrap();
     }
-    bench.raise_horizon(uploaded.0).await;
+    fixture.raise_horizon(uploaded.0).await;
     let cleaned = Some((uploaded, 0));
-    bench.put(&Uploads { shards: vec![uploaded], cleaned, ..Uploads::none(main) }).await;
+    fixture.put(&Uploads { shards: vec![uploaded], cleaned, ..Uploads::none(main) }).await;
     cleaner.clean_queued(main.reference()).await.unwrap();
     let reach = async |from| archive::reach(objects, tenant, main.id, from).await.unwrap();
     assert_eq!([reach(START).await, reach(uploaded).await], [START, Lsn(300)]);
@@ -280,28 +226,28 @@ async fn cleanup_discards_the_archived_log_that_an_unasked_upload_covers() {
 
 #[tokio::test]
 async fn an_upload_queues_one_cleanup_for_when_it_expires_and_reclaiming_cancels_it() {
-    let bench = Bench::new().await;
-    let Bench { controller, main, tenant, .. } = &bench;
+    let fixture = Fixture::new().await;
+    let Fixture { controller, main, tenant, .. } = &fixture;
     let generation = controller.shards.claim(name("first"), main.tenant.id, Shard::WHOLE).await;
     let (generation, began) = (generation.unwrap(), Timestamp::now());
     for uploaded in [200, 300, 400].map(Lsn) {
         let uploader = &controller.uploader;
         uploader.confirm(main.reference(), Shard::WHOLE, generation, uploaded).await.unwrap();
     }
-    let tasks = bench.slow_tasks().await;
+    let tasks = fixture.slow_tasks().await;
     let expiry = began + tenant.history..=Timestamp::now() + tenant.history + tenant.history / 8;
     assert!(matches!(&tasks[..], [task] if expiry.contains(&task.due)), "{tasks:?}");
 
-    bench.end_after_an_upload().await;
+    fixture.end_after_an_upload().await;
     controller.worker.reclaimer.reclaim(main.reference()).await.unwrap();
-    assert!(bench.slow_tasks().await.is_empty());
+    assert!(fixture.slow_tasks().await.is_empty());
 }
 
 #[tokio::test]
 async fn the_next_cleanup_waits_for_the_oldest_history_that_is_left() {
     const DAY: Duration = Duration::from_secs(24 * 3600);
-    let bench = Bench::new().await;
-    let Bench { controller: Controller { rows, cleaner, .. }, main, .. } = &bench;
+    let fixture = Fixture::new().await;
+    let Fixture { controller: Controller { rows, cleaner, .. }, main, .. } = &fixture;
     let now = Timestamp::now();
     let plan = async |uploaded, days_ago, cleaned| {
         let (shards, advanced_at) = (vec![Lsn(uploaded)], now - DAY * days_ago);
@@ -323,13 +269,13 @@ async fn the_next_cleanup_waits_for_the_oldest_history_that_is_left() {
 
 #[tokio::test]
 async fn users_computes_and_other_roles_cannot_make_a_role_s_calls() {
-    let Bench { controller, main, .. } = &Bench::new().await;
+    let Fixture { controller, main, .. } = &Fixture::new().await;
     let (tenant, node, shard) = (main.tenant.id, name("first"), Shard::WHOLE);
     let member = Member { node, incarnation: Incarnation(1) };
     let login: Login = "app.shop.main".parse().unwrap();
     let lineage = controller.history.ancestry(main).await.unwrap().lineage();
     let strangers = [
-        Principal::Api { id: 0, tenant: None },
+        Principal::Api { id: TokenId::FIRST, tenant: None },
         Principal::Compute {
             id: ComputeId(1),
             lineage,
@@ -350,7 +296,7 @@ async fn users_computes_and_other_roles_cannot_make_a_role_s_calls() {
             (Role::PageServer, kind(confirm.await)),
             (
                 Role::Compute,
-                kind(controller.report_computes(caller, node, 1, vec![], vec![]).await),
+                kind(controller.report_computes(caller, node, BootId(1), vec![], vec![]).await),
             ),
             (Role::Gateway, kind(controller.password(caller, login.clone()).await)),
         ];
@@ -367,13 +313,13 @@ async fn users_computes_and_other_roles_cannot_make_a_role_s_calls() {
 
 #[tokio::test]
 async fn a_deep_lineage_is_remembered_but_its_rows_are_read_afresh() {
-    let bench = Bench::new().await;
+    let fixture = Fixture::new().await;
     let child = |parent: &Timeline| Some(parent.child(parent.start + 10));
-    let line = Vec::from_iter(std::iter::successors(Some(bench.main.clone()), child).take(200));
-    futures::future::join_all(line.iter().map(|timeline| bench.put(timeline))).await;
-    let (history, last) = (&bench.controller.history, &line[199]);
+    let line = Vec::from_iter(std::iter::successors(Some(fixture.main.clone()), child).take(200));
+    futures::future::join_all(line.iter().map(|timeline| fixture.put(timeline))).await;
+    let (history, last) = (&fixture.controller.history, &line[199]);
     for horizon in [150, 160] {
-        bench.raise_horizon(horizon).await;
+        fixture.raise_horizon(horizon).await;
         let ancestry = history.ancestry(last).await.unwrap();
         assert!(ancestry.timelines().iter().map(|it| it.id).eq(line.iter().rev().map(|it| it.id)));
         assert_eq!(ancestry.last().horizon, Lsn(horizon));

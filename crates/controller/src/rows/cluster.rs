@@ -1,0 +1,36 @@
+//! The two rows about the whole cluster.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Image, Key, Row};
+
+/// Also kept in object storage, so that a new catalog is never used with old data.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ClusterId(pub u128);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Cluster {
+    pub id: ClusterId,
+    /// What new tenants fork from.
+    pub empty_image: Option<Image>,
+}
+
+impl Row for Cluster {
+    const TABLE: &str = "cluster";
+
+    fn key(&self) -> Key<Self> {
+        Key::all()
+    }
+}
+
+/// Rises soon after every change to the catalog, and so tells it from an old copy of itself.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Edition(pub u64);
+
+impl Row for Edition {
+    const TABLE: &str = "edition";
+
+    fn key(&self) -> Key<Self> {
+        Key::all()
+    }
+}

@@ -1,0 +1,108 @@
+//! A controller with a real catalog and one tenant, and no other node to talk to.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use clap::{Args, FromArgMatches};
+use object_store::memory::InMemory;
+use silt_api::{CreateTenant, FIRST_BRANCH};
+use silt_base::{BootId, ErrorKind, ImageId, Lsn, NodeName, Result};
+use silt_objects::Objects;
+use silt_wire::protocol::control::{Heartbeat, NodeStatus};
+use silt_wire::security::ClusterSecrets;
+use silt_wire::{Node, NodeOptions, Role};
+use tempfile::TempDir;
+
+use crate::branches::BranchPath;
+use crate::rows::{Image, Lane, RequestId, Row, Rows, Task, Tenant, Timeline, Uploads};
+use crate::tenants::Origin;
+use crate::{Controller, Options, history};
+
+pub const START: Lsn = Lsn(100);
+
+pub struct Fixture {
+    pub controller: Controller,
+    pub tenant: Tenant,
+    pub main: Timeline,
+    _dir: TempDir,
+}
+
+pub fn name(text: &str) -> NodeName {
+    text.parse().unwrap()
+}
+
+pub fn heartbeat(role: Role, node: &str) -> Heartbeat {
+    let (address, status) = ("127.0.0.1:1".to_owned(), NodeStatus::default());
+    Heartbeat {
+        name: name(node),
+        role,
+        address,
+        zone: None,
+        boot: BootId(1),
+        is_serving: true,
+        status,
+    }
+}
+
+pub fn kind<T>(outcome: Result<T>) -> Option<ErrorKind> {
+    outcome.err().map(|error| error.kind())
+}
+
+impl Fixture {
+    /// One tenant, whose only shard belongs to the page server `first`.
+    pub async fn new() -> Self {
+        Self::with_objects(Arc::new(InMemory::new())).await
+    }
+
+    pub async fn with_objects(objects: Objects) -> Self {
+        let dir = TempDir::new().unwrap();
+        let matches = Options::augment_args(clap::Command::new("test")).get_matches_from(["test"]);
+        let options = Options { etcd: Vec::new(), ..Options::from_arg_matches(&matches).unwrap() };
+        let secrets = ClusterSecrets::generate(&[]).unwrap().of(Role::Controller);
+        let place = NodeOptions::on_loopback(name("controller"), dir.path().into());
+        let node = Node::start(Role::Controller, place, secrets).unwrap();
+        let rows = Rows::new(options.open_catalog(node.options()).await.unwrap());
+        let litter = silt_objects::Litter::of(&dir.path().join("objects").display().to_string());
+        let controller = Controller::new(node, rows, objects, litter, &options);
+
+        controller.foundation.check_catalog().await.unwrap();
+        controller.nodes.hear(&heartbeat(Role::PageServer, "first")).unwrap();
+        let origin = Origin::Empty(Image { id: ImageId(1), position: START });
+        let wanted = CreateTenant::named("shop");
+        let tenant = controller.tenants.create(&wanted, origin, RequestId(1)).await.unwrap();
+        let path = BranchPath { tenant: &tenant, name: FIRST_BRANCH };
+        let main = controller.branches.timeline(path).await.unwrap();
+        Self { controller, tenant, main, _dir: dir }
+    }
+
+    pub async fn put(&self, row: &impl Row) {
+        self.controller.rows.write(|transaction| transaction.put(row)).await.unwrap();
+    }
+
+    /// Forks `main` at `position`, with `meanwhile` done between the first check and its commit.
+    pub async fn fork_around(&self, position: Lsn, meanwhile: impl AsyncFn()) -> Result<Timeline> {
+        let (is_first, meanwhile) = (&AtomicBool::new(true), &meanwhile);
+        let fork = self.controller.rows.transact(|transaction| async move {
+            let point =
+                self.controller.history.kept_point(&transaction, &self.main, position).await?;
+            if is_first.swap(false, Ordering::Relaxed) {
+                meanwhile().await;
+            }
+            Ok(history::add_fork(&transaction, &point))
+        });
+        fork.await
+    }
+
+    pub async fn end_after_an_upload(&self) {
+        self.put(&Uploads { shards: vec![Lsn(200)], ..Uploads::none(&self.main) }).await;
+        self.put(&Timeline { is_ended: true, horizon: Lsn::MAX, ..self.main.clone() }).await;
+    }
+
+    pub async fn slow_tasks(&self) -> Vec<Task> {
+        self.controller.rows.all(Task::in_lane(Lane::Slow)).await.unwrap()
+    }
+
+    pub async fn raise_horizon(&self, horizon: u64) {
+        self.put(&Timeline { horizon: Lsn(horizon), ..self.main.clone() }).await;
+    }
+}
