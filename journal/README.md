@@ -63,6 +63,7 @@ newest code: [the list below](#the-patches) names the commit for each.
 - [Ordering in the catalog](ordering-in-the-catalog.md): forks, leases and deletions without locks.
 - [A commit to the catalog](catalog-commit.md): one flush, against a quick restart.
 - [Two milliseconds for a fork](fork-speed.md): a flush, and a tenth of a millisecond too many.
+- [A second opinion](a-second-opinion.md): one member of etcd that has lost a row, and who must confirm it.
 - [An old catalog](an-old-catalog.md): noticing a restored backup before it does harm.
 - [Connections that say nothing](strangers.md): a limit on strangers that was itself the attack.
 - [The branch in the user name](branch-in-the-user-name.md): one port for every branch and any client.

@@ -126,8 +126,8 @@ Each value now carries a checksum over itself and its key, and a failure turns t
 next member. That leaves etcd's own revision of the row, which a commit compared: with that damaged,
 one member would report a success that the other two had refused. So a value also carries a random
 revision, and a commit compares whole values. Reading everything from two members would also catch a
-row that is lost or has come back, for twice the load on etcd. It was not built, and
-[limits.md](../docs/limits.md) says what is left. In 18 strikes afterwards, 29 reads met damage and no
+row that is lost or has come back, for twice the load on etcd. That came
+[later](a-second-opinion.md). In 18 strikes afterwards, 29 reads met damage and no
 client did. The regression test is `a_damaged_row_is_never_served_and_the_next_member_is_asked`.
 
 **After a clock had been ahead, a time missed commits.** A time was found by binary search over the
