@@ -144,6 +144,15 @@ towards keeping. The same seeds then gave 140 refusals and no wrong answer. Our 
 eight longest stretches, and so would have given the old answer in a ninth; now the two oldest are
 joined. The regression test is `a_time_that_a_clock_passed_twice_is_refused`.
 
+That fix let disorder of up to a second pass as concurrency, so a smaller step still hid commits. A
+later reading found that, not the check. No threshold can tell the two apart, but the order of the
+log often can: a transaction reads the clock after writing its other records, so if one of those
+follows a commit with a later time, the clock went back. Ingest tests that for the newest transaction,
+which needs one more number stored with each commit time. Testing every transaction that is new since
+that commit would have refused times wherever sessions write only temporary tables, whose commit is
+their only record. Small steps can be frequent, so they are not among the eight: only the last is
+stored, and a search reads the version from a second after the time that it wants.
+
 **No node started in a PID namespace** whose session began outside it, as the check's does. There
 `getsid` gives zero, and a library's assertion failed, in builds with assertions. Every run of the
 check as root repeats this case.

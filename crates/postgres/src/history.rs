@@ -7,7 +7,7 @@ use std::time::SystemTime;
 use silt_base::{Error, ErrorKind, Lsn, Result};
 
 use crate::Store;
-use crate::state::{self, CommitTime, LastRecord, Setback, Setbacks};
+use crate::state::{self, CommitTime, DISORDER_MAX, LastRecord, LatestCommit, Setback, Setbacks};
 use crate::wal::Boundary;
 
 /// The last record that lies wholly before `at`.
@@ -22,14 +22,20 @@ pub async fn position_at(
     time: SystemTime,
     range: RangeInclusive<Lsn>,
 ) -> Result<Lsn> {
+    let wanted = CommitTime::of(time);
     let setbacks = state::read::<Setbacks>(store, *range.end()).await?;
-    let first = before_first_commit_after(store, time, range).await;
-    let Some(Setback { to, from }) = setbacks.around(CommitTime::of(time)) else { return first };
+    let first = before_first_commit_after(store, time, range.clone()).await;
+    let mut setback = setbacks.around(wanted);
+    if setback.is_none() && first.is_ok() && setbacks.may_have_forgotten(wanted) {
+        let soon_after = before_first_commit_after(store, time + DISORDER_MAX, range).await?;
+        setback = state::read::<Setbacks>(store, soon_after).await?.around(wanted);
+    }
+    let Some(Setback { to, from }) = setback else { return first };
     let [to, from] = [to, from].map(readable);
     let hint =
         first.map(|first| format!(", such as {first}, where it first came")).unwrap_or_default();
     Err(Error::invalid(format_args!(
-        "that time came twice, since a compute's clock went back from {from} to {to}; \
+        "that time may have come twice, since a compute's clock went back between {to} and {from}; \
          give a position{hint}"
     )))
 }
@@ -89,7 +95,7 @@ pub async fn last_commit_by(
 
 /// When the last commit at or before `at` was made.
 pub async fn last_commit_time(store: &impl Store, at: Lsn) -> Result<SystemTime> {
-    state::read(store, at).await.map(CommitTime::to_system_time)
+    Ok(state::read::<LatestCommit>(store, at).await?.time.to_system_time())
 }
 
 /// A hostile log can name a time that has no such form.
@@ -98,8 +104,8 @@ fn readable(time: CommitTime) -> impl Display {
 }
 
 async fn time_at(store: &impl Store, position: Lsn) -> Result<Option<CommitTime>> {
-    match state::read(store, position).await {
+    match state::read::<LatestCommit>(store, position).await {
         Err(error) if error.kind() == ErrorKind::NotKept => Ok(None),
-        result => result.map(Some),
+        result => result.map(|latest| Some(latest.time)),
     }
 }

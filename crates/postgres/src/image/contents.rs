@@ -13,7 +13,7 @@ use crate::directory::control::ControlFile;
 use crate::directory::path::{self, FILE_BLOCKS, RelationPath};
 use crate::key::{self, Database};
 use crate::page::PAGE_BYTES;
-use crate::state::{CommitTime, Control, Item, LastRecord, Setbacks};
+use crate::state::{CommitTime, Control, Item, LastRecord, LatestCommit, Setbacks};
 use crate::status::{Area, SEGMENT_PAGES};
 use crate::wal::layout::{self, Boundary, LOG_PAGE_BYTES, SEGMENT_BYTES};
 use crate::{Fork, RelationFile};
@@ -61,10 +61,10 @@ impl Contents {
         let position = layout::round_up(last_start + LOG_PAGE_BYTES, SEGMENT_BYTES);
         let mut contents = Self { root: root.into(), position, sources: Vec::new() };
 
-        let mut counters = file.checkpoint.counters;
+        let (mut counters, next_xid) = (file.checkpoint.counters, file.checkpoint.next_xid);
         counters.oldest_member = contents.oldest_member(counters.next_member)?;
         for area in Area::ALL {
-            let present = counters.segments(area, file.checkpoint.next_xid);
+            let present = counters.segments(area, next_xid);
             for segment in present.into_iter().flat_map(|present| present.iter()) {
                 contents.add_status(area, segment)?;
             }
@@ -77,8 +77,8 @@ impl Contents {
             control.parameters,
         ));
         contents.add_item(&counters);
-        contents.add_item(&file.checkpoint.next_xid);
-        contents.add_item(&CommitTime::of(stopped));
+        contents.add_item(&next_xid);
+        contents.add_item(&LatestCommit { time: CommitTime::of(stopped), next_xid });
         contents.add_item(&Setbacks::default());
         contents.add_item(&LastRecord::from(Boundary { last_start, end: position }));
         contents.add_prepared()?;

@@ -7,7 +7,8 @@ use crate::state::Item;
 
 /// Small values share buffers of this size, so that they do not cost an allocation each.
 const ARENA_BYTES: usize = 4096;
-const ITEM_BYTES_MAX: usize = 128;
+/// The largest item is the list of setbacks: 180 bytes, if a log names the most extreme times.
+const ITEM_BYTES_MAX: usize = 192;
 
 pub struct Output {
     shard: Shard,

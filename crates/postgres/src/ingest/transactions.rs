@@ -4,7 +4,8 @@ use silt_base::{Result, Value, checksum};
 
 use super::{Before, Output};
 use crate::state::{
-    self, CommitTime, CommitTimeSpan, Control, Counters, NextXid, Parameters, Setbacks, follows,
+    self, CommitTime, CommitTimeSpan, Control, Counters, LatestCommit, NextXid, Parameters,
+    Setbacks, follows,
 };
 use crate::status::{Area, Outcome, Patches};
 use crate::wal::checkpoint::Checkpoint;
@@ -16,20 +17,20 @@ pub struct Transactions {
     control: Control,
     counters: Counters,
     next_xid: NextXid,
-    commit_time: CommitTime,
+    latest_commit: LatestCommit,
     setbacks: Setbacks,
 }
 
 impl Transactions {
     pub async fn read(&Before { store, at }: &Before<'_, impl Store>) -> Result<Self> {
-        let (control, counters, next_xid, commit_time, setbacks) = futures::try_join!(
+        let (control, counters, next_xid, latest_commit, setbacks) = futures::try_join!(
             state::read(store, at),
             state::read(store, at),
             state::read(store, at),
             state::read(store, at),
             state::read(store, at)
         )?;
-        Ok(Self { control, counters, next_xid, commit_time, setbacks })
+        Ok(Self { control, counters, next_xid, latest_commit, setbacks })
     }
 
     /// Applies one record, written by transaction `xid`.
@@ -39,14 +40,19 @@ impl Transactions {
         if let Effect::Transactions(effect) = effect {
             let old = *self;
             self.apply_effect(effect, output);
+            if let TransactionEffect::End(ending) = effect
+                && ending.outcome == Outcome::Committed
+            {
+                self.note_commit_time(ending, next_xid);
+            }
             if self.control != old.control {
                 output.item(&self.control);
             }
             if self.counters != old.counters {
                 output.item(&self.counters);
             }
-            if self.commit_time != old.commit_time {
-                output.item(&self.commit_time);
+            if self.latest_commit != old.latest_commit {
+                output.item(&self.latest_commit);
             }
             if self.setbacks != old.setbacks {
                 output.item(&self.setbacks);
@@ -111,12 +117,21 @@ impl Transactions {
             }
         }
         patches.into_changes().for_each(|change| output.push(change));
-        if committed {
-            self.setbacks.note(self.commit_time, CommitTime(ending.time));
-            self.commit_time = self.commit_time.max(CommitTime(ending.time));
-        }
         if ending.was_prepared {
             output.erase(key::prepared(ending.xid)..=key::prepared(ending.xid));
+        }
+    }
+
+    /// A transaction reads the clock after writing all its other records. So if one of those lies
+    /// after the latest commit, only a clock that went back can give it an earlier time. The log
+    /// shows that for the transaction that was the last to raise the next id, to `next_xid_before`.
+    fn note_commit_time(&mut self, commit: &Ending, next_xid_before: NextXid) {
+        let (time, latest) = (CommitTime(commit.time), self.latest_commit);
+        let is_surely_later = next_xid_before > latest.next_xid
+            && commit.xids().any(|xid| xid.wrapping_add(1) == next_xid_before.xid());
+        self.setbacks.note(latest.time, time, is_surely_later);
+        if time > latest.time {
+            self.latest_commit = LatestCommit { time, next_xid: self.next_xid };
         }
     }
 

@@ -14,12 +14,12 @@ use serde::{Deserialize, Serialize};
 use silt_base::{Error, Key, Lsn, Result};
 
 pub use self::counters::{CommitTimeSpan, Counters, NextXid, follows};
-pub use self::setbacks::{Setback, Setbacks};
+pub use self::setbacks::{DISORDER_MAX, Setback, Setbacks};
 use crate::wal::Boundary;
 use crate::{Store, key};
 
 /// The version of all that this crate stores: keys, values and deltas.
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 
 /// A value with a key of its own, which every timeline has at every position.
 pub trait Item: Serialize + DeserializeOwned {
@@ -47,7 +47,14 @@ macro_rules! items {
     )*};
 }
 
-items!(0 => Control, 1 => Counters, 2 => NextXid, 3 => CommitTime, 4 => LastRecord, 5 => Setbacks);
+items!(
+    0 => Control,
+    1 => Counters,
+    2 => NextXid,
+    3 => LatestCommit,
+    4 => LastRecord,
+    5 => Setbacks
+);
 
 /// What `pg_control` says of the cluster, apart from its last checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,8 +92,16 @@ impl Parameters {
     }
 }
 
-/// The latest time in any commit record so far, in microseconds since 2000. It never decreases,
-/// though commits reach the log slightly out of order and clocks are set back.
+/// The commit with the latest time so far. So its time never decreases, though commits reach the
+/// log slightly out of order and clocks are set back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LatestCommit {
+    pub time: CommitTime,
+    /// As of that commit. No transaction from this one on had written log by then.
+    pub next_xid: NextXid,
+}
+
+/// The time in a commit record, in microseconds since 2000.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CommitTime(pub i64);
 

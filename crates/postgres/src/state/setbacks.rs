@@ -1,18 +1,28 @@
 //! The stretches of time that a timeline's clock has passed through twice.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use super::CommitTime;
 
-/// Concurrent commits reach the log out of order, but seldom by this many microseconds.
-const DISORDER_MAX: i64 = 1_000_000;
-const KEPT_MAX: usize = 8;
+/// Concurrent commits reach the log out of order, but seldom by this much. So more disorder counts
+/// as a setback at once, and less only where concurrency cannot explain it.
+pub const DISORDER_MAX: Duration = Duration::from_secs(1);
+const DISORDER_MICROSECONDS_MAX: i64 = DISORDER_MAX.as_micros() as i64;
+const LONG_MAX: usize = 8;
 
-/// Each begins at a commit's time, and ends at the later time of a commit before it in the log.
-/// So no position has just the commits up to a time within one. Unused ones are empty.
+/// No position is known to have just the commits up to a time within one. Unused ones are empty.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Setbacks([Setback; KEPT_MAX]);
+pub struct Setbacks {
+    /// Each begins at a commit's time, and ends at the later time of a commit before it in the log.
+    long: [Setback; LONG_MAX],
+    /// Only the last short one: some clocks take small steps all day, and would crowd out the long
+    /// ones. Those before it are found in earlier versions of this value.
+    short: Setback,
+}
 
+/// The clock went back `from` one time `to` an earlier one, or not quite that far.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Setback {
     pub to: CommitTime,
@@ -20,26 +30,51 @@ pub struct Setback {
 }
 
 impl Setbacks {
-    /// Notes a commit at `time` that follows one at `latest`.
-    pub fn note(&mut self, latest: CommitTime, time: CommitTime) {
+    /// Notes a commit at `time` that follows one at `latest` in the log. `is_surely_later` says
+    /// that it also read the clock after that one did.
+    pub fn note(&mut self, latest: CommitTime, time: CommitTime, is_surely_later: bool) {
         let new = Setback { to: time, from: latest };
-        if new.length() <= DISORDER_MAX || self.0.iter().any(|old| old.joined(new) == *old) {
-            return;
-        }
-        if let Some(old) = self.0.iter_mut().find(|old| old.length() > 0 && old.meets(new)) {
-            *old = old.joined(new);
-        } else if let Some(unused) = self.0.iter_mut().find(|old| old.length() == 0) {
-            *unused = new;
-        } else {
-            // None may be forgotten. The two oldest are the likeliest to have left the history.
-            self.0.sort_by_key(|old| old.to);
-            self.0[0] = self.0[0].joined(self.0[1]);
-            self.0[1] = new;
+        if new.length() > DISORDER_MICROSECONDS_MAX {
+            self.note_long(new);
+        } else if new.length() > 0 && is_surely_later {
+            self.note_short(latest);
         }
     }
 
     pub fn around(&self, time: CommitTime) -> Option<Setback> {
-        self.0.into_iter().find(|setback| (setback.to..setback.from).contains(&time))
+        let mut all = self.long.into_iter().chain([self.short]);
+        all.find(|setback| (setback.to..setback.from).contains(&time))
+    }
+
+    /// Whether a short setback around `time` may have been replaced since. If there was one, the
+    /// version as of [`DISORDER_MAX`] after `time` still has it.
+    pub fn may_have_forgotten(&self, time: CommitTime) -> bool {
+        time < self.short.to
+    }
+
+    fn note_long(&mut self, new: Setback) {
+        let long = &mut self.long;
+        if long.iter().any(|old| old.joined(new) == *old) {
+            return;
+        }
+        if let Some(old) = long.iter_mut().find(|old| old.length() > 0 && old.meets(new)) {
+            *old = old.joined(new);
+        } else if let Some(unused) = long.iter_mut().find(|old| old.length() == 0) {
+            *unused = new;
+        } else {
+            // None may be forgotten. The two oldest are the likeliest to have left the history.
+            long.sort_by_key(|old| old.to);
+            long[0] = long[0].joined(long[1]);
+            long[1] = new;
+        }
+    }
+
+    /// The first commits after the step may have passed for concurrent ones, so this doubts all the
+    /// time that they could have named.
+    fn note_short(&mut self, from: CommitTime) {
+        let to = CommitTime(from.0.saturating_sub(DISORDER_MICROSECONDS_MAX));
+        let new = Setback { to, from };
+        self.short = if self.short.meets(new) { self.short.joined(new) } else { new };
     }
 }
 
@@ -68,10 +103,10 @@ mod tests {
     #[test]
     fn only_the_times_that_came_twice_are_in_doubt() {
         let mut setbacks = Setbacks::default();
-        setbacks.note(seconds(50), seconds(49));
-        setbacks.note(seconds(200), seconds(100));
+        setbacks.note(seconds(50), seconds(49), false);
+        setbacks.note(seconds(200), seconds(100), false);
         let noted = setbacks;
-        setbacks.note(seconds(200), seconds(150));
+        setbacks.note(seconds(200), seconds(150), false);
         assert_eq!(setbacks, noted, "the commits that follow write nothing more");
         let doubts = [0, 49, 99, 100, 199, 200].map(|at| setbacks.around(seconds(at)).is_some());
         assert_eq!(doubts, [false, false, false, true, true, false]);
@@ -80,8 +115,21 @@ mod tests {
     #[test]
     fn beyond_its_room_it_doubts_more_of_the_oldest_times_and_forgets_none() {
         let mut setbacks = Setbacks::default();
-        (1..20).for_each(|step| setbacks.note(seconds(100 * step + 2), seconds(100 * step)));
+        (1..20).for_each(|step| setbacks.note(seconds(100 * step + 2), seconds(100 * step), false));
         assert!((1..20).all(|step| setbacks.around(seconds(100 * step + 1)).is_some()));
         assert!((12..20).all(|step| setbacks.around(seconds(100 * step + 50)).is_none()));
+    }
+
+    #[test]
+    fn short_ones_that_meet_are_joined_and_others_are_left_to_earlier_versions() {
+        let mut setbacks = Setbacks::default();
+        let mut step_back_from = |second| {
+            setbacks.note(seconds(second), CommitTime(seconds(second).0 - 1), true);
+            setbacks
+        };
+        let [_, joined, later] = [50, 51, 60].map(&mut step_back_from);
+        let doubts = [48, 49, 50, 51].map(|at| joined.around(seconds(at)).is_some());
+        assert_eq!(doubts, [false, true, true, false]);
+        assert!(later.around(seconds(50)).is_none() && later.may_have_forgotten(seconds(50)));
     }
 }

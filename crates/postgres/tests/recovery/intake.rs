@@ -22,7 +22,7 @@ const MIXED: &str = "CREATE TABLE t (id serial PRIMARY KEY, body text);
     SELECT pg_logical_emit_message(false, '', repeat('x', 50000));";
 
 /// The records that lie on one page, each with the boundary before it.
-pub fn short_records(memory: &Memory, log: &[u8]) -> Vec<(Boundary, Vec<u8>)> {
+fn short_records(memory: &Memory, log: &[u8]) -> Vec<(Boundary, Vec<u8>)> {
     let boundary = |at| block_on(history::last_record(memory, at)).unwrap();
     let pairs = memory.positions.windows(2).map(|pair| (boundary(pair[0]), boundary(pair[1])));
     pairs

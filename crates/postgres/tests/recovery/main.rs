@@ -6,6 +6,7 @@ mod intake;
 mod memory;
 mod oracle;
 mod start;
+mod times;
 
 use bytes::Bytes;
 use silt_base::Lsn;

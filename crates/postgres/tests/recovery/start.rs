@@ -1,19 +1,16 @@
-//! Starting from awkward places, finding places by time, and what a new cluster allows.
+//! Starting from awkward places, and what a new cluster allows.
 
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use futures::executor::block_on;
-use silt_base::{ErrorKind, Lsn};
+use silt_base::Lsn;
 use silt_postgres::directory::{Access, Snapshot};
-use silt_postgres::history;
 use silt_postgres::image::DirectoryImage;
 use silt_postgres::wal::SEGMENT_BYTES;
-use silt_postgres::wal::record::{HEADER_BYTES, Header, Manager};
 
 use crate::exported::Exported;
-use crate::intake::{reseal, short_records};
+use crate::ingested;
 use crate::memory::Memory;
-use crate::{ingested, record};
 
 const LOG_PAGE_BYTES: u64 = 8192;
 
@@ -60,69 +57,6 @@ fn starts_wherever_the_checkpoint_falls_and_logs_on_from_there() {
         stock.start();
         assert_eq!(stock.sql("SELECT count(*) - 1 FROM places"), count.to_string());
     }
-}
-
-#[test]
-fn a_time_finds_the_last_position_before_the_next_commit() {
-    let mut commits = Vec::new();
-    let memory = ingested(|stock| {
-        for table in 0..4 {
-            let before = stock.insert_position();
-            stock.sql(&format!("CREATE TABLE t{table} ()"));
-            commits.push((before, stock.insert_position(), SystemTime::now()));
-        }
-    });
-    let find = |time| block_on(history::position_at(&memory, time, memory.start..=memory.end()));
-    for pair in commits.windows(2) {
-        let [(begun, _, time), (next_begun, next_committed, _)] = *pair else { unreachable!() };
-        let commit = history::last_commit_by(&memory, time, memory.start..=memory.end());
-        let commit = block_on(commit).unwrap();
-        assert!(memory.positions.contains(&commit) && begun < commit && commit <= next_begun);
-        let found = find(time).unwrap();
-        assert!(memory.positions.contains(&found) && next_begun < found && found < next_committed);
-    }
-    assert_eq!(find(SystemTime::now()), Ok(memory.end()));
-    let long_ago = SystemTime::now() - Duration::from_secs(86_400);
-    assert_eq!(find(long_ago).unwrap_err().kind(), ErrorKind::NotKept);
-
-    for pair in memory.positions.windows(2) {
-        let inside = Lsn(pair[1].0 - 1);
-        assert_eq!(block_on(history::last_record(&memory, inside)).unwrap().end, pair[0]);
-    }
-}
-
-#[test]
-fn a_time_that_a_clock_passed_twice_is_refused() {
-    const HOUR: Duration = Duration::from_secs(3600);
-    let (mut before, mut ahead) = (SystemTime::now(), Lsn::ZERO);
-    let (mut memory, log) = record(|stock| {
-        stock.sql("CREATE TABLE t ()");
-        (before, ahead) = (SystemTime::now(), stock.insert_position());
-        (0..5).for_each(|_| drop(stock.sql("INSERT INTO t DEFAULT VALUES")));
-    });
-    let mut right = memory.clone();
-    right.ingest(&log);
-    let is_ending = |bytes| Header::decode(bytes).unwrap().manager == Manager::Transaction as u8;
-    let records = short_records(&right, &log);
-    let (start, mut commit) = records
-        .iter()
-        .find(|(start, bytes)| start.end > ahead && is_ending(bytes))
-        .unwrap()
-        .clone();
-    // Its time follows the two bytes that announce its data.
-    let time = commit[HEADER_BYTES + 2..].first_chunk_mut().unwrap();
-    *time = (u64::from_le_bytes(*time) + HOUR.as_micros() as u64).to_le_bytes();
-    reseal(&mut commit);
-    let mut log = log.to_vec();
-    log[start.end.since(memory.start) as usize..][..commit.len()].copy_from_slice(&commit);
-    memory.ingest(&log.into());
-
-    let (all, now) = (memory.start..=memory.end(), SystemTime::now());
-    let find = |time| block_on(history::position_at(&memory, time, all.clone()));
-    assert_eq!(find(now).unwrap_err().kind(), ErrorKind::Invalid, "it would miss commits");
-    assert_eq!(find(before), block_on(history::position_at(&right, before, all.clone())));
-    assert_eq!(find(now + HOUR), Ok(memory.end()));
-    assert!(block_on(history::last_commit_by(&memory, now, all.clone())).unwrap() <= start.end);
 }
 
 #[test]

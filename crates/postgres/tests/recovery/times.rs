@@ -1,0 +1,150 @@
+//! Finding a position by its time, also after a clock was set back.
+
+use std::time::{Duration, SystemTime};
+
+use futures::executor::block_on;
+use silt_base::{ErrorKind, Lsn};
+use silt_postgres::history;
+use silt_postgres::wal::record::{HEADER_BYTES, Header, Manager};
+
+use crate::intake::reseal;
+use crate::memory::Memory;
+use crate::{ingested, record};
+
+const INSERT: &str = "INSERT INTO t DEFAULT VALUES;";
+const HOUR_MS: i64 = 3_600_000;
+/// Where the clocks of these tests start: in 2100, and so after any real commit.
+const START_SINCE_2000_MS: i64 = 100 * 365 * 24 * HOUR_MS;
+const UNIX_TO_2000_MS: i64 = 946_684_800_000;
+
+/// A log whose commits bear made-up times.
+struct Restamped {
+    memory: Memory,
+    commit_ends: Vec<Lsn>,
+}
+
+impl Restamped {
+    /// Makes a table at time zero, and gives the commits of `script` the `times`, in milliseconds.
+    fn new(script: &str, times: &[i64]) -> Self {
+        let (mut memory, log) =
+            record(|stock| drop(stock.sql(&format!("CREATE TABLE t (); {script}"))));
+        let mut original = memory.clone();
+        original.ingest(&log);
+        let (mut log, mut times, mut commit_ends) = (log.to_vec(), [0].iter().chain(times), vec![]);
+        for &end in &original.positions {
+            let start = block_on(history::last_record(&original, end)).unwrap().last_start;
+            let offsets = start.since(memory.start) as usize..end.since(memory.start) as usize;
+            let outside_page_headers = Vec::from_iter(offsets.filter(|at| at % 8192 >= 24));
+            let mut bytes = Vec::from_iter(outside_page_headers.iter().map(|&at| log[at]));
+            if is_commit(&bytes) {
+                restamp(&mut bytes, *times.next().expect("a time for each commit"));
+                outside_page_headers.into_iter().zip(bytes).for_each(|(at, byte)| log[at] = byte);
+                commit_ends.push(end);
+            }
+        }
+        assert_eq!(times.next(), None);
+        memory.ingest(&log.into());
+        Self { memory, commit_ends }
+    }
+
+    /// How many of the script's commits a time shows, or `None` if it is refused.
+    fn shown_at(&self, milliseconds: i64) -> Option<usize> {
+        let all = self.memory.start..=self.memory.end();
+        match block_on(history::position_at(&self.memory, time(milliseconds), all)) {
+            Ok(found) => Some(self.commit_ends[1..].partition_point(|end| *end <= found)),
+            Err(error) if error.kind() == ErrorKind::Invalid => None,
+            Err(error) => panic!("{error}"),
+        }
+    }
+}
+
+fn time(milliseconds: i64) -> SystemTime {
+    let since_1970 = UNIX_TO_2000_MS + START_SINCE_2000_MS + milliseconds;
+    SystemTime::UNIX_EPOCH + Duration::from_millis(since_1970 as u64)
+}
+
+fn is_commit(record: &[u8]) -> bool {
+    let (plain, prepared) = (0x00, 0x30);
+    let Header { manager, info, .. } = Header::decode(record).unwrap();
+    manager == Manager::Transaction as u8 && [plain, prepared].contains(&(info & 0x70))
+}
+
+fn restamp(commit: &mut Vec<u8>, milliseconds: i64) {
+    commit.truncate(Header::decode(commit).unwrap().length as usize);
+    // The time follows the two or five bytes that announce the record's data.
+    let time_at = HEADER_BYTES + if commit[HEADER_BYTES] == 0xFF { 2 } else { 5 };
+    let microseconds = (START_SINCE_2000_MS + milliseconds) * 1000;
+    commit[time_at..][..8].copy_from_slice(&microseconds.to_le_bytes());
+    reseal(commit);
+}
+
+#[test]
+fn a_time_finds_the_last_position_before_the_next_commit() {
+    let mut commits = Vec::new();
+    let memory = ingested(|stock| {
+        for table in 0..4 {
+            let before = stock.insert_position();
+            stock.sql(&format!("CREATE TABLE t{table} ()"));
+            commits.push((before, stock.insert_position(), SystemTime::now()));
+        }
+    });
+    let find = |time| block_on(history::position_at(&memory, time, memory.start..=memory.end()));
+    for pair in commits.windows(2) {
+        let [(begun, _, time), (next_begun, next_committed, _)] = *pair else { unreachable!() };
+        let commit = history::last_commit_by(&memory, time, memory.start..=memory.end());
+        let commit = block_on(commit).unwrap();
+        assert!(memory.positions.contains(&commit) && begun < commit && commit <= next_begun);
+        let found = find(time).unwrap();
+        assert!(memory.positions.contains(&found) && next_begun < found && found < next_committed);
+    }
+    assert_eq!(find(SystemTime::now()), Ok(memory.end()));
+    let long_ago = SystemTime::now() - Duration::from_secs(86_400);
+    assert_eq!(find(long_ago).unwrap_err().kind(), ErrorKind::NotKept);
+
+    for pair in memory.positions.windows(2) {
+        let inside = Lsn(pair[1].0 - 1);
+        assert_eq!(block_on(history::last_record(&memory, inside)).unwrap().end, pair[0]);
+    }
+}
+
+#[test]
+fn a_time_that_a_clock_passed_twice_is_refused() {
+    let log = Restamped::new(&INSERT.repeat(4), &[10, HOUR_MS, 30, 40]);
+    let shown = [15, 35, HOUR_MS - 1, HOUR_MS].map(|at| log.shown_at(at));
+    assert_eq!(shown, [Some(1), None, None, Some(4)]);
+
+    let all = log.memory.start..=log.memory.end();
+    let kept_from = block_on(history::last_commit_by(&log.memory, time(35), all));
+    assert_eq!(kept_from, Ok(log.commit_ends[1]), "cleanup errs towards keeping");
+}
+
+#[test]
+fn so_is_one_after_each_of_many_small_steps_and_the_times_between_are_not() {
+    let steps = Vec::from_iter((1..=20).map(|step| step * 5000));
+    let times = Vec::from_iter(steps.iter().flat_map(|&from| [from, from - 300]));
+    let log = Restamped::new(&INSERT.repeat(times.len()), &times);
+    for (earlier, from) in steps.into_iter().enumerate() {
+        let shown = [from - 1001, from - 200, from].map(|at| log.shown_at(at));
+        assert_eq!(shown, [Some(2 * earlier), None, Some(2 * earlier + 2)], "before {from}");
+    }
+}
+
+#[test]
+fn concurrent_commits_may_be_out_of_order() {
+    // Both have written before either commits. The last writes nothing but its commit.
+    let script = format!(
+        "BEGIN; {INSERT} PREPARE TRANSACTION 'one'; BEGIN; {INSERT} PREPARE TRANSACTION 'other';
+        COMMIT PREPARED 'one'; COMMIT PREPARED 'other'; SELECT txid_current();"
+    );
+    let log = Restamped::new(&script, &[5000, 4700, 4600]);
+    assert_eq!([4800, 5000].map(|at| log.shown_at(at)), [Some(0), Some(3)]);
+}
+
+#[test]
+fn a_log_may_name_the_most_extreme_times() {
+    let far = i64::MAX / 2000;
+    let steps = (0..9).map(|step| far + step * HOUR_MS);
+    let times = Vec::from_iter(steps.flat_map(|from| [from, from - 9000]));
+    let log = Restamped::new(&INSERT.repeat(times.len()), &times);
+    assert_eq!(log.shown_at(10), Some(0));
+}
