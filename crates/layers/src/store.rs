@@ -91,6 +91,12 @@ impl Store {
         self.0.cache.shed();
     }
 
+    /// Lets the memory cache have only `percent` of its size, until the next call. It evicts what
+    /// is too much, so call it where blocking is allowed.
+    pub fn limit_memory_cache(&self, percent: u64) {
+        self.0.cache.limit_memory(percent);
+    }
+
     /// Empties the caches of a tenant's stored layers, so that its next reads are cold.
     pub async fn forget(&self, tenant: TenantId) -> Result<()> {
         let (timelines, layers) = layers_of(&self.0.objects, tenant).await?.into_iter().unzip();

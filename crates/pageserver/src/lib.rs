@@ -9,12 +9,14 @@
 //! - `residents` keeps the timelines that are in use in memory, and no others.
 //! - `ingest` turns committed log into versions of keys.
 //! - `ownership` claims the right to upload and delete.
-//! - `housekeeping` is the one recurring task.
+//! - `tenants` holds each tenant's share of the server.
+//! - `housekeeping` evicts, uploads backlogs and reports, and `memory` keeps the memory limit.
 
 mod access;
 mod connections;
 mod housekeeping;
 mod ingest;
+mod memory;
 mod metrics;
 mod options;
 mod ownership;
@@ -55,6 +57,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     tokio::select! {
         served = node.serve(answer) => served,
         never = housekeeping::run(&node, &residents, &options) => match never {},
+        never = memory::keep_below(options.memory_limit(), store.clone()) => match never {},
         never = housekeeping::shed(store) => match never {},
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use silt_base::metrics::{Counter, Histogram, latency_histogram, register};
+use silt_base::metrics::{Counter, Gauge, Histogram, latency_histogram, register};
 
 pub(crate) struct Metrics {
     pub pages_read: Counter,
@@ -14,11 +14,13 @@ pub(crate) struct Metrics {
     pub ingest_failures: Counter,
     pub generations_claimed: Counter,
     pub generations_lost: Counter,
+    pub memory_cache_percent: Gauge,
 }
 
 pub(crate) static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
     let name = |name| format!("pageserver_{name}");
     let counter = |suffix, help| register(&name(suffix), help, Counter::default());
+    let gauge = |suffix, help| register(&name(suffix), help, Gauge::default());
     let histogram = |suffix, help| register(&name(suffix), help, latency_histogram());
     Metrics {
         pages_read: counter("pages_read", "Keys read"),
@@ -30,5 +32,6 @@ pub(crate) static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
         ingest_failures: counter("ingest_failures", "Times that a timeline's ingest had to stop"),
         generations_claimed: counter("generations_claimed", "Times that a shard was claimed"),
         generations_lost: counter("generations_lost", "Times that a claim was found superseded"),
+        memory_cache_percent: gauge("memory_cache_percent", "Below 100 while memory is short"),
     }
 });

@@ -14,7 +14,8 @@ const WORKING_MEMORY: u64 = 512 << 20;
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "pageserver")]
 pub struct Options {
-    /// Memory for blocks of layers and for pages
+    /// Memory for blocks of layers and for pages. Less is used while the process nears its limit,
+    /// which is this, plus --unflushed-memory, plus 512 MiB
     #[arg(long, env = "SILT_MEMORY_CACHE", default_value = "1GiB", value_parser = parse_size)]
     pub memory_cache: u64,
     /// Local disk for blocks of layers

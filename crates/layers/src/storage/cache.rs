@@ -94,6 +94,8 @@ struct ByWeight;
 pub struct Cache {
     objects: Objects,
     memory: sync::Cache<Name, Entry, ByWeight>,
+    /// The capacity that `memory` was given, and has unless the process is short of memory.
+    memory_bytes: u64,
     /// What was closed since the last [`Self::shed`], and not opened again.
     closed: Mutex<HashSet<Source>>,
     /// Lets reads that miss the same chunk at once share one request.
@@ -107,14 +109,20 @@ impl Cache {
         let chunk_bytes = options.tuning.chunk_bytes as u64;
         let path = options.directory.join("cache");
         let arrivals_bytes = options.memory_cache_bytes / ARRIVALS_DIVISOR;
+        let memory_bytes = options.memory_cache_bytes - arrivals_bytes;
         Ok(Self {
             objects,
-            memory: weighted(options.memory_cache_bytes - arrivals_bytes),
+            memory: weighted(memory_bytes),
+            memory_bytes,
             closed: Mutex::default(),
             arrivals: weighted(arrivals_bytes),
             disk: Arc::new(DiskCache::new(&path, options.disk_cache_bytes, chunk_bytes)?),
             chunk_bytes,
         })
+    }
+
+    pub fn limit_memory(&self, percent: u64) {
+        self.memory.set_capacity(self.memory_bytes * percent / 100);
     }
 
     pub fn disk_bytes(&self) -> u64 {

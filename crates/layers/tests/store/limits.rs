@@ -160,3 +160,16 @@ async fn what_is_cached_of_a_timeline_leaves_memory_once_it_is_closed() {
     assert_pages(&closed, 0..10, 0, ends[1]).await;
     assert_eq!(node.link.faults.lock().gets, gets_before, "the disk cache still has it");
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_memory_cache_gives_way_and_grows_back() {
+    let node = World::new().await.node();
+    let timeline = node.root(name(1)).await;
+    let head = append(&timeline, [Change::Write(key(0), delta(0))]).await;
+    let replayed = async || timeline.get(key(0), head).await.unwrap().records_replayed;
+    assert_eq!([replayed().await, replayed().await], [1, 0]);
+    node.store.limit_memory_cache(0);
+    assert_eq!([replayed().await, replayed().await], [1, 1]);
+    node.store.limit_memory_cache(100);
+    assert_eq!([replayed().await, replayed().await], [1, 0]);
+}
