@@ -13,7 +13,8 @@ use silt_base::{
     Change, Generation, ImageId, Key, Lsn, Replay, Result, Shard, TenantId, TimelineId, Value,
 };
 use silt_layers::{
-    Batch, ImageWriter, Options, Origin, Store, Timeline, TimelineName, synthesize_manifest,
+    Batch, ImageWriter, Options, Origin, Store, Timeline, TimelineName, scrub_timeline,
+    synthesize_manifest,
 };
 use silt_objects::Objects;
 
@@ -52,7 +53,7 @@ async fn main() -> Result<()> {
 
     ingest(&timeline).await?;
     owner.upload().await?;
-    let scrub = timeline.scrub().await?;
+    let scrub = scrub_timeline(&objects, timeline.name()).await?;
     println!("stored: {} MiB in {} runs", scrub.bytes >> 20, timeline.backlog().runs);
     read(&timeline).await?;
     deep_branches(&store, timeline).await?;

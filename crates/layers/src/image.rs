@@ -5,8 +5,7 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use silt_base::{Error, ErrorKind, ImageId, Key, KeyRange, Lsn, Result, Shard};
+use silt_base::{Error, ErrorKind, ImageId, Key, Lsn, Result, Shard};
 use silt_objects::Objects;
 
 use crate::Tuning;
@@ -34,15 +33,6 @@ impl Image {
 
     pub fn position(&self) -> Lsn {
         self.0.start
-    }
-
-    pub async fn get(&self, key: Key) -> Result<Option<Bytes>> {
-        Ok(self.0.get(key, self.position()).await?.value)
-    }
-
-    /// The first `limit` keys of `range`, with their values.
-    pub async fn scan(&self, range: KeyRange, limit: usize) -> Result<Vec<(Key, Bytes)>> {
-        self.0.scan(range, self.position(), limit).await
     }
 }
 

@@ -22,12 +22,6 @@ pub struct Scrub {
 }
 
 impl Scrub {
-    pub fn add(&mut self, other: Self) {
-        self.layers += other.layers;
-        self.bytes += other.bytes;
-        self.problems.extend(other.problems);
-    }
-
     /// Records damage. An outage says nothing about the data, so it fails the scrub instead.
     fn note(&mut self, error: Error) -> Result<()> {
         if error.is_retryable() {

@@ -157,15 +157,15 @@ impl ShardRoute {
 
     /// Returns when `server` is silent or has stopped making progress.
     async fn until_stalled(&self, server: NodeName, request: &impl Request) {
-        let mut progress = (Lsn::ZERO, Instant::now() + request.patience());
-        while progress.1.elapsed() < STALL_MAX {
+        let (mut reached, mut progressed_at) = (Lsn::ZERO, Instant::now() + request.patience());
+        while progressed_at.elapsed() < STALL_MAX {
             sleep(PROBE_INTERVAL).await;
             let client = self.servers.client(server);
             let probe = client.ingest(self.subject.clone(), request.needs(), Duration::ZERO);
             match timeout(PROBE_TIMEOUT, probe).await {
                 Err(_) => return self.servers.note_silence(server),
-                Ok(Ok(ingested)) if progress.0 < ingested && ingested < request.needs() => {
-                    progress = (ingested, progress.1.max(Instant::now()));
+                Ok(Ok(ingested)) if reached < ingested && ingested < request.needs() => {
+                    (reached, progressed_at) = (ingested, progressed_at.max(Instant::now()));
                 }
                 Ok(_) => {}
             }
@@ -177,7 +177,10 @@ impl ShardRoute {
     fn note_answer(self: &Arc<Self>, server: NodeName, request: impl Request) {
         let owner = self.order.borrow().first().copied().filter(|&owner| owner != server);
         let mut detour = self.detour.lock();
-        let Some(owner) = owner else { return *detour = None };
+        let Some(owner) = owner else {
+            *detour = None;
+            return;
+        };
         let next_return = Instant::now() + RETURN_INTERVAL;
         let detour = detour.get_or_insert(Detour { server, next_return });
         detour.server = server;
@@ -197,7 +200,8 @@ impl ShardRoute {
     }
 }
 
-/// Records `error`, or fails if no server can be expected to do better.
+/// Records `error`, or fails if no server can be expected to do better. Damage may be one server's
+/// own, so it counts only once `all` of them have failed.
 fn note_failure(failures: &mut Failures, server: NodeName, error: Error, all: usize) -> Result<()> {
     let may_be_local = matches!(error.kind(), ErrorKind::Damaged | ErrorKind::Internal);
     if !error.is_retryable() && !may_be_local {

@@ -45,6 +45,7 @@ pub struct Output<'a, 'owner> {
     core: &'a Arc<Core>,
     destination: Destination<'a, 'owner>,
     writer: RunWriter,
+    /// Whether the new layers are few enough to be put in the caches.
     is_hot: bool,
     turn: Option<Turn>,
 }
@@ -69,6 +70,7 @@ impl<'a, 'owner> Output<'a, 'owner> {
     pub async fn push(&mut self, entry: &Entry) -> Result<()> {
         if let Some(layer) = self.writer.push(entry) {
             Box::pin(self.destination.store(self.core, layer, self.is_hot)).await?;
+            // Queues again, so that other tenants get a turn between two layers.
             self.turn = None;
             self.turn = Some(self.destination.take_turn(self.core).await);
         }

@@ -49,6 +49,7 @@ pub struct Chain {
     pub layers_visited: u32,
     /// The reader's copy, for as long as it can be confirmed without finding its version.
     trusted: Option<Held>,
+    /// The position of the newest version, which is the one that is read, and its tag.
     version: Lsn,
     newest: Option<Tag>,
     /// The name under which to cache the replayed value.
@@ -172,6 +173,7 @@ impl Chain {
         self.base.is_some()
     }
 
+    /// The newest version's tag, and how many records a read of it replays.
     pub fn measurement(&self) -> (Option<Tag>, u8) {
         (self.newest, self.depth)
     }

@@ -36,14 +36,6 @@ pub struct Read {
 }
 
 impl Core {
-    pub fn get_cached(self: &Arc<Self>, key: Key, at: Lsn) -> Option<Result<Read>> {
-        match self.try_get(key, at, &mut Parts::only_from_memory(&self.shared.cache)) {
-            Ok(read) => Some(Ok(read)),
-            Err(Stop::Failed(error)) => Some(Err(error)),
-            Err(Stop::Lacking) => None,
-        }
-    }
-
     pub async fn get(self: &Arc<Self>, key: Key, at: Lsn) -> Result<Read> {
         Parts::new(&self.shared.cache).complete(|parts| self.try_get(key, at, parts)).await
     }

@@ -12,7 +12,8 @@ use crate::storage::{Cache, Item, Layer, Part, Reuse};
 use crate::timeline::Core;
 
 const LOADS_AT_ONCE: usize = 32;
-/// Keys ascend, but the blocks of each are read backwards. So its last is not the last one read.
+/// Keys ascend, but each key's blocks are read newest first. So the block that the next key needs is
+/// not always the one that was read last.
 const BLOCKS_AT_HAND: usize = 3;
 /// How often one read may have layers deleted from under it before it gives up.
 const RECOVERIES_MAX: usize = 16;
@@ -39,7 +40,6 @@ struct Want {
 
 pub struct Parts<'a> {
     pub cache: &'a Cache,
-    reads_files: bool,
     /// Held here so that the read ends even if the cache keeps nothing.
     loaded: HashMap<(LayerId, Part), Item>,
     wanted: Vec<Want>,
@@ -51,11 +51,7 @@ pub struct Parts<'a> {
 impl<'a> Parts<'a> {
     pub fn new(cache: &'a Cache) -> Self {
         let (loaded, wanted, last_blocks) = Default::default();
-        Self { cache, reads_files: true, loaded, wanted, last_directory: None, last_blocks }
-    }
-
-    pub fn only_from_memory(cache: &'a Cache) -> Self {
-        Self { reads_files: false, ..Self::new(cache) }
+        Self { cache, loaded, wanted, last_directory: None, last_blocks }
     }
 
     /// Repeats `attempt`, loading what it lacks in between, until it has an answer.
@@ -146,8 +142,7 @@ impl<'a> Parts<'a> {
         if self.wanted.iter().rev().any(|want| want.part == part && want.layer.record.id == id) {
             return None;
         }
-        let load =
-            || self.reads_files.then(|| self.cache.load_at_once(layer, part, extent, reuse))?;
+        let load = || self.cache.load_at_once(layer, part, extent, reuse);
         let item = self.cache.part(id, part).or_else(load);
         if item.is_none() {
             self.wanted.push(Want { core: core.clone(), layer: layer.clone(), part, extent });

@@ -72,7 +72,7 @@ impl Item {
 #[derive(Clone)]
 struct Entry(Item, Source);
 
-/// What an item leaves memory with.
+/// The timeline or image that an item came from. The item leaves memory once that is closed.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Source {
     Image(ImageId),
@@ -152,7 +152,7 @@ impl Cache {
         Some(item)
     }
 
-    /// Unverified.
+    /// The bytes of `range`, unverified, if no wait is needed for them.
     fn read_at_once(&self, layer: &Layer, range: Range<u64>) -> Option<Vec<u8>> {
         let mut bytes = vec![0; (range.end - range.start) as usize];
         if let Some(spill) = &layer.spill {

@@ -65,7 +65,7 @@ impl DiskCache {
         files::read_without_waiting(&self.file, buffer, slot as u64 * self.chunk_bytes + offset)
     }
 
-    /// Blocks. A failed write costs only the copy.
+    /// Blocks its thread. A failed write costs only the copy.
     pub fn insert(&self, name: ChunkName, chunk: &[u8]) {
         let Some(slot) = self.table.lock().vacate() else { return };
         let written = self.file.write_all_at(chunk, slot as u64 * self.chunk_bytes);

@@ -38,7 +38,7 @@ impl Spill {
         }
     }
 
-    /// Blocks, so it is for background threads.
+    /// Blocks its thread.
     pub fn write(&self, home: Home, layer: &NewLayer) -> Result<Arc<Layer>> {
         let charge = self.budget.try_charge(layer.record.bytes()).ok_or_else(|| {
             Error::busy("the local disk's share for layers that await upload is used up")

@@ -55,7 +55,7 @@ impl Core {
         Ok(())
     }
 
-    /// Blocks.
+    /// Blocks its thread.
     pub(super) fn write_run(&self, memtable: &Memtable) -> Result<Arc<Run>> {
         let contents = memtable.contents.read();
         let mut writer =
@@ -72,7 +72,7 @@ impl Core {
         Ok(Run::new(memtable.after, contents.ingested, layers))
     }
 
-    /// Blocks.
+    /// Blocks its thread.
     pub fn spill(&self, layer: NewLayer) -> Result<Arc<Layer>> {
         let spilled = self.shared.spill.write(self.home, &layer)?;
         self.shared.cache.keep_directory(self.home, layer.record.id, layer.directory);

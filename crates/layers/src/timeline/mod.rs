@@ -31,7 +31,7 @@ use crate::background::Chore;
 use crate::format::Manifest;
 use crate::storage::{Home, ManifestName};
 use crate::store::Shared;
-use crate::{Batch, Image, Read, Scrub, TimelineName, scrub_image, scrub_timeline};
+use crate::{Batch, Image, Read, TimelineName};
 
 /// What a timeline forks from.
 #[derive(Clone)]
@@ -95,12 +95,6 @@ impl Timeline {
         self.core.start
     }
 
-    pub fn parent(&self) -> Option<Self> {
-        let core = self.core.parent.as_ref()?;
-        let Home::Timeline(name) = core.home else { return None };
-        Some(Self { name, core: core.clone() })
-    }
-
     /// The position up to which reads are answered, and from which ingest continues.
     ///
     /// It can jump either way when a newer manifest is adopted or a local layer is lost.
@@ -133,11 +127,6 @@ impl Timeline {
     /// has given up is `NotKept`.
     pub async fn get(&self, key: Key, at: Lsn) -> Result<Read> {
         self.core.get(key, at).await
-    }
-
-    /// As [`Self::get`], but `None` if something would have to be loaded.
-    pub fn get_cached(&self, key: Key, at: Lsn) -> Option<Result<Read>> {
-        self.core.get_cached(key, at)
     }
 
     /// Reads several keys, loading their blocks together.
@@ -199,20 +188,6 @@ impl Timeline {
     /// `None` for a reader, and once the generation is found to be superseded.
     pub fn owner(&self) -> Option<Owner> {
         self.core.owner()
-    }
-
-    /// Checks what is stored of this shard, of its ancestors and of its image.
-    pub async fn scrub(&self) -> Result<Scrub> {
-        let objects = &self.core.shared.objects;
-        let (mut scrub, mut next) = (Scrub::default(), Some(&self.core));
-        while let Some(core) = next {
-            scrub.add(match core.home {
-                Home::Timeline(name) => scrub_timeline(objects, name).await?,
-                Home::Image(id) => scrub_image(objects, id).await?,
-            });
-            next = core.parent.as_ref();
-        }
-        Ok(scrub)
     }
 }
 

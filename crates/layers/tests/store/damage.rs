@@ -9,6 +9,7 @@ use object_store::ObjectStoreExt;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use silt_base::{Change, ErrorKind, Retention, Value};
+use silt_layers::scrub_timeline;
 
 use crate::support::*;
 
@@ -82,7 +83,7 @@ async fn a_damaged_object_is_a_clear_error_and_scrub_names_it() {
         let timeline = writer.root(name(1)).await;
         let head = write_pages(&timeline, 0..50, 0).await;
         writer.own(&timeline).await.upload().await.unwrap();
-        assert_eq!(timeline.scrub().await.unwrap().problems, [""; 0]);
+        assert_eq!(scrub_timeline(&world.objects, name(1)).await.unwrap().problems, [""; 0]);
 
         let path = world.layers(name(1)).await.remove(0).location;
         match damage(world.objects.get(&path).await.unwrap().bytes().await.unwrap()) {
@@ -94,7 +95,7 @@ async fn a_damaged_object_is_a_clear_error_and_scrub_names_it() {
         let error = child.get(key(0), head).await.unwrap_err();
         assert_eq!(error.kind(), ErrorKind::Damaged);
         assert!(error.to_string().contains(path.as_ref()), "{error}");
-        let problems = child.scrub().await.unwrap().problems;
+        let problems = scrub_timeline(&world.objects, name(1)).await.unwrap().problems;
         assert!(matches!(&problems[..], [only] if only.contains(path.as_ref())), "{problems:?}");
     }
 }

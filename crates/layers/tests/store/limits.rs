@@ -141,24 +141,24 @@ async fn a_record_larger_than_memory_appears_whole_or_not_at_all() {
 #[tokio::test(start_paused = true)]
 async fn what_is_cached_of_a_timeline_leaves_memory_once_it_is_closed() {
     let node = World::new().await.node();
-    let mut ends = Vec::new();
-    for number in 0..2 {
+    let mut end = START;
+    for number in 0..3 {
         let timeline = node.root(name(number)).await;
-        let end = write_pages(&timeline, 0..10, 0).await;
+        end = write_pages(&timeline, 0..10, 0).await;
         node.own(&timeline).await.upload().await.unwrap();
         assert_pages(&timeline, 0..10, 0, end).await;
-        ends.push(end);
     }
     quiesce().await;
     let reopened = node.root(name(0)).await;
     node.store.shed();
-    assert!(reopened.get_cached(key(0), ends[0]).is_some());
+    let closed = [node.root(name(1)).await, node.root(name(2)).await];
 
-    let closed = node.root(name(1)).await;
-    assert!(closed.get_cached(key(0), ends[1]).is_none());
-    let gets_before = node.link.faults.lock().gets;
-    assert_pages(&closed, 0..10, 0, ends[1]).await;
-    assert_eq!(node.link.faults.lock().gets, gets_before, "the disk cache still has it");
+    node.cut_after(0);
+    assert_pages(&closed[0], 0..10, 0, end).await;
+    // With the disk cache gone too, only memory can answer.
+    std::fs::write(node.directory.path().join("cache"), "").unwrap();
+    assert_pages(&reopened, 0..10, 0, end).await;
+    assert!(closed[1].get(key(0), end).await.unwrap_err().is_retryable());
 }
 
 #[tokio::test(start_paused = true)]

@@ -180,6 +180,6 @@ async fn a_timeline_deleted_under_its_cleanup_is_not_reported_as_damaged() {
     let owner = node.own(&timeline).await;
     let head = write_pages(&timeline, 0..50, 1).await;
     owner.upload().await.unwrap();
-    silt_layers::delete_timeline(&world.objects, name(1)).await.unwrap();
+    delete_timeline(&world.objects, name(1)).await.unwrap();
     assert_eq!(owner.clean(&only(head)).await.unwrap_err().kind(), ErrorKind::Unavailable);
 }

@@ -123,7 +123,7 @@ async fn siblings_share_what_was_replayed() {
     let fork = write_pages(&parent, 1..3, 0).await;
     let one = node.fork(name(2), &parent, fork).await.get(key(0), fork).await.unwrap();
     let sibling = node.fork(name(3), &parent, Lsn(fork.0 - 10)).await;
-    let other = sibling.get_cached(key(0), sibling.start()).unwrap().unwrap();
+    let other = sibling.get(key(0), sibling.start()).await.unwrap();
     assert_eq!((one.records_replayed, other.records_replayed), (9, 0));
     assert_eq!(one.value, other.value);
 }
@@ -163,8 +163,8 @@ async fn shards_share_an_image_and_each_sees_its_own_keys() {
 async fn values_of_megabytes_pass_through_small_caches() {
     let world = World::with_image([(key(0), noise(0, 3 << 20))]).await;
     let node = world.node_with(0, |options| options.disk_cache_bytes = 1 << 20);
-    let image = node.store.image(IMAGE).await.unwrap();
-    assert_eq!(image.get(key(0)).await.unwrap(), Some(noise(0, 3 << 20)));
+    let read = node.root(name(1)).await.get(key(0), START).await.unwrap();
+    assert_eq!(read.value, Some(noise(0, 3 << 20)));
 }
 
 #[tokio::test(start_paused = true)]

@@ -12,7 +12,7 @@ use silt_base::{Context, Error, Key, Lsn, Result};
 use crate::directory::control::ControlFile;
 use crate::directory::path::{self, FILE_BLOCKS, RelationPath};
 use crate::key::{self, Database};
-use crate::page::PAGE_BYTES;
+use crate::page::{PAGE_BYTES, header};
 use crate::state::{CommitTime, Control, Item, LastRecord, LatestCommit, Setbacks};
 use crate::status::{Area, SEGMENT_PAGES};
 use crate::wal::layout::{self, Boundary, LOG_PAGE_BYTES, SEGMENT_BYTES};
@@ -21,8 +21,6 @@ use crate::{Fork, RelationFile};
 /// Postgres uses this to tell its own log from another cluster's, and an image leaves its log
 /// behind. Having one for all tenants lets a Postgres be started before its tenant is known.
 const SYSTEM_IDENTIFIER: u64 = u64::from_be_bytes(*b"Silt\0\0\0\0");
-/// Where a page's header says that its special space, which only indexes have, begins.
-const SPECIAL_OFFSET_AT: u64 = 16;
 
 pub enum Values {
     One(Bytes),
@@ -190,11 +188,12 @@ impl Contents {
         self.root.join(file.relation.directory().path()).join(file.name())
     }
 
+    /// The pages of an index end in a special space, and those of a table do not.
     fn is_index(&self, relation: RelationFile) -> bool {
         let main = self.path_of(RelationPath { relation, fork: Fork::Main, segment: 0 });
         let mut special = [0; 2];
         fs::File::open(main).is_ok_and(|file| {
-            file.read_exact_at(&mut special, SPECIAL_OFFSET_AT).is_ok()
+            file.read_exact_at(&mut special, header::SPECIAL.offset().into()).is_ok()
                 && (1..PAGE_BYTES).contains(&u16::from_le_bytes(special).into())
         })
     }

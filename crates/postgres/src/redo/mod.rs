@@ -34,10 +34,8 @@ pub use self::heap::restore_hints;
 use self::translation::Translation;
 use crate::PageId;
 use crate::page::Page;
+use crate::wal::operation::xlog;
 use crate::wal::record::{Manager, Record};
-
-const XLOG_HINT_IMAGES: u8 = 0xA0;
-const XLOG_IMAGES: u8 = 0xB0;
 
 /// Turns records into deltas. It keeps only buffers from one record to the next.
 #[derive(Default)]
@@ -76,11 +74,11 @@ fn dispatch(translation: &mut Translation) -> Result<()> {
         (Manager::Brin, _) => brin::translate(translation),
         (Manager::Sequence, _) => sequence::translate(translation),
         (Manager::Generic, _) => generic::translate(translation),
-        (Manager::Xlog, XLOG_IMAGES) => {
+        (Manager::Xlog, xlog::IMAGE) => {
             record.blocks.iter().try_for_each(|block| translation.require_image(block.id))
         }
         // These have no image if full-page writes are off, and then change nothing.
-        (Manager::Xlog, XLOG_HINT_IMAGES) => Ok(()),
+        (Manager::Xlog, xlog::HINT_IMAGE) => Ok(()),
         _ if record.blocks.is_empty() => Ok(()),
         _ => Err(Error::damaged("it names a page, and its type changes none")),
     }

@@ -1,4 +1,5 @@
-//! Postgres's numbers for the kinds of record that matter outside the replay of pages.
+//! Postgres's numbers for the types of record. Those of the rarer kinds of index matter only to
+//! replay, and are in its modules.
 
 pub mod xlog {
     pub const MASK: u8 = 0xF0;
@@ -66,20 +67,43 @@ pub mod standby {
 
 pub mod heap {
     pub const MASK: u8 = 0x70;
+    /// Set on top of the type, in both managers, when the record puts the first rows on a page.
+    pub const INITIALIZES_PAGE: u8 = 0x80;
     pub const INSERT: u8 = 0x00;
+    pub const DELETE: u8 = 0x10;
     pub const UPDATE: u8 = 0x20;
-    pub const TRUNCATE: u8 = 0x30;
-    pub const IN_PLACE: u8 = 0x70;
+    pub const LOGICAL_TRUNCATE: u8 = 0x30;
+    pub const HOT_UPDATE: u8 = 0x40;
+    pub const CONFIRM: u8 = 0x50;
+    pub const LOCK: u8 = 0x60;
+    pub const OVERWRITE: u8 = 0x70;
 }
 
 pub mod heap2 {
-    pub const REWRITE: u8 = 0x00;
+    pub const LOGICAL_REWRITE: u8 = 0x00;
+    pub const PRUNE: u8 = 0x10;
     pub const VACUUM: u8 = 0x20;
-    pub const MULTI_INSERT: u8 = 0x50;
+    pub const FREEZE: u8 = 0x30;
+    pub const MARK_VISIBLE: u8 = 0x40;
+    pub const INSERT_MANY: u8 = 0x50;
+    pub const LOCK_SUCCESSOR: u8 = 0x60;
+    pub const LOGICAL_COMMAND_ID: u8 = 0x70;
 }
 
 pub mod btree {
+    pub const INSERT_LEAF: u8 = 0x00;
+    pub const INSERT_UPPER: u8 = 0x10;
+    pub const INSERT_WITH_META: u8 = 0x20;
+    pub const SPLIT_NEW_ON_LEFT: u8 = 0x30;
+    pub const SPLIT_NEW_ON_RIGHT: u8 = 0x40;
+    pub const INSERT_IN_POSTING: u8 = 0x50;
+    pub const DEDUPLICATE: u8 = 0x60;
+    pub const DELETE: u8 = 0x70;
     pub const UNLINK: u8 = 0x80;
     pub const UNLINK_WITH_META: u8 = 0x90;
-    pub const REUSE: u8 = 0xD0;
+    pub const NEW_ROOT: u8 = 0xA0;
+    pub const MARK_HALF_DEAD: u8 = 0xB0;
+    pub const VACUUM: u8 = 0xC0;
+    pub const REUSE_PAGE: u8 = 0xD0;
+    pub const UPDATE_META: u8 = 0xE0;
 }

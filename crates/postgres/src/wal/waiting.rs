@@ -16,8 +16,8 @@ pub fn must_wait(record: &Record) -> bool {
     let may_skip = match record.manager {
         Btree | Hash | Gin | Gist | SpGist | Brin | Generic => true,
         // An update in place is not undone by an abort: DROP DATABASE flushes one and relies on it.
-        Heap => !matches!(operation & heap::MASK, heap::IN_PLACE | heap::TRUNCATE),
-        Heap2 => operation & heap::MASK != heap2::REWRITE,
+        Heap => !matches!(operation & heap::MASK, heap::OVERWRITE | heap::LOGICAL_TRUNCATE),
+        Heap2 => operation & heap::MASK != heap2::LOGICAL_REWRITE,
         Xlog => matches!(operation, xlog::IMAGE | xlog::HINT_IMAGE),
         Transaction => operation & transaction::MASK == transaction::ASSIGNMENT,
         Storage => operation == storage::CREATE,

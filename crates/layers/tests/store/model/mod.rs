@@ -11,7 +11,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use silt_base::{Change, ErrorKind, Key, Lsn, Result, Shard, Value, planted};
-use silt_layers::delete_timeline;
+use silt_layers::{delete_timeline, scrub_timeline};
 
 use self::cluster::Cluster;
 use self::truth::Truth;
@@ -261,7 +261,8 @@ impl Cluster {
             for at in retention.points.into_iter().chain([self.pick_kept(branch)]) {
                 self.check(0, branch, at, &keys).await;
             }
-            assert_eq!(self.servers[0].open[&branch].scrub().await.unwrap().problems, [""; 0]);
+            let scrub = scrub_timeline(&self.world.objects, self.name(branch)).await.unwrap();
+            assert_eq!(scrub.problems, [""; 0]);
         }
     }
 }

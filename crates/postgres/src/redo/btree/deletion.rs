@@ -6,7 +6,6 @@
 
 use silt_base::Result;
 
-use super::DELETE;
 use super::edit::BtreeEdit;
 use super::layout::{self, NO_SIBLING, Place};
 use super::posting::TID_REPURPOSED;
@@ -16,6 +15,7 @@ use crate::redo::edit::Edit;
 use crate::redo::index_tuple;
 use crate::redo::slots::Slots;
 use crate::redo::translation::Translation;
+use crate::wal::operation::btree::DELETE;
 
 /// A deleted page may be reused once no snapshot is as old as this.
 const REUSABLE_AFTER: Field<u64> = Field::at(HEADER_BYTES);

@@ -2,7 +2,6 @@
 
 use silt_base::Result;
 
-use super::SPLIT_NEW_ON_LEFT;
 use super::edit::{BtreeEdit, NewTuple};
 use super::layout::{self, NO_SIBLING, Place};
 use crate::reader::Reader;
@@ -11,6 +10,7 @@ use crate::redo::edit::Edit;
 use crate::redo::index_tuple;
 use crate::redo::slots::Slots;
 use crate::redo::translation::Translation;
+use crate::wal::operation::btree::SPLIT_NEW_ON_LEFT;
 
 pub fn insert(translation: &mut Translation) -> Result<()> {
     let slot = translation.main().u16()?;

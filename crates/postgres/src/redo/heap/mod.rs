@@ -11,53 +11,33 @@ use silt_base::Result;
 pub(super) use self::edit::HeapEdit;
 pub use self::hints::restore_hints;
 use super::translation::Translation;
-
-/// Set on top of the type when the record puts the first rows on a page.
-const INITIALIZES_PAGE: u8 = 0x80;
-
-const INSERT: u8 = 0x00;
-const DELETE: u8 = 0x10;
-const UPDATE: u8 = 0x20;
-const LOGICAL_TRUNCATE: u8 = 0x30;
-const HOT_UPDATE: u8 = 0x40;
-const CONFIRM: u8 = 0x50;
-const LOCK: u8 = 0x60;
-const OVERWRITE: u8 = 0x70;
+use crate::wal::operation::{heap, heap2};
 
 pub(super) fn translate_heap(translation: &mut Translation) -> Result<()> {
-    match translation.record.operation & !INITIALIZES_PAGE {
-        INSERT => rows::insert(translation),
-        DELETE => rows::delete(translation),
-        UPDATE | HOT_UPDATE => rows::update(translation),
-        CONFIRM => rows::confirm(translation),
-        LOCK => rows::lock(translation, |tid, locker| HeapEdit::Lock { tid, locker }),
-        OVERWRITE => rows::overwrite(translation),
-        LOGICAL_TRUNCATE => Ok(()),
+    match translation.record.operation & heap::MASK {
+        heap::INSERT => rows::insert(translation),
+        heap::DELETE => rows::delete(translation),
+        heap::UPDATE | heap::HOT_UPDATE => rows::update(translation),
+        heap::CONFIRM => rows::confirm(translation),
+        heap::LOCK => rows::lock(translation, |tid, locker| HeapEdit::Lock { tid, locker }),
+        heap::OVERWRITE => rows::overwrite(translation),
+        heap::LOGICAL_TRUNCATE => Ok(()),
         _ => super::unknown_type(),
     }
 }
 
-const LOGICAL_REWRITE: u8 = 0x00;
-const PRUNE: u8 = 0x10;
-const VACUUM: u8 = 0x20;
-const FREEZE: u8 = 0x30;
-const MARK_VISIBLE: u8 = 0x40;
-const INSERT_MANY: u8 = 0x50;
-const LOCK_SUCCESSOR: u8 = 0x60;
-const LOGICAL_COMMAND_ID: u8 = 0x70;
-
 pub(super) fn translate_heap2(translation: &mut Translation) -> Result<()> {
-    match translation.record.operation & !INITIALIZES_PAGE {
-        PRUNE => maintenance::prune(translation),
-        VACUUM => maintenance::vacuum(translation),
-        FREEZE => maintenance::freeze(translation),
-        MARK_VISIBLE => maintenance::mark_visible(translation),
-        INSERT_MANY => rows::insert_many(translation),
-        LOCK_SUCCESSOR => rows::lock(translation, |tid, locker| HeapEdit::LockSuccessor {
+    match translation.record.operation & heap::MASK {
+        heap2::PRUNE => maintenance::prune(translation),
+        heap2::VACUUM => maintenance::vacuum(translation),
+        heap2::FREEZE => maintenance::freeze(translation),
+        heap2::MARK_VISIBLE => maintenance::mark_visible(translation),
+        heap2::INSERT_MANY => rows::insert_many(translation),
+        heap2::LOCK_SUCCESSOR => rows::lock(translation, |tid, locker| HeapEdit::LockSuccessor {
             slot: tid.slot,
             locker,
         }),
-        LOGICAL_REWRITE | LOGICAL_COMMAND_ID => Ok(()),
+        heap2::LOGICAL_REWRITE | heap2::LOGICAL_COMMAND_ID => Ok(()),
         _ => super::unknown_type(),
     }
 }

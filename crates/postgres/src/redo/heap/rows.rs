@@ -4,7 +4,6 @@ use silt_base::{Error, Result};
 
 use super::edit::{HeapEdit, NewTuple};
 use super::tuple::{self, Locker};
-use super::{HOT_UPDATE, INITIALIZES_PAGE};
 use crate::page::{NO_BLOCK, Tid, header};
 use crate::reader::Reader;
 use crate::redo::delta::Delta;
@@ -12,6 +11,7 @@ use crate::redo::edit::Edit;
 use crate::redo::slots::Slots;
 use crate::redo::translation::Translation;
 use crate::redo::visibility::{self, ALL_FROZEN, BOTH_BITS};
+use crate::wal::operation::heap::{HOT_UPDATE, INITIALIZES_PAGE};
 
 /// For an update, this is said of the old version's page.
 const WAS_ALL_VISIBLE: u8 = 1 << 0;

@@ -27,7 +27,7 @@ impl Vacancy {
             Manager::Btree => record.operation,
             _ => record.operation & heap::MASK,
         };
-        if (record.manager, operation) == (Manager::Btree, btree::REUSE) {
+        if (record.manager, operation) == (Manager::Btree, btree::REUSE_PAGE) {
             let page = main.relation_file()?.page(Fork::Main, main.u32()?);
             return Ok(record
                 .blocks
@@ -44,7 +44,7 @@ impl Vacancy {
             (Manager::Heap, heap::UPDATE) if record.block(OLD_VERSION_BLOCK).is_some() => {
                 Self::Taken { page, rows: 1 }
             }
-            (Manager::Heap2, heap2::MULTI_INSERT) => {
+            (Manager::Heap2, heap2::INSERT_MANY) => {
                 Self::Taken { page, rows: main.skip(2)?.u16()? }
             }
             (Manager::Heap2, heap2::VACUUM) => Self::Freed { page, rows: main.u16()? },

@@ -31,7 +31,8 @@ pub(super) fn find_parts<'a>(body: &'a [u8], record: &mut Record<'a>) -> Result<
             TAG_MAIN_SHORT => main_bytes = usize::from(reader.u8()?),
             TAG_MAIN_LONG => main_bytes = reader.u32()? as usize,
             TAG_ORIGIN => record.origin = reader.u16()?,
-            TAG_TOP_XID => record.top_xid = reader.u32()?,
+            // Only logical decoding needs the transaction above a subtransaction.
+            TAG_TOP_XID => _ = reader.u32()?,
             id => {
                 let entry = BlockEntry::read(id, entries.last(), &mut reader)?;
                 blocks_bytes += entry.payload_bytes();

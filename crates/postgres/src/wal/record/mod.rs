@@ -86,15 +86,11 @@ pub struct Block<'a> {
 pub struct Record<'a> {
     /// The transaction or subtransaction that wrote it, or zero.
     pub xid: u32,
-    /// Where the record before this one begins.
-    pub previous: Lsn,
     pub manager: Manager,
     /// The high four bits of the header's `info`, in place.
     pub operation: u8,
     /// The replication origin, or zero.
     pub origin: u16,
-    /// The transaction above `xid`, where the record names it, or zero.
-    pub top_xid: u32,
     /// On the heap: room for the most that there can be would be copied with every record.
     pub blocks: Vec<Block<'a>>,
     pub main: &'a [u8],
@@ -114,11 +110,9 @@ impl<'a> Record<'a> {
         let header = Header::decode(bytes)?;
         let mut record = Self {
             xid: header.xid,
-            previous: header.previous,
             manager: Manager::from_id(header.manager)?,
             operation: header.info & OPERATION_MASK,
             origin: 0,
-            top_xid: 0,
             blocks: Vec::new(),
             main: &[],
         };

@@ -33,7 +33,7 @@ fn finds_every_part() {
     let (origin, top_xid, main) = ([253, 7, 0], [252, 8, 0, 0, 0], [255, 3]);
     let bytes = record(HEAP, 0x12, &[&BLOCK, &MAP_BLOCK, &origin, &top_xid, &main, b"ab", b"xyz"]);
     let record = Record::decode(&bytes).unwrap();
-    assert_eq!((record.operation, record.origin, record.top_xid), (0x10, 7, 8));
+    assert_eq!((record.operation, record.origin), (0x10, 7));
     assert_eq!((record.blocks[0].data, record.main), (&b"ab"[..], &b"xyz"[..]));
     let relation = RelationFile { tablespace: 1, database: 2, number: 3 };
     assert_eq!(record.blocks[1].page, PageId { relation, fork: Fork::Visibility, block: 9 });
