@@ -135,3 +135,13 @@ Leading had a cost that we saw only then. With more reads of cold layers under w
 started some 200 threads to wait for files, and the allocator keeps memory for each. `silt bench
 large` took it to 1,509 MiB of its 1,280. With 24 such threads, on `a6d0b40`, it peaked at 1,156; a
 build just before that reached 1,219, and with the default caches 2,040 of 2,048. The margin is thin.
+
+It was worse than thin. A scan needs up to 1 GiB beside the cache, not the 512 MiB that the limit
+allows for, and had fitted only because no memtable was full at the time. Raising the limit would
+have changed nothing, and a smaller cache would cost every read. So a page server now looks at its
+resident memory five times a second, and shrinks its cache as it uses up the last quarter of the limit.
+
+`large --size 4GiB` on one page server with `--unflushed-memory 64MiB`, which makes the limit
+1,600 MiB, took 2,055 and 2,085 MiB before, and 1,541 and 1,543 after. The runs alternated, in memory,
+on 24 cores at a load near 100, so their scans (389 and 796 MiB/s before, 559 and 487 after) say
+nothing of the cost. With the defaults and 10 GiB, one run each took 1,732 and 1,671 of 2,048.
