@@ -33,10 +33,8 @@ pub fn judge(events: &[Event], chains: &Chains, faults: &[Fault], verdict: &mut 
                 judge_age(span, write, is_lasting, chains, faults, verdict);
             }
             Operation::Lookup { branch, is_found } => {
-                // That a damaged member of etcd can lose a row is a stated limit.
-                let holds = is_found || is_touched(span, &[DamagedCatalog], faults);
                 let complaint = format_args!("branch {branch} has vanished");
-                verdict.expect(Promise::SavedCommitsSurvive, holds, span, complaint);
+                verdict.expect(Promise::SavedCommitsSurvive, is_found, span, complaint);
             }
             Operation::Trespass { branch, way, has_succeeded } => {
                 let complaint = format_args!("branch {branch} was open to {way:?}");

@@ -242,7 +242,6 @@ fn a_branch_stays_until_it_is_deleted() {
     let looked_for = |is_found| Story::new().then(Operation::Lookup { branch: FORK, is_found });
     looked_for(true).breaks(&[]);
     looked_for(false).breaks(&[SavedCommitsSurvive]);
-    looked_for(false).breaks_under(&[always(FaultKind::DamagedCatalog)], &[]);
 }
 
 #[test]
