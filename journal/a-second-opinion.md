@@ -38,7 +38,7 @@ at once. If those differ, perhaps only because a commit came between, they are r
 and a member that is outvoted then is logged and asked last.
 
 The exception is a successful transaction that writes nothing, on the way to a connection. A damaged
-member can make that honour an old token or password. It cannot start a compute, which is a write.
+member can make that honour an old token or password. It cannot make up a lease, which is a write.
 
 ## What it costs
 

@@ -9,16 +9,16 @@ use silt_wire::Node;
 
 use crate::Options;
 use crate::admission::Admission;
-use crate::branches::{Branches, Logins};
-use crate::cluster::{Healer, Memberships, Nodes, Shards};
-use crate::computes::{Computes, Waker};
+use crate::branches::{Branches, Logins, Waker};
+use crate::cluster::{Memberships, Nodes, Shards};
+use crate::computes::Computes;
 use crate::foundation::{Foundation, Witness};
 use crate::history::History;
 use crate::rows::Rows;
 use crate::tenants::Tenants;
 use crate::tokens::Tokens;
 use crate::transfers::{Leases, Transfers};
-use crate::upkeep::{Auditor, Cleaner, Pace, Reclaimer, Uploader, Worker};
+use crate::upkeep::{Auditor, Cleaner, Healer, Pace, Reclaimer, Uploader, Worker};
 
 /// All that requests and background work need. Nothing in it has to survive a restart.
 pub struct Controller {
@@ -135,7 +135,10 @@ impl Shared {
 
     fn waker(&self, node: &Node, logins: Arc<Logins>) -> Waker {
         let secrets = node.secrets().clone();
-        from_shared!(self, Waker { computes, branches, history; logins, secrets })
+        from_shared!(self, Waker {
+            rows, nodes, shards, computes, branches, history;
+            logins, secrets
+        })
     }
 
     fn transfers(&self) -> Transfers {

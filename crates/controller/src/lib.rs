@@ -8,11 +8,11 @@
 //! |---|---|
 //! | `http`, `service` | requests from users, and from other nodes |
 //! | `admission` | how many requests may run at once |
-//! | `tenants`, `branches`, `tokens` | what users create and delete |
+//! | `tenants`, `branches`, `tokens` | what users create, wake and delete |
 //! | `transfers` | imports and exports |
-//! | `computes` | waking, stopping, leases |
+//! | `computes` | stopping computes, and ending their leases |
 //! | `history` | lineages, heads, positions, pins |
-//! | `upkeep` | uploads, cleanup, reclaiming, scrubs, the queue of tasks |
+//! | `upkeep` | uploads, cleanup, reclaiming, healing, scrubs, the queue of tasks |
 //! | `cluster` | liveness, placement, shards' owners, logs' members |
 //! | `foundation` | the catalog's tie to object storage, and the empty database |
 //! | `rows` | the catalog's tables |

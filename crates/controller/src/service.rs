@@ -15,8 +15,7 @@ use silt_wire::protocol::pages::Routes;
 use silt_wire::{Principal, Role};
 
 use crate::Controller;
-use crate::branches::BranchPath;
-use crate::computes::Occasion;
+use crate::branches::{BranchPath, Occasion};
 use crate::rows::{Mark, Timeline, TimelineRef};
 
 const REPORTS_MAX: usize = 10_000;

@@ -12,9 +12,8 @@ use crate::branches::{Branches, new_branch};
 use crate::cluster::{Shards, set_owners};
 use crate::rows::{
     Branch, Image, Receipt, RequestId, Row, Rows, Tenant, TenantFacts, Timeline, Transaction,
-    TransferId, Work,
+    Transfer, TransferId, Work,
 };
-use crate::transfers;
 
 const HISTORY_DEFAULT: Duration = Duration::from_secs(7 * 24 * 3600);
 const SHARDS_MAX: u8 = 64;
@@ -50,7 +49,7 @@ impl Tenants {
     pub async fn get(&self, name: &str) -> Result<Tenant> {
         let get = |transaction: Transaction| async move {
             let tenant = transaction.get(&Tenant::at(name)).await?;
-            tenant.filter(|tenant| !tenant.is_being_deleted).ok_or_else(|| not_found(name))
+            tenant.filter(|tenant| !tenant.is_being_deleted).ok_or_else(|| Tenant::not_found(name))
         };
         self.rows.transact_hastily(get).await
     }
@@ -65,12 +64,15 @@ impl Tenants {
         let create = self.rows.transact(|transaction| async move {
             let (receipt, key) = (Receipt::at(request), tenant.key());
             match tokio::try_join!(transaction.get(&receipt), transaction.get(&key))? {
-                (Some(_), made) => return made.ok_or_else(|| not_found(&wanted.name)),
+                (Some(_), made) => return made.ok_or_else(|| Tenant::not_found(&wanted.name)),
                 (None, Some(other)) => return Err(taken(&other)),
                 (None, None) => {}
             }
             if let Origin::Import { image, .. } = origin {
-                transfers::complete(&transaction, TransferId::of_import(image.id)).await?;
+                // The tenant takes the image over, so the lease ends without releasing it.
+                let import = TransferId::of_import(image.id);
+                Transfer::check_live(&transaction, import).await?;
+                transaction.delete(Transfer::at(import));
             }
             let owners = self.shards.place(tenant.facts.id, tenant.facts.shard_count)?;
             let timeline = Timeline::first(tenant.facts.clone(), origin.image().position);
@@ -91,7 +93,7 @@ impl Tenants {
         request: RequestId,
     ) -> Result<Tenant> {
         let update = self.rows.transact(|transaction| async move {
-            let mut tenant = check_alive(&transaction, tenant).await?;
+            let mut tenant = tenant.check_alive(&transaction).await?;
             if transaction.get(&Receipt::at(request)).await?.is_none() {
                 if history < tenant.history {
                     transaction.put(&Work::CleanTenant(tenant.facts.id).now());
@@ -112,7 +114,7 @@ impl Tenants {
                 return Ok(tenant.filter(|tenant| tenant.is_being_deleted));
             }
             let tenant =
-                Tenant { is_being_deleted: true, ..tenant.ok_or_else(|| not_found(name))? };
+                Tenant { is_being_deleted: true, ..tenant.ok_or_else(|| Tenant::not_found(name))? };
             transaction.put(&tenant);
             transaction.put(&Work::FinishTenantDeletion(tenant.facts.clone()).backstop());
             transaction.put(&Receipt::new(request));
@@ -143,13 +145,6 @@ impl Tenants {
         });
         finish.await
     }
-}
-
-/// The tenant's row as it is now. `transaction` then commits only if deletion has not begun.
-pub async fn check_alive(transaction: &Transaction, tenant: &Tenant) -> Result<Tenant> {
-    let now = transaction.get(&tenant.key()).await?;
-    now.filter(|now| now.facts.id == tenant.facts.id && !now.is_being_deleted)
-        .ok_or_else(|| not_found(&tenant.facts.name))
 }
 
 /// Returns the number of shards.
@@ -185,8 +180,4 @@ fn taken(tenant: &Tenant) -> Error {
         true => Error::busy(format_args!("the tenant {name} is still being deleted")),
         false => Error::conflict(format_args!("there is already a tenant {name}")),
     }
-}
-
-fn not_found(name: &str) -> Error {
-    Error::not_found(format_args!("there is no tenant {name}"))
 }

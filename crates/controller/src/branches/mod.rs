@@ -1,15 +1,17 @@
-//! Branches: creating and finding them, and their URLs.
+//! Branches: creating, finding and waking them, and their URLs.
 
 mod change;
 mod logins;
+mod wake;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-pub use logins::Logins;
 use silt_api::{At, CreateBranch, FIRST_BRANCH, Timestamp, check_branch_name};
 use silt_base::{Error, Result};
 
+pub use self::logins::Logins;
+pub use self::wake::{Occasion, Waker};
 use crate::computes::Computes;
 use crate::history::{self, History, Point};
 use crate::metrics::METRICS;
@@ -172,7 +174,7 @@ impl Branches {
         transaction: &Transaction,
         path: BranchPath<'_>,
     ) -> Result<(Branch, Timeline)> {
-        let tenant = crate::tenants::check_alive(transaction, path.tenant);
+        let tenant = path.tenant.check_alive(transaction);
         let (_, branch) = tokio::try_join!(tenant, self.settled(transaction, path))?;
         let timeline = history::row_of(transaction, branch.timeline_ref()).await?;
         Ok((branch, timeline))

@@ -3,7 +3,6 @@
 //! [`roster`], [`placement`], [`hosts`] and `balance` decide and do no I/O. The rest act on what they decide.
 
 mod balance;
-mod healing;
 pub mod hosts;
 mod memberships;
 mod nodes;
@@ -11,7 +10,6 @@ pub mod placement;
 pub mod roster;
 mod shards;
 
-pub use healing::Healer;
 pub use memberships::{Memberships, set_membership};
 pub use nodes::Nodes;
 pub use shards::{Shards, set_owners};

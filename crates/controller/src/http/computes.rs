@@ -9,7 +9,7 @@ use utoipa_axum::routes;
 
 use super::extract::{Body, BranchName, OnBranch, TenantName};
 use super::{Reply, Routes, Shared};
-use crate::computes::Occasion;
+use crate::branches::Occasion;
 use crate::rows::{self, Receipt};
 
 pub fn routes() -> Routes {

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use silt_api::Timestamp;
-use silt_base::{Generation, ImageId, Lsn, NodeName, TenantId};
+use silt_base::{Error, Generation, ImageId, Lsn, NodeName, Result, TenantId};
 
-use super::{Key, Row};
+use super::{Key, Row, Transaction};
 
 /// A finished image in object storage.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +40,17 @@ pub struct Tenant {
 impl Tenant {
     pub fn at(name: &str) -> Key<Self> {
         Key::new(name)
+    }
+
+    /// This tenant's row as it is now. `transaction` then commits only if deletion has not begun.
+    pub async fn check_alive(&self, transaction: &Transaction) -> Result<Self> {
+        let now = transaction.get(&self.key()).await?;
+        now.filter(|now| now.facts.id == self.facts.id && !now.is_being_deleted)
+            .ok_or_else(|| Self::not_found(&self.facts.name))
+    }
+
+    pub fn not_found(name: &str) -> Error {
+        Error::not_found(format_args!("there is no tenant {name}"))
     }
 }
 

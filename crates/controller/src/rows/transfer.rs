@@ -4,9 +4,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use silt_api::Timestamp;
-use silt_base::{ImageId, TenantId};
+use silt_base::{Error, ImageId, Result, TenantId};
 
-use super::{Holder, Key, Pin, Row};
+use super::{Holder, Key, Pin, Row, Transaction};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct TransferId(u128);
@@ -53,6 +53,14 @@ pub enum Held {
 impl Transfer {
     pub fn at(id: TransferId) -> Key<Self> {
         Key::new(id)
+    }
+
+    /// Fails if the lease has been given up, and makes `transaction` depend on that.
+    pub async fn check_live(transaction: &Transaction, id: TransferId) -> Result<()> {
+        match transaction.get(&Self::at(id)).await? {
+            Some(Self { renewed_at: Some(_), .. }) => Ok(()),
+            _ => Err(Error::superseded("the transfer stood still for too long, and was given up")),
+        }
     }
 }
 

@@ -37,7 +37,7 @@ impl Leases {
         transfer.renewed_at = Some(now);
         let renewed = *transfer;
         let renew = self.rows.transact(|transaction| async move {
-            check_live(&transaction, renewed.id).await.map(|()| transaction.put(&renewed))
+            Transfer::check_live(&transaction, renewed.id).await.map(|()| transaction.put(&renewed))
         });
         renew.await.or_else(|error| if error.is_retryable() { Ok(()) } else { Err(error) })
     }
@@ -79,17 +79,5 @@ impl Leases {
         let Some(image) = mark.await? else { return Ok(()) };
         silt_layers::delete_image(&self.objects, image).await?;
         self.rows.write(|transaction| transaction.delete(Transfer::at(id))).await
-    }
-}
-
-/// Ends a lease without releasing what it held, which `transaction` gives another owner.
-pub async fn complete(transaction: &Transaction, id: TransferId) -> Result<()> {
-    check_live(transaction, id).await.map(|()| transaction.delete(Transfer::at(id)))
-}
-
-async fn check_live(transaction: &Transaction, id: TransferId) -> Result<()> {
-    match transaction.get(&Transfer::at(id)).await? {
-        Some(Transfer { renewed_at: Some(_), .. }) => Ok(()),
-        _ => Err(Error::superseded("the transfer stood still for too long, and was given up")),
     }
 }

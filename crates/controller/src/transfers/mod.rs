@@ -7,7 +7,7 @@ mod lease;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use lease::{Leases, complete};
+pub use lease::Leases;
 use silt_base::{Error, Result};
 use silt_objects::Objects;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};

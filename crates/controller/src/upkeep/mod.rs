@@ -1,7 +1,8 @@
-//! Looks after what is stored: uploads, cleanup, reclaiming, and the queue that drives them.
+//! The background work: uploads, cleanup, reclaiming, healing, and the queue of tasks.
 
 mod audit;
 mod cleanup;
+mod healing;
 mod pace;
 pub mod queue;
 mod reclaim;
@@ -13,6 +14,7 @@ use std::time::Duration;
 
 pub use audit::Auditor;
 pub use cleanup::Cleaner;
+pub use healing::Healer;
 pub use pace::Pace;
 pub use reclaim::Reclaimer;
 pub use running::Running;

@@ -10,8 +10,8 @@ use futures::{StreamExt, TryStreamExt};
 use silt_base::{Member, NodeName, Result};
 use silt_wire::Role;
 
-use super::roster::{Health, Known};
-use super::{Memberships, Nodes, Shards, placement};
+use crate::cluster::roster::{Health, Known};
+use crate::cluster::{Memberships, Nodes, Shards, placement};
 use crate::computes::Computes;
 use crate::rows::{Compute, Owned, Rows, Seat};
 

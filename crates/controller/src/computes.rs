@@ -1,7 +1,5 @@
 //! Computes as the catalog knows them: stopping them, and ending their leases.
 
-mod wake;
-
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +10,6 @@ use silt_base::{BootId, ComputeId, ErrorKind, Lsn, NodeName, Result, TenantId, T
 use silt_wire::Dialer;
 use silt_wire::protocol::compute::{self, ComputeInfo};
 use silt_wire::protocol::control::ComputeAdvice;
-pub use wake::{Occasion, Waker};
 
 use crate::cluster::{Nodes, Shards};
 use crate::history;
@@ -35,7 +32,7 @@ impl Computes {
         Self { rows, nodes, shards, dialer }
     }
 
-    fn host(&self, compute: &Compute) -> compute::Client {
+    pub fn host(&self, compute: &Compute) -> compute::Client {
         compute::Client::new(&self.dialer, compute.host)
     }
 
@@ -46,7 +43,7 @@ impl Computes {
     }
 
     /// Whether the process that the compute was given to is down, or has been followed by another.
-    fn has_lost_host(&self, compute: &Compute) -> bool {
+    pub fn has_lost_host(&self, compute: &Compute) -> bool {
         let roster = self.nodes.roster();
         roster.get(compute.host).is_none_or(|host| {
             let has_restarted =
@@ -92,13 +89,13 @@ impl Computes {
         Ok(())
     }
 
-    async fn kill(&self, compute: &Compute) -> Result<()> {
+    pub async fn kill(&self, compute: &Compute) -> Result<()> {
         let host = self.host(compute).with_timeout(PROMPT_ANSWER);
         self.nodes.unless_down(compute.host, host.stop(compute.id, true)).await
     }
 
     /// Ends the lease. A compute that still runs is told to stop by the answer to its next report.
-    async fn record_gone(&self, compute: &Compute) -> Result<()> {
+    pub async fn record_gone(&self, compute: &Compute) -> Result<()> {
         self.rows.transact(|transaction| async move { remove(&transaction, compute).await }).await
     }
 

@@ -9,13 +9,13 @@ use silt_wire::protocol::compute::{ComputeInfo, ComputeSpec};
 use silt_wire::protocol::control::Password;
 use silt_wire::{Access, Principal, Secrets};
 
-use super::Computes;
-use crate::branches::{BranchPath, Branches, Logins};
+use super::{BranchPath, Branches, Logins};
 use crate::cluster::hosts::{self, Wishes};
-use crate::cluster::{placement, set_membership};
+use crate::cluster::{Nodes, Shards, placement, set_membership};
+use crate::computes::Computes;
 use crate::history::History;
 use crate::metrics::METRICS;
-use crate::rows::{Compute, Holder, Receipt, RequestId, Slot, Timeline, Transaction};
+use crate::rows::{Compute, Holder, Receipt, RequestId, Rows, Slot, Timeline, Transaction};
 
 /// Long enough for a silent host to be found down, and shorter than a gateway waits.
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -63,6 +63,9 @@ enum Attempt {
 }
 
 pub struct Waker {
+    pub rows: Rows,
+    pub nodes: Arc<Nodes>,
+    pub shards: Arc<Shards>,
     pub computes: Arc<Computes>,
     pub branches: Arc<Branches>,
     pub history: Arc<History>,
@@ -94,7 +97,7 @@ impl Waker {
                 Attempt::Elsewhere(error) => {
                     avoid.push(reserved.compute.host);
                     let any_other = Wishes { avoid: &avoid, ..Wishes::default() };
-                    if hosts::host(&self.computes.nodes.roster(), any_other).is_err() {
+                    if hosts::host(&self.nodes.roster(), any_other).is_err() {
                         if error.kind() == ErrorKind::Busy {
                             return Err(error);
                         }
@@ -120,7 +123,7 @@ impl Waker {
         occasion: Occasion<'_>,
         wishes: Wishes<'_>,
     ) -> Result<(Reserved, bool)> {
-        let reserve = self.computes.rows.transact_hastily(|transaction| async move {
+        let reserve = self.rows.transact_hastily(|transaction| async move {
             let (branch, timeline) = self.branches.open(&transaction, path).await?;
             let reserved = match occasion {
                 Occasion::Login { role, proven, at, .. }
@@ -160,7 +163,7 @@ impl Waker {
             former => slot.deposed.extend(former),
         }
         if timeline.membership.is_none() {
-            let mut roster = self.computes.nodes.roster();
+            let mut roster = self.nodes.roster();
             let members = placement::members(&roster)?;
             members.iter().for_each(|member| roster.count_placed(member.node));
             let first = Membership { generation: Generation(1), members, successors: None };
@@ -202,7 +205,7 @@ impl Waker {
     }
 
     fn place(&self, timeline: &Timeline, wishes: Wishes<'_>) -> Result<Compute> {
-        let mut roster = self.computes.nodes.roster();
+        let mut roster = self.nodes.roster();
         let fork_of = timeline.parent.map(|_| timeline.tenant.id);
         let host = &hosts::host(&roster, Wishes { fork_of, ..wishes })?.row;
         let compute = Compute {
@@ -241,7 +244,7 @@ impl Waker {
     async fn join(&self, branch: Woken<'_>, compute: &Compute) -> Result<Attempt> {
         let mut shown = compute.timeline;
         shown.id = compute.pin.map_or(shown.id, |pin| pin.timeline);
-        let Some(timeline) = self.computes.rows.get(&Timeline::at(shown)).await? else {
+        let Some(timeline) = self.rows.get(&Timeline::at(shown)).await? else {
             return Ok(Attempt::Again(Error::not_found("its timeline was deleted")));
         };
         Ok(match self.start(branch, compute, &timeline).await? {
@@ -261,7 +264,7 @@ impl Waker {
     ) -> Result<Attempt> {
         let spec = self.spec(branch, compute, timeline).await?;
         let host = self.computes.host(compute);
-        let error = match self.computes.nodes.unless_down(compute.host, host.start(spec)).await {
+        let error = match self.nodes.unless_down(compute.host, host.start(spec)).await {
             Ok(info) => return Ok(Attempt::Running(info)),
             Err(error) => error,
         };
@@ -285,7 +288,7 @@ impl Waker {
         compute: &Compute,
         timeline: &Timeline,
     ) -> Result<ComputeSpec> {
-        let routes = self.computes.shards.routes(timeline.tenant.id);
+        let routes = self.shards.routes(timeline.tenant.id);
         let (ancestry, routes) = tokio::try_join!(self.history.ancestry(timeline), routes)?;
         let (id, lineage) = (compute.id, ancestry.lineage());
         let access = compute.read_only_at().map_or(Access::Write, Access::ReadAt);
@@ -294,7 +297,7 @@ impl Waker {
         let token = self.secrets.sign(&bearer)?;
         let (label, is_fork) = (branch.path.to_string(), branch.is_fork);
         let stand_ins = match is_fork {
-            true => self.computes.shards.stand_ins(timeline.tenant.id, &routes),
+            true => self.shards.stand_ins(timeline.tenant.id, &routes),
             false => Vec::new(),
         };
         Ok(ComputeSpec { id, label, lineage, access, is_fork, routes, stand_ins, token })
