@@ -58,3 +58,6 @@ two members what it had just written.
 
 etcd serves one more read for each commit, and background reads twice. That load was not measured.
 With the embedded catalog, or fewer than three members listed, nothing is confirmed.
+
+The promise check kept every promise with it on one machine: for eight minutes with 82 faults of ten
+kinds, four of them a damaged member (seed 1620), and for four minutes on the first version (seed 1604).
