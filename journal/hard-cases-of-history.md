@@ -97,9 +97,38 @@ running and still in memory. Every answer was right.
 or 3.2 to 4.5 ms against 1.1, and 3.1 on the earlier `b522c52`. The cleanup lasts two seconds, and the
 p90 hardly moves. The cause is object storage on the acceptors' disk. With only that directory moved
 into memory the ratio was 1.01, against 4.56 in the next run on the same machine. So a cluster on S3
-should not see it, and we have made no attempt to pace the flushes of a local directory.
+should not see it.
 
 `hot-page` replayed at most 64 records, at 1.0 times the p99 of a page written once through 5
 branches, and 4.3 to 4.5 times through 500. `large` does not fit that VM's disk; in memory it
 [broke its memory limit](cold-scans.md#the-result) until that was mended. All reports are in
 [`storage.jsonl`](../docs/results/storage.jsonl).
+
+## Pacing cleanup
+
+We tried a pause of a second after each layer written, and of a quarter after each deletion
+([the patch](hard-cases-of-history-pacing.patch), with `SILT_PACE=1000`), and **did not keep it**.
+The runs were `history --branches 2500 --interval 25ms`, alternately, on one disk and 24 cores that
+other work kept at a load near 100.
+
+| Seed | Unpaced: cleanup; commit p99 during, and without | Ratio | Paced | Ratio |
+|---|---|---|---|---|
+| 1 | 1.8 s; 11.2 and 6.8 ms | 1.65 | 9.5 s; 8.0 and 7.2 ms | 1.12 |
+| 2 | 4.2 s; 11.3 and 9.8 ms | 1.14 | 10.0 s; 9.3 and 5.4 ms | 1.72 |
+| 3 | 0.2 s, too short to have rewritten much; 5.1 and 6.6 ms | 0.78 | 9.7 s; 10.3 and 8.2 ms | 1.25 |
+
+The noise is larger than the effect, so this shows only the cost. A plainer probe on the same disk
+flushed 4 KiB every 2 ms while another process wrote and deleted eight files of 16 MiB, in eight
+alternating rounds:
+
+| The other process | Takes | The probe's p99 |
+|---|---|---|
+| does nothing | | 3.9 ms |
+| flushes each file whole, as cleanup does | 2.0 s | 8.4 ms |
+| the same, paced | 11.9 s | 4.8 ms |
+| flushes every 256 KiB | 2.0 s | 4.7 ms |
+
+So pacing might meet the goal, but by spreading the same flushes over six times as many commits, and
+it would hold the cleanup of a large tenant to 16 MiB a second on S3 too. Flushing in small pieces
+gains as much and takes no longer. It is the thing to try next, and needs a directory store of our
+own, since the library's flushes a file only at its end.
