@@ -26,7 +26,8 @@ stands the four bugs fall to seeds 0 (flush), 212 (donor), 50 (term start) and 8
 
 After those, 1,000,000 seeds passed, in 826 s on eight threads of a busy machine. That was before
 [the review](review-of-the-log.md) and its fixes. Run again on `b522c52`, which has them, all
-1,000,000 passed, in 3,303 s on six threads at low priority.
+1,000,000 passed, in 3,303 s on six threads at low priority. They passed once more on `63d258b`,
+after the last change to the rules' code before the release, in 778 s on eight threads.
 
 ## The model
 
