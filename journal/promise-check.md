@@ -193,7 +193,7 @@ passwords; with a rotation that neither stopped nor fenced, it saw 47 trespasses
 | An audit with no rows, or a negative sum: the client could not parse it, and recorded nothing. Errors such as a duplicate key or a missing table counted as mere failures | Each breaks promise 3, and no fault excuses it |
 | A fork that vanished: its deletion took "not found" for success, and only the last 16 of a tenant are examined | Each is looked up before its deletion |
 | A complaint of `amcheck` about an index, if a later attempt passed | Every failed attempt is recorded, and judged as damage |
-| A client that always failed, as after a change to read-only URLs | A run of 100 s or more must hold twelve kinds of answer |
+| A client that always failed, as after a change to read-only URLs | A run of 100 s or more must hold thirteen kinds of answer |
 | Cleanup up to four minutes early, which two of the three windows could never show | On first branches, and with no wrong clock near, two seconds |
 
 ## Tests that had changed without a second reader

@@ -9,7 +9,7 @@ use crate::record::*;
 /// A shorter load may miss a kind by chance.
 const LOAD_MIN: Duration = Duration::from_secs(100);
 /// The kinds, by [`kind_of`], that need Silt to have answered, and that are too many to miss.
-const NEEDED: [&str; 12] = [
+const NEEDED: [&str; 13] = [
     "commits",
     "migrations",
     "audits",
@@ -19,6 +19,7 @@ const NEEDED: [&str; 12] = [
     "deletions and rewinds",
     "heads",
     "takeovers",
+    "times",
     "uses of an old password",
     "pages",
     "calls of the log",
