@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use pulldown_cmark::{Event, Options, Parser, Tag, TagEnd};
+use silt_testkit::{files_under, repository_file};
 
 use crate::{assert_none, files_of_kind, read};
 
@@ -15,6 +16,16 @@ fn no_relative_link_is_broken() {
         broken.extend(dead.map(|link| format!("{}: {link}", document.display())));
     }
     assert_none("these links lead nowhere", broken);
+}
+
+#[test]
+fn the_journal_s_index_lists_every_entry() {
+    let index = repository_file("journal/README.md");
+    let listed: Vec<_> = links(&read(&index)).collect();
+    let files = files_under(&repository_file("journal")).into_iter().filter(|file| *file != index);
+    let names = files.filter_map(|file| Some(file.file_name()?.to_str()?.to_owned()));
+    let missing = names.filter(|name| name.ends_with(".md") && !listed.contains(name));
+    assert_none("journal/README.md needs a line for", missing.collect());
 }
 
 /// The journal is left out, since it tells of the past.
