@@ -61,3 +61,17 @@ With the embedded catalog, or fewer than three members listed, nothing is confir
 
 The promise check kept every promise with it on one machine: for eight minutes with 82 faults of ten
 kinds, four of them a damaged member (seed 1620), and for four minutes on the first version (seed 1604).
+
+## What a review found
+
+Neither gave a wrong answer, but both let one member of three hold up the other two.
+
+**A frozen member was asked to break ties.** When two answers differed, the third member was asked
+before the read was repeated at one revision. Intact members differ whenever a commit comes between
+them, so such a read waited out both attempts at the frozen one, six seconds. Now the two are first
+asked again at the later of their revisions. The third helps to choose a revision only if that fails,
+as it does when a damaged member has counted ahead.
+
+**A slow member kept its place.** Another was asked only after a second, so one that took 600 ms
+added that to every confirmed read and commit, for good. Another is now asked after 250 ms. That figure
+is a judgement: well above a healthy round trip, and not tuned.

@@ -1,10 +1,18 @@
-//! A real etcd of three members, of which the one that is asked first has a bit flipped on its disk.
+//! A real etcd of three members, of which one has a bit flipped on its disk, is frozen or is slow.
+
+use std::time::Duration;
 
 use silt_catalog::{Catalog, EtcdOptions};
 use silt_testkit::{Etcd, Signal, eventually, send_signal, until};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{Instant, sleep_until, timeout};
 
 /// Between a key and its value, etcd's file has a few small numbers.
 const VALUE_WITHIN_BYTES: usize = 24;
+/// Less than the two attempts that a read makes before it gives up on a member.
+const RACING_READ_PATIENCE: Duration = Duration::from_millis(5500);
+const SLOW_MEMBER_DELAY: Duration = Duration::from_millis(600);
 
 async fn open(members: &[Etcd]) -> Catalog {
     let endpoints = members.iter().map(|member| member.url().to_owned()).collect();
@@ -62,6 +70,31 @@ async fn lose_write(members: &mut [Etcd], key: &str, value: &str) {
     std::fs::write(&path, file).unwrap();
     members[0].restart();
     until_all_serve(members).await;
+}
+
+/// A URL at which `member` hears each request late. It serves one connection.
+async fn slow_relay(member: &Etcd) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let server = TcpStream::connect(member.url().trim_start_matches("http://")).await.unwrap();
+    tokio::spawn(async move {
+        let (mut from_client, mut to_client) = listener.accept().await?.0.into_split();
+        let (mut from_server, mut to_server) = server.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut from_server, &mut to_client).await });
+        let (on_the_way, mut arriving) = tokio::sync::mpsc::unbounded_channel();
+        tokio::spawn(async move {
+            let mut bytes = vec![0; 1 << 16];
+            while let Ok(count @ 1..) = from_client.read(&mut bytes).await {
+                on_the_way.send((Instant::now() + SLOW_MEMBER_DELAY, bytes[..count].to_vec())).ok();
+            }
+        });
+        while let Some((due, bytes)) = arriving.recv().await {
+            sleep_until(due).await;
+            to_server.write_all(&bytes).await?;
+        }
+        std::io::Result::Ok(())
+    });
+    url
 }
 
 #[tokio::test]
@@ -140,4 +173,42 @@ async fn any_one_member_may_be_frozen() {
         send_signal(member.pid(), Signal::CONT);
         until_all_serve(&members).await;
     }
+}
+
+/// Two intact members answer differently when a commit comes between them.
+#[tokio::test]
+async fn a_read_that_races_with_commits_does_not_wait_for_a_frozen_member() {
+    let members = start().await;
+    send_signal(members[2].pid(), Signal::STOP);
+    let (writer, reader) = (open(&members).await, open(&members).await);
+    put(&writer, "count", "0").await;
+    until_all_serve(&members[..2]).await;
+    let write = async {
+        for count in 1.. {
+            put(&writer, "count", &count.to_string()).await;
+        }
+    };
+    let read = async {
+        for _ in 0..500 {
+            let answer = timeout(RACING_READ_PATIENCE, value(&reader, "count")).await;
+            answer.expect("the other two are enough");
+        }
+    };
+    tokio::select! { () = write => {}, () = read => {} }
+}
+
+#[tokio::test]
+async fn a_slow_member_is_passed_over() {
+    let members = start().await;
+    put(&open(&members).await, "row", "value").await;
+    let mut endpoints = members.each_ref().map(|member| member.url().to_owned()).to_vec();
+    endpoints[1] = slow_relay(&members[1]).await;
+    let options = EtcdOptions { endpoints, namespace: String::new(), tls: None };
+    let catalog = Catalog::etcd(options).await.unwrap();
+    let does_without_it = async || {
+        let began = Instant::now();
+        assert_eq!(value(&catalog, "row").await.unwrap(), "value");
+        began.elapsed() < SLOW_MEMBER_DELAY
+    };
+    until("a read ends before the slow member can answer", does_without_it).await;
 }

@@ -19,8 +19,9 @@ use crate::Entry;
 
 /// With fewer, a second opinion could not be had while one member is down.
 const MEMBERS_FOR_CONFIRMING_MIN: usize = 3;
-/// After this long without an answer, one more member is asked.
-const ASK_ANOTHER_AFTER: Duration = Duration::from_secs(1);
+/// After this long without an answer, one more member is asked. A member that is a little faster
+/// than this keeps its place, and holds up every request.
+const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(250);
 
 /// Stays with the same members until one fails. Spreading requests over all of them would make a
 /// share of the requests wait for each member that is frozen.
@@ -41,6 +42,8 @@ struct Answer {
 /// The answers to one query, until `needed` of them are alike.
 struct Poll {
     needed: usize,
+    /// Whether it also ends as soon as two answers differ.
+    ends_at_dispute: bool,
     answers: Vec<Answer>,
     failure: Option<Error>,
 }
@@ -69,10 +72,21 @@ impl Members {
     /// What two members say.
     pub async fn read(&self, query: Query) -> Result<Vec<Entry>> {
         let least = self.reached.load(Ordering::Relaxed);
-        let mut poll = self.poll(&query, self.new_poll()).await;
         // Answers also differ if a commit came between them, so they are asked about one moment.
-        if let Some(moment) = poll.moment_of_dispute() {
-            poll = self.poll(&Query { at: Some(moment), ..query }, self.new_poll()).await;
+        let settle = async |poll: &Poll| {
+            let query = Query { at: Some(poll.moment_of_dispute()?), ..query.clone() };
+            Some(self.poll(&query, self.new_poll()).await)
+        };
+        // At first no third member helps to choose that moment, since it may be frozen.
+        let mut poll = self.poll(&query, Poll { ends_at_dispute: true, ..self.new_poll() }).await;
+        match settle(&poll).await {
+            None => {}
+            Some(settled) if settled.agreed().is_some() => poll = settled,
+            // Perhaps only a damaged member has counted that far.
+            Some(_) => {
+                poll = self.poll(&query, Poll { ends_at_dispute: false, ..poll }).await;
+                poll = settle(&poll).await.unwrap_or(poll);
+            }
         }
         self.conclude(poll, least)
     }
@@ -104,7 +118,7 @@ impl Members {
         let mut unasked = self.order.lock().clone().into_iter();
         let (mut silent, mut replies) = (Vec::new(), FuturesUnordered::new());
         let mut is_overdue = false;
-        while poll.lacking() > 0 {
+        while !poll.has_ended() {
             if (std::mem::take(&mut is_overdue) || replies.len() < poll.lacking())
                 && let Some(member) = unasked.find(|member| !poll.has_heard(*member))
             {
@@ -151,7 +165,11 @@ impl Members {
 
 impl Poll {
     fn until(needed: usize) -> Self {
-        Self { needed, answers: Vec::new(), failure: None }
+        Self { needed, ends_at_dispute: false, answers: Vec::new(), failure: None }
+    }
+
+    fn has_ended(&self) -> bool {
+        self.lacking() == 0 || (self.ends_at_dispute && self.moment_of_dispute().is_some())
     }
 
     fn has_heard(&self, member: usize) -> bool {
