@@ -153,6 +153,12 @@ that commit would have refused times wherever sessions write only temporary tabl
 their only record. Small steps can be frequent, so they are not among the eight: only the last is
 stored, and a search reads the version from a second after the time that it wants.
 
+A review then looked for false alarms. Forty pgbench clients on four cores ran inserts, savepoints,
+prepared transactions, shared row locks and commits with no other record: about 420,000 transactions
+in ten seconds, once with frequent checkpoints and once without. Of 101 times asked in each run, none
+was refused. One way remains, by reading: a checkpoint also raises the next id, so a transaction with
+no other record that stalls in its commit across a checkpoint record can have one second refused.
+
 **No node started in a PID namespace** whose session began outside it, as the check's does. There
 `getsid` gives zero, and a library's assertion failed, in builds with assertions. Every run of the
 check as root repeats this case.
