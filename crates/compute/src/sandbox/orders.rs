@@ -9,6 +9,8 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, SyncSender};
 
 use parking_lot::Mutex;
@@ -16,7 +18,7 @@ use rustix::fs::{Advice, OFlags};
 use rustix::process::{self, Pid, Signal};
 
 use super::data_directory::MOUNT;
-use super::{READ_AHEAD_BYTES, enclosure};
+use super::{READ_AHEAD_BYTES, enclosure, memory};
 use crate::warming::REGION_BYTES;
 
 /// Each waits for what it reads. So no more than this many regions are ahead of Postgres's own reads.
@@ -38,6 +40,8 @@ pub enum Order<Name> {
     DropCache(Name),
     /// Have Postgres make a fast shutdown.
     ShutDown,
+    /// Have the kernel allocate this many bytes of Postgres's shared memory, until the next order.
+    Allocate(u64),
     /// Have the kernel learn whether a file exists.
     LookUp(Name),
     /// Have the kernel read the region of one file that begins at `offset`.
@@ -50,8 +54,14 @@ pub enum Order<Name> {
 
 /// The launcher's side.
 pub struct Obedience {
-    postmaster: Pid,
+    postmaster: Arc<Postmaster>,
     reads: SyncSender<Order<String>>,
+}
+
+struct Postmaster {
+    id: Pid,
+    /// Whether an order has shown that it is no longer a spare.
+    is_in_use: AtomicBool,
 }
 
 impl<Name: Display> Order<Name> {
@@ -59,6 +69,7 @@ impl<Name: Display> Order<Name> {
         match self {
             Self::WriteBack => "write-back\n".into(),
             Self::ShutDown => "shut-down\n".into(),
+            Self::Allocate(bytes) => format!("allocate {bytes}\n"),
             Self::DropCache(path) => format!("drop {path}\n"),
             Self::LookUp(path) => format!("look-up {path}\n"),
             Self::ReadAhead { path, offset } => format!("read {path} {offset}\n"),
@@ -71,11 +82,13 @@ impl<Name: Display> Order<Name> {
 impl Order<String> {
     fn decode(line: &str) -> Option<Self> {
         let mut words = line.split_whitespace();
-        let (verb, path) = (words.next()?, words.next().map(str::to_owned));
+        let (verb, first) = (words.next()?, words.next());
+        let path = first.map(str::to_owned);
         let mut number = || words.next()?.parse().ok();
         Some(match verb {
             "write-back" => Self::WriteBack,
             "shut-down" => Self::ShutDown,
+            "allocate" => Self::Allocate(first?.parse().ok()?),
             "drop" => Self::DropCache(path?),
             "look-up" => Self::LookUp(path?),
             "read" => Self::ReadAhead { path: path?, offset: number()? },
@@ -87,9 +100,12 @@ impl Order<String> {
 
     /// The file may be gone by now, and an order only ever hastens what would happen anyway. So
     /// callers ignore a failure.
-    fn carry_out(self, postmaster: Pid) -> std::io::Result<()> {
+    fn carry_out(self, postmaster: &Postmaster) -> std::io::Result<()> {
         match self {
-            Self::ShutDown => process::kill_process(postmaster, Signal::INT)?,
+            Self::ShutDown => process::kill_process(postmaster.id, Signal::INT)?,
+            Self::Allocate(bytes) => {
+                memory::allocate(postmaster.id, bytes, || !postmaster.is_in_use.load(Relaxed))?;
+            }
             Self::WriteBack => rustix::fs::syncfs(File::open(MOUNT)?)?,
             Self::DropCache(path) => {
                 let file = File::open(in_mount(&path))?;
@@ -112,13 +128,15 @@ impl Order<String> {
 
 impl Obedience {
     pub fn new(postmaster: Pid) -> std::io::Result<Self> {
+        let postmaster = Arc::new(Postmaster { id: postmaster, is_in_use: false.into() });
         let (reads, waiting) = mpsc::sync_channel::<Order<String>>(WAITING_MAX);
         let waiting = Arc::new(Mutex::new(waiting));
         for waiting in std::iter::repeat_n(waiting, READERS) {
+            let postmaster = postmaster.clone();
             let next = move || waiting.lock().recv().ok();
             std::thread::Builder::new().name("silt-reader".into()).spawn(move || {
                 for order in std::iter::from_fn(next) {
-                    let _ = order.carry_out(postmaster);
+                    let _ = order.carry_out(&postmaster);
                 }
             })?;
         }
@@ -127,9 +145,11 @@ impl Obedience {
 
     /// Returns at once from a read, which may have to wait for storage.
     pub fn obey(&self, line: &str) {
-        match Order::decode(line) {
+        let order = Order::decode(line);
+        self.postmaster.is_in_use.fetch_or(!matches!(order, Some(Order::Allocate(_))), Relaxed);
+        match order {
             Some(order @ (Order::WriteBack | Order::DropCache(_) | Order::ShutDown)) => {
-                drop(order.carry_out(self.postmaster))
+                drop(order.carry_out(&self.postmaster))
             }
             Some(read) => drop(self.reads.try_send(read)),
             None => {}
@@ -162,6 +182,7 @@ mod tests {
             Order::WriteBack,
             Order::DropCache(path()),
             Order::ShutDown,
+            Order::Allocate(48 << 20),
             Order::LookUp(path()),
             Order::ReadAhead { path: path(), offset: 3 * REGION_BYTES },
             Order::Lead { path: path(), start: 1, end: 2 },

@@ -9,12 +9,12 @@ use parking_lot::Mutex;
 use silt_base::Result;
 use silt_postgres::directory::Blueprint;
 
-use super::{Devices, Sandbox, Yard, enclosure, memory};
+use super::{Devices, Order, Orders, Sandbox, Yard, enclosure};
 
 /// Making a spare would otherwise compete with the first queries of the one just taken.
 const RESTOCKED_AFTER: Duration = Duration::from_millis(150);
 /// A spare that is taken sooner than this is one of a burst, which has no processor time to spare.
-const TOUCHED_AFTER: Duration = Duration::from_millis(300);
+const ALLOCATED_AFTER: Duration = Duration::from_millis(300);
 
 pub struct Spares {
     yard: Yard,
@@ -76,30 +76,30 @@ impl Spares {
             return;
         }
         let built = self.yard.build(&blueprint).await;
-        let postmaster = built.as_ref().ok().map(|(sandbox, _)| sandbox.postmaster());
-        {
-            let mut stock = self.stock.lock();
-            stock.building -= 1;
-            match built {
-                Ok(_) if stock.is_closed => {}
-                Ok((sandbox, devices)) => {
-                    stock.ready.push_back(Spare { blueprint, sandbox, devices })
-                }
-                Err(error) => tracing::warn!(%error, "cannot prepare a spare compute"),
-            }
-        }
-        if let Some(postmaster) = postmaster {
-            tokio::time::sleep(TOUCHED_AFTER).await;
-            tokio::task::spawn_blocking(move || self.touch(postmaster));
+        let Some(postmaster) = self.shelve(blueprint, built) else { return };
+        tokio::time::sleep(ALLOCATED_AFTER).await;
+        if let Some(orders) = self.orders_of(postmaster) {
+            orders.give(Order::Allocate(self.yard.options.spare_memory)).await;
         }
     }
 
-    fn touch(&self, postmaster: u32) {
-        let is_spare =
-            || self.stock.lock().ready.iter().any(|it| it.sandbox.postmaster() == postmaster);
-        if let Err(error) = memory::touch(postmaster, self.yard.options.spare_memory, is_spare) {
-            tracing::debug!(%error, "cannot allocate a spare's memory");
-        }
+    /// Returns the postmaster of the new spare, if it is now in stock.
+    fn shelve(&self, blueprint: Blueprint, built: Result<(Sandbox, Devices)>) -> Option<u32> {
+        let mut stock = self.stock.lock();
+        stock.building -= 1;
+        let built =
+            built.inspect_err(|error| tracing::warn!(%error, "cannot prepare a spare compute"));
+        let (sandbox, devices) = built.ok().filter(|_| !stock.is_closed)?;
+        let postmaster = sandbox.postmaster();
+        stock.ready.push_back(Spare { blueprint, sandbox, devices });
+        Some(postmaster)
+    }
+
+    /// `None` once that spare has been taken.
+    fn orders_of(&self, postmaster: u32) -> Option<Orders> {
+        let stock = self.stock.lock();
+        let spare = stock.ready.iter().find(|spare| spare.sandbox.postmaster() == postmaster)?;
+        Some(spare.sandbox.orders.clone())
     }
 
     /// Ends the spares, and waits until they and all sandboxes that were taken are cleared away.
