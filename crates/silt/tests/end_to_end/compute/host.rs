@@ -9,26 +9,7 @@ use silt_api::Compute;
 use silt_testkit::{Cluster, Signal, run, send_signal, until};
 use tokio::process::Command;
 
-use super::compute_of;
-
-/// Fields of proc_pid_stat(5), counted from the one after the command's name.
-const STATE: usize = 0;
-const PARENT: usize = 1;
-const NICENESS: usize = 16;
-
-/// `pid` and all that descends from it.
-fn family(pid: i32) -> Vec<i32> {
-    let children = fs::read_dir("/proc").unwrap().flatten().filter_map(|entry| {
-        let child = entry.file_name().to_str()?.parse().ok()?;
-        (status_field(child, PARENT)? == pid.to_string()).then_some(child)
-    });
-    std::iter::once(pid).chain(children.flat_map(family)).collect()
-}
-
-fn status_field(pid: i32, index: usize) -> Option<String> {
-    let status = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    Some(status.rsplit_once(')')?.1.split_whitespace().nth(index)?.to_owned())
-}
+use super::{NICENESS, STATE, compute_of, family, status_field};
 
 async fn until_gone(processes: &[i32], compute: &Compute) {
     until("no process or mount is left", async || {

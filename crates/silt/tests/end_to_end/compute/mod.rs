@@ -9,10 +9,31 @@ mod scratch;
 mod scratch_rule;
 mod warm_starts;
 
+use std::fs;
+
 use silt_api::Compute;
 use silt_testkit::Cluster;
+
+/// Fields of proc_pid_stat(5), counted from the one after the command's name.
+const STATE: usize = 0;
+const PARENT: usize = 1;
+const NICENESS: usize = 16;
 
 /// The running compute of a branch of the tenant `shop`.
 async fn compute_of(cluster: &Cluster, branch: &str) -> Option<Compute> {
     cluster.api().await.compute("shop", branch).await.ok()
+}
+
+/// `pid` and all that descends from it.
+fn family(pid: i32) -> Vec<i32> {
+    let children = fs::read_dir("/proc").unwrap().flatten().filter_map(|entry| {
+        let child = entry.file_name().to_str()?.parse().ok()?;
+        (status_field(child, PARENT)? == pid.to_string()).then_some(child)
+    });
+    std::iter::once(pid).chain(children.flat_map(family)).collect()
+}
+
+fn status_field(pid: i32, index: usize) -> Option<String> {
+    let status = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    Some(status.rsplit_once(')')?.1.split_whitespace().nth(index)?.to_owned())
 }

@@ -1,10 +1,14 @@
 //! Spares and habits make starts faster, and must change nothing that a client sees.
 
+use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
 use silt_base::Lsn;
 use silt_postgres::wal::SEGMENT_BYTES;
 use silt_testkit::{Cluster, Session, until};
+
+use super::family;
 
 const BY_KEY: &str = "select sum((select version from rows where id = wanted))
     from generate_series(1, 50000, 500) wanted";
@@ -59,6 +63,25 @@ async fn a_spare_that_has_waited_past_its_checkpoint_timeout_serves_writers_and_
     second.execute("insert into rows values (3); checkpoint").await;
     cluster.silt("compute stop shop/second --kill").await;
     assert_eq!(cluster.connect("shop/second").await.number("select sum(n) from rows").await, 6);
+}
+
+/// Only root has spares. The one compute in use has touched far less memory than they are given.
+#[tokio::test]
+async fn a_spare_has_its_memory_allocated_while_it_waits() {
+    const GIVEN: u64 = 100 << 20;
+    if !rustix::process::geteuid().is_root() {
+        return;
+    }
+    let builder = Cluster::builder().setting("SILT_SPARE_COMPUTES", 1);
+    let cluster = builder.setting("SILT_SPARE_MEMORY", GIVEN).start().await;
+    cluster.create_tenant("shop").await;
+    until("a spare's shared memory is allocated", async || {
+        let processes = family(cluster.pid_of("compute-1").cast_signed()).into_iter();
+        let mappings = processes.flat_map(|pid| fs::read_dir(format!("/proc/{pid}/map_files")));
+        let files = mappings.flatten().flatten().flat_map(|mapping| mapping.path().metadata());
+        files.filter(|file| file.nlink() == 0).any(|shared| shared.blocks() * 512 >= GIVEN)
+    })
+    .await;
 }
 
 /// A starting Postgres resets the unlogged tables that it finds, while guesses make more appear.
