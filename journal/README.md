@@ -47,7 +47,7 @@ newest code: [the list below](#the-patches) or the entry names the commit for ea
 - [The write is the commit](write-is-the-commit.md): why not synchronous replication.
 - [Cold reads](cold-reads.md): checking the host's copies of pages in bulk, and reading around misses.
 - [Warm starts](warm-starts.md): half-started Postgres servers, and reading ahead what the last ones needed.
-- [Crowded runs](crowded-runs.md): the slowest runs now arrive together, and thrift did not help them.
+- [Crowded runs](crowded-runs.md): the slowest runs now arrive together, and neither thrift nor taking turns helped them.
 - [Scans and table rewrites](bulk-work.md): short requests, and memory that need not be touched.
 - [Bulk writes](bulk-writes.md): what a loading backend waited for, and why the log is not minimal.
 - [Cold scans](cold-scans.md): where 50 µs a page go, hints, and confirming pages without reading them.

@@ -98,6 +98,7 @@ sake, where they gave 51 against 59 and 63. Polling and fewer threads did not re
   to build that file. A stale one gives wrong answers, and PostgreSQL 15 does not log the updates in
   place that make it stale.
 - **Huge pages for shared buffers.** They need a pool reserved for the whole machine.
+  [A later way](crowded-runs.md#third-attempt-huge-pages-lulls-and-turns) needs none.
 
 ## Wrong guesses
 
