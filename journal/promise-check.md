@@ -48,9 +48,14 @@ with assertions, TLS, three acceptors and the tiny limits. No run lost an acknow
 | separate machines, release | `7e8b641` | 10 min⁴ | 1446 | 46 | 295,176 | no violation |
 | one machine, 8 cores, release | `28d9033` | 20 min⁵ | 1430 | 212 | 865,085 | all kept |
 | one machine, 6 cores, release, five acceptors, no TLS | `7e8b641` | 48 min | 1445 | 513 | 2,376,762 | all kept |
-| *After the last fix, a cap on page servers' threads:* | | | | | | |
+| *After a cap on page servers' threads:* | | | | | | |
 | one machine, 8 cores, release, four acceptors | `a6d0b40` | 29 min⁵ | 1457 | 273 | 1,294,982 | all kept |
 | separate machines, release | `a6d0b40` | 32 min | 1458 | 152 | 1,000,120 | all kept |
+| one machine, 8 cores, release, four acceptors | `c6d5c05` | 55 min | 1558 | 566 | 2,830,247 | all kept |
+| *From here on with passwords, and the second reader's rules:* | | | | | | |
+| one machine, 6 cores, release, no TLS | `6ea0826` | 10 min | 1619 | 105 | 513,314 | all kept |
+| one machine, 6 cores, release, four acceptors | `14da845` | 15 min | 1630 | 154 | 687,216 | all kept |
+| separate machines, release | `9566d17` | 5 min | 1646 | 13 | 209,077 | all kept |
 
 ¹ With the first version of the check on top, and the fix for PID namespaces.
 ² With changes on top that were committed soon after.
@@ -64,7 +69,9 @@ workload. The longest run since is 48 minutes.
 The two-minute form that CI runs passed on two cores twelve times of twelve as root, and on `a23f1c5`
 five times of five as an ordinary user. With migrations it passed ten times of ten as root, four of
 them with CI's seed. There the final examination took up to 59 of its 120 seconds, so migrations now
-shrink with the number of cores, which brought it to 47.
+shrink with the number of cores, which brought it to 47. With passwords and the second reader's rules, just
+before `6ea0826`, it passed ten times of ten, six of them with CI's seed. The rarest answer that it
+must hold came 16 times.
 
 "Separate machines" were thirteen, and one for the clients: three acceptors, an object store, three
 controllers with etcd, three page servers, two compute hosts and a gateway. A power cut there drops
@@ -91,7 +98,8 @@ unsynced writes.
 | `one-acceptor-commits` | 5 | in 4 outages of 4 | 1 |
 
 With the larger workload all five were caught again, on `28d9033` (1,094, 29, 906 and 37 violations,
-and 4 outages of 4) and on `7e8b641` (372, 22, 1,192 and 184, and 3 of 3).
+and 4 outages of 4) and on `7e8b641` (372, 22, 1,192 and 184, and 3 of 3). So were they on the
+release's `6dea593`: 2,120, 71, 2,000, 272 and 4 violations of their own promises.
 
 To see that the power cuts were real, the separate machines ran once with `journal-skips-sync`. We
 expected lost commits. Instead, at the first cut all three acceptors learned from the catalog that
@@ -188,7 +196,8 @@ the kernel no longer wants, which we take to be for the requests of a Postgres t
   dead mounts of a compute host that it had killed. It now waits for them to go.
 - The nemesis took a refused drain for an error of its own, and ended two long runs early. Silt was
   right: another fault had just taken the nodes that the work would go to. Such a drain now counts as
-  no fault. Nobody looked at those runs until they were due, which cost the hour on the last commits.
+  no fault. Nobody looked at those runs until they were due, which cost an hour's
+  run. Later runs met the refusal again, and went on.
 
 A second reader then asked of each rule how it could pass on a broken system, and found five ways.
 Nothing shows that any of them had hidden a bug. The same reader added the client that rotates
@@ -201,6 +210,10 @@ passwords; with a rotation that neither stopped nor fenced, it saw 47 trespasses
 | A complaint of `amcheck` about an index, if a later attempt passed | Every failed attempt is recorded, and judged as damage |
 | A client that always failed, as after a change to read-only URLs | A run of 100 s or more must hold thirteen kinds of answer |
 | Cleanup up to four minutes early, which two of the three windows could never show | On first branches, and with no wrong clock near, two seconds |
+
+The last bound was first held against the record of seed 1558: none of its 13,190 such refusals came
+even a moment early. A third reader went through these changes, and found no rule looser. One weakness
+stays: a trespass counts as refused whatever the error, a timeout too. `errors.txt` tells them apart.
 
 ## Tests that had changed without a second reader
 
