@@ -11,10 +11,11 @@ COMMITS_PER_SECOND_EACH=40
 
 work=$(mktemp -d)
 chmod a+x "$work"
-export SILT_DIR=$work/cluster SILT_ETCD=http://127.0.0.1:12379
+# etcd listens below the ports that `silt up` picks from, or the two would race for one.
+export SILT_DIR=$work/cluster SILT_ETCD=http://127.0.0.1:9379
 export SILT_MEMORY_CACHE=128MiB SILT_DISK_CACHE=256MiB SILT_IDLE_TIMEOUT=1h
 etcd --data-dir "$work/etcd" --listen-client-urls $SILT_ETCD --advertise-client-urls $SILT_ETCD \
-  --listen-peer-urls http://127.0.0.1:12380 2>"$work/etcd.log" &
+  --listen-peer-urls http://127.0.0.1:9380 2>"$work/etcd.log" &
 etcd=$!
 trap '"$SILT" down >&2; kill $etcd; rm -rf "$work"' EXIT
 
