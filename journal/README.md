@@ -6,7 +6,7 @@ wrong guesses. An entry says what was true when it was written; the
 The [glossary](../docs/glossary.md) explains the project's own words.
 
 A `.patch` beside an entry is an option that lost, as it was measured. Most no longer apply to the
-newest code: [the list below](#the-patches) or the entry names the commit for each.
+newest code: [the list below](#the-patches) names the commit for each.
 
 ## The goal, and the whole system
 
@@ -89,7 +89,9 @@ newest code: [the list below](#the-patches) or the entry names the commit for ea
 | [cold-scans](cold-scans.patch) | `d7dffbb` |
 | [commit-throughput-sync-in-place](commit-throughput-sync-in-place.patch) | `fe7b654` |
 | [commits-beside-runs-time-slices](commits-beside-runs-time-slices.patch) | `43819ec` |
+| [crowded-runs-switches](crowded-runs-switches.patch) | `be7bf4e` |
 | [crowded-runs-thrift](crowded-runs-thrift.patch) | `a6d0b40` |
+| [crowded-runs-turns](crowded-runs-turns.patch) | `9566d17` |
 | [hard-cases-of-history-pacing](hard-cases-of-history-pacing.patch) | `b30a35d` |
 | [head-best-of-quorum](head-best-of-quorum.patch) | `c09eeb0` |
 | [ingest-speed](ingest-speed.patch) | `9d3925c` |
