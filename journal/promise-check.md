@@ -56,6 +56,8 @@ with assertions, TLS, three acceptors and the tiny limits. No run lost an acknow
 | one machine, 6 cores, release, no TLS | `6ea0826` | 10 min | 1619 | 105 | 513,314 | all kept |
 | one machine, 6 cores, release, four acceptors | `14da845` | 15 min | 1630 | 154 | 687,216 | all kept |
 | separate machines, release | `9566d17` | 5 min | 1646 | 13 | 209,077 | all kept |
+| *The release, after the last change to the product's code:* | | | | | | |
+| separate machines, release | `6dea593` | 35 min | 1653 | 149 | 1,285,359 | all kept |
 
 ¹ With the first version of the check on top, and the fix for PID namespaces.
 ² With changes on top that were committed soon after.
@@ -82,8 +84,12 @@ unsynced writes.
 | 1124 | 121 | 32 | 11 | 34 | 20 | 15 | 7 |
 | 1300 | 126 | 42 | 17 | 33 | 35 | 9 | 0 |
 | 1458 | 110 | 38 | 12 | 24 | 25 | 17 | 0 |
+| 1653 | 101 | 44 | 11 | 26 | 19 | 9 | 20 |
 
-![Commits against faults, on separate machines](promise-check-power-loss.svg)
+With seed 1653, four of the 44 took all thirteen machines, seven other cuts took all of etcd, and four
+emptied all three page servers at once.
+
+![Commits against faults, on separate machines with seed 1653](promise-check-power-loss.svg)
 
 ## That the check can fail
 
@@ -182,6 +188,18 @@ Two other lines in the logs look worse than they are. A page server that was pau
 a layer that the shard's new owner has deleted; in the three cases that we followed up, it learned within a
 tenth of a second that it had lost the shard. And the FUSE library logs an error for each reply that
 the kernel no longer wants, which we take to be for the requests of a Postgres that was killed.
+
+**On the release's separate machines** no node panicked, ended by itself or gave up a disk. Three things
+stood out:
+
+- The final examination took 101 of its 120 seconds, and three reads of computes ran out of their 20 s
+  meanwhile. It evicts a tenant once for each branch, and each page server then lists the tenant's
+  objects. The test S3 server never removes a folder: it had 47,397 for 594 objects, one walk of them took
+  4 s, and its two cores had a load of 15. We left that as it was, so a longer run on such a disk may
+  fail for this reason. Silt's own directory store removes its empty folders.
+- A compute whose host had been paused for 25 s was told once that its floor was no longer kept. Its
+  host learned 6 ms later that it had been replaced, which ends a lease. It got an error, not a page.
+- 162 requests named a time that a skewed clock had passed twice, and were refused.
 
 ## What was wrong with the check
 
