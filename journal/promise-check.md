@@ -58,6 +58,7 @@ with assertions, TLS, three acceptors and the tiny limits. No run lost an acknow
 | separate machines, release | `9566d17` | 5 min | 1646 | 13 | 209,077 | all kept |
 | *The release, after the last change to the product's code:* | | | | | | |
 | separate machines, release | `6dea593` | 35 min | 1653 | 149 | 1,285,359 | all kept |
+| one machine, 8 cores, release, four acceptors | `6dea593` | 62 min | 1654 | 652 | 3,177,308 | all kept |
 
 ¹ With the first version of the check on top, and the fix for PID namespaces.
 ² With changes on top that were committed soon after.
@@ -65,8 +66,9 @@ with assertions, TLS, three acceptors and the tiny limits. No run lost an acknow
 ⁴ Stopped to make way for a newer commit, so without the final examination.
 ⁵ Meant to be 61 and 37. The nemesis gave up on a refused drain (below), and the final examination ran.
 
-**The only clean hour is on `b522c52`**, before that day's later speed work and with the smaller
-workload. The longest run since is 48 minutes.
+**The release was checked on `6dea593`**, once in each way, and no run of it was repeated or dropped.
+`make conformance` passed there too, with Postgres 15.20: 221 regression and 123 isolation tests, also
+with tiny limits, and 4,873,116 replayed blocks without a mismatch.
 
 The two-minute form that CI runs passed on two cores twelve times of twelve as root, and on `a23f1c5`
 five times of five as an ordinary user. With migrations it passed ten times of ten as root, four of
@@ -200,6 +202,12 @@ stood out:
 - A compute whose host had been paused for 25 s was told once that its floor was no longer kept. Its
   host learned 6 ms later that it had been replaced, which ends a lease. It got an error, not a page.
 - 162 requests named a time that a skewed clock had passed twice, and were refused.
+
+**In the release's hour** 16 logged checksum failures of ingest, and 11 disks given up by the one frail
+acceptor, each came within 10 s of a fault that damages or rolls back such files. Three drains of
+acceptors were not done after 15 s and were resumed; two of those ran at once, with one spare between
+them. Of 2,149 logins with an old password, 2,133 were refused for the password and 16 met a fault. The
+examination took 19 s, and there too 16 attempts got no answer from a node at first.
 
 ## What was wrong with the check
 
