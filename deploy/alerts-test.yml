@@ -151,3 +151,27 @@ tests:
         exp_alerts:
           - exp_labels: { severity: ticket, instance: c1 }
             exp_annotations: { summary: c1 hears few nodes }
+
+  - name: the catalog's backup fails
+    interval: 1m
+    input_series:
+      - { series: 'silt_controller_backup_failing{instance="c1"}', values: 0 1x2 0x5 1x20 }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: SiltCatalogBackupFailing }
+      - eval_time: 17m
+        alertname: SiltCatalogBackupFailing
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: c1 }
+            exp_annotations: { summary: c1 cannot back up the catalog }
+
+  - name: a scrub leaves damage
+    interval: 1m
+    input_series:
+      - { series: silt_controller_tenants_damaged, values: 0x5 2x5 }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: SiltDataDamaged }
+      - eval_time: 8m
+        alertname: SiltDataDamaged
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: Scrubs cannot repair the objects of 2 tenants }

@@ -43,6 +43,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.node }} cannot read the catalog" }
 
+      - alert: SiltCatalogBackupFailing
+        expr: silt_controller_backup_failing > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} cannot back up the catalog" }
+
       - alert: SiltLinksLost
         # Everyone misses a node that is down, and SiltNodeDown covers that.
         expr: silt_node_peers_unreachable > scalar(min(silt_controller_nodes_down) or vector(0))
@@ -72,6 +78,11 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations: { summary: "{{ $labels.node }} cannot ingest a timeline" }
+
+      - alert: SiltDataDamaged
+        expr: max(silt_controller_tenants_damaged) > 0
+        labels: { severity: page }
+        annotations: { summary: "Scrubs cannot repair the objects of {{ $value }} tenants" }
 
       - alert: SiltUploadLag
         expr: increase(silt_acceptor_offloaded_bytes_total[10m]) > 0 or silt_node_upload_lag_bytes{role="pageserver"} > 4 * 1024 * 1024 * 1024

@@ -13,7 +13,10 @@ newest code: [the list below](#the-patches) names the commit for each.
 - [The main job](main-job-and-target.md): why one number, the p99 of a pull-request run's excess.
 - [The baseline](baseline.md): the first version that worked, and the burst that broke it.
 - [The main job on 17 machines](many-machines.md): what doubling gains, and the tenant that capped it.
+- [A hundred machines, and a real S3](a-hundred-machines.md): what stopped scaling, and a lost zone.
 - [A benchmark in the customer's shape](a-true-benchmark.md): 2,000 tenants, rows of any size that can be checked, and what it leaves out.
+- [An image without a base](an-image-without-a-base.md): copying installed packages, a chosen token, and a trial start.
+- [A console for a thousand forks](a-console-for-a-thousand-forks.md): a time axis that stretches, and `pg_dump` on a controller.
 - [What is idle costs a row](idle-costs-a-row.md): no node hears of a branch until it is used.
 - [Balancing by work](balancing-by-work.md): other page servers for a popular tenant, and a gateway beside each host.
 - [An idle fleet, and failover](idle-fleet.md): 100,000 branches, huge pages, and a leak that was none.
@@ -34,6 +37,7 @@ newest code: [the list below](#the-patches) names the commit for each.
 ## Pages and history
 
 - [Replay in Rust](replay-in-rust.md): no Postgres process on a page server.
+- [Several major versions](postgres-versions.md): one table of formats for each, and what is unknown is refused.
 - [Runs, blocks and compression](layer-format.md): the format of layers.
 - [Cold tenants](cold-tenants.md): few, large, parallel requests to object storage, and a cache that outlives a restart.
 - [Short chains](short-chains.md): images are made at ingest, so a read replays little.
@@ -43,22 +47,27 @@ newest code: [the list below](#the-patches) names the commit for each.
 - [What a time means](what-a-time-means.md): the last commit, restores, and why five wrong answers were missed.
 - [Any page server reads](any-server-reads.md): failover without a controller, and one owner for writes.
 - [Reusing a generation](reusing-a-generation.md): reopening a timeline without deposing its siblings.
+- [Splitting a tenant](splitting-a-tenant.md): one transaction, and who frees a layer that shards share.
+- [An import without a copy](streaming-import.md): recovering sparse files, and resuming by digest.
 - [Leaving a page server](leaving-a-page-server.md): telling a frozen one from one that is ingesting.
 
 ## Postgres
 
 - [Stock Postgres on FUSE](stock-postgres-on-fuse.md): the seam is the file system, not a patch.
+- [Settings and extensions](settings-and-extensions.md): with pre-started servers, and no superuser.
 - [A sandbox for a tenant with a shell](sandbox.md): seccomp for the network, no `/proc`, and what a start costs.
 - [A preloaded library](preloaded-library.md): in place of FUSE, and how a missed call fails.
 - [Eviction by comparison](eviction-by-comparison.md): transactions of any size, with a patch for what the WAL lacks.
 - [The write is the commit](write-is-the-commit.md): why not synchronous replication.
 - [Cold reads](cold-reads.md): checking the host's copies of pages in bulk, and reading around misses.
 - [Warm starts](warm-starts.md): half-started Postgres servers, and reading ahead what the last ones needed.
+- [What a run and a commit cost](cost-of-a-run.md): a benchmark that left out half, huge pages on demand, and why TPC-B and a burst still miss.
 - [Crowded runs](crowded-runs.md): the slowest runs now arrive together, and neither thrift nor taking turns helped them.
 - [Scans and table rewrites](bulk-work.md): short requests, and memory that need not be touched.
 - [Bulk writes](bulk-writes.md): what a loading backend waited for, and why the log is not minimal.
 - [Cold scans](cold-scans.md): where 50 µs a page go, hints, and confirming pages without reading them.
 - [A page cache that is read without asking](page-cache.md): ranges of LSNs, one list of changes, and fills.
+- [The fleet's tail](fleet-tail.md): caches that do not take turns, prefetch for index scans, and pages sent as differences.
 - [State at every position](state-at-every-position.md): starting anywhere without recovery.
 - [The writer as the oracle](writer-as-oracle.md): sequences and BRIN maps that the WAL leaves out, and why no test saw it.
 - [The scratch's rule](scratch-rule.md): when a written page may be forgotten.
@@ -75,10 +84,15 @@ newest code: [the list below](#the-patches) names the commit for each.
 - [A second opinion](a-second-opinion.md): one member of etcd that has lost a row, and who must confirm it.
 - [Round trips before the first statement](round-trips.md): guessed rows, spare connections, and a start at the fork.
 - [An old catalog](an-old-catalog.md): noticing a restored backup before it does harm.
+- [Scrubs that repair](scrub.md): good copies, and garbage collection around a bad block.
+- [Backing up the catalog](catalog-backup.md): a scan and a feed of changes, and what may have happened after the last object.
 - [Half-broken machines](half-broken-machines.md): judging a node by its work, and who is at fault for a link.
+- [Acting before a verdict](acting-before-a-verdict.md): 49 faults on separate machines, and what clients and controllers now do alone.
+- [One URL for every driver](one-url-for-every-driver.md): a list of gateways that libpq reads and other drivers skip.
 - [Connections that say nothing](strangers.md): a limit on strangers that was itself the attack.
 - [One limiter](fair-shares.md): sessions, connections and requests, and why a quarter each was too much.
 - [Protection, undeleting and the audit log](undelete.md): the ways in which a leaked token could still have destroyed `main`.
+- [Checking a role's password while its Postgres sleeps](passwords-of-roles.md): `pg_authid` read from pages, and one salt for two passwords.
 - [The branch in the user name](branch-in-the-user-name.md): one port for every branch and any client.
 
 ## Checks and reviews
@@ -105,6 +119,7 @@ newest code: [the list below](#the-patches) names the commit for each.
 | [cold-scans](cold-scans.patch) | `d7dffbb` |
 | [commit-throughput-sync-in-place](commit-throughput-sync-in-place.patch) | `fe7b654` |
 | [commits-beside-runs-time-slices](commits-beside-runs-time-slices.patch) | `43819ec` |
+| [cost-of-a-run-switches](cost-of-a-run-switches.patch) | `4c99b46` |
 | [crowded-runs-switches](crowded-runs-switches.patch) | `be7bf4e` |
 | [crowded-runs-thrift](crowded-runs-thrift.patch) | `a6d0b40` |
 | [crowded-runs-turns](crowded-runs-turns.patch) | `9566d17` |

@@ -20,3 +20,16 @@ counts as well, since a saved commit is on a majority.
 
 The witness is a count in a row, not etcd's revision, which other users of the same etcd would push
 past the witness. The revision still serves a running controller, which sees it fall at once.
+
+## A fork that had no writer in the backup
+
+Its acceptors are unknown, so all are asked. At first "all that the catalog lists say no" meant that
+it was never written. That was wrong three ways: the list follows heartbeats, so three empty disks
+said no; it lacks acceptors that joined since; and object storage was not asked. The fork came back
+empty, and its LSNs were used again. Now the disks are noted before any heartbeat is stored, at most
+one of them may be missing, and manifests and archived WAL count as proof of a writer.
+
+It was missed because the one test kept every acceptor's disk. Two siblings turned up beside it. A
+rescue took the catalog's word for what was uploaded, and asked a slow survivor only once. And
+"unknown members" counted as "members on other disks", so a deletion skipped the seal while a writer
+of the lost catalog could still commit.

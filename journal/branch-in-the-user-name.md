@@ -34,3 +34,6 @@ The first idea for "but a superuser" was to read `is_superuser` in the backend's
 not enough: `options=-c role=app`, or `ALTER DATABASE ... SET role`, starts a superuser's session
 with `is_superuser` off, and `SET ROLE NONE` turns it on again. The gateway therefore asks in a
 session of its own that overrides both. The two built-in roles skip this.
+
+Later, [roles got their own passwords](passwords-of-roles.md), and `options` and the TLS server name became
+further ways to name a branch.

@@ -83,7 +83,13 @@ ingest, and did not keep them. The machine had three runnable threads to a core.
   end (seed 9003). And a second `TRUNCATE` in one transaction leaves an SP-GiST index a list of pages
   that it no longer has (9019; 9023 has the same symptom and cure). The generator now reindexes after
   the first and drops that list before the second. We did not allow the error, which is also what a
-  lost page gives. A temporary table with `ON COMMIT DELETE ROWS` can still meet the second.
+  lost page gives. Temporary tables get no SP-GiST index, since `ON COMMIT DELETE ROWS` meets the second.
+- **A PANIC on a database that is made again must be ours.** Stock 15.18 alone does it. One session reads
+  `pg_stat_database` and idles; another drops a database, makes it with the same `OID`, and drops it again:
+  "trying to drop stats entry already dropped", after the commit.
+- **The same error on both sides is agreement.** Not if it is `XX001`: Silt could have lost a page in
+  the statement that meets a stock bug, and a table that fails from then on is no longer checked.
+  Classes `XX` and `58` now end the round.
 
 ## What it does not reach
 

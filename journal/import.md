@@ -8,8 +8,8 @@ machine, in single-user mode (no socket, no event triggers). A controller only s
 
 The other way was to upload the files and let ingest replay the backup's log, which needs no local
 copy. But that log may have another segment size, timeline or `wal_level`, the pages are torn until
-it has been replayed, and the roles would still need a Postgres. Not built. The cost of our choice is
-local disk for one copy.
+it has been replayed, and the roles would still need a Postgres. Not built. The cost of our choice was
+local disk for one copy, until [the large relations went past it](streaming-import.md).
 
 A 1,370 MiB pgbench database, under a four-client load, was imported to four shards in 4.1 s and
 exported in 4.0 s (development build, memory-backed disks, a busy machine). The largest process of

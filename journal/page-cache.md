@@ -82,5 +82,5 @@ each, the median fell from 490–630 to 130–430 ms and the p99 stayed at about
 pages for each one that Postgres read, and a run's processor time and network bytes rose. That is the mistake of the
 old prefetchers again: a design was tuned where everything fits, and only then measured where it does not.
 
-We have not profiled it. The suspects, in order: fills of tenants that do not fit evict each other; the cache does
+[The next entry](fleet-tail.md) has the profile. Before it, the suspects were, in order: fills of tenants that do not fit evict each other; the cache does
 not follow a busy primary between forks; and a miss still costs one round trip for each page.

@@ -57,7 +57,7 @@ forks in the past, which still wait for one page after another.
 Bursts gained little. We guessed that admission by processor pressure turned away runs that could have been
 served, and tried a limit on the number of young computes instead. With 400 runs, limits of 8, 16 and none gave
 a p99 of 4.5, 7.2 and 4.2–4.9 s on one machine, and a slower one turned runs away regardless. The rule stayed,
-though in its one run the limit of 8 halved the median and the harm to the primary, which deserves a second look.
+though in its one run the limit of 8 halved the median and the harm to the primary, which got [a second look](cost-of-a-run.md#a-burst).
 
 ## Wrong guesses
 

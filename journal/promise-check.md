@@ -251,6 +251,29 @@ stays: a trespass counts as refused whatever the error, a timeout too. `errors.t
 | The same test asked for a table of 7 times the scratch, not 8 | No. 8 had been a miscount, but the test could write more instead | 270 rounds and 8 times |
 | Both suites with tiny limits got a scratch of 256 MiB, not 128 | Only the isolation suite needs it, for a transaction that the rule must end at 128 | The regression suite is back at 128 MiB, and passes |
 
+## After the preloaded library
+
+Someone who had written none of the new data path compared the documents' promises with the check. It gained hung and slow disks,
+cuts from one role, nine mistakes of configuration, a hung control plane, a bound on healing, and clients for what it had never
+used: forks that start at once, a second gateway, evictions and undeletes. It caught all eight of its planted bugs.
+
+| Check | Build | Where | Seed | Length | Faults | Operations | Verdict |
+|---|---|---|---|---|---|---|---|
+| the old | debug, `83129c8` | 32 shared cores, at loads of 100 to 240 | 1701 | 64 min | 417 | 303,063 | no lost commit or wrong answer, but **service did not return**, and in 3 of 16 outages no page was read |
+| an early form of the new | debug | the same | 1702 | 6 min | 24 | 9,717 | the same, but **one branch did not heal in 30 s** |
+| the new | release | 8 cores, beside a compiler | 1703 | 18 min | 136 | 278,771 | all kept |
+| the new, without TLS | release | the same, and six more clusters at the end | 1701 | 33 min | 229 | 762,442 | **one wrong answer**, and one fork was not read back within 2 min |
+
+The wrong answer was an audit that lacked one row, which a later compute had. It ended 0.1 s after bits were flipped on its host's disk. In that
+tenth of a second two other servers there died of segmentation faults. The preloaded library is a file on that disk, which
+every Postgres maps and no checksum covers, so we take it to have been hit. The flipped files were not recorded. Each sandbox
+now checks the library and maps a copy in memory. Without namespaces it still maps the file, as it does Postgres's own.
+
+We take the other failures for starvation, and have not proved it. In the first, commits fell from 10,000 a minute to under 500, etcd and pings timed
+out with no fault in force, and no page had been read in the 20 s before any of the three outages either. Linux shares processors among
+sessions, and all sixteen nodes were in one, so each now has its own, as under `silt up`. In the second, an audit alone took over 15 s, so healing is
+now judged by single-row commits. A cluster that overloads itself for good would look the same, so the hour must be repeated on a quiet machine.
+
 ## What it does not reach
 
 Only one acceptor and one member of etcd ever lose a disk that holds something. An old or damaged

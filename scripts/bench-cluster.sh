@@ -6,6 +6,8 @@
 #   start HOST       on each machine, with its own name: starts its roles in the background
 #   stop             ends what `start` began on this machine, and deletes its data
 #   bench ARGUMENT…  on a machine of its own: waits for the nodes, and runs `silt bench ARGUMENT…`
+#   timetable START [PATTERN]   once, anywhere: prints the faults for `bench failover --timetable FILE`
+#   strike HOST FILE            on each machine, meanwhile: causes its own faults. See faults.sh
 #
 # Options come first. Hosts are DNS names, separated by commas, and one may have several roles.
 #
@@ -14,15 +16,19 @@
 #   --pageservers HOSTS
 #   --compute HOSTS      each runs a compute host and a gateway; the first also runs stock Postgres
 #   --objects HOST       the test S3 server
+#   --object-disks HOSTS if its own disk is too small: other machines that keep its objects
+#   --client HOST        the one that measures; only `strike` needs it
 #   --secrets DIRECTORY
 #   --data DIRECTORY     [/var/tmp/silt-bench]
 #   --logs DIRECTORY     [logs, in that one]
+#   --zone NAME          this machine's [its own name]
 #   --object-latency 20ms    if the network does not put object storage that far away [0s]
 #   --network-device NAME    whose bytes are counted [all]
 #
 # SILT is the binary that runs the nodes, and BENCH the one that measures them, if that is another.
 # Nodes take their settings from SILT_* variables. Bytes over the network and processor time are
-# reported if every machine has prometheus-node-exporter.
+# reported if every machine has prometheus-node-exporter. Each machine also writes usage.log:
+# every 5 s the time, then "machine" or a process, its processor seconds and its megabytes of memory.
 set -euo pipefail
 
 here=$(dirname "$(realpath "$0")")
@@ -38,9 +44,9 @@ fail() {
   exit 2
 }
 
-declare -A option=([data]=/var/tmp/silt-bench [object-latency]=0s [network-device]='.*')
+declare -A option=([data]=/var/tmp/silt-bench [object-latency]=0s [object-disks]= [network-device]='.*')
 while [[ ${1:-} == --* ]]; do
-  [[ ${1#--} =~ ^(control|acceptors|pageservers|compute|objects|secrets|data|logs|object-latency|network-device)$ ]] ||
+  [[ ${1#--} =~ ^(control|acceptors|pageservers|compute|objects|object-disks|client|secrets|data|logs|zone|object-latency|network-device)$ ]] ||
     fail "There is no option $1. The top of this file lists them."
   option[${1#--}]=${2:?$1 needs a value}
   shift 2
@@ -57,16 +63,38 @@ hosts() { for name; do tr , '\n' <<<"${option[$name]}"; done | sort -uV; }
 each() { hosts "${@:2}" | while read -r host; do echo "${1//@/$host}"; done | paste -sd,; }
 has_role() { [[ ,${option[$1]}, == *,$self,* ]]; }
 
+# Faults strike the processes in this group. Without the unified hierarchy there is none.
+cgroup=$(findmnt --noheadings --first-only --types cgroup2 --output TARGET || echo /dev/null)/silt-bench
+process_of() { awk -v name="$1" '$2 == name { last = $1 } END { print last }' "$data/processes"; }
+
+# Does nothing if it is running.
 launch() {
-  setsid "${@:2}" >>"$logs/$1.log" 2>&1 </dev/null &
-  echo $! >>"$data/processes"
+  ! grep -qs '^State:.[^Z]' "/proc/$(process_of "$1")/status" || return 0
+  (
+    [[ $1 =~ ^(stock|usage|exporter)$ || ! -d $cgroup ]] || echo 0 >"$cgroup/cgroup.procs"
+    exec setsid "${@:2}"
+  ) >>"$logs/$1.log" 2>&1 </dev/null &
+  echo "$! $1" >>"$data/processes"
+}
+
+log_usage() {
+  local process name
+  while sleep 5; do
+    awk -v now="$EPOCHSECONDS" '/^cpu / { busy = ($2 + $3 + $4 + $7 + $8) / 100 }
+      /^MemTotal/ { total = $2 } /^MemAvailable/ { print now, "machine", busy, (total - $2) / 1000 }' \
+      /proc/stat /proc/meminfo
+    while read -r process name; do
+      awk -v now="$EPOCHSECONDS" -v name="$name" '{ print now, name, ($14 + $15) / 100, $24 / 244 }' \
+        "/proc/$process/stat" 2>/dev/null
+    done <"$1"
+  done
 }
 
 serve() {
   local role=$1 port=$2
   launch "$role" "$SILT" serve "$role" --name "$role-${self%%.*}" --dir "$data/$role" \
-    --secrets "$secrets" --advertise "$self" --zone "$self" --controllers "$(each @:7400 control)" \
-    --object-store s3://silt/bench --listen "0.0.0.0:$port" \
+    --secrets "$secrets" --advertise "$self" --zone "${option[zone]:-$self}" \
+    --controllers "$(each @:7400 control)" --object-store s3://silt/bench --listen "0.0.0.0:$port" \
     --monitor-listen "0.0.0.0:$((port + 90))" "${@:3}"
 }
 
@@ -77,6 +105,11 @@ make_secrets() {
   (umask 077 && openssl rand -hex 16 >"$secrets/stock.password")
 }
 
+etcd_control() {
+  etcdctl --endpoints "$(each https://@:2379 control)" --cacert "$secrets/etcd/ca.pem" \
+    --cert "$secrets/etcd/client.pem" --key "$secrets/etcd/client-key.pem" "$@"
+}
+
 start_control() {
   local tls=$secrets/etcd
   launch etcd env $(sed -n "/^ETCD/ { s|/etc/silt/etcd|$tls|; p }" "$here/../deploy/etcd.env") \
@@ -84,10 +117,7 @@ start_control() {
     ETCD_INITIAL_CLUSTER="$(each @=https://@:2380 control)" \
     ETCD_ADVERTISE_CLIENT_URLS="https://$self:2379" \
     ETCD_INITIAL_ADVERTISE_PEER_URLS="https://$self:2380" etcd
-  until etcdctl --endpoints "$(each https://@:2379 control)" --cacert "$tls/ca.pem" \
-    --cert "$tls/client.pem" --key "$tls/client-key.pem" endpoint health &>/dev/null; do
-    sleep 1
-  done
+  until etcd_control endpoint health &>/dev/null; do sleep 1; done
   serve controller 7400 --http-listen 0.0.0.0:7480 \
     --etcd "$(each https://@:2379 control)" --etcd-tls-dir "$tls"
 }
@@ -103,31 +133,39 @@ start_stock() {
     -c shared_buffers=2GB -c max_wal_size=4GB -c log_checkpoints=off
 }
 
-start() {
-  self=${1:?start needs the name of this machine}
-  [ ! -e "$data/processes" ] || fail "$data is in use: stop first."
-  mkdir -p "$data" "$logs"
-  touch "$data/processes"
+start_roles() {
   ulimit -n "$(ulimit -Hn)"
   export AWS_ENDPOINT=http://${option[objects]}:$S3_PORT AWS_ALLOW_HTTP=true
   export AWS_ACCESS_KEY_ID=silt-test AWS_SECRET_ACCESS_KEY=silt-test
-  [ -z "$EXPORTER" ] || launch exporter "$EXPORTER" --web.listen-address ":$EXPORTER_PORT" \
-    --web.disable-exporter-metrics --collector.disable-defaults --collector.cpu \
-    --collector.netdev --collector.netdev.device-exclude '' \
-    --collector.netdev.device-include "^${option[network-device]}\$"
   ! has_role objects || launch s3 "$TEST_S3" "$data/objects" --listen 0.0.0.0:$S3_PORT \
-    --latency "${option[object-latency]}"
+    --latency "${option[object-latency]}" \
+    ${option[object-disks]:+--spread-over "$(each http://@:$S3_PORT object-disks)"}
+  ! has_role object-disks || launch s3 "$TEST_S3" "$data/objects" --listen 0.0.0.0:$S3_PORT
   ! has_role control || start_control
   ! has_role acceptors || serve acceptor 7401
   ! has_role pageservers || serve pageserver 7402
   ! has_role compute || serve compute 7403
   ! has_role compute || serve gateway 7404 --postgres-listen 0.0.0.0:5432
+}
+
+start() {
+  self=${1:?start needs the name of this machine}
+  [ ! -e "$data/processes" ] || fail "$data is in use: stop first."
+  mkdir -p "$data" "$logs"
+  touch "$data/processes"
+  mkdir -p "$cgroup" 2>/dev/null || true
+  [ -z "$EXPORTER" ] || launch exporter "$EXPORTER" --web.listen-address ":$EXPORTER_PORT" \
+    --web.disable-exporter-metrics --collector.disable-defaults --collector.cpu \
+    --collector.netdev --collector.netdev.device-exclude '' \
+    --collector.netdev.device-include "^${option[network-device]}\$"
+  launch usage bash -c "$(declare -f log_usage); log_usage \"\$0\"" "$data/processes"
+  start_roles
   [ "$self" != "$stock_host" ] || start_stock
 }
 
 stop() {
   [ -e "$data/processes" ] || return 0
-  for process in $(tac "$data/processes"); do
+  for process in $(tac "$data/processes" | cut -d' ' -f1); do
     kill "$process" 2>/dev/null || continue
     timeout 10 tail --pid "$process" -f -s 0.1 /dev/null || kill -KILL "$process" || true
   done
@@ -150,7 +188,7 @@ bench() {
 
   up() { "$SILT" --json status | jq '[.nodes[] | select(.state == "up")] | length'; }
   until [ "$(up)" = "$nodes" ]; do
-    ((SECONDS < 120)) || fail "Not all of the $nodes nodes are up."
+    ((SECONDS < 300)) || fail "Not all of the $nodes nodes are up."
     sleep 1
   done
   # A benchmark that fails is a result too.
@@ -163,5 +201,6 @@ bench() {
 case ${1:-} in
 secrets) make_secrets ;;
 start | stop | bench) "$@" ;;
+timetable | strike) source "$here/faults.sh" && "$@" ;;
 *) fail "Give one of the commands at the top of this file." ;;
 esac

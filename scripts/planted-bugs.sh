@@ -1,27 +1,30 @@
 #!/usr/bin/env bash
-# Breaks each of the five promises in turn, and fails unless the check blames that promise. Then
+# Breaks each of the five promises in turn, and healing, and fails unless the check blames that. Then
 # switches off the fixes for two wrong answers of 0.1, has the page cache serve stale pages, and fails
 # unless the fuzzer finds each.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 expect_caught() {
-  local promise=$1 bug=$2 faults=$3
+  local promise=$1 bug=$2 faults=$3 length=${4:-40s}
   local record=target/promises/$bug
   rm -rf "$record"
-  SILT_PLANTED_BUG=$bug target/debug/silt-promises local "$record" --length 40s --faults "$faults" || true
-  grep -q "^BROKEN  promise $promise," "$record/verdict.txt" || {
+  SILT_PLANTED_BUG=$bug target/debug/silt-promises local "$record" --length "$length" --faults "$faults" || true
+  grep -q "^BROKEN  $promise" "$record/verdict.txt" || {
     echo "The check missed $bug." >&2
     exit 1
   }
 }
 
-expect_caught 1 acknowledge-on-send blackout
-expect_caught 2 deposed-writer-acknowledges kill
-expect_caught 3 pages-come-from-the-newest-position kill
-expect_caught 4 fork-ignores-its-position kill
-expect_caught 5 one-acceptor-commits no-majority
-echo "The check caught all five bugs."
+expect_caught 'promise 1,' acknowledge-on-send blackout
+expect_caught 'promise 2,' deposed-writer-acknowledges kill
+expect_caught 'promise 3,' pages-come-from-the-newest-position kill
+expect_caught 'promise 4,' fork-ignores-its-position kill
+expect_caught 'promise 5,' one-acceptor-commits no-majority
+expect_caught 'promise 3,' changed-page-is-closed-late kill
+expect_caught 'the cluster heals' unhealthy-node-stays-out hung-disk 100s
+expect_caught 'the cluster heals' lost-acceptor-is-not-replaced empty-disk 100s
+echo "The check caught all eight bugs."
 
 # The fuzzer is told nothing of the bug, and stops at its first failure.
 expect_fuzzed() {

@@ -1,25 +1,33 @@
 #!/usr/bin/env bash
-# Installs what building and running Silt need on Debian, and with --tests what testing it needs.
-# Does nothing if all is there.
+# Installs what building and running Silt need on Debian, and with --package or --tests what
+# packaging or testing it needs. With --radosgw it installs Ceph. Does nothing if all is there.
 set -euo pipefail
 
 PACKAGES=(
   build-essential ca-certificates curl pkg-config    # the build
+  libossp-uuid16 python3-pip                         # `silt postgres install`, and its uuid-ossp
   libprotobuf-dev protobuf-compiler                  # the client of etcd
   jq postgresql-15 postgresql-client-15 procps       # a cluster, the demo and docs/start.md
 )
+if [ -n "${1:-}" ]; then
+  PACKAGES+=(catatonit dpkg-dev etcd-server locales openssl) # the .deb and the image
+fi
 if [ "${1:-}" = --tests ]; then
   PACKAGES+=(
+    aardvark-dns crun iptables netavark podman podman-compose # the image
+    python3-pip python3-venv python3-yaml                 # clients from PyPI, and the manifests
     bison dpkg-dev flex                                   # Postgres's own test suites
     etcd-client iproute2 libfaketime nftables             # the check of the promises
     chromium chromium-driver python3-selenium             # the console
     prometheus                                            # promtool, for the alerts
     postgresql-15-postgis-3 postgresql-15-postgis-3-scripts # an extension with its own indexes
+    postgresql-15-cron                                    # an extension with background workers
     etcd-server openssl python3-psycopg python3-pytest    # other tests and scripts
   )
   # Node.js from elsewhere brings its own npm, and conflicts with Debian's.
   command -v npm >/dev/null || PACKAGES+=(npm)
 fi
+[ "${1:-}" != --radosgw ] || PACKAGES+=(ceph-mon ceph-osd radosgw)
 RUST_VERSION=1.95
 
 fail() {
@@ -62,6 +70,11 @@ install_rust() {
     cargo install --locked cargo-nextest --version 0.9.143
 }
 
+install_node_postgres() {
+  [ -d examples/node/node_modules/pg ] || npm install --no-package-lock --prefix examples/node
+}
+
 cd "$(dirname "$0")/.."
 install_packages
+[ "${1:-}" != --tests ] || install_node_postgres
 install_rust "$@"

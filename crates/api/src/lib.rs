@@ -3,9 +3,13 @@
 //! A controller serves the OpenAPI document that is generated from these types at `/openapi.json`.
 
 mod client;
+mod postgres_url;
+mod schema;
 mod types;
 
 pub use client::{Client, ClientOptions, Download};
+pub use postgres_url::PostgresUrl;
+pub use schema::{Invocation, Schema};
 pub use types::*;
 
 /// The header that makes a request safe to repeat. For an hour, a repeat of a request that took

@@ -70,6 +70,10 @@ macro_rules! random_id {
 }
 
 random_id!(
+    /// A part of an image that is being imported. It is a digest of the part's keys and values.
+    PartId
+);
+random_id!(
     /// A customer's database with all its branches.
     TenantId
 );

@@ -51,13 +51,15 @@ pub struct Shard {
 impl Shard {
     /// The only shard of a tenant that is not striped.
     pub const WHOLE: Self = Self { number: 0, count: 1 };
+    /// The most shards of one tenant.
+    pub const COUNT_MAX: u8 = 64;
     /// Neighbouring blocks stay together, so that reading ahead asks one server.
     pub const STRIPE_BLOCKS: u32 = 2048;
     /// Fibonacci hashing, so that objects begin on different shards. Stored layers depend on it.
     const SCATTER: u64 = 0x9E37_79B9_7F4A_7C15;
 
-    /// The shard that holds `key`. When `count` doubles, a key of shard `n` goes to `n` or to
-    /// `n + count`, so both halves of a split can start from the old shard's layers.
+    /// The shard that holds `key`. When `count` is multiplied, a key of shard `n` goes to `n`,
+    /// `n + count`, `n + 2 * count` and so on, so each of those can start from the old shard's layers.
     pub fn of(key: Key, count: u8) -> Self {
         if key.kind != Key::STRIPED || count <= 1 {
             return Self { number: 0, count };
@@ -74,6 +76,29 @@ impl Shard {
     pub fn holds(self, key: Key) -> bool {
         Self::of(key, self.count) == self
     }
+
+    /// The shards that this one may have been split from, the latest first, in a tenant that began
+    /// with `first_count` shards. Each of them holds all of this one's keys.
+    pub fn predecessors(self, first_count: u8) -> impl Iterator<Item = Self> {
+        let leads_here = move |count: &u8| {
+            count.is_multiple_of(first_count) && self.count.is_multiple_of(*count)
+        };
+        let counts = (1..self.count).rev().filter(leads_here);
+        counts.map(move |count| Self { number: self.number % count, count })
+    }
+
+    /// Reads what [`fmt::Display`] writes.
+    pub fn parse(text: &str) -> Option<Self> {
+        let (number, count) = text.split_once("-of-")?;
+        Some(Self { number: number.parse().ok()?, count: count.parse().ok()? })
+    }
+}
+
+/// The layers from before a split that a shard's confirmed manifest of one timeline lists, by id.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inherited {
+    pub shard: Shard,
+    pub layers: Vec<[u8; 16]>,
 }
 
 impl fmt::Display for Shard {
@@ -85,6 +110,19 @@ impl fmt::Display for Shard {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn every_predecessor_holds_all_of_a_shards_keys() {
+        let counts = |first| Vec::from_iter(Shard::all(12).last().unwrap().predecessors(first));
+        assert_eq!(Vec::from_iter(counts(2).iter().map(|it| it.count)), [6, 4, 2]);
+        assert_eq!(counts(12), []);
+        for count in 1..=Shard::COUNT_MAX {
+            for object in 0..100 {
+                let key = Key { object, block: object * 777, ..Key::MIN };
+                assert!(Shard::of(key, count).predecessors(1).all(|earlier| earlier.holds(key)));
+            }
+        }
+    }
 
     #[test]
     fn doubling_the_count_splits_each_shard_in_two() {

@@ -1,7 +1,7 @@
 //! The vocabulary that every part of Silt shares: ids, positions, keys, lineages and errors.
 //!
 //! Beside it are a few services that every process needs: [`metrics`], [`runtimes`], [`scheduling`]
-//! and [`planted`] bugs. Nothing here knows about Postgres.
+//! and [`planted`] bugs. Nothing here knows Postgres's formats.
 
 mod change;
 mod error;
@@ -11,6 +11,7 @@ mod key;
 mod key_set;
 mod lineage;
 mod lsn;
+mod major_version;
 mod membership;
 pub mod metrics;
 pub mod planted;
@@ -22,13 +23,14 @@ pub use change::{Change, Replay, Value};
 pub use error::{Context, Error, ErrorKind, Result};
 pub use fair_share::{FairShare, Place};
 pub use id::{
-    BootId, ComputeId, Generation, ImageId, Incarnation, NodeName, TenantId, Term, TimelineId,
-    TokenId,
+    BootId, ComputeId, Generation, ImageId, Incarnation, NodeName, PartId, TenantId, Term,
+    TimelineId, TokenId,
 };
-pub use key::{Key, KeyRange, Shard};
+pub use key::{Inherited, Key, KeyRange, Shard};
 pub use key_set::KeySet;
 pub use lineage::{Lineage, Retention, TimelineSpec};
 pub use lsn::Lsn;
+pub use major_version::MajorVersion;
 pub use membership::{Member, Membership};
 pub use size::parse_size;
 

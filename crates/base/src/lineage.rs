@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ImageId, Lsn, Membership, TenantId, TimelineId};
+use crate::{ImageId, Lsn, MajorVersion, Membership, TenantId, TimelineId};
 
 /// What storage needs to know of one timeline.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,12 +20,15 @@ pub struct TimelineSpec {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
     pub tenant: TenantId,
-    pub shard_count: u8,
+    /// How many shards the tenant began with. After a split it has a multiple, as routes show.
+    pub first_shard_count: u8,
     pub timeline: TimelineSpec,
     /// The parent first. Starts never increase along the list.
     pub ancestors: Vec<TimelineSpec>,
     /// What the eldest timeline forks from. The image's position is that timeline's start.
     pub image: ImageId,
+    /// The version of Postgres that writes the WAL of all these timelines.
+    pub postgres: MajorVersion,
 }
 
 impl Lineage {

@@ -12,6 +12,7 @@ use rustix::fs::{Advice, fadvise};
 use silt_base::{Context, Error, Result};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::changes::{Changes, Subscriber};
 use crate::{Commit, Entry, Revision};
 
 const ENTRIES: TableDefinition<&str, (u64, &[u8])> = TableDefinition::new("entries");
@@ -33,6 +34,7 @@ struct Store {
     database: RwLock<Result<Database>>,
     /// When it was last opened again, and the I/O error that has come since, if any.
     recovery: Mutex<(Option<Instant>, Option<Error>)>,
+    subscribers: Mutex<Vec<Subscriber>>,
 }
 
 impl Store {
@@ -45,6 +47,21 @@ impl Store {
             self.recovery.lock().1.get_or_insert_with(|| error.clone());
         }
         outcome
+    }
+
+    fn publish(&self, group: &[Waiting], outcomes: &Result<Vec<bool>>) {
+        let mut subscribers = self.subscribers.lock();
+        subscribers.retain(Subscriber::is_wanted);
+        for subscriber in &*subscribers {
+            match outcomes {
+                Ok(outcomes) => {
+                    let applied = group.iter().zip(outcomes).filter(|(_, holds)| **holds);
+                    subscriber.publish(applied.flat_map(|((commit, _), _)| commit.writes.clone()));
+                }
+                // The group may have been applied all the same.
+                Err(error) => subscriber.fail(error.clone()),
+            }
+        }
     }
 
     fn recover(&self) {
@@ -92,7 +109,8 @@ impl Embedded {
             File::open(directory)?.sync_all()?;
         }
         let database = RwLock::new(Ok(database));
-        let store = Arc::new(Store { path: path.into(), database, recovery: Mutex::default() });
+        let (recovery, subscribers) = Default::default();
+        let store = Arc::new(Store { path: path.into(), database, recovery, subscribers });
         let (sender, receiver) = mpsc::channel(WAITING_MAX);
         let shared = store.clone();
         let thread = std::thread::Builder::new().name("catalog".into());
@@ -120,6 +138,12 @@ impl Embedded {
             }
             Ok(found)
         })
+    }
+
+    pub fn follow(&self) -> Changes {
+        let (changes, subscriber) = Changes::new();
+        self.store.subscribers.lock().push(subscriber);
+        changes
     }
 
     pub async fn commit(&self, commit: Commit) -> Result<bool> {
@@ -150,6 +174,7 @@ fn write_until_closed(store: &Store, mut receiver: mpsc::Receiver<Waiting>) {
         if let Err(error) = &outcomes {
             tracing::error!(%error, "a catalog write failed");
         }
+        store.publish(&group, &outcomes);
         for (index, (_, reply)) in group.drain(..).enumerate() {
             reply.send(outcomes.as_ref().map(|all| all[index]).map_err(Error::clone)).ok();
         }

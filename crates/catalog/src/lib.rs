@@ -6,6 +6,7 @@
 //! On etcd, that holds even if one member's copy is damaged: a second member *confirms* each read
 //! and each commit, apart from the reads that say otherwise.
 
+mod changes;
 mod embedded;
 mod etcd;
 mod transaction;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 
 use silt_base::{Error, Result};
 
+pub use changes::{Changes, Writes};
 pub use etcd::{EtcdOptions, EtcdTls};
 pub use transaction::Transaction;
 
@@ -83,13 +85,40 @@ impl Catalog {
     /// Up to `limit` entries, in order, whose keys start with `prefix` and sort after `after`.
     /// One call sees one moment.
     pub async fn range(&self, prefix: &str, after: &str, limit: usize) -> Result<Vec<Entry>> {
+        self.range_before(prefix, after, None, limit).await
+    }
+
+    /// The same, of the keys that sort before `before`. Whatever the limit, etcd visits every key of
+    /// a range, so a range that is read often should end where its reader's interest does.
+    pub async fn range_before(
+        &self,
+        prefix: &str,
+        after: &str,
+        before: Option<&str>,
+        limit: usize,
+    ) -> Result<Vec<Entry>> {
         let start = if after < prefix { prefix.to_owned() } else { format!("{after}\0") };
-        if limit == 0 || !start.starts_with(prefix) {
+        // No UTF-8 text holds this byte, so it sorts after every key with the prefix.
+        let past_prefix = &[prefix.as_bytes(), &[0xFF]].concat()[..];
+        let end = before.map_or(past_prefix, |before| before.as_bytes().min(past_prefix));
+        if limit == 0 || start.as_bytes() >= end {
             return Ok(Vec::new());
         }
         match &*self.0 {
-            Backend::Embedded(store) => store.range(prefix, &start, limit),
-            Backend::Etcd(store) => store.range(prefix, &start, limit).await,
+            Backend::Embedded(store) => {
+                let mut entries = store.range(prefix, &start, limit)?;
+                entries.retain(|entry| entry.key.as_bytes() < end);
+                Ok(entries)
+            }
+            Backend::Etcd(store) => store.range(&start, end, limit).await,
+        }
+    }
+
+    /// Follows every commit that begins after the call has returned, and perhaps some before.
+    pub async fn follow(&self) -> Result<Changes> {
+        match &*self.0 {
+            Backend::Embedded(store) => Ok(store.follow()),
+            Backend::Etcd(store) => store.watcher.follow().await,
         }
     }
 

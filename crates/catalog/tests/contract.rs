@@ -66,6 +66,9 @@ async fn ranges_are_ordered_paged_and_bounded(mut store: Store) {
     assert_eq!(keys(&catalog, "b/1", "b/1", 9).await, ["b/10"]);
     assert!(keys(&catalog, "b/", "b0", 9).await.is_empty());
     assert!(keys(&catalog, "b/", "", 0).await.is_empty());
+    for (before, count) in [("a", 0), ("b/1", 0), ("b/2", 2), ("d", 4)] {
+        assert_eq!(catalog.range_before("b/", "", Some(before), 9).await.unwrap().len(), count);
+    }
 }
 
 async fn a_changed_read_refuses_every_write(mut store: Store) {
@@ -196,4 +199,56 @@ async fn a_damaged_row_is_never_served_and_the_next_member_is_asked() {
 
     open(&[&damaged]).await.get("row").await.unwrap_err();
     assert_eq!(open(&[&damaged, &intact]).await.get("row").await.unwrap().unwrap().value, b"right");
+}
+
+#[tokio::test]
+async fn reads_side_by_side_share_requests_and_each_gets_its_own_key() {
+    let mut store = Store::etcd();
+    let catalog = &store.open().await;
+    let stored = |number: usize| number.is_multiple_of(7).then(|| number.to_string());
+    for value in (0..1000).filter_map(stored) {
+        put(catalog, &value, &value).await;
+    }
+    let requests = || {
+        let metrics = silt_base::metrics::render();
+        let count =
+            |line: &str| line.strip_prefix("silt_controller_etcd_requests_total ")?.parse().ok();
+        metrics.lines().find_map::<u64, _>(count).unwrap()
+    };
+    let before = requests();
+    let get = async |number: usize| catalog.get(&number.to_string()).await.unwrap();
+    for (number, entry) in join_all((0..1000).map(get)).await.into_iter().enumerate() {
+        assert_eq!(entry.map(|entry| entry.value), stored(number).map(String::into_bytes));
+    }
+    assert!(requests() - before < 500, "{} requests", requests() - before);
+}
+
+/// Also across a restart of etcd, and whatever else shares it.
+#[tokio::test]
+async fn a_follower_sees_whole_commits_and_none_that_failed() {
+    for mut store in [Store::embedded(), Store::etcd()] {
+        let catalog = store.open().await;
+        put(&catalog, "before", "0").await;
+        let (changes, mut seen) = (catalog.follow().await.unwrap(), silt_catalog::Writes::new());
+        for round in 0..40u8 {
+            if let Some(etcd) = store.etcd.as_mut().filter(|_| round == 20) {
+                etcd.restart();
+                until("etcd serves", async || catalog.get("ready").await.is_ok()).await;
+            }
+            let (winner, loser) = (catalog.begin(), catalog.begin());
+            loser.get("one").await.unwrap();
+            loser.put("lost".into(), vec![]);
+            ["one", "two"].into_iter().for_each(|key| winner.put(key.into(), vec![round]));
+            winner.delete("before".into());
+            assert!(winner.commit().await.unwrap() && !loser.commit().await.unwrap());
+            seen.extend(changes.take().unwrap());
+            assert_eq!(seen.get("one"), seen.get("two"));
+        }
+        until("the last commit is seen", async || {
+            seen.extend(changes.take().unwrap());
+            seen.get("one") == Some(&Some(vec![39]))
+        })
+        .await;
+        assert_eq!((seen.len(), &seen["before"]), (3, &None));
+    }
 }

@@ -175,6 +175,26 @@ async fn any_one_member_may_be_frozen() {
     }
 }
 
+/// The member that gets the commit is frozen, and in one of the turns it is the leader.
+#[tokio::test]
+async fn a_commit_that_etcd_has_lost_is_given_up_for_that_reason_and_not_for_its_time() {
+    let members = start().await;
+    let mut reasons = Vec::new();
+    for member in &members {
+        let catalog = open(&members).await;
+        put(&catalog, "before", "").await;
+        send_signal(member.pid(), Signal::STOP);
+        let transaction = catalog.begin();
+        transaction.put("lost".into(), Vec::new());
+        reasons.extend(transaction.commit().await.err().map(|error| error.to_string()));
+        send_signal(member.pid(), Signal::CONT);
+        until_all_serve(&members).await;
+    }
+    let is_noticed =
+        |it: &String| it.contains("fallen silent") || it.contains("leader has changed");
+    assert!(reasons.iter().any(is_noticed), "{reasons:?}");
+}
+
 /// Two intact members answer differently when a commit comes between them.
 #[tokio::test]
 async fn a_read_that_races_with_commits_does_not_wait_for_a_frozen_member() {

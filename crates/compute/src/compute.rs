@@ -10,20 +10,22 @@ use parking_lot::Mutex;
 use silt_base::scheduling::Slice;
 use silt_base::{Context, Error, ErrorKind, Lineage, Lsn, Result};
 use silt_log_client::Writer;
-use silt_page_cache::PageCaches;
+use silt_page_cache::{PageCaches, Reader};
 use silt_page_client::{PageClient, Servers};
 use silt_postgres::directory::{Access, Boot, Snapshot};
 use silt_preload_protocol::PAGE_BYTES;
 use silt_wire::Dialer;
-use silt_wire::protocol::compute::{ComputeInfo, ComputeSpec};
+use silt_wire::protocol::compute::{Activity, BranchSpec, ComputeInfo, ComputeSpec, Settings};
 use silt_wire::transport::lanes::Lanes;
 use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::branch_settings::BranchSettings;
+use crate::launch::Launch;
 use crate::metrics::METRICS;
 use crate::options::Options;
-use crate::postmaster::{AdminSession, Endpoints, Postmaster, Roles, Spares, Statistics};
+use crate::postmaster::{AdminSession, Endpoints, Launcher, Postmaster, Roles, Spares, Statistics};
 use crate::requests::Requests;
 use crate::scratch_disk::{Allotment, Disk};
 use crate::session::Sessions;
@@ -44,7 +46,10 @@ pub struct Facilities {
     pub wal_lanes: Arc<Lanes>,
     pub large_records: LargeRecordLimiter,
     pub scratch_disk: Arc<Disk>,
+    pub launcher: Arc<Launcher>,
     pub spares: Arc<Spares>,
+    /// For branches with settings on the command line, which must not use up the others' spares.
+    pub custom_spares: Arc<Spares>,
     pub statistics: Arc<Statistics>,
     pub page_caches: Arc<PageCaches>,
 }
@@ -61,9 +66,9 @@ impl Origin {
     async fn claim(spec: &ComputeSpec, host: &Facilities) -> Result<Self> {
         let dialer = host.dialer.with_token(spec.token.clone()).with_spares();
         let client = page_client(spec, host, &dialer);
+        let reader = Reader { is_fork: spec.is_fork, has_shared_image: spec.has_shared_image };
         let open = async |lsn| {
-            let storage =
-                Arc::new(Storage::new(&host.page_caches, client.clone(), lsn, spec.is_fork));
+            let storage = Arc::new(Storage::new(&host.page_caches, client.clone(), lsn, reader));
             let snapshot = Snapshot::read(&*storage, lsn).await.context("read its state")?;
             Ok::<_, Error>((storage, snapshot))
         };
@@ -77,6 +82,10 @@ impl Origin {
             Some(opened) => opened?,
             None => open(lsn).await?,
         };
+        if snapshot.version().major != spec.lineage.postgres {
+            let (stored, recorded) = (snapshot.version(), spec.lineage.postgres);
+            return Err(Error::damaged(format_args!("its data is {stored}'s, not {recorded}'s")));
+        }
         let boot = end_in_checkpoint(&snapshot, role.writer(), lsn)?;
         Ok(Self { role, storage, snapshot, boot })
     }
@@ -93,6 +102,11 @@ pub struct Compute {
     pub wal: Arc<Wal>,
     pub sessions: Arc<Sessions>,
     pub roles: Roles,
+    pub branch: BranchSpec,
+    asked_at: Instant,
+    /// The branch's settings that are on Postgres's command line.
+    started_with: Vec<(&'static str, String)>,
+    pub requests: Arc<Requests>,
     postmaster: Arc<Postmaster>,
     allotment: Mutex<Allotment>,
 }
@@ -102,17 +116,29 @@ impl Compute {
     pub async fn start(
         spec: &ComputeSpec,
         host: &Facilities,
+        launch: Launch,
         closing: Termination,
         elected: &SetOnce<Writer>,
     ) -> Result<Arc<Self>> {
+        let has_superuser = spec.branch.has_superuser;
+        if has_superuser && !host.launcher.hides_files() {
+            return Err(Error::unavailable("this host's sandbox is too weak for a superuser"));
+        }
         let Origin { role, storage, snapshot, boot } = Origin::claim(spec, host).await?;
         role.writer().map(|writer| elected.set(writer.clone()));
-        let (postmaster, endpoints) = host.spares.take(&boot.blueprint).await?;
+        let ((postmaster, endpoints), custom) =
+            launch.take_postmaster(&host.spares, &host.custom_spares, &boot.blueprint).await?;
+        postmaster.log_to(launch.log.clone());
         let (postmaster, tenant) = (Arc::new(postmaster), spec.lineage.tenant);
         let termination = &postmaster.termination;
         let wal = Arc::new(Wal::new(&boot, role, postmaster.control.clone(), termination.clone()));
-        let requests =
-            Arc::new(Requests::new(storage.clone(), wal.clone(), snapshot, termination.clone()));
+        let requests = Arc::new(Requests::new(
+            storage.clone(),
+            wal.clone(),
+            snapshot,
+            !has_superuser,
+            termination.clone(),
+        ));
         let mut compute = Self {
             label: spec.label.clone(),
             lineage: spec.lineage.clone(),
@@ -122,10 +148,20 @@ impl Compute {
             sessions: Arc::new(Sessions::new(closing, postmaster.clone(), requests.clone())),
             allotment: Mutex::new(host.scratch_disk.allot(tenant, termination.clone())),
             roles: Roles::default(),
+            branch: spec.branch.clone(),
+            asked_at: launch.asked_at,
+            started_with: custom.as_ref().map_or(Vec::new(), |_| launch.settings.at_start.clone()),
+            requests: requests.clone(),
             storage,
             wal,
             postmaster,
         };
+        compute.keep_awake(launch.settings.keeps_awake);
+        if let file = launch.settings.file()
+            && !file.is_empty()
+        {
+            compute.postmaster.reload(file)?;
+        }
         let earlier = || host.statistics.load(spec.lineage.timeline.id);
         compute.postmaster.bind(
             &boot,
@@ -136,9 +172,31 @@ impl Compute {
         compute.serve(endpoints, &requests, host)?;
         compute.postmaster.ready().await?;
         requests.note_start();
-        host.spares.restock(&boot.blueprint);
+        match custom {
+            None => host.spares.restock(&boot.blueprint),
+            Some(custom) if spec.is_fork && !launch.is_trial => host.custom_spares.restock(&custom),
+            Some(_) => {}
+        }
+        if compute.wal.writer().is_some()
+            && let Err(error) = launch.set_up(has_superuser, compute.admin_session()).await
+        {
+            compute.end(error.clone(), &CancellationToken::new()).await;
+            return Err(error);
+        }
         compute.ready_at = Instant::now();
         Ok(compute.begin_background_work())
+    }
+
+    /// Applies what a reload can. Returns whether that was all.
+    pub fn configure(&self, settings: &Settings) -> Result<bool> {
+        let settings = BranchSettings::new(settings, &self.branch, &self.options);
+        self.keep_awake(settings.keeps_awake);
+        self.postmaster.reload(settings.file())?;
+        Ok(settings.at_start == self.started_with)
+    }
+
+    fn keep_awake(&self, is_wanted: bool) {
+        self.sessions.keep_awake(is_wanted && !matches!(self.wal.role, Role::Reader));
     }
 
     /// Answers the library, which lets Postgres go on with its start.
@@ -224,6 +282,16 @@ impl Compute {
             pages_refetched: self.storage.pages_refetched.load(Relaxed),
             is_fork: self.is_fork,
             idle_for: self.sessions.idle_for(),
+            activity: Activity {
+                start: self.ready_at - self.asked_at,
+                read_wait: self.requests.read_wait(),
+                flushes: self.wal.flushes.load(Relaxed),
+                flush_wait: Duration::from_micros(self.wal.flush_wait_micros.load(Relaxed)),
+                wal_bytes: self
+                    .wal
+                    .writer()
+                    .map_or(0, |_| self.wal.end().since(self.storage.started_at)),
+            },
         }
     }
 
@@ -277,7 +345,7 @@ impl Compute {
         self.postmaster.cleared().await;
     }
 
-    async fn admin_session(&self) -> Result<AdminSession> {
+    pub async fn admin_session(&self) -> Result<AdminSession> {
         AdminSession::open(|| self.sessions.connect_host()).await
     }
 

@@ -7,6 +7,11 @@ use humantime::parse_duration;
 use silt_base::{Error, Result, parse_size};
 use silt_wire::transport::lanes::LaneOptions;
 
+/// None of them gives an ordinary role a file, a program, or another role's rights. That rules out
+/// `postgis_topology`, whose script pastes the database's search path into a statement.
+const EXTENSIONS: &str = "amcheck,autoinc,bloom,dblink,earthdistance,insert_username,intagg,\
+    moddatetime,pg_buffercache,pg_cron,pg_prewarm,pg_stat_statements,pgrowlocks,pgstattuple,postgis,\
+    postgis_raster,postgres_fdw,sslinfo,vector";
 const SCRATCH_LIMIT_MIN: u64 = 8 << 20;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -17,8 +22,8 @@ pub struct Options {
     /// How many Postgres servers wait, half started, for a branch
     #[arg(long, env = "SILT_SPARE_COMPUTES", default_value_t = 4)]
     pub spare_computes: usize,
-    /// How much of each spare's shared memory is allocated while it waits
-    #[arg(long, env = "SILT_SPARE_MEMORY", default_value = "48MiB", value_parser = parse_size)]
+    /// How much of each spare's shared buffers is allocated while it waits
+    #[arg(long, env = "SILT_SPARE_MEMORY", default_value = "24MiB", value_parser = parse_size)]
     pub spare_memory: u64,
     /// How long a writable compute lives without a session
     #[arg(long, env = "SILT_IDLE_TIMEOUT", default_value = "5m", value_parser = parse_duration)]
@@ -30,9 +35,12 @@ pub struct Options {
     /// How long a page read waits for page servers before its query fails
     #[arg(long, env = "SILT_READ_TIMEOUT", default_value = "2m", value_parser = parse_duration)]
     pub read_timeout: Duration,
-    /// The most disk for cached pages; never more than half of what is free for them. 0 caches none
+    /// The most disk for cached pages; never more than 75% of what is free for them. 0 caches none
     #[arg(long, env = "SILT_PAGE_CACHE", default_value = "256GiB", value_parser = parse_size)]
     pub page_cache: u64,
+    /// Has pages compressed also if this host listens only on loopback, so that tests cover that
+    #[arg(long, env = "SILT_ALWAYS_COMPRESS", hide = true)]
+    pub always_compress: bool,
     /// How long a commit waits for a majority of acceptors, or for room on their disks, before it
     /// fails. A deposed compute that is cut off also stops answering within this time
     #[arg(long, env = "SILT_QUORUM_PATIENCE", default_value = "10s", value_parser = parse_duration)]
@@ -62,6 +70,21 @@ pub struct Options {
     /// The most memory for each compute, or without control groups for each of its processes
     #[arg(long, env = "SILT_COMPUTE_MEMORY", default_value = "8GiB", value_parser = parse_size)]
     pub compute_memory: u64,
+    /// The largest size, in memory, that a branch can be given with `silt branch set`
+    #[arg(long, env = "SILT_COMPUTE_MEMORY_MAX", default_value = "64GiB")]
+    #[arg(value_parser = parse_size)]
+    pub compute_memory_max: u64,
+    /// The highest max_connections that a branch can be given
+    #[arg(long, env = "SILT_CONNECTIONS_MAX", default_value_t = 2000)]
+    #[arg(value_parser = clap::value_parser!(u64).range(10..=4000))]
+    pub connections_max: u64,
+    /// What a branch may name in shared_preload_libraries, separated by commas
+    #[arg(long, env = "SILT_PRELOAD_LIBRARIES", value_delimiter = ',')]
+    #[arg(default_value = "auto_explain,pg_cron,pg_stat_statements")]
+    pub preload_libraries: Vec<String>,
+    /// The extensions that a database's owner may create beside the trusted ones, separated by commas
+    #[arg(long, env = "SILT_EXTENSIONS", value_delimiter = ',', default_value = EXTENSIONS)]
+    pub extensions: Vec<String>,
     /// The most disk for the statistics of sleeping branches, by which autovacuum goes
     #[arg(long, env = "SILT_STATISTICS_DISK", default_value = "4GiB", value_parser = parse_size)]
     pub statistics_disk: u64,

@@ -7,20 +7,22 @@ use std::io::ErrorKind::{BrokenPipe, ConnectionReset};
 use std::io::IoSlice;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::{Duration, Instant};
 
 use silt_base::{Error, Lsn, Result};
 use silt_page_cache::View;
 use silt_postgres::directory::Snapshot;
 use silt_preload_protocol::{
-    MESSAGE_BYTES_MAX, PAGES_PER_READ_MAX, PREFETCHED_PAGES_MAX, ReplyHeader, Request, decode,
-    descriptors, encode,
+    CacheLevel, MESSAGE_BYTES_MAX, PAGES_PER_READ_MAX, PREFETCHED_PAGES_MAX, ReplyHeader, Request,
+    decode, descriptors, encode,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, Interest};
 use tokio::net::UnixStream;
 use tokio::sync::{Mutex, Semaphore};
 
+use crate::loopbacks::Loopbacks;
 use crate::postmaster::MessageSocket;
 use crate::storage::Storage;
 use crate::termination::Termination;
@@ -35,6 +37,7 @@ const SHORT_REQUEST_BYTES: usize = 512;
 const WAL_READ_BYTES_MAX: u32 = 64 << 10;
 
 pub struct Requests {
+    pub loopbacks: Loopbacks,
     storage: Arc<Storage>,
     wal: Arc<Wal>,
     snapshot: Snapshot,
@@ -42,6 +45,10 @@ pub struct Requests {
     /// A listing is as long as the tenant's directory, so there is one at a time.
     listing: Mutex<()>,
     has_started: AtomicBool,
+    /// The page caches hold what ancestors wrote after the fork, and a superuser could read any
+    /// file that Postgres is given. Without the files, it reads the same cached pages by request.
+    shares_caches: bool,
+    read_wait_micros: AtomicU64,
     termination: Termination,
 }
 
@@ -57,10 +64,28 @@ impl Requests {
         storage: Arc<Storage>,
         wal: Arc<Wal>,
         snapshot: Snapshot,
+        shares_caches: bool,
         termination: Termination,
     ) -> Self {
         let (large, listing) = (Semaphore::new(LARGE_REQUESTS_MAX), Mutex::default());
-        Self { storage, wal, snapshot, large, listing, has_started: false.into(), termination }
+        let (loopbacks, has_started, read_wait_micros) = Default::default();
+        Self {
+            loopbacks,
+            storage,
+            wal,
+            snapshot,
+            large,
+            listing,
+            has_started,
+            shares_caches,
+            read_wait_micros,
+            termination,
+        }
+    }
+
+    /// How long Postgres's processes have waited for reads, added up.
+    pub fn read_wait(&self) -> Duration {
+        Duration::from_micros(self.read_wait_micros.load(Relaxed))
     }
 
     /// Postgres accepts connections, so it can live with a read that fails.
@@ -128,6 +153,8 @@ impl Requests {
                 | Request::ReadEvicted { .. }
                 | Request::ReadWal { .. }
         );
+        let waiting_since =
+            (is_read || matches!(request, Request::ListFiles { .. })).then(Instant::now);
         let _place = match place {
             None if is_read => Some(self.large.acquire().await),
             place => place,
@@ -140,6 +167,9 @@ impl Requests {
                     Err(error) => self.refuse(channel, error).await?,
                 }
             }
+            Request::OpenCaches if !self.shares_caches => {
+                reply(channel, &[&encode(&Some(Vec::<CacheLevel>::new()))]).await;
+            }
             // Descriptors that nobody receives count against a limit that all computes share.
             Request::OpenCaches if !*has_caches => {
                 let (levels, descriptors) = self.storage.caches().await.map(View::share).unzip();
@@ -147,16 +177,17 @@ impl Requests {
                 reply_with(channel, &encode(&levels), &descriptors.unwrap_or_default()).await?;
             }
             Request::ReadPages { first, count } if count <= PAGES_PER_READ_MAX => {
-                self.send_pages(channel, self.storage.read_inherited(first, count).await).await?;
+                let read = |count: usize| self.storage.read_inherited(first, count as u32);
+                self.send_pages(channel, all_or_first(count as usize, read).await).await?;
             }
             Request::ReadEvicted { path, blocks }
                 if blocks.len() <= PAGES_PER_READ_MAX as usize =>
             {
-                let pages = self.storage.read_evicted(&path, &blocks).await;
-                self.send_pages(channel, pages).await?;
+                let read = |count| self.storage.read_evicted(&path, &blocks[..count]);
+                self.send_pages(channel, all_or_first(blocks.len(), read).await).await?;
             }
-            Request::Prefetch { first, count } => {
-                self.storage.prefetch(first, count.min(PREFETCHED_PAGES_MAX))
+            Request::Prefetch(keys) => {
+                self.storage.prefetch(&keys[..keys.len().min(PREFETCHED_PAGES_MAX as usize)]);
             }
             Request::ReadWal { lsn, length }
                 if length <= WAL_READ_BYTES_MAX && lsn < u64::MAX / 2 =>
@@ -167,6 +198,11 @@ impl Requests {
                 self.wal.renew_lease().await?;
                 reply(channel, &[]).await;
             }
+            Request::ConnectBack { is_local } => {
+                let (ours, theirs) = self::channel()?;
+                self.loopbacks.add(ours, is_local).await;
+                reply_with(channel, &[], &[theirs.as_fd()]).await?;
+            }
             Request::CancelKey(key) => on_cancel_key(key),
             Request::Fail(reason) => return Err(Error::damaged(reason.escape_default())),
             Request::OpenCaches
@@ -175,6 +211,9 @@ impl Requests {
             | Request::ReadWal { .. } => {
                 return Err(malformed());
             }
+        }
+        if let Some(since) = waiting_since {
+            self.read_wait_micros.fetch_add(since.elapsed().as_micros() as u64, Relaxed);
         }
         Ok(())
     }
@@ -227,7 +266,19 @@ async fn reply_with(
     match channel.async_io(Interest::WRITABLE, send).await {
         Ok(sent) => drop(channel.write_all(&message[sent..]).await),
         Err(error) if matches!(error.kind(), BrokenPipe | ConnectionReset) => {}
-        Err(error) => return Err(Error::from(error).context("share the page cache")),
+        Err(error) => return Err(Error::from(error).context("send Postgres a descriptor")),
     }
     Ok(())
+}
+
+/// Postgres waits for the first of `count` pages. The rest are read ahead, so damage in them must
+/// not fail its statement.
+async fn all_or_first<T, Reading>(count: usize, read: impl Fn(usize) -> Reading) -> Result<T>
+where
+    Reading: Future<Output = Result<T>>,
+{
+    match read(count).await {
+        Err(error) if count > 1 && error.kind() == silt_base::ErrorKind::Damaged => read(1).await,
+        pages => pages,
+    }
 }

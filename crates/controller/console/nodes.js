@@ -1,7 +1,7 @@
 // Every node with its disk and its lag, and for acceptors what keeps their log from being trimmed.
 
 import { call } from "./api.js";
-import { bytes, html, reporting, row, table } from "./dom.js";
+import { bytes, html, keepFresh, row, table } from "./dom.js";
 
 const REFRESH_MILLISECONDS = 2000;
 const ROLES = ["acceptor", "pageserver", "compute", "gateway", "controller"];
@@ -40,8 +40,7 @@ export async function nodesView() {
   }
 
   await refresh();
-  const tick = () => (nodesBody.isConnected ? refresh() : clearInterval(timer));
-  const timer = setInterval(reporting(tick), REFRESH_MILLISECONDS);
+  keepFresh(nodesBody, REFRESH_MILLISECONDS, refresh);
   return html(
     "section",
     {},

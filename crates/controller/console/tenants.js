@@ -1,22 +1,23 @@
 // Tenants, a page at a time. The controller does the searching.
 
-import { call } from "./api.js";
-import { duration, html, row, table } from "./dom.js";
+import { address, call, go } from "./api.js";
+import { deletedView } from "./deleted.js";
+import { bar, button, date, duration, form, html, input, notify, row, table } from "./dom.js";
 
 const tenantRow = (tenant) =>
   row([
-    html("a", { href: `#/tenants/${tenant.name}` }, tenant.name),
+    html("a", { href: address(["tenants", tenant.name]) }, tenant.name),
     tenant.shards,
     duration(tenant.history_seconds),
-    new Date(tenant.created_at).toLocaleString(),
+    date(tenant.created_at),
   ]);
 
 export async function tenantsView() {
   const body = html("tbody");
-  const oninput = () => load();
-  const search = html("input", { id: "search", class: "wide", placeholder: "Name starts with", oninput });
+  const search = input("search", "Name starts with", { class: "wide", oninput: () => load() });
+  const name = input("new-tenant", "New tenant's name", { required: "" });
   let next;
-  const more = html("button", { onclick: () => load(next) }, "More");
+  const more = button("More", () => load(next));
 
   async function load(after) {
     const prefix = search.value;
@@ -28,13 +29,21 @@ export async function tenantsView() {
     more.hidden = !next;
   }
 
-  await load();
+  async function create() {
+    const tenant = await call("POST", ["tenants"], { body: { name: name.value } });
+    notify(`Created ${tenant.name}/main.`);
+    go(["tenants", tenant.name]);
+  }
+
+  const [, deleted] = await Promise.all([load(), deletedView(["deleted-tenants"], ["tenants"])]);
   return html(
     "section",
     {},
     html("h1", {}, "Tenants"),
-    html("div", { class: "bar" }, search),
+    html("div", { class: "bar" }, search, form(create, name, html("button", { class: "primary" }, "Create"))),
     table(["Name", "Shards", "History", "Created"], body),
-    html("div", { class: "bar" }, more),
+    bar(more),
+    html("h2", {}, "Deleted tenants"),
+    deleted,
   );
 }

@@ -10,6 +10,7 @@ use silt_wire::protocol::control::Login;
 use crate::metrics::METRICS;
 use crate::rows::Caller;
 
+const DIFFS_MAX: usize = 4;
 const TENANT_CONNECTIONS_MAX: usize = 4096;
 const OPERATOR_CONNECTIONS_MAX: usize = 8192;
 
@@ -20,6 +21,7 @@ pub struct Admission {
     tenant_requests: FairShare<String>,
     operator_requests: FairShare<String>,
     wakes: FairShare<String>,
+    diffs: FairShare<TenantId>,
 }
 
 /// A request's place. Dropping it makes room.
@@ -33,6 +35,7 @@ impl Admission {
             tenant_requests: FairShare::new(requests_max),
             operator_requests: FairShare::new(requests_max),
             wakes: FairShare::new(requests_max),
+            diffs: FairShare::new(DIFFS_MAX),
         }
     }
 
@@ -54,6 +57,11 @@ impl Admission {
             None => self.operator_requests.take(about.to_owned()),
         };
         place.ok_or_else(|| refusal("this token or its tenant", "requests in progress"))
+    }
+
+    /// For a comparison of schemas, which runs two programs on this machine.
+    pub fn admit_diff(&self, tenant: TenantId) -> Result<Place<TenantId>> {
+        self.diffs.take(tenant).ok_or_else(|| refusal("this tenant", "diffs in progress"))
     }
 
     /// For a gateway's client that has proven its password.

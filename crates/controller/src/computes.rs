@@ -2,34 +2,53 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
 use silt_api::Timestamp;
 use silt_base::{BootId, ComputeId, ErrorKind, Lsn, NodeName, Result, TenantId, TimelineId};
-use silt_wire::protocol::compute::{self, ComputeInfo};
+use silt_wire::health::latency;
+use silt_wire::protocol::compute::{
+    self, ComputeInfo, EndedTimeline, LogLine, LogOwner, LogWindow,
+};
 use silt_wire::protocol::control::ComputeAdvice;
 use silt_wire::{Dialer, Role};
 
 use crate::cluster::{Nodes, Shards};
 use crate::history;
-use crate::rows::{Compute, Row, Rows, Slot, Transaction};
+use crate::rows::{Compute, Row, Rows, Slot, Transaction, Usage, Work};
 
 /// For calls that a live host answers at once.
 const PROMPT_ANSWER: Duration = Duration::from_secs(2);
 /// A compute that its host has not heard of by now was recorded by a controller that then failed.
 const START_WITHIN: Duration = Duration::from_secs(60);
+/// How soon a branch that is kept awake is started again. It bounds the rate of a crash loop.
+pub const KEEP_AWAKE_WITHIN: Duration = Duration::from_secs(2);
+/// Every host hears of every deletion, so one call for each would grow with hosts times runs.
+const ENDINGS_GATHERED_FOR: Duration = Duration::from_millis(250);
+/// Longer than a wake may take, with its client's further attempts.
+const START_MOVES_ONCE_IN: Duration = Duration::from_secs(60);
+/// It takes this many rounds of pings in a row to clear a host, since losses come by chance.
+const ROUNDS_TO_CLEAR: usize = 3;
 
 pub struct Computes {
     rows: Rows,
     nodes: Arc<Nodes>,
     shards: Arc<Shards>,
     dialer: Dialer,
+    /// Hosts have not been told of these. Unless it is empty, a task is about to take them all.
+    ended: Mutex<Vec<EndedTimeline>>,
+    /// When each timeline's start was last moved off a slow host.
+    moved_starts: Mutex<HashMap<TimelineId, Instant>>,
+    /// The hosts that a task is timing pings to.
+    suspects: Mutex<HashSet<NodeName>>,
 }
 
 impl Computes {
     pub fn new(rows: Rows, nodes: Arc<Nodes>, shards: Arc<Shards>, dialer: Dialer) -> Self {
-        Self { rows, nodes, shards, dialer }
+        let (ended, moved_starts, suspects) = Default::default();
+        Self { rows, nodes, shards, dialer, ended, moved_starts, suspects }
     }
 
     pub fn host(&self, compute: &Compute) -> compute::Client {
@@ -40,6 +59,45 @@ impl Computes {
     pub async fn inspect(&self, compute: &Compute) -> Result<ComputeInfo> {
         let host = self.host(compute).with_timeout(PROMPT_ANSWER);
         self.nodes.unless_down(compute.host, host.inspect(compute.id)).await
+    }
+
+    /// Whether `host` answers anything within `limit`. One that does not is avoided, and so is one
+    /// that is late and turns out to be sluggish, for as long as it is.
+    pub async fn is_prompt(self: &Arc<Self>, host: NodeName, limit: Duration) -> bool {
+        let began = Instant::now();
+        let is_prompt = tokio::time::timeout(limit, self.ping(host)).await == Ok(true);
+        if !is_prompt {
+            self.nodes.roster().note_lag(host);
+        }
+        if began.elapsed() > latency::LATE && self.suspects.lock().insert(host) {
+            tokio::spawn(self.clone().avoid_while_sluggish(host));
+        }
+        is_prompt
+    }
+
+    async fn avoid_while_sluggish(self: Arc<Self>, host: NodeName) {
+        let mut rounds_left = 1;
+        while rounds_left > 0 && !self.nodes.roster().is_down(host) {
+            rounds_left -= 1;
+            if latency::is_sluggish(|| self.ping(host)).await {
+                self.nodes.roster().note_lag(host);
+                rounds_left = ROUNDS_TO_CLEAR;
+            }
+        }
+        self.suspects.lock().remove(&host);
+    }
+
+    async fn ping(&self, host: NodeName) -> bool {
+        let answer = compute::Client::new(&self.dialer, host).inspect(ComputeId::generate()).await;
+        answer.is_err_and(|error| error.kind() == ErrorKind::NotFound)
+    }
+
+    /// Says yes only once in a while for a timeline. Its start may be slow on every host, and must
+    /// then be left to finish.
+    pub fn may_move_start(&self, timeline: TimelineId) -> bool {
+        let mut moved = self.moved_starts.lock();
+        moved.retain(|_, time| time.elapsed() < START_MOVES_ONCE_IN);
+        !moved.contains_key(&timeline) && moved.insert(timeline, Instant::now()).is_none()
     }
 
     /// Whether the process that the compute was given to is down, or has been followed by another.
@@ -108,17 +166,41 @@ impl Computes {
 
     /// Has hosts delete what they keep of an ended timeline, which may have slept on any of them.
     /// One that misses this keeps it until it needs the room.
-    pub async fn forget(&self, timeline: TimelineId, is_read: bool) {
-        let forget = |host: compute::Client| async move {
-            host.with_timeout(PROMPT_ANSWER).forget(timeline, is_read).await
-        };
-        join_all(self.hosts_that_are_up().into_iter().map(forget)).await;
+    pub fn forget(self: &Arc<Self>, timeline: EndedTimeline) {
+        let mut ended = self.ended.lock();
+        ended.push(timeline);
+        if ended.len() > 1 {
+            return;
+        }
+        let computes = self.clone();
+        tokio::spawn(async move {
+            tokio::time::sleep(ENDINGS_GATHERED_FOR).await;
+            let ended = &std::mem::take(&mut *computes.ended.lock());
+            let forget = |host: compute::Client| async move {
+                host.with_timeout(PROMPT_ANSWER).forget(ended.clone()).await
+            };
+            join_all(computes.hosts_that_are_up().into_iter().map(forget)).await;
+        });
     }
 
     /// Has hosts delete the tenant's cached pages.
     pub async fn evict(&self, tenant: TenantId) -> Result<()> {
         let evict = |host: compute::Client| async move { host.evict(tenant).await };
         join_all(self.hosts_that_are_up().into_iter().map(evict)).await.into_iter().collect()
+    }
+
+    /// What the hosts that answer have of the server logs under this label.
+    pub async fn logs(
+        &self,
+        tenant: TenantId,
+        label: &str,
+        window: LogWindow,
+    ) -> Vec<(LogOwner, Vec<LogLine>)> {
+        let read = |host: compute::Client| async move {
+            host.with_timeout(PROMPT_ANSWER).logs(tenant, label.into(), window).await
+        };
+        let answers = join_all(self.hosts_that_are_up().into_iter().map(read)).await;
+        answers.into_iter().flatten().flatten().collect()
     }
 
     fn hosts_that_are_up(&self) -> Vec<compute::Client> {
@@ -135,6 +217,14 @@ impl Computes {
     /// Ends the lease. A compute that still runs is told to stop by the answer to its next report.
     pub async fn record_gone(&self, compute: &Compute) -> Result<()> {
         self.rows.transact(|transaction| async move { remove(&transaction, compute).await }).await
+    }
+
+    /// For a compute whose host is down: a branch that is kept awake does not wait for a client.
+    pub async fn rewake_if_kept(&self, compute: &Compute) -> Result<()> {
+        let slot = self.rows.get(&Slot::at(compute.timeline.id, compute.read_only_at())).await?;
+        let Some(branch) = slot.and_then(|slot| slot.kept_awake) else { return Ok(()) };
+        let wake = Work::KeepAwake { tenant: compute.timeline.tenant, branch };
+        self.rows.write(|transaction| transaction.put(&wake.now())).await
     }
 
     /// Compares a host's account of its computes with the catalog's, and advises on each that runs.
@@ -189,13 +279,21 @@ impl Computes {
 
 /// Removes a compute's rows, if they are still there.
 async fn remove(transaction: &Transaction, compute: &Compute) -> Result<()> {
-    let slot = transaction.get(&Slot::at(compute.timeline.id, compute.read_only_at())).await?;
+    let key = Slot::at(compute.timeline.id, compute.read_only_at());
+    let (slot, mut usage) =
+        tokio::try_join!(transaction.get(&key), Usage::of_timeline(transaction, compute.timeline))?;
     let Some(mut slot) = slot.filter(|slot| slot.computes().any(|other| other.id == compute.id))
     else {
         return Ok(());
     };
     slot.current.take_if(|other| other.id == compute.id);
     slot.deposed.retain(|other| other.id != compute.id);
+    usage.compute_time += Timestamp::now().since(compute.created_at);
+    transaction.put(&usage);
+    if let Some(branch) = slot.kept_awake.clone() {
+        let wake = Work::KeepAwake { tenant: compute.timeline.tenant, branch };
+        transaction.put(&wake.within(KEEP_AWAKE_WITHIN, Timestamp::now()));
+    }
     match slot.computes().next() {
         Some(_) => transaction.put(&slot),
         None => transaction.delete(slot.key()),

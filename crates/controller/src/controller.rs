@@ -10,8 +10,9 @@ use silt_wire::Node;
 use crate::Options;
 use crate::admission::Admission;
 use crate::audit_log::AuditLog;
+use crate::backup::Backup;
 use crate::branches::{Branches, Logins, Waker};
-use crate::cluster::{Marks, Memberships, Nodes, Shards};
+use crate::cluster::{Marks, Memberships, Nodes, Shards, WalSearch};
 use crate::computes::Computes;
 use crate::foundation::{Foundation, Witness};
 use crate::history::History;
@@ -20,8 +21,10 @@ use crate::tenants::Tenants;
 use crate::tokens::Tokens;
 use crate::transfers::{Leases, Transfers};
 use crate::upkeep::{
-    Auditor, Cleaner, Healer, Pace, Reclaimer, Rescuer, StorageLimits, Uploader, Worker,
+    Auditor, Cleaner, Healer, Pace, Reclaimer, Rescuer, Scrubber, Splitter, StorageLimits,
+    Uploader, Worker,
 };
+use crate::usage::Meter;
 
 /// All that requests and background work need. Nothing in it has to survive a restart.
 pub struct Controller {
@@ -41,10 +44,14 @@ pub struct Controller {
     pub transfers: Transfers,
     pub waker: Waker,
     pub foundation: Arc<Foundation>,
+    pub backup: Arc<Backup>,
     pub uploader: Arc<Uploader>,
     pub rescuer: Rescuer,
+    pub splitter: Arc<Splitter>,
     pub cleaner: Cleaner,
     pub auditor: Auditor,
+    pub meter: Meter,
+    pub scrubber: Arc<Scrubber>,
     pub healer: Healer,
     pub worker: Arc<Worker>,
 }
@@ -54,9 +61,11 @@ struct Shared {
     rows: Rows,
     objects: Objects,
     pace: Pace,
+    backup: Arc<Backup>,
     nodes: Arc<Nodes>,
     shards: Arc<Shards>,
     memberships: Arc<Memberships>,
+    wal_search: WalSearch,
     history: Arc<History>,
     computes: Arc<Computes>,
     branches: Arc<Branches>,
@@ -81,24 +90,39 @@ impl Controller {
     ) -> Self {
         let witness =
             Witness::new(node.name(), &rows, objects.clone(), options.lost_catalog_edition);
-        let foundation = Arc::new(Foundation::new(rows.clone(), objects.clone(), witness));
-        let shared = Shared::new(&node, rows, objects, options);
+        let foundation = Arc::new(Foundation::new(
+            rows.clone(),
+            objects.clone(),
+            witness,
+            options.default_postgres,
+        ));
+        let backup = Backup::new(node.name(), rows.clone(), objects.clone(), foundation.clone());
+        let shared = Shared::new(&node, rows, objects, Arc::new(backup), options);
         let logins = Arc::new(shared.logins(&node, options));
-        let uploader = Arc::new(shared.uploader());
+        let uploader = Arc::new(shared.uploader(options));
+        let splitter = Arc::new(shared.splitter(uploader.clone(), options));
+        let waker = shared.waker(&node, logins.clone());
         Self {
             admission: Admission::new(options.requests_max),
-            tokens: Tokens { rows: shared.rows.clone(), secrets: node.secrets().clone() },
+            tokens: Tokens {
+                rows: shared.rows.clone(),
+                secrets: node.secrets().clone(),
+                chosen: options.operator_token.clone(),
+            },
             audit_log: from_shared!(shared, AuditLog { rows, objects }),
             marks: Marks::new(shared.rows.clone()),
             transfers: shared.transfers(),
-            waker: shared.waker(&node, logins.clone()),
+            waker: waker.clone(),
             uploader: uploader.clone(),
-            rescuer: from_shared!(shared, Rescuer { rows, nodes, shards, history, branches, objects; uploader }),
+            rescuer: from_shared!(shared, Rescuer { rows, nodes, shards, history, branches, objects, wal_search; uploader }),
             cleaner: shared.cleaner(),
-            auditor: from_shared!(shared, Auditor { rows, shards, history, objects }),
+            auditor: shared.auditor(),
+            meter: from_shared!(shared, Meter { rows, history, objects }),
+            scrubber: Arc::new(from_shared!(shared, Scrubber { rows, shards, history, objects })),
             healer: from_shared!(shared, Healer { rows, nodes, shards, memberships, computes }),
-            worker: Arc::new(shared.worker(foundation.clone(), litter)),
+            worker: Arc::new(shared.worker(foundation.clone(), waker, splitter.clone(), litter)),
             rows: shared.rows,
+            backup: shared.backup,
             nodes: shared.nodes,
             shards: shared.shards,
             history: shared.history,
@@ -107,6 +131,7 @@ impl Controller {
             tenants: shared.tenants,
             node,
             logins,
+            splitter,
             foundation,
         }
     }
@@ -114,18 +139,31 @@ impl Controller {
     /// Whether clients should prefer this controller to one that is not fit.
     pub fn is_fit(&self) -> bool {
         let is_stopping = self.node.stopping().is_cancelled();
-        !is_stopping && self.node.health().is_sound() && self.nodes.roster().hears_its_share()
+        let is_sound = !is_stopping && self.node.health().is_sound();
+        let roster = self.nodes.roster();
+        is_sound && roster.hears_its_share() && !roster.misses_what_others_hear()
     }
 }
 
 impl Shared {
-    fn new(node: &Node, rows: Rows, objects: Objects, options: &Options) -> Self {
+    fn new(
+        node: &Node,
+        rows: Rows,
+        objects: Objects,
+        backup: Arc<Backup>,
+        options: &Options,
+    ) -> Self {
         let dialer = node.dialer().clone();
         let (acceptors, servers) = (Acceptors::new(&dialer), Servers::new(dialer.clone()));
         let nodes = Arc::new(Nodes::new(node, rows.clone(), options));
         let shards = Arc::new(Shards::new(rows.clone(), nodes.clone(), dialer.clone()));
-        let memberships =
-            Arc::new(Memberships::new(rows.clone(), nodes.clone(), acceptors.clone()));
+        let wal_search = WalSearch {
+            rows: rows.clone(),
+            nodes: nodes.clone(),
+            acceptors: acceptors.clone(),
+            objects: objects.clone(),
+        };
+        let memberships = Arc::new(Memberships::new(wal_search.clone()));
         let history = Arc::new(History::new(rows.clone(), shards.clone(), acceptors, servers));
         let computes = Arc::new(Computes::new(rows.clone(), nodes.clone(), shards.clone(), dialer));
         let branches =
@@ -136,9 +174,11 @@ impl Shared {
             pace: Pace { period_min: options.cleanup_period },
             rows,
             objects,
+            backup,
             nodes,
             shards,
             memberships,
+            wal_search,
             history,
             computes,
             branches,
@@ -163,19 +203,36 @@ impl Shared {
         from_shared!(self, Transfers { rows, objects, leases, history, branches, tenants; places })
     }
 
-    fn uploader(&self) -> Uploader {
-        let places = Default::default();
-        from_shared!(self, Uploader { rows, shards, history, objects, pace; places })
+    fn uploader(&self, options: &Options) -> Uploader {
+        let (places, shard_size) = (Default::default(), options.shard_size);
+        from_shared!(self, Uploader { rows, shards, history, objects, pace; places, shard_size })
+    }
+
+    fn auditor(&self) -> Auditor {
+        from_shared!(self, Auditor { shards, history, objects })
+    }
+
+    fn splitter(&self, uploader: Arc<Uploader>, options: &Options) -> Splitter {
+        let (auditor, shard_size) = (self.auditor(), options.shard_size);
+        from_shared!(self, Splitter { rows, shards, history; uploader, auditor, shard_size })
     }
 
     fn cleaner(&self) -> Cleaner {
-        from_shared!(self, Cleaner { rows, shards, history, computes, objects, pace })
+        from_shared!(self, Cleaner { rows, shards, history, computes, objects, pace, backup })
     }
 
-    fn worker(&self, foundation: Arc<Foundation>, litter: Litter) -> Worker {
+    fn worker(
+        &self,
+        foundation: Arc<Foundation>,
+        waker: Waker,
+        splitter: Arc<Splitter>,
+        litter: Litter,
+    ) -> Worker {
         from_shared!(self, Worker {
             rows, nodes, tenants, branches, memberships, leases;
             foundation,
+            waker,
+            splitter,
             cleaner: self.cleaner(),
             reclaimer: self.reclaimer(litter),
             storage_limits: from_shared!(self, StorageLimits { rows, history, computes, objects, pace }),
@@ -184,6 +241,6 @@ impl Shared {
     }
 
     fn reclaimer(&self, litter: Litter) -> Reclaimer {
-        from_shared!(self, Reclaimer { rows, history, computes, objects, shards, pace; litter })
+        from_shared!(self, Reclaimer { rows, history, computes, objects, shards, pace, backup; litter })
     }
 }

@@ -10,16 +10,22 @@
 //! | `admission` | how many requests may run at once |
 //! | `tenants`, `branches`, `tokens` | what users create, wake and delete |
 //! | `audit_log` | who changed what, and when |
+//! | `usage` | stored bytes, WAL and compute time |
 //! | `transfers` | imports and exports |
 //! | `computes` | stopping computes, and ending their leases |
 //! | `history` | lineages, heads, positions, pins |
 //! | `upkeep` | uploads, cleanup, reclaiming, healing, scrubs, the queue of tasks |
 //! | `cluster` | liveness, placement, shards' owners, logs' members |
+//! | `backup` | the catalog's copy in object storage |
 //! | `foundation` | the catalog's tie to object storage, and the empty database |
 //! | `rows` | the catalog's tables |
 
+// A reset is one future that nests a transaction, a fork and calls to page servers and etcd.
+#![recursion_limit = "256"]
+
 mod admission;
 mod audit_log;
+mod backup;
 mod branches;
 mod cluster;
 mod computes;
@@ -37,15 +43,18 @@ mod tests;
 mod tokens;
 mod transfers;
 mod upkeep;
+mod usage;
 
 use std::sync::Arc;
 
+pub use backup::{Restored, restore};
 use controller::Controller;
-pub use options::Options;
+pub use options::{CatalogOptions, Options};
 use rows::{Edition, Key};
 use silt_base::Result;
 use silt_wire::Node;
 use silt_wire::health::Check;
+use silt_wire::http::Audience;
 
 /// Serves until the node is asked to stop.
 pub async fn run(node: Node, options: Options) -> Result<()> {
@@ -60,11 +69,13 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     let (listener, address) = node.bind_public(options.http_listen)?;
     node.update_status(|status| status.public_address = Some(address));
 
-    if options.etcd.is_empty() {
+    if options.catalog.etcd.is_empty() {
         node.watch_disk();
     }
     let background = async {
         let Controller { nodes, healer, worker, .. } = &*controller;
+        let (scrubber, period) = (controller.scrubber.clone(), options.scrub_period);
+        let scrubs = upkeep::ScrubSchedule { scrubber, nodes: nodes.clone(), period };
         let figures = metrics::METRICS.keep_publishing(&node);
         let read_a_row = || async { controller.rows.get(&Key::<Edition>::all()).await.map(drop) };
         let probe = node.health().watch(Check::Catalog, read_a_row);
@@ -73,6 +84,8 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
             nodes.keep_time(&node),
             nodes.keep_in_sync(),
             healer.run(),
+            scrubs.run(),
+            controller.backup.run(),
             worker.run(),
             figures
         );
@@ -80,10 +93,16 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     let service = controller.clone();
     let calls =
         node.serve(move |incoming| silt_wire::protocol::control::serve(incoming, service.clone()));
+    let api = silt_wire::http::serve(
+        node.clone(),
+        Audience::Users,
+        listener,
+        http::router(controller.clone()),
+    );
     tokio::select! {
         stopped = calls => stopped,
         error = controller.foundation.uphold(checked) => Err(error),
-        () = silt_wire::http::serve(node.clone(), listener, http::router(controller.clone())) => Ok(()),
+        () = api => Ok(()),
         () = background => Ok(()),
     }
 }

@@ -23,6 +23,9 @@ pub struct Metrics {
     pub acceptors_down: Gauge,
     pub nodes_unhealthy: Gauge,
     pub may_be_cut_off: Gauge,
+    pub backup_failing: Gauge,
+    pub objects_repaired: Counter,
+    pub tenants_damaged: Gauge,
 }
 
 impl Metrics {
@@ -62,6 +65,9 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
         nodes_down: gauge("nodes_down", "Nodes that are silent"),
         acceptors_down: gauge("acceptors_down", "Acceptors that are silent or broken"),
         nodes_unhealthy: gauge("nodes_unhealthy", "Nodes that send heartbeats, but are taken out"),
+        backup_failing: gauge("backup_failing", "1 while it cannot back up the catalog"),
+        objects_repaired: counter("objects_repaired", "Objects that scrubs have written again"),
+        tenants_damaged: gauge("tenants_damaged", "Tenants whose last scrub left damage"),
         may_be_cut_off: gauge("may_be_cut_off", "1 while it hears too few nodes to replace any"),
     }
 });

@@ -12,6 +12,7 @@ use silt_wire::protocol::control::{
     Placement, Service,
 };
 use silt_wire::protocol::pages::Routes;
+use silt_wire::security::Verifier;
 use silt_wire::{Principal, Role};
 
 use crate::Controller;
@@ -85,7 +86,7 @@ impl Service for Controller {
         caller.require(&[Role::PageServer])?;
         let generation = self.shards.claim(node, tenant, shard).await?;
         // No backup of the catalog, however recent, may hand this one out again.
-        self.foundation.witness.record().await.map(|()| generation)
+        self.foundation.witness.record_claim(tenant, shard).await.map(|()| generation)
     }
 
     async fn confirm_upload(
@@ -100,6 +101,11 @@ impl Service for Controller {
         caller.require(&[Role::PageServer])?;
         let timeline = TimelineRef { tenant, id: timeline };
         self.uploader.confirm(timeline, shard, generation, uploaded).await
+    }
+
+    async fn routes(&self, caller: &Principal, tenant: TenantId) -> Result<Routes> {
+        caller.require(&[Role::PageServer])?;
+        self.shards.routes(tenant).await
     }
 
     async fn report_computes(
@@ -121,6 +127,18 @@ impl Service for Controller {
         let login = &login;
         let look_up = self.tenants.with_guess(&login.tenant, |tenant| async move {
             self.waker.look_up(BranchPath { tenant: &tenant, name: &login.branch }, login).await
+        });
+        look_up.await
+    }
+
+    async fn own_password(&self, caller: &Principal, login: Login) -> Result<Option<Verifier>> {
+        caller.require(&[Role::Gateway])?;
+        if login.role == Login::ADMIN_ROLE || login.at.is_some() {
+            return Ok(None);
+        }
+        let Login { role, tenant, branch, .. } = &login;
+        let look_up = self.tenants.with_guess(tenant, |tenant| async move {
+            self.branches.own_password(BranchPath { tenant: &tenant, name: branch }, role).await
         });
         look_up.await
     }

@@ -2,8 +2,10 @@
 //! that they can be revoked.
 
 use std::net::IpAddr;
+use std::str::FromStr;
 use std::time::Duration;
 
+use aws_lc_rs::digest::{Digest, SHA256, digest};
 use silt_api::{CreateToken, Timestamp};
 use silt_base::{Error, Result, TenantId, TokenId};
 use silt_wire::{Principal, Secrets};
@@ -11,6 +13,24 @@ use silt_wire::{Principal, Secrets};
 use crate::rows::{AuditEntry, Caller, Receipt, RequestId, Row, Rows, Tenant, Token, TokenLimits};
 
 const NOTE_LENGTH_MAX: usize = 200;
+const CHOSEN_LENGTH_MIN: usize = 16;
+
+/// The SHA-256 of a text that an operator has chosen to stand for the first token. A CI job needs
+/// one, since it cannot read the files of its service container. An empty text stands for nothing.
+#[derive(Clone, Debug)]
+pub struct ChosenToken(Option<Digest>);
+
+impl FromStr for ChosenToken {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        match text.len() {
+            0 => Ok(Self(None)),
+            CHOSEN_LENGTH_MIN.. => Ok(Self(Some(digest(&SHA256, text.as_bytes())))),
+            _ => Err(Error::invalid(format!("it needs at least {CHOSEN_LENGTH_MIN} characters"))),
+        }
+    }
+}
 
 /// How sure a token's check is.
 #[derive(Clone, Copy)]
@@ -23,9 +43,19 @@ pub enum Certainty {
 pub struct Tokens {
     pub rows: Rows,
     pub secrets: Secrets,
+    pub chosen: Option<ChosenToken>,
 }
 
 impl Tokens {
+    /// The first token's principal, if `authorization` presents the text that stands for it.
+    pub fn recognise_chosen(&self, authorization: &[u8]) -> Option<Principal> {
+        let chosen = self.chosen.as_ref()?.0?;
+        // Comparing digests tells nothing of the text by its timing.
+        let presented = digest(&SHA256, authorization.strip_prefix(b"Bearer ")?);
+        (presented.as_ref() == chosen.as_ref())
+            .then_some(Principal::Api { id: TokenId::FIRST, tenant: None })
+    }
+
     /// Checks that a token whose signature is good is still in force.
     pub async fn authenticate(
         &self,
@@ -47,6 +77,17 @@ impl Tokens {
             Some(end) => Err(Error::denied(format_args!("the token expired at {end}"))),
             None => Ok(Caller { token: id, tenant, is_forks_only, address }),
         }
+    }
+
+    /// The name of the one tenant that the caller reaches, unless it is an operator.
+    pub async fn tenant_name(&self, caller: Caller) -> Result<Option<String>> {
+        if caller.tenant.is_none() {
+            return Ok(None);
+        }
+        let read = self.rows.transact(|transaction| async move {
+            transaction.get(&Token::at(caller.token)).await?.ok_or_else(|| not_found(caller.token))
+        });
+        Ok(read.await?.tenant.map(|(_, name)| name))
     }
 
     /// Returns the token with its secret. A repeat of the request makes the same token.

@@ -33,7 +33,7 @@ const TINY_COMPUTE_EVICTION_TIME: Duration = Duration::from_millis(600);
 const TINY_BUFFERS: Settings = &[("SILT_SHARED_BUFFERS", "1MiB")];
 
 /// The cache that a host's computes share reuses its slots all the time.
-const TINY_HOST_CACHE: Settings = &[("SILT_PAGE_CACHE", "2MiB")];
+const TINY_HOST_CACHE: Settings = &[("SILT_PAGE_CACHE", "2MiB"), ("SILT_ALWAYS_COMPRESS", "true")];
 
 /// Page servers flush, upload, compact and evict all the time, and acceptors trim their WAL.
 const TINY_STORAGE: Settings = &[

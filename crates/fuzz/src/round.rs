@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use silt_base::{Context, Error, Result};
-use silt_postgres::Binaries;
+use silt_postgres::{Binaries, Version};
 use silt_testkit::{Cluster, files_under};
 
 use crate::generator::Generator;
@@ -20,9 +20,6 @@ const SHARDS_MAX: u64 = 3;
 
 #[derive(clap::Args)]
 pub struct Places {
-    /// The directory of Postgres's programs, for both Silt and the reference [default: Debian's]
-    #[arg(long, env = "SILT_POSTGRES_BIN")]
-    postgres_bin: Option<PathBuf>,
     /// Where a failed round leaves its script and the nodes' logs
     #[arg(long, default_value = "target/fuzz")]
     output: PathBuf,
@@ -78,9 +75,8 @@ async fn play(places: &Places, source: &Source<'_>, directory: &Path) -> Result<
     fs::create_dir_all(directory)?;
     let mut script = File::create(directory.join("script"))?;
     writeln!(script, "{header}")?;
-    let binaries =
-        places.postgres_bin.as_deref().map_or_else(Binaries::find, Binaries::in_directory)?;
-    let cluster = start_cluster(&header, &binaries).await?;
+    let binaries = Binaries::find(Version::under_test().major)?;
+    let cluster = start_cluster(&header).await?;
 
     let verdict = async {
         let mut runner =
@@ -106,8 +102,8 @@ async fn play(places: &Places, source: &Source<'_>, directory: &Path) -> Result<
     verdict.and_then(|passed| panicked.map_or(Ok(passed), Err))
 }
 
-async fn start_cluster(header: &Header, binaries: &Binaries) -> Result<Cluster> {
-    let mut builder = Cluster::builder().setting("SILT_POSTGRES_BIN", binaries.path("").display());
+async fn start_cluster(header: &Header) -> Result<Cluster> {
+    let mut builder = Cluster::builder();
     for (name, value) in Profile::named(&header.profile)?.settings() {
         builder = builder.setting(name, value);
     }

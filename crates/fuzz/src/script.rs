@@ -73,6 +73,8 @@ pub enum Step {
     KillHost,
     /// Has page servers upload a branch, so that acceptors can trim its WAL.
     Upload { branch: String },
+    /// Doubles the tenant's shards, unless it has many.
+    Split,
     /// Drops the tenant from the caches of all nodes.
     Evict,
     /// Drops the history of a branch and its ancestors. No mark may be used afterwards.
@@ -188,6 +190,7 @@ impl Display for Step {
             }
             Self::KillHost => write!(out, "kill-host"),
             Self::Upload { branch } => write!(out, "upload {branch}"),
+            Self::Split => write!(out, "split"),
             Self::Evict => write!(out, "evict"),
             Self::CollectGarbage { branch } => write!(out, "collect-garbage {branch}"),
             Self::AwaitEviction => write!(out, "await-eviction"),
@@ -230,6 +233,7 @@ impl FromStr for Step {
             }
             ["kill-host"] => Self::KillHost,
             ["upload", branch] => Self::Upload { branch: branch.into() },
+            ["split"] => Self::Split,
             ["evict"] => Self::Evict,
             ["collect-garbage", branch] => Self::CollectGarbage { branch: branch.into() },
             ["await-eviction"] => Self::AwaitEviction,
@@ -265,6 +269,7 @@ kill main
 interrupt 20 main/d0/1 vacuum t0
 kill-host
 upload main
+split
 evict
 collect-garbage main
 await-eviction

@@ -1,31 +1,26 @@
 //! One client's connection, up to the start of its session.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use silt_base::{Error, Result};
 use silt_wire::Stream;
 use silt_wire::protocol::compute::SessionRequest;
-use silt_wire::protocol::control::Login;
-use silt_wire::security::{Stranger, fail_login};
+use silt_wire::security::{Handshake, Stranger};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::either::Either;
 
-use crate::messages::{self, CancelKey, Message, Opening, SaslStep, Startup, malformed, send, tag};
+use crate::authentication::authenticate;
+use crate::messages::{self, CancelKey, Message, Opening, Startup, malformed, send};
 use crate::routing::Credential;
 use crate::session::Attached;
-use crate::{Gateway, METRICS, scram};
+use crate::{Gateway, METRICS};
 
 /// A client has this long to prove its password.
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
-const LOGGED_NAME_LENGTH_MAX: usize = 300;
-/// A database's owner can set its search path, and so put functions of its own before the built-in
-/// ones in an operator's session. This outranks that, and the operator's own options outrank this.
-const ADMIN_OPTIONS: &str = r#"-c search_path="$user",\ public"#;
 
 pub async fn serve(gateway: Arc<Gateway>, socket: TcpStream, stranger: Stranger) {
     let Ok(Some((client, credential, startup))) = stranger.during(log_in(&gateway, socket)).await
@@ -44,10 +39,15 @@ pub async fn serve(gateway: Arc<Gateway>, socket: TcpStream, stranger: Stranger)
 /// `None` if the client was refused, or only came to cancel a query.
 async fn log_in(gateway: &Gateway, socket: TcpStream) -> Option<(Stream, Credential, Startup)> {
     let (peer, deadline) = (socket.peer_addr().ok()?, Instant::now() + LOGIN_TIMEOUT);
-    let (mut client, opening) = timeout_at(deadline, secure(gateway, socket)).await.ok()?.ok()?;
+    let (mut client, handshake, opening) =
+        timeout_at(deadline, secure(gateway, socket)).await.ok()?.ok()?;
     let error = match opening {
         Ok(Opening::Startup(mut startup)) => {
-            match timeout_at(deadline, authenticate(gateway, peer, &mut client, &mut startup)).await
+            match timeout_at(
+                deadline,
+                authenticate(gateway, peer, &handshake, &mut client, &mut startup),
+            )
+            .await
             {
                 Ok(Ok(credential)) => return Some((client, credential, startup)),
                 Ok(Err(error)) => error,
@@ -69,98 +69,35 @@ async fn refuse(mut client: Stream, error: &Error) {
 }
 
 /// Answers the client's requests for encryption, and reads the packet that follows them.
-async fn secure(gateway: &Gateway, mut socket: TcpStream) -> Result<(Stream, Result<Opening>)> {
+async fn secure(
+    gateway: &Gateway,
+    mut socket: TcpStream,
+) -> Result<(Stream, Handshake, Result<Opening>)> {
     silt_wire::transport::keep_alive(&socket)?;
     let mut opening = Opening::read(&mut socket).await;
     if opening == Ok(Opening::Gss) {
         send(&mut socket, b"N").await?;
         opening = Opening::read(&mut socket).await;
     }
-    let mut client = match (&opening, gateway.node.tls()) {
+    let plain = Handshake::default();
+    let (mut client, handshake) = match (&opening, gateway.node.public_tls()) {
         (Ok(Opening::Tls), Some(tls)) => {
             send(&mut socket, b"S").await?;
-            Either::Right(Box::new(tls.accept(socket).await?.into()))
+            let (stream, handshake) = tls.accept(socket).await?;
+            (Either::Right(Box::new(stream.into())), handshake)
         }
         (Ok(Opening::Tls), None) => {
             send(&mut socket, b"N").await?;
-            Either::Left(socket)
+            (Either::Left(socket), plain)
         }
         (Ok(Opening::Startup(_)), Some(_)) => {
             let refusal = Error::denied("this gateway needs TLS: use sslmode=require or stricter");
-            return Ok((Either::Left(socket), Err(refusal)));
+            return Ok((Either::Left(socket), plain, Err(refusal)));
         }
-        _ => return Ok((Either::Left(socket), opening)),
+        _ => return Ok((Either::Left(socket), plain, opening)),
     };
     let opening = Opening::read(&mut client).await;
-    Ok((client, opening))
-}
-
-/// Runs SCRAM, and rewrites `startup` for the backend.
-async fn authenticate(
-    gateway: &Gateway,
-    peer: SocketAddr,
-    client: &mut Stream,
-    startup: &mut Startup,
-) -> Result<Credential> {
-    let login: Login = startup.get("user").unwrap_or_default().parse()?;
-    startup.set("user", &login.role);
-    if login.role == Login::ADMIN_ROLE {
-        let own = startup.get("options").unwrap_or_default();
-        startup.set("options", &format!("{ADMIN_OPTIONS} {own}"));
-    }
-    if let Some(fallback) = startup.negotiate() {
-        send(client, &fallback.encode()).await?;
-    }
-    // The password is fetched and salted while the client does its own salting.
-    let challenge = async { (challenge(gateway, client).await, Instant::now()) };
-    let ((proof, presented), credential) =
-        tokio::join!(challenge, gateway.router.credential(&login));
-    let (exchange, proof) = proof?;
-    let check = |credential: Credential| {
-        exchange.finish(&proof, &credential.salted).map(|outcome| (credential, outcome))
-    };
-    let proven = match credential? {
-        // The client may have a newer password than the one remembered.
-        Some(last) if last.is_remembered => match check(last) {
-            None => {
-                gateway.router.confirmed_credential(&login).await.ok().flatten().and_then(check)
-            }
-            proven => proven,
-        },
-        credential => credential.and_then(check),
-    };
-    let Some((credential, outcome)) = proven else {
-        // Neither the words nor the time of the refusal tell a stranger which branches exist.
-        let who: String = login.to_string().chars().take(LOGGED_NAME_LENGTH_MAX).collect();
-        fail_login(peer, &who, presented).await;
-        let Login { tenant, branch, .. } = &login;
-        return Err(Error::denied(format_args!(
-            "password authentication failed for {tenant}/{branch}, or there is no such branch"
-        )));
-    };
-    send(client, &Message::sasl(SaslStep::Outcome, &outcome).encode()).await?;
-    Ok(credential)
-}
-
-async fn challenge(gateway: &Gateway, client: &mut Stream) -> Result<(scram::Exchange, String)> {
-    let offer = format!("{}\0\0", scram::MECHANISM);
-    let choice = ask(client, Message::sasl(SaslStep::Offer, &offer)).await?;
-    // The mechanism's name ends in a zero, and a length precedes the client's first message.
-    let first = choice.body.strip_prefix(scram::MECHANISM.as_bytes());
-    let first = first.and_then(|rest| str::from_utf8(rest.get(1 + size_of::<u32>()..)?).ok());
-    let exchange = scram::Exchange::begin(
-        first.ok_or_else(malformed)?,
-        gateway.router.salt(),
-        &scram::new_nonce(),
-    )?;
-    let proof = ask(client, Message::sasl(SaslStep::Challenge, exchange.challenge())).await?;
-    Ok((exchange, String::from_utf8_lossy(&proof.body).into_owned()))
-}
-
-async fn ask(client: &mut Stream, question: Message) -> Result<Message> {
-    send(client, &question.encode()).await?;
-    let answer = Message::read(client).await?;
-    if answer.tag == tag::PASSWORD { Ok(answer) } else { Err(malformed()) }
+    Ok((client, handshake, opening))
 }
 
 /// As with Postgres, the client learns nothing, but the connection stays until the request is done.

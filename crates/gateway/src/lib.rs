@@ -1,14 +1,17 @@
 //! The gateway: one stable Postgres URL for each branch.
 //!
-//! It reads the branch from the user name, checks the password, has a controller wake the compute,
+//! It finds the branch that a client names, checks the password, has a controller wake the compute,
 //! and from then on only copies bytes. Without TLS it does not even do that, but hands the
 //! client's socket to the compute's host. With TLS, a host on the same machine gets one end of a
 //! pair of sockets, so that the gateway's is the only relay.
 
+mod authentication;
 mod backend;
 mod cancel;
 mod client;
 mod messages;
+mod naming;
+mod own_passwords;
 mod routing;
 mod scram;
 mod session;
@@ -24,6 +27,7 @@ use silt_wire::transport::lanes::{LaneOptions, Lanes};
 use silt_wire::{Node, accept_patiently};
 
 use cancel::CancelKeys;
+use own_passwords::OwnPasswords;
 use routing::Router;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -45,6 +49,7 @@ pub struct Options {
 struct Gateway {
     node: Node,
     router: Router,
+    own_passwords: OwnPasswords,
     cancel_keys: CancelKeys,
     /// By tenant. Operators have as many again, so that they can always get in.
     sessions: FairShare<String>,
@@ -82,6 +87,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     });
     let gateway = Arc::new(Gateway {
         router: Router::new(node.clone(), options.remember_logins_for),
+        own_passwords: OwnPasswords::new(node.clone()),
         cancel_keys: CancelKeys::default(),
         sessions: FairShare::new(options.sessions_max),
         operator_sessions: FairShare::new(options.sessions_max),

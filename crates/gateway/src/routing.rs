@@ -17,9 +17,8 @@ use silt_base::{Error, ErrorKind, Result};
 use silt_wire::Node;
 use silt_wire::protocol::compute::{Session, SessionRequest, open_session};
 use silt_wire::protocol::control::{Login, Lookup, Password, Placement};
+use silt_wire::security::{Salting, Verifier};
 use tokio::time::{sleep, timeout};
-
-use crate::scram::{Salt, SaltedPassword};
 
 const LOGINS_REMEMBERED_MAX: usize = 50_000;
 /// How long a login that is remembered waits for a controller.
@@ -36,7 +35,7 @@ const ATTACH_PAUSE: Duration = Duration::from_millis(100);
 #[derive(Clone)]
 struct Remembered {
     password: Password,
-    salted: SaltedPassword,
+    salted: Verifier,
     placement: Placement,
     /// When a controller last gave this password.
     confirmed_at: Arc<Mutex<Instant>>,
@@ -45,7 +44,7 @@ struct Remembered {
 pub struct Router {
     node: Node,
     /// One salt serves all, since passwords are random and none is stored here.
-    salt: Salt,
+    salting: Salting,
     remembered: Cache<Login, Remembered>,
     remember_for: Duration,
 }
@@ -54,21 +53,39 @@ pub struct Router {
 pub struct Credential {
     pub login: Login,
     password: Password,
-    pub salted: SaltedPassword,
+    salted: Verifier,
+    /// Set if the client has proven its role's own password, rather than the branch's.
+    pub own_password: Option<Verifier>,
     /// The compute that a controller named with the password. Trying it first spares a wake.
     placement: Option<Placement>,
     /// Whether no controller has confirmed the password just now.
     pub is_remembered: bool,
 }
 
+impl Credential {
+    /// The branch's password under any salt, unless that would take too long to work out.
+    pub async fn verifier_under(&self, salting: &Salting) -> Option<Verifier> {
+        if *salting == self.salted.salting {
+            return Some(self.salted.clone());
+        }
+        salt(&self.password, salting.is_cheap().then_some(salting)?).await.ok()
+    }
+}
+
+async fn salt(password: &Password, salting: &Salting) -> Result<Verifier> {
+    let (text, salting) = (password.0.clone(), salting.clone());
+    let derived = tokio::task::spawn_blocking(move || salting.verifier_of(text.as_bytes()));
+    derived.await.map_err(Error::internal)
+}
+
 impl Router {
     pub fn new(node: Node, remember_for: Duration) -> Self {
         let remembered = Cache::new(LOGINS_REMEMBERED_MAX);
-        Self { node, salt: rand::random(), remembered, remember_for }
+        Self { node, salting: Salting::new(&rand::random::<[u8; 16]>()), remembered, remember_for }
     }
 
-    pub fn salt(&self) -> &Salt {
-        &self.salt
+    pub fn salting(&self) -> &Salting {
+        &self.salting
     }
 
     /// `None` if there is no such branch. It may come from memory.
@@ -84,6 +101,7 @@ impl Router {
             login: login.clone(),
             password,
             salted,
+            own_password: None,
             placement: None,
             is_remembered: true,
         }))
@@ -106,17 +124,13 @@ impl Router {
         let Some(password) = password else { return Ok(None) };
         let salted = match last {
             Some(last) => last.salted,
-            None => {
-                let (text, salt) = (password.0.clone(), self.salt);
-                let derived =
-                    tokio::task::spawn_blocking(move || SaltedPassword::derive(&text, &salt));
-                derived.await.map_err(Error::internal)?
-            }
+            None => salt(&password, &self.salting).await?,
         };
         Ok(Some(Credential {
             login: login.clone(),
             password,
             salted,
+            own_password: None,
             placement,
             is_remembered: false,
         }))
@@ -159,7 +173,9 @@ impl Router {
         let mut wake = pin!(self.wake(proven, request));
         tokio::select! {
             woken = &mut wake => match woken {
-                Err(error) if error.is_retryable() => rejoin.await.map_err(|_| error),
+                Err(error) if error.is_retryable() => rejoin.await.map_err(|refusal| {
+                    if refusal.kind() == ErrorKind::Denied { refusal } else { error }
+                }),
                 woken => woken,
             },
             rejoined = &mut rejoin => match rejoined {

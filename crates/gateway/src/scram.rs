@@ -1,84 +1,82 @@
 //! The server's side of SCRAM-SHA-256 (RFC 5802 and RFC 7677), without I/O.
 
-use std::num::NonZeroU32;
-
-use aws_lc_rs::{constant_time, digest, hmac, pbkdf2};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use silt_base::{Error, Result};
+use silt_wire::security::{Salting, Verifier};
 
-pub const MECHANISM: &str = "SCRAM-SHA-256";
-/// Passwords are random, so fewer would do, but some drivers refuse fewer.
-const ITERATIONS: NonZeroU32 = NonZeroU32::new(4096).unwrap();
+const PLAIN: &str = "SCRAM-SHA-256";
+const BOUND: &str = "SCRAM-SHA-256-PLUS";
+const BOUND_HEADER: &str = "p=tls-server-end-point,,";
 
-pub type Salt = [u8; 16];
+/// The list of mechanisms for a connection with this channel binding data.
+pub fn offer(end_point: Option<&[u8]>) -> String {
+    end_point.map_or(format!("{PLAIN}\0\0"), |_| format!("{BOUND}\0{PLAIN}\0\0"))
+}
 
-/// A password after the slow part of SCRAM, which takes about a millisecond.
-#[derive(Clone)]
-pub struct SaltedPassword([u8; 32]);
+/// A client's choice of mechanism, and its first message.
+pub struct Opening {
+    /// The client's stance on channel binding and any data for it, which it must sign.
+    binding: Vec<u8>,
+    message: String,
+}
 
-impl SaltedPassword {
-    pub fn derive(password: &str, salt: &Salt) -> Self {
-        let mut salted = [0; 32];
-        let algorithm = pbkdf2::PBKDF2_HMAC_SHA256;
-        pbkdf2::derive(algorithm, ITERATIONS, salt, password.as_bytes(), &mut salted);
-        Self(salted)
+impl Opening {
+    pub fn new(mechanism: &str, message: &str, end_point: Option<&[u8]>) -> Result<Self> {
+        let (header, data) = match (mechanism, end_point) {
+            (BOUND, Some(data)) => (BOUND_HEADER, data),
+            (PLAIN, None) if message.starts_with('y') => ("y,,", &[][..]),
+            // The client can bind, and saw no offer: someone in between has removed it.
+            (PLAIN, Some(_)) if message.starts_with('y') => {
+                return Err(Error::denied("SCRAM channel binding was offered, but did not arrive"));
+            }
+            (PLAIN, _) => ("n,,", &[][..]),
+            _ => return Err(malformed()),
+        };
+        let message = message.strip_prefix(header).ok_or_else(malformed)?.to_owned();
+        Ok(Self { binding: [header.as_bytes(), data].concat(), message })
+    }
+
+    pub fn answer(self, salting: &Salting, server_nonce: &str) -> Result<Exchange> {
+        let client_nonce = self.message.split(',').nth(1).and_then(|it| it.strip_prefix("r="));
+        let nonce = format!("{}{server_nonce}", client_nonce.ok_or_else(malformed)?);
+        let (salt, iterations) = (BASE64.encode(&salting.salt), salting.iterations);
+        Ok(Exchange {
+            opening: self,
+            challenge: format!("r={nonce},s={salt},i={iterations}"),
+            nonce,
+        })
     }
 }
 
 /// An exchange that waits for the client's proof.
 pub struct Exchange {
-    /// The client's stance on channel binding, which its last message must repeat.
-    header: String,
-    client_first: String,
+    opening: Opening,
     nonce: String,
     challenge: String,
 }
 
 impl Exchange {
-    pub fn begin(client_first: &str, salt: &Salt, server_nonce: &str) -> Result<Self> {
-        let (header, bare) = client_first.split_at_checked("n,,".len()).ok_or_else(malformed)?;
-        if !matches!(header, "n,," | "y,,") {
-            return Err(malformed());
-        }
-        let client_nonce = bare.split(',').nth(1).and_then(|field| field.strip_prefix("r="));
-        let nonce = format!("{}{server_nonce}", client_nonce.ok_or_else(malformed)?);
-        let challenge = format!("r={nonce},s={},i={ITERATIONS}", BASE64.encode(salt));
-        Ok(Self { header: header.to_owned(), client_first: bare.to_owned(), nonce, challenge })
-    }
-
     pub fn challenge(&self) -> &str {
         &self.challenge
     }
 
     /// The server's own proof, or `None` if the client does not know the password.
-    pub fn finish(&self, client_final: &str, password: &SaltedPassword) -> Option<String> {
+    pub fn finish(&self, client_final: &str, password: &Verifier) -> Option<String> {
         let (unproven, proof) = client_final.rsplit_once(",p=")?;
         let mut fields = unproven.split(',');
-        if fields.next()?.strip_prefix("c=")? != BASE64.encode(&self.header)
+        if fields.next()?.strip_prefix("c=")? != BASE64.encode(&self.opening.binding)
             || fields.next()?.strip_prefix("r=")? != self.nonce
         {
             return None;
         }
-        let transcript = format!("{},{},{unproven}", self.client_first, self.challenge);
-
-        let client_key = sign(&password.0, b"Client Key");
-        let stored_key = digest::digest(&digest::SHA256, client_key.as_ref());
-        let signature = sign(stored_key.as_ref(), transcript.as_bytes());
-        let expected: Vec<u8> =
-            client_key.as_ref().iter().zip(signature.as_ref()).map(|(a, b)| a ^ b).collect();
-        constant_time::verify_slices_are_equal(&expected, &BASE64.decode(proof).ok()?).ok()?;
-
-        let server_key = sign(&password.0, b"Server Key");
-        Some(format!("v={}", BASE64.encode(sign(server_key.as_ref(), transcript.as_bytes()))))
+        let transcript = format!("{},{},{unproven}", self.opening.message, self.challenge);
+        let signature = password.check(transcript.as_bytes(), &BASE64.decode(proof).ok()?)?;
+        Some(format!("v={}", BASE64.encode(signature)))
     }
 }
 
 pub fn new_nonce() -> String {
     BASE64.encode(rand::random::<[u8; 18]>())
-}
-
-fn sign(key: &[u8], message: &[u8]) -> hmac::Tag {
-    hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key), message)
 }
 
 fn malformed() -> Error {
@@ -91,19 +89,31 @@ mod tests {
 
     #[test]
     fn follows_the_example_of_rfc_7677() {
-        let salt: Salt = BASE64.decode("W22ZaJ0SNY7soEsUEjb6gQ==").unwrap().try_into().unwrap();
-        let first = "n,,n=user,r=rOprNGfwEbeRWgbNEkqO";
-        let exchange = Exchange::begin(first, &salt, "%hvYDpWUa2RaTCAfuxFIlj)hNlF$k0").unwrap();
+        let salting = Salting::new(&BASE64.decode("W22ZaJ0SNY7soEsUEjb6gQ==").unwrap());
+        let begin = |nonce| {
+            let opening = Opening::new(PLAIN, "n,,n=user,r=rOprNGfwEbeRWgbNEkqO", None);
+            opening.unwrap().answer(&salting, nonce).unwrap()
+        };
+        let exchange = begin("%hvYDpWUa2RaTCAfuxFIlj)hNlF$k0");
         let last = "c=biws,r=rOprNGfwEbeRWgbNEkqO%hvYDpWUa2RaTCAfuxFIlj)hNlF$k0,\
                     p=dHzbZapWIk4jUhN+Ute9ytag9zjfMHgsqmmiz7AndVQ=";
-        let password = SaltedPassword::derive("pencil", &salt);
+        let password = salting.verifier_of(b"pencil");
         assert_eq!(
             exchange.finish(last, &password).as_deref(),
             Some("v=6rriTRBi23WpRR/wtup+mMhUZUn/dB5nLTJRsjl95G4=")
         );
-        assert_eq!(exchange.finish(last, &SaltedPassword::derive("pen", &salt)), None);
+        assert_eq!(exchange.finish(last, &salting.verifier_of(b"pen")), None);
+        assert_eq!(begin("another nonce").finish(last, &password), None);
+    }
 
-        let replayed = Exchange::begin(first, &salt, "another nonce").unwrap();
-        assert_eq!(replayed.finish(last, &password), None);
+    #[test]
+    fn channel_binding_cannot_be_stripped() {
+        let accepts = |mechanism, header: &str, end_point| {
+            Opening::new(mechanism, &format!("{header}n=,r=x"), end_point).is_ok()
+        };
+        let offered = Some(&b"hash"[..]);
+        assert!(accepts(BOUND, BOUND_HEADER, offered) && accepts(PLAIN, "n,,", offered));
+        assert!(accepts(PLAIN, "y,,", None) && !accepts(PLAIN, "y,,", offered));
+        assert!(!accepts(BOUND, "n,,", offered) && !accepts(BOUND, BOUND_HEADER, None));
     }
 }

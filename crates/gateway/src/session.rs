@@ -54,9 +54,14 @@ impl<'a> Attached<'a> {
         let began = Instant::now();
         let role = &credential.login.role;
         let is_built_in = [Login::OWNER_ROLE, Login::ADMIN_ROLE].contains(&role.as_str());
-        let ordinary_role = (!is_built_in).then(|| role.clone());
-        let mut request =
-            SessionRequest { packet: startup.encode(), ordinary_role, wants_ticket: true };
+        let own_password = credential.own_password.clone();
+        let ordinary_role = (!is_built_in || own_password.is_some()).then(|| role.clone());
+        let mut request = SessionRequest {
+            packet: startup.encode(),
+            ordinary_role,
+            own_password,
+            wants_ticket: true,
+        };
         let (placement, host, path) = loop {
             let (placement, Session { stream: mut host, ticket }) =
                 gateway.router.attach(credential, &request).await?;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use rand::Rng;
 use rustix::time::{ClockId, clock_gettime};
 use silt_base::{
-    Change, Generation, ImageId, Key, Lsn, Replay, Result, Shard, TenantId, TimelineId, Value,
+    Change, Generation, ImageId, Key, Lsn, Replay, Result, TenantId, TimelineId, Value,
 };
 use silt_layers::{
     Batch, ImageWriter, Options, Origin, Store, Timeline, TimelineName, scrub_timeline,
@@ -67,7 +67,7 @@ async fn main() -> Result<()> {
 }
 
 fn name() -> TimelineName {
-    TimelineName { tenant: TenantId(1), timeline: TimelineId::generate(), shard: Shard::WHOLE }
+    TimelineName::whole(TenantId(1), TimelineId::generate())
 }
 
 fn key(block: u32) -> Key {

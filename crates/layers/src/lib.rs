@@ -18,8 +18,10 @@ mod memtable;
 mod metrics;
 mod options;
 mod read;
+mod repair;
 mod run;
 mod scrub;
+mod split;
 mod storage;
 mod store;
 mod synthetic;
@@ -28,11 +30,14 @@ mod version;
 
 pub use batch::Batch;
 pub use compaction::Cleaned;
-pub use image::{Image, ImageWriter, delete_image};
+pub use image::{Image, ImageParts, ImageWriter, delete_image};
 pub use options::{Options, Tuning};
 pub use read::Read;
 pub use scrub::{Scrub, scrub_image, scrub_timeline};
+pub use split::collect_inherited;
 pub use storage::TimelineName;
 pub use store::Store;
 pub use synthetic::synthesize_manifest;
-pub use timeline::{Backlog, Confirm, Draft, Origin, Owner, Timeline, delete_timeline};
+pub use timeline::{
+    Backlog, Confirm, Draft, Origin, Owner, Timeline, delete_timeline, uploaded_through,
+};

@@ -2,13 +2,15 @@
 
 use std::collections::HashSet;
 
-use silt_base::{Context, Error, ErrorKind, ImageId, Lsn, Result};
+use silt_base::{Context, Error, ErrorKind, ImageId, KeyRange, Lsn, Result};
 use silt_objects::Objects;
 
 use crate::TimelineName;
 use crate::format::{Block, LayerId, Manifest};
 use crate::image::image_manifest;
 use crate::storage::{Home, Layer};
+
+const RANGES_MAX: usize = 1000;
 
 /// What a scrub read, and what was wrong with it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -17,6 +19,8 @@ pub struct Scrub {
     pub layers: u64,
     pub bytes: u64,
     pub problems: Vec<String>,
+    /// The keys of which a version is lost. Reads that need no such version are not affected.
+    pub unreadable: Vec<KeyRange>,
     /// The position of the first manifest that was checked, or zero if there was none.
     pub reaches: Lsn,
 }
@@ -74,6 +78,8 @@ async fn check(
             && let Err(error) = check_layer(objects, &layer).await
         {
             scrub.note(error)?;
+            scrub.unreadable.extend(unreadable_keys(objects, &layer).await);
+            scrub.unreadable.truncate(RANGES_MAX);
             continue;
         }
         intact.insert(layer.record.id);
@@ -95,4 +101,24 @@ async fn check_layer(objects: &Objects, layer: &Layer) -> Result<()> {
         tokio::task::consume_budget().await;
     }
     Ok(())
+}
+
+/// The keys of a damaged layer's bad blocks. Without its directory, it may have held any in its bounds.
+async fn unreadable_keys(objects: &Objects, layer: &Layer) -> Vec<KeyRange> {
+    let read = layer.read(objects, 0..layer.record.bytes());
+    let Ok((bytes, directory)) = tokio::try_join!(read, layer.read_directory(objects)) else {
+        return vec![layer.record.first..=layer.record.last];
+    };
+    let mut numbers: Vec<std::ops::Range<u32>> = Vec::new();
+    for (number, block) in directory.blocks.iter().enumerate() {
+        let extent = block.extent;
+        if extent.verify(&bytes[extent.offset as usize..][..extent.length as usize]).is_err() {
+            let lost = directory.numbers_in_block(number);
+            match numbers.last_mut() {
+                Some(last) if last.end >= lost.start => last.end = lost.end,
+                _ => numbers.push(lost),
+            }
+        }
+    }
+    numbers.into_iter().map(|it| directory.key(it.start)..=directory.key(it.end - 1)).collect()
 }

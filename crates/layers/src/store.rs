@@ -96,6 +96,16 @@ impl Store {
         Timeline::open(self.0.clone(), name, origin).await
     }
 
+    /// Mends the damaged layers of one shard from the disk cache, and says how many it has written.
+    pub async fn repair_timeline(&self, name: TimelineName) -> Result<u64> {
+        self.0.repair_timeline(name).await
+    }
+
+    /// As [`Self::repair_timeline`], for an image.
+    pub async fn repair_image(&self, id: ImageId) -> Result<u64> {
+        self.0.repair_image(id).await
+    }
+
     /// The size of the disk cache's file, which never shrinks, and of the spilled layers.
     pub fn disk_bytes(&self) -> u64 {
         self.0.cache.disk_bytes() + self.0.spill.budget.used()

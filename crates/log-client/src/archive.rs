@@ -52,6 +52,11 @@ pub async fn reach(
     Ok(list(objects, tenant, timeline).await?.into_iter().fold(from, extend))
 }
 
+/// Whether the archive has no WAL of the timeline.
+pub async fn is_empty(objects: &Objects, tenant: TenantId, timeline: TimelineId) -> Result<bool> {
+    Ok(list(objects, tenant, timeline).await?.is_empty())
+}
+
 /// Deletes the objects that end at or before `position`.
 pub async fn discard_before(
     objects: &Objects,

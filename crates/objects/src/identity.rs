@@ -8,14 +8,24 @@ use crate::{Objects, classify};
 
 const CLUSTER_OBJECT: &str = "cluster";
 
-/// Marks an unmarked store as the cluster's. Fails with `Conflict` if it is another's.
+/// Marks an unmarked store as the cluster's. Fails with `Conflict` if it is another's, and with
+/// `Denied` if the server answers that the keys are wrong or that there is no such bucket.
 pub async fn claim(objects: &Objects, cluster_id: u128) -> Result<()> {
+    use object_store::Error::{AlreadyExists, NotFound, PermissionDenied, Unauthenticated};
     let (path, mark) = (Path::from(CLUSTER_OBJECT), mark(cluster_id));
-    match objects.put_opts(&path, mark.into(), PutMode::Create.into()).await.map_err(classify) {
-        Err(error) if error.kind() == ErrorKind::Conflict => {
-            check_identity(objects, Some(cluster_id)).await
+    match objects.put_opts(&path, mark.into(), PutMode::Create.into()).await {
+        Ok(_) => Ok(()),
+        Err(AlreadyExists { .. }) => check_identity(objects, Some(cluster_id)).await,
+        Err(error @ NotFound { .. }) => Err(Error::denied(format_args!(
+            "the bucket of --object-store does not exist; create it, or check AWS_ENDPOINT: {error}"
+        ))),
+        Err(error @ (PermissionDenied { .. } | Unauthenticated { .. })) => {
+            Err(Error::denied(format_args!(
+                "object storage refuses this node; check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY \
+                 and the bucket's policy: {error}"
+            )))
         }
-        outcome => outcome.map(drop),
+        Err(error) => Err(classify(error)),
     }
 }
 

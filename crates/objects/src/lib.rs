@@ -5,6 +5,8 @@
 //! | Prefix | Holds | Written by |
 //! |---|---|---|
 //! | `cluster`, `catalog-edition/` | which catalog the store belongs to | controllers |
+//! | `shard-counts/<tenant>/` | the numbers of shards that the tenant has had | controllers |
+//! | `catalog-backup/` | the catalog's rows and changes | controllers |
 //! | `images/<image>/` | a snapshot that tenants fork from | controllers |
 //! | `tenants/<tenant>/<timeline>/<shard>/` | layers and manifests | the shard's owner |
 //! | `tenants/<tenant>/<timeline>/log/` | log that page servers have not uploaded yet | acceptors |
@@ -30,6 +32,9 @@ pub use self::identity::{check_identity, claim};
 pub use self::litter::Litter;
 
 const S3_SCHEME: &str = "s3://";
+
+/// The prefix of every [`shard_counts_prefix`].
+pub const SHARD_COUNTS: &str = "shard-counts";
 
 pub type Objects = Arc<dyn ObjectStore>;
 
@@ -100,6 +105,11 @@ pub fn classify(error: object_store::Error) -> Error {
 
 pub fn image_prefix(image: ImageId) -> Path {
     Path::from(format!("images/{image}"))
+}
+
+/// Holds an empty object named after each number of shards, above one, that the tenant has had.
+pub fn shard_counts_prefix(tenant: TenantId) -> Path {
+    Path::from(format!("{SHARD_COUNTS}/{tenant}"))
 }
 
 pub fn tenant_prefix(tenant: TenantId) -> Path {

@@ -1,8 +1,9 @@
 //! All caches of a host, and the limits on what they take together.
 //!
 //! A cache is *open* while its index is in memory, and *in use* while a compute or a fill has it.
-//! Those that were used longest ago are closed first, and deleted first.
+//! Those that were used longest ago are closed first. `shares` decides which pages are evicted.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
@@ -12,11 +13,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
+use rustix::fs::StatVfs;
 use silt_base::{Context, Error, Result, TenantId, TimelineId};
 use silt_preload_protocol::PAGE_BYTES;
 
-use crate::fill::{FilledCache, Turns};
+use crate::fill::{FilledCache, Pace};
 use crate::metrics::METRICS;
+use crate::shares::{self, Claim, FIRST_SLOTS, Popularity};
 use crate::timeline::{self, Budget, INDEX_EXTENSION, SLOTS_EXTENSION, TimelineCache};
 use crate::versions::Knowledge;
 
@@ -24,10 +27,10 @@ const TIMELINES_MAX: usize = 50_000;
 /// Beyond these, open caches that are not in use are closed. Each has three descriptors.
 const OPEN_MAX: usize = 256;
 const INDEX_BYTES_MAX: usize = 1 << 30;
-/// Above this part of the limit caches that are not in use are deleted, and above the second the
-/// largest that is in use is shortened.
-const DELETE_ABOVE_PERCENT: u64 = 80;
-const SHRINK_ABOVE_PERCENT: u64 = 95;
+/// This part of the limit is divided between the caches. The rest is for new ones, and pages are
+/// evicted only once the second part would be passed.
+const DIVIDED_PERCENT: u64 = 92;
+const EVICT_ABOVE_PERCENT: u64 = 95;
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// How often indexes are saved, which is what a crash of the host can cost.
 const SAVE_EVERY_ROUNDS: u64 = 60;
@@ -38,7 +41,7 @@ pub struct PageCaches {
     directory: PathBuf,
     bytes_max: u64,
     budget: Arc<Budget>,
-    turns: Arc<Turns>,
+    pub(crate) pace: Arc<Pace>,
     records: Mutex<HashMap<TimelineId, Arc<Record>>>,
 }
 
@@ -52,6 +55,8 @@ struct Record {
 
 struct State {
     used_at: SystemTime,
+    /// `None` until its first use.
+    popularity: Option<Popularity>,
     stage: Stage,
     /// It is deleted as soon as it is not in use.
     is_unwanted: bool,
@@ -68,8 +73,9 @@ enum Stage {
 
 impl PageCaches {
     /// Takes up the caches that an earlier run left in `directory`. Together they take at most
-    /// `bytes_max`, and half of what the file system could give them.
-    pub fn open(directory: PathBuf, bytes_max: u64) -> Result<Arc<Self>> {
+    /// `bytes_max`, and three quarters of what the file system could give them. If it `compresses`,
+    /// pages that are fetched in the background cost processor time in place of network traffic.
+    pub fn open(directory: PathBuf, bytes_max: u64, compresses: bool) -> Result<Arc<Self>> {
         let made = DirBuilder::new().recursive(true).mode(0o700).create(&directory);
         made.context(directory.display())?;
         let (budget, mut records) = (Arc::<Budget>::default(), HashMap::new());
@@ -85,8 +91,8 @@ impl PageCaches {
                 None => drop(fs::remove_file(path)),
             }
         }
-        let (records, turns) = (Mutex::new(records), Arc::default());
-        let caches = Self { directory, bytes_max, budget, turns, records };
+        let (records, pace) = (Mutex::new(records), Arc::new(Pace::new(compresses)));
+        let caches = Self { directory, bytes_max, budget, pace, records };
         caches.set_limit();
         Ok(Arc::new(caches))
     }
@@ -161,7 +167,7 @@ impl PageCaches {
                 let slots_max = u32::try_from(self.bytes_max / PAGE).unwrap_or(u32::MAX);
                 let (path, budget) = (self.path(&record), (self.budget.clone(), slots));
                 let cache = TimelineCache::open(path, blank.clone(), budget, slots_max)?;
-                state.stage = Stage::Open(Arc::new(FilledCache::new(cache, self.turns.clone())));
+                state.stage = Stage::Open(Arc::new(FilledCache::new(cache, self.pace.clone())));
             }
             if let Some(open) = state.take_up() {
                 return Ok(open);
@@ -171,49 +177,75 @@ impl PageCaches {
 
     fn set_limit(&self) {
         let found = rustix::fs::statvfs(&self.directory);
-        let free = found.map_or(0, |found| found.f_bavail * found.f_frsize) / PAGE;
-        let used = self.budget.used.load(Relaxed);
-        self.budget.limit.store((self.bytes_max / PAGE).min((used + free) / 2), Relaxed);
+        let pages =
+            |it: StatVfs| [it.f_blocks, it.f_bavail].map(|blocks| blocks * it.f_frsize / PAGE);
+        let ([size, free], used) = (found.map_or([0; 2], pages), self.budget.used.load(Relaxed));
+        let limit = shares::part_of_disk(size, used + free);
+        self.budget.limit.store((self.bytes_max / PAGE).min(limit), Relaxed);
         METRICS.bytes.set((used * PAGE) as i64);
     }
 
     fn trim(&self) {
         self.set_limit();
-        let is_above = |percent| self.budget.used.load(Relaxed) > self.budget.part(percent);
-        let (mut records, mut open, mut index_bytes) = (self.all(), 0, 0);
-        records.sort_by_cached_key(|record| record.state.lock().used_at);
-        // The last to be used is not deleted for the sake of room that nobody has asked for.
-        for (record, younger) in records.iter().zip((0..records.len()).rev()) {
+        let mut records = self.all();
+        records.sort_by_cached_key(|record| Reverse(record.state.lock().used_at));
+        self.close_unused(&records);
+        self.evict_least_worth(&records);
+    }
+
+    /// `records` has the last to be used first.
+    fn close_unused(&self, records: &[Arc<Record>]) {
+        let (mut open, mut index_bytes) = (0, 0);
+        for (younger, record) in records.iter().enumerate() {
             let mut state = record.state.lock();
-            let is_in_the_way = younger > 0 && is_above(DELETE_ABOVE_PERCENT);
             if state.is_in_use() {
                 state.used_at = SystemTime::now();
-            } else if state.is_unwanted
-                || is_in_the_way
-                || younger >= TIMELINES_MAX
-                || is_above(100)
-            {
+            } else if state.is_unwanted || younger >= TIMELINES_MAX {
                 self.delete(record, &mut state);
             }
-        }
-        let mut largest: Option<Arc<FilledCache>> = None;
-        for record in records.iter().rev() {
-            let mut state = record.state.lock();
             let Stage::Open(it) = &state.stage else { continue };
             (open, index_bytes) = (open + 1, index_bytes + it.cache.index_bytes());
-            let slots = it.cache.versions().slots();
             if !state.is_in_use() && (open > OPEN_MAX || index_bytes > INDEX_BYTES_MAX && open > 1)
             {
                 save(&it.cache);
+                let slots = it.cache.versions().slots();
                 state.stage = Stage::Closed { slots };
-            } else if largest.as_ref().is_none_or(|other| other.cache.versions().slots() < slots) {
-                largest = Some(it.clone());
             }
         }
-        if let Some(largest) = largest.filter(|_| is_above(SHRINK_ABOVE_PERCENT)) {
-            let excess = self.budget.used.load(Relaxed).saturating_sub(self.budget.part(90));
-            let slots = u64::from(largest.cache.versions().slots());
-            largest.cache.shrink(slots.saturating_sub(excess) as u32);
+    }
+
+    fn evict_least_worth(&self, records: &[Arc<Record>]) {
+        let now = SystemTime::now();
+        let claims = Vec::from_iter(records.iter().map(|record| record.state.lock().claim(now)));
+        let divided = self.budget.part(DIVIDED_PERCENT);
+        let shares = shares::divide(&claims, divided);
+        let spare = divided - shares.iter().map(|&share| u64::from(share)).sum::<u64>();
+        let needed = claims.iter().zip(&shares).map(|(it, &share)| u64::from(it.slots.max(share)));
+        let must_evict = needed.sum::<u64>() > self.budget.part(EVICT_ABOVE_PERCENT);
+
+        for ((record, claim), share) in records.iter().zip(claims).zip(shares) {
+            let (mut state, is_over) = (record.state.lock(), must_evict && share < claim.slots);
+            if is_over && share == 0 && !state.is_in_use() {
+                self.delete(record, &mut state);
+            }
+            match &mut state.stage {
+                Stage::Open(open) => {
+                    let most = u32::try_from(u64::from(share) + spare).unwrap_or(u32::MAX);
+                    open.cache.set_share(most.max(FIRST_SLOTS));
+                    if is_over {
+                        // A compute's start would wait for the lock.
+                        let open = open.clone();
+                        drop(state);
+                        open.shrink(share);
+                    }
+                }
+                Stage::Closed { slots } if is_over && share < *slots => {
+                    timeline::truncate(&self.path(record), share);
+                    self.budget.used.fetch_sub((*slots - share).into(), Relaxed);
+                    *slots = share;
+                }
+                Stage::Closed { .. } | Stage::Deleted => {}
+            }
         }
     }
 
@@ -267,7 +299,9 @@ impl PageCaches {
 
 impl Record {
     fn new(tenant: TenantId, timeline: TimelineId, used_at: SystemTime, slots: u32) -> Self {
-        let state = State { used_at, stage: Stage::Closed { slots }, is_unwanted: false };
+        let popularity = (slots > 0).then(|| Popularity::new(used_at));
+        let state =
+            State { used_at, popularity, stage: Stage::Closed { slots }, is_unwanted: false };
         Self { tenant, timeline, state: Mutex::new(state) }
     }
 
@@ -289,7 +323,24 @@ impl State {
     fn take_up(&mut self) -> Option<Arc<FilledCache>> {
         let Stage::Open(open) = &self.stage else { return None };
         (self.used_at, self.is_unwanted) = (SystemTime::now(), false);
+        match &mut self.popularity {
+            Some(popularity) => popularity.count_use(self.used_at),
+            None => self.popularity = Some(Popularity::new(self.used_at)),
+        }
         Some(open.clone())
+    }
+
+    fn claim(&self, now: SystemTime) -> Claim {
+        let (slots, (pages, wanted)) = match &self.stage {
+            Stage::Closed { slots } => (*slots, (0, 0)),
+            Stage::Open(open) => {
+                let needs = open.needs();
+                (open.cache.versions().slots(), needs)
+            }
+            Stage::Deleted => (0, (0, 0)),
+        };
+        let popularity = self.popularity.map_or(0.0, |it| it.at(now));
+        Claim { popularity, is_in_use: self.is_in_use(), slots, wanted, pages }
     }
 }
 

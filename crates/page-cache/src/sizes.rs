@@ -32,8 +32,19 @@ pub enum KnownSizes {
 impl Sizes {
     /// `None` if there are too many.
     pub(crate) async fn read(client: &PageClient, lsn: Lsn) -> Result<Option<Self>> {
-        let all = client.scan(StoredFork::SIZES, lsn, FORKS_MAX).await?;
-        Ok((all.len() < FORKS_MAX).then(|| Self(all.into())))
+        let sizes = Self::read_up_to(client, lsn, FORKS_MAX).await?;
+        Ok((sizes.0.len() < FORKS_MAX).then_some(sizes))
+    }
+
+    /// Those of the first `limit` forks.
+    pub(crate) async fn read_up_to(client: &PageClient, lsn: Lsn, limit: usize) -> Result<Self> {
+        Ok(Self(client.scan(StoredFork::SIZES, lsn, limit).await?.into()))
+    }
+
+    /// The forks that a session is likely to read, which leaves out the templates'.
+    pub(crate) fn forks(&self) -> impl Iterator<Item = StoredFork> {
+        let all = self.0.iter().filter_map(|(key, size)| StoredFork::of_size(*key, size));
+        all.filter(|fork| !fork.is_in_template())
     }
 
     /// The sizes at `lsn`. `changed` has only sizes, and every one that may differ there.

@@ -10,7 +10,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
@@ -21,6 +21,7 @@ use silt_preload_protocol::{
 };
 
 use crate::metrics::METRICS;
+use crate::misses::Misses;
 use crate::page::{PageCopy, page_key};
 use crate::sizes::KnownSizes;
 use crate::versions::{Knowledge, Room, Table, Version, Versions};
@@ -55,7 +56,9 @@ pub struct TimelineCache {
     shared: [OwnedFd; 2],
     /// For lookups that need no lock.
     index: CacheIndex,
+    /// What the index has room for, and how many of those the host allows it for now.
     slots_max: u32,
+    share: AtomicU32,
     budget: Arc<Budget>,
     /// Held from taking slots until they are entered, and to shorten the file. It has the number of
     /// slots that the budget is charged for.
@@ -63,6 +66,7 @@ pub struct TimelineCache {
     versions: Mutex<Versions>,
     is_unsaved: AtomicBool,
     pub sizes: Mutex<KnownSizes>,
+    pub misses: Mutex<Misses>,
 }
 
 impl Budget {
@@ -71,11 +75,10 @@ impl Budget {
         self.limit.load(Relaxed) * percent / 100
     }
 
-    /// How far a cache of `slots` may grow. Fills leave room for reads, and one cache for others.
-    pub fn slots_max(&self, slots: u32, cause: Cause) -> u32 {
-        let (for_one, for_all) = if cause == Cause::Fill { (70, 90) } else { (75, 100) };
-        let free = self.part(for_all).saturating_sub(self.used.load(Relaxed));
-        u32::try_from(self.part(for_one).min(u64::from(slots) + free)).unwrap_or(u32::MAX)
+    /// How many slots nobody has. Fills leave some for reads.
+    fn free(&self, cause: Cause) -> u32 {
+        let limit = self.part(if cause == Cause::Fill { 97 } else { 100 });
+        u32::try_from(limit.saturating_sub(self.used.load(Relaxed))).unwrap_or(u32::MAX)
     }
 }
 
@@ -105,11 +108,13 @@ impl TimelineCache {
             index: CacheIndex::map(&memory)?,
             shared: [memory, read_only],
             slots_max,
+            share: slots_max.into(),
             budget,
             writing: Mutex::new(charged),
             versions: Mutex::new(Versions::new(index, knowledge, length as u32, entries)),
             is_unsaved: false.into(),
             sizes: Mutex::default(),
+            misses: Mutex::default(),
         };
         cache.charge(&mut cache.writing.lock());
         Ok(cache)
@@ -126,7 +131,17 @@ impl TimelineCache {
 
     /// How many pages a fill could bring it to.
     pub fn fill_limit(&self) -> u32 {
-        self.budget.slots_max(self.versions().slots(), Cause::Fill).min(self.slots_max)
+        self.limit(self.versions().slots(), Cause::Fill)
+    }
+
+    /// From now on it grows to at most `slots`.
+    pub fn set_share(&self, slots: u32) {
+        self.share.store(slots.min(self.slots_max), Relaxed);
+    }
+
+    /// Whether it has any version of `key`.
+    pub fn has_seen(&self, key: Key) -> bool {
+        self.index.versions(page_key(key)).next().is_some()
     }
 
     pub fn index_bytes(&self) -> usize {
@@ -140,7 +155,19 @@ impl TimelineCache {
 
     /// K must have reached `lsn`.
     pub fn read(&self, key: Key, lsn: Lsn) -> Option<Bytes> {
-        let (entry, mut page) = (self.versions().find(key, lsn)?, Box::new([0; PAGE_BYTES]));
+        let entry = self.versions().find(key, lsn)?;
+        self.read_entry(entry)
+    }
+
+    /// The newest version of `key` that is known to have ended before `lsn`.
+    pub fn last_before(&self, key: Key, lsn: Lsn) -> Option<CacheEntry> {
+        let versions = self.index.versions(page_key(key)).map(|(_, entry)| entry);
+        versions.filter(|it| !it.is_open && it.until < lsn.0).max_by_key(|it| it.until)
+    }
+
+    /// `None` if its slot has been used again.
+    pub fn read_entry(&self, entry: CacheEntry) -> Option<Bytes> {
+        let mut page = Box::new([0; PAGE_BYTES]);
         if !entry.read(&self.slots, &mut page) {
             self.versions().discard(entry);
             return None;
@@ -148,9 +175,11 @@ impl TimelineCache {
         Some(Bytes::from(page as Box<[u8]>))
     }
 
-    /// See [`Versions::advance`].
-    pub fn advance(&self, after: Lsn, upto: Lsn, changed: KeySet) {
-        let closed = self.versions().advance(after, upto, changed);
+    /// See [`Versions::advance`] and [`Versions::learn_divergence`].
+    pub fn advance(&self, after: Lsn, upto: Lsn, changed: KeySet, diverged: Option<KeySet>) {
+        let mut versions = self.versions();
+        let closed = versions.advance(after, upto, changed);
+        diverged.into_iter().for_each(|keys| versions.learn_divergence(upto, keys));
         METRICS.pages_outdated.inc_by(closed as u64);
         self.is_unsaved.store(true, Relaxed);
     }
@@ -166,8 +195,7 @@ impl TimelineCache {
         let mut new = Vec::from_iter(copies.iter().map(|copy| (version(copy), &copy.bytes)));
         let (mut charged, mut versions) = (self.writing.lock(), self.versions());
         new.retain(|(version, _)| !versions.confirm(*version));
-        let slots_max = self.budget.slots_max(*charged, cause).min(self.slots_max);
-        let room = Room { slots_max, may_evict: cause == Cause::Read };
+        let room = Room { slots_max: self.limit(*charged, cause), may_evict: cause == Cause::Read };
         let placed = new.iter().map_while(|page| Some((versions.take_slot(room)?, page)));
         let placed = Vec::from_iter(placed);
         drop(versions);
@@ -212,11 +240,22 @@ impl TimelineCache {
         fs::rename(draft, self.path.with_extension(INDEX_EXTENSION))
     }
 
+    /// How far it may grow from `slots`.
+    fn limit(&self, slots: u32, cause: Cause) -> u32 {
+        self.share.load(Relaxed).min(slots.saturating_add(self.budget.free(cause)))
+    }
+
     fn charge(&self, charged: &mut u32) {
         let slots = self.versions().slots();
         self.budget.used.fetch_add(slots.into(), Relaxed);
         self.budget.used.fetch_sub(std::mem::replace(charged, slots).into(), Relaxed);
     }
+}
+
+/// Cuts the closed cache at `path` down to `slots`. Entries beyond are left out when it is opened.
+pub fn truncate(path: &Path, slots: u32) {
+    let file = File::options().write(true).open(path.with_extension(SLOTS_EXTENSION));
+    let _ = file.and_then(|file| file.set_len(u64::from(slots) * PAGE));
 }
 
 /// Deletes the files of the cache at `path`.

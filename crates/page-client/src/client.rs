@@ -1,5 +1,6 @@
 //! Requests about a whole timeline, split by shard.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,10 +8,11 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use silt_base::{Error, Key, KeyRange, KeySet, Lineage, Lsn, NodeName, Result, Shard};
-use silt_wire::protocol::pages::{KEYS_PER_READ_MAX, KEYS_PER_SCAN_MAX, Subject};
+use silt_wire::protocol::pages::{KEYS_PER_READ_MAX, KEYS_PER_SCAN_MAX};
 
 use crate::failover::ShardRoute;
-use crate::request::{Ingest, ListChanges, Read, Resolve, Scan};
+use crate::layout::{Layout, Shards};
+use crate::request::{Ingest, ListChanges, Manner, Read, Request, Resolve, Scan};
 use crate::{Moment, Page, Routes, Servers};
 
 /// Long enough for every server of a shard to restart, because a read that fails fails a query.
@@ -22,8 +24,8 @@ const BATCHES_IN_FLIGHT_MAX: usize = 16;
 #[derive(Clone)]
 pub struct PageClient {
     lineage: Arc<Lineage>,
-    caller_caches: bool,
-    shards: Arc<[Arc<ShardRoute>]>,
+    manner: Manner,
+    layout: Arc<Layout>,
     deadline: Duration,
 }
 
@@ -44,13 +46,11 @@ impl PageClient {
         sent: Option<&Arc<Lineage>>,
         routes: Routes,
     ) -> Self {
-        let shards = (0..of.shard_count.max(1)).map(|shard| {
-            Arc::new(ShardRoute::new(servers.clone(), Subject { lineage: sent.cloned(), shard }))
-        });
+        let layout = Layout::new(servers.clone(), sent.cloned(), of.first_shard_count);
         let client = Self {
             lineage: of.clone(),
-            caller_caches: false,
-            shards: shards.collect(),
+            manner: Manner::Plain,
+            layout: Arc::new(layout),
             deadline: DEFAULT_DEADLINE,
         };
         client.set_routes(routes);
@@ -71,47 +71,61 @@ impl PageClient {
     /// The same client, for a caller that caches what it reads, so that page servers need not.
     #[must_use]
     pub fn for_cache(&self) -> Self {
-        Self { caller_caches: true, ..self.clone() }
+        Self { manner: Manner::ForCache, ..self.clone() }
+    }
+
+    /// As [`Self::for_cache`], on connections that no query waits for.
+    #[must_use]
+    pub fn in_background(&self) -> Self {
+        Self { manner: Manner::InBackground, ..self.clone() }
+    }
+
+    /// As [`Self::in_background`], but the values that it reads are for [`crate::decompress`].
+    /// `earlier` has LSNs at which the caller knows a key's page, to compress against.
+    #[must_use]
+    pub fn compressing(&self, earlier: HashMap<Key, Lsn>) -> Self {
+        Self { manner: Manner::Compressed(Arc::new(earlier)), ..self.clone() }
     }
 
     /// Takes effect at once, also for requests that are waiting. A shard for which `routes` names
-    /// no server keeps those that it had.
+    /// no server keeps those that it had. More routes than before mean that the tenant was split.
     pub fn set_routes(&self, routes: Routes) {
-        for (shard, order) in self.shards.iter().zip(routes) {
-            if !order.is_empty() {
-                shard.set_order(order);
-            }
-        }
+        self.layout.set_routes(routes);
     }
 
     /// Reads each shard from its stand-in, if it has one, for about as long as a brief branch lives.
     /// One that lives longer returns to the owner, which has to ingest its log anyway.
     pub fn begin_with(&self, stand_ins: &[Option<NodeName>]) {
-        for (shard, stand_in) in self.shards.iter().zip(stand_ins) {
+        for (shard, stand_in) in self.layout.shards().iter().zip(stand_ins) {
             stand_in.inspect(|&server| shard.detour_for(server, STAND_IN_SERVES));
         }
     }
 
     /// Starts the handshakes, which take three round trips, ahead of the first read.
     pub fn connect_early(&self) {
-        self.shards.iter().for_each(|shard| shard.connect_early());
+        self.layout.shards().iter().for_each(|shard| shard.connect_early());
     }
 
     pub async fn get(&self, key: Key, at: Lsn) -> Result<Page> {
-        let page = self.read_batch(vec![key], at).await?.pop();
+        let read = |shards: Shards| async move { self.read_batch(&shards, vec![key], at).await };
+        let page = self.layout.run(read).await?.pop();
         page.ok_or_else(|| Error::internal("an empty reply passed its check"))
     }
 
     /// The pages of `keys` as of `at`, in the order of `keys`.
     pub async fn read(&self, keys: &[Key], at: Lsn) -> Result<Vec<Page>> {
+        self.layout.run(|shards| self.read_from(shards, keys, at)).await
+    }
+
+    async fn read_from(&self, shards: Shards, keys: &[Key], at: Lsn) -> Result<Vec<Page>> {
         let mut places: Vec<usize> = (0..keys.len()).collect();
-        places.sort_by_key(|&place| self.shard_of(keys[place]));
+        places.sort_by_key(|&place| shard_of(&shards, keys[place]));
         let batches: Vec<Vec<Key>> = places
-            .chunk_by(|&one, &next| self.shard_of(keys[one]) == self.shard_of(keys[next]))
+            .chunk_by(|&one, &next| shard_of(&shards, keys[one]) == shard_of(&shards, keys[next]))
             .flat_map(|of_one_shard| of_one_shard.chunks(KEYS_PER_READ_MAX))
             .map(|batch| batch.iter().map(|&place| keys[place]).collect())
             .collect();
-        let replies = stream::iter(batches).map(|batch| self.read_batch(batch, at));
+        let replies = stream::iter(batches).map(|batch| self.read_batch(&shards, batch, at));
         let pages: Vec<Page> = replies.buffered(BATCHES_IN_FLIGHT_MAX).try_concat().await?;
 
         let mut placed: Vec<(usize, Page)> = places.into_iter().zip(pages).collect();
@@ -122,9 +136,13 @@ impl PageClient {
     /// The first `limit` keys of `range` that exist at `at`, ascending, with their values.
     pub async fn scan(&self, range: KeyRange, at: Lsn, limit: usize) -> Result<Vec<(Key, Bytes)>> {
         let is_striped = range.start().kind == Key::STRIPED;
-        let shards = if is_striped { &self.shards[..] } else { &self.shards[..1] };
-        let scans = shards.iter().map(|shard| self.scan_shard(shard, range.clone(), at, limit));
-        let mut found = try_join_all(scans).await?.concat();
+        let range = &range;
+        let scan = |shards: Shards| async move {
+            let shards = if is_striped { &shards[..] } else { &shards[..1] };
+            let scans = shards.iter().map(|shard| self.scan_shard(shard, range.clone(), at, limit));
+            try_join_all(scans).await
+        };
+        let mut found = self.layout.run(scan).await?.concat();
         found.sort_by_key(|(key, _)| *key);
         found.truncate(limit);
         Ok(found)
@@ -133,34 +151,50 @@ impl PageClient {
     /// Every key that was written or erased after `after` and up to `upto`, and perhaps others. One
     /// timeline of the lineage must have written all that WAL.
     pub async fn changes(&self, after: Lsn, upto: Lsn) -> Result<KeySet> {
+        self.list_changes(Some(after), upto).await
+    }
+
+    /// Every key in which the timeline that wrote `upto` differs from its start, at any LSN up to
+    /// there that is still kept, and perhaps others.
+    pub async fn divergence(&self, upto: Lsn) -> Result<KeySet> {
+        self.list_changes(None, upto).await
+    }
+
+    async fn list_changes(&self, after: Option<Lsn>, upto: Lsn) -> Result<KeySet> {
         let request = ListChanges { timeline: self.lineage.timeline.id, after, upto };
-        let ask = |shard| ShardRoute::call(shard, request.clone(), self.deadline);
-        let answers = try_join_all(self.shards.iter().map(ask).collect::<Vec<_>>()).await?;
+        let answers = self.ask_every_shard(request).await?;
         Ok(Vec::from_iter(answers.iter().flat_map(KeySet::ranges).cloned()).into())
     }
 
     /// Has every shard ingest towards `wanted` for at most `patience`, and returns the position up
-    /// to which all can be read without a wait. After a failover it may be lower than before.
+    /// to which all can be read without a wait. After a failover or a split it may be lower than before.
     pub async fn ingest(&self, wanted: Lsn, patience: Duration) -> Result<Lsn> {
-        let ask = |shard| ShardRoute::call(shard, Ingest { wanted, patience }, self.deadline);
-        let positions = try_join_all(self.shards.iter().map(ask).collect::<Vec<_>>()).await?;
+        let positions = self.ask_every_shard(Ingest { wanted, patience }).await?;
         Ok(positions.into_iter().min().unwrap_or_default())
     }
 
     /// The end of the last whole record at or before both `moment` and `head`, a saved position.
     pub async fn resolve(&self, moment: Moment, head: Lsn) -> Result<Lsn> {
-        self.shards[0].call(Resolve { moment, head }, self.deadline).await
+        let ask = |shards: Shards| async move {
+            shards[0].call(Resolve { moment, head }, self.deadline).await
+        };
+        self.layout.run(ask).await
     }
 
-    fn shard_of(&self, key: Key) -> usize {
-        Shard::of(key, self.shards.len() as u8).number.into()
+    async fn ask_every_shard<R: Request>(&self, request: R) -> Result<Vec<R::Reply>> {
+        let request = &request;
+        let ask_all = |shards: Shards| async move {
+            let ask = |shard| ShardRoute::call(shard, request.clone(), self.deadline);
+            try_join_all(shards.iter().map(ask).collect::<Vec<_>>()).await
+        };
+        self.layout.run(ask_all).await
     }
 
     /// `keys` is not empty, and all belong to one shard.
-    async fn read_batch(&self, keys: Vec<Key>, at: Lsn) -> Result<Vec<Page>> {
-        let shard = &self.shards[self.shard_of(keys[0])];
-        let (timeline, caller_caches) = (self.lineage.timeline.id, self.caller_caches);
-        shard.call(Read { timeline, at, keys, caller_caches }, self.deadline).await
+    async fn read_batch(&self, shards: &Shards, keys: Vec<Key>, at: Lsn) -> Result<Vec<Page>> {
+        let shard = &shards[shard_of(shards, keys[0])];
+        let (timeline, manner) = (self.lineage.timeline.id, self.manner.clone());
+        shard.call(Read { timeline, at, keys, manner }, self.deadline).await
     }
 
     async fn scan_shard(
@@ -186,4 +220,8 @@ impl PageClient {
         }
         Ok(found)
     }
+}
+
+fn shard_of(shards: &Shards, key: Key) -> usize {
+    Shard::of(key, shards.len() as u8).number.into()
 }

@@ -3,6 +3,7 @@
 //! A request goes to one server. The next is asked as well when that one fails, is silent or makes
 //! no progress, but not while it is seen to be ingesting towards the position: another server would
 //! only repeat that work. No server that was asked is given up on, and the first answer wins.
+//! A server that is slow even with pings is asked last.
 
 use std::collections::HashMap;
 use std::pin::pin;
@@ -13,7 +14,8 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use silt_base::{Context, Error, ErrorKind, Lsn, NodeName, Result};
-use silt_wire::protocol::pages::Subject;
+use silt_wire::health::latency;
+use silt_wire::protocol::pages::{Routes, Subject};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -74,6 +76,18 @@ impl ShardRoute {
         }
     }
 
+    /// The tenant's routes, from the first of this shard's servers that can reach a controller.
+    pub async fn ask_for_routes(&self) -> Option<Routes> {
+        let candidates = self.candidates(self.order.borrow().clone());
+        for server in candidates {
+            let client = self.servers.client(server).with_timeout(STALL_MAX);
+            if let Ok(routes) = client.routes(self.subject.clone()).await {
+                return Some(routes);
+            }
+        }
+        None
+    }
+
     pub async fn call<R: Request>(
         self: &Arc<Self>,
         request: R,
@@ -106,7 +120,13 @@ impl ShardRoute {
 
     fn candidates(&self, mut order: Vec<NodeName>) -> Vec<NodeName> {
         let detour = self.detour.lock().as_ref().map(|detour| detour.server);
-        order.sort_by_key(|&server| (self.servers.is_silent(server), Some(server) != detour));
+        order.sort_by_cached_key(|&server| {
+            (
+                self.servers.is_silent(server),
+                self.servers.is_sluggish(server),
+                Some(server) != detour,
+            )
+        });
         order
     }
 
@@ -187,6 +207,10 @@ impl ShardRoute {
     /// Returns when `server` is silent or has stopped making progress.
     async fn until_stalled(&self, server: NodeName, request: &impl Request) {
         let (mut reached, mut progressed_at) = (Lsn::ZERO, Instant::now() + request.patience());
+        sleep(latency::LATE).await;
+        if let Some(&other) = self.order.borrow().iter().find(|&&other| other != server) {
+            self.servers.suspect(server, other);
+        }
         while progressed_at.elapsed() < STALL_MAX {
             sleep(PROBE_INTERVAL).await;
             let client = self.servers.client(server);
@@ -195,6 +219,14 @@ impl ShardRoute {
                 Err(_) => return self.servers.note_silence(server),
                 Ok(Ok(ingested)) if reached < ingested && ingested < request.needs() => {
                     (reached, progressed_at) = (ingested, progressed_at.max(Instant::now()));
+                }
+                // It lacks WAL and gets none, as when it is cut off from the acceptors.
+                Ok(Ok(ingested))
+                    if ingested == reached
+                        && ingested < request.needs()
+                        && progressed_at.elapsed() >= PROBE_INTERVAL =>
+                {
+                    return;
                 }
                 Ok(_) => {}
             }

@@ -6,9 +6,11 @@
 
 mod client;
 mod failover;
+mod layout;
 mod request;
 mod servers;
 
 pub use client::PageClient;
 pub use servers::Servers;
+pub use silt_wire::protocol::compressed::decompress;
 pub use silt_wire::protocol::pages::{Moment, Page, Routes};

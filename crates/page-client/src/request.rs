@@ -1,5 +1,7 @@
 //! The calls that any page server can answer, each with the check of its reply.
 
+use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use silt_base::{Error, Key, KeyRange, KeySet, Lsn, Result, TimelineId};
@@ -7,7 +9,7 @@ use silt_wire::protocol::pages::{Client, Moment, Page, Pages, Subject};
 
 use crate::servers::Line;
 
-/// A read of this many keys is a prefetch or a fill, and can wait for a connection to be opened.
+/// A read of this many keys is a prefetch, and can wait for a connection to be opened.
 const LONG_READ_KEYS: usize = 65;
 
 pub(crate) trait Request: Clone + Send + Sync + 'static {
@@ -39,7 +41,19 @@ pub(crate) struct Read {
     pub timeline: TimelineId,
     pub at: Lsn,
     pub keys: Vec<Key>,
-    pub caller_caches: bool,
+    pub manner: Manner,
+}
+
+/// How pages are asked for.
+#[derive(Clone)]
+pub(crate) enum Manner {
+    Plain,
+    /// The caller caches them, so page servers need not.
+    ForCache,
+    /// The same, and nobody waits for them yet.
+    InBackground,
+    /// The same, with the LSNs at which the caller has earlier versions.
+    Compressed(Arc<HashMap<Key, Lsn>>),
 }
 
 impl Request for Read {
@@ -50,11 +64,23 @@ impl Request for Read {
     }
 
     fn line(&self) -> Line {
-        if self.keys.len() >= LONG_READ_KEYS { Line::for_long_answer() } else { Line::default() }
+        let is_background = matches!(self.manner, Manner::InBackground | Manner::Compressed(_));
+        if is_background || self.keys.len() >= LONG_READ_KEYS {
+            Line::for_long_answer()
+        } else {
+            Line::default()
+        }
     }
 
     async fn send(&self, to: &Client, about: Subject) -> Result<Vec<Page>> {
-        let reply = to.read(about, self.at, self.keys.clone(), self.caller_caches).await?;
+        let reply = match &self.manner {
+            Manner::Compressed(earlier) => {
+                let keys = self.keys.iter().map(|key| (*key, earlier.get(key).copied()));
+                to.read_compressed(about, self.at, keys.collect()).await?
+            }
+            Manner::Plain => to.read(about, self.at, self.keys.clone(), false).await?,
+            _ => to.read(about, self.at, self.keys.clone(), true).await?,
+        };
         let has_the_keys = reply.pages.iter().map(|page| &page.key).eq(&self.keys);
         accept(reply, self.timeline, self.at, has_the_keys)
     }
@@ -95,7 +121,7 @@ fn accept(reply: Pages, timeline: TimelineId, at: Lsn, has_the_keys: bool) -> Re
 #[derive(Clone)]
 pub(crate) struct ListChanges {
     pub timeline: TimelineId,
-    pub after: Lsn,
+    pub after: Option<Lsn>,
     pub upto: Lsn,
 }
 

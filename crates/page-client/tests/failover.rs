@@ -27,19 +27,30 @@ enum Mood {
     Failing(ErrorKind),
     /// Answers for another position.
     Confused,
+    /// Takes 100 ms over every read, and over every other ping.
+    Starved,
+    /// Takes as long over reads, and none over pings.
+    Cold,
 }
 
 struct Scripted {
     mood: watch::Sender<Mood>,
-    shard_count: u8,
+    routes: watch::Receiver<pages::Routes>,
     reads: AtomicU64,
     probes: AtomicU64,
+    pings: AtomicU64,
 }
 
 impl Scripted {
     async fn answer(&self, subject: Subject, at: Lsn, keys: Vec<Key>) -> Result<Pages> {
         self.reads.fetch_add(1, SeqCst);
-        assert!(keys.iter().all(|&key| Shard::of(key, self.shard_count).number == subject.shard));
+        assert!(keys.iter().all(|&key| subject.shard.holds(key)));
+        if subject.shard.count != self.routes.borrow().len() as u8 {
+            return Err(Error::unavailable("the shard was split, and its WAL is gone"));
+        }
+        if matches!(*self.mood.borrow(), Mood::Starved | Mood::Cold) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
         let is_ready = |mood: &Mood| !matches!(mood, Mood::Frozen | Mood::Stuck | Mood::Ingesting);
         let at = match *self.mood.subscribe().wait_for(is_ready).await.unwrap() {
             Mood::Failing(kind) => return Err(Error::new(kind, "scripted")),
@@ -77,20 +88,30 @@ impl pages::Service for Scripted {
         range: KeyRange,
         limit: u32,
     ) -> Result<Pages> {
-        let shard = Shard { number: of.shard, count: self.shard_count };
+        let shard = of.shard;
         let keys = (0..BLOCKS).map(block).filter(|key| range.contains(key) && shard.holds(*key));
         self.answer(of, at, keys.take(limit as usize).collect()).await
     }
 
     /// The first block that the shard holds has changed.
+    async fn read_compressed(
+        &self,
+        _: &Principal,
+        _: Subject,
+        _: Lsn,
+        _: Vec<(Key, Option<Lsn>)>,
+    ) -> Result<pages::Pages> {
+        unreachable!("these tests fill no cache")
+    }
+
     async fn changes(
         &self,
         _: &Principal,
         of: Subject,
-        after: Lsn,
+        after: Option<Lsn>,
         upto: Lsn,
     ) -> Result<pages::Changes> {
-        let shard = Shard { number: of.shard, count: self.shard_count };
+        let shard = of.shard;
         let first = (0..BLOCKS).map(block).find(|key| shard.holds(*key));
         let keys = Vec::from_iter(first.map(|key| key..=key)).into();
         Ok(pages::Changes { timeline: TIMELINE, after, upto, keys })
@@ -104,6 +125,9 @@ impl pages::Service for Scripted {
 
     async fn ping(&self, _: &Principal) -> Result<()> {
         self.mood.subscribe().wait_for(|mood| *mood != Mood::Frozen).await.unwrap();
+        if self.pings.fetch_add(1, SeqCst) % 2 == 1 && *self.mood.borrow() == Mood::Starved {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
         Ok(())
     }
 
@@ -119,8 +143,17 @@ impl pages::Service for Scripted {
         Ok(through)
     }
 
-    async fn clean(&self, _: &Principal, _: Subject, _: Retention) -> Result<()> {
-        Ok(())
+    async fn clean(&self, _: &Principal, of: Subject, _: Retention) -> Result<Inherited> {
+        Ok(Inherited { shard: of.shard, layers: Vec::new() })
+    }
+
+    async fn routes(&self, caller: &Principal, _: Subject) -> Result<pages::Routes> {
+        self.ping(caller).await?;
+        Ok(self.routes.borrow().clone())
+    }
+
+    async fn repair(&self, _: &Principal, _: Subject, _: bool) -> Result<u64> {
+        Ok(0)
     }
 
     async fn scrub(&self, _: &Principal, _: Subject) -> Result<ScrubReport> {
@@ -136,6 +169,8 @@ struct Rig {
     client: PageClient,
     servers: Vec<Arc<Scripted>>,
     names: Vec<NodeName>,
+    /// As the servers know them.
+    routes: watch::Sender<pages::Routes>,
     _directory: tempfile::TempDir,
 }
 
@@ -148,12 +183,19 @@ fn rig(moods: &[Mood], shard_count: u8) -> Rig {
     };
     let dialer = start(Role::Controller, "caller").dialer().clone();
     let (mut servers, mut names) = (Vec::new(), Vec::new());
+    let routes = watch::Sender::default();
     for (number, &mood) in moods.iter().enumerate() {
         let node = start(Role::PageServer, &format!("server-{number}"));
         let entry = NodeEntry { role: Role::PageServer, address: node.address().to_owned() };
         dialer.directory().learn([(node.name(), entry)]);
         let mood = watch::Sender::new(mood);
-        let server = Arc::new(Scripted { mood, shard_count, reads: 0.into(), probes: 0.into() });
+        let server = Arc::new(Scripted {
+            mood,
+            routes: routes.subscribe(),
+            reads: 0.into(),
+            probes: 0.into(),
+            pings: 0.into(),
+        });
         names.push(node.name());
         servers.push(server.clone());
         tokio::spawn(
@@ -161,15 +203,16 @@ fn rig(moods: &[Mood], shard_count: u8) -> Rig {
         );
     }
     let lineage = Arc::new(Lineage {
+        postgres: silt_base::MajorVersion::UNRECORDED,
         tenant: TenantId(1),
-        shard_count,
+        first_shard_count: shard_count,
         timeline: TimelineSpec { id: TIMELINE, start: Lsn::ZERO, membership: None },
         ancestors: Vec::new(),
         image: ImageId(1),
     });
-    let routes = vec![names.clone(); shard_count.into()];
-    let client = PageClient::for_node(Servers::new(dialer), lineage, routes);
-    Rig { client, servers, names, _directory: directory }
+    routes.send_replace(vec![names.clone(); shard_count.into()]);
+    let client = PageClient::for_node(Servers::new(dialer), lineage, routes.borrow().clone());
+    Rig { client, servers, names, routes, _directory: directory }
 }
 
 fn block(block: u32) -> Key {
@@ -226,6 +269,19 @@ async fn a_failing_owner_is_left_and_later_returned_to() {
         .await;
     }))
     .await;
+}
+
+#[tokio::test]
+async fn an_owner_that_is_slow_with_pings_too_is_left_until_it_recovers() {
+    let rig = rig(&[Mood::Starved, Mood::Healthy], 1);
+    let is_answered_by_the_other = async || {
+        let before = rig.servers[1].reads.load(SeqCst);
+        read_one(rig.client.clone()).await.unwrap();
+        rig.servers[1].reads.load(SeqCst) > before
+    };
+    eventually(is_answered_by_the_other).await;
+    rig.servers[0].mood.send_replace(Mood::Cold);
+    eventually(async || !is_answered_by_the_other().await).await;
 }
 
 #[tokio::test]
@@ -324,4 +380,21 @@ async fn no_refusal_of_one_server_is_final_while_another_is_unavailable() {
         rig.servers[1].mood.send_replace(Mood::Healthy);
         read.await.unwrap().unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_client_follows_a_split_whether_it_is_told_or_not_and_never_goes_back() {
+    let Rig { client, names, routes, .. } = &rig(&[Mood::Healthy, Mood::Healthy], 1);
+    let keys = Vec::from_iter((0..BLOCKS).step_by(100).map(block));
+    let read_all = async || {
+        let pages = client.read(&keys, AT).await.unwrap();
+        assert!(pages.iter().map(|page| &page.key).eq(&keys));
+    };
+    routes.send_replace(vec![names.clone(); 2]);
+    tokio::join!(read_all(), async { client.set_routes(routes.borrow().clone()) });
+
+    routes.send_replace(vec![names.clone(); 6]);
+    read_all().await;
+    client.set_routes(vec![names.clone(); 2]);
+    assert_eq!(client.changes(Lsn::ZERO, AT).await.unwrap().ranges().len(), 3);
 }

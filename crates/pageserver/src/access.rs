@@ -44,15 +44,15 @@ impl Target {
         Self::new(lineage, subject.shard)
     }
 
-    fn new(lineage: Arc<Lineage>, number: u8) -> Result<Self> {
-        let count = lineage.shard_count;
-        if number >= count {
-            return Err(Error::invalid(format_args!("there is no shard {number} of {count}")));
+    fn new(lineage: Arc<Lineage>, shard: Shard) -> Result<Self> {
+        let may_exist = shard.count.is_multiple_of(lineage.first_shard_count);
+        if !may_exist || shard.number >= shard.count || shard.count > Shard::COUNT_MAX {
+            return Err(Error::invalid(format_args!("there is no shard {shard}")));
         }
         if !lineage.chain().is_sorted_by(|child, parent| child.start >= parent.start) {
             return Err(Error::invalid("a timeline of the lineage starts before its parent"));
         }
-        Ok(Self { lineage, shard: Shard { number, count }, is_for_compute: false })
+        Ok(Self { lineage, shard, is_for_compute: false })
     }
 
     pub fn lineage(&self) -> &Lineage {
@@ -60,7 +60,8 @@ impl Target {
     }
 
     pub fn name_of(&self, timeline: &TimelineSpec) -> TimelineName {
-        TimelineName { tenant: self.lineage.tenant, timeline: timeline.id, shard: self.shard }
+        let Lineage { tenant, first_shard_count, .. } = *self.lineage;
+        TimelineName { tenant, timeline: timeline.id, shard: self.shard, first_shard_count }
     }
 
     /// The timeline that only the image precedes.
@@ -96,8 +97,9 @@ mod tests {
         });
         let (timeline, ancestors) = (chain.next().unwrap(), chain.collect());
         Arc::new(Lineage {
+            postgres: silt_base::MajorVersion::UNRECORDED,
             tenant: TenantId(1),
-            shard_count: 2,
+            first_shard_count: 2,
             timeline,
             ancestors,
             image: ImageId(1),
@@ -109,7 +111,7 @@ mod tests {
         Principal::Compute { id: ComputeId(1), lineage, access, issued_at }
     }
 
-    const OWN: Subject = Subject { lineage: None, shard: 0 };
+    const OWN: Subject = Subject { lineage: None, shard: Shard { number: 0, count: 2 } };
 
     #[test]
     fn a_position_belongs_to_the_timeline_that_wrote_it() {
@@ -122,7 +124,7 @@ mod tests {
     #[test]
     fn callers_reach_only_what_their_credentials_name() {
         let refusal = |result: Result<Target>| result.unwrap_err().kind();
-        let other = || Subject { lineage: Some(lineage(&[10])), shard: 0 };
+        let other = || Subject { lineage: Some(lineage(&[10])), ..OWN };
         let (writer, reader) = (compute(Access::Write), compute(Access::ReadAt(Lsn(35))));
         Target::to_read(&reader, OWN, Lsn(35)).unwrap();
         assert_eq!(refusal(Target::to_read(&reader, OWN, Lsn(36))), ErrorKind::Denied);
@@ -134,7 +136,9 @@ mod tests {
         ] {
             assert_eq!(refusal(Target::to_read(&stranger, other(), Lsn(15))), ErrorKind::Denied);
         }
-        let third_shard = Subject { lineage: None, shard: 2 };
-        assert_eq!(refusal(Target::to_read(&writer, third_shard, Lsn(15))), ErrorKind::Invalid);
+        for (number, count) in [(2, 2), (0, 0), (0, 1), (0, 3), (0, 128)] {
+            let no_shard = Subject { lineage: None, shard: Shard { number, count } };
+            assert_eq!(refusal(Target::to_read(&writer, no_shard, Lsn(15))), ErrorKind::Invalid);
+        }
     }
 }

@@ -13,6 +13,7 @@
 //! - `housekeeping` evicts, uploads backlogs and reports, and `memory` keeps the memory limit.
 
 mod access;
+mod compression;
 mod connections;
 mod housekeeping;
 mod ingest;

@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use futures::{FutureExt, TryFutureExt};
-use silt_base::{ErrorKind, Generation, Lsn, Result, Retention, Shard};
+use silt_base::{ErrorKind, Generation, Inherited, Lsn, Result, Retention, Shard};
 use silt_layers::{Confirm, Owner, Timeline, TimelineName};
 use silt_wire::Node;
 use silt_wire::health::Check;
@@ -99,8 +99,8 @@ impl Ownership {
         .await
     }
 
-    pub async fn clean(&self, retention: &Retention) -> Result<()> {
-        self.as_owner(|owner| async move { owner.clean(retention).await.map(drop) }).await
+    pub async fn clean(&self, retention: &Retention) -> Result<Inherited> {
+        self.as_owner(|owner| async move { Ok(owner.clean(retention).await?.inherited) }).await
     }
 
     async fn as_owner<T, Work: Future<Output = Result<T>>>(

@@ -62,9 +62,13 @@ impl Reads {
     }
 
     /// Counts as a scan of the largest size towards the tenant's share.
-    pub async fn changes(&self, target: &Target, after: Lsn, upto: Lsn) -> Result<KeySet> {
-        let list =
-            |layers: Timeline| async move { layers.changes(after, upto, CHANGED_RANGES_MAX).await };
+    pub async fn changes(&self, target: &Target, after: Option<Lsn>, upto: Lsn) -> Result<KeySet> {
+        let list = |layers: Timeline| async move {
+            match after {
+                Some(after) => layers.changes(after, upto, CHANGED_RANGES_MAX).await,
+                None => layers.divergence(upto, CHANGED_RANGES_MAX).await,
+            }
+        };
         self.when_ingested(target, upto, KEYS_PER_SCAN_MAX, list).await
     }
 

@@ -11,6 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::{Mutex, RwLock};
 use silt_base::{Context, Error, Result, TenantId, TimelineId, TimelineSpec};
 use silt_layers::{Origin, Store, Timeline, TimelineName};
+use silt_postgres::Version;
 use silt_wire::Node;
 use tokio::sync::{OnceCell, oneshot};
 use tokio_util::sync::DropGuard;
@@ -23,6 +24,8 @@ use crate::tenants::{Tenant, Tenants};
 
 /// How many timelines of a lineage fetch their manifests side by side.
 const OPENS_AT_ONCE: usize = 16;
+/// Computes hear of a split within about a second.
+const IDLE_AFTER_SPLIT: Duration = Duration::from_secs(5);
 
 /// One shard of one timeline.
 pub(crate) struct Resident {
@@ -111,9 +114,19 @@ impl Residents {
         Ok(())
     }
 
-    /// Drops the timelines that have not been used for `idle`.
+    /// Drops the timelines that have not been used for `idle`. A shard that is known to have been
+    /// split goes sooner, since it can never upload what it ingests.
     pub fn evict(&self, idle: Duration) {
-        let may_leave = |slot: &Slot| {
+        let mut shard_counts = HashMap::new();
+        let slots = self.slots.read();
+        for name in slots.keys().filter(|name| name.shard.count > name.first_shard_count) {
+            let count = shard_counts.entry(name.tenant).or_default();
+            *count = name.shard.count.max(*count);
+        }
+        drop(slots);
+        let may_leave = |name: &TimelineName, slot: &Slot| {
+            let was_split = shard_counts.get(&name.tenant) > Some(&name.shard.count);
+            let idle = if was_split { idle.min(IDLE_AFTER_SPLIT) } else { idle };
             let is_unused = |resident: &Arc<Resident>| {
                 Arc::strong_count(resident) == 1
                     && resident.last_used.lock().is_none_or(|used| used.elapsed() >= idle)
@@ -122,7 +135,8 @@ impl Residents {
         };
         // Each round frees the parents of the next. Their memory is released outside the lock.
         loop {
-            let left: Vec<_> = self.slots.write().extract_if(|_, slot| may_leave(slot)).collect();
+            let left: Vec<_> =
+                self.slots.write().extract_if(|name, slot| may_leave(name, slot)).collect();
             if left.is_empty() {
                 return self.tenants.forget_unused();
             }
@@ -189,6 +203,7 @@ impl Residents {
         timeline: &TimelineSpec,
         pending: PendingParent,
     ) -> Result<Arc<Resident>> {
+        let version = Version::of(target.lineage().postgres)?;
         let mut parent = None;
         let origin = async {
             parent = pending.await.map_err(|_| Error::unavailable("an ancestor failed to open"))?;
@@ -201,7 +216,8 @@ impl Residents {
         tracing::debug!(timeline = %timeline.id, ingested = %layers.ingested(), "opened");
         let tenant = self.tenants.get(target.lineage().tenant);
         let parent_feed = parent.as_ref().map(|parent| Arc::clone(&parent.feed));
-        let (feed, _stop_ingest) = Feed::new(&self.workshop, &tenant, &layers, parent_feed);
+        let (feed, _stop_ingest) =
+            Feed::new(&self.workshop, &tenant, version, &layers, parent_feed);
         Ok(Arc::new(Resident {
             ownership: Ownership::new(self.node.clone(), Arc::clone(&tenant), layers.clone()),
             layers,

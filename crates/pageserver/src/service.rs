@@ -3,20 +3,22 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use silt_base::{Error, Key, KeyRange, Lsn, Result, Retention, TenantId, TimelineId};
+use silt_base::{Error, Inherited, Key, KeyRange, Lsn, Result, Retention, TenantId, TimelineId};
 use silt_wire::protocol::pages::{
-    Changes, KEYS_PER_READ_MAX, KEYS_PER_SCAN_MAX, Moment, Page, Pages, ScrubReport, Service,
-    Subject,
+    Changes, KEYS_PER_READ_MAX, KEYS_PER_SCAN_MAX, Moment, Page, Pages, Routes, ScrubReport,
+    Service, Subject,
 };
 use silt_wire::{Principal, Role};
 
 use crate::access::Target;
+use crate::compression::compress_all;
 use crate::metrics::METRICS;
 use crate::reads::Reads;
 use crate::residents::{Resident, Residents};
 
 /// How long an upload waits for ingest. Its caller will ask again, and ingest goes on meanwhile.
 const UPLOAD_INGEST_WAIT: Duration = Duration::from_secs(300);
+const ROUTES_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct PageServer {
     residents: Arc<Residents>,
@@ -73,6 +75,20 @@ impl Service for PageServer {
         Ok(Pages { timeline: target.lineage().timeline.id, at, pages: pages.collect() })
     }
 
+    async fn read_compressed(
+        &self,
+        caller: &Principal,
+        subject: Subject,
+        at: Lsn,
+        keys: Vec<(Key, Option<Lsn>)>,
+    ) -> Result<Pages> {
+        let target = Target::to_read(caller, subject.clone(), at)?;
+        let plain = keys.iter().map(|(key, _)| *key).collect();
+        let mut reply = self.read(caller, subject, at, plain, true).await?;
+        compress_all(&self.reads, &target, at, &keys, &mut reply.pages).await;
+        Ok(reply)
+    }
+
     async fn scan(
         &self,
         caller: &Principal,
@@ -98,7 +114,7 @@ impl Service for PageServer {
         &self,
         caller: &Principal,
         subject: Subject,
-        after: Lsn,
+        after: Option<Lsn>,
         upto: Lsn,
     ) -> Result<Changes> {
         let target = Target::to_read(caller, subject, upto)?;
@@ -147,7 +163,7 @@ impl Service for PageServer {
         caller: &Principal,
         subject: Subject,
         retention: Retention,
-    ) -> Result<()> {
+    ) -> Result<Inherited> {
         if !retention.points.is_sorted() {
             return Err(Error::invalid("the points to keep are not in order"));
         }
@@ -165,8 +181,27 @@ impl Service for PageServer {
             silt_layers::scrub_timeline(&objects, resident.layers.name()).await
         };
         let found = self.chore(caller, subject, scrub).await?;
-        let silt_layers::Scrub { layers, bytes, problems, reaches } = found;
-        Ok(ScrubReport { objects: layers, bytes, problems, reaches })
+        let silt_layers::Scrub { layers, bytes, problems, unreadable, reaches } = found;
+        Ok(ScrubReport { objects: layers, bytes, problems, unreadable, reaches })
+    }
+
+    async fn repair(&self, caller: &Principal, subject: Subject, is_image: bool) -> Result<u64> {
+        let (target, store) = (Target::to_manage(caller, subject)?, self.residents.store().clone());
+        let own = &target.lineage().timeline;
+        let (name, image) = (target.name_of(own), target.lineage().image);
+        // Damage may keep it from being opened, and the disk cache does not need that.
+        let resident = self.residents.find(&target, own);
+        let repair = self.residents.workshop().spawn(async move {
+            if is_image {
+                return store.repair_image(image).await;
+            }
+            let manifests = match resident {
+                Some(resident) => resident.layers.recover_from_damage().await?,
+                None => false,
+            };
+            Ok(store.repair_timeline(name).await? + u64::from(manifests))
+        });
+        repair.await.map_err(Error::internal)?
     }
 
     async fn forget(
@@ -183,6 +218,11 @@ impl Service for PageServer {
         let target = Target::to_manage(caller, subject)?;
         let resident = self.residents.find(&target, &target.lineage().timeline);
         Ok(resident.map(|resident| resident.layers.ingested()))
+    }
+
+    async fn routes(&self, caller: &Principal, subject: Subject) -> Result<Routes> {
+        let tenant = Target::to_read(caller, subject, Lsn::ZERO)?.lineage().tenant;
+        self.residents.workshop().control.with_timeout(ROUTES_TIMEOUT).routes(tenant).await
     }
 
     async fn ping(&self, _caller: &Principal) -> Result<()> {

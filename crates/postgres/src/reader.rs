@@ -78,10 +78,30 @@ impl<'a> Reader<'a> {
         Ok(self.take(count * N)?.as_chunks().0)
     }
 
+    /// Passes over a count of four bytes, and then that many items of `item_bytes`.
+    pub fn skip_counted(&mut self, item_bytes: usize) -> Result<&mut Self> {
+        let count = self.u32()? as usize;
+        self.skip(count * item_bytes)
+    }
+
     #[inline]
     pub fn relation_file(&mut self) -> Result<RelationFile> {
         Ok(RelationFile { tablespace: self.u32()?, database: self.u32()?, number: self.u32()? })
     }
+}
+
+/// Returns `flags`, unless one is set that is not `known`: its meaning is never guessed at.
+#[inline]
+pub fn known_flags<T: Copy + Into<u32>>(flags: T, known: T) -> Result<T> {
+    match flags.into() & !known.into() {
+        0 => Ok(flags),
+        unknown => Err(unknown_flags(unknown)),
+    }
+}
+
+#[cold]
+fn unknown_flags(flags: u32) -> Error {
+    Error::damaged(format_args!("it has the flags {flags:#x}, which Silt does not know"))
 }
 
 #[cold]

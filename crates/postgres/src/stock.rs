@@ -11,7 +11,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use silt_base::{Context, Error, Result};
 use tempfile::TempDir;
 
-use crate::Binaries;
+use crate::{Binaries, Version};
 
 /// A start may have a long log to recover, on a busy machine.
 const START_PATIENCE: Duration = Duration::from_secs(600);
@@ -26,9 +26,10 @@ pub struct Stock {
 }
 
 impl Stock {
-    /// A stopped server with an empty data directory, under the temporary directory.
+    /// A stopped server of the version [under test](Version::under_test), with an empty data
+    /// directory under the temporary directory.
     pub fn new() -> Result<Self> {
-        Self::new_in(&std::env::temp_dir(), Binaries::find()?)
+        Self::new_in(&std::env::temp_dir(), Binaries::find(Version::under_test().major)?)
     }
 
     pub fn new_in(parent: &Path, binaries: Binaries) -> Result<Self> {

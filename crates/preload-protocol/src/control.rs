@@ -11,6 +11,8 @@ use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::wal::Flushes;
+
 /// The most sessions that one compute has at once.
 pub const SESSIONS_MAX: usize = 4096;
 
@@ -39,6 +41,9 @@ pub struct Fields {
     pub preallocated_bytes: AtomicU64,
     /// From the host: the LSN at which the compute started, or zero while it has no branch.
     pub start_lsn: AtomicU64,
+    /// For the library alone: how much of Postgres's shared memory it has allocated ahead of use.
+    pub allocated_bytes: AtomicU64,
+    pub flushes: Padded<Flushes>,
     /// From the library: how many pages the scratch file holds.
     pub scratch_pages: Padded<AtomicU32>,
     pub sessions: [Padded<SessionSlot>; SESSIONS_MAX],

@@ -20,6 +20,9 @@ pub const PAGE_BYTES: usize = 8192;
 /// Set in the postmaster's environment. Without it the library stays out of the way.
 pub const ENABLING_VARIABLE: &str = "SILT_PRELOAD";
 
+/// Lists, with commas, the extensions that the library makes trusted.
+pub const EXTENSIONS_VARIABLE: &str = "SILT_EXTENSIONS";
+
 /// The descriptors that a postmaster inherits, by number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Inherited {

@@ -10,7 +10,7 @@ pub const PAGES_PER_READ_MAX: u32 = 64;
 /// The most pages that one request prefetches, and that are fetched ahead of one scan.
 pub const PREFETCHED_PAGES_MAX: u32 = 2048;
 /// The most page caches that one compute reads.
-pub const CACHE_LEVELS_MAX: usize = 4;
+pub const CACHE_LEVELS_MAX: usize = 5;
 /// The most pages that one list offers for eviction.
 pub const CANDIDATES_MAX: usize = 64;
 /// No request, session or list is longer.
@@ -42,19 +42,22 @@ pub enum Request {
     /// or `None` while they are not ready. The header comes with two descriptors for each: its index
     /// and its slots. A channel gets them only once.
     OpenCaches,
-    /// Gets consecutive pages that this compute has not changed.
+    /// Gets consecutive pages that this compute has not changed: only the first, if another is damaged.
     ReadPages { first: PageKey, count: u32 },
     /// Gets blocks of one file that this compute has evicted: at least the first, and the others up
     /// to one that Postgres has changed again.
     ReadEvicted { path: String, blocks: Vec<(u32, Patch)> },
     /// Says that these pages will be read soon.
-    Prefetch { first: PageKey, count: u32 },
+    Prefetch(Vec<PageKey>),
     /// Gets WAL that Postgres reads back: its first checkpoint, or a prepared transaction.
     ReadWal { lsn: u64, length: u32 },
     /// Gets an empty reply once a quorum has confirmed that this compute is still the writer.
     RenewLease,
     /// The body of the `BackendKeyData` message of the channel's session.
     CancelKey(Vec<u8>),
+    /// Gets an empty reply with a socket, on which the host logs a client in to this same compute.
+    /// `is_local` unless that client has named another machine or port.
+    ConnectBack { is_local: bool },
     /// The compute cannot go on, for this reason.
     Fail(String),
 }

@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use rustix::fs::{Access, Mode, OFlags};
 use rustix::io::{Errno, Result, fcntl_dupfd_cloexec};
-use silt_preload_protocol::{ControlBlock, Inherited, Request};
+use silt_preload_protocol::{ControlBlock, EXTENSIONS_VARIABLE, Inherited, Request};
 
 use crate::descriptors::{self, Descriptor, Target};
+use crate::extensions::Extensions;
 use crate::files::Files;
 use crate::link::Link;
 use crate::path::{self, Directory, PagedPath, WAL_DIRECTORY, WAL_SEGMENT_BYTES};
@@ -24,8 +25,9 @@ const ALLOCATED_AFTER: Duration = Duration::from_millis(300);
 pub struct Compute {
     pub files: Files<Link>,
     pub sessions: Sessions,
+    pub extensions: Extensions,
     wal: Wal,
-    control: &'static ControlBlock,
+    pub control: &'static ControlBlock,
     data_directory: String,
     /// Every stand-in descriptor is a copy of this one.
     stand_in: OwnedFd,
@@ -47,6 +49,7 @@ impl Compute {
         Ok(Self {
             files: Files { scratch, host },
             sessions: Sessions::new(inherit(Inherited::Sessions)?, control),
+            extensions: Extensions::new(&std::env::var(EXTENSIONS_VARIABLE).unwrap_or_default()),
             wal: Wal(inherit(Inherited::Wal)?),
             control,
             data_directory: std::env::current_dir()?.to_string_lossy().into(),
@@ -68,7 +71,9 @@ impl Compute {
         self.files.host.open_channel(|comes_within| {
             if !comes_within(ALLOCATED_AFTER) {
                 let bytes = self.control.preallocated_bytes.load(Relaxed) as usize;
-                shared_buffers::allocate(bytes, || !comes_within(Duration::ZERO));
+                shared_buffers::allocate_ahead(self.control, bytes, || {
+                    !comes_within(Duration::ZERO)
+                });
             }
         })
     }
@@ -138,6 +143,7 @@ impl Compute {
         buffer: &mut [u8],
     ) -> Result<usize> {
         const WAL_BYTES_MAX: u64 = 64 << 10;
+        shared_buffers::note_use(self.control, buffer.as_ptr());
         match &mut descriptor.target {
             Target::Paged(file) => file.read(&self.files, offset, buffer),
             Target::Wal(start) => {
@@ -150,6 +156,7 @@ impl Compute {
     }
 
     pub fn write(&self, descriptor: &mut Descriptor, offset: u64, bytes: &[u8]) -> Result<usize> {
+        shared_buffers::note_use(self.control, bytes.as_ptr());
         match &mut descriptor.target {
             _ if !descriptor.is_writable => return Err(Errno::BADF),
             Target::Paged(file) => file.write(&self.files, offset, bytes)?,
@@ -167,7 +174,7 @@ impl Compute {
 
     /// Returns once a quorum of acceptors has every record that Postgres may tell a client of.
     pub fn flush_wal(&self) {
-        self.files.scratch.note_flushed(self.wal.flush());
+        self.files.scratch.note_flushed(self.wal.flush(&self.control.flushes));
     }
 }
 

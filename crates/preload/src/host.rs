@@ -18,7 +18,8 @@ pub trait Host {
     fn caches(&self) -> Option<&Caches>;
 
     /// Fills `pages` with consecutive pages that this compute has not changed.
-    fn read_pages(&self, first: PageKey, pages: &mut [Page]) -> Result<()>;
+    /// Returns how many it has read, which is at least one.
+    fn read_pages(&self, first: PageKey, pages: &mut [Page]) -> Result<usize>;
 
     /// Reads evicted blocks, in order. Returns how many it got, at least one.
     fn read_evicted(
@@ -29,13 +30,16 @@ pub trait Host {
     ) -> Result<usize>;
 
     /// Says that these pages, which this compute has not changed, will be read soon.
-    fn prefetch(&self, first: PageKey, count: u32);
+    fn prefetch(&self, keys: Vec<PageKey>);
 
     /// Asks whether these pages may be evicted, without waiting. Returns whether it could.
     fn offer(&self, candidates: &[Candidate]) -> bool;
 
     /// The answers to one offer, of any process, if they come within `patience`.
     fn outcomes(&self, patience: Duration) -> Option<Vec<Outcome>>;
+
+    /// Whether this process is the backend of a session.
+    fn has_client(&self) -> bool;
 
     /// Has the compute ended. The real host does not return from this.
     fn fail(&self, reason: &str);

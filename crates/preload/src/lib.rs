@@ -12,8 +12,10 @@
 //! | `scratch` | written pages and the tables of files, which all of Postgres's processes share |
 //! | `wal` | writes and flushes of the WAL |
 //! | `session` | a client's socket, which comes from the host instead of a listener |
+//! | `extensions` | makes the extensions on the operator's list trusted |
 //! | `shared_buffers` | huge pages for Postgres's shared memory |
 //! | `caches` | the host's page caches, which hold pages that this compute has not changed |
+//! | `cancels` | lets a long wait notice a query cancel |
 //! | `link` | this process's requests to the host |
 //!
 //! A call that the library misses must fail, never answer wrongly. So a paged file has no real
@@ -28,8 +30,11 @@ mod caches;
 #[cfg(not(test))]
 #[allow(unsafe_code)]
 mod calls;
+#[allow(unsafe_code)]
+mod cancels;
 mod compute;
 mod descriptors;
+mod extensions;
 mod files;
 mod host;
 mod link;

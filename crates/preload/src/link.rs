@@ -3,6 +3,8 @@
 use std::io::IoSliceMut;
 use std::ops::RangeInclusive;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
@@ -10,8 +12,8 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, Result, readv, retry_on_intr};
 use rustix::net::{RecvFlags, SendFlags};
 use silt_preload_protocol::{
-    Candidate, MESSAGE_BYTES_MAX, Outcome, PAGE_BYTES, PageKey, Patch, ReplyHeader, Request,
-    StoredFile, decode, descriptors, encode,
+    Candidate, MESSAGE_BYTES_MAX, Outcome, PAGE_BYTES, PREFETCHED_PAGES_MAX, PageKey, Patch,
+    ReplyHeader, Request, StoredFile, decode, descriptors, encode,
 };
 
 use crate::caches::Caches;
@@ -22,6 +24,7 @@ pub struct Link {
     evictions: OwnedFd,
     /// This process's own channel, opened when it first needs one.
     channel: Mutex<Option<OwnedFd>>,
+    has_client: AtomicBool,
     /// A forked process keeps its parent's.
     caches: OnceLock<Caches>,
     /// Room for one list of outcomes.
@@ -37,13 +40,20 @@ impl Link {
             channels,
             evictions,
             channel: Mutex::new(None),
+            has_client: false.into(),
             caches: OnceLock::new(),
             inbox: Mutex::default(),
         }
     }
 
     /// For a process that has just been forked, which must not use its parent's channel.
-    pub fn set_channel(&self, channel: Option<OwnedFd>) {
+    /// A backend has its session's.
+    pub fn after_fork(&self, channel: Option<OwnedFd>) {
+        self.has_client.store(channel.is_some(), Relaxed);
+        self.set_channel(channel);
+    }
+
+    fn set_channel(&self, channel: Option<OwnedFd>) {
         *lock(&self.channel) = channel;
     }
 
@@ -66,6 +76,12 @@ impl Link {
         if self.caches.get().is_none() && self.caches().is_some() {
             self.set_channel(None);
         }
+    }
+
+    /// A socket for a client of this same Postgres.
+    pub fn connect_back(&self, is_local: bool) -> Result<OwnedFd> {
+        let channel = self.send(&Request::ConnectBack { is_local })?;
+        channel.receive_with_descriptors()?.1.pop().ok_or(Errno::MFILE)
     }
 
     /// Sends a request. If it has a reply, the caller must take that from the result.
@@ -130,10 +146,10 @@ impl Host for Link {
         self.caches.get()
     }
 
-    fn read_pages(&self, first: PageKey, pages: &mut [Page]) -> Result<()> {
+    fn read_pages(&self, first: PageKey, pages: &mut [Page]) -> Result<usize> {
         let request = Request::ReadPages { first, count: pages.len() as u32 };
         let length = self.send(&request)?.receive_into(pages.as_flattened_mut())?;
-        (length == size_of_val(pages)).then_some(()).ok_or(Errno::IO)
+        Some(length / PAGE_BYTES).filter(|&count| count > 0).ok_or(Errno::IO)
     }
 
     fn read_evicted(
@@ -147,8 +163,10 @@ impl Host for Link {
         Some(length / PAGE_BYTES).filter(|&count| count > 0).ok_or(Errno::IO)
     }
 
-    fn prefetch(&self, first: PageKey, count: u32) {
-        drop(self.send(&Request::Prefetch { first, count }));
+    fn prefetch(&self, keys: Vec<PageKey>) {
+        for keys in keys.chunks(PREFETCHED_PAGES_MAX as usize) {
+            drop(self.send(&Request::Prefetch(keys.to_vec())));
+        }
     }
 
     fn offer(&self, candidates: &[Candidate]) -> bool {
@@ -166,6 +184,10 @@ impl Host for Link {
             (0, _) => exit(),
             (length, _) => decode(&inbox[..length]),
         }
+    }
+
+    fn has_client(&self) -> bool {
+        self.has_client.load(Relaxed)
     }
 
     fn fail(&self, reason: &str) {

@@ -4,12 +4,14 @@
 //! lease before it takes a request, and tells the host where its messages end.
 
 use std::collections::VecDeque;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::Mutex;
 use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, Result};
+use rustix::net::SendFlags;
 use silt_preload_protocol::{
     ControlBlock, MESSAGE_BYTES_MAX, NewSession, Request, SessionSlot, decode, descriptors,
     monotonic_nanos,
@@ -99,6 +101,30 @@ impl Sessions {
         }
         slot.answered_at.store(0, Relaxed);
         Ok(length)
+    }
+
+    /// Sends the client a `NoticeResponse`, unless Postgres is in the middle of another message.
+    #[allow(unsafe_code)]
+    pub fn warn(&self, link: &Link, message: &str, hint: &str) {
+        if !lock(&self.current).as_ref().is_some_and(|it| it.replies.is_between_messages()) {
+            return;
+        }
+        // SAFETY: a session is forgotten before its client's socket is closed.
+        let client = unsafe { BorrowedFd::borrow_raw(self.client.load(Relaxed)) };
+        let body = format!("SWARNING\0VWARNING\0C01000\0M{message}\0H{hint}\0\0");
+        let notice = [b"N", &(body.len() as u32 + 4).to_be_bytes()[..], body.as_bytes()].concat();
+        let mut unsent = &notice[..];
+        while !unsent.is_empty() {
+            match self
+                .send(link, unsent, |bytes| rustix::net::send(client, bytes, SendFlags::NOSIGNAL))
+            {
+                Ok(sent) => unsent = &unsent[sent..],
+                Err(Errno::AGAIN | Errno::INTR) => {
+                    let _ = poll(&mut [PollFd::new(&client, PollFlags::OUT)], None);
+                }
+                Err(_) => return,
+            }
+        }
     }
 
     /// Writes to the client with `send`, unless the host has cut the session off.

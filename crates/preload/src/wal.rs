@@ -5,9 +5,9 @@
 
 use std::os::fd::{AsFd, OwnedFd};
 
-use silt_preload_protocol::wal::{Header, WRITE_BYTES_MAX};
+use silt_preload_protocol::wal::{Flushes, Header, WRITE_BYTES_MAX};
 
-use crate::link::{receive_all, send_all};
+use crate::link::send_all;
 
 pub struct Wal(pub OwnedFd);
 
@@ -25,10 +25,7 @@ impl Wal {
     }
 
     /// Returns the end of the last whole record that has been written.
-    pub fn flush(&self) -> u64 {
-        let mut end = [0; 8];
-        send_all(self.0.as_fd(), &Header::FLUSH.encode());
-        receive_all(self.0.as_fd(), &mut end);
-        u64::from_le_bytes(end)
+    pub fn flush(&self, flushes: &Flushes) -> u64 {
+        flushes.wait(|| send_all(self.0.as_fd(), &Header::FLUSH.encode()))
     }
 }

@@ -19,7 +19,11 @@ use self::workload::{Bulk, Target, Workload};
 /// Set for the copy of this program that runs in namespaces of its own.
 const ISOLATED: &str = "PROMISES_ISOLATED";
 /// A shell is the first process there, to reap orphans. All that is left ends with it.
-const UNSHARE: &str = "--net --mount --pid --fork --kill-child --mount-proc sh -c";
+const UNSHARE: &str = "--net --mount --pid --fork --kill-child=TERM --mount-proc sh -c";
+/// That shell. Nothing can end a process that waits for a frozen disk, so it thaws them all.
+const SUPERVISE: &str = r#"trap : INT TERM; "$0" "$@" & wait $!; status=$?; kill -KILL $! 2>/dev/null
+    findmnt -rno TARGET | grep /silt-promises- | xargs -rn1 fsfreeze --unfreeze 2>/dev/null
+    exit $status"#;
 
 /// Check Silt's promises under load and faults
 #[derive(Parser)]
@@ -77,12 +81,12 @@ async fn main() -> ExitCode {
 async fn local(run: &Run, layout: Layout, faults: &[FaultKind]) -> Result<bool> {
     let (program, is_isolated) = (std::env::current_exe()?, std::env::var_os(ISOLATED).is_some());
     if !is_isolated && can_isolate() {
-        let mut again = unshare("\"$0\" \"$@\"; exit $?");
+        let mut again = unshare(SUPERVISE);
         again.arg(program).args(std::env::args_os().skip(1)).env(ISOLATED, "1");
         return Ok(again.status()?.success());
     }
     if !is_isolated {
-        eprintln!("without root and nftables there are no partitions, lost packets or full disks");
+        eprintln!("without root and nftables there are no faults of links, nor full or hung disks");
     }
     begin(run)?;
     let programs = program.parent().unwrap_or(Path::new("."));

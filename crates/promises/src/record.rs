@@ -29,6 +29,8 @@ pub const ENTRIES_KEPT: u64 = 64;
 pub const SKEW_MAX: Duration = Duration::from_secs(120);
 /// A deposed compute answers no request that arrives later than this.
 pub const DEPOSED_READS_MAX: Duration = Duration::from_secs(1);
+/// This long after the last fault, the cluster has healed: see `checker/healing.rs`.
+pub const HEALING_MAX: Duration = Duration::from_secs(30);
 /// Begins the error for an answer that does not even have the rows and columns of a right one.
 pub const MISSHAPEN: &str = "an answer of the wrong shape";
 
@@ -124,6 +126,10 @@ pub enum Operation {
         has_succeeded: bool,
     },
     Page(Page),
+    /// A tenant was split into this many shards, which must change no answer.
+    Split {
+        shards: u8,
+    },
     /// The position that Silt gave for a time after the commit of `write` and before that of `next`.
     Time {
         write: WriteId,
@@ -137,6 +143,16 @@ pub enum Operation {
     Log {
         branch: BranchId,
         step: LogStep,
+    },
+    /// A new connection committed, to a first branch or to a new fork of it. It read next to nothing,
+    /// so it shows that there is service even where audits are slow.
+    Pulse {
+        main: BranchId,
+        is_on_fork: bool,
+    },
+    /// What `silt status` would show: each node that is not up, with its state.
+    Status {
+        not_up: Vec<String>,
     },
     /// An error or a timeout, which promises nothing.
     Failed {
@@ -277,15 +293,31 @@ pub enum FaultKind {
     Slow,
     Partition,
     OneWayPartition,
+    /// A node cannot reach any node of one role, and reaches all others.
+    PartialPartition,
     PacketLoss,
     EmptyDisk,
     OldDisk,
     FullDisk,
+    /// Writes and flushes do not return. Reads do.
+    HungDisk,
+    /// The same, for up to 1.5 s at a time.
+    SlowDisk,
     FlippedBits,
     DamagedObjects,
     /// Bits flip on the disk of one member of etcd, which serves from it and is then replaced.
     DamagedCatalog,
     SkewedClock,
+    /// A node ran with one option wrong, or refused to.
+    Misconfiguration,
+    /// All controllers, or all members of etcd, were paused.
+    NoControlPlane,
+    /// One acceptor was killed, after [`HEALING_MAX`] without a fault.
+    #[value(skip)]
+    KillAfterHealing,
+    /// One of Silt's nodes was found to have ended by itself.
+    #[value(skip)]
+    Exit,
     /// A node was drained, removed, and replaced by an empty one.
     Retirement,
     /// A node began to drain, and was resumed.

@@ -5,6 +5,7 @@
 //! one [`Sandboxes`], and spawns a [`Sandbox`] for each [`Spec`].
 
 mod cgroup;
+mod client;
 mod directory;
 mod launcher;
 mod priority;
@@ -14,6 +15,7 @@ mod protocol;
 mod sandbox;
 mod sandboxes;
 
+pub use client::confine_client;
 pub use directory::Entry;
 pub use launcher::run_launcher_if_asked;
 pub use priority::Priority;

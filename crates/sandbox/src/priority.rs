@@ -13,7 +13,6 @@ use crate::processes::visit_tree;
 /// Gives a sixth of the CPU weight, as the cgroup does.
 const FORK_NICENESS: i32 = 8;
 const SECOND_PASS_DELAY: Duration = Duration::from_millis(200);
-const AUTOGROUP_INTERVAL: Duration = Duration::from_secs(1);
 /// An ordinary user may renice a session only if nobody on the machine has for 100 ms.
 const AUTOGROUP_RETRY: Duration = Duration::from_millis(50);
 
@@ -50,31 +49,25 @@ impl Priority {
         };
         visit_tree(main, give_to);
         async move {
-            // A `fork` that was under way had copied the old values, and its child was not listed.
-            tokio::time::sleep(SECOND_PASS_DELAY).await;
-            visit_tree(main, give_to);
-            let has_autogroups = || {
-                fs::read("/proc/sys/kernel/sched_autogroup_enabled").is_ok_and(|on| on == b"1\n")
+            let second_pass = async {
+                // A `fork` that was under way had copied the old values, and its child was not listed.
+                tokio::time::sleep(SECOND_PASS_DELAY).await;
+                visit_tree(main, give_to);
             };
-            if self == Self::Fork && !has_weight && has_autogroups() {
-                renice_sessions(main).await;
-            }
+            let session = async {
+                if self == Self::Fork && !has_weight {
+                    renice_session(main).await;
+                }
+            };
+            tokio::join!(second_pass, session);
         }
     }
 }
 
-/// Outside a CPU cgroup, Linux shares CPU between sessions first. Each Postgres backend starts a
-/// session, which inherits no niceness, and nothing announces it. So this polls, and never returns.
-async fn renice_sessions(main: Pid) {
-    loop {
-        let mut is_throttled = false;
-        visit_tree(main, |process| {
-            let path = format!("/proc/{process}/autogroup");
-            if !is_throttled && fs::read(&path).is_ok_and(|text| text.ends_with(b"nice 0\n")) {
-                let written = fs::write(path, FORK_NICENESS.to_string());
-                is_throttled = written.is_err_and(|error| error.kind() == ErrorKind::WouldBlock);
-            }
-        });
-        tokio::time::sleep(if is_throttled { AUTOGROUP_RETRY } else { AUTOGROUP_INTERVAL }).await;
+/// Outside a CPU cgroup, Linux shares CPU between sessions first. A sandbox is one session.
+async fn renice_session(main: Pid) {
+    let renice = || fs::write(format!("/proc/{main}/autogroup"), FORK_NICENESS.to_string());
+    while renice().is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
+        tokio::time::sleep(AUTOGROUP_RETRY).await;
     }
 }

@@ -43,6 +43,8 @@ pub struct Plan {
     /// The working directory, or with namespaces an empty one to mount the new root on.
     pub directory: PathBuf,
     pub provided: PathBuf,
+    /// For each file there, by its name.
+    pub provided_checksums: Vec<(String, u32)>,
     pub read_only: Vec<PathBuf>,
     pub shared: Option<PathBuf>,
     /// Begins with the program's absolute path.

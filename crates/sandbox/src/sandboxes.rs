@@ -45,12 +45,15 @@ pub struct Spec {
     /// Inherited as 3, 4, 5 and so on. Never pass a directory, or a memfd that must stay
     /// unchanged and is not sealed.
     pub descriptors: Vec<OwnedFd>,
+    /// In place of those that the host's other sandboxes have.
+    pub limits: Option<Limits>,
 }
 
 /// The sandboxes of one host.
 pub struct Sandboxes {
     /// Holds the provided files, and a directory for each sandbox, named as its cgroups are.
     base: PathBuf,
+    provided_checksums: Vec<(String, u32)>,
     limits: Limits,
     protection: Protection,
     host_groups: Groups,
@@ -122,7 +125,14 @@ impl Sandboxes {
         create_directory(base, 0o711)?;
         let tasks = TaskTracker::new();
         tasks.close();
-        let sandboxes = Self { base: base.into(), limits, protection, host_groups, tasks };
+        let sandboxes = Self {
+            base: base.into(),
+            provided_checksums: Vec::new(),
+            limits,
+            protection,
+            host_groups,
+            tasks,
+        };
         create_directory(&base.join(PROVIDED), 0o755)?;
         let trial = Spec {
             program: "/bin/sh".into(),
@@ -146,11 +156,12 @@ impl Sandboxes {
     }
 
     /// Stores a file that every sandbox may read and execute, and returns its path there.
-    pub fn provide(&self, name: &str, content: &[u8]) -> Result<PathBuf> {
+    pub fn provide(&mut self, name: &str, content: &[u8]) -> Result<PathBuf> {
         let path = self.base.join(PROVIDED).join(name);
         let mut file = fs::File::create_new(&path).context(path.display())?;
         io::Write::write_all(&mut file, content).context(path.display())?;
         file.set_permissions(Permissions::from_mode(0o555))?;
+        self.provided_checksums.push((name.into(), silt_base::checksum(content)));
         let is_mounted = self.protection.isolation == Isolation::Namespaces;
         Ok(if is_mounted { Path::new(protocol::PROVIDED_MOUNT).join(name) } else { path })
     }
@@ -220,10 +231,11 @@ impl Sandboxes {
         Ok(Plan {
             isolation: self.protection.isolation,
             user: self.protection.user,
-            limits: self.limits,
+            limits: spec.limits.unwrap_or(self.limits),
             groups: self.host_groups.child(&name),
             directory: self.base.join(&name),
             provided: self.base.join(PROVIDED),
+            provided_checksums: self.provided_checksums.clone(),
             read_only: spec.read_only.clone(),
             shared: spec.shared.clone(),
             arguments: arguments.map(c_string).collect::<Result<_>>()?,

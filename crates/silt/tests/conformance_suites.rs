@@ -1,11 +1,17 @@
 //! Postgres's own regression and isolation suites pass on a compute, with no test excluded, and
 //! what they leave behind is the same on a fresh compute and on a fresh branch.
+//!
+//! The suites are those of 15, since no package has later ones. On a later version they must print
+//! what they print on stock Postgres of that version.
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use silt_testkit::{Builder, Cluster, Session, eventually, postgres_program, run};
+use silt_postgres::{Stock, Version};
+use silt_testkit::{
+    Builder, Cluster, Outcome, Session, eventually, files_under, postgres_program, run,
+};
 use tempfile::TempDir;
 use tokio::process::Command;
 use tokio_postgres::Config;
@@ -44,6 +50,41 @@ const ISOLATION: Suite = Suite {
     database: "isolation_regression",
 };
 
+/// As far as the suites can tell, those of a compute.
+const STOCK_SETTINGS: [&str; 9] = [
+    "fsync=off",
+    "max_prepared_transactions=100",
+    "timezone=UTC",
+    "datestyle=iso, mdy",
+    "default_text_search_config=pg_catalog.english",
+    "effective_io_concurrency=32",
+    "maintenance_io_concurrency=32",
+    "synchronize_seqscans=off",
+    "max_wal_size=256MB",
+];
+
+/// Where 15's scripts print, on a later version, what differs between any two servers.
+const FOR_LATER_VERSIONS: [(&str, &str); 9] = [
+    // 18 counts buffers unasked.
+    ("EXPLAIN (ANALYZE", "EXPLAIN (BUFFERS OFF, ANALYZE"),
+    ("EXPLAIN (analyze", "EXPLAIN (buffers off, analyze"),
+    ("explain (analyze", "explain (buffers off, analyze"),
+    ("explain (costs off, analyze", "explain (buffers off, costs off, analyze"),
+    // 18 lists NOT NULL constraints, whose names tie in this query's order.
+    (
+        "where conrelid::regclass::text like 'idxpart%'",
+        "where conrelid::regclass::text like 'idxpart%' and contype <> 'n'",
+    ),
+    // 15's library does not load, and the SQLSTATE of that comes from whatever `errno` last was.
+    ("AS :'regresslib', 'nosuchsymbol'", "AS 'plpgsql', 'nosuchsymbol'"),
+    // From 16 on the table does not become a view, so this shows an OID and an xid.
+    ("select reltoastrelid, relkind, relfrozenxid", "select relkind"),
+    // From 16 on this warns of each table that it skips, in the physical order of `pg_index`.
+    ("\nCLUSTER;\n", "\nSET client_min_messages = error;\nCLUSTER;\nRESET client_min_messages;\n"),
+    // 18 takes this, and names the socket on which it finds no publisher.
+    ("ALTER SUBSCRIPTION regress_testsub SET (two_phase = false);", ""),
+];
+
 /// So small that pages are forever leaving Postgres and the scratch.
 fn tiny() -> Builder {
     Cluster::builder()
@@ -61,6 +102,14 @@ async fn copy_suites() -> TempDir {
     let copy = tempfile::Builder::new().prefix("silt-suites-").tempdir().unwrap();
     run(Command::new("cp").arg("-r").arg(source.join(".")).arg(copy.path())).await.success();
     fs::create_dir(copy.path().join("regress/results")).unwrap();
+    if Version::under_test() != Version::OLDEST {
+        for path in files_under(&copy.path().join("regress/sql")) {
+            // A few are in other encodings, and need no change.
+            let Ok(script) = fs::read_to_string(&path) else { continue };
+            let adapt = |script: String, (old, new): &(&str, &str)| script.replace(old, new);
+            fs::write(path, FOR_LATER_VERSIONS.iter().fold(script, adapt)).unwrap();
+        }
+    }
     run(Command::new("chmod").args(["-R", "a+rwX"]).arg(copy.path())).await.success();
     copy
 }
@@ -75,18 +124,51 @@ async fn aim(cluster: &Cluster, branch: &str, mut program: Command) -> Command {
     program
 }
 
-async fn run_suite(cluster: &Cluster, suite: &Suite, copy: &Path) {
+/// Runs the suite on the server that `runner` is aimed at.
+async fn run_runner(mut runner: Command, suite: &Suite, copy: &Path) -> Outcome {
     let directory = copy.join(suite.directory);
     let psql = postgres_program("psql");
     let binaries = Path::new(psql.as_std().get_program()).parent().unwrap();
-    let runner = Command::new(copy.join("bin").join(suite.runner));
-    let mut runner = aim(cluster, "suite/main", runner).await;
     runner.current_dir(&directory).arg("--bindir").arg(binaries).arg("--dlpath").arg(&directory);
-    let outcome = run(runner.args(["--schedule", suite.schedule])).await;
-    let differences = fs::read_to_string(directory.join("regression.diffs")).unwrap_or_default();
+    run(runner.args(["--schedule", suite.schedule])).await
+}
+
+async fn run_suite(cluster: &Cluster, suite: &Suite, copy: &Path) {
+    let runner = Command::new(copy.join("bin").join(suite.runner));
+    let outcome = run_runner(aim(cluster, "suite/main", runner).await, suite, copy).await;
+    let differences = copy.join(suite.directory).join("regression.diffs");
+    let differences = fs::read_to_string(differences).unwrap_or_default();
     assert_eq!(outcome.code, Some(0), "{}{}{differences}", outcome.stdout, outcome.stderr);
     let verdict = outcome.stdout.lines().find(|line| line.contains("tests passed")).unwrap();
     println!("{}:{verdict}", suite.directory);
+}
+
+/// Replaces the expected output in `copy` by what stock Postgres of the version under test prints.
+async fn expect_as_on_stock(suite: &Suite, copy: &Path) {
+    let (own, mut stock) = (copy_suites().await, Stock::new().unwrap());
+    let mut initdb = Command::from(stock.command("initdb"));
+    initdb.args(["--no-sync", "--username=admin", "--encoding=UTF8", "--locale=C.UTF-8"]);
+    run(initdb.args(Version::under_test().initdb_without_checksums)).await.success();
+    stock.start(&STOCK_SETTINGS).unwrap();
+    let mut runner = Command::new(own.path().join("bin").join(suite.runner));
+    runner.env("PGHOST", stock.root()).env("PGUSER", "admin");
+    let outcome = run_runner(runner, suite, own.path()).await;
+    assert!(matches!(outcome.code, Some(0 | 1)), "{outcome:?}");
+    assert!(!stock.log().contains("terminated by signal"), "{}", stock.log());
+
+    let expected = copy.join(suite.directory).join("expected");
+    fs::remove_dir_all(&expected).unwrap();
+    fs::create_dir(&expected).unwrap();
+    fs::remove_file(copy.join(suite.directory).join("resultmap")).ok();
+    let [theirs, ours] = [own.path(), copy].map(|path| path.as_os_str().as_encoded_bytes());
+    for path in files_under(&own.path().join(suite.directory).join("results")) {
+        let mut output = fs::read(&path).unwrap();
+        // Both directories' names are equally long.
+        while let Some(at) = output.windows(theirs.len()).position(|window| window == theirs) {
+            output[at..][..ours.len()].copy_from_slice(ours);
+        }
+        fs::write(expected.join(path.file_name().unwrap()), output).unwrap();
+    }
 }
 
 /// A dump, with the values of its sequences set apart.
@@ -167,6 +249,9 @@ async fn check_aftermath(cluster: &Cluster, database: &str) {
 async fn conform(builder: Builder, suite: &Suite, must_refetch: bool) {
     // The database goes on using the suite's libraries.
     let copy = copy_suites().await;
+    if Version::under_test() != Version::OLDEST {
+        expect_as_on_stock(suite, copy.path()).await;
+    }
     let cluster = builder.setting("SILT_SHARED_DIRECTORY", copy.path().display()).start().await;
     cluster.silt("tenant create suite").await;
     cluster.connect("suite/main --admin").await.execute(STOCK_ROLES).await;

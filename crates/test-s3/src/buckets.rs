@@ -1,12 +1,16 @@
-//! S3's calls, answered from files.
+//! S3's calls, answered from files or from other test servers.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io;
 use std::time::SystemTime;
 
 use futures::{StreamExt, TryStreamExt};
+use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
+use object_store::{
+    Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload,
+};
 use s3s::dto::{
     CommonPrefix, DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput,
     DeletedObject, ETag, GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput,
@@ -20,17 +24,40 @@ const LISTING_ENTRIES_MAX: usize = 1000;
 type Reply<T> = S3Result<S3Response<T>>;
 
 pub struct Buckets {
-    files: LocalFileSystem,
+    /// Each object is in one of these, by a hash of its name.
+    stores: Vec<Box<dyn ObjectStore>>,
 }
 
 impl Buckets {
     pub fn open(root: &std::path::Path) -> io::Result<Self> {
         std::fs::create_dir_all(root)?;
-        Ok(Self { files: LocalFileSystem::new_with_prefix(root)?.with_fsync(true) })
+        Ok(Self {
+            stores: vec![Box::new(LocalFileSystem::new_with_prefix(root)?.with_fsync(true))],
+        })
+    }
+
+    /// Keeps the objects on the test servers at `urls`, of which there is at least one.
+    pub fn spread_over(urls: &[String]) -> io::Result<Self> {
+        let mut stores: Vec<Box<dyn ObjectStore>> = Vec::new();
+        for url in urls {
+            let mut builder = AmazonS3Builder::new().with_bucket_name("spread");
+            for (name, value) in crate::client_settings(url) {
+                builder = builder.with_config(name.to_lowercase().parse()?, value);
+            }
+            stores.push(Box::new(builder.build()?));
+        }
+        Ok(Self { stores })
+    }
+
+    fn store_of(&self, path: &Path) -> &dyn ObjectStore {
+        let mut hasher = DefaultHasher::new();
+        path.hash(&mut hasher);
+        &*self.stores[hasher.finish() as usize % self.stores.len()]
     }
 
     async fn delete(&self, bucket: &str, key: &str) -> S3Result<()> {
-        match self.files.delete(&locate(bucket, key)?).await {
+        let path = locate(bucket, key)?;
+        match self.store_of(&path).delete(&path).await {
             Ok(()) | Err(Error::NotFound { .. }) => Ok(()),
             Err(error) => Err(translate(error)),
         }
@@ -38,12 +65,20 @@ impl Buckets {
 
     /// Everything under a prefix that names a folder, in no order. Folders come without metadata.
     async fn entries(&self, input: &ListObjectsV2Input) -> S3Result<Vec<Entry>> {
+        let listings = self.stores.iter().map(|store| Self::entries_in(&**store, input));
+        Ok(futures::future::try_join_all(listings).await?.concat())
+    }
+
+    async fn entries_in(
+        store: &dyn ObjectStore,
+        input: &ListObjectsV2Input,
+    ) -> S3Result<Vec<Entry>> {
         let folder = locate(&input.bucket, input.prefix.as_deref().unwrap_or_default())?;
         let (objects, folders) = if input.delimiter.is_some() {
-            let found = self.files.list_with_delimiter(Some(&folder)).await.map_err(translate)?;
+            let found = store.list_with_delimiter(Some(&folder)).await.map_err(translate)?;
             (found.objects, found.common_prefixes)
         } else {
-            (self.files.list(Some(&folder)).try_collect().await.map_err(translate)?, Vec::new())
+            (store.list(Some(&folder)).try_collect().await.map_err(translate)?, Vec::new())
         };
         let key = |path: &Path| path.as_ref()[input.bucket.len() + 1..].to_owned();
         let objects = objects.into_iter().map(|meta| (key(&meta.location), Some(meta)));
@@ -61,20 +96,24 @@ impl S3 for Buckets {
             .map_err(|error| s3_error!(IncompleteBody, "{error}"))?;
         let mode = if if_none_match.is_some() { PutMode::Create } else { PutMode::Overwrite };
         let (path, payload) = (locate(&bucket, &key)?, PutPayload::from_iter(chunks));
-        let put = self.files.put_opts(&path, payload, mode.into()).await.map_err(translate)?;
+        let put =
+            self.store_of(&path).put_opts(&path, payload, mode.into()).await.map_err(translate)?;
         Ok(S3Response::new(PutObjectOutput { e_tag: tag(put.e_tag), ..Default::default() }))
     }
 
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> Reply<GetObjectOutput> {
         let GetObjectInput { bucket, key, range, .. } = request.input;
-        let mut object = self.files.get(&locate(&bucket, &key)?).await.map_err(translate)?;
+        let path = locate(&bucket, &key)?;
+        let store = self.store_of(&path);
+        let range = match range {
+            Some(range) => Some(range.check(store.head(&path).await.map_err(translate)?.size)?),
+            None => None,
+        };
+        let options = GetOptions::new().with_range(range.clone());
+        let object = store.get_opts(&path, options).await.map_err(translate)?;
         let meta = object.meta.clone();
-        let mut content_range = None;
-        if let Some(range) = range {
-            object.range = range.check(meta.size)?;
-            let (first, last) = (object.range.start, object.range.end - 1);
-            content_range = Some(format!("bytes {first}-{last}/{}", meta.size));
-        }
+        let content_range =
+            range.map(|it| format!("bytes {}-{}/{}", it.start, it.end - 1, meta.size));
         let bytes = object.bytes().await.map_err(translate)?;
         Ok(S3Response::new(GetObjectOutput {
             content_length: Some(bytes.len() as i64),
@@ -88,7 +127,7 @@ impl S3 for Buckets {
 
     async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Reply<HeadObjectOutput> {
         let path = locate(&request.input.bucket, &request.input.key)?;
-        let meta = self.files.head(&path).await.map_err(translate)?;
+        let meta = self.store_of(&path).head(&path).await.map_err(translate)?;
         Ok(S3Response::new(HeadObjectOutput {
             content_length: Some(meta.size as i64),
             last_modified: Some(modified(&meta)),
@@ -125,6 +164,7 @@ impl S3 for Buckets {
         let after = request.input.continuation_token.or(request.input.start_after);
         entries.retain(|(key, _)| Some(key) > after.as_ref());
         entries.sort_by(|(one, _), (other, _)| one.cmp(other));
+        entries.dedup_by(|(one, _), (other, _)| one == other);
         let is_truncated = entries.len() > LISTING_ENTRIES_MAX;
         entries.truncate(LISTING_ENTRIES_MAX);
 

@@ -21,7 +21,7 @@ use s3s::auth::SimpleAuth;
 use s3s::service::S3ServiceBuilder;
 use tokio::net::TcpListener;
 
-use buckets::Buckets;
+pub use buckets::Buckets;
 use meter::Meter;
 
 /// Both the access key and the secret key.
@@ -47,7 +47,16 @@ pub async fn serve_with_latency(
     root: &Path,
     latency: Duration,
 ) -> io::Result<Infallible> {
-    let mut builder = S3ServiceBuilder::new(Buckets::open(root)?);
+    serve_buckets(listener, Buckets::open(root)?, latency).await
+}
+
+/// As [`serve_with_latency`], wherever the objects are.
+pub async fn serve_buckets(
+    listener: TcpListener,
+    buckets: Buckets,
+    latency: Duration,
+) -> io::Result<Infallible> {
+    let mut builder = S3ServiceBuilder::new(buckets);
     builder.set_auth(SimpleAuth::from_single(KEY, KEY));
     let (s3, meter) = (builder.build(), Arc::new(Meter::default()));
     let service = service_fn(move |request: Request<Incoming>| {

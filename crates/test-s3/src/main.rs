@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::Parser;
+use silt_test_s3::Buckets;
 use tokio::net::TcpListener;
 
 /// Serves a directory as S3, for tests only, and prints the variables that its clients need
@@ -18,6 +19,9 @@ struct Arguments {
     /// Delays every request, as distance would
     #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
     latency: Duration,
+    /// Keep the objects on these other test servers instead, if one disk is too small
+    #[arg(long, value_name = "URL", value_delimiter = ',')]
+    spread_over: Vec<String>,
 }
 
 #[tokio::main]
@@ -28,6 +32,9 @@ async fn main() -> io::Result<()> {
     for (name, value) in silt_test_s3::client_settings(&url) {
         println!("{name}={value}");
     }
-    match silt_test_s3::serve_with_latency(listener, &arguments.directory, arguments.latency)
-        .await? {}
+    let buckets = match &arguments.spread_over[..] {
+        [] => Buckets::open(&arguments.directory)?,
+        urls => Buckets::spread_over(urls)?,
+    };
+    match silt_test_s3::serve_buckets(listener, buckets, arguments.latency).await? {}
 }

@@ -10,9 +10,11 @@ use rustix::process::Signal;
 use serde_json::Value;
 use silt_api::{Client, ClientOptions, NodeState};
 use silt_base::Lsn;
+use silt_postgres::Version;
 use tempfile::TempDir;
 use tokio::process::Command;
 
+use crate::real_s3::RealS3;
 use crate::{
     Etcd, Outcome, S3, Session, files_under, own_loopback, postgres_program, run, send_signal,
     until,
@@ -25,18 +27,31 @@ pub struct Builder {
     settings: BTreeMap<String, String>,
     arguments: String,
     is_distributed: bool,
+    needs_object_files: bool,
+    has_default_postgres: bool,
 }
 
 impl Builder {
     /// Runs on etcd, S3 and two controllers, as every test does if `TEST_DISTRIBUTED` is set. The
-    /// objects are still files under `objects` in the cluster's directory.
+    /// objects are still files under `objects` in the cluster's directory, unless `TEST_S3_URL` names
+    /// a real S3.
     pub fn distributed(self) -> Self {
         Self { is_distributed: true, ..self }
+    }
+
+    /// Never uses a real S3, for a test that damages the objects' files or stops their server.
+    pub fn object_files(self) -> Self {
+        Self { needs_object_files: true, ..self }
     }
 
     /// Never adds etcd, S3 or a second controller, for a test that sets these up or depends on them.
     pub fn embedded(self) -> Self {
         Self { is_distributed: false, ..self }
+    }
+
+    /// Leaves the version of new tenants to the cluster, instead of the version under test.
+    pub fn without_default_postgres(self) -> Self {
+        Self { has_default_postgres: false, ..self }
     }
 
     /// Sets one of the nodes' options by its variable, such as `SILT_SCRATCH_LIMIT`.
@@ -65,14 +80,20 @@ impl Builder {
             .spawn()
             .unwrap();
         let services = self.is_distributed.then(|| (Etcd::start(), S3::start(dir.path())));
+        let may_be_real = self.is_distributed && !self.needs_object_files;
+        let real_s3 = may_be_real.then(RealS3::from_environment).flatten();
         if let Some((etcd, s3)) = &services {
             self = self.arguments("--controllers 2").setting("SILT_ETCD", etcd.url());
-            self.settings.extend(s3.settings("objects"));
+            self.settings.extend(real_s3.as_ref().map_or(s3.settings("objects"), RealS3::settings));
         }
-        let cluster = Cluster { services, dir, janitor };
+        let cluster = Cluster { services, real_s3, dir, janitor };
 
         let up = format!("up --detach --address {} {}", own_loopback(), self.arguments);
-        run(cluster.command(&up).envs(self.settings)).await.success();
+        let mut up = cluster.command(&up);
+        if !self.has_default_postgres {
+            up.env_remove("SILT_DEFAULT_POSTGRES");
+        }
+        run(up.envs(self.settings)).await.success();
         cluster
     }
 }
@@ -81,6 +102,7 @@ impl Builder {
 /// them and deletes their files, which a failed test keeps if `KEEP_FAILED_CLUSTERS` is set.
 pub struct Cluster {
     services: Option<(Etcd, S3)>,
+    real_s3: Option<RealS3>,
     dir: TempDir,
     janitor: Child,
 }
@@ -88,7 +110,13 @@ pub struct Cluster {
 impl Cluster {
     pub fn builder() -> Builder {
         let is_distributed = std::env::var_os("TEST_DISTRIBUTED").is_some();
-        Builder { settings: BTreeMap::new(), arguments: String::new(), is_distributed }
+        Builder {
+            settings: BTreeMap::new(),
+            arguments: String::new(),
+            is_distributed,
+            has_default_postgres: true,
+            needs_object_files: false,
+        }
     }
 
     pub async fn start() -> Self {
@@ -118,6 +146,7 @@ impl Cluster {
 
     /// The object storage of a [distributed](Builder::distributed) cluster.
     pub fn s3(&mut self) -> &mut S3 {
+        assert!(self.real_s3.is_none(), "build the cluster with `object_files`");
         &mut self.services.as_mut().expect("the cluster is distributed").1
     }
 
@@ -125,6 +154,7 @@ impl Cluster {
     pub fn command(&self, line: &str) -> Command {
         let mut command = Command::new(Self::binary());
         command.args(line.split_whitespace()).env("SILT_DIR", self.dir());
+        command.env("SILT_DEFAULT_POSTGRES", Version::under_test().major.to_string());
         command.env_remove("SILT_URL").env_remove("SILT_TOKEN");
         command
     }
@@ -205,9 +235,16 @@ impl Cluster {
         node.load.get(name).copied()
     }
 
-    /// The files of all tenants in object storage.
+    /// A directory with a file for each object, to be read at once: of a real S3, it is a copy.
+    pub fn objects(&self) -> PathBuf {
+        let directory = self.dir().join("objects");
+        self.real_s3.iter().for_each(|s3| s3.copy_to(&directory));
+        directory
+    }
+
+    /// The files of all tenants among [those](Self::objects).
     pub fn tenant_objects(&self) -> Vec<PathBuf> {
-        files_under(&self.dir().join("objects/tenants"))
+        files_under(&self.objects().join("tenants"))
     }
 
     pub fn dir_of(&self, node: &str) -> PathBuf {

@@ -8,6 +8,7 @@ mod credentials;
 mod etcd;
 mod files;
 mod program;
+mod real_s3;
 mod s3;
 mod session;
 
@@ -30,6 +31,12 @@ pub const PATIENCE: Duration = Duration::from_secs(120);
 /// A file of this repository.
 pub fn repository_file(path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
+}
+
+/// The `sh` blocks of one of this repository's documents.
+pub fn shell_blocks(document: &str) -> Vec<String> {
+    let text = std::fs::read_to_string(repository_file(document)).unwrap();
+    text.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap().into()).collect()
 }
 
 /// On a loopback address of its own, no other test can take a stopped server's port.

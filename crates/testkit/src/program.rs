@@ -1,9 +1,9 @@
 //! Runs other programs.
 
-use std::path::PathBuf;
 use std::process::Stdio;
 
 use rustix::process::{Pid, Signal, kill_process};
+use silt_postgres::{Binaries, Version};
 use tokio::process::Command;
 
 /// How a program ended, and what it printed.
@@ -42,11 +42,9 @@ pub async fn run(command: &mut Command) -> Outcome {
     }
 }
 
-/// One of Postgres's own programs, such as `pgbench` or `pg_amcheck`.
+/// One of Postgres's own programs, such as `pgbench` or `pg_amcheck`, of the version under test.
 pub fn postgres_program(name: &str) -> Command {
-    let directory = std::env::var_os("SILT_POSTGRES_BIN");
-    let directory = directory.map_or("/usr/lib/postgresql/15/bin".into(), PathBuf::from);
-    Command::new(directory.join(name))
+    Command::new(Binaries::find(Version::under_test().major).unwrap().path(name))
 }
 
 #[track_caller]

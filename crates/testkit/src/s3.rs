@@ -25,10 +25,7 @@ impl S3 {
 
     /// The variables that make a node keep its objects in `bucket`.
     pub fn settings(&self, bucket: &str) -> Vec<(String, String)> {
-        let (url, location) = (format!("http://{}", self.address), format!("s3://{bucket}"));
-        let client = silt_test_s3::client_settings(&url).into_iter();
-        let all = client.chain([("SILT_OBJECT_STORE", location.as_str())]);
-        all.map(|(name, value)| (name.to_owned(), value.to_owned())).collect()
+        node_settings(&format!("http://{}", self.address), bucket)
     }
 
     /// Breaks every connection, and refuses new ones until [`Self::resume`].
@@ -55,4 +52,12 @@ impl Drop for S3 {
     fn drop(&mut self) {
         self.stop();
     }
+}
+
+/// The variables that make a node use `path`, a bucket and perhaps a prefix, on the server at `url`.
+pub(crate) fn node_settings(url: &str, path: &str) -> Vec<(String, String)> {
+    let location = format!("s3://{path}");
+    let client = silt_test_s3::client_settings(url).into_iter();
+    let all = client.chain([("SILT_OBJECT_STORE", location.as_str())]);
+    all.map(|(name, value)| (name.to_owned(), value.to_owned())).collect()
 }

@@ -1,5 +1,6 @@
 //! A Postgres connection with short ways to ask and to assert.
 
+use silt_api::PostgresUrl;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
 pub struct Session {
@@ -13,7 +14,11 @@ impl Session {
     }
 
     pub async fn try_connect(url: &str) -> Result<Self, String> {
-        let (client, connection) = tokio_postgres::connect(url, NoTls).await.map_err(describe)?;
+        // This driver cannot read a list of ports.
+        let first = PostgresUrl::parse(url).ok().filter(|url| url.gateways.len() > 1);
+        let first = first.and_then(|url| Some(url.attempts().next()?.1));
+        let connected = tokio_postgres::connect(first.as_deref().unwrap_or(url), NoTls).await;
+        let (client, connection) = connected.map_err(describe)?;
         tokio::spawn(connection);
         Ok(Self { client })
     }

@@ -53,13 +53,22 @@ impl Connection {
     }
 }
 
+/// Whom a port is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Audience {
+    /// They get the operator's certificate, if there is one.
+    Users,
+    Monitoring,
+}
+
 /// Answers requests until the node stops.
-pub async fn serve(node: Node, listener: TcpListener, router: Router) {
+pub async fn serve(node: Node, audience: Audience, listener: TcpListener, router: Router) {
     let mut lobby = Lobby::default();
     let accept = async {
         loop {
             let socket = accept_patiently(&listener).await;
-            let connection = admit(node.clone(), socket, router.clone(), lobby.enter().await);
+            let connection =
+                admit(node.clone(), audience, socket, router.clone(), lobby.enter().await);
             tokio::spawn(async move {
                 if let Err(error) = connection.await {
                     tracing::debug!(%error, "an HTTP connection failed");
@@ -70,7 +79,13 @@ pub async fn serve(node: Node, listener: TcpListener, router: Router) {
     node.stopping().run_until_cancelled(accept).await;
 }
 
-async fn admit(node: Node, socket: TcpStream, router: Router, stranger: Stranger) -> Result<()> {
+async fn admit(
+    node: Node,
+    audience: Audience,
+    socket: TcpStream,
+    router: Router,
+    stranger: Stranger,
+) -> Result<()> {
     let (peer, admitted) = (socket.peer_addr()?, CancellationToken::new());
     let connection = Connection { peer, admitted: admitted.clone(), place: Arc::default() };
     let service = TowerToHyperService::new(router);
@@ -78,7 +93,7 @@ async fn admit(node: Node, socket: TcpStream, router: Router, stranger: Stranger
         request.extensions_mut().insert(connection.clone());
         service.call(request)
     });
-    let mut answering = pin!(answer(&node, socket, service));
+    let mut answering = pin!(answer(&node, audience, socket, service));
     match stranger.during(admitted.run_until_cancelled(&mut answering)).await? {
         Some(ended) => ended,
         None => answering.await,
@@ -87,6 +102,7 @@ async fn admit(node: Node, socket: TcpStream, router: Router, stranger: Stranger
 
 async fn answer(
     node: &Node,
+    audience: Audience,
     socket: TcpStream,
     service: impl HttpService<Incoming, ResBody = Body, Error = Infallible>,
 ) -> Result<()> {
@@ -94,7 +110,13 @@ async fn answer(
     let stream = match node.tls() {
         None => Either::Left(socket),
         Some(tls) => {
-            let secured = tokio::time::timeout(TLS_TIMEOUT, tls.accept(socket)).await;
+            let accept = async {
+                match node.public_tls().filter(|_| audience == Audience::Users) {
+                    Some(public) => public.accept(socket).await.map(|(stream, _)| stream),
+                    None => Ok(tls.accept(socket).await?),
+                }
+            };
+            let secured = tokio::time::timeout(TLS_TIMEOUT, accept).await;
             Either::Right(secured.map_err(Error::unavailable)??)
         }
     };

@@ -15,7 +15,7 @@ use crate::controllers::Controllers;
 use crate::health::peers::{self, Pings};
 use crate::health::{Check, Health, probe_disk};
 use crate::protocol::control::{self, Heartbeat, NodeStatus};
-use crate::security::Lobby;
+use crate::security::{CertificateOptions, Lobby, PublicTls};
 use crate::transport::Greeter;
 use crate::{Dialer, Directory, Incoming, Role, Secrets};
 
@@ -48,6 +48,11 @@ pub struct NodeOptions {
     /// Do without TLS, which confines every port to loopback
     #[arg(long, env = "SILT_PLAINTEXT")]
     pub plaintext: bool,
+    /// With --plaintext, let the ports for users listen beyond loopback, as inside a container
+    #[arg(long, env = "SILT_EXPOSE_PLAINTEXT")]
+    pub expose_plaintext: bool,
+    #[command(flatten)]
+    pub certificate: CertificateOptions,
 }
 
 impl NodeOptions {
@@ -62,6 +67,8 @@ impl NodeOptions {
             controllers: Vec::new(),
             object_store: None,
             plaintext: true,
+            expose_plaintext: false,
+            certificate: CertificateOptions::default(),
         }
     }
 }
@@ -76,6 +83,7 @@ struct Inner {
     /// Tells this run of the process from earlier ones.
     boot: BootId,
     greeter: Greeter,
+    public_tls: Option<Arc<PublicTls>>,
     listener: Mutex<Option<TcpListener>>,
     dialer: Dialer,
     controllers: Controllers,
@@ -89,11 +97,13 @@ impl Node {
     /// Binds the node's port and starts its heartbeats. Must be called inside the runtime.
     pub fn start(role: Role, options: NodeOptions, secrets: Secrets) -> Result<Self> {
         std::fs::create_dir_all(&options.dir).context(options.dir.display())?;
-        let listener = bind(options.listen, &options)?;
+        let listener = bind(options.listen, options.plaintext)?;
         let directory = Directory::stored_in(options.dir.join("nodes.toml"));
         let dialer = Dialer::new(directory, &secrets, !options.plaintext)?;
         let tls = (!options.plaintext).then(|| secrets.tls_server()).transpose()?;
+        let public_tls = public_tls(role, &options, &secrets)?;
         let node = Self(Arc::new(Inner {
+            public_tls: public_tls.clone(),
             address: advertised(listener.local_addr()?, &options)?,
             boot: BootId::generate(),
             greeter: Greeter { name: options.name, role, secrets, tls: tls.map(Into::into) },
@@ -108,6 +118,7 @@ impl Node {
         }));
         node.spawn(node.health().clone().keep_time());
         node.spawn(node.clone().send_heartbeats());
+        public_tls.into_iter().for_each(|tls| node.spawn(tls.keep_reloading()));
         if matches!(role, Role::Acceptor | Role::PageServer | Role::Compute) {
             node.watch_disk();
         }
@@ -147,6 +158,11 @@ impl Node {
     /// The TLS settings for this node's ports, unless it runs in plain text.
     pub fn tls(&self) -> Option<&tokio_rustls::TlsAcceptor> {
         self.0.greeter.tls.as_ref()
+    }
+
+    /// The same for the port that a gateway's or a controller's users reach.
+    pub fn public_tls(&self) -> Option<&PublicTls> {
+        self.0.public_tls.as_deref()
     }
 
     /// Dials with this node's own credentials.
@@ -210,7 +226,8 @@ impl Node {
 
     /// Binds a further port, for users. Returns it with the `host:port` at which they reach it.
     pub fn bind_public(&self, address: SocketAddr) -> Result<(TcpListener, String)> {
-        let listener = bind(address, self.options())?;
+        let NodeOptions { plaintext, expose_plaintext, .. } = *self.options();
+        let listener = bind(address, plaintext && !expose_plaintext)?;
         let advertised = advertised(listener.local_addr()?, self.options())?;
         Ok((listener, advertised))
     }
@@ -293,8 +310,24 @@ pub async fn accept_patiently(listener: &TcpListener) -> tokio::net::TcpStream {
     }
 }
 
-fn bind(address: SocketAddr, options: &NodeOptions) -> Result<TcpListener> {
-    if options.plaintext && !address.ip().is_loopback() {
+fn public_tls(
+    role: Role,
+    options: &NodeOptions,
+    secrets: &Secrets,
+) -> Result<Option<Arc<PublicTls>>> {
+    match (role, options.plaintext) {
+        (Role::Controller | Role::Gateway, false) => {
+            Ok(Some(Arc::new(PublicTls::new(secrets.identity()?, options.certificate.clone())?)))
+        }
+        (_, true) if options.certificate.public_certificate.is_some() => {
+            Err(Error::invalid("--public-certificate needs a cluster with TLS"))
+        }
+        _ => Ok(None),
+    }
+}
+
+fn bind(address: SocketAddr, only_loopback: bool) -> Result<TcpListener> {
+    if only_loopback && !address.ip().is_loopback() {
         return Err(Error::invalid(format_args!(
             "refusing to listen on {address} without TLS: drop --plaintext, or use loopback"
         )));

@@ -151,7 +151,14 @@ async fn a_stranger_may_not_send_a_long_greeting_but_a_deep_lineage_gets_in() {
 
     let timeline = TimelineSpec { id: TimelineId::generate(), start: Lsn::MAX, membership: None };
     let (tenant, ancestors) = (TenantId::generate(), vec![timeline.clone(); 2000]);
-    let lineage = Lineage { tenant, shard_count: 1, timeline, ancestors, image: ImageId(0) };
+    let lineage = Lineage {
+        postgres: silt_base::MajorVersion::UNRECORDED,
+        tenant,
+        first_shard_count: 1,
+        timeline,
+        ancestors,
+        image: ImageId(0),
+    };
     let compute = Principal::Compute {
         id: ComputeId::generate(),
         lineage: Arc::new(lineage),

@@ -25,8 +25,9 @@ const REPORTS_PER_CALL: usize = 1000;
 const LARGEST_SHOWN: usize = 5;
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const HEAD_PATIENCE: Duration = Duration::from_secs(1);
-/// Past this share of the disk limit, every timeline that holds more than most counts as large.
+/// Past this share of the disk limit, the timelines that hold most of the WAL count as large.
 const FILLING_PERCENT: u64 = 25;
+const MOST_PERCENT: u64 = 80;
 
 impl Duties {
     pub(super) async fn report_logs(&self) -> Result<()> {
@@ -37,8 +38,9 @@ impl Duties {
             let mut holdings = self.engine.store.holdings(now);
             let log_bytes = holdings.iter().map(Holding::bytes).sum();
             self.publish_figures(log_bytes);
-            let large = self.large_bytes(log_bytes / holdings.len().max(1) as u64);
-            self.publish_largest(&mut holdings, large);
+            holdings.sort_unstable_by_key(|holding| Reverse(holding.bytes()));
+            let large = self.large_bytes(&holdings);
+            self.publish_largest(&holdings, large);
 
             let (before, mut due) = (std::mem::take(&mut last_reported), Vec::new());
             for holding in holdings {
@@ -57,9 +59,12 @@ impl Duties {
         }
     }
 
-    fn large_bytes(&self, average: u64) -> u64 {
-        let is_filling = self.engine.store.space().percent_used() >= FILLING_PERCENT;
-        self.options.log_upload_size.min(if is_filling { average } else { u64::MAX })
+    fn large_bytes(&self, largest_first: &[Holding]) -> u64 {
+        if self.engine.store.space().percent_used() < FILLING_PERCENT {
+            return self.options.log_upload_size;
+        }
+        let sizes = largest_first.iter().map(Holding::bytes);
+        self.options.log_upload_size.min(least_of_those_that_hold_most(sizes))
     }
 
     /// How often to report a timeline, and whether to ask for its upload.
@@ -146,9 +151,9 @@ impl Duties {
         Task::ForgetOffloaded(offloaded)
     }
 
-    fn publish_largest(&self, holdings: &mut [Holding], large: u64) {
-        holdings.sort_unstable_by_key(|holding| Reverse(holding.bytes()));
-        let largest = holdings.iter().take(LARGEST_SHOWN).filter(|holding| holding.bytes() > 0);
+    fn publish_largest(&self, largest_first: &[Holding], large: u64) {
+        let largest =
+            largest_first.iter().take(LARGEST_SHOWN).filter(|holding| holding.bytes() > 0);
         let reports = largest.map(|holding| describe(holding, self.urgency(holding, large).1));
         let reports = reports.collect();
         self.node.update_status(|status| status.largest_logs = reports);
@@ -173,6 +178,17 @@ impl Duties {
     }
 }
 
+/// The average would not do: beside hundreds of quiet timelines, every pull-request run is above it,
+/// and would be ingested and uploaded just before it is deleted.
+fn least_of_those_that_hold_most(mut largest_first: impl Iterator<Item = u64> + Clone) -> u64 {
+    let mut wanted = (largest_first.clone().sum::<u64>() * MOST_PERCENT).div_ceil(100);
+    let completes = |size: &u64| {
+        wanted = wanted.saturating_sub(*size);
+        wanted == 0
+    };
+    largest_first.find(completes).unwrap_or(0)
+}
+
 fn describe(Holding { id, status, .. }: &Holding, wants_upload: bool) -> LogReport {
     LogReport {
         tenant: id.tenant,
@@ -181,5 +197,22 @@ fn describe(Holding { id, status, .. }: &Holding, wants_upload: bool) -> LogRepo
         committed: status.commit,
         flushed: status.end,
         wants_upload,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_filling_disk_asks_for_the_uploads_that_free_most_of_it() {
+        let least = |groups: &[(usize, u64)]| {
+            let sizes = groups.iter().flat_map(|&(count, size)| std::iter::repeat_n(size, count));
+            least_of_those_that_hold_most(sizes)
+        };
+        assert_eq!(least(&[(6, 60_000), (10, 3_000), (250, 50)]), 60_000, "not the runs");
+        assert_eq!(least(&[(1, 300_000), (100, 5_000)]), 5_000, "the largest may be stuck");
+        assert_eq!(least(&[(1000, 400)]), 400);
+        assert_eq!(least(&[]), 0);
     }
 }

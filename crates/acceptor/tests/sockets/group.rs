@@ -235,7 +235,14 @@ impl Timeline {
         age: Duration,
     ) -> Principal {
         let (tenant, timeline) = (self.tenant, self.spec.clone());
-        let lineage = Lineage { tenant, shard_count: 1, timeline, ancestors, image: ImageId(0) };
+        let lineage = Lineage {
+            postgres: silt_base::MajorVersion::UNRECORDED,
+            tenant,
+            first_shard_count: 1,
+            timeline,
+            ancestors,
+            image: ImageId(0),
+        };
         let (id, lineage) = (ComputeId::generate(), Arc::new(lineage));
         Principal::Compute { id, lineage, access, issued_at: SystemTime::now() - age }
     }

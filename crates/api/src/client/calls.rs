@@ -49,6 +49,11 @@ impl Client {
         self.call(Method::POST, &["tokens"], json(request)).await
     }
 
+    /// What this client's token reaches.
+    pub async fn identity(&self) -> Result<Identity> {
+        self.call(Method::GET, &["identity"], nothing).await
+    }
+
     pub async fn tokens(&self) -> Result<Vec<Token>> {
         self.every_page(&["tokens"], "").await
     }
@@ -79,6 +84,11 @@ impl Client {
 
     pub async fn update_tenant(&self, tenant: &str, request: &UpdateTenant) -> Result<Tenant> {
         self.call(Method::PATCH, &["tenants", tenant], json(request)).await
+    }
+
+    /// `shards` is a multiple of how many the tenant has. It goes on serving.
+    pub async fn split_tenant(&self, tenant: &str, shards: u8) -> Result<Tenant> {
+        self.call(Method::POST, &["tenants", tenant, "split"], json(&SplitTenant { shards })).await
     }
 
     /// Removes the name at once. The space returns once it can no longer be undeleted.
@@ -166,6 +176,34 @@ impl Client {
         let path = ["tenants", tenant, "branches", branch, "lsn"];
         let position: Position = self.call(Method::GET, &path, query(&AtQuery { at })).await?;
         Ok(position.lsn)
+    }
+}
+
+/// Settings, server logs and usage.
+impl Client {
+    /// Fails, and changes nothing, unless Postgres starts with the new settings.
+    pub async fn update_settings(
+        &self,
+        tenant: &str,
+        branch: &str,
+        request: &UpdateSettings,
+    ) -> Result<UpdatedSettings> {
+        let path = ["tenants", tenant, "branches", branch, "settings"];
+        self.call(Method::PATCH, &path, json(request)).await
+    }
+
+    /// Also works for a while after the branch is deleted.
+    pub async fn logs(&self, tenant: &str, branch: &str, which: LogQuery) -> Result<Vec<LogLine>> {
+        let path = ["tenants", tenant, "branches", branch, "logs"];
+        self.call(Method::GET, &path, query(&which)).await.map(|log: ServerLog| log.lines)
+    }
+
+    pub async fn tenant_usage(&self, tenant: &str) -> Result<TenantUsage> {
+        self.call(Method::GET, &["tenants", tenant, "usage"], patiently).await
+    }
+
+    pub async fn branch_usage(&self, tenant: &str, branch: &str) -> Result<BranchUsage> {
+        self.call(Method::GET, &["tenants", tenant, "branches", branch, "usage"], patiently).await
     }
 }
 

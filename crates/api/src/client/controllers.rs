@@ -14,7 +14,9 @@ const AVOID_FOR: Duration = Duration::from_secs(60);
 /// A request that takes longer has the controllers asked whether they are fit, and then again at
 /// intervals. The request itself is not sent twice, since it may rightly take hours.
 const FIRST_PROBE_AFTER: Duration = Duration::from_millis(200);
-const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// The pause between probes is a fifth of the time since the first, within these limits.
+const PROBE_INTERVAL_MIN: Duration = Duration::from_millis(200);
+const PROBE_INTERVAL_MAX: Duration = Duration::from_secs(1);
 /// How much longer than another a controller may take to say that it is fit.
 const PROBE_GRACE: Duration = Duration::from_millis(300);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -73,6 +75,7 @@ impl Controllers {
             async { request.send().await?.error_for_status() }.boxed()
         };
         sleep(FIRST_PROBE_AFTER).await;
+        let began = Instant::now();
         loop {
             let mut own = probe(index).map(|answer| answer.is_ok()).shared();
             let is_outdone = tokio::select! {
@@ -87,7 +90,7 @@ impl Controllers {
                     "the controller at {address} is silent or unfit"
                 ));
             }
-            sleep(PROBE_INTERVAL).await;
+            sleep((began.elapsed() / 5).clamp(PROBE_INTERVAL_MIN, PROBE_INTERVAL_MAX)).await;
         }
     }
 }

@@ -34,6 +34,8 @@ pub struct ClientOptions {
     pub token: Option<String>,
     /// A PEM file with the authority that signed the controllers' certificates.
     pub ca_file: Option<PathBuf>,
+    /// The name to expect in their certificates, if they are all at one address that is not in them.
+    pub server_name: Option<String>,
     /// How long to go on repeating a request that fails with a retryable error.
     pub retry_for: Duration,
 }
@@ -42,7 +44,13 @@ impl ClientOptions {
     /// `urls` is separated by commas, as in `SILT_URL`.
     pub fn new(urls: &str) -> Self {
         let urls = urls.split(',').map(|url| url.trim().to_owned()).collect();
-        Self { urls, token: None, ca_file: None, retry_for: Duration::from_secs(10) }
+        Self {
+            urls,
+            token: None,
+            ca_file: None,
+            server_name: None,
+            retry_for: Duration::from_secs(10),
+        }
     }
 }
 
@@ -57,12 +65,17 @@ pub struct Client {
 
 impl Client {
     pub fn new(options: ClientOptions) -> Result<Self> {
-        let urls: Vec<Url> =
+        let mut urls: Vec<Url> =
             options.urls.iter().map(|url| parse_url(url)).collect::<Result<_>>()?;
         let mut http = reqwest::Client::builder()
             .no_proxy()
             .pool_idle_timeout(IDLE_TIMEOUT)
             .connect_timeout(CONNECT_TIMEOUT);
+        for url in urls.iter_mut() {
+            let Some(name) = &options.server_name else { break };
+            http = http.resolve_to_addrs(name, &url.socket_addrs(|| None)?);
+            url.set_host(Some(name)).map_err(Error::invalid)?;
+        }
         if let Some(path) = &options.ca_file {
             let pem = std::fs::read(path).context(format_args!("read {}", path.display()))?;
             http = http.tls_certs_only(Certificate::from_pem_bundle(&pem).map_err(Error::invalid)?);

@@ -1,14 +1,18 @@
-//! The two operations that stream.
+//! Imports and exports.
 
-use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{Stream, TryStreamExt};
-use reqwest::{Body, Method, RequestBuilder, Response};
-use silt_base::{Error, Lsn, Result};
+use reqwest::{Method, RequestBuilder, Response};
+use silt_base::{Error, ImageId, Key, Lsn, PartId, Result};
 
-use super::{Client, read_reply, send, unreachable};
-use crate::{At, AtQuery, EXPORTED_LSN, ImportTenant, Tenant};
+use super::{Client, LONG_ATTEMPT_TIMEOUT, send, unreachable};
+use crate::{
+    At, AtQuery, BeginImport, Done, EXPORTED_LSN, ImageFrame, Import, ImportTenant, Tenant,
+};
+
+/// Enough for a few parts side by side on a line of 2 Mbit/s.
+const PART_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// A tar archive on its way from a controller.
 pub struct Download(Response);
@@ -35,25 +39,38 @@ impl Client {
         }
     }
 
-    /// `body` gives the image's [`crate::ImageFrame`]s from the start, for each controller that is
-    /// tried. The tenant exists only once all have arrived at one.
-    pub async fn import_tenant<S: Stream<Item = Result<Vec<u8>>> + Send + 'static>(
-        &self,
-        wanted: &ImportTenant,
-        mut body: impl FnMut() -> S,
-    ) -> Result<Tenant> {
-        self.check_name_is_free(&wanted.name).await?;
-        let attempt = |request: RequestBuilder| {
-            let unreadable = Arc::new(OnceLock::new());
-            let noted = Arc::clone(&unreadable);
-            let body = body().inspect_err(move |error| drop(noted.set(error.clone())));
-            async move {
-                let reply = read_reply(request.query(wanted).body(Body::wrap_stream(body))).await;
-                // No other controller can help with an image that cannot be read.
-                unreadable.get().map_or(reply.map(Ok), |error| Ok(Err(error.clone())))
-            }
+    /// Begins an import, or finds the unfinished one of that name.
+    pub async fn begin_import(&self, wanted: &BeginImport) -> Result<Import> {
+        self.call(Method::POST, &["imports"], |it| it.json(wanted).timeout(PART_TIMEOUT)).await
+    }
+
+    /// `body` is from [`ImageFrame::encode_part`], and `part` is a digest of it.
+    pub async fn put_part(&self, import: ImageId, part: PartId, body: Bytes) -> Result<()> {
+        let path = ["imports", &import.to_string(), "parts", &part.to_string()];
+        let fill = |request: RequestBuilder| request.body(body.clone()).timeout(PART_TIMEOUT);
+        self.call(Method::PUT, &path, fill).await.map(|Done {}| ())
+    }
+
+    /// The keys and values of a part that has been put.
+    pub async fn part(&self, import: ImageId, part: PartId) -> Result<Vec<(Key, Bytes)>> {
+        let attempt = |request: RequestBuilder| async move {
+            let body = send(request.timeout(PART_TIMEOUT)).await?.bytes().await;
+            ImageFrame::decode_part(body.map_err(unreachable)?.into())
         };
-        self.ask_controllers(Method::POST, &["imports"], attempt).await?
+        let path = ["imports", &import.to_string(), "parts", &part.to_string()];
+        self.ask_controllers(Method::GET, &path, attempt).await
+    }
+
+    /// The tenant exists only from here on.
+    pub async fn finish_import(&self, import: ImageId, wanted: &ImportTenant) -> Result<Tenant> {
+        let path = ["imports", &import.to_string(), "finish"];
+        self.call(Method::POST, &path, |it| it.json(wanted).timeout(LONG_ATTEMPT_TIMEOUT)).await
+    }
+
+    /// Deletes the parts of an unfinished import.
+    pub async fn discard_import(&self, import: ImageId) -> Result<()> {
+        let path = ["imports", &import.to_string()];
+        self.call(Method::DELETE, &path, |it| it.timeout(PART_TIMEOUT)).await.map(|Done {}| ())
     }
 
     /// A branch's data directory at its head or at `at`, and the LSN that it shows. One request

@@ -1,5 +1,7 @@
 //! Branches, their positions and their URLs.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Deserializer, Serialize};
 use silt_base::{Lsn, TimelineId};
 use utoipa::{IntoParams, ToSchema};
@@ -29,6 +31,12 @@ pub struct Branch {
     pub protected: bool,
     /// What its maker called it, to recognise it later.
     pub label: Option<String>,
+    /// What `silt branch set` has given it, or it has inherited.
+    #[serde(default)]
+    pub settings: BTreeMap<String, String>,
+    /// Whether `app` is a superuser in it.
+    #[serde(default)]
+    pub superuser: bool,
     /// Its Postgres URL, password included. Lists leave it out, and a forks-only token gets it only
     /// for the forks that such tokens made.
     pub url: Option<String>,
@@ -128,6 +136,26 @@ pub struct BranchUrl {
 pub struct AtQuery {
     /// The head unless given.
     pub at: Option<At>,
+}
+
+/// Which two schemas to compare: the new side is the branch in the path.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct DiffQuery {
+    /// The moment of this branch: its head unless given.
+    pub at: Option<At>,
+    /// The old side, in the same tenant: this branch's parent unless given.
+    pub base: Option<String>,
+    /// The moment of the old side: its head unless given.
+    pub base_at: Option<At>,
+}
+
+/// How the roles, databases and schemas of two branches differ.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SchemaDiff {
+    pub same: bool,
+    /// A unified diff of the SQL that `pg_dump` writes.
+    pub diff: String,
 }
 
 /// A saved position, at the end of a record.

@@ -20,6 +20,23 @@ pub struct Compute {
     /// The position that it shows, if it is read-only.
     #[schema(value_type = Option<String>)]
     pub read_only_at: Option<Lsn>,
+    #[serde(default)]
+    pub activity: Activity,
+}
+
+/// Where a compute's time has gone. Waits are added up over its sessions.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Activity {
+    /// From the request to start it until Postgres accepted connections.
+    pub start_seconds: f64,
+    /// Pages read from page servers.
+    pub pages_fetched: u64,
+    /// Waiting for what was not in its host's page cache.
+    pub read_wait_seconds: f64,
+    /// Flushes of the WAL, as at a commit, that waited for the acceptors.
+    pub flushes: u64,
+    pub flush_wait_seconds: f64,
+    pub wal_bytes: u64,
 }
 
 fn is_zero(pid: &u32) -> bool {

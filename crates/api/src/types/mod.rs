@@ -9,11 +9,14 @@ mod list;
 mod name;
 mod node;
 mod rescue;
+mod server_log;
+mod settings;
 mod storage;
 mod tenant;
 mod time;
 mod token;
 mod transfer;
+mod usage;
 
 pub use audit::*;
 pub use branch::*;
@@ -24,11 +27,14 @@ pub use list::*;
 pub use name::*;
 pub use node::*;
 pub use rescue::*;
+pub use server_log::*;
+pub use settings::*;
 pub use storage::*;
 pub use tenant::*;
 pub use time::*;
 pub use token::*;
 pub use transfer::*;
+pub use usage::*;
 
 /// Gives a type that parses from text and prints as text the same form in every serde format.
 macro_rules! serde_as_text {

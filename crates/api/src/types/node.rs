@@ -1,7 +1,7 @@
 //! The cluster's processes.
 
 use serde::{Deserialize, Serialize};
-use silt_base::{NodeName, TimelineId};
+use silt_base::{MajorVersion, NodeName, TimelineId};
 use utoipa::ToSchema;
 
 /// Declares an enum whose variants are single words, the same in JSON and on a terminal.
@@ -58,6 +58,10 @@ pub struct Node {
     /// What confines a compute host's computes, and its gaps.
     #[serde(default)]
     pub protection: Option<String>,
+    /// The major versions of Postgres that a compute host can run.
+    #[schema(value_type = Vec<u16>)]
+    #[serde(default)]
+    pub postgres: Vec<MajorVersion>,
     pub zone: Option<String>,
     pub address: String,
     /// The figures of its last heartbeat, such as `disk_bytes` or `computes`.

@@ -49,6 +49,12 @@ pub struct Scrub {
     pub timelines: u64,
     pub objects: u64,
     pub bytes: u64,
-    /// Empty if all exists and is intact.
+    /// How often a damaged or missing object was written again from a good copy.
+    #[serde(default)]
+    pub repaired: u64,
+    /// What could not be repaired. Empty if all exists and is intact now.
     pub problems: Vec<String>,
+    /// The pages of which a version is lost, as ranges.
+    #[serde(default)]
+    pub unreadable: Vec<String>,
 }

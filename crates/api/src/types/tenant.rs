@@ -1,7 +1,7 @@
 //! A customer's database with all its branches.
 
 use serde::{Deserialize, Serialize};
-use silt_base::TenantId;
+use silt_base::{MajorVersion, TenantId};
 use utoipa::ToSchema;
 
 use super::Timestamp;
@@ -12,6 +12,10 @@ pub struct Tenant {
     pub name: String,
     #[schema(value_type = String)]
     pub id: TenantId,
+    /// Its major version of Postgres.
+    #[schema(value_type = u16)]
+    #[serde(default = "unrecorded_version")]
+    pub postgres: MajorVersion,
     pub shards: u8,
     /// The database that its URLs name: `app`, unless it was imported.
     pub database: String,
@@ -29,7 +33,17 @@ pub struct Tenant {
     /// Release 0.1 imported it, and `silt tenant sanitize` has not been run on it.
     #[serde(default)]
     pub needs_sanitizing: bool,
+    /// `app` is a superuser in the forks that are made or reset from now on.
+    #[serde(default)]
+    pub superuser_on_forks: bool,
+    /// A role's own password also opens the forks that inherited it.
+    #[serde(default)]
+    pub passwords_on_forks: bool,
     pub created_at: Timestamp,
+}
+
+pub(super) fn unrecorded_version() -> MajorVersion {
+    MajorVersion::UNRECORDED
 }
 
 /// Makes a tenant with one branch, `main`, that holds an empty database.
@@ -38,6 +52,10 @@ pub struct Tenant {
 pub struct CreateTenant {
     #[schema(pattern = "^[a-z0-9_-]{1,63}$")]
     pub name: String,
+    /// The major version of Postgres: the newest that the cluster has, unless given.
+    #[schema(value_type = Option<u16>)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub postgres: Option<MajorVersion>,
     /// How many parts its pages are striped over: 1 unless given.
     #[schema(minimum = 1, maximum = 64)]
     pub shards: Option<u8>,
@@ -51,8 +69,17 @@ impl CreateTenant {
     }
 }
 
+/// Spreads a tenant over more shards.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SplitTenant {
+    /// How many it has afterwards: a multiple of how many it has now.
+    #[schema(minimum = 1, maximum = 64)]
+    pub shards: u8,
+}
+
 /// Changes the settings that are given.
-#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct UpdateTenant {
     /// A longer window does not bring back what was already dropped.
@@ -69,4 +96,19 @@ pub struct UpdateTenant {
     /// Records that `silt tenant sanitize` has been run.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub sanitized: bool,
+    /// Off at first. The tenant's own token can change it. A fork that has a superuser keeps it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub superuser_on_forks: Option<bool>,
+    /// Off at first. The tenant's own token can change it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub passwords_on_forks: Option<bool>,
+}
+
+impl UpdateTenant {
+    /// Whether it changes something, and only what the tenant's own token may.
+    pub fn is_tenants_own(&self) -> bool {
+        let Self { superuser_on_forks, passwords_on_forks, .. } = *self;
+        *self != Self::default()
+            && *self == Self { superuser_on_forks, passwords_on_forks, ..Self::default() }
+    }
 }

@@ -23,6 +23,17 @@ pub struct Token {
     pub secret: Option<String>,
 }
 
+/// What the caller's own token reaches.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Identity {
+    /// The token's id.
+    pub token: String,
+    /// An operator's token has none, and reaches everything.
+    pub tenant: Option<String>,
+    /// It can fork, and can use only the forks that such tokens made.
+    pub forks_only: bool,
+}
+
 /// Makes a token.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]

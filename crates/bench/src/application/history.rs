@@ -82,6 +82,23 @@ impl History {
         }
     }
 
+    /// After its connection broke, `writer` has found `held` of its steps in the database. Only the
+    /// last step that it sent may be missing, and only if that was not acknowledged.
+    pub(super) fn resolve_doubt(&self, writer: usize, held: usize) -> Result<()> {
+        let mut entries = self.writers[writer].write();
+        let sent = entries.len();
+        entries.pop_if(|last| last.acknowledged.is_none() && held + 1 == sent);
+        if held != entries.len() {
+            return Err(Error::damaged(format_args!(
+                "writer {writer} committed {sent} steps, and the database holds {held}"
+            )));
+        }
+        if let Some(last) = entries.last_mut() {
+            last.acknowledged.get_or_insert_with(Instant::now);
+        }
+        Ok(())
+    }
+
     pub(super) fn len(&self) -> u64 {
         self.writers.iter().map(|entries| entries.read().len() as u64).sum()
     }
@@ -121,5 +138,25 @@ impl History {
             return Ok(());
         };
         Err(Error::damaged(format_args!("{moment:?} {fault}")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_commit_in_doubt_may_be_missing_after_a_reconnection() {
+        let resolve = |is_last_acknowledged: bool, held| {
+            let history = History::default();
+            let step = Step { repository: 0, pull_requests: [0; 3], checked: 0 };
+            for is_acknowledged in [true, is_last_acknowledged] {
+                history.record_commit_sent(0, step);
+                is_acknowledged.then(|| history.record_acknowledged(0));
+            }
+            history.resolve_doubt(0, held).ok().map(|()| history.len())
+        };
+        assert_eq!([0, 1, 2, 3].map(|held| resolve(false, held)), [None, Some(1), Some(2), None]);
+        assert_eq!([1, 2].map(|held| resolve(true, held)), [None, Some(2)]);
     }
 }

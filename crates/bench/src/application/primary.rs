@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::history::{CHECKS_PER_STEP, STEPS_WITH_CHECKS, Step, WRITERS_MAX, first_check};
 use super::{Dataset, History};
-use crate::harness::{Session, exponential, sql_error};
+use crate::harness::{Outage, Session, exponential, sql_error, until_back, within};
 
 /// Used until Postgres has counted the real number.
 const RECORDS_PER_STEP_GUESS: u64 = 50;
@@ -23,9 +23,11 @@ const RECORDS_PER_SECOND_PER_WRITER: f64 = 2500.0;
 const PACING_INTERVAL: Duration = Duration::from_secs(1);
 /// A writer that is further behind than this gives up the steps that it missed.
 const BACKLOG_MAX: Duration = Duration::from_secs(1);
+/// A writer that has had no answer for this long connects again, since its machine may be gone.
+const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 const COUNT_RECORDS: &str = "select wal_records from pg_stat_wal";
 
-/// Connections that commit until they are stopped or dropped.
+/// Connections that commit until they are stopped or dropped. One that breaks is opened again.
 pub struct Primary {
     shared: Arc<Shared>,
     monitor: Session,
@@ -42,6 +44,7 @@ pub struct Traffic {
 }
 
 struct Shared {
+    url: String,
     dataset: Arc<Dataset>,
     history: Arc<History>,
     records_per_second_per_writer: f64,
@@ -49,6 +52,7 @@ struct Shared {
     records: AtomicU64,
     steps: AtomicU64,
     commits: Mutex<Vec<Duration>>,
+    outages: Mutex<Vec<Outage>>,
     stop: CancellationToken,
 }
 
@@ -64,20 +68,27 @@ impl Primary {
         let writers = (records_per_second / RECORDS_PER_SECOND_PER_WRITER).ceil() as usize;
         let writers = writers.clamp(1, WRITERS_MAX);
         let shared = Arc::new(Shared {
+            url: url.to_owned(),
             dataset,
             history,
             records_per_second_per_writer: records_per_second / writers as f64,
             records: AtomicU64::new(RECORDS_PER_STEP_GUESS),
             steps: AtomicU64::new(1),
             commits: Mutex::default(),
+            outages: Mutex::default(),
             stop: CancellationToken::new(),
         });
         let mut tasks = JoinSet::new();
         for number in 0..writers {
-            let writer = Writer::connect(url, number, Arc::clone(&shared)).await?;
+            let writer = Writer::connect(number, Arc::clone(&shared)).await?;
             tasks.spawn(writer.run(ChaCha8Rng::seed_from_u64(seed.wrapping_add(number as u64))));
         }
-        tasks.spawn(pace(Session::connect(url).await?, Arc::clone(&shared)));
+        let (pacer, paced) = (Session::connect(url).await?, Arc::clone(&shared));
+        tasks.spawn(async move {
+            // After a failure the last estimate stands, and the writers report the failure.
+            paced.stop.run_until_cancelled(pace(pacer, &paced)).await;
+            Ok(())
+        });
         let monitor = Session::connect(url).await?;
         let measured_since = (Instant::now(), monitor.number(COUNT_RECORDS).await?);
         Ok(Self { shared, monitor, measured_since, tasks })
@@ -96,18 +107,37 @@ impl Primary {
         }
     }
 
+    /// How long each `COMMIT` took since the last measurement, and about how many records those
+    /// transactions wrote. It does not ask Postgres, which may be gone.
+    pub fn take_commits(&self) -> (Vec<Duration>, f64) {
+        let commits = std::mem::take(&mut *self.shared.commits.lock());
+        let records = commits.len() as f64 * self.shared.records_per_step();
+        (commits, records)
+    }
+
     /// Lets open transactions finish. Fails if any transaction has.
-    pub async fn stop(mut self) -> Result<()> {
+    pub async fn stop(self) -> Result<()> {
+        self.stop_after_faults().await?.into_iter().next().map_or(Ok(()), |it| Err(it.cause))
+    }
+
+    /// Returns each writer's outages. Fails if a commit was lost, or a writer never got back in.
+    pub async fn stop_after_faults(mut self) -> Result<Vec<Outage>> {
         self.shared.stop.cancel();
         while let Some(ended) = self.tasks.join_next().await {
             ended.map_err(Error::internal)??;
         }
-        Ok(())
+        Ok(std::mem::take(&mut self.shared.outages.lock()))
+    }
+}
+
+impl Shared {
+    fn records_per_step(&self) -> f64 {
+        self.records.load(Relaxed) as f64 / self.steps.load(Relaxed) as f64
     }
 }
 
 /// Keeps the cost of a step up to date from Postgres's own count of records.
-async fn pace(session: Session, shared: Arc<Shared>) -> Result<()> {
+async fn pace(session: Session, shared: &Shared) -> Result<()> {
     const STEPS_PER_ESTIMATE_MIN: u64 = 200;
     let sample =
         async || Ok::<_, Error>((session.number(COUNT_RECORDS).await?, shared.history.len()));
@@ -117,7 +147,7 @@ async fn pace(session: Session, shared: Arc<Shared>) -> Result<()> {
     let mut before = sample().await?;
     while pause().await.is_some() {
         let now = sample().await?;
-        if now.1 - before.1 >= STEPS_PER_ESTIMATE_MIN {
+        if now.1.saturating_sub(before.1) >= STEPS_PER_ESTIMATE_MIN {
             shared.records.fetch_add(now.0.saturating_sub(before.0), Relaxed);
             shared.steps.fetch_add(now.1 - before.1, Relaxed);
             before = now;
@@ -138,8 +168,8 @@ struct Writer {
 }
 
 impl Writer {
-    async fn connect(url: &str, number: usize, shared: Arc<Shared>) -> Result<Self> {
-        let session = Session::connect(url).await?;
+    async fn connect(number: usize, shared: Arc<Shared>) -> Result<Self> {
+        let session = Session::connect(&shared.url).await?;
         // The table is empty when these are planned, and a scan would then look cheapest.
         session.text("set enable_seqscan = off").await?;
         let prepare = async |sql: &str| session.client().prepare(sql).await.map_err(sql_error);
@@ -167,22 +197,42 @@ impl Writer {
         })
     }
 
-    async fn run(self, mut random: ChaCha8Rng) -> Result<()> {
-        let shared = &self.shared;
-        let mut due = Instant::now();
-        for number in 0.. {
-            let cost = shared.records.load(Relaxed) as f64 / shared.steps.load(Relaxed) as f64;
-            let gap = exponential(cost / shared.records_per_second_per_writer, &mut random);
+    async fn run(mut self, mut random: ChaCha8Rng) -> Result<()> {
+        let shared = Arc::clone(&self.shared);
+        let (mut due, mut number) = (Instant::now(), 0);
+        loop {
+            let mean_gap = shared.records_per_step() / shared.records_per_second_per_writer;
+            let gap = exponential(mean_gap, &mut random);
             due = due.max(Instant::now() - BACKLOG_MAX) + Duration::from_secs_f64(gap);
             if shared.stop.run_until_cancelled(tokio::time::sleep_until(due.into())).await.is_none()
             {
-                break;
+                return Ok(());
             }
-            let step = choose_step(&shared.dataset, &mut random);
-            self.write(number, step).await.map_err(sql_error)?;
-            self.commit(step).await?;
+            let (step, began) = (choose_step(&shared.dataset, &mut random), Instant::now());
+            let transaction = async {
+                self.write(number, step).await.map_err(sql_error)?;
+                self.commit(step).await
+            };
+            let Err(cause) = within(STEP_TIMEOUT, transaction).await else {
+                number += 1;
+                continue;
+            };
+            let writer = self.number;
+            // Its locks must go first.
+            drop(self);
+            (self, number) = until_back(|| Self::resume(writer, Arc::clone(&shared))).await?;
+            shared.history.resolve_doubt(writer, number)?;
+            shared.outages.lock().push(Outage { began, ended: Instant::now(), cause });
         }
-        Ok(())
+    }
+
+    /// Connects again, and counts the writer's committed steps once no earlier transaction of its
+    /// can commit any more.
+    async fn resume(number: usize, shared: Arc<Shared>) -> Result<(Self, usize)> {
+        let writer = Self::connect(number, shared).await?;
+        let count = format!("select steps from writers where id = {number} for update");
+        let steps = writer.session.number(&count).await?;
+        Ok((writer, steps as usize))
     }
 
     /// Opens a transaction and makes the step's changes, in one round trip.

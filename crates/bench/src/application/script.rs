@@ -61,6 +61,11 @@ pub struct Outcome {
 }
 
 impl Script {
+    /// The same for scripts whose migrations differ only in their numbers.
+    pub fn migration_shape(&self) -> String {
+        self.migration.iter().flat_map(|it| it.sql.chars()).filter(|it| !it.is_numeric()).collect()
+    }
+
     /// `version` counts the scripts that the database has been through before this one.
     pub fn generate(
         dataset: &Dataset,

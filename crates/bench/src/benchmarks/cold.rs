@@ -41,7 +41,7 @@ pub struct Options {
     #[arg(long)]
     seed: Option<u64>,
     #[command(flatten)]
-    stock: StockOptions,
+    pub(super) stock: StockOptions,
 }
 
 /// What one side measured.

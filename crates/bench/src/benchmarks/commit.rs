@@ -45,7 +45,7 @@ pub struct Options {
     #[arg(long, env = "SILT_REPLICATED_URL", hide_env_values = true)]
     replicated_url: Option<String>,
     #[command(flatten)]
-    stock: StockOptions,
+    pub(super) stock: StockOptions,
 }
 
 struct Server {

@@ -43,7 +43,7 @@ pub struct Options {
     #[arg(long)]
     seed: Option<u64>,
     #[command(flatten)]
-    stock: StockOptions,
+    pub(super) stock: StockOptions,
 }
 
 /// What recovery starts from, and what it must arrive at.

@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use silt_api::{CreateTenant, NodeRole};
-use silt_base::{ImageId, Key, Lsn, Result, Shard, TenantId, TimelineId, parse_size};
+use silt_base::{ImageId, Key, Lsn, Result, TenantId, TimelineId, parse_size};
 use silt_layers::{ImageWriter, Origin, Store, TimelineName};
 
 use crate::application::Documents;
@@ -105,7 +105,7 @@ async fn open_synthesized_shard() -> Result<Duration> {
     writer.put(Key::MIN, &[]).await?;
     writer.finish(START).await?;
     let (tenant, timeline) = (TenantId::generate(), TimelineId::generate());
-    let name = TimelineName { tenant, timeline, shard: Shard::WHOLE };
+    let name = TimelineName::whole(tenant, timeline);
     silt_layers::synthesize_manifest(&objects, name, START, SYNTHESIZED_BYTES).await?;
 
     let options = silt_layers::Options::new(directory.path().join("cache"));

@@ -15,7 +15,7 @@ mod start;
 
 use silt_base::Result;
 
-use crate::harness::{self, Cluster, Report};
+use crate::harness::{self, Cluster, Report, StockOptions};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Benchmark {
@@ -23,6 +23,10 @@ pub enum Benchmark {
     PrRun(pr_run::Options),
     /// Keep many pull-request runs going at once, to find the most an hour
     Peak(pr_run::peak::Options),
+    /// Run the main job beside idle tenants, awake computes and many busy primaries
+    ///
+    /// The defaults are a quarter of the target's load: start four copies with `--generators 4`.
+    Scale(pr_run::scale::Options),
     /// Fork and get a first answer, against a bare Postgres start
     Start(start::Options),
     /// Select and scan on a new compute, against a restarted Postgres
@@ -51,17 +55,36 @@ pub enum Benchmark {
     /// It kills and restarts every node of the local cluster. Keep that cluster on a disk: the
     /// kernel counts no input or output for files in memory.
     Fleet(fleet::Options),
-    /// Kill and freeze each storage node of the local cluster during pull-request runs
-    Failover(pr_run::Options),
+    /// Strike one node or machine after another during pull-request runs
+    ///
+    /// It kills, freezes and slows each node of the local cluster whose role has one to spare.
+    /// Separate machines strike themselves, and their disks and links too: see `--timetable`.
+    Failover(failover::Options),
 }
 
 impl Benchmark {
-    /// Deletes the tenants that it made, however it ends.
+    /// The Postgres that it compares Silt with, whose version its tenants then get.
+    fn stock(&self) -> Option<&StockOptions> {
+        match self {
+            Self::PrRun(job) | Self::Failover(failover::Options { job, .. }) => Some(&job.stock),
+            Self::Start(options) => Some(&options.stock),
+            Self::Cold(options) => Some(&options.stock),
+            Self::Commit(options) => Some(&options.stock),
+            Self::Ingest(options) => Some(&options.stock),
+            _ => None,
+        }
+    }
+
+    /// Deletes the tenants that it made, however it ends, unless it was told to keep them.
     pub async fn run(self, cluster: &Cluster) -> Result<Report> {
+        let keeps_tenants = matches!(&self, Self::Scale(options) if options.keep);
+        let stock = self.stock().map(StockOptions::binaries).transpose()?;
+        let cluster = &cluster.clone().with_postgres(stock.map(|it| it.version().major));
         let measure = async {
             match self {
                 Self::PrRun(options) => pr_run::run(cluster, options).await,
                 Self::Peak(options) => pr_run::peak::run(cluster, options).await,
+                Self::Scale(options) => pr_run::scale::run(cluster, options).await,
                 Self::Start(options) => start::run(cluster, options).await,
                 Self::Cold(options) => cold::run(cluster, options).await,
                 Self::Commit(options) => commit::run(cluster, options).await,
@@ -79,7 +102,7 @@ impl Benchmark {
             report = measure => report,
             _ = tokio::signal::ctrl_c() => Err(silt_base::Error::unavailable("interrupted")),
         };
-        if let Err(error) = cluster.delete_tenants().await {
+        if !keeps_tenants && let Err(error) = cluster.delete_tenants().await {
             harness::progress(format_args!("some tenants are left behind: {error}"));
         }
         report

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use silt_api::{
     At, Cleaned, Client, CreateBranch, CreateTenant, FIRST_BRANCH, NodeRole, StopCompute, UrlQuery,
 };
-use silt_base::{Context, Error, Lsn, Result};
+use silt_base::{Context, Error, Lsn, MajorVersion, NodeName, Result};
 
 use super::{Credentials, Insider, LocalNode, Monitors, Session, processes};
 
@@ -24,12 +24,14 @@ pub struct Cluster {
     credentials: Option<Credentials>,
     /// Begins the name of every tenant of this run, and of no other.
     prefix: String,
+    /// The version of its tenants, if that is not the cluster's default.
+    postgres: Option<MajorVersion>,
 }
 
 impl Cluster {
     pub fn new(api: Client, local_nodes: Vec<LocalNode>) -> Self {
         let prefix = format!("bench-{:08x}-", rand::random::<u32>());
-        Self { api, monitors: None, local_nodes, credentials: None, prefix }
+        Self { api, monitors: None, local_nodes, credentials: None, prefix, postgres: None }
     }
 
     #[must_use]
@@ -42,6 +44,11 @@ impl Cluster {
         Self { monitors, ..self }
     }
 
+    #[must_use]
+    pub(crate) fn with_postgres(self, postgres: Option<MajorVersion>) -> Self {
+        Self { postgres, ..self }
+    }
+
     /// Direct access to the storage of `branch`.
     pub async fn insider(&self, branch: &Branch) -> Result<Insider> {
         let credentials = self.credentials.as_ref().ok_or_else(|| {
@@ -52,8 +59,19 @@ impl Cluster {
 
     /// Makes a tenant whose name ends in that of `request`, and returns its first branch.
     pub async fn create_tenant(&self, request: CreateTenant) -> Result<Branch> {
-        let request = CreateTenant { name: format!("{}{}", self.prefix, request.name), ..request };
-        let tenant = self.api.create_tenant(&request).await.context("create a tenant")?.name;
+        let name = format!("{}{}", self.prefix, request.name);
+        let request = CreateTenant { name, postgres: self.postgres, ..request };
+        let created = match self.api.create_tenant(&request).await {
+            // Silt 0.1 refuses the field, and has only this version.
+            Err(error)
+                if error.to_string().contains("unknown field `postgres`")
+                    && self.postgres == Some(MajorVersion::UNRECORDED) =>
+            {
+                self.api.create_tenant(&CreateTenant { postgres: None, ..request }).await
+            }
+            created => created,
+        };
+        let tenant = created.context("create a tenant")?.name;
         let url = self.api.url(&tenant, FIRST_BRANCH, UrlQuery::default()).await?.url;
         Ok(Branch { api: self.api.clone(), tenant, name: FIRST_BRANCH.to_owned(), url })
     }
@@ -79,10 +97,9 @@ impl Cluster {
         self.local_nodes.iter().filter(|node| node.role == role.to_string()).collect()
     }
 
-    /// The processor time that a local cluster has used so far, Postgres's included.
+    /// The processor time that a local cluster's machine has used so far, the benchmark's apart.
     pub fn processor_time(&self) -> Option<Duration> {
-        let nodes: Vec<u32> = self.local_nodes.iter().map(LocalNode::process).collect();
-        (!nodes.is_empty()).then(|| processes::processor_time(&nodes))
+        processes::others_processor_time().filter(|_| !self.local_nodes.is_empty())
     }
 
     /// The most bytes of memory that any local node of `role` has held since it started.
@@ -144,6 +161,11 @@ impl Branch {
     /// The last saved position.
     pub async fn head(&self) -> Result<Lsn> {
         self.api.lsn(&self.tenant, &self.name).await
+    }
+
+    /// The compute host of its writer.
+    pub async fn host(&self) -> Result<NodeName> {
+        Ok(self.api.compute(&self.tenant, &self.name).await?.host)
     }
 
     pub async fn stop_compute(&self) -> Result<()> {

@@ -67,7 +67,8 @@ impl Insider {
         let token = self.secrets.sign(&Principal::Node(Role::Controller))?;
         let owner = self.routes.iter().flatten().next();
         let owner = *owner.ok_or_else(|| Error::unavailable("no page server is up"))?;
-        let subject = pages::Subject { lineage: Some(self.lineage.clone()), shard: 0 };
+        let shard = silt_base::Shard { number: 0, count: self.routes.len() as u8 };
+        let subject = pages::Subject { lineage: Some(self.lineage.clone()), shard };
         let stored =
             pages::Client::new(&self.dialer.with_token(token), owner).scrub(subject).await?;
         Ok(stored.reaches > self.start())

@@ -4,23 +4,27 @@ mod cluster;
 mod counters;
 mod insider;
 mod local_node;
+mod outage;
 mod processes;
 mod report;
 mod session;
 mod statistics;
 mod stock;
 mod tls;
+mod whereabouts;
 
 pub use cluster::{Branch, Cluster};
 pub use counters::{Counters, Counts, Monitors, StepCounts};
 pub use insider::{Credentials, Insider};
 pub use local_node::LocalNode;
-pub use processes::reaped_processor_time;
+pub use outage::{Outage, until_back, within};
+pub use processes::others_processor_time;
 pub use report::Report;
 pub use session::{Session, abbreviated, sql_error};
 pub use statistics::{Samples, Zipf, exponential, milliseconds};
 pub use stock::{StockOptions, StockPostgres, output_of};
 pub use tls::trust;
+pub use whereabouts::{Locating, Whereabouts};
 
 /// Tells the person who is waiting what is going on. Standard output is for the report alone.
 pub fn progress(doing: impl std::fmt::Display) {

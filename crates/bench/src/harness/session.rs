@@ -1,31 +1,59 @@
 //! A connection to Postgres whose answers are plain text, ready to compare with a model's.
 
+use std::sync::OnceLock;
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::SinkExt;
+use silt_api::PostgresUrl;
 use silt_base::{Error, Result};
 use tokio_postgres::tls::MakeTlsConnect;
-use tokio_postgres::{Client, NoTls, SimpleQueryMessage, Socket};
+use tokio_postgres::{Client, Config, NoTls, SimpleQueryMessage, Socket};
+
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+
+static TCP_USER_TIMEOUT: OnceLock<Duration> = OnceLock::new();
 
 pub struct Session {
     client: Client,
     url: String,
+    /// As `host:port`. `None` if the URL was not a branch's.
+    gateway: Option<String>,
 }
 
 impl Session {
-    pub async fn connect(url: &str) -> Result<Self> {
-        match super::tls::connector() {
-            Some(tls) => Self::connect_with(url, tls).await,
-            None => Self::connect_with(url, NoTls).await,
-        }
+    /// Has every later session of this process fail once its gateway's machine has been silent for
+    /// `limit`, as libpq's `tcp_user_timeout` does. Nothing on the other side could end it.
+    pub fn give_up_on_silent_machines_after(limit: Duration) {
+        TCP_USER_TIMEOUT.get_or_init(|| limit);
     }
 
-    async fn connect_with(
-        url: &str,
-        tls: impl MakeTlsConnect<Socket, Stream: Send + 'static>,
-    ) -> Result<Self> {
-        let (client, connection) = tokio_postgres::connect(url, tls).await.map_err(sql_error)?;
-        tokio::spawn(connection);
-        Ok(Self { client, url: url.to_owned() })
+    /// Goes through the URL's gateways as libpq does: on to the next if one cannot be reached or
+    /// is slow, but not if it refuses the login.
+    pub async fn connect(url: &str) -> Result<Self> {
+        let session = |client, gateway| Self { client, url: url.to_owned(), gateway };
+        let parts = match PostgresUrl::parse(url) {
+            Ok(parts) if parts.gateways.len() > 1 => parts,
+            parts => {
+                let gateway = parts.ok().and_then(|mut parts| parts.gateways.pop());
+                return Ok(session(log_in(url).await.map_err(sql_error)?, gateway));
+            }
+        };
+        let mut failures = Vec::new();
+        for (gateway, url) in parts.attempts() {
+            match tokio::time::timeout(PostgresUrl::CONNECT_TIMEOUT, log_in(&url)).await {
+                Ok(Ok(client)) => return Ok(session(client, Some(gateway.to_owned()))),
+                Ok(Err(error)) if is_final(&error) => return Err(sql_error(error)),
+                Ok(Err(error)) => failures.push(format!("{gateway}: {}", sql_error(error))),
+                Err(_) => failures.push(format!("{gateway}: timed out")),
+            }
+        }
+        Err(Error::unavailable(failures.join("; ")))
+    }
+
+    /// The gateway that it goes through, as `host:port`.
+    pub fn gateway(&self) -> Option<&str> {
+        self.gateway.as_deref()
     }
 
     /// A second connection to the same database.
@@ -100,6 +128,36 @@ impl Session {
             }
             sink.send(Bytes::from(chunk)).await.map_err(sql_error)?;
         }
+    }
+}
+
+async fn log_in(url: &str) -> Result<Client, tokio_postgres::Error> {
+    let mut config: Config = url.parse()?;
+    if let Some(&limit) = TCP_USER_TIMEOUT.get() {
+        config.tcp_user_timeout(limit);
+        config.keepalives_idle(KEEPALIVE_INTERVAL).keepalives_interval(KEEPALIVE_INTERVAL);
+    }
+    match super::tls::connector() {
+        Some(tls) => log_in_with(&config, tls).await,
+        None => log_in_with(&config, NoTls).await,
+    }
+}
+
+async fn log_in_with(
+    config: &Config,
+    tls: impl MakeTlsConnect<Socket, Stream: Send + 'static>,
+) -> Result<Client, tokio_postgres::Error> {
+    let (client, connection) = config.connect(tls).await?;
+    tokio::spawn(connection);
+    Ok(client)
+}
+
+/// Whether libpq would try no further host: after any error from the server but "cannot connect
+/// now", and after a connection that was lost during the login.
+fn is_final(error: &tokio_postgres::Error) -> bool {
+    match error.code() {
+        Some(code) => *code != tokio_postgres::error::SqlState::CANNOT_CONNECT_NOW,
+        None => !error.to_string().contains("error connecting to server"),
     }
 }
 

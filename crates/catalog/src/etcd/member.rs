@@ -1,33 +1,45 @@
-//! Requests to one member of etcd.
+//! Reads and commits on one member of etcd.
 
 use std::time::{Duration, Instant};
 
-use etcd_client::{Client, ConnectOptions, GetOptions, KeyValue, KvClient, ResponseHeader, Txn};
+use etcd_client::{Client, ConnectOptions, GetOptions, KeyValue, KvClient, Txn};
 use parking_lot::Mutex;
 use silt_base::{Error, Result};
 
+use super::batches::Batches;
+use super::request::{EtcdRevision, patiently, revision_in, unavailable};
 use super::seal::unseal;
 use crate::Entry;
 
-/// Longer than etcd takes to elect a leader.
-pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const REPLY_BYTES_MAX: usize = 64 << 20;
 
-/// etcd's own count of the commits that a member has applied.
-pub type EtcdRevision = i64;
+/// Rises with each election among etcd's members.
+pub type RaftTerm = u64;
 
 /// A read of one key, or of a range that starts at it.
 #[derive(Clone)]
 pub struct Query {
     pub key: Vec<u8>,
-    pub options: GetOptions,
+    /// For a range, the key that it ends before, and the most entries to return.
+    pub range: Option<(Vec<u8>, i64)>,
     /// The moment to read at, or `None` for the present.
     pub at: Option<EtcdRevision>,
+}
+
+impl Query {
+    fn options(&self) -> GetOptions {
+        let options = GetOptions::new().with_revision(self.at.unwrap_or_default());
+        match self.range.clone() {
+            Some((end, limit)) => options.with_range(end).with_limit(limit),
+            None => options,
+        }
+    }
 }
 
 pub struct Member {
     pub url: String,
     client: KvClient,
+    batches: Batches,
     namespace_bytes: usize,
     answered_at: Mutex<Option<Instant>>,
 }
@@ -39,6 +51,7 @@ impl Member {
         let client = client.kv_client().max_decoding_message_size(REPLY_BYTES_MAX);
         Ok(Self {
             url: url.to_owned(),
+            batches: Batches::new(client.clone()),
             client,
             namespace_bytes: namespace.len(),
             answered_at: Mutex::default(),
@@ -52,36 +65,45 @@ impl Member {
 
     /// What this member's copy holds, which may be behind. It does not ask the leader.
     pub async fn read_own_copy(&self, query: &Query) -> Result<Vec<Entry>> {
-        let options = query.options.clone().with_serializable();
+        let options = query.options().with_serializable();
         let reply = patiently(self.client.clone().get(query.key.clone(), Some(options))).await?;
         reply.kvs().iter().map(|pair| self.entry(pair)).collect()
     }
 
     /// The entries, and how far this member has come.
     pub async fn read(&self, query: &Query) -> Result<(Vec<Entry>, EtcdRevision)> {
-        let get = async |options| {
-            patiently(self.client.clone().get(query.key.clone(), Some(options))).await
+        let get = async |options: GetOptions| {
+            let mut client = self.client.clone();
+            let mut reply = patiently(client.get(query.key.clone(), Some(options))).await?;
+            Ok((reply.take_kvs(), revision_in(reply.header())?))
         };
-        let options = query.options.clone().with_revision(query.at.unwrap_or_default());
         // A member that has reached a past moment can read at it without asking the leader. The
-        // second attempt is for one that has not, and for a change of leader.
-        let first = match query.at {
-            Some(_) => options.clone().with_serializable(),
-            None => options.clone(),
+        // second attempt is for one that has not, for a change of leader, and for an etcd over its
+        // quota, which refuses even a transaction that only reads.
+        let first = match (query.at, &query.range) {
+            (Some(_), _) => get(query.options().with_serializable()).await,
+            (None, Some(_)) => get(query.options()).await,
+            (None, None) => self.batches.get(query.key.clone()).await,
         };
-        let reply = match get(first).await {
-            Ok(reply) => reply,
-            Err(_) => get(options).await?,
+        let (pairs, revision) = match first {
+            Ok(answer) => answer,
+            Err(_) => get(query.options()).await?,
         };
         *self.answered_at.lock() = Some(Instant::now());
-        let entries = reply.kvs().iter().map(|pair| self.entry(pair)).collect::<Result<_>>()?;
-        Ok((entries, revision_in(reply.header())?))
+        Ok((pairs.iter().map(|pair| self.entry(pair)).collect::<Result<_>>()?, revision))
     }
 
-    /// The revision of the commit, or `None` if a comparison failed.
-    pub async fn commit(&self, request: Txn) -> Result<Option<EtcdRevision>> {
+    /// The revision of the commit, or `None` if a comparison failed. Also the leader's term.
+    pub async fn commit(&self, request: Txn) -> Result<(Option<EtcdRevision>, RaftTerm)> {
         let reply = patiently(self.client.clone().txn(request)).await?;
-        reply.succeeded().then(|| revision_in(reply.header())).transpose()
+        let revision = reply.succeeded().then(|| revision_in(reply.header())).transpose()?;
+        Ok((revision, reply.header().map_or(0, |header| header.raft_term())))
+    }
+
+    /// The term of a leader that a majority has confirmed since this call began.
+    pub async fn term(&self, any_key: Vec<u8>) -> Result<RaftTerm> {
+        let reply = patiently(self.client.clone().get(any_key, None)).await?;
+        Ok(reply.header().map_or(0, |header| header.raft_term()))
     }
 
     pub fn report_damage(&self, evidence: impl std::fmt::Display) {
@@ -95,21 +117,4 @@ impl Member {
             .inspect_err(|error| self.report_damage(error))
             .map_err(unavailable)
     }
-}
-
-async fn patiently<T>(request: impl Future<Output = Result<T, etcd_client::Error>>) -> Result<T> {
-    match tokio::time::timeout(REQUEST_TIMEOUT, request).await {
-        Ok(Ok(reply)) => Ok(reply),
-        Ok(Err(etcd_client::Error::GRpcStatus(status))) => Err(unavailable(status.message())),
-        Ok(Err(error)) => Err(unavailable(error)),
-        Err(_) => Err(unavailable("no answer")),
-    }
-}
-
-fn revision_in(header: Option<&ResponseHeader>) -> Result<EtcdRevision> {
-    header.map(ResponseHeader::revision).ok_or_else(|| unavailable("a reply has no header"))
-}
-
-pub fn unavailable(reason: impl std::fmt::Display) -> Error {
-    Error::unavailable(format_args!("the catalog (etcd) is unavailable: {reason}"))
 }

@@ -5,16 +5,19 @@
 //! confidence, and can even apply a commit that the others refuse. No checksum shows that. An
 //! answer that two members give is right as long as only one is damaged.
 
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
 
 use etcd_client::Txn;
-use futures::StreamExt;
+use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use silt_base::{Error, Result};
+use tokio::time::{sleep, timeout};
 
-use super::member::{EtcdRevision, Member, Query, unavailable};
+use super::member::{Member, Query};
+use super::request::{EtcdRevision, unavailable};
 use crate::Entry;
 
 /// With fewer, a second opinion could not be had while one member is down.
@@ -22,6 +25,8 @@ const MEMBERS_FOR_CONFIRMING_MIN: usize = 3;
 /// After this long without an answer, one more member is asked. A member that is a little faster
 /// than this keeps its place, and holds up every request.
 const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(250);
+/// A member is silent if it takes this much longer than another to answer the same read.
+const SILENT_AFTER: Duration = Duration::from_millis(500);
 
 /// Stays with the same members until one fails. Spreading requests over all of them would make a
 /// share of the requests wait for each member that is frozen.
@@ -31,6 +36,8 @@ pub struct Members {
     order: Mutex<Vec<usize>>,
     /// The highest revision that an intact member is known to have reached.
     reached: AtomicI64,
+    /// The term of the leader that was last heard of. Zero before the first commit.
+    term: AtomicU64,
 }
 
 struct Answer {
@@ -51,7 +58,7 @@ struct Poll {
 impl Members {
     pub fn new(all: Vec<Member>) -> Self {
         let order = Mutex::new(Vec::from_iter(0..all.len()));
-        Self { all, order, reached: AtomicI64::default() }
+        Self { all, order, reached: AtomicI64::default(), term: AtomicU64::default() }
     }
 
     pub fn can_confirm(&self) -> bool {
@@ -62,7 +69,7 @@ impl Members {
     /// the leader and three at a follower.
     pub async fn read_stale(&self, query: Query) -> Result<Vec<Entry>> {
         let first = self.order.lock()[0];
-        match tokio::time::timeout(ASK_ANOTHER_AFTER, self.all[first].read_own_copy(&query)).await {
+        match timeout(ASK_ANOTHER_AFTER, self.all[first].read_own_copy(&query)).await {
             Ok(Ok(entries)) => Ok(entries),
             Ok(Err(_)) | Err(_) => {
                 self.ask_last(first);
@@ -115,7 +122,13 @@ impl Members {
         }
         let (least, member) = (self.reached.load(Ordering::Relaxed), self.order.lock()[0]);
         let commit = async {
-            let Some(revision) = self.all[member].commit(request).await? else { return Ok(false) };
+            let (revision, term) = tokio::select! {
+                biased;
+                answer = self.all[member].commit(request) => answer?,
+                error = self.until_lost(member, &probe.key).boxed() => return Err(error),
+            };
+            self.term.store(term, Ordering::Relaxed);
+            let Some(revision) = revision else { return Ok(false) };
             let mut poll = self.new_poll();
             poll.answers.push(Answer { member, entries: written.clone(), revision });
             let poll = self.poll(&Query { at: Some(revision), ..probe }, poll).await;
@@ -125,6 +138,34 @@ impl Members {
             }
         };
         commit.await.inspect_err(|_| self.ask_last(member))
+    }
+
+    /// Runs while `member` owes the answer to a commit. etcd never answers one that it forwarded to a
+    /// leader that then died, so this returns once there is another leader, or others answer and
+    /// `member` does not. As after a timeout, the commit may or may not have been applied.
+    async fn until_lost(&self, member: usize, any_key: &[u8]) -> Error {
+        let sent_in = self.term.load(Ordering::Relaxed);
+        sleep(ASK_ANOTHER_AFTER).await;
+        loop {
+            let term_of = |index: usize| self.all[index].term(any_key.to_vec()).boxed();
+            let mut own = term_of(member).shared();
+            let others = (0..self.all.len()).filter(|&other| other != member).map(term_of);
+            let any = select_ok(others.chain([own.clone().boxed()]));
+            // A read that went to the dead leader is lost too, so each is given little time.
+            let Ok(Ok((term, _))) = timeout(ASK_ANOTHER_AFTER, any).await else {
+                sleep(ASK_ANOTHER_AFTER / 10).await;
+                continue;
+            };
+            let has_new_leader = sent_in != 0 && term > sent_in;
+            if !has_new_leader && !matches!(timeout(SILENT_AFTER, &mut own).await, Ok(Ok(_))) {
+                return unavailable("a member has fallen silent");
+            }
+            sleep(ASK_ANOTHER_AFTER / 5).await;
+            if has_new_leader {
+                self.term.store(term, Ordering::Relaxed);
+                return unavailable("its leader has changed");
+            }
+        }
     }
 
     fn new_poll(&self) -> Poll {
@@ -144,7 +185,7 @@ impl Members {
                 replies.push(async move { (member, self.all[member].read(query).await) });
                 continue;
             }
-            match tokio::time::timeout(ASK_ANOTHER_AFTER, replies.next()).await {
+            match timeout(ASK_ANOTHER_AFTER, replies.next()).await {
                 Ok(Some((member, Ok((entries, revision))))) => {
                     silent.retain(|other| *other != member);
                     poll.answers.push(Answer { member, entries, revision });

@@ -1,21 +1,26 @@
 //! The catalog of a cluster on several machines.
 
+mod batches;
 mod member;
 mod members;
+mod request;
 mod seal;
+mod watch;
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use etcd_client::{
-    Certificate, Compare, CompareOp, ConnectOptions, GetOptions, Identity, TlsOptions, Txn, TxnOp,
+    Certificate, Compare, CompareOp, ConnectOptions, Identity, TlsOptions, Txn, TxnOp,
 };
 use quick_cache::sync::Cache;
 use silt_base::{Error, Result};
 
-use self::member::{Member, Query, REQUEST_TIMEOUT};
+use self::member::{Member, Query};
 use self::members::Members;
+use self::request::REQUEST_TIMEOUT;
 use self::seal::seal;
+use self::watch::Watcher;
 use crate::{Commit, Entry, Revision};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -47,6 +52,7 @@ pub struct Etcd {
     /// What was last seen under the keys that have been guessed. Any of it may be stale.
     guesses: Cache<String, Option<Entry>>,
     waits: AtomicU64,
+    pub watcher: Watcher,
 }
 
 impl Etcd {
@@ -70,7 +76,8 @@ impl Etcd {
             members.push(Member::connect(url, settings.clone(), &namespace).await?);
         }
         let (members, guesses) = (Members::new(members), Cache::new(GUESSES_MAX));
-        Ok(Self { members, namespace, guesses, waits: AtomicU64::new(0) })
+        let watcher = Watcher { endpoints, settings, namespace: namespace.clone() };
+        Ok(Self { watcher, members, namespace, guesses, waits: AtomicU64::new(0) })
     }
 
     pub fn can_confirm(&self) -> bool {
@@ -120,13 +127,10 @@ impl Etcd {
         answer
     }
 
-    pub async fn range(&self, prefix: &str, start: &str, limit: usize) -> Result<Vec<Entry>> {
-        // No UTF-8 text holds this byte, so it sorts after every key with the prefix.
-        let mut end = self.stored_key(prefix);
-        end.push(0xFF);
-        let limit = i64::try_from(limit).unwrap_or(i64::MAX);
-        let options = GetOptions::new().with_range(end).with_limit(limit);
-        self.count(self.members.read(Query { options, ..self.query(start) })).await
+    pub async fn range(&self, start: &str, end: &[u8], limit: usize) -> Result<Vec<Entry>> {
+        let end = [self.namespace.as_bytes(), end].concat();
+        let range = Some((end, i64::try_from(limit).unwrap_or(i64::MAX)));
+        self.count(self.members.read(Query { range, ..self.query(start) })).await
     }
 
     pub async fn commit(&self, commit: Commit) -> Result<bool> {
@@ -158,7 +162,7 @@ impl Etcd {
     }
 
     fn query(&self, key: &str) -> Query {
-        Query { key: self.stored_key(key), options: GetOptions::new(), at: None }
+        Query { key: self.stored_key(key), range: None, at: None }
     }
 
     fn stored_key(&self, key: &str) -> Vec<u8> {

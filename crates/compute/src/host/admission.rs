@@ -10,7 +10,7 @@ use silt_base::scheduling::RunQueue;
 use silt_base::{Error, Result, TenantId};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::line::{Line, Ticket};
+use super::line::{Line, Rank, Ticket};
 use crate::compute::Compute;
 
 /// A host that is short of room stops a compute that has been idle for this long.
@@ -111,7 +111,13 @@ impl Admission {
         let mut displace_at = Some(Instant::now() + DISPLACE_AFTER);
         let wait = async {
             loop {
-                ticket.until_first().await;
+                // Places and memory go only to the first, for whom others may have been displaced.
+                if ticket.until_ahead().await == Rank::Oldest
+                    && *self.shortage.lock() != Shortage::Processors
+                {
+                    sleep(RECHECK_INTERVAL).await;
+                    continue;
+                }
                 let running = running();
                 let shortage = match self.measure(tenant, &running).shortage(self.cores) {
                     None if ticket.take_place(self.computes_max) => return,

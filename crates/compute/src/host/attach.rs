@@ -4,13 +4,14 @@ use silt_base::{Error, Result};
 use silt_wire::protocol::compute::SessionRequest;
 use silt_wire::transport::handover::Inbox;
 use silt_wire::transport::lanes::{self, Lanes};
-use silt_wire::transport::write_message;
+use silt_wire::transport::{until_peer_vanishes, write_message};
 use silt_wire::{Stream, channel};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 
 use super::roster::Entry;
 use crate::compute::Compute;
+use crate::logins;
 use crate::session::{Session, over};
 
 /// A backend's process id, and then its secret.
@@ -23,7 +24,7 @@ pub async fn attach(
     mut gateway: Stream,
     lanes: &Lanes,
 ) -> Result<()> {
-    let admitted = admit(entry, request.ordinary_role.as_deref()).await;
+    let admitted = admit(entry, &request).await;
     let inbox = request.wants_ticket.then(Inbox::open).and_then(Result::ok);
     let ticket = inbox.as_ref().map(Inbox::ticket);
     write_message(&mut gateway, &admitted.as_ref().map(|_| ticket)).await?;
@@ -43,14 +44,16 @@ pub async fn attach(
     let report_key = move |key: Vec<u8>| {
         drop(key.first_chunk().map(|key| keys.send(&CancelKey::from_be_bytes(*key))));
     };
-    let abandoned = async { drop(silence.receive().await) };
-    session.run(client, request.packet, report_key, abandoned).await;
-    Ok(())
+    let abandoned = async move { drop(silence.receive().await) };
+    // A node that stops cancels this call. The backend's channel must outlast that: without it the
+    // backend would crash Postgres before the asynchronous commits are saved.
+    let run = tokio::spawn(session.run(client, request.packet, report_key, abandoned));
+    run.await.map_err(Error::internal)
 }
 
 /// A session begins only after a quorum, asked after its request came, has confirmed the compute's
 /// term. If Postgres is still starting, the quorum is asked meanwhile.
-async fn admit(entry: &Entry, ordinary_role: Option<&str>) -> Result<Session> {
+async fn admit(entry: &Entry, request: &SessionRequest) -> Result<Session> {
     let mut is_confirmed = false;
     let confirm_early = async {
         is_confirmed = entry.elected.wait().await.confirm().await.is_ok();
@@ -70,7 +73,7 @@ async fn admit(entry: &Entry, ordinary_role: Option<&str>) -> Result<Session> {
     };
     let checks = async {
         // A deposed compute's word on a role counts for nothing, so the term's refusal goes first.
-        let (confirmed, role) = tokio::join!(confirm, check_role(&compute, ordinary_role));
+        let (confirmed, role) = tokio::join!(confirm, check_role(&compute, request));
         confirmed.and(role)
     };
     tokio::select! {
@@ -81,21 +84,20 @@ async fn admit(entry: &Entry, ordinary_role: Option<&str>) -> Result<Session> {
     }
 }
 
-/// The session itself cannot show this, because a client's options or a database's settings can
-/// make a superuser's session start under another role.
-async fn check_role(compute: &Compute, role: Option<&str>) -> Result<()> {
-    let Some(role) = role else { return Ok(()) };
-    let ask = compute.roles.is_superuser(role, || compute.sessions.connect_host());
-    match compute.termination().guard(ask).await.map_err(over)?? {
-        Some(false) => Ok(()),
-        Some(true) => {
-            Err(Error::denied(format_args!("{role:?} is a superuser: use `silt url --admin`")))
-        }
-        None => Err(Error::denied(format_args!("role {role:?} cannot log in: it does not exist"))),
+async fn check_role(compute: &Compute, request: &SessionRequest) -> Result<()> {
+    let Some(role) = &request.ordinary_role else { return Ok(()) };
+    let present = logins::check_role(compute, role).await?;
+    if request.own_password.is_some() && request.own_password != present {
+        return Err(Error::denied(format_args!("the password of role {role:?} has changed")));
     }
+    Ok(())
 }
 
 async fn relay(mut gateway: Stream, backend: std::os::unix::net::UnixStream) -> Result<()> {
     lanes::adopt(&mut gateway)?;
-    Ok(lanes::relay(gateway, UnixStream::from_std(backend)?).await?)
+    let vanished = until_peer_vanishes(&gateway)?;
+    tokio::select! {
+        relayed = lanes::relay(gateway, UnixStream::from_std(backend)?) => Ok(relayed?),
+        () = vanished => Err(Error::unavailable("its gateway's machine is silent")),
+    }
 }

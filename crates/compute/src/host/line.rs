@@ -1,4 +1,7 @@
 //! The order in which starts get a place: the tenant that holds the fewest goes first.
+//!
+//! By that rule alone, the busiest tenant's starts would bear all of a burst's backlog. So the start
+//! that has waited longest is told too, and may compete for processors with the first.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -18,6 +21,7 @@ struct State {
     /// When each got its place, until its compute has started.
     starting: HashMap<u64, Instant>,
     first: Option<u64>,
+    oldest: Option<u64>,
     tickets_issued: u64,
 }
 
@@ -26,6 +30,14 @@ pub struct Ticket {
     line: Line,
     number: u64,
     tenant: TenantId,
+}
+
+/// Why a start is at the head of the line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rank {
+    /// Its tenant holds the fewest places.
+    First,
+    Oldest,
 }
 
 impl State {
@@ -67,14 +79,22 @@ impl Line {
             change(state);
             let first = state.waiting.iter().min_by_key(|(_, tenant)| state.places_of(*tenant));
             let first = first.map(|(number, _)| *number);
-            std::mem::replace(&mut state.first, first) != first
+            let heads = (first, state.waiting.first().map(|(number, _)| *number));
+            let before = (state.first, state.oldest);
+            (state.first, state.oldest) = heads;
+            before != heads
         });
     }
 }
 
 impl Ticket {
-    pub async fn until_first(&self) {
-        let _ = self.line.0.subscribe().wait_for(|state| state.first == Some(self.number)).await;
+    /// Waits until it is the first in line, or the oldest.
+    pub async fn until_ahead(&self) -> Rank {
+        let is_ahead = |state: &State| [state.first, state.oldest].contains(&Some(self.number));
+        match self.line.0.subscribe().wait_for(is_ahead).await.map(|state| state.first) {
+            Ok(first) if first == Some(self.number) => Rank::First,
+            _ => Rank::Oldest,
+        }
     }
 
     /// Takes a place, unless all `places_max` are taken.
@@ -119,12 +139,14 @@ mod tests {
     #[test]
     fn the_tenant_with_fewest_places_goes_first_and_equals_go_in_order() {
         let (line, busy, quiet) = (Line::default(), TenantId(1), TenantId(2));
-        let is_first = |ticket: &Ticket| ticket.until_first().now_or_never().is_some();
+        let is_first = |ticket: &Ticket| ticket.until_ahead().now_or_never() == Some(Rank::First);
         let [running, second, third] = [busy; 3].map(|tenant| line.join(tenant));
         assert!(is_first(&running) && running.take_place(1));
         assert!(is_first(&second) && !second.take_place(1));
         let late = line.join(quiet);
         assert!(is_first(&late) && !is_first(&second));
+        let ranks = [&second, &third].map(|ticket| ticket.until_ahead().now_or_never());
+        assert_eq!(ranks, [Some(Rank::Oldest), None]);
         assert!(late.take_place(2) && is_first(&second));
         drop((running, second));
         assert!(is_first(&third));

@@ -6,15 +6,19 @@ mod line;
 mod report;
 mod roster;
 mod scratches;
+mod trial;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use silt_base::{ComputeId, Error, ErrorKind, Result, TenantId, TimelineId};
+use silt_base::{ComputeId, Error, ErrorKind, Result, TenantId};
 use silt_page_cache::PageCaches;
 use silt_page_client::Servers;
-use silt_wire::protocol::compute::{self, ComputeInfo, ComputeSpec};
+use silt_wire::protocol::compute::{
+    self, ComputeInfo, ComputeSpec, EndedTimeline, LogLine, LogOwner, LogWindow, Settings,
+};
+use silt_wire::security::Verifier;
 use silt_wire::transport::lanes::Lanes;
 use silt_wire::transport::{read_message, write_message};
 use silt_wire::{Incoming, Node, Principal, Role};
@@ -23,12 +27,15 @@ use tokio::time::timeout;
 
 use self::admission::Admission;
 use self::roster::{Entry, Roster};
+use crate::branch_settings::BranchSettings;
 use crate::compute::{Compute, Facilities};
+use crate::launch::Launch;
 use crate::metrics::METRICS;
 use crate::options::Options;
-use crate::postmaster::{Launcher, Spares, Statistics};
+use crate::postmaster::{Installations, LIBRARY, Launcher, Spares, Statistics};
 use crate::scratch_disk::{Bounds, Disk};
-use crate::session;
+use crate::server_log::ServerLogs;
+use crate::{logins, session};
 
 const STATISTICS_DIRECTORY: &str = "statistics";
 const CACHE_DIRECTORY: &str = "page-cache";
@@ -40,6 +47,7 @@ struct Host {
     roster: Mutex<Roster>,
     admission: Admission,
     lanes: Lanes,
+    logs: ServerLogs,
     /// Signalled when the controller should hear from this host soon.
     has_news: Notify,
 }
@@ -53,31 +61,45 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     // A huge page for each small thread and each launcher would outweigh the computes themselves.
     let _ = rustix::thread::disable_transparent_huge_pages(true);
     let options = Arc::new(options);
-    let launcher = Launcher::open(node.dir(), options.clone()).await?;
+    let installations = Arc::new(Installations::find(LIBRARY)?);
+    node.update_status(|status| status.postgres_versions = installations.versions());
+    let launcher =
+        Arc::new(Launcher::open(node.dir(), installations.clone(), options.clone()).await?);
+    launcher.check().await?;
     let protection = launcher.protection();
     tracing::info!(%protection, "computes are sandboxed");
     node.update_status(|status| status.protection = Some(protection));
-    let spares = Spares::new(launcher, options.spare_computes);
+    let [spares, custom_spares] =
+        [(); 2].map(|()| Spares::new(launcher.clone(), options.spare_computes));
     let statistics =
         Statistics::open(node.dir().join(STATISTICS_DIRECTORY), options.statistics_disk)?;
     let ample = Bounds { limit: options.scratch_limit, target: options.scratch_target };
     let dialer = node.dialer().clone();
+    // Within one machine, compression only costs processor time.
+    let compresses = options.always_compress || !node.options().listen.ip().is_loopback();
     let host = Arc::new(Host {
         node: node.clone(),
         admission: Admission::new(options.computes_max),
         lanes: Lanes::separate(options.lanes),
         facilities: Facilities {
-            page_caches: PageCaches::open(node.dir().join(CACHE_DIRECTORY), options.page_cache)?,
+            page_caches: PageCaches::open(
+                node.dir().join(CACHE_DIRECTORY),
+                options.page_cache,
+                compresses,
+            )?,
             scratch_disk: Disk::new(ample, options.scratch_disk.unwrap_or(u64::MAX)),
             options,
             servers: Servers::new(dialer.clone()),
             dialer,
             wal_lanes: Arc::new(Lanes::shared()),
+            launcher,
             spares,
+            custom_spares,
             large_records: Default::default(),
             statistics: Arc::new(statistics),
         },
         roster: Mutex::default(),
+        logs: ServerLogs::default(),
         has_news: Notify::new(),
     });
     host.publish_status();
@@ -86,6 +108,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
         served = node.serve(move |incoming| serving.clone().answer(incoming)) => served?,
         () = host.report_forever() => {}
         () = host.share_disk_forever() => {}
+        () = host.watch_installations_forever(installations) => {}
         () = host.facilities.page_caches.maintain_forever() => {}
     }
     host.shut_down().await;
@@ -115,13 +138,22 @@ impl Host {
     /// Runs one compute from its start to its end. Nothing else starts or ends one.
     async fn tend(self: Arc<Self>, spec: ComputeSpec, entry: Arc<Entry>) {
         let began = Instant::now();
+        let (log, branch) = (self.logs.open(&spec), &spec.branch);
+        let settings = BranchSettings::new(&branch.settings, branch, &self.facilities.options);
+        let launch = Launch { asked_at: began, settings, is_trial: false, log: log.clone() };
         let start = async {
             let place =
                 self.admission.admit(spec.lineage.tenant, || self.roster.lock().running()).await?;
             Ok((
                 place,
-                Compute::start(&spec, &self.facilities, entry.closing.clone(), &entry.elected)
-                    .await?,
+                Compute::start(
+                    &spec,
+                    &self.facilities,
+                    launch,
+                    entry.closing.clone(),
+                    &entry.elected,
+                )
+                .await?,
             ))
         };
         // A compute that has started is kept alive by its own chores, until it is ended.
@@ -130,6 +162,7 @@ impl Host {
             Ok((place, compute)) => {
                 METRICS.start_seconds.observe(began.elapsed().as_secs_f64());
                 tracing::info!(compute = spec.label, took = ?began.elapsed(), "started");
+                compute.termination().spawn(logins::serve_loopback(compute.clone()));
                 entry.announce(Ok(compute.clone()));
                 place.note_started();
                 live(&compute, &entry, &self.facilities).await
@@ -140,6 +173,8 @@ impl Host {
                 error
             }
         };
+        log.note(format_args!("the compute has ended: {reason}"));
+        self.logs.close(spec.id);
         self.roster.lock().retire(spec.id, reason);
         self.has_news.notify_one();
     }
@@ -150,7 +185,9 @@ impl Host {
         // Each entry is dropped as it stops, since a sandbox lasts as long as its compute is held.
         let stop = async |entry: Arc<Entry>| entry.stop(reason(), false).await;
         futures::future::join_all(entries.into_iter().map(stop)).await;
-        self.facilities.spares.close().await;
+        self.facilities.spares.close();
+        self.facilities.custom_spares.close();
+        self.facilities.launcher.emptied().await;
         self.report_last().await;
         self.facilities.page_caches.save().await;
     }
@@ -184,6 +221,9 @@ async fn live(compute: &Compute, entry: &Entry, host: &Facilities) -> Error {
 impl compute::Service for Calls {
     async fn start(&self, caller: &Principal, spec: ComputeSpec) -> Result<ComputeInfo> {
         caller.require(&[Role::Controller])?;
+        if spec.host_boot.is_some_and(|boot| boot != self.0.node.boot()) {
+            return Err(Error::not_found("the host has restarted since it was chosen"));
+        }
         let (entry, is_new) = self.0.roster.lock().enrol(spec.id)?;
         if is_new {
             tokio::spawn(self.0.clone().tend(spec, entry.clone()));
@@ -203,13 +243,13 @@ impl compute::Service for Calls {
         Ok(())
     }
 
-    async fn forget(&self, caller: &Principal, timeline: TimelineId, is_read: bool) -> Result<()> {
+    async fn forget(&self, caller: &Principal, ended: Vec<EndedTimeline>) -> Result<()> {
         caller.require(&[Role::Controller])?;
-        if !is_read {
-            self.0.facilities.page_caches.forget(timeline).await;
+        for unread in ended.iter().filter(|it| !it.is_read) {
+            self.0.facilities.page_caches.forget(unread.id).await;
         }
         let statistics = self.0.facilities.statistics.clone();
-        tokio::task::spawn_blocking(move || statistics.forget(timeline))
+        tokio::task::spawn_blocking(move || ended.iter().for_each(|it| statistics.forget(it.id)))
             .await
             .map_err(Error::internal)
     }
@@ -218,6 +258,52 @@ impl compute::Service for Calls {
         caller.require(&[Role::Controller])?;
         self.0.facilities.page_caches.evict(tenant).await;
         Ok(())
+    }
+
+    async fn try_settings(&self, caller: &Principal, spec: ComputeSpec) -> Result<()> {
+        caller.require(&[Role::Controller])?;
+        self.0.try_settings(spec).await
+    }
+
+    async fn configure(
+        &self,
+        caller: &Principal,
+        id: ComputeId,
+        settings: Settings,
+    ) -> Result<bool> {
+        caller.require(&[Role::Controller])?;
+        let entry = self.0.roster.lock().find(id)?;
+        entry.started().await.map_err(session::over)?.configure(&settings)
+    }
+
+    async fn own_password(
+        &self,
+        caller: &Principal,
+        id: ComputeId,
+        role: String,
+    ) -> Result<Option<Verifier>> {
+        caller.require(&[Role::Controller])?;
+        let entry = self.0.roster.lock().find(id)?;
+        let compute = entry.started().await.map_err(session::over)?;
+        logins::own_password(&compute, &role).await
+    }
+
+    async fn logs(
+        &self,
+        caller: &Principal,
+        tenant: TenantId,
+        label: String,
+        window: LogWindow,
+    ) -> Result<Vec<(LogOwner, Vec<LogLine>)>> {
+        caller.require(&[Role::Controller])?;
+        Ok(self.0.logs.read(tenant, &label, window))
+    }
+
+    async fn withdraw(&self, caller: &Principal, id: ComputeId) -> Result<bool> {
+        caller.require(&[Role::Controller])?;
+        let reason = Error::busy("its start was moved to another host");
+        let entry = self.0.roster.lock().find_or_bar(id, &reason);
+        Ok(entry.is_none_or(|entry| entry.withdraw(reason)))
     }
 
     async fn inspect(&self, caller: &Principal, id: ComputeId) -> Result<ComputeInfo> {

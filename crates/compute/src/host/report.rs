@@ -1,6 +1,7 @@
 //! Tells the controller what this host runs. No compute ever waits for that.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use silt_base::{Error, Result};
@@ -10,11 +11,13 @@ use tokio::time::{sleep, timeout};
 use super::Host;
 use super::admission::IDLE_ENOUGH_TO_YIELD;
 use crate::metrics::METRICS;
+use crate::postmaster::Installations;
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// Endings that come closer together than this share a report.
 const REPORT_GAP: Duration = Duration::from_millis(100);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+const INSTALLATIONS_INTERVAL: Duration = Duration::from_secs(1);
 const LAST_REPORT_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Host {
@@ -26,6 +29,18 @@ impl Host {
             }
             sleep(REPORT_GAP).await;
             let _ = timeout(REPORT_INTERVAL, self.has_news.notified()).await;
+        }
+    }
+
+    /// So that a version of Postgres can be installed without a restart.
+    pub(super) async fn watch_installations_forever(&self, installations: Arc<Installations>) {
+        loop {
+            sleep(INSTALLATIONS_INTERVAL).await;
+            let looking = installations.clone();
+            if let Ok(Err(error)) = tokio::task::spawn_blocking(move || looking.refresh()).await {
+                tracing::debug!(%error, "cannot look for versions of Postgres");
+            }
+            self.node.update_status(|status| status.postgres_versions = installations.versions());
         }
     }
 

@@ -49,6 +49,17 @@ impl Entry {
         self.closing.end(reason);
     }
 
+    /// Kills it, unless it has been announced as started. No session attaches before that, and only
+    /// the first announcement counts.
+    pub fn withdraw(&self, reason: Error) -> bool {
+        self.announce(Err(reason.clone()));
+        let is_withdrawn = self.compute().is_none();
+        if is_withdrawn {
+            self.dismiss(reason, true);
+        }
+        is_withdrawn
+    }
+
     pub async fn stop(&self, reason: Error, kill: bool) {
         self.dismiss(reason, kill);
         self.silenced.cancelled().await;
@@ -116,5 +127,18 @@ impl Roster {
     pub fn close(&mut self) -> Vec<Arc<Entry>> {
         self.is_closed = true;
         self.entries.values().cloned().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_withdrawn_start_is_never_announced_as_anything_else() {
+        let (entry, moved) = (Entry::default(), Error::busy("moved"));
+        assert!(entry.withdraw(moved.clone()) && entry.killed.is_cancelled());
+        entry.announce(Err(Error::internal("late")));
+        assert_eq!(entry.started().await.err(), Some(moved));
     }
 }

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use silt_base::{Error, Result};
 use silt_postgres::image::{ADMIN_ROLE, APP_DATABASE};
+use silt_wire::security::Verifier;
 use tokio::io::AsyncReadExt;
 use tokio::net::UnixStream;
 use tokio::sync::Mutex;
 use tokio_postgres::types::Type;
-use tokio_postgres::{Client, Config, NoTls};
+use tokio_postgres::{Client, Config, NoTls, Row};
 use tokio_util::task::AbortOnDropHandle;
 
 /// Any will do, but each of them can be dropped or closed.
@@ -19,11 +20,12 @@ const DATABASES: [&str; 3] = ["postgres", "template1", APP_DATABASE];
 const SETTINGS: &str = "-c search_path=pg_catalog -c synchronous_commit=on -c jit=off \
     -c default_transaction_read_only=off -c default_transaction_isolation=read\\ committed \
     -c statement_timeout=0 -c lock_timeout=0 -c max_parallel_workers_per_gather=0 -c role=none \
-    -c client_min_messages=error";
+    -c client_min_messages=error -c idle_session_timeout=0 -c log_statement=none \
+    -c log_min_duration_statement=-1";
 
 /// Postgres may be hostile, and the client library would buffer all that it sends.
-/// This is the answer to some 10,000 questions.
-const RECEIVED_BYTES_MAX: u64 = 1 << 20;
+/// This is the answer to some 20,000 questions.
+const RECEIVED_BYTES_MAX: u64 = 8 << 20;
 
 /// Postgres has no call that flushes its WAL, but the commit of an empty message does.
 const FLUSH: &str = "select pg_logical_emit_message(true, 'silt', '') \
@@ -32,9 +34,24 @@ const FLUSH: &str = "select pg_logical_emit_message(true, 'silt', '') \
 const VACUUMS: &str = "select from pg_stat_activity where backend_type = 'autovacuum worker' \
     and query like 'autovacuum:%'";
 
+const MAKE_APP_SUPERUSER: &str = "do $$ begin \
+    if exists (select from pg_authid where rolname = 'app' and not rolsuper) \
+    then alter role app superuser; end if; end $$";
+
+/// Background workers are the first superuser, whose OID is 10.
+const HAS_SAFE_SEARCH_PATH: &str = "select from pg_db_role_setting \
+    where (setdatabase, setrole) = (0, 10) and 'search_path=pg_catalog, pg_temp' = any (setconfig)";
+const SET_SAFE_SEARCH_PATH: &str = "do $$ begin \
+    execute format('alter role %s set search_path = pg_catalog, pg_temp', 10::oid::regrole); end $$";
+
+const CONTEXT: &str = "select context from pg_settings where lower(name) = $1";
+const TRY_SETTING: &str = "select from set_config($1, $2, true)";
+const UNAPPLIED: &str = "select name from pg_file_settings where error is not null \
+    and sourcefile like '%/branch.conf'";
+
 /// Compares the name's bytes, as a login does, whatever the database's encoding.
-const IS_SUPERUSER: &str =
-    "select rolsuper from pg_authid where rolname = convert_from($1, 'SQL_ASCII')";
+const ROLE: &str = "select rolsuper, rolcanlogin, coalesce(rolvaliduntil < now(), false), \
+    rolpassword from pg_authid where rolname = convert_from($1, 'SQL_ASCII')";
 /// Less than the five seconds that Postgres waits for a database to be free before it copies it.
 const ROLES_SESSION_KEPT_FOR: Duration = Duration::from_secs(3);
 
@@ -69,9 +86,54 @@ impl AdminSession {
         self.client.batch_execute(FLUSH).await.map_err(failed)
     }
 
+    pub async fn make_app_superuser(&self) -> Result<()> {
+        self.client.batch_execute(MAKE_APP_SUPERUSER).await.map_err(failed)
+    }
+
+    /// Gives background workers a search path that outranks the database's, which a tenant can
+    /// set. Returns whether those that run already may have another.
+    pub async fn pin_workers_search_path(&self) -> Result<bool> {
+        if !self.client.query_typed(HAS_SAFE_SEARCH_PATH, &[]).await.map_err(failed)?.is_empty() {
+            return Ok(false);
+        }
+        self.client.batch_execute(SET_SAFE_SEARCH_PATH).await.map(|()| true).map_err(failed)
+    }
+
+    /// Fails with `Invalid` unless any role could `SET` this.
+    pub async fn try_session_setting(&self, name: &str, value: &str) -> Result<()> {
+        let rows = self.client.query_typed(CONTEXT, &[(&name, Type::TEXT)]).await;
+        match rows.map_err(failed)?.first().map(|row| row.try_get(0)) {
+            Some(Ok("user")) => {}
+            Some(_) => return Err(Error::invalid("it cannot be set for a branch")),
+            None => return Err(Error::invalid("there is no such setting")),
+        }
+        let both = [(&name as _, Type::TEXT), (&value as _, Type::TEXT)];
+        let tried = self.client.query_typed(TRY_SETTING, &both).await;
+        tried.map(drop).map_err(|error| match error.as_db_error() {
+            Some(refusal) => Error::invalid(refusal),
+            None => failed(error),
+        })
+    }
+
+    /// A setting in the branch's file that Postgres does not accept.
+    pub async fn unapplied_setting(&self) -> Result<Option<String>> {
+        let rows = self.client.query_typed(UNAPPLIED, &[]).await.map_err(failed)?;
+        Ok(rows.first().map(|row| row.try_get(0).unwrap_or_default()))
+    }
+
     pub async fn is_vacuuming(&self) -> Result<bool> {
         Ok(!self.client.query_typed(VACUUMS, &[]).await.map_err(failed)?.is_empty())
     }
+}
+
+/// A row of `pg_authid`.
+pub struct RoleRow {
+    pub is_superuser: bool,
+    pub can_log_in: bool,
+    /// By `VALID UNTIL`.
+    pub has_expired: bool,
+    /// `None` unless it has a SCRAM password.
+    pub password: Option<Verifier>,
 }
 
 /// Asks about roles at each login. Logins that come close together share one [`AdminSession`].
@@ -80,11 +142,11 @@ pub struct Roles(Arc<Mutex<Option<Arc<AdminSession>>>>);
 
 impl Roles {
     /// `None` if there is no such role.
-    pub async fn is_superuser(
+    pub async fn find(
         &self,
         role: &str,
         connect: impl Fn() -> Result<UnixStream>,
-    ) -> Result<Option<bool>> {
+    ) -> Result<Option<RoleRow>> {
         let session = {
             let mut shared = self.0.lock().await;
             match shared.clone().filter(|session| !session.client.is_closed()) {
@@ -100,9 +162,16 @@ impl Roles {
                 }
             }
         };
-        let rows =
-            session.client.query_typed(IS_SUPERUSER, &[(&role.as_bytes(), Type::BYTEA)]).await;
-        rows.map_err(failed)?.first().map(|row| row.try_get(0).map_err(failed)).transpose()
+        let rows = session.client.query_typed(ROLE, &[(&role.as_bytes(), Type::BYTEA)]).await;
+        let decode = |row: &Row| {
+            Ok(RoleRow {
+                is_superuser: row.try_get(0)?,
+                can_log_in: row.try_get(1)?,
+                has_expired: row.try_get(2)?,
+                password: row.try_get::<_, Option<&str>>(3)?.and_then(|text| text.parse().ok()),
+            })
+        };
+        rows.map_err(failed)?.first().map(decode).transpose().map_err(failed)
     }
 }
 

@@ -1,8 +1,9 @@
 //! The real files of a compute's data directory. The library answers for all large ones.
 
-use silt_postgres::MAJOR_VERSION;
 use silt_postgres::directory::{Blueprint, Boot, CONTROL_FILE, VERSION_FILE, fixed_directories};
 use silt_sandbox::Entry;
+
+use super::settings::BRANCH_FILE;
 
 /// Postgres reads this when it starts, and writes it when it shuts down.
 pub const STATISTICS: &str = "pg_stat/pgstat.stat";
@@ -13,19 +14,21 @@ const AUTHENTICATION: &str = "local all all trust\n";
 /// What Postgres needs to get as far as its first look at the WAL.
 pub fn blank(blueprint: &Blueprint, configuration: String) -> Vec<Entry> {
     let files = [
-        (VERSION_FILE, format!("{MAJOR_VERSION}\n").into_bytes()),
+        (VERSION_FILE, format!("{}\n", blueprint.version.major).into_bytes()),
         (CONTROL_FILE, blueprint.control_file.clone()),
         ("postgresql.conf", configuration.into_bytes()),
+        (BRANCH_FILE, Vec::new()),
         ("pg_hba.conf", AUTHENTICATION.into()),
         ("pg_ident.conf", Vec::new()),
     ];
-    let directories = fixed_directories().into_iter().map(|path| Entry::Directory(path.into()));
+    let directories =
+        fixed_directories(blueprint.version).into_iter().map(|path| Entry::Directory(path.into()));
     directories.chain(files.map(|(path, bytes)| Entry::File(path.into(), bytes))).collect()
 }
 
 /// What a branch adds to the [`blank`] directory. A backup label leads Postgres to its checkpoint.
 pub fn of_branch(boot: &Boot, statistics: Option<Vec<u8>>) -> Vec<Entry> {
-    let fixed = fixed_directories();
+    let fixed = fixed_directories(boot.blueprint.version);
     let directories = boot.directories.iter().filter(|path| !fixed.contains(*path));
     let mut entries: Vec<_> = directories.map(|path| Entry::Directory(path.into())).collect();
     for file in &boot.files {

@@ -1,7 +1,8 @@
 //! Refuses a Postgres that reaches files or clients through a call that the library does not know.
 //!
 //! Most such calls would fail by themselves. These would not: they would find a paged file absent
-//! or a directory empty, or talk to a client without checking the lease.
+//! or a directory empty, or talk to a client without checking the lease. The others of the list
+//! would fail only once a statement came to need them.
 
 use std::collections::HashSet;
 
@@ -14,6 +15,10 @@ const MUST_BE_INTERPOSED: &[&str] = &[
     "faccessat", "fdopendir", "fstatat", "fstatat64", "fts_open", "ftw", "getdents64", "glob",
     "nftw", "openat", "openat64", "readdir_r", "recvmsg", "renameat", "renameat2", "rewinddir",
     "scandir", "sendfile", "sendmsg", "statx", "unlinkat",
+
+    "copy_file_range", "fallocate", "fallocate64", "posix_fallocate",
+    "posix_fallocate64", "preadv", "preadv2", "preadv64", "preadv64v2", "pwritev", "pwritev2",
+    "pwritev64", "pwritev64v2", "readv", "splice",
 ];
 
 /// Both arguments are the contents of ELF files.
@@ -36,15 +41,18 @@ pub fn check(postgres: &[u8], library: &[u8]) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use silt_postgres::Binaries;
+    use silt_postgres::{Binaries, Version};
 
     use super::*;
-    use crate::postmaster::launcher::LIBRARY;
+    use crate::postmaster::LIBRARY;
 
     #[test]
     fn postgres_passes_and_a_program_that_walks_directories_its_own_way_does_not() {
         let check = |path| check(&std::fs::read(path).unwrap(), LIBRARY);
-        assert_eq!(check(Binaries::find().unwrap().path("postgres")), Ok(()));
+        assert_eq!(
+            check(Binaries::find(Version::under_test().major).unwrap().path("postgres")),
+            Ok(())
+        );
         assert!(check("/usr/bin/find".into()).is_err());
     }
 }

@@ -6,6 +6,7 @@
 mod admin;
 mod data_directory;
 mod imports;
+mod installations;
 mod launcher;
 mod output;
 mod settings;
@@ -23,14 +24,15 @@ use rustix::process::Signal;
 use silt_base::{Context, Error, Result};
 use silt_postgres::directory::Boot;
 use silt_preload_protocol::{ControlBlock, NewSession, encode};
-use silt_sandbox::{Priority, Sandbox};
-use tokio_util::sync::CancellationToken;
+use silt_sandbox::{Entry, Priority, Sandbox};
 
 pub use self::admin::{AdminSession, Roles};
+pub use self::installations::Installations;
 pub use self::launcher::{LIBRARY, Launcher};
 pub use self::socket::MessageSocket;
 pub use self::spares::Spares;
 pub use self::statistics::Statistics;
+use crate::server_log::ServerLog;
 use crate::termination::Termination;
 
 /// Ends with its [`Termination`], and ends that when Postgres dies.
@@ -43,8 +45,7 @@ pub struct Postmaster {
     pub directory: PathBuf,
     sandbox: Arc<Sandbox>,
     sessions: MessageSocket,
-    /// Cancelled once Postgres accepts connections.
-    ready: CancellationToken,
+    output: Arc<output::Readers>,
 }
 
 /// The sockets on which the library waits for the host. See `silt_preload_protocol::Inherited`.
@@ -69,9 +70,22 @@ impl Postmaster {
         Ok(())
     }
 
+    /// From now on, what Postgres prints goes to `log`.
+    pub fn log_to(&self, log: Arc<ServerLog>) {
+        self.output.log.get_or_init(|| log);
+    }
+
+    /// Replaces the file of the branch's settings, and has Postgres reload it. A session that is
+    /// handed over afterwards has them.
+    pub fn reload(&self, text: String) -> Result<()> {
+        self.sandbox.add(&[Entry::File(settings::BRANCH_FILE.into(), text.into_bytes())])?;
+        self.sandbox.signal(Signal::HUP);
+        Ok(())
+    }
+
     /// Waits until Postgres accepts connections.
     pub async fn ready(&self) -> Result<()> {
-        self.termination.guard(self.ready.cancelled()).await.context("start Postgres")?;
+        self.termination.guard(self.output.ready.cancelled()).await.context("start Postgres")?;
         self.control.is_ready.store(1, Release);
         Ok(())
     }

@@ -6,6 +6,9 @@ use silt_postgres::directory::Blueprint;
 
 use crate::options::Options;
 
+/// Holds those of a branch's settings that a reload applies. It outranks the operator's defaults.
+pub const BRANCH_FILE: &str = "branch.conf";
+
 /// What the host relies on. These go on the command line, which `ALTER SYSTEM` cannot override.
 const PINNED: &[(&str, &str)] = &[
     ("listen_addresses", ""),
@@ -58,5 +61,10 @@ pub fn configuration(options: &Options) -> String {
     for (name, value) in DEFAULTS.iter().copied().chain(sizes).chain(operators) {
         let _ = writeln!(text, "{} = '{}'", name.trim(), value.trim().replace('\'', "''"));
     }
-    text
+    text + &format!("include '{BRANCH_FILE}'\n")
+}
+
+/// A number that a branch's settings have put on the command line.
+pub fn number(blueprint: &Blueprint, name: &str) -> Option<u64> {
+    blueprint.settings.iter().find(|(it, _)| *it == name)?.1.parse().ok()
 }

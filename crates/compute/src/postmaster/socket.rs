@@ -25,10 +25,10 @@ impl MessageSocket {
         self.0.async_io(Interest::WRITABLE, send).await.map(drop)
     }
 
-    /// Waits until a message is there, or Postgres has gone.
-    pub async fn readable(&self) -> io::Result<()> {
+    /// Waits until a message is there, or Postgres has gone, and returns whether there is one.
+    pub async fn has_message(&self) -> bool {
         let peek = || Ok(rustix::net::recv(&self.0, &mut [0], RecvFlags::PEEK)?);
-        self.0.async_io(Interest::READABLE, peek).await.map(drop)
+        self.0.async_io(Interest::READABLE, peek).await.is_ok_and(|(_, length)| length > 0)
     }
 
     /// A longer message than `buffer` is cut short. Fails once Postgres has gone.

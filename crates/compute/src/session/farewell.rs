@@ -6,6 +6,7 @@ use silt_base::{Error, ErrorKind};
 const STOPPED: &str = "57P01";
 const CRASHED: &str = "57P02";
 const DISK_FULL: &str = "53100";
+const INVALID_PASSWORD: &str = "28P01";
 const HINT: &str = "Connect again. A commit that was under way may or may not be saved.";
 
 pub fn for_stop(why: &Error) -> Vec<u8> {
@@ -19,10 +20,17 @@ pub fn for_failure(why: Error) -> Vec<u8> {
     }
 }
 
+pub fn for_refusal(why: &Error) -> Vec<u8> {
+    error_response(&[('C', INVALID_PASSWORD), ('M', &why.to_string())])
+}
+
 fn fatal_error(code: &str, message: &str) -> Vec<u8> {
+    error_response(&[('C', code), ('M', message), ('H', HINT)])
+}
+
+fn error_response(fields: &[(char, &str)]) -> Vec<u8> {
     let mut body = Vec::new();
-    for (field, text) in [('S', "FATAL"), ('V', "FATAL"), ('C', code), ('M', message), ('H', HINT)]
-    {
+    for (field, text) in [('S', "FATAL"), ('V', "FATAL")].iter().chain(fields) {
         body.extend(format!("{field}{}\0", text.replace('\0', "")).bytes());
     }
     body.push(0);

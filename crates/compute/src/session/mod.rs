@@ -3,7 +3,7 @@
 //! The host sees none of a session's traffic. It keeps a copy of the socket, and knows that the
 //! session is over when the backend's channel closes.
 
-mod farewell;
+pub mod farewell;
 
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
@@ -37,6 +37,14 @@ struct State {
     slots: Vec<Option<Owner>>,
     clients: usize,
     last_closed: Instant,
+    /// It then never counts as idle.
+    is_kept_awake: bool,
+}
+
+impl State {
+    fn is_idle(&self) -> bool {
+        self.clients == 0 && !self.is_kept_awake
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,14 +63,23 @@ pub struct Session {
 
 impl Sessions {
     pub fn new(closing: Termination, postmaster: Arc<Postmaster>, requests: Arc<Requests>) -> Self {
-        let state = State { slots: Vec::new(), clients: 0, last_closed: Instant::now() };
+        let state = State {
+            slots: Vec::new(),
+            clients: 0,
+            last_closed: Instant::now(),
+            is_kept_awake: false,
+        };
         Self { closing, postmaster, requests, state: watch::Sender::new(state) }
     }
 
     /// How long there has been no client.
     pub fn idle_for(&self) -> Duration {
         let state = self.state.borrow();
-        if state.clients == 0 { state.last_closed.elapsed() } else { Duration::ZERO }
+        if state.is_idle() { state.last_closed.elapsed() } else { Duration::ZERO }
+    }
+
+    pub fn keep_awake(&self, is_kept_awake: bool) {
+        self.state.send_modify(|state| state.is_kept_awake = is_kept_awake);
     }
 
     /// Whether Postgres is likely to be running a query, or to be sent the next at once.
@@ -77,7 +94,7 @@ impl Sessions {
     /// Closes the compute if it has been idle for `limit`. No session can begin in between.
     pub fn close_if_idle(&self, limit: Duration) {
         let state = self.state.borrow();
-        if state.clients == 0 && state.last_closed.elapsed() >= limit {
+        if state.is_idle() && state.last_closed.elapsed() >= limit {
             self.closing.end(Error::unavailable("it was idle"));
         }
     }

@@ -52,7 +52,7 @@ pub async fn judge_evictions(
     socket: MessageSocket,
 ) {
     let next_offer = async || {
-        socket.readable().await.ok()?;
+        socket.has_message().await.then_some(())?;
         let offer: Vec<Candidate> =
             decode(socket.receive(&mut vec![0; MESSAGE_BYTES_MAX]).await.ok()?)?;
         (offer.len() <= CANDIDATES_MAX).then_some(offer)

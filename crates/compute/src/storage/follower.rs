@@ -45,6 +45,7 @@ pub async fn follow(storage: Arc<Storage>, wal: Arc<Wal>, writer: Writer, option
                 if follower.writer.wait_saved(wanted).await.is_err() {
                     return;
                 }
+                follower.writer.announce();
                 follower.reach(wanted).await;
             }
             Some(Err(_)) => return,

@@ -15,7 +15,7 @@ use futures::channel::oneshot;
 use futures::future::Shared;
 use parking_lot::Mutex;
 use silt_base::{Error, ErrorKind, Key, Lsn, Result};
-use silt_page_cache::{Fetched, PageCaches, Sizes, View};
+use silt_page_cache::{Fetched, PageCaches, Reader, Sizes, View};
 use silt_page_client::{Page, PageClient};
 use silt_preload_protocol::PREFETCHED_PAGES_MAX;
 use tokio::sync::{Semaphore, SemaphorePermit, SetOnce};
@@ -44,7 +44,7 @@ struct Batch {
 
 pub struct Inherited {
     client: PageClient,
-    view: SetOnce<View>,
+    view: SetOnce<Arc<View>>,
     /// Set soon after `view`.
     sizes: SetOnce<Option<Sizes>>,
     view_due: Instant,
@@ -62,7 +62,7 @@ impl Inherited {
         caches: &Arc<PageCaches>,
         client: PageClient,
         start: Lsn,
-        is_fork: bool,
+        reader: Reader,
     ) -> Arc<Self> {
         let inherited = Arc::new(Self {
             client,
@@ -76,7 +76,7 @@ impl Inherited {
         let (this, caches) = (inherited.clone(), caches.clone());
         inherited.spawn(async move {
             for seconds in VIEW_RETRY_PAUSES {
-                match View::open(&caches, &this.client, start, is_fork).await {
+                match View::open(&caches, &this.client, start, reader).await {
                     Ok(view) => return this.take_up(view).await,
                     Err(error) => tracing::warn!(%error, "a compute has no page cache yet"),
                 }
@@ -88,7 +88,7 @@ impl Inherited {
 
     /// The compute's caches, unless they are not ready in time.
     pub async fn view(&self) -> Option<&View> {
-        self.when_set(&self.view).await
+        self.when_set(&self.view).await.map(Arc::as_ref)
     }
 
     /// The lengths of all relations at the compute's start, unless they are not known in time.
@@ -112,6 +112,9 @@ impl Inherited {
             self.begin_fetch(&mut in_flight, new, floor, None);
             Vec::from_iter(lacking.iter().map(|key| in_flight[key].clone()))
         };
+        if let ([key], Some(view)) = (&lacking[..], self.view.get()) {
+            view.note_miss(*key);
+        }
         for (page, (batch, place)) in cached.iter_mut().filter(|it| it.is_none()).zip(places) {
             match batch.pages.await.map_err(Error::unavailable)? {
                 Ok(pages) => *page = Some(pages[place].bytes.clone()),
@@ -131,8 +134,10 @@ impl Inherited {
     pub fn prefetch(self: &Arc<Self>, keys: impl Iterator<Item = Key>, floor: Lsn) {
         let Some(view) = self.view.get() else { return };
         let mut in_flight = self.in_flight.lock();
-        let new =
+        let mut new =
             Vec::from_iter(keys.filter(|key| !in_flight.contains_key(key) && !view.has(*key)));
+        new.sort_unstable();
+        new.dedup();
         for keys in new.chunks(PAGES_PER_PREFETCH) {
             match HOST_PREFETCHES.try_acquire_many(keys.len() as u32) {
                 Ok(room) if in_flight.len() < IN_FLIGHT_MAX => {
@@ -154,8 +159,11 @@ impl Inherited {
     }
 
     async fn take_up(&self, view: View) {
-        let _ = self.view.set(view);
-        let _ = self.sizes.set(self.view.wait().await.read_sizes().await.ok().flatten());
+        let view = Arc::new(view);
+        let _ = self.view.set(view.clone());
+        let sizes = view.read_sizes().await.ok().flatten();
+        let _ = self.sizes.set(sizes.clone());
+        view.fill(sizes.as_ref()).await;
     }
 
     async fn when_set<'a, T>(&self, cell: &'a SetOnce<T>) -> Option<&'a T> {

@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use silt_base::{Error, Key, KeyRange, Lsn, Result};
-use silt_page_cache::{PageCaches, View, key_of};
+use silt_page_cache::{PageCaches, Reader, View, key_of};
 use silt_page_client::PageClient;
 use silt_postgres::directory::Snapshot;
 use silt_postgres::page::{PAGE_BYTES, Page};
@@ -48,11 +48,11 @@ impl Storage {
         caches: &Arc<PageCaches>,
         client: PageClient,
         started_at: Lsn,
-        is_fork: bool,
+        reader: Reader,
     ) -> Self {
         Self {
             sequences: Sequences::new(client.lineage().image_lsn()),
-            inherited: Inherited::open(caches, client.clone(), started_at, is_fork),
+            inherited: Inherited::open(caches, client.clone(), started_at, reader),
             client,
             started_at,
             floor: watch::Sender::new(started_at),
@@ -82,10 +82,14 @@ impl Storage {
         directory: &str,
         numbers: RangeInclusive<u32>,
     ) -> Result<Vec<StoredFile>> {
-        let list = |floor| snapshot.list(self, floor, directory, numbers.clone());
+        let numbers = || numbers.clone();
         let files = match self.inherited.sizes().await {
-            Some(sizes) => snapshot.list(sizes, self.started_at, directory, numbers.clone()).await,
-            None => self.at_floor(list).await,
+            Some(sizes) => {
+                self.at_floor(|floor| snapshot.list(sizes, self, floor, directory, numbers())).await
+            }
+            None => {
+                self.at_floor(|floor| snapshot.list(self, self, floor, directory, numbers())).await
+            }
         };
         Ok(files?.into_iter().map(keys::stored_file).collect())
     }
@@ -103,8 +107,8 @@ impl Storage {
     }
 
     /// Says that these pages, which the compute has not changed, will be read soon.
-    pub fn prefetch(&self, first: PageKey, count: u32) {
-        self.inherited.prefetch(consecutive(first, count), self.floor());
+    pub fn prefetch(&self, keys: &[PageKey]) {
+        self.inherited.prefetch(keys.iter().copied().map(key_of), self.floor());
     }
 
     /// Pages that the compute has evicted. Those after the first are read ahead, and

@@ -32,6 +32,9 @@ const LEASE: Duration = Duration::from_secs(1);
 pub struct Wal {
     pub role: Role,
     pub throttle: Throttle,
+    /// The flushes that have waited for a quorum, and for how many microseconds in all.
+    pub flushes: AtomicU64,
+    pub flush_wait_micros: AtomicU64,
     intake: Mutex<Intake>,
     /// The end of the last record that the writer has been given.
     appended: AtomicU64,
@@ -57,7 +60,9 @@ impl Wal {
         let wal = Self {
             role,
             throttle: Throttle::default(),
-            intake: Mutex::new(Intake::new(boot.boundary)),
+            flushes: 0.into(),
+            flush_wait_micros: 0.into(),
+            intake: Mutex::new(Intake::new(boot.blueprint.version, boot.boundary)),
             appended: boot.boundary.end.0.into(),
             first_pieces: pieces.collect(),
             control,

@@ -7,10 +7,10 @@
 use std::io::{BufReader, Read};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Release;
+use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::{Duration, Instant};
 
-use rustix::net::SendFlags;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use silt_base::scheduling::Slice;
 use silt_base::{Context, Error, Lsn, Result};
 use silt_preload_protocol::monotonic_nanos;
@@ -22,13 +22,15 @@ use super::large_records::{LARGE_RECORD_BYTES, Turn};
 use crate::metrics::METRICS;
 
 const BUFFER_BYTES: usize = 128 << 10;
+/// How long a write waits for the next, unless it is flushed. A bulk load writes WAL a page at a
+/// time, and each append costs every acceptor a sync.
+const LINGER: Timespec = Timespec { tv_sec: 0, tv_nsec: 5_000_000 };
 
 struct Receiver {
     wal: Arc<Wal>,
-    socket: Arc<UnixStream>,
     turn: Turn,
     runtime: Handle,
-    /// Consecutive writes that have arrived together. Acceptors get them as one.
+    /// Consecutive writes that have not been flushed. Acceptors get them as one.
     pending: Vec<u8>,
     pending_start: Lsn,
     /// Since the last flush, the last run with a record that is not known to be safe to lose.
@@ -45,7 +47,6 @@ struct Awaited {
 pub fn receive(wal: Arc<Wal>, socket: UnixStream, turn: Turn, slice: Slice) -> Result<()> {
     let mut receiver = Receiver {
         wal,
-        socket: Arc::new(socket),
         turn,
         runtime: Handle::current(),
         pending: Vec::new(),
@@ -56,16 +57,15 @@ pub fn receive(wal: Arc<Wal>, socket: UnixStream, turn: Turn, slice: Slice) -> R
         slice.give_to(None);
         let runtime = receiver.runtime.clone();
         let _inside = runtime.enter();
-        let ended = receiver.run();
+        let ended = receiver.run(&socket);
         let _ = receiver.wal.end_on_failure(ended);
     };
     std::thread::Builder::new().name("wal".into()).spawn(run).map(drop).context("start a thread")
 }
 
 impl Receiver {
-    fn run(&mut self) -> Result<()> {
-        let socket = self.socket.clone();
-        let (mut reader, mut header) = (BufReader::with_capacity(BUFFER_BYTES, &*socket), [0; _]);
+    fn run(&mut self, socket: &UnixStream) -> Result<()> {
+        let (mut reader, mut header) = (BufReader::with_capacity(BUFFER_BYTES, socket), [0; _]);
         // If Postgres has gone, its output says better why.
         while reader.read_exact(&mut header).is_ok() {
             let header = Header::decode(header);
@@ -88,7 +88,7 @@ impl Receiver {
             {
                 break;
             }
-            if reader.buffer().is_empty() {
+            if reader.buffer().is_empty() && !has_more_soon(socket) {
                 self.append_pending()?;
             }
         }
@@ -131,24 +131,26 @@ impl Receiver {
         Ok(())
     }
 
-    /// Has the reply sent by whichever thread learns that a quorum has the awaited records.
+    /// Has the flush answered by whichever thread learns that a quorum has the awaited records.
     fn flush(&mut self) -> Result<()> {
-        let (wal, socket, end) = (self.wal.clone(), self.socket.clone(), self.wal.end());
-        let reply = move || {
-            let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
-            let _ = rustix::net::send(&*socket, &end.0.to_le_bytes(), flags);
-        };
+        let (wal, written) = (self.wal.clone(), self.wal.end());
         let Some(Awaited { end, sent_at }) = self.awaited.take() else {
-            return self.wal.termination.check().map(|()| reply());
+            return wal.termination.check().map(|()| wal.control.flushes.answer(written.0));
         };
         self.wal.writable()?.when_saved(end, move |saved| {
             if wal.end_on_failure(saved).is_ok() {
                 wal.extend_lease(sent_at);
-                reply();
+                wal.control.flushes.answer(written.0);
                 let waited = Duration::from_nanos(monotonic_nanos() - sent_at);
+                wal.flushes.fetch_add(1, Relaxed);
+                wal.flush_wait_micros.fetch_add(waited.as_micros() as u64, Relaxed);
                 METRICS.commit_seconds.observe(waited.as_secs_f64());
             }
         });
         Ok(())
     }
+}
+
+fn has_more_soon(socket: &UnixStream) -> bool {
+    poll(&mut [PollFd::new(socket, PollFlags::IN)], Some(&LINGER)).is_ok_and(|ready| ready > 0)
 }

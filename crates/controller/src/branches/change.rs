@@ -22,7 +22,7 @@ use crate::cluster::placement;
 use crate::history::{self, Overhang};
 use crate::rows::{
     Branch, BranchId, Change, DeletedBranch, DeletedTenant, Era, Eras, Receipt, RequestId, Row,
-    Safeguards, Tenant, TenantFacts, Timeline, TimelineRef, Transaction, Work,
+    Safeguards, Task, Tenant, TenantFacts, Timeline, TimelineRef, Transaction, Work,
 };
 
 /// How long a seal is tried that is expected to fail.
@@ -49,7 +49,7 @@ impl Branches {
     pub async fn reset(&self, path: BranchPath<'_>, request: RequestId) -> Result<Branch> {
         let begin = self.rows.transact(|transaction| async move {
             if Receipt::find(&transaction, request).await?.is_none() {
-                let (branch, _) = self.open(&transaction, path).await?;
+                let (mut branch, _) = self.open(&transaction, path).await?;
                 request.caller.require_access(&branch)?;
                 let orphaned = branch.parent.as_ref().map_or(", and it has no parent", |_| "");
                 check_unprotected(path, &branch, &format!("reset{orphaned}"))?;
@@ -60,6 +60,9 @@ impl Branches {
                 let (head, eras) = self.fork_point(&transaction, &parent, &timeline, None).await?;
                 let child = history::add_fork(&transaction, &head);
                 eras.inherit(&transaction, &child, None);
+                let on_forks = path.tenant.check_alive(&transaction).await?.on_forks();
+                let is_allowed = on_forks.superuser && !branch.safeguards().was_protected;
+                branch.server_mut().has_superuser |= is_allowed || parent.has_superuser();
                 let timeline = child.id;
                 let change = Change::Replace { timeline, forked_at: head.position, keep_as: None };
                 record(&transaction, branch, change);
@@ -120,13 +123,19 @@ impl Branches {
         let Some(branch) = &branch.filter(|branch| branch.change.is_some()) else { return Ok(()) };
         // Without its row, the timeline was ended and reclaimed after the branch was read.
         match self.rows.get(&Timeline::at(branch.timeline_ref())).await? {
-            Some(old) => self.seal_and_move(branch, &old).await,
+            Some(old) => self.seal_and_move(branch, &old, None).await,
             None => Ok(()),
         }
     }
 
-    /// `branch` has its change recorded, and `old` is its timeline as of then or later.
-    pub(super) async fn seal_and_move(&self, branch: &Branch, old: &Timeline) -> Result<()> {
+    /// `branch` has its change recorded, and `old` is its timeline as of then or later. The request
+    /// that recorded it passes its `backstop`, which then costs no transaction of its own.
+    pub(super) async fn seal_and_move(
+        &self,
+        branch: &Branch,
+        old: &Timeline,
+        backstop: Option<&Task>,
+    ) -> Result<()> {
         // A compute that cannot be stopped is fenced all the same, and is stopped on reclaiming.
         let end = self.computes.kill_while_sealing(old.id, self.seal(old)).await;
         let overhang = match (&branch.change, &end) {
@@ -149,6 +158,7 @@ impl Branches {
                              after `silt rescue`",
                         )?,
                     };
+                    backstop.into_iter().for_each(|task| transaction.delete(task.key()));
                     self.move_name(&transaction, now, end, overhang).await
                 }
                 _ => Ok(()),
@@ -261,7 +271,7 @@ impl Branches {
             }
         }
         transaction.put(&Work::Reclaim(old.reference()).now());
-        transaction.put(&Timeline { is_ended: true, ..old });
+        transaction.put(&Timeline { is_ended: true, sealed_at: Some(end), ..old });
         Ok(())
     }
 
@@ -333,13 +343,14 @@ impl Branches {
     }
 }
 
-/// Takes step 1, and returns the branch as that leaves it.
-pub(super) fn record(transaction: &Transaction, branch: Branch, change: Change) -> Branch {
+/// Takes step 1, and returns the branch as that leaves it, and the task that takes the other steps
+/// should the caller not.
+pub(super) fn record(transaction: &Transaction, branch: Branch, change: Change) -> (Branch, Task) {
     let finish = Work::FinishChange { tenant: branch.tenant, branch: branch.name.clone() };
-    transaction.put(&finish.backstop());
-    let branch = Branch { change: Some(change), ..branch };
+    let (branch, backstop) = (Branch { change: Some(change), ..branch }, finish.backstop());
+    transaction.put(&backstop);
     transaction.put(&branch);
-    branch
+    (branch, backstop)
 }
 
 /// Takes step 1 of a rescue, unless the branch is in the middle of another change. `name` must be
@@ -365,6 +376,7 @@ fn record_restore(transaction: &Transaction, branch: Branch, child: &Timeline, k
     transaction.put(&Branch {
         stored_safeguards: Some(safeguards),
         label: None,
+        stored_server: Some(branch.server_for_fork(false)),
         name: keep_as.to_owned(),
         id: BranchId::generate(),
         salt: rand::random(),

@@ -7,7 +7,7 @@ use super::change::record;
 use super::protection::check_unprotected;
 use super::{BranchPath, Branches};
 use crate::history;
-use crate::rows::{AuditEntry, Branch, Change, Receipt, RequestId, Timeline, Transaction};
+use crate::rows::{AuditEntry, Branch, Change, Receipt, RequestId, Task, Timeline, Transaction};
 
 /// Why Silt deletes a branch that nobody named.
 #[derive(Clone, Copy)]
@@ -50,8 +50,8 @@ impl Branches {
             Ok((Some((record_deletion(&transaction, branch, purge_at, entry), timeline)), purge_at))
         });
         match begin.await {
-            Ok((Some((branch, timeline)), purge_at)) => {
-                self.seal_and_move(&branch, &timeline).await.map(|()| purge_at)
+            Ok((Some(((branch, backstop), timeline)), purge_at)) => {
+                self.seal_and_move(&branch, &timeline, Some(&backstop)).await.map(|()| purge_at)
             }
             Ok((None, purge_at)) => {
                 self.finish_change(path.tenant.facts.id, path.name).await.map(|()| purge_at)
@@ -121,7 +121,7 @@ fn record_deletion(
     branch: Branch,
     purge_at: Option<Timestamp>,
     entry: AuditEntry,
-) -> Branch {
+) -> (Branch, Task) {
     let (change, detail) = match purge_at {
         Some(purge_at) => (Change::DeleteAndKeep { purge_at }, format!("kept until {purge_at}")),
         None => (Change::Delete, "for good".into()),

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use silt_api::PostgresUrl;
 use silt_base::{Error, Lsn, NodeName, Result};
 use silt_wire::Node;
 use silt_wire::protocol::control::{Login, Password};
@@ -11,9 +12,6 @@ use crate::cluster::{Nodes, hosts};
 use crate::rows::{Branch, Tenant};
 
 const PASSWORD_BYTES: usize = 16;
-/// Without it, libpq waits for minutes for a gateway that has lost power, and for ever for one that
-/// is frozen. It bounds the wait for a wake too, but the next gateway joins that wake.
-const FAILOVER_SETTING: &str = "connect_timeout=5";
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'_').remove(b'-');
 
 pub struct Logins {
@@ -61,25 +59,27 @@ impl Logins {
             at,
         };
         let Password(password) = self.password(branch, role, at)?;
-        let (gateways, database) =
-            (self.gateways(branch, host)?, utf8_percent_encode(&tenant.database, ESCAPED));
-        let tls = self.node.tls().map(|_| "sslmode=require");
-        let failover = gateways.contains(',').then_some(FAILOVER_SETTING);
-        let settings = Vec::from_iter(tls.into_iter().chain(failover)).join("&");
-        let url = format!("postgresql://{login}:{password}@{gateways}/{database}?{settings}");
-        Ok(url.trim_end_matches('?').to_owned())
+        let url = PostgresUrl {
+            user: login.to_string(),
+            password,
+            gateways: self.gateways(branch, host)?,
+            database: utf8_percent_encode(&tenant.database, ESCAPED).to_string(),
+            settings: Vec::from_iter(self.node.tls().map(|_| "sslmode=require".to_owned())),
+        };
+        Ok(url.to_string())
     }
 
-    /// A list as libpq takes it. Unless told another host, a fork's first gateway is beside the one
-    /// that has its tenant's pages.
-    fn gateways(&self, branch: &Branch, host: Option<NodeName>) -> Result<String> {
+    /// Unless told another host, a fork's first gateway is beside the one that has its tenant's
+    /// pages.
+    fn gateways(&self, branch: &Branch, host: Option<NodeName>) -> Result<Vec<String>> {
         let id = if branch.parent.is_some() { branch.tenant.0 } else { branch.id.0 };
         let chosen = || {
             let roster = self.nodes.roster();
             let home = || hosts::home(&roster, branch.tenant).filter(|_| branch.parent.is_some());
-            hosts::gateways(&roster, id, host.or_else(home)).join(",")
+            hosts::gateways(&roster, id, host.or_else(home))
         };
-        let list = Some(self.gateway_address.clone().unwrap_or_else(chosen));
+        let given = |list: &String| list.split(',').map(str::to_owned).collect();
+        let list = Some(self.gateway_address.as_ref().map_or_else(chosen, given));
         let list = list.filter(|list| !list.is_empty());
         list.ok_or_else(|| Error::unavailable("no gateway has joined the cluster yet"))
     }

@@ -3,9 +3,11 @@
 mod change;
 mod delete;
 mod logins;
+mod own_passwords;
 mod past;
 mod protection;
 mod quota;
+mod server_log;
 mod undelete;
 mod wake;
 
@@ -17,6 +19,7 @@ use silt_base::{Error, Result};
 
 pub use self::change::record_rescue;
 pub use self::logins::Logins;
+use self::own_passwords::StoredRoles;
 use self::quota::BranchQuota;
 pub use self::wake::{Occasion, Waker};
 use crate::cluster::Nodes;
@@ -64,6 +67,7 @@ pub struct Branches {
     history: Arc<History>,
     computes: Arc<Computes>,
     quota: BranchQuota,
+    stored_roles: StoredRoles,
 }
 
 impl Branches {
@@ -73,7 +77,14 @@ impl Branches {
         history: Arc<History>,
         computes: Arc<Computes>,
     ) -> Self {
-        Self { quota: BranchQuota::new(rows.clone()), rows, nodes, history, computes }
+        Self {
+            quota: BranchQuota::new(rows.clone()),
+            stored_roles: StoredRoles::default(),
+            rows,
+            nodes,
+            history,
+            computes,
+        }
     }
 
     /// The branch, after finishing any change that it is in the middle of.
@@ -156,6 +167,7 @@ impl Branches {
             let child = history::add_fork(&transaction, &point);
             eras.inherit(&transaction, &child, left_out);
             let mut branch = Branch {
+                stored_server: Some(parent.server_for_fork(tenant.on_forks().superuser)),
                 label: wanted.label.clone(),
                 moment: moment.unwrap_or(created_at).max(tenant.created_at),
                 parent: Some((parent.id, parent.name)),
@@ -243,6 +255,7 @@ pub fn new_branch(name: &str, timeline: &Timeline, created_at: Timestamp) -> Bra
         change: None,
         stored_safeguards: Some(Safeguards::default()),
         label: None,
+        stored_server: None,
     }
 }
 
@@ -250,6 +263,10 @@ fn put_branch(transaction: &Transaction, branch: &Branch) {
     assert!(!(branch.safeguards().is_protected && branch.expires_at.is_some()));
     transaction.put(branch);
     expiry(branch).inspect(|task| transaction.put(task));
+    if branch.keeps_awake() {
+        transaction
+            .put(&Work::KeepAwake { tenant: branch.tenant, branch: branch.name.clone() }.now());
+    }
 }
 
 fn delete_branch(transaction: &Transaction, branch: &Branch) {

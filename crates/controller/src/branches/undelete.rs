@@ -119,7 +119,7 @@ impl Branches {
     }
 
     /// The tenant's limit on branches bounds their number.
-    async fn deleted_as(&self, path: BranchPath<'_>) -> Result<Vec<DeletedBranch>> {
+    pub(super) async fn deleted_as(&self, path: BranchPath<'_>) -> Result<Vec<DeletedBranch>> {
         let prefix = format!("{}/", path.name);
         self.rows.all(DeletedBranch::starting(path.tenant.facts.id, &prefix)).await
     }

@@ -9,7 +9,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use silt_base::NodeName;
+use silt_base::{NodeName, planted};
 use silt_wire::Role;
 use silt_wire::health::{Check, Severity, Symptom};
 
@@ -75,7 +75,8 @@ pub fn verdict(
         return None;
     }
     let Some(finding) = finding else {
-        let on_probation = before.filter(|_| node.well_for < PROBATION);
+        let on_probation = before
+            .filter(|_| node.well_for < PROBATION || planted::is_on("unhealthy-node-stays-out"));
         return on_probation.map(|it| Verdict { severity: Severity::Degraded, ..it.clone() });
     };
     let well = peers.iter().filter(|peer| peer.well_for >= PROBATION).count();
@@ -110,6 +111,10 @@ fn own_finding(role: Role, symptom: &Symptom) -> Option<Verdict> {
         (Role::Acceptor, Check::ObjectStorage) => Severity::Degraded,
         // A compute that meets the error ends by itself. The others need no disk just now.
         (Role::Compute, Check::Disk) if symptom.error.is_some() => Severity::Degraded,
+        // Its sessions hang at their next write, and only their end gives their clients an error.
+        (Role::Compute, Check::Disk) if symptom.severity() >= Severity::Degraded => {
+            return Some(Verdict::new(Severity::Broken, symptom));
+        }
         _ => Severity::Broken,
     };
     Some(Verdict::new(symptom.severity().min(worst), symptom))

@@ -7,7 +7,10 @@
 //! A first branch shares no pages, so it goes beside its client's gateway, which spares every query
 //! a round trip.
 
-use silt_base::{Error, NodeName, Result, TenantId};
+use std::collections::BTreeSet;
+
+use silt_base::{Error, MajorVersion, NodeName, Result, TenantId};
+use silt_postgres::Version;
 use silt_wire::Role;
 
 use super::roster::{Health, Known, Roster};
@@ -30,6 +33,8 @@ const CROWDED_PERCENT: u8 = 70;
 
 #[derive(Clone, Copy, Default)]
 pub struct Wishes<'a> {
+    /// The version that the host must have.
+    pub postgres: Option<MajorVersion>,
     /// The one that the first client has reached.
     pub gateway: Option<NodeName>,
     /// Unless it is the tenant's first timeline, whose pages no other compute has read.
@@ -40,11 +45,14 @@ pub struct Wishes<'a> {
 /// A compute host with room. If all are full, one is still asked, since only it knows whether
 /// another tenant must give way.
 pub fn host<'a>(roster: &'a Roster, wishes: Wishes) -> Result<&'a Known> {
-    let mut hosts = fittest(roster, wishes.avoid)?;
+    let mut hosts = fittest(roster, wishes)?;
     let gateway = wishes.gateway.and_then(|gateway| roster.get(gateway));
     let is_in_reach = |host: &&Known| gateway.is_none_or(|gateway| !gateway.misses(host));
     if hosts.iter().any(is_in_reach) {
         hosts.retain(is_in_reach);
+    }
+    if hosts.iter().any(|host| is_ready(host)) {
+        hosts.retain(|host| !host.is_lagging());
     }
     let is_crowded = |node: &Known| {
         node.status.busy_percent >= CROWDED_PERCENT && node.is_overworked_among(&hosts)
@@ -62,10 +70,50 @@ pub fn host<'a>(roster: &'a Roster, wishes: Wishes) -> Result<&'a Known> {
     best.ok_or_else(|| Error::busy("every compute host is full; retry later"))
 }
 
+/// Whether one of the hosts that `wishes` allow can be expected to start a compute promptly. If all
+/// are slow or busy, moving a start would only lengthen another line.
+pub fn is_any_ready(roster: &Roster, wishes: Wishes) -> bool {
+    fittest(roster, wishes).is_ok_and(|hosts| hosts.into_iter().any(is_ready))
+}
+
+fn is_ready(host: &Known) -> bool {
+    !host.is_lagging() && host.status.busy_percent < CROWDED_PERCENT
+}
+
+/// The versions of Postgres that the hosts which take work have reported.
+pub fn postgres_versions(roster: &Roster) -> BTreeSet<MajorVersion> {
+    let hosts = roster.of(Role::Compute).filter(|node| node.takes_work());
+    hosts.flat_map(|node| &node.status.postgres_versions).copied().collect()
+}
+
+/// Fails if a new tenant of this version could not run: Silt does not know it, or there are hosts
+/// and none has it. A host that is down counts, since it may come back.
+pub fn check_postgres(roster: &Roster, postgres: MajorVersion) -> Result<()> {
+    Version::of(postgres)?;
+    let mut hosts = roster.of(Role::Compute).filter(|node| node.health != Health::Gone).peekable();
+    match hosts.peek().is_none() || hosts.any(|node| may_run(node, postgres)) {
+        true => Ok(()),
+        false => Err(Error::invalid(none_has(postgres))),
+    }
+}
+
+/// A host has at least one version, so one that lists none has not been heard from yet.
+fn may_run(host: &Known, postgres: MajorVersion) -> bool {
+    let versions = &host.status.postgres_versions;
+    versions.is_empty() || versions.contains(&postgres)
+}
+
+fn none_has(postgres: MajorVersion) -> String {
+    format!(
+        "no compute host that is up has PostgreSQL {postgres}: \
+         run `silt postgres install {postgres}` on one"
+    )
+}
+
 /// The host of a tenant's forks while no host is busy.
 pub fn home(roster: &Roster, tenant: TenantId) -> Option<NodeName> {
     let hosts = roster.of(Role::Compute).filter(|node| node.takes_work());
-    Some(hosts.min_by_key(|node| node.rank_for(tenant.0))?.row.name)
+    Some(hosts.min_by_key(|node| (node.is_lagging(), node.rank_for(tenant.0)))?.row.name)
 }
 
 /// The addresses for a URL to name: the same for one `id`, as long as those gateways take work. The
@@ -75,8 +123,8 @@ pub fn gateways(roster: &Roster, id: u128, host: Option<NodeName>) -> Vec<String
     let all = || roster.of(Role::Gateway).filter(|node| node.row.public_address.is_some());
     let host = host.and_then(|host| roster.get(host));
     let distance = |node: &Known| host.map(|it| (node.misses(it), node.machine() != it.machine()));
-    let Some(first) =
-        all().min_by_key(|node| (!node.takes_work(), distance(node), node.rank_for(id)))
+    let unfitness = |node: &Known| (!node.takes_work(), !node.is_prompt());
+    let Some(first) = all().min_by_key(|node| (unfitness(node), distance(node), node.rank_for(id)))
     else {
         return Vec::new();
     };
@@ -85,16 +133,25 @@ pub fn gateways(roster: &Roster, id: u128, host: Option<NodeName>) -> Vec<String
     });
     let second = others.min_by_key(|node| {
         let shared = (node.machine() == first.machine(), node.row.zone == first.row.zone);
-        (!node.takes_work(), shared, node.rank_for(id))
+        (unfitness(node), shared, node.rank_for(id))
     });
     [Some(first), second].into_iter().filter_map(|node| node?.row.public_address.clone()).collect()
 }
 
 /// The hosts that are equally fit, and fitter than the rest.
-fn fittest<'a>(roster: &'a Roster, avoid: &[NodeName]) -> Result<Vec<&'a Known>> {
+fn fittest<'a>(
+    roster: &'a Roster,
+    Wishes { postgres, avoid, .. }: Wishes,
+) -> Result<Vec<&'a Known>> {
     let mut hosts = Vec::from_iter(roster.of(Role::Compute).filter(|node| node.takes_work()));
     if hosts.is_empty() {
         return Err(Error::unavailable("no compute host is up"));
+    }
+    if let Some(postgres) = postgres {
+        hosts.retain(|node| may_run(node, postgres));
+        if hosts.is_empty() {
+            return Err(Error::unavailable(none_has(postgres)));
+        }
     }
     let is_full = |node: &Known| node.status.capacity.is_some_and(|it| node.status.load >= it);
     hosts.retain(|node| avoid.is_empty() || !avoid.contains(&node.row.name) && !is_full(node));
@@ -161,6 +218,36 @@ mod tests {
     }
 
     #[test]
+    fn a_compute_goes_only_to_a_host_that_has_its_version() {
+        let mut roster = roster_of(Role::Compute, &[]);
+        for (host, load, versions) in [("a", 0, [15, 16]), ("b", 99, [15, 17])] {
+            hear(&mut roster, Role::Compute, host, |node| {
+                node.status.load = load;
+                node.status.postgres_versions = versions.map(MajorVersion).into();
+            });
+        }
+        let of = |major| Wishes { postgres: Some(MajorVersion(major)), ..Wishes::default() };
+        assert_eq!([15, 16, 17].map(|major| chosen(&roster, of(major))), ["a", "a", "b"].map(name));
+        assert!(host(&roster, of(18)).unwrap_err().to_string().contains("postgres install 18"));
+        assert!(host(&roster, Wishes { avoid: &[name("b")], ..of(17) }).is_err());
+    }
+
+    #[test]
+    fn a_lagging_host_is_avoided_briefly_and_only_for_one_that_is_ready() {
+        let mut roster = roster_of(Role::Compute, &[("a", 0), ("b", 9)]);
+        let not_a = Wishes { avoid: &[name("a")], ..Wishes::default() };
+        roster.note_lag(name("a"));
+        assert!(chosen(&roster, Wishes::default()) == name("b") && is_any_ready(&roster, not_a));
+        assert!((0..20).all(|_| home(&roster, TenantId::generate()) == Some(name("b"))));
+
+        report(&mut roster, name("b"), 9, 90);
+        assert!(chosen(&roster, Wishes::default()) == name("a") && !is_any_ready(&roster, not_a));
+        report(&mut roster, name("b"), 9, 0);
+        roster.tick(std::time::Duration::from_secs(2));
+        assert_eq!(chosen(&roster, Wishes::default()), name("a"));
+    }
+
+    #[test]
     fn a_compute_starts_where_its_client_s_gateway_can_reach_it() {
         let mut roster = roster_of(Role::Compute, &[("a", 0), ("b", 9)]);
         let lasted = std::time::Duration::from_secs(5);
@@ -182,7 +269,8 @@ mod tests {
             });
         }
         let tenant = TenantId::generate();
-        let wishes = Wishes { fork_of: Some(tenant), gateway: Some(name("gate-a")), avoid: &[] };
+        let wishes =
+            Wishes { fork_of: Some(tenant), gateway: Some(name("gate-a")), ..Wishes::default() };
         let mut placed = Vec::from_iter((0..20).map(|_| {
             let chosen = chosen(&roster, wishes);
             roster.count_placed(chosen);

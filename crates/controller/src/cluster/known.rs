@@ -71,6 +71,8 @@ pub struct Known {
     pub(super) well_for: Duration,
     /// How many starts in a row failed on it and then worked elsewhere, and the time since the last.
     pub(super) failed_starts: (u32, Duration),
+    /// How much longer new computes avoid it, because it was slow to start one or to answer.
+    pub(super) avoided_for: Duration,
     /// Invariant: it is never merely doubtful.
     pub(super) verdict: Option<Verdict>,
 }
@@ -90,6 +92,7 @@ impl Known {
             prompt_for: Duration::ZERO,
             well_for: Duration::ZERO,
             failed_starts: (0, Duration::ZERO),
+            avoided_for: Duration::ZERO,
             verdict: None,
         }
     }
@@ -124,6 +127,12 @@ impl Known {
         self.status.symptoms.iter().any(|symptom| symptom.check == Check::Peer(peer.row.name))
     }
 
+    /// Whether this controller has just waited too long for it. That is no verdict: it only steers
+    /// the next starts, until checks show what is wrong or it passes.
+    pub fn is_lagging(&self) -> bool {
+        !self.avoided_for.is_zero()
+    }
+
     pub fn is_heard(&self) -> bool {
         self.is_serving.is_some()
     }
@@ -135,6 +144,10 @@ impl Known {
 
     pub(super) fn is_prompt(&self) -> bool {
         self.is_serving == Some(true) && self.silence < PROMPT_WITHIN
+    }
+
+    pub(super) fn is_late(&self) -> bool {
+        self.silence >= PROMPT_WITHIN
     }
 
     /// Whether its peers should be able to reach it.

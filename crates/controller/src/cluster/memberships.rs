@@ -10,9 +10,9 @@ use silt_base::{Error, Member, Membership, Result};
 use silt_consensus::reconfiguration::{HandOver, Step, next_step};
 use silt_log_client::{Acceptors, Log};
 
-use super::Nodes;
+use super::{Nodes, WalSearch};
 use crate::metrics::METRICS;
-use crate::rows::{Row, Rows, Seat, Timeline, TimelineRef, Transaction, Work, WriteOff};
+use crate::rows::{Rows, Seat, Timeline, TimelineRef, Work, WriteOff, set_membership};
 
 const RECONSIDER_INTERVAL: Duration = Duration::from_millis(100);
 const COUNTED_MAX: usize = 100;
@@ -21,17 +21,19 @@ pub struct Memberships {
     rows: Rows,
     nodes: Arc<Nodes>,
     acceptors: Acceptors,
+    wal_search: WalSearch,
 }
 
 impl Memberships {
-    pub fn new(rows: Rows, nodes: Arc<Nodes>, acceptors: Acceptors) -> Self {
-        Self { rows, nodes, acceptors }
+    pub fn new(wal_search: WalSearch) -> Self {
+        let WalSearch { rows, nodes, acceptors, .. } = wal_search.clone();
+        Self { rows, nodes, acceptors, wal_search }
     }
 
     /// Replaces the timeline's retired members where there are others to take their seats. Fails at
     /// once if too few of its members are running for that.
     pub async fn repair(&self, timeline: TimelineRef) -> Result<()> {
-        self.find_if_unknown(timeline).await?;
+        self.wal_search.settle(timeline).await?;
         let (mut last, mut failure) = (None, None);
         while let Some((step, before, row)) = self.take_step(timeline, last).await? {
             let log = self.acceptors.log(timeline.tenant, &row.spec());
@@ -69,32 +71,6 @@ impl Memberships {
             self.rows.page(&seats, Some(&own_end), COUNTED_MAX),
         )?;
         Ok(first.iter().filter(|seat| seat.member < current).count() + later.len())
-    }
-
-    /// Replaces [`Membership::UNKNOWN`] by what the acceptors say.
-    async fn find_if_unknown(&self, timeline: TimelineRef) -> Result<()> {
-        let is_unknown = |row: &Timeline| row.membership == Some(Membership::UNKNOWN);
-        let row = self.rows.get(&Timeline::at(timeline)).await?;
-        let Some(row) = row.filter(is_unknown) else { return Ok(()) };
-        if self.rows.get(&WriteOff::at(timeline.id)).await?.is_some() {
-            return Ok(());
-        }
-        let everyone = self.nodes.every_acceptor().await?;
-        let log = self.acceptors.log(timeline.tenant, &row.spec());
-        let found = &log.find_membership(everyone).await?;
-        let store = self.rows.transact(|transaction| async move {
-            let row = transaction.get(&Timeline::at(timeline)).await?;
-            let Some(mut row) = row.filter(is_unknown) else { return Ok(()) };
-            if transaction.get(&WriteOff::at(timeline.id)).await?.is_some() {
-                return Ok(());
-            }
-            match found {
-                Some(found) => set_membership(&transaction, &mut row, found.clone()),
-                None => transaction.put(&Timeline { membership: None, ..row }),
-            }
-            Ok(())
-        });
-        store.await
     }
 
     /// Decides the next step, and stores its membership if it has one. Returns the step, the
@@ -149,12 +125,4 @@ fn lacks_members(timeline: TimelineRef) -> Error {
         "the WAL of timeline {timeline} cannot move: most of its acceptors are down or on other \
          disks; check that their volumes are mounted, or see `silt rescue`"
     ))
-}
-
-/// Stores a timeline's new membership, and keeps the index by acceptor in step.
-pub fn set_membership(transaction: &Transaction, timeline: &mut Timeline, membership: Membership) {
-    timeline.seats().for_each(|seat| transaction.delete(seat.key()));
-    timeline.membership = Some(membership);
-    timeline.seats().for_each(|seat| transaction.put(&seat));
-    transaction.put(timeline);
 }

@@ -13,8 +13,11 @@ mod nodes;
 pub mod placement;
 pub mod roster;
 mod shards;
+pub mod split;
+mod wal_search;
 
 pub use marks::Marks;
-pub use memberships::{Memberships, set_membership};
+pub use memberships::Memberships;
 pub use nodes::Nodes;
 pub use shards::{Shards, set_owners};
+pub use wal_search::WalSearch;

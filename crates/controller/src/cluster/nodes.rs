@@ -131,7 +131,10 @@ impl Nodes {
             }
             roster.note_absences(Timestamp::now());
             let heard = roster.heard_count();
-            node.update_status(|status| status.figures.extend([(NODES_HEARD.into(), heard)]));
+            node.update_status(|status| {
+                status.figures.insert(NODES_HEARD.into(), heard);
+                status.heard = roster.heard_on_time();
+            });
             let is_cut_off = roster.all().any(Known::is_silent) && roster.may_be_cut_off();
             if is_cut_off && !was_cut_off {
                 tracing::warn!(

@@ -65,11 +65,11 @@ pub fn is_retired(roster: &Roster, member: Member) -> bool {
 }
 
 /// Whether so many members' nodes are on other disks, or removed, that no writer has a quorum.
-/// Silence does not count: a silent acceptor may be serving a writer.
+/// Silence does not count: a silent acceptor may be serving a writer. So may unknown members.
 pub fn is_quorum_displaced(roster: &Roster, membership: &Membership) -> bool {
     let is_in_place =
         |it: &Member| roster.get(it.node).is_some_and(|at| at.row.member() == Some(*it));
-    !membership.is_quorum(is_in_place)
+    *membership != Membership::UNKNOWN && !membership.is_quorum(is_in_place)
 }
 
 /// Whether `member` is retired, and enough acceptors are up that one of them may be free to
@@ -82,19 +82,40 @@ pub fn may_be_replaced(roster: &Roster, member: Member) -> bool {
 
 /// An owner for a shard whose siblings are owned by `siblings`.
 pub fn owner(roster: &Roster, siblings: &[NodeName]) -> Option<NodeName> {
+    owner_preferring(roster, siblings, None)
+}
+
+/// `preferred` is taken over a lighter server, but not over a healthier or less busy one.
+fn owner_preferring(
+    roster: &Roster,
+    siblings: &[NodeName],
+    preferred: Option<NodeName>,
+) -> Option<NodeName> {
     let servers = Vec::from_iter(roster.of(Role::PageServer).filter(|node| node.takes_work()));
     let best = servers.iter().min_by_key(|node| {
         let crowd = (count_of(node.row.name, siblings), same_zone(roster, node, siblings));
-        (node.health, crowd, node.is_overworked_among(&servers), node.load())
+        let is_other = Some(node.row.name) != preferred;
+        (node.health, crowd, node.is_overworked_among(&servers), is_other, node.load())
     });
     best.map(|node| node.row.name)
 }
 
-/// Where a shard must go because its owner is down or draining.
-pub fn rescuer(roster: &Roster, current: Owner, siblings: &[NodeName]) -> Option<NodeName> {
-    let stays =
-        roster.get(current.node).is_some_and(|node| !node.is_down() && !node.row.is_draining);
-    if stays { None } else { owner(roster, siblings) }
+/// Where a shard must go because its owner is down or draining. The readers of one that is down
+/// have moved to the next on its route, which has therefore read and ingested what they need.
+pub fn rescuer(
+    roster: &Roster,
+    tenant: TenantId,
+    current: Owner,
+    siblings: &[NodeName],
+) -> Option<NodeName> {
+    if roster.is_down(current.node) {
+        owner_preferring(roster, siblings, route(roster, tenant, current.node).get(1).copied())
+    } else {
+        roster
+            .get(current.node)
+            .filter(|it| it.row.is_draining)
+            .and_then(|_| owner(roster, siblings))
+    }
 }
 
 /// Where a shard would go to even out load. It goes only to a server that joined after it was
@@ -112,12 +133,23 @@ pub fn reliever(roster: &Roster, current: Owner, siblings: &[NodeName]) -> Optio
 
 /// The owner, then those to ask while it is silent. Every controller picks the same ones, so that
 /// few caches fill, and different ones for different tenants, so that a failure is spread.
+/// They are in other zones where they can be, or losing one zone would leave a reader nobody to ask.
 pub fn route(roster: &Roster, tenant: TenantId, owner: NodeName) -> Vec<NodeName> {
-    let mut others =
-        Vec::from_iter(roster.of(Role::PageServer).filter(|node| node.row.name != owner));
-    others.sort_by_cached_key(|node| (!node.takes_work(), node.rank_for(tenant.0)));
-    let others = others.into_iter().map(|node| node.row.name);
-    std::iter::once(owner).chain(others).take(ROUTE_LENGTH).collect()
+    let mut route = vec![owner];
+    let zone_of = |name| roster.get(name).and_then(|node| node.row.zone.as_ref());
+    let mut zones = Vec::from_iter(zone_of(owner));
+    while route.len() < ROUTE_LENGTH {
+        let others = roster.of(Role::PageServer).filter(|node| !route.contains(&node.row.name));
+        let Some(next) = others.min_by_key(|node| {
+            let is_zone_taken = node.row.zone.as_ref().is_some_and(|zone| zones.contains(&zone));
+            (!node.takes_work(), is_zone_taken, node.rank_for(tenant.0))
+        }) else {
+            break;
+        };
+        route.push(next.row.name);
+        zones.extend(&next.row.zone);
+    }
+    route
 }
 
 /// Fails if too few other nodes could take over from `name`.

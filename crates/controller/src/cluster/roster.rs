@@ -3,7 +3,7 @@
 //! The view only guides choices. Acting on a wrong one moves work that could have stayed; terms
 //! and generations keep the answers right.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use silt_api::Timestamp;
@@ -17,6 +17,12 @@ use crate::rows::Node;
 
 /// The figure in a controller's heartbeat that is its [`Roster::heard_count`].
 pub const NODES_HEARD: &str = "nodes_heard";
+
+/// How long new computes avoid a host that was slow. If it is only crowded, the others get its share
+/// meanwhile, so this is short.
+const LAG_IS_AVOIDED_FOR: Duration = Duration::from_secs(2);
+/// A heartbeat that is this old is overdue. A controller reports whose are not.
+const OVERDUE_AFTER: Duration = Duration::from_millis(700);
 
 /// How many nodes a controller says that it hears.
 fn nodes_heard(controller: &Known) -> u64 {
@@ -91,6 +97,7 @@ impl Roster {
             let is_well = node.is_heard() && !findings.contains_key(name);
             node.well_for = if is_well { node.well_for + elapsed } else { Duration::ZERO };
             node.failed_starts.1 += elapsed;
+            node.avoided_for = node.avoided_for.saturating_sub(elapsed);
             node.draining_for =
                 if node.row.is_draining { node.draining_for + elapsed } else { Duration::ZERO };
         }
@@ -120,7 +127,8 @@ impl Roster {
     }
 
     /// A compute host is down after half the time if gateways miss it too. Its branches take no
-    /// commit until then, whereas clients do without any other node by themselves.
+    /// commit until then, whereas clients do without any other node by themselves. Short of that, no
+    /// node is down while another controller hears it: its computes would be ended for nothing.
     fn count_silence(&mut self, elapsed: Duration) {
         for node in self.nodes.values_mut() {
             node.silence += elapsed;
@@ -131,7 +139,7 @@ impl Roster {
         let has_fallen_silent = |node: &&Known| {
             let is_late_host = node.row.role == Role::Compute && node.silence >= half;
             (node.is_heard() || node.health == Health::Unheard)
-                && (node.silence >= self.down_after
+                && (node.silence >= self.down_after && !self.is_heard_by_a_controller(node)
                     || is_late_host && diagnosis::is_missed_by_most(&self.nodes, node, half))
         };
         for name in Vec::from_iter(self.all().filter(has_fallen_silent).map(|node| node.row.name)) {
@@ -142,6 +150,24 @@ impl Roster {
         }
     }
 
+    fn is_heard_by_a_controller(&self, node: &Known) -> bool {
+        let mut controllers = self.of(Role::Controller).filter(|it| it.is_prompt());
+        controllers.any(|controller| controller.status.heard.contains(&node.row.name))
+    }
+
+    /// The nodes whose heartbeats are on time, for other controllers to compare with.
+    pub fn heard_on_time(&self) -> BTreeSet<NodeName> {
+        let on_time = self.all().filter(|node| node.is_heard() && node.silence < OVERDUE_AFTER);
+        on_time.map(|node| node.row.name).collect()
+    }
+
+    /// Whether this controller has lost some node that another still hears. A node that has died is
+    /// gone from all lists by the time that it is no longer prompt.
+    pub fn misses_what_others_hear(&self) -> bool {
+        let is_missed = |node: &&Known| node.is_late() && node.row.role != Role::Controller;
+        self.all().filter(is_missed).any(|node| self.is_heard_by_a_controller(node))
+    }
+
     /// Records that a compute has started on `host`, after failing to on each of `failed`.
     pub fn note_start(&mut self, host: NodeName, failed: &[NodeName]) {
         for &name in failed {
@@ -150,6 +176,11 @@ impl Roster {
             });
         }
         self.nodes.entry(host).and_modify(|node| node.failed_starts.0 = 0);
+    }
+
+    /// Records that `host` has been slow to start a compute, or to answer at all.
+    pub fn note_lag(&mut self, host: NodeName) {
+        self.nodes.entry(host).and_modify(|node| node.avoided_for = LAG_IS_AVOIDED_FOR);
     }
 
     pub fn note_absences(&mut self, now: Timestamp) {
@@ -274,6 +305,22 @@ pub mod tests {
         assert_eq!(health_of_silent_hosts(&[("a", 3), ("b", 3)]), Health::Gone);
         assert_eq!(health_of_silent_hosts(&[("a", 2)]), Health::Down);
         assert_eq!(health_of_silent_hosts(&[("a", 3), ("b", 9)]), Health::Down);
+    }
+
+    #[test]
+    fn a_host_that_only_another_controller_hears_is_not_down_and_this_one_is_unfit() {
+        let mut roster = roster_of(Role::Compute, &[("h", 0)]);
+        let mut pass = |time, heard: &[&str]| {
+            for _ in 0..time {
+                let heard = heard.iter().map(|it| name(it)).collect();
+                hear(&mut roster, Role::Controller, "b", |node| node.status.heard = heard);
+                roster.tick(Duration::from_secs(1));
+            }
+            (roster.is_down(name("h")), roster.misses_what_others_hear())
+        };
+        assert_eq!(pass(1, &["h"]), (false, false));
+        assert_eq!(pass(GONE_AFTER.as_secs(), &["h"]), (false, true));
+        assert_eq!(pass(1, &[]), (true, false));
     }
 
     #[test]

@@ -7,19 +7,22 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use silt_api::Timestamp;
 use silt_base::{Error, ErrorKind, Generation, NodeName, Result, Shard, TenantId, TimelineId};
-use silt_wire::Dialer;
 use silt_wire::protocol::pages::{self, Routes};
+use silt_wire::{Dialer, Role};
 
 use super::roster::Roster;
-use super::{Nodes, balance, placement};
+use super::{Nodes, balance, placement, split};
 use crate::metrics::METRICS;
 use crate::rows::{Owned, Owner, Owners, Row, Rows, Transaction};
 
 /// The pause between two moves for balance, in which heartbeats show the effect of the first.
 const RELIEF_INTERVAL: Duration = Duration::from_secs(1);
+const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(500);
 const FORGET_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Picks a new owner for a shard, given its owner and those of its siblings.
@@ -54,7 +57,42 @@ impl Shards {
 
     /// The tenant's owners, after replacing any that are down or draining.
     pub async fn owners(&self, tenant: TenantId) -> Result<Owners> {
-        Ok(self.move_shards(tenant, placement::rescuer, usize::MAX).await?.0)
+        let mover = |roster: &Roster, owner, siblings: &[NodeName]| {
+            placement::rescuer(roster, tenant, owner, siblings)
+        };
+        Ok(self.move_shards(tenant, mover, usize::MAX).await?.0)
+    }
+
+    /// How many shards the tenant has. Work on them fails if a split comes between.
+    pub async fn count(&self, tenant: TenantId) -> Result<u8> {
+        let read =
+            |transaction| async move { Ok(stored_owners(&transaction, tenant).await?.count()) };
+        self.rows.transact_hastily(read).await
+    }
+
+    /// Has `transaction` replace the tenant's shards with `count` new ones, which fences the old
+    /// owners. Returns how many there were, which may be `count` already.
+    pub async fn split(
+        &self,
+        transaction: &Transaction,
+        tenant: TenantId,
+        count: u8,
+    ) -> Result<u8> {
+        let before = stored_owners(transaction, tenant).await?;
+        split::check_count(before.count(), count)?;
+        if count > before.count() {
+            let mut roster = self.nodes.roster();
+            let after = split::owners_after(&before, count, Timestamp::now(), |siblings| {
+                placement::owner(&roster, siblings).inspect(|node| roster.count_placed(*node))
+            });
+            set_owners(transaction, Some(&before), Some(&after));
+        }
+        Ok(before.count())
+    }
+
+    /// How many page servers could be given a shard.
+    pub fn server_count(&self) -> usize {
+        self.nodes.roster().of(Role::PageServer).filter(|node| node.takes_work()).count()
     }
 
     /// Moves one shard of an awake tenant to another page server, if work or load calls for it.
@@ -159,6 +197,13 @@ impl Shards {
         futures::future::join_all(servers.into_iter().map(forget)).await.into_iter().collect()
     }
 
+    /// A client of each page server that is not down.
+    pub fn servers_that_are_up(&self) -> Vec<pages::Client> {
+        let roster = self.nodes.roster();
+        let up = roster.of(silt_wire::Role::PageServer).filter(|node| !node.is_down());
+        up.map(|node| pages::Client::new(&self.dialer, node.row.name)).collect()
+    }
+
     /// Makes a call that only the shard's owner can answer.
     pub async fn ask_owner<T, F>(
         &self,
@@ -169,13 +214,9 @@ impl Shards {
     where
         F: Future<Output = Result<T>>,
     {
-        let node = owner_of(&mut self.owners(tenant).await?, shard)?.node;
+        let node = owner_of(&mut self.owners(tenant).await?, shard).map_err(to_retry)?.node;
         let answer = self.nodes.unless_down(node, call(pages::Client::new(&self.dialer, node)));
-        // The shard moved meanwhile. That is the end for the old owner, but not for our caller.
-        answer.await.map_err(|error| match error.kind() {
-            ErrorKind::Superseded => Error::unavailable(error),
-            _ => error,
-        })
+        answer.await.map_err(to_retry)
     }
 
     /// Makes `node` the shard's owner, and returns its client.
@@ -188,7 +229,7 @@ impl Shards {
         let give = self.rows.transact(|transaction| async move {
             let before = stored_owners(&transaction, tenant).await?;
             let mut after = before.clone();
-            let owner = owner_of(&mut after, shard)?;
+            let owner = owner_of(&mut after, shard).map_err(to_retry)?;
             if owner.node != node {
                 let generation = owner.generation.next();
                 *owner = Owner { node, generation, since: Timestamp::now() };
@@ -227,15 +268,49 @@ impl Shards {
     where
         F: Future<Output = Result<T>>,
     {
-        let mut failures = Vec::new();
-        for node in self.route(tenant, shard).await? {
-            match self.nodes.unless_down(node, call(pages::Client::new(&self.dialer, node))).await {
-                Ok(answer) => return Ok(answer),
-                Err(error) if error.is_retryable() && self.nodes.roster().is_down(node) => {}
-                Err(error) => failures.push(error),
-            }
-            if failures.iter().filter(|error| !error.may_be_local()).count() > 1 {
-                break;
+        self.ask_in_turn(tenant, shard, Duration::MAX, call).await
+    }
+
+    /// The same for a short call that a client waits for. A server that is slow with it may be dead
+    /// or half broken, so the next is asked as well.
+    pub async fn ask_any_promptly<T, F>(
+        &self,
+        tenant: TenantId,
+        shard: Shard,
+        call: impl Fn(pages::Client) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        self.ask_in_turn(tenant, shard, ASK_ANOTHER_AFTER, call).await
+    }
+
+    async fn ask_in_turn<T, F>(
+        &self,
+        tenant: TenantId,
+        shard: Shard,
+        ask_another_after: Duration,
+        call: impl Fn(pages::Client) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let ask = |node| {
+            let answer = self.nodes.unless_down(node, call(pages::Client::new(&self.dialer, node)));
+            async move { (node, answer.await) }
+        };
+        let mut unasked = self.route(tenant, shard).await?.into_iter();
+        let (mut asked, mut failures) = (FuturesUnordered::new(), Vec::new());
+        while failures.iter().filter(|error: &&Error| !error.may_be_local()).count() < 2 {
+            asked.extend(unasked.next().map(ask));
+            match tokio::time::timeout(ask_another_after, asked.next()).await {
+                Ok(Some((_, Ok(answer)))) => return Ok(answer),
+                Ok(Some((node, Err(error)))) => {
+                    let is_away = error.is_retryable() && self.nodes.roster().is_down(node);
+                    failures.extend((!is_away).then_some(error));
+                }
+                Ok(None) => break,
+                Err(_) => {}
             }
         }
         // A server that refuses us says less than one that is away, which might have answered.
@@ -257,7 +332,7 @@ impl Shards {
     }
 
     async fn route(&self, tenant: TenantId, shard: Shard) -> Result<Vec<NodeName>> {
-        let owner = owner_of(&mut self.owners(tenant).await?, shard)?.node;
+        let owner = owner_of(&mut self.owners(tenant).await?, shard).map_err(to_retry)?.node;
         Ok(placement::route(&self.nodes.roster(), tenant, owner))
     }
 }
@@ -315,7 +390,15 @@ async fn stored_owners(transaction: &Transaction, tenant: TenantId) -> Result<Ow
 fn owner_of(owners: &mut Owners, shard: Shard) -> Result<&mut Owner> {
     let count = owners.shards.len();
     let owner = owners.shards.get_mut(usize::from(shard.number));
-    owner
-        .filter(|_| count == usize::from(shard.count))
-        .ok_or_else(|| Error::invalid(format_args!("the tenant has no shard {shard}")))
+    owner.filter(|_| count == usize::from(shard.count)).ok_or_else(|| {
+        Error::superseded(format_args!("the tenant has {count} shards now, and no shard {shard}"))
+    })
+}
+
+/// A shard that has moved or was split is the end for its old owner, but not for our caller.
+fn to_retry(error: Error) -> Error {
+    match error.kind() {
+        ErrorKind::Superseded => Error::unavailable(error),
+        _ => error,
+    }
 }

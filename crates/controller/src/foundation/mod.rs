@@ -1,18 +1,24 @@
-//! What a cluster makes once: the tie between its catalog and its object storage, and the image of
-//! an empty database.
+//! What a cluster makes once: the tie between its catalog and its object storage, and the images
+//! of empty databases.
 
+pub mod chain;
+mod empty_images;
+mod shard_counts;
+mod start_over;
 mod witness;
 
-use std::sync::OnceLock;
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use silt_base::{Error, ErrorKind, ImageId, Result};
-use silt_layers::ImageWriter;
+use silt_base::{Error, ErrorKind, MajorVersion, Result};
 use silt_objects::Objects;
-use silt_postgres::image::DirectoryImage;
+use silt_postgres::Binaries;
 use tokio::sync::watch;
 
-pub use self::witness::Witness;
+use self::empty_images::EmptyImages;
+pub use self::start_over::start_over;
+pub use self::witness::{Witness, latest_edition};
 use crate::rows::{Cluster, ClusterId, Image, Key, Rows};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -24,14 +30,31 @@ pub struct Foundation {
     pub witness: Witness,
     /// Set once object storage is known to be marked with it.
     cluster_id: OnceLock<u128>,
-    /// The image once there is one, or why the last attempt to lay the foundation failed.
-    image: watch::Sender<Option<Result<Image>>>,
+    images: Arc<EmptyImages>,
+    /// The operator's choice for new tenants.
+    default_postgres: Option<MajorVersion>,
+    /// How the last attempt to lay the foundation ended.
+    laid: watch::Sender<Option<Result<()>>>,
 }
 
 impl Foundation {
-    pub fn new(rows: Rows, objects: Objects, witness: Witness) -> Self {
-        let (cluster_id, image) = Default::default();
-        Self { rows: rows.unguarded(), objects, witness, cluster_id, image }
+    pub fn new(
+        rows: Rows,
+        objects: Objects,
+        witness: Witness,
+        default_postgres: Option<MajorVersion>,
+    ) -> Self {
+        let (cluster_id, laid) = Default::default();
+        let images = Arc::new(EmptyImages::new(rows.clone(), objects.clone()));
+        Self {
+            rows: rows.unguarded(),
+            objects,
+            witness,
+            cluster_id,
+            images,
+            default_postgres,
+            laid,
+        }
     }
 
     pub fn cluster_id(&self) -> Option<u128> {
@@ -39,20 +62,39 @@ impl Foundation {
     }
 
     pub fn is_laid(&self) -> bool {
-        matches!(*self.image.borrow(), Some(Ok(_)))
+        matches!(*self.laid.borrow(), Some(Ok(())))
     }
 
-    pub async fn empty_image(&self) -> Result<Image> {
-        let mut image = self.image.subscribe();
-        tokio::time::timeout(IMAGE_PATIENCE, image.wait_for(Option::is_some)).await.ok();
-        let image = image.borrow().clone();
-        image.unwrap_or_else(|| Err(Error::unavailable("the cluster is still being set up")))
+    /// The version of a new tenant that names none: the operator's choice, or else the newest for
+    /// which there is an image and, as far as is known, a compute host.
+    pub fn default_postgres(&self, on_hosts: &BTreeSet<MajorVersion>) -> Result<MajorVersion> {
+        let newest = || {
+            let is_run = |version: &_| on_hosts.is_empty() || on_hosts.contains(version);
+            self.images.versions().into_iter().rfind(is_run)
+        };
+        self.default_postgres.or_else(newest).ok_or_else(|| {
+            Error::invalid(
+                "no version of PostgreSQL is on both this controller and a compute host: \
+                 see `silt postgres list`",
+            )
+        })
+    }
+
+    /// What a new tenant of this version forks from.
+    pub async fn empty_image(&self, postgres: MajorVersion) -> Result<Image> {
+        let mut laid = self.laid.subscribe();
+        tokio::time::timeout(IMAGE_PATIENCE, laid.wait_for(Option::is_some)).await.ok();
+        let laid = laid.borrow().clone();
+        laid.unwrap_or_else(|| Err(Error::unavailable("the cluster is still being set up")))?;
+        // An image that a cancelled request had half written would never be deleted.
+        let images = self.images.clone();
+        tokio::spawn(async move { images.get(postgres).await }).await.map_err(Error::internal)?
     }
 
     /// Opens the catalog for use, or says why it cannot be opened now.
     pub async fn check_catalog(&self) -> Result<()> {
         let check = async {
-            self.claim_objects(self.update_cluster(None).await?.id).await?;
+            self.claim_objects(self.ensure_cluster().await?.id).await?;
             self.witness.vouch().await
         };
         let verdict = check.await;
@@ -77,13 +119,13 @@ impl Foundation {
                 Ok(()) => self.ensure_image().await,
                 Err(error) => Err(error.clone()),
             };
-            self.image.send_replace(Some(outcome.clone()));
+            self.laid.send_replace(Some(outcome.clone()));
             match outcome {
                 Err(error) if !is_refusal(&error) => {
                     tracing::warn!(%error, "cannot set up the cluster yet");
                     tokio::time::sleep(RETRY_PAUSE).await;
                 }
-                outcome => return outcome.map(drop),
+                outcome => return outcome,
             }
             if checked.is_err() {
                 checked = self.check_catalog().await;
@@ -91,31 +133,24 @@ impl Foundation {
         }
     }
 
-    async fn ensure_image(&self) -> Result<Image> {
-        let cluster = self.update_cluster(None).await?;
-        if let Some(image) = cluster.empty_image {
-            return Ok(image);
-        }
-        let own = self.write_empty_image().await?;
-        let chosen = self.update_cluster(Some(own)).await?.empty_image.unwrap_or(own);
-        if chosen != own {
-            silt_layers::delete_image(&self.objects, own.id).await?;
-        }
-        Ok(chosen)
+    /// Makes the image that the first tenant will most likely need, unless there is one already.
+    async fn ensure_image(&self) -> Result<()> {
+        let existing = self.ensure_cluster().await?.empty_images().into_keys().next_back();
+        let postgres = match existing.or(self.default_postgres) {
+            Some(postgres) => postgres,
+            None => Binaries::newest()?.version().major,
+        };
+        self.images.get(postgres).await.map(drop)
     }
 
-    /// Makes the cluster's row if there is none, and gives it `image` if it has none.
-    async fn update_cluster(&self, image: Option<Image>) -> Result<Cluster> {
+    /// Makes the cluster's row if there is none.
+    async fn ensure_cluster(&self) -> Result<Cluster> {
         let update = self.rows.transact(|transaction| async move {
-            let cluster = match transaction.get(&Key::<Cluster>::all()).await? {
-                Some(cluster) if cluster.empty_image.is_some() || image.is_none() => {
-                    return Ok(cluster);
-                }
-                Some(cluster) => Cluster { empty_image: image, ..cluster },
-                None => Cluster { id: ClusterId(rand::random()), empty_image: image },
-            };
-            transaction.put(&cluster);
-            Ok(cluster)
+            Ok(transaction.get(&Key::<Cluster>::all()).await?.unwrap_or_else(|| {
+                let cluster = Cluster::new(ClusterId(rand::random()));
+                transaction.put(&cluster);
+                cluster
+            }))
         });
         update.await
     }
@@ -124,29 +159,15 @@ impl Foundation {
         match silt_objects::claim(&self.objects, cluster).await {
             Err(error) if error.kind() == ErrorKind::Conflict => Err(Error::conflict(
                 "the object storage belongs to another catalog: restore that catalog, check \
-                 --etcd and --etcd-namespace, or give an empty --object-store",
+                 --etcd and --etcd-namespace, run `silt rebuild` if it is lost, or give an empty --object-store",
             )),
             outcome => outcome.inspect(|()| _ = self.cluster_id.set(cluster)),
         }
     }
-
-    async fn write_empty_image(&self) -> Result<Image> {
-        let (objects, runtime) = (self.objects.clone(), tokio::runtime::Handle::current());
-        let write = tokio::task::spawn_blocking(move || {
-            let directory = DirectoryImage::initdb()?;
-            let image = Image { id: ImageId::generate(), position: directory.position() };
-            let mut writer = ImageWriter::new(objects, image.id);
-            for entry in directory {
-                let (key, value) = entry?;
-                runtime.block_on(writer.put(key, &value))?;
-            }
-            runtime.block_on(writer.finish(image.position)).map(|()| image)
-        });
-        write.await.map_err(Error::internal)?
-    }
 }
 
-/// Whether the catalog is another cluster's, or an old or damaged copy. No retry mends that.
+/// Whether the catalog is another cluster's, or an old or damaged copy, or object storage turns this
+/// controller away. No retry mends that.
 pub fn is_refusal(error: &Error) -> bool {
-    matches!(error.kind(), ErrorKind::Conflict | ErrorKind::Damaged)
+    matches!(error.kind(), ErrorKind::Conflict | ErrorKind::Damaged | ErrorKind::Denied)
 }

@@ -8,18 +8,16 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use silt_base::{Error, ErrorKind, Generation, Membership, NodeName, Result};
+use silt_base::{Error, ErrorKind, NodeName, Result, Shard, TenantId};
 use silt_objects::{Objects, classify};
 use tokio::sync::Mutex;
 
-use crate::rows::{Edition, Key, Owners, Row, Rows, Timeline, Work};
+use super::{chain, shard_counts, start_over};
+use crate::rows::{Edition, Key, Node, Rows};
 
 /// Holds one object for each controller, so that none overwrites a higher count with a lower.
 const PREFIX: &str = "catalog-edition";
 const INTERVAL: Duration = Duration::from_millis(500);
-/// More than any shard can have been claimed since a backup was taken.
-const GENERATIONS_SKIPPED: u64 = 1 << 20;
-const TENANTS_AT_ONCE: usize = 32;
 
 pub struct Witness {
     rows: Rows,
@@ -46,7 +44,7 @@ impl Witness {
     /// Fails with `Damaged` if object storage has seen a later catalog than this one.
     pub async fn vouch(&self) -> Result<()> {
         let mut seen = self.seen.lock().await;
-        seen.edition = self.latest_copy().await?;
+        seen.edition = latest_edition(&self.objects).await?;
         if self.lost == Some(seen.edition) && self.edition().await? < seen.edition {
             self.start_over_from(seen.edition).await?;
         }
@@ -58,6 +56,22 @@ impl Witness {
         let commits = self.rows.commits();
         let mut seen = self.seen.lock().await;
         if seen.commits < commits { self.raise(&mut seen).await } else { Ok(()) }
+    }
+
+    /// As [`Self::record`], after a claim of `shard`. A catalog that is accepted although it is
+    /// old will then know of the split that made the shard.
+    pub async fn record_claim(&self, tenant: TenantId, shard: Shard) -> Result<()> {
+        tokio::try_join!(self.record(), shard_counts::note(&self.objects, tenant, shard)).map(drop)
+    }
+
+    /// Raises the edition whether or not anything has changed, and returns it. Fails once the
+    /// cluster has been rebuilt on another catalog, whose branches this one would not keep.
+    pub async fn advance(&self) -> Result<u64> {
+        let latest = latest_edition(&self.objects).await?;
+        // It is not remembered, so a damaged object holds up deletions but stops no controller.
+        check(self.edition().await?, latest)?;
+        let mut seen = self.seen.lock().await;
+        self.raise(&mut seen).await.map(|()| seen.edition)
     }
 
     /// Records commits in the background, and returns only if the catalog has gone back.
@@ -95,63 +109,39 @@ impl Witness {
         Ok(())
     }
 
-    async fn latest_copy(&self) -> Result<u64> {
-        let later = |latest: u64, object: object_store::ObjectMeta| async move {
-            let stored = self.objects.get(&object.location).await.map_err(classify)?;
-            let bytes = stored.bytes().await.map_err(classify)?;
-            let edition = String::from_utf8_lossy(&bytes).parse().map_err(|_| {
-                Error::damaged(format_args!("the object {} is not a number", object.location))
-            })?;
-            Ok(latest.max(edition))
-        };
-        self.objects.list(Some(&PREFIX.into())).map_err(classify).try_fold(0, later).await
-    }
-
-    /// Makes an old catalog the true one. Generations that the lost one gave out are passed over.
-    ///
-    /// A timeline that has had no writer may have had one since. On other acceptors it would lose
-    /// those commits and use their LSNs again, so it waits until its acceptors have been looked for.
+    /// Makes an old catalog the true one.
     async fn start_over_from(&self, edition: u64) -> Result<()> {
         tracing::warn!(edition, "going on with an old catalog, as told");
-        let skip = |stale: Owners| async move {
-            let key = &stale.key();
-            let skip = self.rows.transact(|transaction| async move {
-                let Some(mut owners) = transaction.get(key).await? else { return Ok(()) };
-                for owner in &mut owners.shards {
-                    owner.generation = Generation(owner.generation.0 + GENERATIONS_SKIPPED);
-                }
-                transaction.put(&owners);
-                Ok(())
-            });
-            skip.await
+        let saved = match chain::read_newest(&self.objects).await {
+            Err(error) if error.is_retryable() => return Err(error),
+            newest => newest.ok().flatten().map(|it| it.rows).unwrap_or_default(),
         };
-        self.rows.scan(Key::all()).try_for_each_concurrent(TENANTS_AT_ONCE, skip).await?;
-        let doubt = |stale: Timeline| async move {
-            if stale.membership.is_some() || stale.is_ended {
-                return Ok(());
-            }
-            let key = &stale.key();
-            let doubt = self.rows.transact(|transaction| async move {
-                if let Some(row) = transaction.get(key).await?.filter(|it| it.membership.is_none())
-                {
-                    transaction.put(&Work::FinishMove(row.reference()).now());
-                    transaction.put(&Timeline { membership: Some(Membership::UNKNOWN), ..row });
-                }
-                Ok(())
-            });
-            doubt.await
-        };
-        self.rows.scan(Key::all()).try_for_each_concurrent(TENANTS_AT_ONCE, doubt).await?;
+        let joined = Key::<Node>::all().all_in(&saved).filter_map(|node| node.ok()?.member());
+        start_over(&self.rows, &self.objects, edition, joined.collect()).await?;
         self.rows.write(|transaction| transaction.put(&Edition(edition))).await
     }
+}
+
+/// The latest edition that object storage has seen.
+pub async fn latest_edition(objects: &Objects) -> Result<u64> {
+    let later = |latest: u64, object: object_store::ObjectMeta| async move {
+        let stored = objects.get(&object.location).await.map_err(classify)?;
+        let bytes = stored.bytes().await.map_err(classify)?;
+        let edition = String::from_utf8_lossy(&bytes).parse().map_err(|_| {
+            Error::damaged(format_args!("the object {} is not a number", object.location))
+        })?;
+        Ok(latest.max(edition))
+    };
+    objects.list(Some(&PREFIX.into())).map_err(classify).try_fold(0, later).await
 }
 
 fn check(edition: u64, seen: u64) -> Result<()> {
     if edition < seen {
         return Err(Error::damaged(format_args!(
             "the catalog is an old copy: it is at edition {edition}, and the cluster has used \
-             edition {seen}. Bring back the newest catalog. Only if that is lost for good, read \
-             \"The catalog\" in docs/runbook.md, and start with --lost-catalog-edition {seen}"
+             edition {seen}. Bring back the newest catalog. If that is lost for good, read \
+             \"The catalog\" in docs/runbook.md, and run `silt rebuild`. Only if that finds no \
+             backup, start with --lost-catalog-edition {seen}"
         )));
     }
     Ok(())

@@ -62,15 +62,16 @@ impl Ancestry {
         let (timeline, ancestors) = self.0.split_first().expect("never empty");
         Arc::new(Lineage {
             tenant: timeline.tenant.id,
-            shard_count: timeline.tenant.shard_count,
+            first_shard_count: timeline.tenant.first_shard_count,
             timeline: timeline.spec(),
             ancestors: ancestors.iter().map(Timeline::spec).collect(),
             image: timeline.tenant.image,
+            postgres: timeline.postgres(),
         })
     }
 
     pub fn subject(&self, shard: Shard) -> Subject {
-        Subject { lineage: Some(self.lineage()), shard: shard.number }
+        Subject { lineage: Some(self.lineage()), shard }
     }
 }
 
@@ -82,11 +83,15 @@ mod tests {
     use crate::rows::TenantFacts;
 
     fn oldest_kept(starts_and_horizons: &[(u64, u64)]) -> u64 {
-        let tenant =
-            TenantFacts { id: TenantId(1), name: "t".into(), shard_count: 1, image: ImageId(1) };
+        let tenant = TenantFacts {
+            id: TenantId(1),
+            name: "t".into(),
+            first_shard_count: 1,
+            image: ImageId(1),
+        };
         let timelines = starts_and_horizons.iter().map(|&(start, horizon)| Timeline {
             horizon: Lsn(horizon),
-            ..Timeline::first(tenant.clone(), Lsn(start))
+            ..Timeline::first(tenant.clone(), silt_base::MajorVersion::UNRECORDED, Lsn(start))
         });
         Ancestry(timelines.collect()).oldest_kept().0
     }

@@ -239,10 +239,10 @@ impl History {
     /// How far a page server has ingested, preferring one that has reached `wanted`. Page servers
     /// ingest only whole records that are saved.
     async fn ingested(&self, timeline: &Timeline, wanted: Lsn) -> Result<Lsn> {
-        let first = Shard { number: 0, count: timeline.tenant.shard_count };
+        let first = Shard { number: 0, count: self.shards.count(timeline.tenant.id).await? };
         let ancestry = &self.ancestry(timeline).await?;
         let furthest = &AtomicU64::new(0);
-        let ask = self.shards.ask_any(timeline.tenant.id, first, |server| async move {
+        let ask = self.shards.ask_any_promptly(timeline.tenant.id, first, |server| async move {
             let reached = server.ingest(ancestry.subject(first), wanted, Duration::ZERO).await?;
             furthest.fetch_max(reached.0, Relaxed);
             if reached < wanted { Err(Error::unavailable("it is not ingested")) } else { Ok(()) }
@@ -256,11 +256,12 @@ impl History {
     /// The record's end that `moment` names, at or before `saved`. Only ingest knows where records
     /// end and when commits were made.
     pub async fn locate(&self, timeline: &Timeline, moment: Moment, saved: Lsn) -> Result<Lsn> {
-        let first = Shard { number: 0, count: timeline.tenant.shard_count };
+        let first = Shard { number: 0, count: self.shards.count(timeline.tenant.id).await? };
         let ancestry = &self.ancestry(timeline).await?;
-        let resolve = self.shards.ask_any(timeline.tenant.id, first, |server| async move {
-            server.resolve(ancestry.subject(first), moment, saved).await
-        });
+        let resolve =
+            self.shards.ask_any_promptly(timeline.tenant.id, first, |server| async move {
+                server.resolve(ancestry.subject(first), moment, saved).await
+            });
         resolve.await.map_err(|error| match error.kind() {
             ErrorKind::NotKept => ancestry.not_kept(error),
             _ => error,

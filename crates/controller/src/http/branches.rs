@@ -218,6 +218,8 @@ fn show(tenant: &Tenant, branch: rows::Branch) -> Branch {
     Branch {
         tenant: tenant.facts.name.clone(),
         protected: branch.safeguards().is_protected,
+        settings: branch.settings().clone(),
+        superuser: branch.has_superuser(),
         label: branch.label,
         name: branch.name,
         timeline: branch.timeline,

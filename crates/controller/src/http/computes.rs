@@ -1,13 +1,16 @@
-//! `/v1/tenants/{tenant}/branches/{branch}/compute`
+//! A branch's Postgres: `/compute`, `/settings` and `/logs` under the branch's path.
 
 use axum::Json;
 use axum::extract::State;
-use silt_api::{Compute, Done, StartCompute, StopCompute};
+use silt_api::{
+    Activity, Compute, Done, LogLine, LogQuery, ServerLog, StartCompute, StopCompute,
+    UpdateSettings, UpdatedSettings,
+};
 use silt_base::Error;
-use silt_wire::protocol::compute::ComputeInfo;
+use silt_wire::protocol::compute::{ComputeInfo, LogWindow};
 use utoipa_axum::routes;
 
-use super::extract::{Body, BranchName, OnBranch, TenantName};
+use super::extract::{Body, BranchName, OnBranch, Query, TenantName};
 use super::{Reply, Routes, Shared};
 use crate::branches::Occasion;
 use crate::rows::{self, Receipt};
@@ -17,6 +20,8 @@ pub fn routes() -> Routes {
         .routes(routes!(get_compute))
         .routes(routes!(start_compute))
         .routes(routes!(stop_compute))
+        .routes(routes!(update_settings))
+        .routes(routes!(get_logs))
 }
 
 /// Shows a branch's writer. Fails with `not_found` while the branch is asleep.
@@ -71,10 +76,48 @@ async fn stop_compute(
     Ok(Json(Done {}))
 }
 
+/// Changes a branch's settings, if Postgres starts with them. One that needs a restart ends the
+/// branch's sessions.
+#[utoipa::path(patch, path = "/v1/tenants/{tenant}/branches/{branch}/settings", tag = "computes",
+    params(TenantName, BranchName), request_body = UpdateSettings,
+    responses((status = OK, body = UpdatedSettings)))]
+async fn update_settings(
+    State(controller): State<Shared>,
+    on: OnBranch,
+    Body(wanted): Body<UpdateSettings>,
+) -> Reply<UpdatedSettings> {
+    let request = on.call.request.with_body(&wanted);
+    Ok(Json(controller.waker.update_settings(on.path(), &wanted, request).await?))
+}
+
+/// Gives Postgres's server log. Each compute's last 512 KiB are kept until 15 minutes after its
+/// end, even if the branch is deleted.
+#[utoipa::path(get, path = "/v1/tenants/{tenant}/branches/{branch}/logs", tag = "computes",
+    params(TenantName, BranchName, LogQuery), responses((status = OK, body = ServerLog)))]
+async fn get_logs(
+    State(controller): State<Shared>,
+    on: OnBranch,
+    Query(query): Query<LogQuery>,
+) -> Reply<ServerLog> {
+    let window = LogWindow { after: query.after.map(Into::into), limit: query.limit() };
+    let lines = controller.branches.server_log(on.call.caller, on.path(), window).await?;
+    let lines = lines.into_iter().map(|line| LogLine { time: line.time.into(), text: line.text });
+    Ok(Json(ServerLog { lines: lines.collect() }))
+}
+
 fn show(on: &OnBranch, compute: &rows::Compute, info: ComputeInfo) -> Compute {
     let (pid, dir) = match on.call.caller.require_operator() {
         Ok(()) => (info.pid, info.dir.display().to_string()),
         Err(_) => Default::default(),
     };
-    Compute { id: compute.id, host: compute.host, pid, dir, read_only_at: compute.read_only_at() }
+    let activity = Activity {
+        start_seconds: info.activity.start.as_secs_f64(),
+        pages_fetched: info.pages_fetched,
+        read_wait_seconds: info.activity.read_wait.as_secs_f64(),
+        flushes: info.activity.flushes,
+        flush_wait_seconds: info.activity.flush_wait.as_secs_f64(),
+        wal_bytes: info.activity.wal_bytes,
+    };
+    let read_only_at = compute.read_only_at();
+    Compute { id: compute.id, host: compute.host, pid, dir, read_only_at, activity }
 }

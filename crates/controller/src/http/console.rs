@@ -21,12 +21,20 @@ pub fn routes() -> Router<Shared> {
     ];
     let scripts = scripts!(
         "api.js",
-        "branches.js",
+        "audit.js",
+        "axis.js",
+        "branch.js",
         "chart.js",
+        "deleted.js",
         "dom.js",
+        "inspect.js",
         "main.js",
+        "moment.js",
         "nodes.js",
-        "tenants.js"
+        "reference.js",
+        "tenant.js",
+        "tenants.js",
+        "tokens.js"
     );
     page.into_iter().chain(scripts).fold(Router::new(), |router, (path, kind, text)| {
         let headers =

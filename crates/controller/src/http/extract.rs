@@ -77,7 +77,11 @@ async fn authenticate(
     certainty: Certainty,
 ) -> Result<Caller, Error> {
     let (peer, presented) = (connection.peer, Instant::now());
-    let refusal = match silt_wire::http::bearer(&controller.node, &parts.headers) {
+    let principal = silt_wire::http::bearer(&controller.node, &parts.headers).or_else(|error| {
+        let header = parts.headers.get(AUTHORIZATION);
+        header.and_then(|it| controller.tokens.recognise_chosen(it.as_bytes())).ok_or(error)
+    });
+    let refusal = match principal {
         Ok(Principal::Api { id, tenant }) => {
             let caller = controller.tokens.authenticate(id, tenant, peer.ip(), certainty).await;
             if caller.as_ref().is_err_and(|error| error.kind() == ErrorKind::Denied) {
@@ -268,7 +272,7 @@ impl<T: DeserializeOwned> FromRequest<Shared> for Body<T> {
 
 /// Reads by the rules of the OpenAPI document, where serde's differ: a list is no object, `1.0` is
 /// an integer, and an integer has 63 bits.
-fn read_object<T: DeserializeOwned>(text: &[u8]) -> Result<T, Error> {
+pub fn read_object<T: DeserializeOwned>(text: &[u8]) -> Result<T, Error> {
     let mut fields: Map<String, Value> = serde_json::from_slice(text).map_err(Error::invalid)?;
     for (name, value) in fields.iter_mut().filter(|(_, it)| it.is_number() && !it.is_i64()) {
         let whole = value.as_f64().filter(|it| it.fract() == 0.0 && it.abs() < i64::MAX as f64);

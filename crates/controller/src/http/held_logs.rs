@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::State;
 use futures::future::try_join_all;
 use silt_api::{HeldLog, HeldLogs};
-use silt_base::Result;
+use silt_base::{Result, Shard};
 use silt_wire::protocol::control::LogReport;
 use utoipa_axum::routes;
 
@@ -47,7 +47,8 @@ async fn explain(controller: &Shared, report: &LogReport) -> Result<Option<HeldL
         controller.shards.owners(report.tenant)
     )?;
     let uploaded = uploads.everywhere();
-    let shard = uploads.shards.iter().position(|&own| own == uploaded).unwrap_or_default();
+    let slowest = Shard::all(owners.count()).position(|shard| uploads.of(shard) == uploaded);
+    let shard = slowest.unwrap_or_default();
     let owner = owners.shards[shard].node;
     let reason = if !report.wants_upload {
         "too young and too small to upload yet".to_owned()

@@ -5,6 +5,7 @@ mod branches;
 mod computes;
 mod console;
 mod deleted;
+mod diff;
 mod extract;
 mod held_logs;
 mod nodes;
@@ -13,6 +14,7 @@ mod storage;
 mod tenants;
 mod tokens;
 mod transfers;
+mod usage;
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -84,9 +86,11 @@ pub fn router(controller: Shared) -> Router {
         .merge(tenants::routes())
         .merge(branches::routes())
         .merge(deleted::routes())
+        .merge(diff::routes())
         .merge(audit::routes())
         .merge(computes::routes())
         .merge(storage::routes())
+        .merge(usage::routes())
         .merge(rescue::routes())
         .merge(transfers::routes())
         .split_for_parts();

@@ -129,5 +129,6 @@ async fn show(controller: &Shared, node: Known) -> Result<Node> {
         load.extend(count.map(|count| ("timelines_on_other_disks".into(), count as u64)));
     }
     let crate::rows::Node { name, zone, address, .. } = node.row;
-    Ok(Node { name, role, state, problem, protection: node.status.protection, zone, address, load })
+    let (protection, postgres) = (node.status.protection, node.status.postgres_versions);
+    Ok(Node { name, role, state, problem, protection, postgres, zone, address, load })
 }

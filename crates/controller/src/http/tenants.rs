@@ -3,20 +3,22 @@
 use axum::Json;
 use axum::extract::State;
 use silt_api::{
-    CreateTenant, DeleteQuery, Deletion, Done, List, ListQuery, Scrub, Storage, Tenant,
-    UpdateTenant,
+    CreateTenant, DeleteQuery, Deletion, Done, List, ListQuery, Scrub, SplitTenant, Storage,
+    Tenant, UpdateTenant,
 };
 use utoipa_axum::routes;
 
 use super::extract::{Body, OnTenant, Operator, Path, Query, TenantName};
 use super::{Reply, Routes, Shared, list};
+use crate::cluster::hosts;
 use crate::rows;
-use crate::tenants::Origin;
+use crate::tenants::{self, Origin};
 
 pub fn routes() -> Routes {
     Routes::new()
         .routes(routes!(list_tenants, create_tenant))
         .routes(routes!(get_tenant, update_tenant, delete_tenant))
+        .routes(routes!(split_tenant))
         .routes(routes!(get_storage))
         .routes(routes!(scrub_tenant))
         .routes(routes!(evict_tenant))
@@ -43,7 +45,13 @@ async fn create_tenant(
     Operator(call): Operator,
     Body(wanted): Body<CreateTenant>,
 ) -> Reply<Tenant> {
-    let origin = Origin::Empty(controller.foundation.empty_image().await?);
+    tenants::check_request(&wanted)?;
+    let on_hosts = hosts::postgres_versions(&controller.nodes.roster());
+    let postgres =
+        wanted.postgres.map_or_else(|| controller.foundation.default_postgres(&on_hosts), Ok)?;
+    hosts::check_postgres(&controller.nodes.roster(), postgres)?;
+    let origin =
+        Origin::Empty { image: controller.foundation.empty_image(postgres).await?, postgres };
     let request = call.request.with_body(&wanted);
     Ok(Json(show(controller.tenants.create(&wanted, origin, request).await?)))
 }
@@ -55,7 +63,8 @@ async fn get_tenant(on: OnTenant) -> Reply<Tenant> {
     Ok(Json(show(on.tenant)))
 }
 
-/// Changes a tenant's history window, its limits, or how long its deletions are kept.
+/// Changes a tenant's history window, its limits, how long its deletions are kept, or what its
+/// forks allow. Only the last needs no operator.
 #[utoipa::path(patch, path = "/v1/tenants/{tenant}", tag = "tenants", params(TenantName),
     request_body = UpdateTenant, responses((status = OK, body = Tenant)))]
 async fn update_tenant(
@@ -63,7 +72,10 @@ async fn update_tenant(
     on: OnTenant,
     Body(wanted): Body<UpdateTenant>,
 ) -> Reply<Tenant> {
-    on.call.caller.require_operator()?;
+    match wanted.is_tenants_own() {
+        true => on.call.caller.require_whole_tenant()?,
+        false => on.call.caller.require_operator()?,
+    }
     let request = on.call.request.with_body(&wanted);
     Ok(Json(show(controller.tenants.update(&on.tenant, &wanted, request).await?)))
 }
@@ -83,6 +95,19 @@ async fn delete_tenant(
     }))
 }
 
+/// Spreads a tenant over more shards, while it serves. No data is copied.
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/split", tag = "tenants", params(TenantName),
+    request_body = SplitTenant, responses((status = OK, body = Tenant)))]
+async fn split_tenant(
+    State(controller): State<Shared>,
+    on: OnTenant,
+    Body(wanted): Body<SplitTenant>,
+) -> Reply<Tenant> {
+    on.call.caller.require_operator()?;
+    let request = Some(on.call.request.with_body(&wanted));
+    Ok(Json(show(controller.splitter.split(&on.tenant, wanted.shards, request).await?)))
+}
+
 /// Adds up what a tenant keeps in object storage.
 #[utoipa::path(get, path = "/v1/tenants/{tenant}/storage", tag = "tenants", params(TenantName),
     responses((status = OK, body = Storage)))]
@@ -90,12 +115,13 @@ async fn get_storage(State(controller): State<Shared>, on: OnTenant) -> Reply<St
     Ok(Json(controller.auditor.storage(&on.tenant).await?))
 }
 
-/// Checks that every object that a tenant's branches can reach exists and is intact.
+/// Checks that every object that a tenant's branches can reach exists and is intact, and repairs
+/// what a page server has a good copy of.
 #[utoipa::path(post, path = "/v1/tenants/{tenant}/scrub", tag = "tenants", params(TenantName),
     responses((status = OK, body = Scrub)))]
 async fn scrub_tenant(State(controller): State<Shared>, on: OnTenant) -> Reply<Scrub> {
     on.call.caller.require_operator()?;
-    Ok(Json(controller.auditor.scrub(&on.tenant).await?))
+    Ok(Json(controller.scrubber.scrub(&on.tenant.facts, true).await?))
 }
 
 /// Drops a tenant from the caches of compute hosts and page servers, as if it had long been idle.
@@ -112,13 +138,16 @@ async fn evict_tenant(State(controller): State<Shared>, on: OnTenant) -> Reply<D
 pub fn show(tenant: rows::Tenant) -> Tenant {
     let policy = tenant.policy();
     Tenant {
+        postgres: tenant.postgres(),
         undelete_seconds: policy.undelete_window.as_secs(),
+        superuser_on_forks: tenant.on_forks().superuser,
+        passwords_on_forks: tenant.on_forks().passwords,
         needs_sanitizing: policy.needs_sanitizing,
         branches_max: policy.branches_max,
         storage_bytes_max: policy.storage_bytes_max,
+        shards: tenant.shard_count(),
         name: tenant.facts.name,
         id: tenant.facts.id,
-        shards: tenant.facts.shard_count,
         database: tenant.database,
         history_seconds: tenant.history.as_secs(),
         created_at: tenant.created_at,

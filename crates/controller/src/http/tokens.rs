@@ -1,18 +1,21 @@
-//! `/v1/tokens`
+//! `/v1/tokens` and `/v1/identity`
 
 use axum::Json;
 use axum::extract::State;
 use serde::Deserialize;
-use silt_api::{CreateToken, Done, List, ListQuery, Token};
+use silt_api::{CreateToken, Done, Identity, List, ListQuery, Token};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::extract::{Body, Operator, Path, Query};
+use super::extract::{Body, Call, Operator, Path, Query};
 use super::{Reply, Routes, Shared, list};
 use crate::rows;
 
 pub fn routes() -> Routes {
-    Routes::new().routes(routes!(list_tokens, create_token)).routes(routes!(revoke_token))
+    Routes::new()
+        .routes(routes!(list_tokens, create_token))
+        .routes(routes!(revoke_token))
+        .routes(routes!(get_identity))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -63,6 +66,15 @@ async fn revoke_token(
 ) -> Reply<Done> {
     controller.tokens.revoke(named.id.parse()?, call.request).await?;
     Ok(Json(Done {}))
+}
+
+/// Shows what the caller's own token reaches.
+#[utoipa::path(get, path = "/v1/identity", tag = "tokens",
+    responses((status = OK, body = Identity)))]
+async fn get_identity(State(controller): State<Shared>, call: Call) -> Reply<Identity> {
+    let rows::Caller { token, is_forks_only: forks_only, .. } = call.caller;
+    let tenant = controller.tokens.tenant_name(call.caller).await?;
+    Ok(Json(Identity { token: token.to_string(), tenant, forks_only }))
 }
 
 fn show(token: rows::Token) -> Token {

@@ -103,8 +103,7 @@ impl Caller {
     /// Fails unless the caller may change the branch and have its URLs. Protecting a fork takes it
     /// away from forks-only tokens for good.
     pub fn require_access(self, branch: &Branch) -> Result<()> {
-        let safeguards = branch.safeguards();
-        match !self.is_forks_only || safeguards.is_by_forks_only && !safeguards.was_protected {
+        match !self.is_forks_only || branch.is_open_to_forks_only() {
             true => Ok(()),
             false => Err(Error::denied(format_args!(
                 "a forks-only token can use only the forks that such tokens made, and not {}",

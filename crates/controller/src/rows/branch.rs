@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use silt_api::{FIRST_BRANCH, Timestamp};
 use silt_base::{Lsn, TenantId, TimelineId};
+use silt_wire::protocol::compute::{KEEP_AWAKE, SIZE, Settings};
 
 use super::{Key, Row, TimelineRef};
 
@@ -49,6 +50,18 @@ pub struct Branch {
     pub stored_safeguards: Option<Safeguards>,
     #[serde(deserialize_with = "silt_base::appended_field")]
     pub label: Option<String>,
+    /// Read it with [`Branch::settings`] and [`Branch::has_superuser`].
+    #[serde(deserialize_with = "silt_base::appended_field")]
+    pub stored_server: Option<Server>,
+}
+
+/// How a branch's Postgres is set up.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Server {
+    /// Each has passed a trial on a compute host.
+    pub settings: Settings,
+    /// Never unset, and every fork inherits it: a superuser can leave itself a way back in the data.
+    pub has_superuser: bool,
 }
 
 /// What keeps a branch from a slip of the hand and from a leaked token.
@@ -130,6 +143,35 @@ impl Branch {
     pub fn safeguards_mut(&mut self) -> &mut Safeguards {
         let present = self.safeguards();
         self.stored_safeguards.insert(present)
+    }
+
+    pub fn settings(&self) -> &Settings {
+        static NONE: Settings = Settings::new();
+        self.stored_server.as_ref().map_or(&NONE, |server| &server.settings)
+    }
+
+    pub fn has_superuser(&self) -> bool {
+        self.stored_server.as_ref().is_some_and(|server| server.has_superuser)
+    }
+
+    pub fn server_mut(&mut self) -> &mut Server {
+        self.stored_server.get_or_insert_default()
+    }
+
+    pub fn keeps_awake(&self) -> bool {
+        self.settings().get(KEEP_AWAKE).is_some_and(|value| value == "on")
+    }
+
+    /// What a fork of it begins with.
+    pub fn server_for_fork(&self, allows_superuser: bool) -> Server {
+        let mut settings = self.settings().clone();
+        settings.retain(|name, _| ![SIZE, KEEP_AWAKE].contains(&name.as_str()));
+        Server { settings, has_superuser: allows_superuser || self.has_superuser() }
+    }
+
+    /// Whether forks-only tokens may use it.
+    pub fn is_open_to_forks_only(&self) -> bool {
+        self.safeguards().is_by_forks_only && !self.safeguards().was_protected
     }
 
     /// Whether a deletion keeps it for a while.

@@ -53,11 +53,14 @@ pub struct Slot {
     pub current: Option<Compute>,
     /// Writers that were taken over, and have not been seen to end.
     pub deposed: Vec<Compute>,
+    /// The name of a branch that is woken again when its writer has gone.
+    #[serde(deserialize_with = "silt_base::appended_field")]
+    pub kept_awake: Option<String>,
 }
 
 impl Slot {
     pub fn empty(timeline: TimelineId, read_only_at: Option<Lsn>) -> Self {
-        Self { timeline, read_only_at, current: None, deposed: Vec::new() }
+        Self { timeline, read_only_at, current: None, deposed: Vec::new(), kept_awake: None }
     }
 
     pub fn at(timeline: TimelineId, read_only_at: Option<Lsn>) -> Key<Self> {

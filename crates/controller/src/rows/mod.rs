@@ -15,6 +15,7 @@ mod task;
 mod tenant;
 mod timeline;
 mod transfer;
+mod usage;
 
 use std::fmt::Display;
 use std::marker::PhantomData;
@@ -30,11 +31,13 @@ pub use node::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use silt_base::{Error, Result};
+use silt_catalog::Writes;
 pub use store::{Rows, Transaction};
 pub use task::*;
 pub use tenant::*;
 pub use timeline::*;
 pub use transfer::*;
+pub use usage::*;
 
 /// The first byte of a value, unless its table has a later one.
 const FORMAT_VERSION: u8 = 2;
@@ -59,6 +62,21 @@ impl<R: Row> Key<R> {
     /// The prefix of the whole table.
     pub fn all() -> Self {
         Self::new("")
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    /// The row under this key, if `writes` puts it.
+    pub fn find_in(&self, writes: &Writes) -> Result<Option<R>> {
+        writes.get(&self.0).and_then(Option::as_deref).map(decode).transpose()
+    }
+
+    /// The rows under this prefix that `writes` puts.
+    pub fn all_in(self, writes: &Writes) -> impl Iterator<Item = Result<R>> {
+        let rows = writes.range(self.0.clone()..).take_while(move |it| it.0.starts_with(&self.0));
+        rows.filter_map(|(_, value)| value.as_deref()).map(decode)
     }
 }
 

@@ -83,7 +83,8 @@ impl Rows {
         self.trust.commits.load(Ordering::SeqCst)
     }
 
-    async fn catalog(&self) -> Result<&Catalog> {
+    /// The store itself, once it may be used.
+    pub async fn catalog(&self) -> Result<&Catalog> {
         if self.is_guarded && self.trust.verdict.borrow().is_err() {
             let mut verdict = self.trust.verdict.subscribe();
             tokio::time::timeout(TRUST_PATIENCE, verdict.wait_for(Result::is_ok)).await.ok();
@@ -105,9 +106,20 @@ impl Rows {
         after: Option<&Key<R>>,
         limit: usize,
     ) -> Result<Vec<R>> {
+        self.page_before(prefix, after, None, limit).await
+    }
+
+    /// The same, of the rows whose keys come before `before`.
+    pub async fn page_before<R: Row>(
+        &self,
+        prefix: &Key<R>,
+        after: Option<&Key<R>>,
+        before: Option<&Key<R>>,
+        limit: usize,
+    ) -> Result<Vec<R>> {
         METRICS.catalog_reads.inc();
-        let after = after.map_or("", |key| &key.0);
-        let entries = self.catalog().await?.range(&prefix.0, after, limit).await?;
+        let (after, before) = (after.map_or("", |key| &key.0), before.map(|key| &*key.0));
+        let entries = self.catalog().await?.range_before(&prefix.0, after, before, limit).await?;
         entries.iter().map(|entry| decode(&entry.value)).collect()
     }
 

@@ -42,8 +42,10 @@ pub enum Work {
     PurgeBranch { tenant: TenantId, branch: String, id: BranchId },
     /// Purges a deleted tenant whose time is up, or finishes a purge, should its request not have.
     PurgeTenant(TenantFacts),
-    /// Holds a tenant's stored bytes against its limit.
+    /// Holds a tenant's stored bytes against its limit, and splits it if it has grown.
     CheckStorage(TenantFacts),
+    /// Starts the writer of a branch that is to be kept awake.
+    KeepAwake { tenant: TenantId, branch: String },
 }
 
 /// Keeps work that takes minutes from holding up work that takes milliseconds.
@@ -69,6 +71,7 @@ impl Work {
             Self::Expire { tenant, .. }
             | Self::FinishChange { tenant, .. }
             | Self::PurgeBranch { tenant, .. }
+            | Self::KeepAwake { tenant, .. }
             | Self::CleanTenant(tenant) => Some(*tenant),
             Self::FinishTenantDeletion(facts)
             | Self::PurgeTenant(facts)
@@ -124,6 +127,7 @@ impl fmt::Display for Work {
             Self::PurgeBranch { tenant, branch, id } => {
                 write!(formatter, "purge/{tenant}/{branch}/{id}")
             }
+            Self::KeepAwake { tenant, branch } => write!(formatter, "keep-awake/{tenant}/{branch}"),
             Self::PurgeTenant(facts) => write!(formatter, "purge-tenant/{}", facts.id),
             Self::CheckStorage(facts) => write!(formatter, "check-storage/{}", facts.id),
         }
@@ -141,6 +145,11 @@ impl Task {
     /// A lane's tasks, the earliest first.
     pub fn in_lane(lane: Lane) -> Key<Self> {
         Key::new(format_args!("{}/", lane as u8))
+    }
+
+    /// Sorts after the lane's tasks that are due at `now`, and before all others.
+    pub fn not_due(lane: Lane, now: Timestamp) -> Key<Self> {
+        Key::new(format_args!("{}/{:016x}", lane as u8, now.0 + 1))
     }
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use silt_api::Timestamp;
-use silt_base::{Error, Generation, ImageId, Lsn, NodeName, Result, TenantId};
+use silt_base::{Error, Generation, ImageId, Lsn, MajorVersion, NodeName, Result, TenantId};
 
 use super::{Key, Row, Transaction};
 
@@ -20,7 +20,8 @@ pub struct Image {
 pub struct TenantFacts {
     pub id: TenantId,
     pub name: String,
-    pub shard_count: u8,
+    /// How many shards it began with. Its [`Owners`] say how many it has.
+    pub first_shard_count: u8,
     pub image: ImageId,
 }
 
@@ -38,6 +39,24 @@ pub struct Tenant {
     /// Tenants of Silt 0.1 stop short of this field, so read it with [`Tenant::policy`].
     #[serde(deserialize_with = "silt_base::appended_field")]
     pub stored_policy: Option<Policy>,
+    /// Likewise: read it with [`Tenant::postgres`].
+    #[serde(deserialize_with = "silt_base::appended_field")]
+    pub stored_postgres: Option<MajorVersion>,
+    /// Read it with [`Tenant::on_forks`].
+    #[serde(deserialize_with = "silt_base::appended_field")]
+    pub stored_on_forks: Option<OnForks>,
+    /// For showing: the number of its [`Owners`], once it has been split.
+    #[serde(deserialize_with = "silt_base::appended_field")]
+    pub split_into: Option<u8>,
+}
+
+/// What a tenant allows on its forks.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct OnForks {
+    /// `app` is a superuser in new ones.
+    pub superuser: bool,
+    /// The passwords that roles had in the parent open them.
+    pub passwords: bool,
 }
 
 /// A tenant's limits, and how its deletions are kept.
@@ -114,9 +133,22 @@ impl Tenant {
             .ok_or_else(|| Self::not_found(&self.facts.name))
     }
 
+    pub fn postgres(&self) -> MajorVersion {
+        self.stored_postgres.unwrap_or(MajorVersion::UNRECORDED)
+    }
+
+    /// To show people. Whatever calls page servers goes by the [`Owners`].
+    pub fn shard_count(&self) -> u8 {
+        self.split_into.unwrap_or(self.facts.first_shard_count)
+    }
+
     pub fn policy(&self) -> Policy {
         self.stored_policy
             .unwrap_or(Policy { needs_sanitizing: self.owns_image, ..Policy::default() })
+    }
+
+    pub fn on_forks(&self) -> OnForks {
+        self.stored_on_forks.unwrap_or_default()
     }
 
     pub fn policy_mut(&mut self) -> &mut Policy {
@@ -168,6 +200,9 @@ pub struct Owner {
 }
 
 /// The owner of each of a tenant's shards, by number. It outlives the tenant's last timeline.
+///
+/// The number of shards only ever becomes a multiple of itself, and each new shard's generation is
+/// then above that of the shard whose keys it takes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Owners {
     pub tenant: TenantId,
@@ -177,6 +212,10 @@ pub struct Owners {
 impl Owners {
     pub fn at(tenant: TenantId) -> Key<Self> {
         Key::new(tenant)
+    }
+
+    pub fn count(&self) -> u8 {
+        self.shards.len() as u8
     }
 }
 

@@ -4,9 +4,12 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use silt_api::Timestamp;
-use silt_base::{Lsn, Member, Membership, NodeName, TenantId, TimelineId, TimelineSpec};
+use silt_base::{
+    Error, Lsn, MajorVersion, Member, Membership, NodeName, Result, Shard, TenantId, TimelineId,
+    TimelineSpec,
+};
 
-use super::{Key, Row, TenantFacts};
+use super::{Key, Row, TenantFacts, Transaction};
 
 /// Enough to find a timeline's row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -41,11 +44,17 @@ pub struct Timeline {
     /// The WAL through `start` was saved by then. `None` if Silt 0.1 made the timeline.
     #[serde(deserialize_with = "silt_base::appended_field")]
     pub created_at: Option<Timestamp>,
+    /// Likewise: read it with [`Timeline::postgres`].
+    #[serde(deserialize_with = "silt_base::appended_field")]
+    pub stored_postgres: Option<MajorVersion>,
+    /// Where its WAL ends, once it has lost its name. Only usage goes by this.
+    #[serde(deserialize_with = "silt_base::appended_field")]
+    pub sealed_at: Option<Lsn>,
 }
 
 impl Timeline {
     /// A fork of the tenant's image, whose position is `start`.
-    pub fn first(tenant: TenantFacts, start: Lsn) -> Self {
+    pub fn first(tenant: TenantFacts, postgres: MajorVersion, start: Lsn) -> Self {
         Self {
             tenant,
             id: TimelineId::generate(),
@@ -55,15 +64,22 @@ impl Timeline {
             membership: None,
             horizon: start,
             is_ended: false,
+            sealed_at: None,
             created_at: Some(Timestamp::now()),
+            stored_postgres: Some(postgres),
         }
+    }
+
+    /// The version of Postgres that writes its WAL.
+    pub fn postgres(&self) -> MajorVersion {
+        self.stored_postgres.unwrap_or(MajorVersion::UNRECORDED)
     }
 
     pub fn child(&self, start: Lsn) -> Self {
         Self {
             parent: Some(self.id),
             depth: self.depth + 1,
-            ..Self::first(self.tenant.clone(), start)
+            ..Self::first(self.tenant.clone(), self.postgres(), start)
         }
     }
 
@@ -82,6 +98,11 @@ impl Timeline {
 
     pub fn reference(&self) -> TimelineRef {
         TimelineRef { tenant: self.tenant.id, id: self.id }
+    }
+
+    /// Whether an old catalog was accepted, and the search for its acceptors has not ended.
+    pub fn has_unknown_members(&self) -> bool {
+        self.membership == Some(Membership::UNKNOWN)
     }
 
     pub fn parent_ref(&self) -> Option<TimelineRef> {
@@ -159,7 +180,8 @@ impl Row for Pin {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Uploads {
     pub timeline: TimelineId,
-    /// For each shard, the furthest upload that was confirmed. Each only rises.
+    /// For each shard, the furthest upload that was confirmed. Each only rises. After a split
+    /// these are the old shards until the next upload, so read them with [`Uploads::of`].
     pub shards: Vec<Lsn>,
     /// When one of them last rose. All that is uploaded was saved before then.
     pub advanced_at: Timestamp,
@@ -178,7 +200,7 @@ impl Uploads {
     }
 
     pub fn none(timeline: &Timeline) -> Self {
-        let shards = vec![timeline.start; timeline.tenant.shard_count.into()];
+        let shards = vec![timeline.start; timeline.tenant.first_shard_count.into()];
         Self {
             timeline: timeline.id,
             shards,
@@ -186,6 +208,22 @@ impl Uploads {
             cleaned: None,
             aged: None,
         }
+    }
+
+    /// The furthest confirmed upload of `shard`'s keys, whichever shards stored them.
+    pub fn of(&self, shard: Shard) -> Lsn {
+        let fewer = self.shards.len().min(shard.count.into());
+        let overlapping = self.shards.iter().skip(usize::from(shard.number) % fewer).step_by(fewer);
+        overlapping.copied().min().unwrap_or_default()
+    }
+
+    /// Has each of `count` shards begin with the upload of the shard that it was split from.
+    pub fn split(&mut self, count: u8) -> Result<()> {
+        if !usize::from(count).is_multiple_of(self.shards.len()) {
+            return Err(Error::superseded("the tenant has been split again"));
+        }
+        self.shards = Shard::all(count).map(|shard| self.of(shard)).collect();
+        Ok(())
     }
 
     /// How far every shard had uploaded when one last advanced.
@@ -300,4 +338,12 @@ impl Row for Seat {
     fn key(&self) -> Key<Self> {
         Key::new(format_args!("{}/{}/{}", self.member.node, self.member.incarnation, self.timeline))
     }
+}
+
+/// Stores a timeline's new membership, and keeps the index by acceptor in step.
+pub fn set_membership(transaction: &Transaction, timeline: &mut Timeline, membership: Membership) {
+    timeline.seats().for_each(|seat| transaction.delete(seat.key()));
+    timeline.membership = Some(membership);
+    timeline.seats().for_each(|seat| transaction.put(&seat));
+    transaction.put(timeline);
 }

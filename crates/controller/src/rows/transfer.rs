@@ -32,8 +32,8 @@ impl fmt::Display for TransferId {
     }
 }
 
-/// A lease on what a long request needs. It is renewed as bytes move, so a controller that dies
-/// leaves nothing behind for long.
+/// A lease on what an import or an export needs. It is renewed as bytes move, so one that is given
+/// up leaves nothing behind for long.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Transfer {
     pub id: TransferId,
@@ -44,10 +44,12 @@ pub struct Transfer {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Held {
-    /// The objects of an import that no tenant has yet.
+    /// The objects of an import by Silt 0.1 that no tenant has yet.
     Image(ImageId),
     /// The position that an export reads.
     Position(TenantId, Pin),
+    /// The parts of an unfinished import, and a digest of the name by which it is resumed.
+    Parts(ImageId, [u8; 16]),
 }
 
 impl Transfer {

@@ -7,32 +7,36 @@ use std::time::Duration;
 
 use humantime::format_duration;
 use silt_api::{CreateTenant, FIRST_BRANCH, Timestamp, UpdateTenant, check_tenant_name};
-use silt_base::{Error, Result, TenantId};
+use silt_base::{Error, MajorVersion, Result, TenantId};
 use silt_postgres::image::APP_DATABASE;
 
 use crate::branches::{Branches, new_branch};
-use crate::cluster::{Shards, set_owners};
+use crate::cluster::{Shards, set_owners, split};
 use crate::rows::{
     Branch, Image, Overuse, Policy, Receipt, RequestId, Row, Rows, Safeguards, Tenant, TenantFacts,
     Timeline, Transaction, Transfer, TransferId, Work,
 };
 
 const HISTORY_DEFAULT: Duration = Duration::from_secs(7 * 24 * 3600);
-const SHARDS_MAX: u8 = 64;
 
 /// What a tenant's first timeline forks from.
 #[derive(Clone, Copy)]
 pub enum Origin<'a> {
     /// The empty database that tenants share.
-    Empty(Image),
+    Empty { image: Image, postgres: MajorVersion },
     /// An image made for this tenant alone, which takes it over from the import's lease.
-    Import { image: Image, database: &'a str },
+    Import { image: Image, postgres: MajorVersion, database: &'a str },
 }
 
 impl Origin<'_> {
     fn image(self) -> Image {
-        let (Self::Empty(image) | Self::Import { image, .. }) = self;
+        let (Self::Empty { image, .. } | Self::Import { image, .. }) = self;
         image
+    }
+
+    fn postgres(self) -> MajorVersion {
+        let (Self::Empty { postgres, .. } | Self::Import { postgres, .. }) = self;
+        postgres
     }
 }
 
@@ -98,9 +102,12 @@ impl Tenants {
                 let import = TransferId::of_import(image.id);
                 Transfer::check_live(&transaction, import).await?;
                 transaction.delete(Transfer::at(import));
+                // A large import is split at once.
+                transaction.put(&Work::CheckStorage(tenant.facts.clone()).now());
             }
-            let owners = self.shards.place(tenant.facts.id, tenant.facts.shard_count)?;
-            let timeline = Timeline::first(tenant.facts.clone(), origin.image().position);
+            let owners = self.shards.place(tenant.facts.id, tenant.shard_count())?;
+            let timeline =
+                Timeline::first(tenant.facts.clone(), tenant.postgres(), origin.image().position);
             set_owners(&transaction, None, Some(&owners));
             let first = new_branch(FIRST_BRANCH, &timeline, tenant.created_at);
             transaction.put(&Branch { stored_safeguards: Some(Safeguards::PROTECTED), ..first });
@@ -161,6 +168,14 @@ fn apply_settings(transaction: &Transaction, tenant: &mut Tenant, wanted: &Updat
         transaction.put(&Work::CheckStorage(tenant.facts.clone()).now());
         changes.push(format!("at most {limit} bytes"));
     }
+    if let Some(is_allowed) = wanted.superuser_on_forks {
+        tenant.stored_on_forks.get_or_insert_default().superuser = is_allowed;
+        changes.push(format!("superuser on forks: {is_allowed}"));
+    }
+    if let Some(is_allowed) = wanted.passwords_on_forks {
+        tenant.stored_on_forks.get_or_insert_default().passwords = is_allowed;
+        changes.push(format!("passwords on forks: {is_allowed}"));
+    }
     if wanted.sanitized {
         tenant.policy_mut().needs_sanitizing = false;
         changes.push("sanitized".into());
@@ -172,27 +187,28 @@ fn apply_settings(transaction: &Transaction, tenant: &mut Tenant, wanted: &Updat
 pub fn check_request(wanted: &CreateTenant) -> Result<u8> {
     check_tenant_name(&wanted.name)?;
     let shard_count = wanted.shards.unwrap_or(1);
-    if !(1..=SHARDS_MAX).contains(&shard_count) {
-        return Err(Error::invalid(format_args!("a tenant has 1 to {SHARDS_MAX} shards")));
-    }
+    split::check_count(1, shard_count)?;
     Ok(shard_count)
 }
 
 fn new_tenant(wanted: &CreateTenant, origin: Origin) -> Result<Tenant> {
-    let shard_count = check_request(wanted)?;
+    let first_shard_count = check_request(wanted)?;
     let (owns_image, database) = match origin {
-        Origin::Empty(_) => (false, APP_DATABASE.into()),
+        Origin::Empty { .. } => (false, APP_DATABASE.into()),
         Origin::Import { database, .. } => (true, database.into()),
     };
     let (id, name) = (TenantId::generate(), wanted.name.clone());
     Ok(Tenant {
-        facts: TenantFacts { id, name, shard_count, image: origin.image().id },
+        facts: TenantFacts { id, name, first_shard_count, image: origin.image().id },
         owns_image,
         database,
         history: wanted.history_seconds.map_or(HISTORY_DEFAULT, Duration::from_secs),
         created_at: Timestamp::now(),
         is_being_deleted: false,
         stored_policy: Some(Policy::default()),
+        stored_postgres: Some(origin.postgres()),
+        stored_on_forks: None,
+        split_into: None,
     })
 }
 

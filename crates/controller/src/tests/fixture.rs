@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use clap::{Args, FromArgMatches};
 use object_store::memory::InMemory;
 use silt_api::{CreateTenant, FIRST_BRANCH};
-use silt_base::{BootId, ErrorKind, ImageId, Lsn, NodeName, Result};
+use silt_base::{BootId, ErrorKind, ImageId, Lsn, MajorVersion, NodeName, Result};
 use silt_objects::Objects;
 use silt_wire::protocol::control::{Heartbeat, NodeStatus};
 use silt_wire::security::ClusterSecrets;
@@ -32,7 +32,9 @@ pub fn name(text: &str) -> NodeName {
 }
 
 pub fn heartbeat(role: Role, node: &str) -> Heartbeat {
-    let (address, status) = ("127.0.0.1:1".to_owned(), NodeStatus::default());
+    let address = "127.0.0.1:1".to_owned();
+    let status =
+        NodeStatus { postgres_versions: vec![MajorVersion::UNRECORDED], ..NodeStatus::default() };
     Heartbeat {
         name: name(node),
         role,
@@ -62,7 +64,8 @@ impl Fixture {
     pub async fn on(etcd: Vec<String>, objects: Objects) -> Self {
         let dir = TempDir::new().unwrap();
         let matches = Options::augment_args(clap::Command::new("test")).get_matches_from(["test"]);
-        let options = Options { etcd, ..Options::from_arg_matches(&matches).unwrap() };
+        let mut options = Options::from_arg_matches(&matches).unwrap();
+        options.catalog.etcd = etcd;
         let secrets = ClusterSecrets::generate(&[]).unwrap().of(Role::Controller);
         let place = NodeOptions::on_loopback(name("controller"), dir.path().into());
         let node = Node::start(Role::Controller, place, secrets).unwrap();
@@ -72,7 +75,10 @@ impl Fixture {
 
         controller.foundation.check_catalog().await.unwrap();
         controller.nodes.hear(&heartbeat(Role::PageServer, "first")).unwrap();
-        let origin = Origin::Empty(Image { id: ImageId(1), position: START });
+        let origin = Origin::Empty {
+            image: Image { id: ImageId(1), position: START },
+            postgres: MajorVersion::UNRECORDED,
+        };
         let wanted = CreateTenant::named("shop");
         let tenant = controller.tenants.create(&wanted, origin, RequestId::new(1)).await.unwrap();
         let path = BranchPath { tenant: &tenant, name: FIRST_BRANCH };

@@ -1,11 +1,13 @@
 //! The races that the catalog's transactions order, each played out step by step on a controller
 //! that has no other node to talk to.
 
+mod backups;
 mod fixture;
 mod old_restores;
 mod round_trips;
 mod safeguards;
 mod second_opinions;
+mod wal_search;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -212,7 +214,8 @@ async fn nobody_is_confirmed_as_owner_of_a_timeline_that_is_being_reclaimed() {
 async fn scrub_passes_over_a_timeline_that_is_being_reclaimed() {
     let fixture = Fixture::new().await;
     fixture.end_after_an_upload().await;
-    let problems = fixture.controller.auditor.scrub(&fixture.tenant).await.unwrap().problems;
+    let problems =
+        fixture.controller.scrubber.scrub(&fixture.tenant.facts, true).await.unwrap().problems;
     assert!(problems.iter().all(|problem| problem.starts_with("the image")), "{problems:?}");
 }
 

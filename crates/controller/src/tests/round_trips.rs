@@ -12,7 +12,7 @@ use silt_wire::{Principal, Role};
 
 use super::fixture::{Fixture, heartbeat};
 use crate::branches::BranchPath;
-use crate::rows::RequestId;
+use crate::rows::{Key, RequestId, Task, Work};
 
 #[tokio::test]
 async fn a_fork_with_its_start_and_a_login_each_wait_for_etcd_once() {
@@ -57,6 +57,9 @@ async fn a_fork_with_its_start_and_a_login_each_wait_for_etcd_once() {
     let path = BranchPath { tenant, name: "asleep" };
     controller.branches.delete(path, false, RequestId::new(2)).await.unwrap();
     assert_eq!(waits(), 3, "a commit, its computes beside the seal, and a commit");
+    let tasks = controller.rows.all(Key::<Task>::all()).await.unwrap();
+    assert!(matches!(tasks[..], [Task { work: Work::Reclaim(_), .. }]), "{tasks:?}");
+    waits();
 
     fork("started", true).await;
     assert_eq!(waits(), 1, "the commit, with the compute's ancestry and routes read beside it");

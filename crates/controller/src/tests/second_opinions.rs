@@ -39,3 +39,17 @@ async fn a_refusal_stands_only_if_it_is_seconded_or_no_other_server_may_answer()
         assert_eq!(outcome(failures).await, expected, "{failures:?}");
     }
 }
+
+#[tokio::test]
+async fn a_server_that_hangs_holds_up_no_call_that_a_client_waits_for() {
+    let Fixture { controller, tenant, .. } = &Fixture::new().await;
+    controller.nodes.hear(&heartbeat(Role::PageServer, "second")).unwrap();
+    let asked = AtomicUsize::new(0);
+    let call = async |_| match asked.fetch_add(1, Relaxed) {
+        0 => std::future::pending().await,
+        _ => Ok(()),
+    };
+    let shard = Shard { number: 0, count: 1 };
+    let ask = controller.shards.ask_any_promptly(tenant.facts.id, shard, call);
+    assert_eq!(tokio::time::timeout(std::time::Duration::from_secs(60), ask).await, Ok(Ok(())));
+}

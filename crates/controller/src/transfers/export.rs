@@ -59,7 +59,8 @@ impl Transfers {
     async fn begin(&self, point: &Point) -> Result<(Pages, Export)> {
         let pages = self.history.pages(&point.timeline).await?;
         let export =
-            Export::begin(&pages, point.position, pages.image_lsn(), SystemTime::now()).await?;
+            Export::begin(&pages, point.position, pages.image_lsn(), None, SystemTime::now())
+                .await?;
         Ok((pages, export))
     }
 }

@@ -10,7 +10,11 @@ use crate::history;
 use crate::rows::{Held, Row, Rows, Transaction, Transfer, TransferId, Work};
 
 const RENEWED_EVERY: Duration = Duration::from_secs(30);
-const EXPIRES_AFTER: Duration = Duration::from_secs(600);
+
+/// An import that broke off can be resumed for a day.
+fn lifetime(held: Held) -> Duration {
+    Duration::from_secs(if matches!(held, Held::Parts(..)) { 24 * 3600 } else { 600 })
+}
 
 #[derive(Clone)]
 pub struct Leases {
@@ -24,7 +28,7 @@ impl Leases {
         let now = Timestamp::now();
         let transfer = Transfer { id, holds, renewed_at: Some(now) };
         transaction.put(&transfer);
-        transaction.put(&Work::ExpireTransfer(id).at(now + EXPIRES_AFTER));
+        transaction.put(&Work::ExpireTransfer(id).at(now + lifetime(holds)));
         transfer
     }
 
@@ -44,14 +48,18 @@ impl Leases {
 
     /// For the request that took the lease. If this fails, the lease expires later.
     pub async fn give_up(&self, id: TransferId) {
-        if let Err(error) = self.end_if(id, |_| true).await {
+        if let Err(error) = self.end(id).await {
             tracing::warn!(%error, "cannot yet release what a transfer held");
         }
     }
 
+    pub async fn end(&self, id: TransferId) -> Result<()> {
+        self.end_if(id, |_| true).await
+    }
+
     /// Fails as busy while the transfer is still being renewed.
     pub async fn expire(&self, id: TransferId) -> Result<()> {
-        self.end_if(id, |renewed| renewed + EXPIRES_AFTER <= Timestamp::now()).await
+        self.end_if(id, |expiry| expiry <= Timestamp::now()).await
     }
 
     /// Marks the row first, so that no tenant can be made of an image that is being deleted.
@@ -62,11 +70,11 @@ impl Leases {
     ) -> Result<()> {
         let mark = self.rows.transact(|transaction| async move {
             let Some(transfer) = transaction.get(&Transfer::at(id)).await? else { return Ok(None) };
-            if !transfer.renewed_at.is_none_or(is_over) {
+            if !transfer.renewed_at.is_none_or(|at| is_over(at + lifetime(transfer.holds))) {
                 return Err(Error::busy("the transfer is still running"));
             }
             match transfer.holds {
-                Held::Image(image) => {
+                Held::Image(image) | Held::Parts(image, _) => {
                     transaction.put(&Transfer { renewed_at: None, ..transfer });
                     Ok(Some(image))
                 }

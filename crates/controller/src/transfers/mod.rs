@@ -1,4 +1,4 @@
-//! Imports and exports: requests that last as long as a database takes to copy.
+//! Imports and exports: work that lasts as long as a database takes to copy.
 
 mod export;
 mod import;

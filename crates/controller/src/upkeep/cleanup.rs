@@ -6,6 +6,7 @@
 //!    writer that starts later reads at the head, which is above.
 //! 2. Store it. A fork or a read-only compute that commits later has seen it.
 //! 3. Only then read the pins. All that committed earlier are among them.
+//! 4. Wait until the catalog's backup has the horizon, and has lost the pins that are gone.
 
 use std::sync::Arc;
 
@@ -18,6 +19,7 @@ use silt_objects::Objects;
 use silt_wire::protocol::pages::Moment;
 
 use super::{LONG_CALL, Pace};
+use crate::backup::Backup;
 use crate::cluster::Shards;
 use crate::computes::Computes;
 use crate::history::{self, History, window};
@@ -33,6 +35,7 @@ pub struct Cleaner {
     pub computes: Arc<Computes>,
     pub objects: Objects,
     pub pace: Pace,
+    pub backup: Arc<Backup>,
 }
 
 impl Cleaner {
@@ -72,6 +75,7 @@ impl Cleaner {
         let summary = Some((horizon, retention.points.len()));
         let is_news = horizon > timeline.start && uploads.cleaned != summary;
         if uploads.everywhere() > timeline.start && (is_news || is_forced) {
+            self.backup.cover().await?;
             self.apply(timeline, &retention).await?;
             let note = self.rows.transact(|transaction| async move {
                 if let Some(now) = transaction.get(&Uploads::at(timeline.id)).await? {
@@ -180,7 +184,8 @@ impl Cleaner {
 
     async fn apply(&self, timeline: &Timeline, retention: &Retention) -> Result<()> {
         let ancestry = &self.history.ancestry(timeline).await?;
-        let cleanups = Shard::all(timeline.tenant.shard_count).map(|shard| {
+        let count = self.shards.count(timeline.tenant.id).await?;
+        let cleanups = Shard::all(count).map(|shard| {
             self.shards.ask_owner(timeline.tenant.id, shard, move |owner| async move {
                 owner
                     .with_timeout(LONG_CALL)
@@ -188,6 +193,12 @@ impl Cleaner {
                     .await
             })
         });
-        try_join_all(cleanups).await.map(drop)
+        let inherited = try_join_all(cleanups).await?;
+        if count == timeline.tenant.first_shard_count {
+            return Ok(());
+        }
+        // Only here is it known what all shards need of the layers that they share.
+        silt_layers::collect_inherited(&self.objects, timeline.tenant.id, timeline.id, &inherited)
+            .await
     }
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::{BoxStream, FuturesUnordered};
-use silt_base::{Member, NodeName, Result};
+use silt_base::{Member, NodeName, Result, planted};
 use silt_wire::Role;
 use tokio::time::MissedTickBehavior;
 
@@ -85,12 +85,17 @@ impl Healer {
         let (name, is_draining) = (node.row.name, node.row.is_draining);
         let is_surely_down = node.is_down() && !self.nodes.roster().may_be_cut_off();
         match node.row.role {
+            Role::Acceptor if planted::is_on("lost-acceptor-is-not-replaced") => return Ok(false),
             Role::Acceptor => return self.replace_members(node).await,
             Role::PageServer if is_draining || is_surely_down => self.move_shards(name).await?,
             // Its sessions would hang until it recovers. Ended, they come back on another host.
             Role::Compute if node.is_broken() => self.stop_computes(name, true).await?,
             Role::Compute if node.health == Health::Gone => self.stop_computes(name, false).await?,
             Role::Compute if is_draining => self.drain_host(name).await?,
+            Role::Compute if is_surely_down => {
+                let wake = |compute| async move { self.computes.rewake_if_kept(&compute).await };
+                for_each(self.rows.scan(Compute::on(name)), wake).await?;
+            }
             _ => return Ok(node.is_down()),
         }
         Ok(true)

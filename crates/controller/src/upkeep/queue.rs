@@ -16,12 +16,13 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_secs(60);
 /// The earliest tasks that are due and that have found a place in `running`. It looks past those
 /// that have not, or one tenant's backlog would hold up everyone.
 pub async fn take_due(rows: &Rows, lane: Lane, running: &mut Running<String>) -> Vec<Task> {
-    let (mut taken, mut after, now) = (Vec::new(), None, Timestamp::now());
+    let (mut taken, mut after) = (Vec::new(), None);
+    // Every branch that was written within its history window has a task that is not due yet.
+    let (all, not_due) = (Task::in_lane(lane), Task::not_due(lane, Timestamp::now()));
     while !running.is_full() {
-        let page = rows.page(&Task::in_lane(lane), after.as_ref(), TASKS_PER_PAGE).await;
+        let page = rows.page_before(&all, after.as_ref(), Some(&not_due), TASKS_PER_PAGE).await;
         let page = page.inspect_err(|error| tracing::debug!(%error, "cannot read tasks"));
         let mut due = page.unwrap_or_default();
-        due.retain(|task| task.due <= now);
         after = due.get(TASKS_PER_PAGE - 1).map(Row::key);
         due.retain(|task| running.try_start(task.work.to_string(), task.work.tenant()));
         taken.append(&mut due);

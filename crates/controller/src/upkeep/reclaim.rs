@@ -8,20 +8,26 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use silt_api::Timestamp;
-use silt_base::{Error, ErrorKind, Result, Shard};
-use silt_layers::TimelineName;
-use silt_objects::{Litter, Objects, classify, tenant_prefix, timeline_prefix};
+use silt_base::{Error, ErrorKind, Result};
+use silt_objects::{
+    Litter, Objects, classify, shard_counts_prefix, tenant_prefix, timeline_prefix,
+};
+use silt_wire::protocol::compute::EndedTimeline;
 
-use super::Pace;
+use super::{Pace, within};
+use crate::backup::Backup;
 use crate::cluster::{Shards, set_owners};
 use crate::computes::Computes;
 use crate::history::{self, History};
 use crate::rows::{
-    Eras, Owners, PurgedTenant, Row, Rows, Timeline, TimelineRef, Uploads, Work, WriteOff,
+    Damage, Eras, Owners, PurgedTenant, Row, Rows, Timeline, TimelineRef, Uploads, Usage, Work,
+    WriteOff,
 };
 
 /// A merge or a cleanup under way may upload a layer after the sweep, before it finds its input gone.
 const LATE_UPLOADS_WITHIN: Duration = Duration::from_secs(60);
+
+const BACKUP_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Far longer than an upload stands still.
 const LITTER_AGE: Duration = Duration::from_secs(3600);
@@ -34,6 +40,7 @@ pub struct Reclaimer {
     pub litter: Litter,
     pub shards: Arc<Shards>,
     pub pace: Pace,
+    pub backup: Arc<Backup>,
 }
 
 impl Reclaimer {
@@ -48,16 +55,26 @@ impl Reclaimer {
         }
         let is_read = !self.history.is_unreachable(&timeline).await?;
         if timeline.is_ended {
-            self.computes.forget(timeline.id, is_read).await;
+            self.computes.forget(EndedTimeline { id: timeline.id, is_read });
         }
         if is_read {
             let task = self.pace.prompt_cleanup(reference);
             return self.rows.write(|transaction| transaction.put(&task)).await;
         }
+        // Acceptors' disks must not fill with deleted WAL while object storage is down. Their
+        // tombstones keep a restored catalog from serving the timeline.
+        let covered = within(BACKUP_PATIENCE, self.backup.cover()).await;
+        if covered.as_ref().is_err_and(|error| error.kind() == ErrorKind::Damaged) {
+            // The cluster may have been rebuilt on another catalog, which still needs this WAL.
+            return covered;
+        }
         let deleted = self.history.log(&timeline).delete().await;
         self.history.or_written_off(&timeline, deleted.map(|()| timeline.start)).await?;
         // A page server that misses this drops the timeline once it has been idle.
         self.shards.forget(reference.tenant, Some(timeline.id)).await.ok();
+        if covered.is_err() {
+            self.backup.cover().await?;
+        }
         self.delete_uploads(&timeline).await?;
         self.sweep(reference).await?;
         self.remove_rows(reference).await
@@ -73,12 +90,16 @@ impl Reclaimer {
             return Err(Error::busy("its timelines are still being reclaimed"));
         }
         self.shards.forget(id, None).await.ok();
+        self.backup.cover().await?;
         self.delete_objects(&tenant_prefix(id)).await?;
+        self.delete_objects(&shard_counts_prefix(id)).await?;
         if tenant.owns_image {
             silt_layers::delete_image(&self.objects, tenant.facts.image).await?;
         }
         let remove = self.rows.transact(|transaction| async move {
+            transaction.delete(Damage { tenant: id }.key());
             set_owners(&transaction, transaction.get(&Owners::at(id)).await?.as_ref(), None);
+            Usage::delete_totals(&transaction, id);
             Ok(())
         });
         remove.await
@@ -89,11 +110,7 @@ impl Reclaimer {
         if self.rows.get(&Uploads::at(timeline.id)).await?.is_none() {
             return Ok(());
         }
-        for shard in Shard::all(timeline.tenant.shard_count) {
-            let name = TimelineName { tenant: timeline.tenant.id, timeline: timeline.id, shard };
-            silt_layers::delete_timeline(&self.objects, name).await?;
-        }
-        Ok(())
+        silt_layers::delete_timeline(&self.objects, timeline.tenant.id, timeline.id).await
     }
 
     async fn remove_rows(&self, reference: TimelineRef) -> Result<()> {
@@ -101,6 +118,7 @@ impl Reclaimer {
             let Some(timeline) = transaction.get(&Timeline::at(reference)).await? else {
                 return Ok(());
             };
+            Usage::retire(&transaction, &timeline).await?;
             transaction.delete(timeline.key());
             transaction.delete(WriteOff::at(timeline.id));
             transaction.delete(Eras::at(timeline.id));

@@ -15,14 +15,14 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use silt_api::{Rescue, Stranded};
-use silt_base::{Error, Lsn, Membership, NodeName, Result, Shard, TimelineId};
+use silt_base::{Error, Lsn, Member, NodeName, Result, Shard, TimelineId};
 use silt_consensus::reconfiguration::is_running;
-use silt_log_client::archive;
+use silt_log_client::{Census, archive};
 use silt_objects::Objects;
 
 use super::{LONG_CALL, Uploader};
 use crate::branches::{Branches, record_rescue};
-use crate::cluster::{Nodes, Shards};
+use crate::cluster::{Nodes, Shards, WalSearch};
 use crate::history::{self, History};
 use crate::rows::{Branch, Pin, Row, Rows, Timeline, TimelineRef, WriteOff};
 
@@ -33,6 +33,8 @@ const TIME_PATIENCE: Duration = Duration::from_secs(2);
 const SERVER_PATIENCE: Duration = Duration::from_secs(5);
 /// The roster may be wrong, so the acceptors are asked for this long before they are given up.
 const LAST_CALL: Duration = Duration::from_secs(1);
+/// How long a silent acceptor is asked again what it holds.
+const CENSUS_PATIENCE: Duration = Duration::from_secs(3);
 /// The healer may have begun to replace one lost acceptor, and turn back when it sees the second.
 const ATTEMPTS_MAX: u32 = 3;
 
@@ -43,6 +45,7 @@ pub struct Rescuer {
     pub history: Arc<History>,
     pub objects: Objects,
     pub branches: Arc<Branches>,
+    pub wal_search: WalSearch,
     pub uploader: Arc<Uploader>,
 }
 
@@ -54,6 +57,8 @@ struct Recoverable {
     holders: Vec<(Shard, NodeName)>,
     /// The page servers that did not say what they hold.
     silent: BTreeSet<NodeName>,
+    /// What acceptors said.
+    census: Census,
 }
 
 impl Rescuer {
@@ -81,14 +86,21 @@ impl Rescuer {
 
     async fn describe_one(
         &self,
-        timeline: Timeline,
+        mut timeline: Timeline,
         names: &HashMap<TimelineId, String>,
     ) -> Result<Option<Stranded>> {
+        // The search may only be waiting for its turn.
+        if self.wal_search.settle(timeline.reference()).await.is_ok() {
+            let now = self.rows.get(&timeline.key()).await?;
+            let Some(now) = now.filter(|now| self.is_stranded(now)) else { return Ok(None) };
+            timeline = now;
+        }
         if self.rows.get(&WriteOff::at(timeline.id)).await?.is_some() {
             return Ok(None);
         }
-        let Recoverable { end: kept_through, silent, .. } = self.recoverable(&timeline).await?;
-        let mut missing = self.missing_members(&timeline);
+        let Recoverable { end: kept_through, silent, census, .. } =
+            self.recoverable(&timeline, |member| self.is_running(member)).await?;
+        let mut missing = self.missing_acceptors(&census);
         missing.extend(silent.iter().map(|node| format!("{node} is silent and may hold more")));
         let last_commit = async {
             let pages = self.history.pages(&timeline).await.ok()?;
@@ -108,13 +120,17 @@ impl Rescuer {
         }))
     }
 
-    fn missing_members(&self, timeline: &Timeline) -> Vec<String> {
+    fn is_running(&self, member: Member) -> bool {
+        is_running(&*self.nodes.roster(), member)
+    }
+
+    fn missing_acceptors(&self, census: &Census) -> Vec<String> {
         let roster = self.nodes.roster();
-        let members = timeline.membership.iter().flat_map(|membership| membership.everyone());
-        let missing = members.filter(|member| !is_running(&*roster, *member)).map(|member| {
+        let missing = census.silent.union(&census.displaced).map(|&member| {
             let why = match roster.get(member.node) {
                 None => "was removed",
                 Some(node) if node.row.member() != Some(member) => "is on another disk",
+                Some(_) if is_running(&*roster, member) => "is up but does not answer",
                 Some(_) => "is down",
             };
             format!("{} {why}", member.node)
@@ -122,20 +138,32 @@ impl Rescuer {
         missing.collect()
     }
 
-    async fn recoverable(&self, timeline: &Timeline) -> Result<Recoverable> {
+    /// A silent acceptor is asked again for a while if it `is_awaited`.
+    async fn recoverable(
+        &self,
+        timeline: &Timeline,
+        is_awaited: impl Fn(Member) -> bool,
+    ) -> Result<Recoverable> {
         let (tenant, ancestry) = (timeline.tenant.id, &self.history.ancestry(timeline).await?);
-        let survivors = self.history.log(timeline).last_known_saved(Lsn::MAX).await;
-        let shards = Shard::all(timeline.tenant.shard_count);
-        let answers = try_join_all(shards.map(|shard| {
+        let log = self.history.log(timeline).with_patience(CENSUS_PATIENCE);
+        let census = log.census(self.wal_search.suspects(timeline).await?, is_awaited).await;
+        let count = self.shards.count(tenant).await?;
+        let answers = try_join_all(Shard::all(count).map(|shard| {
             self.shards.ask_all(tenant, shard, move |server| async move {
                 server.with_timeout(SERVER_PATIENCE).ingested(ancestry.subject(shard)).await
             })
         }));
         let answers = answers.await?;
         // Read after the answers, since a server may upload and then drop the timeline.
-        let mut reached = self.history.uploads(timeline).await?.shards;
+        let uploads = self.history.uploads(timeline).await?;
+        let mut reached = Vec::from_iter(Shard::all(count).map(|shard| uploads.of(shard)));
+        for (reached, stored) in
+            reached.iter_mut().zip(self.wal_search.in_manifests(timeline, count).await?)
+        {
+            *reached = stored.max(*reached);
+        }
         let (mut holders, mut silent) = (Vec::new(), BTreeSet::new());
-        for (shard, answers) in Shard::all(timeline.tenant.shard_count).zip(answers) {
+        for (shard, answers) in Shard::all(count).zip(answers) {
             let (reached, mut holder) = (&mut reached[usize::from(shard.number)], None);
             for (node, answer) in answers {
                 match answer {
@@ -146,10 +174,10 @@ impl Rescuer {
             }
             holders.extend(holder.map(|node| (shard, node)));
         }
-        let end = reached.into_iter().min().max(survivors.ok()).unwrap_or(timeline.start);
+        let end = reached.into_iter().min().max(census.committed).unwrap_or(timeline.start);
         // The lost acceptors may have moved WAL to object storage that the survivor never got.
         let end = archive::reach(&self.objects, tenant, timeline.id, end).await?;
-        Ok(Recoverable { end, holders, silent })
+        Ok(Recoverable { end, holders, silent, census })
     }
 
     /// Has each holder upload what it has ingested. Only a shard's owner may, so it becomes that.
@@ -186,18 +214,34 @@ impl Rescuer {
     /// `None` if the membership has changed meanwhile, so that all must be looked at again.
     async fn write_off(&self, timeline: &Timeline, agreed: &Rescue) -> Result<Option<Lsn>> {
         let log = self.history.log(timeline).with_patience(LAST_CALL);
-        if timeline.membership == Some(Membership::UNKNOWN)
-            && log.find_membership(self.nodes.every_acceptor().await?).await.is_ok()
-        {
-            return Err(Error::conflict(
-                "its acceptors are still being looked for; try in a minute",
-            ));
+        if timeline.membership.is_none() {
+            return Err(Error::conflict("it has never been written; nothing is lost"));
         }
-        if !self.is_stranded(timeline) || log.head().await.is_ok() {
-            return Err(Error::conflict("a majority of its acceptors is running; nothing is lost"));
+        let nothing_lost =
+            || Error::conflict("a majority of its acceptors is running; nothing is lost");
+        if !self.is_stranded(timeline) {
+            return Err(nothing_lost());
         }
-        self.upload_held(timeline, &self.recoverable(timeline).await?.holders).await?;
-        let (end, accepted) = (self.recoverable(timeline).await?.end, agreed.accept_loss_after);
+        let Recoverable { holders, census, .. } = self.recoverable(timeline, |_| true).await?;
+        let newest = timeline.membership.clone().max(census.membership.clone());
+        let may_have_quorum =
+            newest.is_some_and(|it| it.is_quorum(|it| !census.displaced.contains(it)));
+        if may_have_quorum && log.head().await.is_ok() {
+            return Err(nothing_lost());
+        }
+        self.upload_held(timeline, &holders).await?;
+        let last = self.recoverable(timeline, |member| self.is_running(member)).await?;
+        let mut censuses = [&census, &last.census].into_iter();
+        if timeline.has_unknown_members() && censuses.any(|it| it.membership.is_some()) {
+            return self.wal_search.settle(timeline.reference()).await.map(|()| None);
+        }
+        if let Some(mute) = last.census.silent.iter().find(|member| self.is_running(**member)) {
+            return Err(Error::conflict(format_args!(
+                "{} is up and may hold more WAL, but does not answer; mend it or stop it",
+                mute.node
+            )));
+        }
+        let (end, accepted) = (last.end, agreed.accept_loss_after);
         if end < accepted {
             return Err(Error::conflict(format_args!(
                 "only the WAL through {end} is within reach now, not through {accepted}"

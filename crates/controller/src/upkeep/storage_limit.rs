@@ -20,6 +20,8 @@ use crate::rows::{
 
 /// A tenant is measured about this often while it uploads as much WAL as its limit.
 const CHECKS_PER_LIMIT: f64 = 64.0;
+/// And about this often while it uploads as much WAL as its shards may hold before they are split.
+const CHECKS_PER_SPLIT: f64 = 16.0;
 const STOPS_AT_ONCE: usize = 16;
 
 pub struct StorageLimits {
@@ -32,8 +34,10 @@ pub struct StorageLimits {
 
 /// Queues a check, with a chance in proportion to the WAL that was just uploaded. That needs no
 /// count that all of a tenant's uploads would have to share.
-pub fn note_upload(transaction: &Transaction, tenant: &Tenant, wal_bytes: u64) {
-    let chance = wal_bytes as f64 * CHECKS_PER_LIMIT / tenant.policy().storage_bytes_max as f64;
+pub fn note_upload(transaction: &Transaction, tenant: &Tenant, wal_bytes: u64, shard_size: u64) {
+    let for_limit = CHECKS_PER_LIMIT / tenant.policy().storage_bytes_max as f64;
+    let for_split = CHECKS_PER_SPLIT / (shard_size as f64 * f64::from(tenant.shard_count()));
+    let chance = wal_bytes as f64 * for_limit.max(for_split);
     if rand::random::<f64>() < chance {
         transaction.put(&Work::CheckStorage(tenant.facts.clone()).now());
     }

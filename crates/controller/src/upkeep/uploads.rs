@@ -60,6 +60,8 @@ pub struct Uploader {
     pub objects: Objects,
     pub pace: Pace,
     pub places: Places,
+    /// The size at which a shard is split.
+    pub shard_size: u64,
 }
 
 impl Uploader {
@@ -118,8 +120,8 @@ impl Uploader {
             return Ok(before.everywhere());
         }
         let ancestry = &self.history.ancestry(timeline).await?;
-        let shards = Shard::all(timeline.tenant.shard_count);
-        let behind = shards.filter(|shard| before.shards[usize::from(shard.number)] < through);
+        let shards = Shard::all(self.shards.count(tenant).await?);
+        let behind = shards.filter(|shard| before.of(*shard) < through);
         let uploads = behind.map(|shard| {
             let place = places.get(usize::from(shard.number)).cloned();
             self.shards.ask_owner(tenant, shard, move |owner| async move {
@@ -157,11 +159,13 @@ impl Uploader {
             Shards::check_generation(&transaction, reference.tenant, shard, generation).await?;
             let stored = transaction.get(&Uploads::at(reference.id)).await?;
             let mut uploads = stored.unwrap_or_else(|| Uploads::none(&timeline));
+            uploads.split(shard.count)?;
             uploads.aged = uploads.aged.or(Some(uploads.latest()));
             let furthest = &mut uploads.shards[usize::from(shard.number)];
             if uploaded > *furthest {
                 if let Some(tenant) = self.rows.get(&Tenant::at(&timeline.tenant.name)).await? {
-                    note_upload(&transaction, &tenant, uploaded.since(*furthest));
+                    let wal_bytes = uploaded.since(*furthest) / u64::from(shard.count);
+                    note_upload(&transaction, &tenant, wal_bytes, self.shard_size);
                 }
                 *furthest = uploaded;
                 uploads.advanced_at = Timestamp::now();

@@ -8,9 +8,9 @@ use futures::{StreamExt, TryStreamExt};
 use silt_api::Timestamp;
 use silt_base::Result;
 
-use super::{Cleaner, LONG_CALL, Reclaimer, Running, StorageLimits, queue, within};
+use super::{Cleaner, LONG_CALL, Reclaimer, Running, Splitter, StorageLimits, queue, within};
 use crate::audit_log::{ARCHIVE_AFTER, AuditLog};
-use crate::branches::Branches;
+use crate::branches::{Branches, Waker};
 use crate::cluster::{Memberships, Nodes};
 use crate::foundation::Foundation;
 use crate::rows::{Key, Lane, Receipt, Row, Rows, Task, Work};
@@ -34,11 +34,13 @@ pub struct Worker {
     pub foundation: Arc<Foundation>,
     pub tenants: Arc<Tenants>,
     pub branches: Arc<Branches>,
+    pub waker: Waker,
     pub memberships: Arc<Memberships>,
     pub cleaner: Cleaner,
     pub leases: Leases,
     pub reclaimer: Reclaimer,
     pub storage_limits: StorageLimits,
+    pub splitter: Arc<Splitter>,
     pub audit_log: AuditLog,
 }
 
@@ -104,7 +106,11 @@ impl Worker {
                 self.branches.purge_if_due(*tenant, branch, *id).await
             }
             Work::PurgeTenant(facts) => self.tenants.purge(facts, None).await,
-            Work::CheckStorage(facts) => self.storage_limits.check(facts).await,
+            Work::KeepAwake { tenant, branch } => self.waker.keep_awake(*tenant, branch).await,
+            Work::CheckStorage(facts) => {
+                self.storage_limits.check(facts).await?;
+                self.splitter.split_if_grown(facts).await
+            }
         }
     }
 

@@ -220,7 +220,11 @@ impl Generator<'_, '_> {
                 self.step(Step::Silt("node stop controller-1 --kill".to_owned())).await?;
                 self.step(Step::Silt("node start controller-1".to_owned())).await
             }
-            5..7 => self.step(Step::Upload { branch }).await,
+            5 => self.step(Step::Upload { branch }).await,
+            6 => {
+                self.step(Step::Split).await?;
+                self.step(Step::Upload { branch }).await
+            }
             7..9 => self.step(Step::Evict).await,
             _ => {
                 self.unmark(|_| true).await?;

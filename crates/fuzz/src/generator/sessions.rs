@@ -251,7 +251,9 @@ impl Generator<'_, '_> {
             2 if !is_open => sql::rewrite(dice, table),
             _ => sql::write(dice, table, None),
         };
-        let statements = vec![create, change, sql::read(dice, table, None)];
+        let mut statements = vec![create, change, sql::read(dice, table, None)];
+        // ON COMMIT DELETE ROWS meets the stock bug that `sql::truncate` describes.
+        statements.retain(|sql| !sql.contains("using spgist"));
         self.attempt(session, statements).await.map(drop)
     }
 

@@ -39,8 +39,16 @@ impl Answer {
         matches!(self, Self::Failed { code: Some(code), .. } if conflicts.contains(code))
     }
 
+    /// Whether it reports corruption, an internal error or failed I/O. That is never agreement: a page
+    /// that Silt has lost gives the same code as a bug of Postgres's, and all later answers are moot.
+    fn is_breakage(&self) -> bool {
+        let is_grave = |code: &SqlState| ["XX", "58"].iter().any(|it| code.code().starts_with(it));
+        matches!(self, Self::Failed { code: Some(code), .. } if is_grave(code))
+    }
+
     pub fn agrees_with(&self, other: &Self) -> bool {
         match (self, other) {
+            _ if self.is_breakage() => false,
             (Self::Rows { rows, counts }, Self::Rows { rows: others, counts: other_counts }) => {
                 rows == others && counts == other_counts
             }
@@ -152,4 +160,18 @@ impl Connection {
 fn failure(error: tokio_postgres::Error) -> Answer {
     let message = error.as_db_error().map_or_else(|| format!("{error:?}"), ToString::to_string);
     Answer::Failed { code: error.code().cloned(), message }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn corruption_on_both_sides_is_no_agreement() {
+        let agrees = |code| {
+            let answer = Answer::Failed { code: Some(code), message: String::new() };
+            answer.agrees_with(&answer)
+        };
+        assert!(agrees(SqlState::DIVISION_BY_ZERO) && !agrees(SqlState::DATA_CORRUPTED));
+    }
 }

@@ -29,6 +29,9 @@ use crate::schema::{CONTROL_DATABASE, TENANT};
 use crate::script::{Header, SessionId, Statement, Step};
 use crate::tally::Tally;
 
+/// Every shard decodes all WAL, so more would only slow a round.
+const SPLITS_UP_TO_SHARDS: u8 = 4;
+
 const COMPUTE_HOST: &str = "compute-1";
 /// Both sides would agree on these errors, and the statement would test nothing.
 const MISTAKES: [SqlState; 3] =
@@ -130,6 +133,13 @@ impl<'a> Runner<'a> {
             }
             Step::Upload { branch } => {
                 self.cluster.api().await.upload(TENANT, &branch).await?;
+            }
+            Step::Split => {
+                let api = self.cluster.api().await;
+                let shards = api.tenant(TENANT).await?.shards;
+                if shards <= SPLITS_UP_TO_SHARDS {
+                    api.split_tenant(TENANT, 2 * shards).await?;
+                }
             }
             Step::Evict => self.cluster.api().await.evict(TENANT).await?,
             Step::CollectGarbage { branch } => {

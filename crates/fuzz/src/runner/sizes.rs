@@ -12,6 +12,11 @@ use super::checks::{DATABASES, IS_UNLOCKED};
 use super::pair::Pair;
 use crate::schema::CONTROL_DATABASE;
 
+/// A session that ends drops its temporary tables, and dropping a column's default updates
+/// `pg_attribute`. So a clean stop may extend that after its size was read.
+const MAY_GROW_AT_EXIT: &str = "c.oid = 'pg_attribute'::regclass and exists ( \
+    select from pg_attrdef join pg_class t on t.oid = adrelid where t.relpersistence = 't')";
+
 /// The bytes of each logged relation's main fork on Silt, by database and name.
 pub struct Sizes(BTreeMap<String, u64>);
 
@@ -19,7 +24,7 @@ impl Sizes {
     pub async fn read(pair: &Pair) -> Result<Self> {
         let query = format!(
             "select relname, case when {IS_UNLOCKED} then pg_relation_size(c.oid) end \
-            from pg_class c where relpersistence = 'p'"
+            from pg_class c where relpersistence = 'p' and not ({MAY_GROW_AT_EXIT})"
         );
         let mut sizes = BTreeMap::new();
         for database in pair.connect_to_silt(CONTROL_DATABASE).await?.rows(DATABASES).await? {

@@ -4,8 +4,9 @@
 //! to gain: an estimate from metadata, a survey that reads the history, and the rewrite.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
-use silt_base::{Error, Lsn, Result, Retention, planted};
+use silt_base::{Error, ErrorKind, Inherited, Lsn, Result, Retention, planted};
 
 use super::cursor::{Merged, erasures_of};
 use super::gain::possible_gain;
@@ -15,15 +16,20 @@ use crate::Owner;
 use crate::erasures::Erasures;
 use crate::format::Survey;
 use crate::run::Run;
+use crate::split::inherited_by;
 
 /// History is rewritten once one part in this many is garbage.
 const GAIN_DIVISOR: u64 = 5;
 
 /// What a shard's manifest listed before and after a cleanup.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Cleaned {
     pub stored_bytes_before: u64,
     pub stored_bytes_after: u64,
+    /// For [`crate::collect_inherited`].
+    pub inherited: Inherited,
+    /// Why the runs up to a damaged one were left as they are, if they were.
+    pub damage: Option<Error>,
 }
 
 impl Owner {
@@ -40,10 +46,17 @@ impl Owner {
             owner.flush_and_publish().await?;
             let stored_bytes_before = owner.stored_bytes()?;
             owner.narrow(&retention)?;
-            owner.thin_history(skips_a_point).await?;
+            let damage = owner.thin_around_damage(skips_a_point).await?;
+            owner.rewrite_inherited().await?;
             owner.request_sweep();
-            owner.publish().await?;
-            Ok(Cleaned { stored_bytes_before, stored_bytes_after: owner.stored_bytes()? })
+            let confirmed = owner.publish_snapshot().await?;
+            let inherited = inherited_by(owner.core.shard(), &confirmed.stored);
+            Ok(Cleaned {
+                stored_bytes_before,
+                stored_bytes_after: owner.stored_bytes()?,
+                inherited,
+                damage,
+            })
         };
         self.core.shared.threads.run(work).await
     }
@@ -65,9 +78,35 @@ impl Owner {
         })
     }
 
-    async fn thin_history(&self, skips_a_point: bool) -> Result<()> {
-        let Some(input) = self.claim_history().await? else { return Ok(()) };
-        let (kept, last) = self.snapshot().map(|it| (it.kept.clone(), it.survey.clone()))?;
+    /// A damaged run stays as it is, so that it can still be repaired, and so do those before it.
+    /// All later ones are thinned, or one bad block would keep every version from then on.
+    async fn thin_around_damage(&self, skips_a_point: bool) -> Result<Option<Error>> {
+        let (mut after, mut damage) = (Lsn::ZERO, None);
+        loop {
+            let error = match self.thin_history(after, skips_a_point).await {
+                Err(error) if error.kind() == ErrorKind::Damaged => error,
+                outcome => return outcome.map(|()| damage),
+            };
+            let stored = &self.snapshot()?.stored;
+            let damaged =
+                stored.iter().find(|run| run.upto > after && run.is_damaged.load(Relaxed));
+            after = damaged.ok_or_else(|| error.clone())?.upto;
+            tracing::warn!(%error, "{} keeps all versions up to {after}", self.core.home);
+            damage = Some(error);
+        }
+    }
+
+    /// Leaves out the runs that end at or before `after`.
+    async fn thin_history(&self, after: Lsn, skips_a_point: bool) -> Result<()> {
+        let Some(mut input) = self.claim_history().await? else { return Ok(()) };
+        let (kept, mut last) = self.snapshot().map(|it| (it.kept.clone(), it.survey.clone()))?;
+        let left_out = input.runs.partition_point(|run| run.upto <= after);
+        if left_out == input.runs.len() {
+            return Ok(());
+        } else if left_out > 0 {
+            input.runs.drain(..left_out);
+            last = Arc::default();
+        }
         let mut readers = Readers::new(&kept, input.span().1);
         if skips_a_point && readers.points.len() > 1 {
             readers.points.remove(0);
@@ -79,10 +118,30 @@ impl Owner {
         }
         let erasures = erasures_of(&self.core, &input.runs).await?;
         let survey = self.survey(&input, &readers, &erasures, total).await?;
-        if !is_worthwhile(survey.garbage) {
+        let is_due = is_worthwhile(survey.garbage);
+        // A survey stands for all runs below the horizon.
+        let survey = if left_out > 0 { Survey::default() } else { survey };
+        if !is_due {
             return self.update(|snapshot| snapshot.survey = Arc::new(survey));
         }
-        self.rewrite(&input, &readers, &erasures, Survey { garbage: 0, ..survey }).await
+        let needed = thin_erasures(&self.core, &erasures, &readers, left_out > 0).await;
+        self.rewrite(&input, &readers, &erasures, needed, Survey { garbage: 0, ..survey }).await
+    }
+
+    /// Copies this shard's keys out of the runs from before a split that begin below the horizon.
+    /// Its siblings have the same horizon and do likewise, and the shared layers can then go.
+    async fn rewrite_inherited(&self) -> Result<()> {
+        let Some(Claimed { runs, _claims }) = self.claim_history().await? else { return Ok(()) };
+        let mut claimed = Vec::from_iter(runs.into_iter().zip(_claims));
+        claimed.retain(|(run, _)| run.layers.iter().any(|it| it.record.shard != self.core.shard()));
+        for (run, claim) in claimed {
+            match self.replace_with_merge(Claimed { runs: vec![run], _claims: vec![claim] }).await {
+                // It stays listed, and so stays in object storage.
+                Err(error) if error.kind() == ErrorKind::Damaged => {}
+                outcome => outcome?,
+            }
+        }
+        Ok(())
     }
 
     /// Claims every run that begins below the horizon, waiting for merges under way.
@@ -115,8 +174,9 @@ impl Owner {
     ) -> Result<Survey> {
         let (core, shared) = (&self.core, &self.core.shared);
         let mut turn = shared.merge_turns.take(core.tenant()).await;
-        let is_garbage = |run: &Run, key| readers.all_miss(run, key, erasures);
-        let merged = Merged::open_without(core, &input.runs, &is_garbage).await?;
+        let is_garbage =
+            |run: &Run, key| !core.shard().holds(key) || readers.all_miss(run, key, erasures);
+        let merged = Merged::open(core, &input.runs, &is_garbage).await?;
         let mut thinned = Thinned::new(core, merged, readers, erasures).await?;
         let (mut span, mut kept, mut kept_at_turn) = (Vec::new(), 0, 0);
         while thinned.next_span(&mut span).await? {
@@ -140,15 +200,16 @@ impl Owner {
         input: &Claimed,
         readers: &Readers,
         erasures: &Erasures,
+        needed: Erasures,
         survey: Survey,
     ) -> Result<()> {
         let core = &self.core;
         let mut uploads = self.uploads();
-        let needed = thin_erasures(core, erasures, readers).await;
         let mut output =
             Output::new(core, &input.runs, needed, Destination::Objects(&mut uploads)).await;
-        let is_garbage = |run: &Run, key| readers.all_miss(run, key, erasures);
-        let merged = Merged::open_without(core, &input.runs, &is_garbage).await?;
+        let is_garbage =
+            |run: &Run, key| !core.shard().holds(key) || readers.all_miss(run, key, erasures);
+        let merged = Merged::open(core, &input.runs, &is_garbage).await?;
         let mut thinned = Thinned::new(core, merged, readers, erasures).await?;
         let mut span = Vec::new();
         while thinned.next_span(&mut span).await? {

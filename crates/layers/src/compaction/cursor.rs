@@ -47,12 +47,8 @@ struct OpenLayer<'a> {
 }
 
 impl<'a> Merged<'a> {
-    pub async fn open(core: &'a Core, runs: &'a [Arc<Run>]) -> Result<Self> {
-        Self::open_without(core, runs, &|_, _| false).await
-    }
-
     /// May leave out versions of which `is_garbage` holds.
-    pub async fn open_without(
+    pub async fn open(
         core: &'a Core,
         runs: &'a [Arc<Run>],
         is_garbage: IsGarbage<'a>,
@@ -126,12 +122,9 @@ impl Cursor<'_> {
 impl OpenLayer<'_> {
     /// Passes over the next block if all its keys are garbage, and says whether it did.
     fn skip_next_if(&mut self, is_garbage: impl Fn(Key) -> bool) -> bool {
-        let Directory { blocks, .. } = &self.directory;
-        let end = blocks.get(self.next_block + 1).map_or(self.directory.key_count(), |next| {
-            next.key_number + u32::from(next.resumes_at != Lsn::ZERO)
-        });
-        let start = blocks[self.next_block];
-        let skips = (start.key_number..end).all(|number| is_garbage(self.directory.key(number)));
+        let (directory, start) = (&self.directory, self.directory.blocks[self.next_block]);
+        let mut numbers = directory.numbers_in_block(self.next_block);
+        let skips = numbers.all(|number| is_garbage(directory.key(number)));
         if skips {
             self.ahead.advance(self.ahead.len().min(start.extent.length as usize));
             self.next_block += 1;

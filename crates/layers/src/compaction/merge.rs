@@ -41,9 +41,13 @@ impl Core {
     async fn merge(self: &Arc<Self>, runs: &[Arc<Run>], to: Destination<'_, '_>) -> Result<()> {
         let erasures = erasures_of(self, runs).await?;
         let mut output = Output::new(self, runs, erasures, to).await;
-        let mut merged = Merged::open(self, runs).await?;
+        // Runs from before a split have siblings' keys too.
+        let is_foreign = |_: &Run, key| !self.shard().holds(key);
+        let mut merged = Merged::open(self, runs, &is_foreign).await?;
         while let Some(entry) = merged.next().await? {
-            output.push(&entry).await?;
+            if self.shard().holds(entry.key) {
+                output.push(&entry).await?;
+            }
         }
         output.finish().await
     }
@@ -70,12 +74,17 @@ impl Owner {
     }
 
     async fn merge_stored(&self, input: Claimed) -> Result<()> {
+        self.replace_with_merge(input).await?;
+        self.publish().await.map(drop)
+    }
+
+    /// The next manifest lists the result.
+    pub(super) async fn replace_with_merge(&self, input: Claimed) -> Result<()> {
         let mut uploads = self.uploads();
         self.core.merge(&input.runs, Destination::Objects(&mut uploads)).await?;
         let (after, upto) = input.span();
         self.update(|snapshot| input.replace(&mut snapshot.stored, uploads.run(after, upto)))?;
-        drop((uploads, input));
-        self.publish().await.map(drop)
+        Ok(())
     }
 }
 

@@ -167,8 +167,13 @@ pub fn size(entries: &[Entry]) -> u64 {
 }
 
 /// The erasures that still hide something: the last of each span, except in the first span, where
-/// all that they hid is dropped with them unless an ancestor has it.
-pub async fn thin_erasures(core: &Core, erasures: &Erasures, readers: &Readers) -> Erasures {
+/// all that they hid is dropped with them unless an ancestor or an older run has it.
+pub async fn thin_erasures(
+    core: &Core,
+    erasures: &Erasures,
+    readers: &Readers,
+    has_older_runs: bool,
+) -> Erasures {
     let mut kept = Erasures::default();
     for (range, positions) in erasures.iter() {
         for (index, position) in positions.iter().enumerate() {
@@ -176,7 +181,7 @@ pub async fn thin_erasures(core: &Core, erasures: &Erasures, readers: &Readers) 
             let is_needed = match readers.points.get(span) {
                 None => readers.has_horizon,
                 Some(point) if positions.get(index + 1).is_some_and(|next| next <= point) => false,
-                Some(_) => span > 0 || may_inherit(core, range.clone()).await,
+                Some(_) => span > 0 || has_older_runs || may_inherit(core, range.clone()).await,
             };
             if is_needed {
                 kept.insert(&range, *position);

@@ -100,6 +100,14 @@ impl Directory {
         start..self.search(*range.end()).map_or_else(|number| number, |number| number + 1)
     }
 
+    /// The numbers of the keys that have a version in a block.
+    pub fn numbers_in_block(&self, block: usize) -> Range<u32> {
+        let end = self.blocks.get(block + 1).map_or(self.key_count(), |next| {
+            next.key_number + u32::from(next.resumes_at != Lsn::ZERO)
+        });
+        self.blocks[block].key_number..end
+    }
+
     /// The blocks that may hold a key's versions at or before `at`, newest first.
     pub fn blocks_of(&self, key_number: u32, at: Lsn) -> impl Iterator<Item = usize> {
         let begun_by = |position| {

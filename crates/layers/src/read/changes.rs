@@ -10,11 +10,14 @@ use silt_base::{Error, Key, KeyRange, KeySet, Lsn, Result, planted};
 use super::parts::{Parts, Stop};
 use crate::erasures::Erasures;
 use crate::format::Directory;
-use crate::storage::{Layer, Reuse};
+use crate::storage::{Home, Layer, Reuse};
 use crate::timeline::Core;
 
 /// With more layers to look at, which is about 8 GiB of them, every key is said to have changed.
 const LAYERS_MAX: usize = 512;
+/// The same for all that a tenant has changed since its image. That list only lets a reader share
+/// the few pages of an empty database, which is not worth a wait for many directories.
+const SINCE_IMAGE_LAYERS_MAX: usize = 16;
 /// How much one answer decompresses. Beyond it, all keys of a layer are said to have changed.
 const SIFTED_BYTES_MAX: u64 = 256 << 20;
 const BLOCKS_AT_ONCE: usize = 32;
@@ -29,10 +32,11 @@ struct Interval {
 impl Core {
     pub async fn changes(
         self: &Arc<Self>,
-        after: Lsn,
+        since: Option<Lsn>,
         upto: Lsn,
         ranges_max: usize,
     ) -> Result<KeySet> {
+        let after = since.unwrap_or(self.start);
         if after < self.start || after > upto {
             return Err(Error::invalid(format_args!("{after} to {upto} is not on {}", self.home)));
         }
@@ -42,10 +46,16 @@ impl Core {
         let layers = runs.flat_map(|run| run.layers.iter().map(move |layer| (run, layer)));
         let mut layers = Vec::from_iter(layers);
         layers.retain(|(_, it)| it.record.newest > after || it.record.has_erasures);
-        // Garbage collection drops an erasure together with the last version that it hides, so a
-        // key that had a value at an LSN that is no longer kept may be gone without a trace.
-        let is_kept = after == self.start || snapshot.kept.keeps(after);
+        // Garbage collection drops an erasure before the first kept LSN together with all that it
+        // hides. The timeline's start is no exception: such a key is absent at both ends, but the
+        // reader may have cached it in between, while this request was on its way.
+        let is_kept = since.is_none_or(|after| snapshot.kept.keeps(after));
         if !is_kept && !planted::is_on("changes-since-a-dropped-lsn") || layers.len() > LAYERS_MAX {
+            return Ok(KeySet::all());
+        }
+
+        let is_first = self.parent.as_ref().is_none_or(|it| matches!(it.home, Home::Image(_)));
+        if is_first && after == self.start && layers.len() > SINCE_IMAGE_LAYERS_MAX {
             return Ok(KeySet::all());
         }
 

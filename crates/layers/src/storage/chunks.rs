@@ -97,6 +97,17 @@ impl Chunks {
         })
     }
 
+    /// The bytes of `range`, if the disk has them all.
+    pub async fn read_cached(&self, layer: &Layer, range: Range<u64>) -> Option<Vec<u8>> {
+        let mut bytes = Vec::new();
+        for number in self.numbers(range.clone()) {
+            let (piece, start) = (self.clip(&range, number), number * self.chunk_bytes);
+            let within = piece.start - start..piece.end - start;
+            bytes.extend(self.disk.read((layer.record.id, number), within).await?);
+        }
+        Some(bytes)
+    }
+
     /// Brings those of `numbers` that are lacking to the disk, with at most one request.
     pub async fn prefetch(self: &Arc<Self>, layer: &Arc<Layer>, numbers: Range<u64>) -> Result<()> {
         let Some(request) = self.request_lacking(layer, numbers) else { return Ok(()) };

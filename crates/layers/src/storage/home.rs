@@ -9,13 +9,14 @@
 
 use std::fmt;
 
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutMode};
-use silt_base::{Context, Error, ErrorKind, ImageId, Result, Shard, TenantId, TimelineId};
+use silt_base::{Context, Error, ErrorKind, ImageId, Result, Shard, TenantId, TimelineId, planted};
 use silt_objects::{Objects, classify};
 
-use crate::format::{LayerId, LayerRecord, Manifest, Tenure};
+use crate::format::{LayerId, LayerRecord, Manifest, Survey, Tenure};
 
 /// How often to list again when the newest manifest is replaced before it can be fetched.
 const LISTINGS_MAX: usize = 8;
@@ -26,6 +27,15 @@ pub struct TimelineName {
     pub tenant: TenantId,
     pub timeline: TimelineId,
     pub shard: Shard,
+    /// How many shards the tenant began with. It tells where to look for what a split left behind.
+    pub first_shard_count: u8,
+}
+
+impl TimelineName {
+    /// The only shard of a tenant that has never had more.
+    pub fn whole(tenant: TenantId, timeline: TimelineId) -> Self {
+        Self { tenant, timeline, shard: Shard::WHOLE, first_shard_count: 1 }
+    }
 }
 
 /// What a set of objects belongs to.
@@ -46,10 +56,17 @@ impl Home {
     fn prefix(self) -> Path {
         match self {
             Self::Image(image) => silt_objects::image_prefix(image),
-            Self::Timeline(TimelineName { tenant, timeline, shard }) => {
+            Self::Timeline(TimelineName { tenant, timeline, shard, .. }) => {
                 silt_objects::timeline_prefix(tenant, timeline).join(shard.to_string())
             }
         }
+    }
+
+    /// The shards that this one may have been split from, the latest first.
+    fn predecessors(self) -> Vec<Self> {
+        let Self::Timeline(name) = self else { return Vec::new() };
+        let shards = name.shard.predecessors(name.first_shard_count);
+        shards.map(|shard| Self::Timeline(TimelineName { shard, ..name })).collect()
     }
 
     pub fn layer_path(self, layer: &LayerRecord) -> Path {
@@ -83,22 +100,50 @@ impl Home {
         Manifest::decode(&bytes).context(format_args!("read {path}"))
     }
 
+    /// Whether the manifest that [`Self::newest_manifest`] once called `name` is still there.
+    pub async fn has_manifest(self, objects: &Objects, name: ManifestName) -> Result<bool> {
+        for home in std::iter::once(self).chain(self.predecessors()) {
+            match home.manifest(objects, name).await {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                found => return found.map(|_| true),
+            }
+        }
+        Ok(false)
+    }
+
     /// The newest manifest, unless there is none or it is the one called `known`.
+    ///
+    /// Until a shard has written one, it is that of the shard that it was split from. Names still
+    /// rank across the split, because generations go on rising.
     pub async fn newest_manifest(
         self,
         objects: &Objects,
         known: Option<ManifestName>,
     ) -> Result<Option<(ManifestName, Manifest)>> {
         for _ in 0..LISTINGS_MAX {
-            let paths = list(objects, &self.prefix().join("manifests")).await?;
-            let newest = paths.iter().filter_map(ManifestName::parse).max();
-            let Some(name) = newest.filter(|_| newest != known) else { return Ok(None) };
-            match self.manifest(objects, name).await {
+            let mut newest = self.newest_name(objects).await?;
+            if newest.is_none() && !planted::is_on("split-forgets-old-layers") {
+                let listings = self.predecessors().into_iter().map(|it| it.newest_name(objects));
+                newest = try_join_all(listings).await?.into_iter().flatten().next();
+            }
+            let Some((home, name)) = newest.filter(|(_, name)| Some(*name) != known) else {
+                return Ok(None);
+            };
+            match home.manifest(objects, name).await {
                 Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                // The old shard's survey counted the keys of this one's siblings too.
+                Ok(manifest) if home != self => {
+                    return Ok(Some((name, Manifest { survey: Survey::default(), ..manifest })));
+                }
                 result => return result.map(|manifest| Some((name, manifest))),
             }
         }
         Err(Error::unavailable(format_args!("the manifest of {self} keeps being replaced")))
+    }
+
+    async fn newest_name(self, objects: &Objects) -> Result<Option<(Self, ManifestName)>> {
+        let paths = list(objects, &self.prefix().join("manifests")).await?;
+        Ok(paths.iter().filter_map(ManifestName::parse).max().map(|name| (self, name)))
     }
 
     /// The manifests and layers of tenures before `tenure`.
@@ -124,13 +169,47 @@ impl ManifestName {
 
 /// Every stored layer of a tenant's timelines.
 pub async fn layers_of(objects: &Objects, tenant: TenantId) -> Result<Vec<(TimelineId, LayerId)>> {
-    let identify = |path: &Path| {
-        let timeline = path.parts().nth(2)?.as_ref().parse().ok()?;
-        let id = u128::from_str_radix(split_name(path)?.1, 16).ok()?;
-        Some((timeline, LayerId(id.to_be_bytes())))
-    };
+    let identify =
+        |path: &Path| Some((path.parts().nth(2)?.as_ref().parse().ok()?, layer_id(path)?));
     let paths = list(objects, &silt_objects::tenant_prefix(tenant)).await?;
     Ok(paths.iter().filter_map(identify).collect())
+}
+
+/// An object of some shard of a timeline.
+pub struct ShardObject {
+    pub path: Path,
+    pub shard: Shard,
+    /// `None` for a manifest.
+    pub layer: Option<LayerId>,
+}
+
+/// The objects of all shards that a timeline has or has had.
+pub async fn shard_objects(
+    objects: &Objects,
+    tenant: TenantId,
+    timeline: TimelineId,
+) -> Result<Vec<ShardObject>> {
+    let identify = |path: Path| {
+        let shard = Shard::parse(path.parts().nth(3)?.as_ref())?;
+        let is_manifest = path.parts().nth(4)?.as_ref() == "manifests";
+        let layer = if is_manifest { None } else { Some(layer_id(&path)?) };
+        Some(ShardObject { path, shard, layer })
+    };
+    let paths = list(objects, &silt_objects::timeline_prefix(tenant, timeline)).await?;
+    Ok(paths.into_iter().filter_map(identify).collect())
+}
+
+/// Deletes the manifests first, so that an interruption leaves none that lacks its layers.
+pub async fn delete_shard_objects(objects: &Objects, doomed: Vec<ShardObject>) -> Result<()> {
+    let (manifests, layers): (Vec<_>, _) = doomed.into_iter().partition(|it| it.layer.is_none());
+    for part in [manifests, layers] {
+        delete_all(objects, part.into_iter().map(|object| object.path).collect()).await?;
+    }
+    Ok(())
+}
+
+fn layer_id(path: &Path) -> Option<LayerId> {
+    Some(LayerId(u128::from_str_radix(split_name(path)?.1, 16).ok()?.to_be_bytes()))
 }
 
 fn split_name(path: &Path) -> Option<(Tenure, &str)> {

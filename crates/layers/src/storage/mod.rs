@@ -10,5 +10,8 @@ mod layer;
 
 pub use cache::{Cache, Item, Part, Reuse, VersionName};
 pub use files::Spill;
-pub use home::{Home, ManifestName, TimelineName, delete_all, layers_of};
+pub use home::{
+    Home, ManifestName, ShardObject, TimelineName, delete_all, delete_shard_objects, layers_of,
+    shard_objects,
+};
 pub use layer::Layer;

@@ -16,10 +16,13 @@ mod tenure;
 mod upkeep;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use silt_base::{Error, Generation, Key, KeyRange, KeySet, Lsn, Result, Shard, TenantId};
+use silt_base::{
+    Error, Generation, Key, KeyRange, KeySet, Lsn, Result, Shard, TenantId, TimelineId,
+};
 use silt_objects::Objects;
 use tokio::sync::{Mutex, watch};
 
@@ -31,7 +34,7 @@ pub use self::snapshot::Snapshot;
 pub use self::tenure::Tenures;
 use crate::background::Chore;
 use crate::format::Manifest;
-use crate::storage::{Home, ManifestName, Reuse};
+use crate::storage::{Home, ManifestName, Reuse, delete_shard_objects, shard_objects};
 use crate::store::Shared;
 use crate::{Batch, Image, Read, TimelineName};
 
@@ -147,7 +150,13 @@ impl Timeline {
     /// A set of at most `ranges_max` ranges that has every key which was written or erased after
     /// `after` and up to `upto`, and may have others. `after` is not before this timeline's start.
     pub async fn changes(&self, after: Lsn, upto: Lsn, ranges_max: usize) -> Result<KeySet> {
-        self.core.changes(after, upto, ranges_max).await
+        self.core.changes(Some(after), upto, ranges_max).await
+    }
+
+    /// Such a set with every key that differs from this timeline's start at a kept LSN up to `upto`.
+    /// Unlike [`Self::changes`], it stays small when the start is no longer kept.
+    pub async fn divergence(&self, upto: Lsn, ranges_max: usize) -> Result<KeySet> {
+        self.core.changes(None, upto, ranges_max).await
     }
 
     /// This shard's first `limit` live keys in `range`, with their values.
@@ -173,6 +182,20 @@ impl Timeline {
     pub async fn refresh(&self) -> Result<Lsn> {
         self.core.refresh().await?;
         Ok(self.ingested())
+    }
+
+    /// Lets merges try the runs again that they could not read. If this is the owner and its
+    /// manifest is damaged or missing, it writes another, and says so.
+    pub async fn recover_from_damage(&self) -> Result<bool> {
+        let snapshot = self.core.snapshot();
+        snapshot.runs().for_each(|run| run.is_damaged.store(false, Relaxed));
+        let Some((owner, name)) = self.owner().zip(snapshot.manifest) else { return Ok(false) };
+        match self.core.home.has_manifest(&self.core.shared.objects, name).await {
+            Ok(true) => return Ok(false),
+            Err(error) if error.is_retryable() => return Err(error),
+            Ok(false) | Err(_) => owner.update(|_| ())?,
+        }
+        owner.upload().await.map(|_| true)
     }
 
     pub fn backlog(&self) -> Backlog {
@@ -202,9 +225,19 @@ impl Timeline {
     }
 }
 
-/// Deletes all objects of one shard of a timeline that nobody reads any more. It may be repeated.
-pub async fn delete_timeline(objects: &Objects, name: TimelineName) -> Result<()> {
-    Home::Timeline(name).delete(objects).await
+/// Deletes the objects of all shards of a timeline that nobody reads any more. It may be repeated.
+pub async fn delete_timeline(
+    objects: &Objects,
+    tenant: TenantId,
+    timeline: TimelineId,
+) -> Result<()> {
+    delete_shard_objects(objects, shard_objects(objects, tenant, timeline).await?).await
+}
+
+/// The LSN that the newest manifest of one shard of a timeline reaches, if it has a manifest.
+pub async fn uploaded_through(objects: &Objects, name: TimelineName) -> Result<Option<Lsn>> {
+    let newest = Home::Timeline(name).newest_manifest(objects, None).await?;
+    Ok(newest.map(|(_, manifest)| manifest.position))
 }
 
 impl Core {

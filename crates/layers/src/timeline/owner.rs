@@ -87,8 +87,12 @@ impl Core {
             )));
         }
         let ownership = Arc::new(Ownership { held, confirm, ledger: Mutex::default() });
-        let inherited = snapshot.stored.iter().flat_map(|run| &run.layers);
-        ownership.enter(inherited.filter(|layer| layer.record.shard == self.shard()).cloned());
+        // Siblings may list a layer from before a split, so it is never this owner's to delete.
+        let is_own = |layer: &Layer| {
+            layer.record.shard == self.shard() || planted::is_on("shard-deletes-shared-layers")
+        };
+        let listed = snapshot.stored.iter().flat_map(|run| &run.layers);
+        ownership.enter(listed.filter(|layer| is_own(layer)).cloned());
         snapshot.ownership = Some(ownership.clone());
         self.adopt(snapshot);
         Ok(Owner { core: self.clone(), ownership })
@@ -131,6 +135,11 @@ impl Owner {
 
     /// Uploads the spilled runs and a manifest, and deletes what that manifest does not need.
     pub(crate) async fn publish(&self) -> Result<Lsn> {
+        Ok(self.publish_snapshot().await?.stored_upto)
+    }
+
+    /// As [`Self::publish`]. The stored runs of the result are those of the confirmed manifest.
+    pub(crate) async fn publish_snapshot(&self) -> Result<Arc<Snapshot>> {
         let publishing = self.core.publishing.lock().await;
         self.upload_spilled().await?;
         // Taken before the snapshot, so it has no layer that enters the snapshot afterwards.
@@ -146,7 +155,7 @@ impl Owner {
         }
         drop(publishing);
         self.start_merge();
-        Ok(snapshot.stored_upto)
+        Ok(snapshot)
     }
 
     /// The snapshot, as long as this is its owner.

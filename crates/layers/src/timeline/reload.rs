@@ -61,15 +61,15 @@ impl Core {
     }
 
     /// A missing layer is damage only while the manifest that lists it exists. Otherwise the
-    /// timeline was deleted, or the listing missed a manifest that was being replaced.
+    /// timeline was deleted or split, or the listing missed a manifest that was being replaced.
     async fn explain_loss(&self, layer: &Layer) -> Error {
         let name = self.snapshot().manifest.unwrap_or_default();
-        match self.home.manifest(&self.shared.objects, name).await {
-            Err(error) if error.kind() == ErrorKind::NotFound => {
+        match self.home.has_manifest(&self.shared.objects, name).await {
+            Ok(false) => {
                 Error::unavailable(format_args!("{} was deleted, or is being rewritten", self.home))
             }
             Err(error) => error,
-            Ok(_) => Error::damaged(format_args!("{layer} is missing")),
+            Ok(true) => Error::damaged(format_args!("{layer} is missing")),
         }
     }
 

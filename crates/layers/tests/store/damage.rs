@@ -112,7 +112,8 @@ async fn a_missing_layer_is_damage_even_to_the_estimate_of_a_cleanup() {
     world.objects.delete(&path).await.unwrap();
 
     let head = append(&timeline, [Change::Erase(key(0)..=key(49))]).await;
-    let error = owner.clean(&Retention { horizon: head, points: vec![] }).await.unwrap_err();
+    let cleaned = owner.clean(&Retention { horizon: head, points: vec![] }).await.unwrap();
+    let error = cleaned.damage.unwrap();
     assert_eq!(error.kind(), ErrorKind::Damaged, "{error}");
 }
 
@@ -172,4 +173,64 @@ async fn a_delta_is_not_replayed_on_the_wrong_version() {
     write_pages(&parent, 0..2, 0).await;
     let error = other.fork(name(2), &parent, fork).await.get(key(0), head).await.unwrap_err();
     assert!(error.to_string().contains("does not follow"), "{error}");
+}
+
+/// Flips the first byte of the timeline's first layer.
+async fn rot_a_block(world: &World) -> (object_store::path::Path, Bytes) {
+    let path = world.layers(name(1)).await.remove(0).location;
+    let bytes = world.objects.get(&path).await.unwrap().bytes().await.unwrap();
+    world.objects.put(&path, [&[!bytes[0]], &bytes[1..]].concat().into()).await.unwrap();
+    (path, bytes)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_layer_is_repaired_only_from_a_copy_that_passes_its_checksums() {
+    let world = World::new().await;
+    let (writer, spoiled) = (world.node(), world.node());
+    let timeline = writer.root(name(1)).await;
+    let head = write_pages(&timeline, 0..50, 0).await;
+    writer.own(&timeline).await.upload().await.unwrap();
+    let (path, intact) = rot_a_block(&world).await;
+    spoiled.root(name(1)).await.get(key(49), head).await.ok();
+    scribble(spoiled.directory.path(), &mut ChaCha8Rng::seed_from_u64(0));
+    assert_eq!(spoiled.store.repair_timeline(name(1)).await, Ok(0));
+
+    for _ in ["rotten", "missing"] {
+        assert_eq!(writer.store.repair_timeline(name(1)).await, Ok(1));
+        assert_eq!(world.objects.get(&path).await.unwrap().bytes().await.unwrap(), intact);
+        assert_eq!(writer.store.repair_timeline(name(1)).await, Ok(0));
+        world.objects.delete(&path).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_block_that_is_lost_costs_only_its_keys_and_later_garbage_is_collected() {
+    let world = World::new().await;
+    let writer = world.node();
+    let timeline = writer.root(name(1)).await;
+    write_pages(&timeline, 0..50, 0).await;
+    writer.own(&timeline).await.upload().await.unwrap();
+    rot_a_block(&world).await;
+    let unreadable = scrub_timeline(&world.objects, name(1)).await.unwrap().unreadable;
+    let is_lost = |block| unreadable.iter().any(|range| range.contains(&key(block)));
+    assert!((1..25).contains(&(0..50).filter(|block| is_lost(*block)).count()), "{unreadable:?}");
+
+    let node = world.node();
+    let timeline = node.root(name(1)).await;
+    let owner = node.own(&timeline).await;
+    let erased = (0..50).rfind(|block| !is_lost(*block)).unwrap();
+    let mut head = append(&timeline, [Change::Erase(key(erased)..=key(erased))]).await;
+    for seed in 0..10 {
+        head = write_pages(&timeline, 100..150, seed).await;
+    }
+    let cleaned = owner.clean(&Retention { horizon: head, points: vec![] }).await.unwrap();
+    assert!(cleaned.stored_bytes_after < cleaned.stored_bytes_before / 2, "{cleaned:?}");
+
+    let reader = world.node().root(name(1)).await;
+    assert_pages(&reader, 100..150, 9, head).await;
+    for block in 0..50 {
+        let found = reader.get(key(block), head).await.map(|read| read.value.is_some());
+        let expected = if is_lost(block) { Err(ErrorKind::Damaged) } else { Ok(block != erased) };
+        assert_eq!(found.map_err(|error| error.kind()), expected, "block {block}");
+    }
 }

@@ -176,3 +176,17 @@ async fn reads_do_not_race_with_merges_and_cleanup() {
     is_done.store(true, Relaxed);
     futures::future::try_join_all(readers).await.unwrap();
 }
+
+/// A host asks for the changes since the start. Meanwhile another compute caches the pages, ends,
+/// and has its LSN garbage-collected.
+#[tokio::test(start_paused = true)]
+async fn the_changes_since_the_start_have_keys_that_were_written_erased_and_collected() {
+    let node = World::new().await.node();
+    let timeline = node.root(name(1)).await;
+    write_pages(&timeline, 0..20, 0).await;
+    let head = append(&timeline, [Change::Erase(key(0)..=key(19))]).await;
+    let owner = node.own(&timeline).await;
+    let cleaned = owner.clean(&Retention { horizon: head, points: vec![] }).await.unwrap();
+    assert_eq!(cleaned.stored_bytes_after, 0);
+    assert!(timeline.changes(timeline.start(), head, 1000).await.unwrap().contains(key(7)));
+}

@@ -141,7 +141,7 @@ async fn a_missing_manifest_is_damage_unless_the_timeline_was_reclaimed_meanwhil
     let timeline = node.root(name(1)).await;
     write_pages(&timeline, 0..10, 1).await;
     let uploaded = node.own(&timeline).await.upload().await.unwrap();
-    delete_timeline(&world.objects, name(1)).await.unwrap();
+    delete_timeline(&world.objects, name(1).tenant, name(1).timeline).await.unwrap();
     assert_eq!(world.list("tenants").await, []);
 
     let reclaimed = Err(Error::not_found("the timeline was deleted"));
@@ -180,6 +180,6 @@ async fn a_timeline_deleted_under_its_cleanup_is_not_reported_as_damaged() {
     let owner = node.own(&timeline).await;
     let head = write_pages(&timeline, 0..50, 1).await;
     owner.upload().await.unwrap();
-    delete_timeline(&world.objects, name(1)).await.unwrap();
+    delete_timeline(&world.objects, name(1).tenant, name(1).timeline).await.unwrap();
     assert_eq!(owner.clean(&only(head)).await.unwrap_err().kind(), ErrorKind::Unavailable);
 }

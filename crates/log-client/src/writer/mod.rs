@@ -129,6 +129,11 @@ impl Writer {
         outcome.await.map_err(Error::internal)?.map(|()| self.saved())
     }
 
+    /// Tells the acceptors the saved position now, so that readers get the log up to there.
+    pub fn announce(&self) {
+        self.shared().probe();
+    }
+
     /// See [`Log::outage`]. The writer goes on regardless.
     pub async fn outage(&self, patience: Duration) -> Error {
         let log = &self.shared().log;

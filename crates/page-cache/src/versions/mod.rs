@@ -14,20 +14,22 @@
 //! No invariant concerns what a slot holds: a reader checks that against the checksum.
 
 mod history;
+mod superseded;
 mod table;
 #[cfg(test)]
 mod tests;
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::BinaryHeap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use silt_base::{Key, KeyRange, KeySet, Lsn, planted};
-use silt_preload_protocol::{CacheEntry, CacheIndex, PageKey, WritableIndex};
+use silt_preload_protocol::{CacheEntry, CacheIndex, WritableIndex};
 
 use self::history::History;
+use self::superseded::{Closed, Superseded};
 pub use self::table::Table;
 use crate::page::page_key;
 
@@ -35,7 +37,7 @@ use crate::page::page_key;
 const VERSIONS_PER_KEY_MAX: usize = 4;
 /// Versions that have been superseded are kept for forks of the past. They may be a quarter of all,
 /// within these bounds.
-const SUPERSEDED_LIMITS: RangeInclusive<usize> = 4096..=1 << 17;
+const SUPERSEDED_LIMITS: RangeInclusive<usize> = 1 << 14..=1 << 19;
 /// A timeline that differs from its parent in more ranges no longer reads its parent's cache.
 const DIVERGED_RANGES_MAX: usize = 1 << 14;
 
@@ -43,8 +45,7 @@ pub struct Versions {
     table: Table,
     history: History,
     diverged: Option<Arc<KeySet>>,
-    /// The key and `from` of entries that were closed, the oldest first. Some may be gone.
-    superseded: VecDeque<(PageKey, u64)>,
+    superseded: Superseded,
     /// Invariant: each slot below `slots` is free, or is one entry's, or is being written.
     slots: u32,
     free: BinaryHeap<Reverse<u32>>,
@@ -57,8 +58,8 @@ pub struct Versions {
 pub struct Knowledge {
     /// K.
     pub known_through: Lsn,
-    /// Has every key that the timeline has changed up to K. `None` if they are too many, or if it
-    /// has no parent.
+    /// Has every key that differs from the timeline's start at a kept LSN up to K. `None` if they
+    /// are too many, or if it forks from an import.
     pub diverged: Option<Arc<KeySet>>,
 }
 
@@ -108,6 +109,11 @@ impl Versions {
         self.slots
     }
 
+    /// About how many keys it has a version of at K.
+    pub fn current_pages(&self) -> usize {
+        self.table.len().saturating_sub(self.superseded.len())
+    }
+
     /// The version of `key` at `lsn`, which K has reached.
     pub fn find(&self, key: Key, lsn: Lsn) -> Option<CacheEntry> {
         assert!(lsn <= self.history.known_through(), "{lsn} is beyond what the cache knows");
@@ -131,19 +137,25 @@ impl Versions {
         outdated.retain(|(_, entry)| entry.is_open && entry.until < upto.0);
         let last = if planted::is_on("changed-page-is-closed-late") { upto } else { known_through };
         for &(cell, entry) in &outdated {
-            let until = entry.until.max(last.0);
-            self.table.replace(cell, CacheEntry { until, is_open: false, ..entry });
-            self.superseded.push_back((entry.key, entry.from));
+            let closed = CacheEntry { until: entry.until.max(last.0), is_open: false, ..entry };
+            self.table.replace(cell, closed);
+            self.superseded.push(closed);
         }
         self.trim_superseded();
         if !planted::is_on("fork-reads-its-parents-changed-page") {
             let add = |old: Arc<KeySet>| changed.clone().union(old.ranges().iter().cloned());
-            let is_small =
-                |set: &KeySet| set.ranges().len() <= DIVERGED_RANGES_MAX && *set != KeySet::all();
             self.diverged = self.diverged.take().map(add).filter(is_small).map(Arc::new);
         }
         self.history.push(upto, changed);
         outdated.len()
+    }
+
+    /// `keys` has every key in which the timeline differs from its start, at any LSN up to `upto`
+    /// that a compute can still read.
+    pub fn learn_divergence(&mut self, upto: Lsn, keys: KeySet) {
+        if upto == self.history.known_through() && is_small(&keys) {
+            self.diverged = Some(Arc::new(keys));
+        }
     }
 
     /// If the cache has this version, notes what is new about it and returns true.
@@ -167,7 +179,7 @@ impl Versions {
             self.slots += 1;
             return Some(self.slots - 1);
         }
-        while self.free.is_empty() && self.drop_oldest_superseded() {}
+        while self.free.is_empty() && self.drop_superseded() {}
         if self.free.is_empty() && room.may_evict {
             self.evict_any();
         }
@@ -186,8 +198,8 @@ impl Versions {
         }
         let entry = self.entry_for(version, slot);
         let others = Vec::from_iter(self.index().versions(entry.key));
-        let oldest = others.iter().min_by_key(|(_, other)| (other.is_open, other.until));
-        if let Some(&(cell, _)) = oldest.filter(|_| others.len() >= VERSIONS_PER_KEY_MAX) {
+        let least = others.iter().min_by_key(|(_, other)| (other.is_open, Closed::from(*other)));
+        if let Some(&(cell, _)) = least.filter(|_| others.len() >= VERSIONS_PER_KEY_MAX) {
             self.remove(cell);
         }
         self.reserve(self.table.len() + 1);
@@ -196,7 +208,7 @@ impl Versions {
         }
         // One from before the history may well be current, and be all that an old fork has.
         if !entry.is_open && self.history.covers(version.until) {
-            self.superseded.push_back((entry.key, entry.from));
+            self.superseded.push(entry);
             self.trim_superseded();
         }
     }
@@ -216,22 +228,25 @@ impl Versions {
     /// Gives up all slots from `slots` on. None may be taken.
     pub fn shrink(&mut self, slots: u32) {
         self.slots = self.slots.min(slots);
-        let entries = self.table.take_all();
-        self.refill(entries);
+        self.table.retain(|entry| entry.slot < slots);
+        self.free.retain(|Reverse(slot)| *slot < slots);
+        let index = self.table.index();
+        let is_there = |it: &Closed| index.versions(it.key).any(|(_, old)| old.from == it.from);
+        self.superseded.retain(is_there);
     }
 
     /// The table is empty, and no slot is taken.
     fn refill(&mut self, entries: Vec<CacheEntry>) {
-        let (mut is_used, mut closed) = (vec![false; self.slots as usize], Vec::new());
+        let mut is_used = vec![false; self.slots as usize];
         for entry in entries {
             if let Some(is_used @ false) = is_used.get_mut(entry.slot as usize) {
                 *is_used = self.table.insert(entry);
-                closed.extend((!entry.is_open).then_some((entry.until, entry.key, entry.from)));
+                if !entry.is_open {
+                    self.superseded.push(entry);
+                }
             }
         }
         self.free = (0..self.slots).filter(|&slot| !is_used[slot as usize]).map(Reverse).collect();
-        closed.sort_unstable();
-        self.superseded = closed.into_iter().map(|(_, key, from)| (key, from)).collect();
         self.trim_superseded();
     }
 
@@ -251,13 +266,15 @@ impl Versions {
     fn trim_superseded(&mut self) {
         let (least, most) = SUPERSEDED_LIMITS.into_inner();
         while self.superseded.len() > (self.table.len() / 4).clamp(least, most) {
-            self.drop_oldest_superseded();
+            self.drop_superseded();
         }
     }
 
     /// Returns false if there was none.
-    fn drop_oldest_superseded(&mut self) -> bool {
-        let Some((key, from)) = self.superseded.pop_front() else { return false };
+    fn drop_superseded(&mut self) -> bool {
+        let Some(Closed { key, from, .. }) = self.superseded.pop() else {
+            return false;
+        };
         let found = self.index().versions(key).find(|(_, it)| it.from == from && !it.is_open);
         found.into_iter().for_each(|(cell, _)| self.remove(cell));
         true
@@ -275,4 +292,8 @@ impl Versions {
             }
         }
     }
+}
+
+fn is_small(diverged: &KeySet) -> bool {
+    diverged.ranges().len() <= DIVERGED_RANGES_MAX && *diverged != KeySet::all()
 }

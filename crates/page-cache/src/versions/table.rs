@@ -106,7 +106,17 @@ impl Table {
         all
     }
 
-    pub fn take_all(&mut self) -> Vec<CacheEntry> {
+    /// Removes the entries that `keep` refuses. Readers go on finding the others.
+    pub fn retain(&mut self, keep: impl Fn(&CacheEntry) -> bool) {
+        for cell in 0..self.index.cells() {
+            // A removal moves later entries into the cell, and never beyond it.
+            while self.index.get(cell).is_some_and(|entry| !keep(&entry)) {
+                self.remove(cell);
+            }
+        }
+    }
+
+    fn take_all(&mut self) -> Vec<CacheEntry> {
         self.extents.clear();
         let mut all = Vec::with_capacity(std::mem::take(&mut self.entries));
         for cell in 0..self.index.cells() {

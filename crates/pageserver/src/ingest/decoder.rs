@@ -11,7 +11,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, ready};
 use silt_base::{Change, Error, Key, KeyRange, Lsn, Result};
 use silt_layers::{Batch, Timeline};
-use silt_postgres::Ingest;
+use silt_postgres::{Ingest, Version};
 use tokio::sync::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -38,11 +38,11 @@ struct Pending<'a> {
 }
 
 impl<'a> Decoder<'a> {
-    pub fn new(layers: &'a Timeline, position: Lsn) -> Self {
+    pub fn new(version: Version, layers: &'a Timeline, position: Lsn) -> Self {
         let batch = Mutex::new(Batch::new(position));
         let earlier = ready(Ok(())).boxed().shared();
         let pending = Pending { layers, batch, earlier, earlier_batch: None };
-        Self { ingest: Ingest::new(layers.name().shard, position), pending }
+        Self { ingest: Ingest::new(version, layers.name().shard, position), pending }
     }
 
     pub fn position(&self) -> Lsn {

@@ -11,6 +11,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use silt_base::{Error, ErrorKind, Lsn, Membership, Result};
 use silt_layers::Timeline;
+use silt_postgres::Version;
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -37,6 +38,8 @@ enum State {
 pub(crate) struct Feed {
     pub(super) workshop: Arc<Workshop>,
     pub(super) tenant: Arc<Tenant>,
+    /// The Postgres that writes this timeline's WAL.
+    pub(super) version: Version,
     pub(super) layers: Timeline,
     parent: Option<Arc<Feed>>,
     /// The newest that any caller or controller has told of.
@@ -58,6 +61,7 @@ impl Feed {
     pub fn new(
         workshop: &Arc<Workshop>,
         tenant: &Arc<Tenant>,
+        version: Version,
         layers: &Timeline,
         parent: Option<Arc<Feed>>,
     ) -> (Arc<Self>, DropGuard) {
@@ -65,6 +69,7 @@ impl Feed {
         let feed = Self {
             workshop: Arc::clone(workshop),
             tenant: Arc::clone(tenant),
+            version,
             layers: layers.clone(),
             parent,
             membership: watch::Sender::new(None),

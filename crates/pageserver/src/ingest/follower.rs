@@ -50,7 +50,7 @@ impl<'a> Follower<'a> {
             (self.feed.membership.subscribe(), layers.watch_ingested());
         let start = *ingested.borrow();
         let mut reader = self.reader(membership.borrow_and_update().clone(), start)?;
-        let mut decoder = Decoder::new(layers, start);
+        let mut decoder = Decoder::new(self.feed.version, layers, start);
         let mut ahead = None;
         loop {
             let position = decoder.position();

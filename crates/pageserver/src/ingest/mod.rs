@@ -24,7 +24,7 @@ use tokio::task::JoinHandle;
 pub(crate) struct Workshop {
     threads: Handle,
     acceptors: Acceptors,
-    control: control::Client,
+    pub control: control::Client,
     pub objects: Objects,
 }
 

@@ -10,8 +10,9 @@ use bytes::Bytes;
 use silt_base::{Key, Lsn};
 
 use super::{Snapshot, control, path, settings};
-use crate::MAJOR_VERSION;
+use crate::Version;
 use crate::key::{self, Database};
+use crate::state::{Control, Parameters, Traits};
 use crate::status::Area;
 use crate::wal::checkpoint::Checkpoint;
 use crate::wal::layout::{self, Boundary, LOG_PAGE_BYTES, SEGMENT_BYTES};
@@ -39,6 +40,10 @@ pub enum Access {
     Write,
     /// As a standby, which writes no log.
     Read,
+    /// As plain Postgres on its own files, whose pages have checksums or not.
+    Export {
+        has_data_checksums: bool,
+    },
 }
 
 /// A data directory, less its paged files and its configuration files.
@@ -59,10 +64,34 @@ pub struct Boot {
 /// All that a postmaster needs before it first looks at its log. Nearly all branches have the same.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Blueprint {
+    pub version: Version,
     /// For Postgres's command line.
     pub settings: Vec<(&'static str, String)>,
     /// The start of a `pg_control` whose checkpoint is no timeline's.
     pub control_file: Vec<u8>,
+}
+
+impl Blueprint {
+    /// That of no branch, for finding out whether Postgres can start at all.
+    pub fn for_trial(version: Version) -> Self {
+        let parameters = Parameters {
+            limits: Default::default(),
+            wal_level: Parameters::REPLICA,
+            logs_hints: false,
+            tracks_commit_times: false,
+        };
+        let traits =
+            Traits { major: version.major, has_data_checksums: false, is_char_signed: true };
+        let control = Control::new(1, Default::default(), parameters, traits);
+        let prepared =
+            ("max_prepared_transactions", settings::PREPARED_TRANSACTIONS_MIN.to_string());
+        let pinned = settings::pinned(version).map(|(name, value)| (name, value.to_owned()));
+        Self {
+            version,
+            settings: pinned.chain([prepared]).collect(),
+            control_file: control::encode(version, &control, &Checkpoint::placeholder(), false),
+        }
+    }
 }
 
 /// A file that is zeros but for a few pieces.
@@ -105,9 +134,10 @@ pub fn lay_pieces(pieces: &[(u64, Bytes)], offset: u64, buffer: &mut [u8]) {
     }
 }
 
-/// The directories that every data directory has. Each sorts after its parent.
-pub fn fixed_directories() -> BTreeSet<String> {
+/// The directories that every data directory of a version has. Each sorts after its parent.
+pub fn fixed_directories(version: Version) -> BTreeSet<String> {
     let leaves = TRANSIENT_DIRECTORIES.into_iter().chain(LASTING_DIRECTORIES);
+    let leaves = leaves.chain(version.directories.iter().copied());
     with_parents(leaves.chain(Area::ALL.map(Area::directory)).map(String::from))
 }
 
@@ -122,11 +152,12 @@ fn with_parents(leaves: impl Iterator<Item = String>) -> BTreeSet<String> {
 
 impl Snapshot {
     pub fn boot(&self, access: Access, now: SystemTime) -> Boot {
-        let after = self.position();
+        let (version, after) = (self.version, self.position());
         let start = layout::skip_header(after);
         let checkpoint = Checkpoint::new(start, self.next_xid, self.counters, now);
-        let record = checkpoint.shutdown_record(self.last_record.last_start);
-        let run = Bytes::from(layout::lay_out(&record, after, self.control.system_identifier));
+        let record = checkpoint.shutdown_record(version, self.last_record.last_start);
+        let run =
+            Bytes::from(layout::lay_out(version, &record, after, self.control.system_identifier));
 
         let mut files = self.stored_files();
         files.extend(self.segments(&run));
@@ -136,20 +167,24 @@ impl Snapshot {
             // A standby refuses to run with lower limits than its primary had.
             control.parameters.limits = Default::default();
         }
-        let file = SmallFile::new(path::CONTROL_FILE, control::encode(&control, &checkpoint));
+        // A compute has none: its pages are replayed without, and storage has checksums of its own.
+        let has_data_checksums = access == Access::Export { has_data_checksums: true };
+        let encoded = control::encode(version, &control, &checkpoint, has_data_checksums);
+        let file = SmallFile::new(path::CONTROL_FILE, encoded);
         files.push(SmallFile { length: control::FILE_BYTES, ..file });
 
         // It only disguises failed logins by password, and a compute is given none.
         control.authentication_nonce = Default::default();
-        let pinned = settings::PINNED.map(|(name, value)| (name, value.to_owned()));
+        let pinned = settings::pinned(version).map(|(name, value)| (name, value.to_owned()));
         Boot {
             boundary: Boundary { last_start: start, end: after + run.len() as u64 },
             run,
             directories: self.directories(),
             files,
             blueprint: Blueprint {
-                settings: pinned.into_iter().chain(self.implied_settings()).collect(),
-                control_file: control::encode(&control, &Checkpoint::placeholder()),
+                version,
+                settings: pinned.chain(self.implied_settings()).collect(),
+                control_file: control::encode(version, &control, &Checkpoint::placeholder(), false),
             },
             label: format!(
                 "START WAL LOCATION: {start} (file {})\nCHECKPOINT LOCATION: {start}\n",
@@ -176,27 +211,35 @@ impl Snapshot {
     }
 
     fn directories(&self) -> Vec<String> {
-        let leaves = fixed_directories()
+        let leaves = fixed_directories(self.version)
             .into_iter()
-            .chain(self.keys(key::TABLESPACE).map(|(key, _)| path::tablespace_path(key.object)))
-            .chain(self.keys(key::DATABASE).map(|(key, _)| Database::of_key(*key).path()));
+            .chain(
+                self.keys(key::TABLESPACE)
+                    .map(|(key, _)| path::tablespace_path(self.version, key.object)),
+            )
+            .chain(
+                self.keys(key::DATABASE).map(|(key, _)| Database::of_key(*key).path(self.version)),
+            );
         with_parents(leaves).into_iter().collect()
     }
 
     fn stored_files(&self) -> Vec<SmallFile> {
-        let version = Bytes::from(format!("{MAJOR_VERSION}\n"));
+        let version = Bytes::from(format!("{}\n", self.version.major));
         let mut files = vec![SmallFile::new(path::VERSION_FILE, version.clone())];
         // A directory without a map is one where a database has only some of its relations.
         for (key, map) in self.keys(key::DATABASE).filter(|(_, map)| !map.is_empty()) {
             let database = Database::of_key(*key);
-            let inside = |name| format!("{}/{name}", database.path());
+            let inside = |name| format!("{}/{name}", database.path(self.version));
             files.push(SmallFile::new(inside(path::RELATION_MAP_FILE), map.clone()));
             if database != Database::GLOBAL {
                 files.push(SmallFile::new(inside(path::VERSION_FILE), version.clone()));
             }
         }
         files.extend(self.keys(key::PREPARED).map(|(key, state)| {
-            SmallFile::new(format!("{}/{:08X}", path::PREPARED, key.object), state.clone())
+            SmallFile::new(
+                path::two_phase_file(self.version, self.next_xid.widen(key.object)),
+                state.clone(),
+            )
         }));
         files
     }
@@ -207,7 +250,10 @@ impl Snapshot {
         let after = self.position();
         let base = layout::round_down(after, SEGMENT_BYTES);
         let header = |page: Lsn| {
-            (page.since(base), layout::page_header(page, 0, self.control.system_identifier).into())
+            (
+                page.since(base),
+                layout::page_header(self.version, page, 0, self.control.system_identifier).into(),
+            )
         };
         let pages = BTreeSet::from([base, layout::round_down(after, LOG_PAGE_BYTES)]);
         let mut pieces: Vec<_> =

@@ -4,17 +4,16 @@ use bytes::BufMut;
 use silt_base::{Error, Result, checksum};
 
 use super::path::FILE_BLOCKS;
+use crate::Version;
 use crate::page::PAGE_BYTES;
 use crate::reader::Reader;
-use crate::state::{Control, Parameters};
+use crate::state::{Control, Parameters, Traits};
 use crate::wal::checkpoint::Checkpoint;
 use crate::wal::layout::{LOG_PAGE_BYTES, SEGMENT_BYTES};
 
 pub const FILE_BYTES: u64 = 8192;
 /// What Postgres reads of the file.
 const CONTENT_BYTES: usize = 296;
-const CONTROL_VERSION: u32 = 1300;
-const CATALOG_VERSION: u32 = 202_209_061;
 const SHUT_DOWN: u32 = 1;
 /// Where the made-up positions on the pages of unlogged indexes begin.
 const FIRST_UNLOGGED_POSITION: u64 = 1000;
@@ -24,8 +23,10 @@ const STATE_AT: usize = 16;
 const CHECKPOINT_AT: usize = 40;
 const PARAMETERS_AT: usize = 172;
 const DATA_CHECKSUMS_AT: usize = 252;
-const NONCE_AT: usize = 256;
-const CHECKSUM_AT: usize = 288;
+/// `default_char_signedness` if the version has it, then the nonce, and then the aligned checksum.
+const TAIL_AT: usize = 256;
+/// `PG_DATA_CHECKSUM_VERSION`.
+const DATA_CHECKSUM_VERSION: u32 = 1;
 const FLOAT_SAMPLE_AT: usize = 208;
 const SEGMENT_BYTES_AT: usize = 228;
 
@@ -44,10 +45,10 @@ const BUILD: [(&str, usize, u32); 9] = [
 
 /// What Silt reads of the file.
 pub struct ControlFile {
+    pub version: Version,
     pub control: Control,
     pub checkpoint: Checkpoint,
     pub is_shut_down: bool,
-    pub has_data_checksums: bool,
 }
 
 impl ControlFile {
@@ -55,9 +56,16 @@ impl ControlFile {
         let at = |offset| Reader::new(bytes.get(offset..).unwrap_or_default());
         let mut head = at(0);
         let system_identifier = head.u64()?;
-        if (head.u32()?, head.u32()?) != (CONTROL_VERSION, CATALOG_VERSION) {
-            return Err(Error::invalid("pg_control is not that of a little-endian PostgreSQL 15"));
-        } else if at(CHECKSUM_AT).u32()? != checksum(at(0).take(CHECKSUM_AT)?) {
+        let numbers = (head.u32()?, head.u32()?);
+        let is_writer = |it: &Version| numbers == (it.control_version, it.catalog_version);
+        let version = Version::ALL.into_iter().find(is_writer).ok_or_else(|| {
+            Error::invalid("pg_control is not that of a little-endian PostgreSQL that Silt runs")
+        })?;
+        let mut tail = at(TAIL_AT);
+        let is_char_signed = !version.control_has_char_signedness || tail.bool()?;
+        let nonce = tail.array()?;
+        let checksum_at = (bytes.len() - tail.rest().len()).next_multiple_of(size_of::<u32>());
+        if at(checksum_at).u32()? != checksum(at(0).take(checksum_at)?) {
             return Err(Error::invalid("pg_control has the wrong checksum"));
         }
         for (name, offset, wanted) in BUILD {
@@ -75,25 +83,32 @@ impl ControlFile {
             limits: [rest.u32()?, rest.u32()?, rest.u32()?, rest.u32()?, rest.u32()?],
             tracks_commit_times: rest.bool()?,
         };
+        let has_data_checksums = at(DATA_CHECKSUMS_AT).u32()? != 0;
+        let traits = Traits { major: version.major, has_data_checksums, is_char_signed };
         Ok(Self {
-            control: Control::new(system_identifier, at(NONCE_AT).array()?, parameters),
+            version,
+            control: Control::new(system_identifier, nonce, parameters, traits),
             checkpoint: Checkpoint::read(&mut at(CHECKPOINT_AT))?,
             is_shut_down: at(STATE_AT).u32()? == SHUT_DOWN,
-            has_data_checksums: at(DATA_CHECKSUMS_AT).u32()? != 0,
         })
     }
 }
 
 /// The start of the file for a clean shutdown at `checkpoint`. The rest is zeros.
-pub fn encode(control: &Control, checkpoint: &Checkpoint) -> Vec<u8> {
+pub fn encode(
+    version: Version,
+    control: &Control,
+    checkpoint: &Checkpoint,
+    has_data_checksums: bool,
+) -> Vec<u8> {
     let mut file = Vec::new();
     file.put_u64_le(control.system_identifier);
-    file.put_u32_le(CONTROL_VERSION);
-    file.put_u32_le(CATALOG_VERSION);
+    file.put_u32_le(version.control_version);
+    file.put_u32_le(version.catalog_version);
     file.put_u64_le(SHUT_DOWN.into());
     file.put_u64_le(checkpoint.time);
     file.put_u64_le(checkpoint.redo.0);
-    file.extend(checkpoint.encode());
+    file.extend(checkpoint.encode(version));
     file.put_u64_le(FIRST_UNLOGGED_POSITION);
 
     file.resize(PARAMETERS_AT, 0);
@@ -103,14 +118,18 @@ pub fn encode(control: &Control, checkpoint: &Checkpoint) -> Vec<u8> {
     parameters.limits.into_iter().for_each(|limit| file.put_u32_le(limit));
     file.put_u32_le(parameters.tracks_commit_times.into());
 
-    // Data checksums stay off: storage has its own.
-    file.resize(NONCE_AT, 0);
+    file.resize(DATA_CHECKSUMS_AT, 0);
+    file.put_u32_le(if has_data_checksums { DATA_CHECKSUM_VERSION } else { 0 });
     (&mut file[FLOAT_SAMPLE_AT..]).put_f64_le(FLOAT_SAMPLE);
     (&mut file[SEGMENT_BYTES_AT..]).put_u32_le(SEGMENT_BYTES as u32);
     for (_, offset, value) in BUILD {
         (&mut file[offset..]).put_u32_le(value);
     }
+    if version.control_has_char_signedness {
+        file.put_u8(control.traits().is_char_signed.into());
+    }
     file.extend(control.authentication_nonce);
+    file.resize(file.len().next_multiple_of(size_of::<u32>()), 0);
     file.put_u32_le(checksum(&file));
     file.resize(CONTENT_BYTES, 0);
     file

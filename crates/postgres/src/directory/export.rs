@@ -7,8 +7,8 @@ use bytes::{Bytes, BytesMut};
 use silt_base::{Error, Lsn, Result};
 
 use super::{Access, PagedFile, SmallFile, Snapshot};
-use crate::page::PAGE_BYTES;
-use crate::{Sequences, Store};
+use crate::page::{self, PAGE_BYTES};
+use crate::{Sequences, Store, key};
 
 const TAR_BLOCK_BYTES: u64 = 512;
 /// An archive ends with two blocks of zeros.
@@ -23,6 +23,7 @@ pub struct Export {
     position: Lsn,
     length: u64,
     sequences: Sequences,
+    has_data_checksums: bool,
     /// `pg_control` is last, so that Postgres does not start from half an archive.
     parts: VecDeque<Part>,
 }
@@ -35,22 +36,27 @@ enum Part {
 }
 
 impl Export {
-    /// `image_lsn` is where the tenant's first timeline begins.
+    /// `image_lsn` is where the tenant's first timeline begins. Unless `data_checksums` says
+    /// otherwise, the archive has them if the tenant's `initdb` or the source of its import did.
     pub async fn begin(
         store: &impl Store,
         at: Lsn,
         image_lsn: Lsn,
+        data_checksums: Option<bool>,
         now: SystemTime,
     ) -> Result<Self> {
         let snapshot = Snapshot::read(store, at).await?;
-        let boot = snapshot.boot(Access::Write, now);
+        let has_data_checksums =
+            data_checksums.unwrap_or(snapshot.control.traits().has_data_checksums);
+        let boot = snapshot.boot(Access::Export { has_data_checksums }, now);
         let time = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
         let sequences = Sequences::new(image_lsn);
-        let mut export = Self { position: at, length: 0, sequences, parts: VecDeque::new() };
+        let mut export =
+            Self { position: at, length: 0, sequences, has_data_checksums, parts: VecDeque::new() };
 
         for directory in &boot.directories {
             export.push(header(directory, None, time)?);
-            for file in snapshot.list(store, at, directory, 0..=u32::MAX).await? {
+            for file in snapshot.list(store, store, at, directory, 0..=u32::MAX).await? {
                 export.push(header(
                     &format!("{directory}/{}", file.name),
                     Some(file.length),
@@ -110,13 +116,22 @@ impl Export {
         let mut pages = store.get_many(&keys, self.position).await?;
         self.sequences.skip_unlogged_values(store, self.position, &keys, &mut pages).await?;
         let mut chunk = BytesMut::zeroed((end - start) as usize);
-        for (target, page) in chunk.chunks_mut(PAGE_BYTES).zip(pages) {
+        for ((target, page), key) in
+            chunk.as_chunks_mut::<PAGE_BYTES>().0.iter_mut().zip(pages).zip(keys)
+        {
             match page {
                 Some(page) if page.len() == PAGE_BYTES => target.copy_from_slice(&page),
                 Some(_) => {
                     return Err(Error::damaged(format_args!("{} has a short page", file.name)));
                 }
                 None => {}
+            }
+            // An SLRU's pages have no header.
+            if self.has_data_checksums
+                && key.kind != key::STATUS
+                && let Some(checksum) = page::checksum(target, key.block)
+            {
+                page::header::CHECKSUM.write(target, checksum)?;
             }
         }
         Ok(chunk.freeze())

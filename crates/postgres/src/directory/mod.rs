@@ -1,5 +1,6 @@
 //! Presents the keys at one position as the data directory of a Postgres that shut down there.
 
+pub(crate) mod bloom;
 mod boot;
 pub(crate) mod control;
 mod export;

@@ -2,7 +2,7 @@
 
 use crate::key::Database;
 use crate::page::PAGE_BYTES;
-use crate::{Fork, PageId, RelationFile};
+use crate::{Fork, PageId, RelationFile, Version};
 
 /// A fork is cut into files of one gigabyte.
 pub const FILE_BLOCKS: u32 = 131_072;
@@ -11,8 +11,6 @@ pub const VERSION_FILE: &str = "PG_VERSION";
 pub const RELATION_MAP_FILE: &str = "pg_filenode.map";
 pub const TABLESPACES: &str = "pg_tblspc";
 pub const PREPARED: &str = "pg_twophase";
-/// Every tablespace has one directory, named for the major version and the catalog's.
-pub const TABLESPACE_VERSION: &str = "PG_15_202209061";
 
 const DEFAULT_TABLESPACE: u32 = 1663;
 
@@ -20,11 +18,11 @@ impl Database {
     /// The catalogs that all databases share.
     pub const GLOBAL: Self = Self { tablespace: 1664, id: 0 };
 
-    pub fn path(self) -> String {
+    pub fn path(self, version: Version) -> String {
         match self {
             Self::GLOBAL => "global".into(),
             Self { tablespace: DEFAULT_TABLESPACE, id } => format!("base/{id}"),
-            Self { tablespace, id } => format!("{}/{id}", tablespace_path(tablespace)),
+            Self { tablespace, id } => format!("{}/{id}", tablespace_path(version, tablespace)),
         }
     }
 
@@ -32,15 +30,37 @@ impl Database {
         let (tablespace, id) = match *path.split('/').collect::<Vec<_>>() {
             ["global"] => return Some(Self::GLOBAL),
             ["base", id] => (DEFAULT_TABLESPACE, id),
-            [TABLESPACES, tablespace, TABLESPACE_VERSION, id] => (number(tablespace)?, id),
+            [TABLESPACES, tablespace, directory, id]
+                if Version::ALL.into_iter().any(|it| tablespace_directory(it) == directory) =>
+            {
+                (number(tablespace)?, id)
+            }
             _ => return None,
         };
         Some(Self { tablespace, id: number(id)? })
     }
 }
 
-pub fn tablespace_path(tablespace: u32) -> String {
-    format!("{TABLESPACES}/{tablespace}/{TABLESPACE_VERSION}")
+pub fn tablespace_path(version: Version, tablespace: u32) -> String {
+    format!("{TABLESPACES}/{tablespace}/{}", tablespace_directory(version))
+}
+
+/// `TABLESPACE_VERSION_DIRECTORY`: the one directory of every tablespace.
+pub fn tablespace_directory(version: Version) -> String {
+    format!("PG_{}_{}", version.major, version.catalog_version)
+}
+
+/// The file of the prepared transaction whose `FullTransactionId` is `full_xid`.
+pub fn two_phase_file(version: Version, full_xid: u64) -> String {
+    match version.two_phase_name_has_epoch {
+        true => format!("{PREPARED}/{full_xid:016X}"),
+        false => format!("{PREPARED}/{:08X}", full_xid as u32),
+    }
+}
+
+/// The xid that a file in `pg_twophase` is named for, with or without its epoch.
+pub fn two_phase_xid(name: &str) -> Option<u32> {
+    u64::from_str_radix(name, 16).ok().map(|full_xid| full_xid as u32)
 }
 
 pub fn status_segment_name(segment: u32) -> String {
@@ -99,7 +119,10 @@ mod tests {
     fn paths_survive_the_round_trip() {
         for path in ["global/1262", "base/5/16384_vm", "pg_tblspc/7/PG_15_202209061/5/9_fsm.12"] {
             let file = RelationPath::parse(path).unwrap();
-            assert_eq!(format!("{}/{}", file.relation.directory().path(), file.name()), path);
+            assert_eq!(
+                format!("{}/{}", file.relation.directory().path(Version::OLDEST), file.name()),
+                path
+            );
         }
         let third = RelationPath::parse("base/5/9.2").unwrap();
         assert_eq!(third.page_at(8192).block, 2 * FILE_BLOCKS + 1);

@@ -1,7 +1,14 @@
 //! The settings that a compute's Postgres must run with.
 
+use crate::Version;
+
 /// Only the command line outranks `ALTER SYSTEM`, and no session can change any of these.
-pub const PINNED: [(&str, &str); 12] = [
+pub fn pinned(version: Version) -> impl Iterator<Item = (&'static str, &'static str)> {
+    PINNED.into_iter().chain(version.pinned_settings.iter().copied())
+}
+
+/// In every version.
+const PINNED: [(&str, &str); 12] = [
     // Below this, bulk loads skip the log.
     ("wal_level", "replica"),
     // The flush of the WAL is what waits for the acceptors. No other flush does anything.

@@ -7,7 +7,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::fs::PermissionsExt;
 
-use silt_base::{Context, Error, Result};
+use silt_base::{Context, Error, Lsn, Result};
 
 use super::workshop::{self, ROLES, Workshop};
 use super::{ADMIN_ROLE, APP_DATABASE, APP_ROLE, SANITIZE, SANITIZE_REPORT};
@@ -30,6 +30,7 @@ const LEFT_BEHIND: [&str; 4] =
 const FIRST_SUPERUSER: &str = "SELECT rolname FROM pg_authid WHERE oid = 10";
 /// A connection limit of -2 marks a database that is half dropped.
 const DATABASES: &str = "SELECT datname FROM pg_database WHERE datallowconn AND datconnlimit <> -2";
+const REPLAYED: &str = "SELECT coalesce(pg_last_wal_replay_lsn(), '0/0')";
 const TABLE_COUNT: &str = "SELECT count(*) FROM pg_class WHERE oid >= 16384 AND relkind = 'r'";
 const MISSING_EXTENSIONS: &str =
     "SELECT extname FROM pg_extension EXCEPT SELECT name FROM pg_available_extensions";
@@ -43,10 +44,16 @@ pub struct Adopted {
     tables: u64,
 }
 
-pub fn adopt(workshop: &Workshop) -> Result<Vec<Adopted>> {
+/// `recovered` runs once the copy has been recovered, before anything is changed. It is told where
+/// the WAL that was replayed ends.
+pub fn adopt(
+    workshop: &Workshop,
+    recovered: impl FnOnce(Lsn) -> Result<()>,
+) -> Result<Vec<Adopted>> {
     let has_data_checksums = make_startable(workshop)?;
-    let first =
-        workshop.query(TEMPLATE_DATABASE, FIRST_SUPERUSER).context("recovering the copy")?;
+    let replayed = workshop.query(TEMPLATE_DATABASE, REPLAYED).context("recovering the copy")?;
+    recovered(replayed.concat().parse()?)?;
+    let first = workshop.query(TEMPLATE_DATABASE, FIRST_SUPERUSER)?;
     if has_data_checksums {
         workshop::run(workshop.binaries.command("pg_checksums").arg(workshop.data()))?;
     }
@@ -74,7 +81,8 @@ pub fn adopt(workshop: &Workshop) -> Result<Vec<Adopted>> {
         counted.push(Adopted { name: database, tables });
     }
     if !is_export {
-        workshop.execute(TEMPLATE_DATABASE, GRANT_OWNERS)?;
+        let privileges = workshop.binaries.version().app_privileges;
+        workshop.execute(TEMPLATE_DATABASE, &[GRANT_OWNERS, privileges].join("\n"))?;
     }
     Ok(counted)
 }
@@ -133,7 +141,7 @@ fn make_startable(workshop: &Workshop) -> Result<bool> {
     let prepared = PREPARED_TRANSACTIONS_MIN.max(parameters.prepared_transactions_max() as usize);
     workshop.configure(prepared, parameters.tracks_commit_times)?;
     workshop.binaries.account().take(&data)?;
-    Ok(file.has_data_checksums)
+    Ok(file.control.traits().has_data_checksums)
 }
 
 /// Returns its number of tables.

@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use silt_base::{Context, Error, Key, Lsn, Result};
 
+use crate::directory::bloom;
 use crate::directory::control::ControlFile;
 use crate::directory::path::{self, FILE_BLOCKS, RelationPath};
 use crate::key::{self, Database};
@@ -16,13 +17,12 @@ use crate::page::{PAGE_BYTES, header};
 use crate::state::{CommitTime, Control, Item, LastRecord, LatestCommit, Setbacks};
 use crate::status::{Area, SEGMENT_PAGES};
 use crate::wal::layout::{self, Boundary, LOG_PAGE_BYTES, SEGMENT_BYTES};
-use crate::{Fork, RelationFile};
+use crate::{Fork, RelationFile, Version};
 
 /// Postgres uses this to tell its own log from another cluster's, and an image leaves its log
 /// behind. Having one for all tenants lets a Postgres be started before its tenant is known.
 const SYSTEM_IDENTIFIER: u64 = u64::from_be_bytes(*b"Silt\0\0\0\0");
 
-#[derive(Clone)]
 pub enum Values {
     One(Bytes),
     /// The values of consecutive keys.
@@ -43,6 +43,7 @@ impl Values {
 
 pub struct Contents {
     root: PathBuf,
+    pub version: Version,
     pub position: Lsn,
     /// By first key, ascending.
     pub sources: Vec<(Key, Values)>,
@@ -58,7 +59,8 @@ impl Contents {
         // one begins with a segment, safely after the checkpoint.
         let last_start = file.checkpoint.redo;
         let position = layout::round_up(last_start + LOG_PAGE_BYTES, SEGMENT_BYTES);
-        let mut contents = Self { root: root.into(), position, sources: Vec::new() };
+        let mut contents =
+            Self { root: root.into(), version: file.version, position, sources: Vec::new() };
 
         let (mut counters, next_xid) = (file.checkpoint.counters, file.checkpoint.next_xid);
         counters.oldest_member = contents.oldest_member(counters.next_member)?;
@@ -74,6 +76,7 @@ impl Contents {
             SYSTEM_IDENTIFIER,
             control.authentication_nonce,
             control.parameters,
+            control.traits(),
         ));
         contents.add_item(&counters);
         contents.add_item(&next_xid);
@@ -81,6 +84,9 @@ impl Contents {
         contents.add_item(&LatestCommit { time, next_xid, last_end: Some(position) });
         contents.add_item(&Setbacks::default());
         contents.add_item(&LastRecord::from(Boundary { last_start, end: position }));
+        if !contents.version.logs_bloom_init_fork {
+            bloom::image_entries().into_iter().for_each(|(key, value)| contents.add(key, value));
+        }
         contents.add_prepared()?;
         contents.add_databases()?;
         contents.sources.sort_unstable_by_key(|(key, _)| *key);
@@ -120,7 +126,7 @@ impl Contents {
 
     fn add_prepared(&mut self) -> Result<()> {
         for name in self.names(path::PREPARED)? {
-            if let Ok(xid) = u32::from_str_radix(&name, 16) {
+            if let Some(xid) = path::two_phase_xid(&name) {
                 self.add(key::prepared(xid), fs::read(self.root.join(path::PREPARED).join(name))?);
             }
         }
@@ -131,7 +137,7 @@ impl Contents {
         let mut parents = vec!["base".to_owned()];
         for id in self.names(path::TABLESPACES)?.iter().filter_map(|name| name.parse().ok()) {
             self.add(key::tablespace(id), Bytes::new());
-            parents.push(path::tablespace_path(id));
+            parents.push(path::tablespace_path(self.version, id));
         }
         self.add_database(Database::GLOBAL)?;
         for parent in parents {
@@ -145,7 +151,7 @@ impl Contents {
     }
 
     fn add_database(&mut self, database: Database) -> Result<()> {
-        let directory = database.path();
+        let directory = database.path(self.version);
         let map = self.root.join(&directory).join(path::RELATION_MAP_FILE);
         self.add(database.key(), if map.try_exists()? { fs::read(map)? } else { Vec::new() });
 
@@ -187,7 +193,7 @@ impl Contents {
     }
 
     fn path_of(&self, file: RelationPath) -> PathBuf {
-        self.root.join(file.relation.directory().path()).join(file.name())
+        self.root.join(file.relation.directory().path(self.version)).join(file.name())
     }
 
     /// The pages of an index end in a special space, and those of a table do not.

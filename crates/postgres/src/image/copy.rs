@@ -11,18 +11,21 @@ use rustix::fs::{Mode, OFlags};
 use silt_base::{Context, Error, Result};
 
 use super::Progress;
-use crate::directory::path::{TABLESPACES, VERSION_FILE, tablespace_path};
+use super::bulk::Bulk;
+use crate::Version;
+use crate::directory::path::{TABLESPACES, VERSION_FILE, tablespace_directory};
 
 const WAL: &str = "pg_wal";
 /// Present in a directory that is itself a base backup.
-const BACKUP_LABEL: &str = "backup_label";
+pub const BACKUP_LABEL: &str = "backup_label";
 /// A common place for the server's own log, which is often a link and holds no data.
 const SERVER_LOG: &str = "pg_log";
 
 /// The copy has no links, through which Postgres could reach the source.
-pub fn copy_data(source: &Path, target: &Path, progress: Progress) -> Result<()> {
+pub fn copy_data(source: &Path, bulk: &mut Bulk, progress: Progress) -> Result<()> {
+    let (version, target) = (bulk.version, &bulk.root.clone());
     let owner = fs::metadata(source)?.uid();
-    let mut copy = Copy { source, target, owner, files: Vec::new(), bytes: 0 };
+    let mut copy = Copy { version, source, target, owner, files: Vec::new(), bytes: 0 };
     fs::create_dir(target)?;
     for entry in fs::read_dir(source)? {
         let name = entry?.file_name();
@@ -33,15 +36,20 @@ pub fn copy_data(source: &Path, target: &Path, progress: Progress) -> Result<()>
         }
     }
     let mut done = 0;
-    for path in &copy.files {
-        done += copy.copy_file(path).context(path.display())?;
+    let mut advance = |bytes| {
+        done += bytes;
         progress(done, copy.bytes);
+    };
+    for path in &copy.files {
+        let (mut file, length) = copy.open(path).context(path.display())?;
+        bulk.add_file(path, length, &mut file, &mut advance).context(path.display())?;
     }
     Ok(())
 }
 
 /// Paths other than `source` and `target` are relative to both.
 struct Copy<'a> {
+    version: Version,
     source: &'a Path,
     target: &'a Path,
     /// The user who owns `source`.
@@ -71,10 +79,10 @@ impl Copy<'_> {
             self.check_owner(&metadata).context(path.display())?;
             fs::create_dir(self.target.join(&path))?;
             // A tablespace's location may also hold the files of other versions and programs.
-            let own = PathBuf::from(tablespace_path(0));
+            let own = tablespace_directory(self.version);
             for entry in fs::read_dir(from)? {
                 let name = entry?.file_name();
-                if name != "lost+found" && (!is_tablespace || own.ends_with(&name)) {
+                if name != "lost+found" && (!is_tablespace || name == *own) {
                     self.survey(path.join(name))?;
                 }
             }
@@ -82,16 +90,16 @@ impl Copy<'_> {
         Ok(())
     }
 
-    fn copy_file(&self, path: &Path) -> Result<u64> {
+    /// The file, and its length.
+    fn open(&self, path: &Path) -> Result<(File, u64)> {
         let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits().cast_signed();
-        let mut from =
-            File::options().read(true).custom_flags(flags).open(self.source.join(path))?;
+        let from = File::options().read(true).custom_flags(flags).open(self.source.join(path))?;
         let metadata = from.metadata()?;
         if !metadata.is_file() {
             return Err(Error::conflict("it was replaced while it was being copied"));
         }
         self.check_owner(&metadata)?;
-        Ok(std::io::copy(&mut from, &mut File::create_new(self.target.join(path))?)?)
+        Ok((from, metadata.len()))
     }
 
     /// Refuses what the directory's owner could not have read by itself.

@@ -1,7 +1,6 @@
 //! Copies someone's own Postgres into a workshop. The source is only ever read.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::str::FromStr;
@@ -11,15 +10,14 @@ use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 use silt_base::{Context, Error, Result};
 
+use super::bulk::Bulk;
 use super::copy::copy_data;
-use super::workshop::{self, Workshop};
-use crate::MAJOR_VERSION;
+use super::{base_backup, workshop};
 use crate::directory::control::ControlFile;
-use crate::directory::path::{CONTROL_FILE, TABLESPACES, VERSION_FILE};
+use crate::directory::path::{CONTROL_FILE, VERSION_FILE};
+use crate::{Binaries, Version};
 
 const PID_FILE: &str = "postmaster.pid";
-const TABLESPACES_QUERY: &str = "SELECT oid, pg_tablespace_location(oid) FROM pg_tablespace
-    WHERE pg_tablespace_location(oid) LIKE '/%' ORDER BY oid";
 
 /// Hears how many bytes have been copied, and of how many.
 pub type Progress<'a> = &'a mut dyn FnMut(u64, u64);
@@ -43,36 +41,50 @@ impl FromStr for Source {
 }
 
 impl Source {
+    /// This machine's programs of the source's version.
+    pub(super) fn binaries(&self) -> Result<Binaries> {
+        let release = match self {
+            Self::Server(connection) => {
+                Server { connection, binaries: &Binaries::newest()? }.ask("SHOW server_version")?
+            }
+            Self::Directory(directory) => fs::read_to_string(directory.join(VERSION_FILE))
+                .map_err(|error| {
+                    Error::invalid(format_args!(
+                        "this is no data directory: {VERSION_FILE}: {error}"
+                    ))
+                })
+                .context(directory.display())?,
+        };
+        let major = release.split(|it: char| !it.is_ascii_digit()).next().unwrap_or_default();
+        let version = major.parse().and_then(Version::of).map_err(|error| {
+            Error::invalid(format_args!("{error}. Create a tenant, and load a pg_dump into it"))
+        })?;
+        Binaries::find(version.major)
+    }
+
     /// Returns the database that a connection to the source lands in, if it is a server.
-    pub(super) fn copy(&self, workshop: &Workshop, progress: Progress) -> Result<Option<String>> {
+    pub(super) fn copy(
+        &self,
+        binaries: &Binaries,
+        bulk: &mut Bulk,
+        progress: Progress,
+    ) -> Result<Option<String>> {
         match self {
-            Self::Server(connection) => Server { connection, workshop }.copy(progress).map(Some),
-            Self::Directory(directory) => copy_directory(directory, &workshop.data(), progress)
+            Self::Server(connection) => {
+                Server { connection, binaries }.copy(bulk, progress).map(Some)
+            }
+            Self::Directory(directory) => copy_directory(directory, bulk, progress)
                 .context(directory.display())
                 .map(|()| None),
         }
     }
 }
 
-fn check_version(found: &str) -> Result<()> {
-    if found.split(['.', ' ']).next() == Some(&MAJOR_VERSION.to_string()) {
-        return Ok(());
-    }
-    Err(Error::invalid(format_args!(
-        "this is PostgreSQL {found}, and Silt runs only version {MAJOR_VERSION}: \
-         create a tenant, and load a pg_dump into it"
-    )))
-}
-
-fn copy_directory(source: &Path, target: &Path, progress: Progress) -> Result<()> {
-    let version = fs::read_to_string(source.join(VERSION_FILE)).map_err(|error| {
-        Error::invalid(format_args!("this is no data directory: {VERSION_FILE}: {error}"))
-    })?;
-    check_version(version.trim())?;
+fn copy_directory(source: &Path, bulk: &mut Bulk, progress: Progress) -> Result<()> {
     let control = stopped_control(source)?;
-    ControlFile::decode(&control)?;
-
-    copy_data(source, target, progress)?;
+    // A server verifies the pages that it sends.
+    bulk.checks_pages = ControlFile::decode(&control)?.control.traits().has_data_checksums;
+    copy_data(source, bulk, progress)?;
     if stopped_control(source)? != control {
         return Err(Error::conflict("Postgres ran there while it was being copied"));
     }
@@ -96,34 +108,15 @@ fn stopped_control(directory: &Path) -> Result<Vec<u8>> {
 
 struct Server<'a> {
     connection: &'a str,
-    workshop: &'a Workshop,
+    binaries: &'a Binaries,
 }
 
 impl Server<'_> {
-    fn copy(&self, progress: Progress) -> Result<String> {
-        check_version(&self.ask("SHOW server_version")?)?;
-        let (data, tablespaces) = (self.workshop.data(), self.ask(TABLESPACES_QUERY)?);
-        let outside = || tablespaces.lines().filter_map(|line| line.split_once('|'));
-        let escape = |path: &str| path.replace('=', "\\=");
-
-        let mut backup = self.client("pg_basebackup");
-        backup.args(["--checkpoint=fast", "--no-sync", "--no-manifest", "--progress", "--pgdata"]);
-        backup.arg(&data);
-        for (id, location) in outside() {
-            let landing = data.with_file_name(id).display().to_string();
-            backup.arg(format!("--tablespace-mapping={}={}", escape(location), escape(&landing)));
-        }
-        run_backup(backup, progress)?;
-
-        // The backup was told where to put only the tablespaces that there were.
-        if self.ask(TABLESPACES_QUERY)? != tablespaces {
-            return Err(Error::conflict("the source's tablespaces changed while it was copied"));
-        }
-        for (id, _) in outside() {
-            let link = data.join(TABLESPACES).join(id);
-            fs::remove_file(&link)?;
-            fs::rename(data.with_file_name(id), link)?;
-        }
+    fn copy(&self, bulk: &mut Bulk, progress: Progress) -> Result<String> {
+        let tablespaces = self.ask("SELECT oid FROM pg_tablespace")?;
+        let tablespaces =
+            Vec::from_iter(tablespaces.lines().filter(|it| it.parse::<u32>().is_ok()));
+        base_backup::stream(self.client("pg_basebackup"), &tablespaces, bulk, progress)?;
         self.ask("SELECT current_database()")
     }
 
@@ -136,7 +129,7 @@ impl Server<'_> {
     /// Runs as the caller, whose environment and files may hold the credentials. A URL's password
     /// is kept out of the list of processes.
     fn client(&self, program: &str) -> Command {
-        let mut command = Command::new(self.workshop.binaries.path(program));
+        let mut command = Command::new(self.binaries.path(program));
         command.stdin(Stdio::null()).args(["--no-password", "--dbname"]);
         let split = || {
             let (scheme, rest) = self.connection.split_once("://")?;
@@ -151,27 +144,5 @@ impl Server<'_> {
             None => command.arg(self.connection),
         };
         command
-    }
-}
-
-/// Passes on lines such as `1024/8192 kB (12%), 0/1 tablespace`, and keeps others for an error.
-fn run_backup(mut backup: Command, progress: Progress) -> Result<()> {
-    let mut child =
-        backup.env("LC_ALL", "C").stderr(Stdio::piped()).spawn().context("pg_basebackup")?;
-    let mut complaint = String::new();
-    for line in BufReader::new(child.stderr.take().expect("it is piped")).split(b'\n') {
-        let line = String::from_utf8_lossy(&line?).into_owned();
-        let kilobytes = || -> Option<(u64, u64)> {
-            let (done, total) = line.split_once(" kB")?.0.trim().split_once('/')?;
-            Some((done.parse().ok()?, total.parse().ok()?))
-        };
-        match kilobytes() {
-            Some((done, total)) => progress(done << 10, total << 10),
-            None => complaint += &format!("\n{line}"),
-        }
-    }
-    match child.wait()?.success() {
-        true => Ok(()),
-        false => Err(Error::invalid(format_args!("the base backup failed:{complaint}"))),
     }
 }

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 use silt_base::{Context, Result};
 
+use crate::Version;
 use crate::page::Scalar;
 use crate::wal::layout::{LOG_PAGE_BYTES, RECORD_ALIGNMENT};
 use crate::wal::operation::tablespace;
@@ -18,7 +19,7 @@ use crate::wal::record::{self, HEADER_BYTES, Header, Manager, Record};
 const PAGE_BYTES: usize = LOG_PAGE_BYTES as usize;
 const SEGMENT_NAME_BYTES: usize = 24;
 /// The name of a segment begins with its timeline.
-const TIMELINE_DIGITS: usize = 8;
+pub const TIMELINE_DIGITS: usize = 8;
 /// Far more than the longest location takes, and so little that a record spans two pages at most.
 const RECORD_BYTES_MAX: usize = 4096;
 
@@ -31,10 +32,8 @@ pub fn keep_inside(data_directory: &Path) -> Result<()> {
     for entry in fs::read_dir(&directory).context("pg_wal")? {
         let entry = entry?;
         let name = entry.file_name().to_string_lossy().into_owned();
-        let is_segment =
-            name.len() == SEGMENT_NAME_BYTES && name.bytes().all(|it| it.is_ascii_hexdigit());
         // A link could lead out of the copy.
-        if is_segment && entry.file_type()?.is_file() {
+        if is_segment_name(&name) && entry.file_type()?.is_file() {
             names.push(name);
         }
     }
@@ -49,6 +48,15 @@ pub fn keep_inside(data_directory: &Path) -> Result<()> {
         }
     }
     Ok(())
+}
+
+pub fn is_segment_name(name: &str) -> bool {
+    name.len() == SEGMENT_NAME_BYTES && name.bytes().all(|it| it.is_ascii_hexdigit())
+}
+
+/// `SizeOfXLogLongPHD` and `SizeOfXLogShortPHD`. The source's segments may be of any size.
+pub fn page_header_bytes(begins_segment: bool) -> usize {
+    if begins_segment { 40 } else { 24 }
 }
 
 /// The last record of the segment goes on in one of the files of `following`.
@@ -78,8 +86,9 @@ fn patch_record(page: &WalPage, start: usize, next: Option<&WalPage>) -> Result<
     let rest = next.map_or(&[][..], |next| &next.bytes[next.header_bytes()..]);
     let mut bytes = [&page.bytes[start..], rest].concat();
     bytes.truncate(u32::load(&bytes[..u32::BYTES]) as usize);
+    // Every version has this record alike.
     let Ok(Record { manager: Manager::Tablespace, operation: tablespace::CREATE, main, .. }) =
-        Record::decode(&bytes)
+        Record::decode(Version::OLDEST, &bytes)
     else {
         return Ok(());
     };
@@ -114,9 +123,8 @@ impl<'a> WalPage<'a> {
         Ok(file.write_all_at(bytes, self.number * LOG_PAGE_BYTES + at as u64)?)
     }
 
-    /// `SizeOfXLogLongPHD` and `SizeOfXLogShortPHD`. The source's segments may be of any size.
     fn header_bytes(&self) -> usize {
-        if self.number == 0 { 40 } else { 24 }
+        page_header_bytes(self.number == 0)
     }
 
     /// Where those records begin on this page that may create a tablespace.
@@ -162,9 +170,9 @@ mod tests {
         let start = Lsn(boundary - LOG_PAGE_BYTES);
         let filler = record(Manager::LogicalMessage, &vec![7; PAGE_BYTES - 24 - 29 - gap]);
         let mut wal = vec![0; (start.0 - (SEGMENT_BYTES - 2 * LOG_PAGE_BYTES)) as usize];
-        wal.extend(lay_out(&filler, start, 0));
+        wal.extend(lay_out(Version::OLDEST, &filler, start, 0));
         let create = record(Manager::Tablespace, &[&[1, 2, 3, 4], location].concat());
-        wal.extend(lay_out(&create, Lsn(boundary - gap as u64), 0));
+        wal.extend(lay_out(Version::OLDEST, &create, Lsn(boundary - gap as u64), 0));
         wal.resize(3 * PAGE_BYTES, 0);
         wal
     }

@@ -4,13 +4,13 @@ use std::fs;
 use std::io::{Seek, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use silt_base::{Context, Error, Result};
 use tempfile::TempDir;
 
 use super::{ADMIN_ROLE, APP_DATABASE};
 use crate::Binaries;
+pub(super) use crate::binaries::run;
 use crate::directory::settings;
 
 pub const ROLES: &str = include_str!("sql/roles.sql");
@@ -25,12 +25,13 @@ pub struct Workshop {
 }
 
 impl Workshop {
-    pub fn new(parent: &Path) -> Result<Self> {
-        let binaries = Binaries::find()?;
+    /// An unusable `parent` is reported before `binaries` is called, which may wait for a server.
+    pub fn new(parent: &Path, binaries: impl FnOnce() -> Result<Binaries>) -> Result<Self> {
         let root =
             tempfile::Builder::new().prefix("silt-image-").tempdir_in(std::path::absolute(parent)?);
         let root = root.context(format_args!("making a directory in {}", parent.display()))?;
         fs::set_permissions(root.path(), fs::Permissions::from_mode(0o700))?;
+        let binaries = binaries()?;
         binaries.account().take(root.path())?;
         Ok(Self { binaries, root })
     }
@@ -44,7 +45,8 @@ impl Workshop {
         initdb.args(["--no-sync", "--auth=trust", "--encoding=UTF8", "--locale=C.UTF-8"]);
         run(initdb.args(["--username", ADMIN_ROLE, "--pgdata"]).arg(self.data()))?;
         self.configure(settings::PREPARED_TRANSACTIONS_MIN, false)?;
-        self.execute("postgres", &[ROLES, CREATE_DATABASE, SETTLE].join("\n"))?;
+        let privileges = self.binaries.version().app_privileges;
+        self.execute("postgres", &[ROLES, privileges, CREATE_DATABASE, SETTLE].join("\n"))?;
         self.execute("template1", SETTLE)?;
         self.execute(APP_DATABASE, SETTLE)?;
         Ok(())
@@ -53,7 +55,8 @@ impl Workshop {
     /// Replaces the directory's configuration by a compute's. The image then records the same
     /// parameters as a compute has, and the first start need not log a change.
     pub fn configure(&self, prepared_transactions: usize, tracks_commit_times: bool) -> Result<()> {
-        let pinned = settings::PINNED.map(|(name, value)| format!("{name} = '{value}'\n")).concat();
+        let pinned = settings::pinned(self.binaries.version());
+        let pinned: String = pinned.map(|(name, value)| format!("{name} = '{value}'\n")).collect();
         let configuration = format!(
             "{pinned}max_prepared_transactions = {prepared_transactions}\n\
              track_commit_timestamp = {tracks_commit_times}\n\
@@ -102,18 +105,4 @@ impl Workshop {
             .map(|digits| hex::decode(digits.unwrap_or_default()).map_err(Error::internal))
             .collect()
     }
-}
-
-/// Returns what the command printed, or its last words if it fails.
-pub fn run(command: &mut Command) -> Result<String> {
-    const LINES_SHOWN: usize = 6;
-    let program = Path::new(command.get_program()).file_name().unwrap_or_default().to_owned();
-    let output = command.output().context(format_args!("running {}", program.display()))?;
-    if output.status.success() {
-        return Ok(String::from_utf8_lossy(&output.stdout).into_owned());
-    }
-    let complaint = String::from_utf8_lossy(&output.stderr);
-    let lines: Vec<_> = complaint.lines().collect();
-    let last = lines[lines.len().saturating_sub(LINES_SHOWN)..].join("\n");
-    Err(Error::invalid(format_args!("{} failed ({}): {last}", program.display(), output.status)))
 }

@@ -11,7 +11,7 @@ mod transactions;
 mod vacancies;
 
 use bytes::{Buf, Bytes, BytesMut};
-use silt_base::{Change, Lsn, Result, Shard};
+use silt_base::{Change, Error, Lsn, Result, Shard};
 
 use self::copy::DatabaseCopy;
 use self::files::Files;
@@ -23,7 +23,7 @@ use crate::wal::Boundary;
 use crate::wal::effect::{Effect, FileEffect, TransactionEffect};
 use crate::wal::frame::{Frame, Framer};
 use crate::wal::record::Record;
-use crate::{Store, history};
+use crate::{Store, Version, history};
 
 /// Says which record a list of changes belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +36,7 @@ pub struct Step {
 
 /// The ingest of one shard of one timeline.
 pub struct Ingest {
+    version: Version,
     /// The end of the last record whose changes have all been handed out.
     position: Lsn,
     /// The log from `position` on.
@@ -67,10 +68,19 @@ struct Before<'a, S> {
 
 impl Ingest {
     /// `position` is a record's end, up to which the store holds this shard.
-    pub fn new(shard: Shard, position: Lsn) -> Self {
-        let (framer, translator) = Default::default();
+    pub fn new(version: Version, shard: Shard, position: Lsn) -> Self {
+        let (framer, translator) = (Framer::new(version), Translator::default());
         let output = Output::new(shard);
-        Self { position, log: Bytes::new(), framer, translator, output, known: None, copy: None }
+        Self {
+            version,
+            position,
+            log: Bytes::new(),
+            framer,
+            translator,
+            output,
+            known: None,
+            copy: None,
+        }
     }
 
     pub fn position(&self) -> Lsn {
@@ -140,11 +150,13 @@ impl Ingest {
             self.known = Some(known);
             return Ok(None);
         };
-        let copy =
-            known.apply(record, boundary.end, &mut self.translator, before, &mut self.output).await;
-        let copy = copy.map_err(|error| {
+        let locate = |error: Error| {
             error.context(format_args!("ingesting the log record at {}", boundary.last_start))
-        })?;
+        };
+        let record = Record::decode_intact(self.version, record).map_err(locate)?;
+        let copy =
+            known.apply(&record, boundary.end, &mut self.translator, before, &mut self.output);
+        let copy = copy.await.map_err(locate)?;
         self.copy = copy.map(|copy| (copy, boundary));
         known.last_start = Some(boundary.last_start);
         self.known = Some(known);
@@ -168,18 +180,17 @@ impl Known {
     /// Applies all of a record but the copying that it may ask for.
     async fn apply(
         &mut self,
-        bytes: &[u8],
+        record: &Record<'_>,
         end: Lsn,
         translator: &mut Translator,
         before: &Before<'_, impl Store>,
         output: &mut Output,
     ) -> Result<Option<DatabaseCopy>> {
-        let record = Record::decode_intact(bytes)?;
-        let effect = Effect::decode(&record)?;
-        for (page, value) in translator.translate(&record)? {
+        let effect = Effect::decode(record)?;
+        for (page, value) in translator.translate(record)? {
             self.files.write_page(page, value, output);
         }
-        brin_copy::apply(&record, before, output).await?;
+        brin_copy::apply(record, before, output).await?;
         if let Some(transactions) = &mut self.transactions {
             transactions.apply(record.xid, end, &effect, output);
         }

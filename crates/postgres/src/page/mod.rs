@@ -8,6 +8,7 @@
 //! A page may hold any bytes at all, so each operation checks what it relies on. One that fails
 //! can leave the page half changed.
 
+mod checksum;
 mod field;
 mod items;
 mod line_pointer;
@@ -15,6 +16,7 @@ mod removal;
 
 use silt_base::{Error, Lsn, Result};
 
+pub use self::checksum::checksum;
 pub use self::field::{Array, Field, Scalar, Tid};
 pub use self::line_pointer::{LinePointer, LineState};
 

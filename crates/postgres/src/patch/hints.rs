@@ -2,23 +2,14 @@
 
 use super::Finished;
 use crate::page::{Field, HEADER_BYTES, Layout, LinePointer, LineState, PAGE_BYTES, Page, header};
+use crate::redo::heap::tuple::{
+    self, CID, HEAP_COMBOCID, HEAP_MOVED, HEAP_XMAX_IS_MULTI, HEAP_XMAX_LOCK_ONLY, INFOMASK, XMAX,
+    XMIN,
+};
 
-// Fields of `HeapTupleHeaderData`, and the bits of its `t_infomask`.
-const XMIN: Field<u32> = Field::at(0);
-const XMAX: Field<u32> = Field::at(4);
-const CID: Field<u32> = Field::at(8);
-const INFOMASK: Field<u16> = Field::at(20);
-const TUPLE_HEADER_BYTES: usize = 23;
-
-const HEAP_COMBOCID: u16 = 0x0020;
-const HEAP_XMAX_LOCK_ONLY: u16 = 0x0080;
-/// `HEAP_XMIN_COMMITTED` and `HEAP_XMIN_INVALID`. Either is a hint, and both mean frozen.
-const XMIN_HINTS: u16 = 0x0300;
-/// `HEAP_XMAX_COMMITTED` and `HEAP_XMAX_INVALID`.
-const XMAX_HINTS: u16 = 0x0C00;
-const HEAP_XMAX_IS_MULTI: u16 = 0x1000;
-/// Tuples that a `VACUUM FULL` from before PostgreSQL 9.0 moved keep its xid in `t_cid`'s place.
-const HEAP_MOVED: u16 = 0xC000;
+/// Either is a hint, and both mean frozen.
+const XMIN_HINTS: u16 = tuple::HEAP_XMIN_COMMITTED | tuple::HEAP_XMIN_INVALID;
+const XMAX_HINTS: u16 = tuple::HEAP_XMAX_COMMITTED | tuple::HEAP_XMAX_INVALID;
 
 /// Most kinds of index end each page with a number that tells them apart.
 const PAGE_ID: Field<u16> = Field::at(PAGE_BYTES - 2);
@@ -77,7 +68,7 @@ pub fn heap_tuples(page: &Page) -> impl Iterator<Item = std::ops::Range<usize>> 
             let range = usize::from(offset)..usize::from(offset) + usize::from(length);
             let is_sound = range.start >= layout.upper
                 && range.end <= PAGE_BYTES
-                && range.len() >= TUPLE_HEADER_BYTES;
+                && range.len() >= tuple::HEADER_BYTES;
             (state == LineState::Normal && is_sound).then_some(range)
         })
     })

@@ -63,11 +63,13 @@ fn update(translation: &mut Translation) -> Result<()> {
     complete_split_of_child(translation, 1)
 }
 
+/// `XLOG_GIST_DELETE`, `gistxlogDelete`.
 fn remove_dead(translation: &mut Translation) -> Result<()> {
     let mut main = translation.main();
-    let (_conflict_xid, count) = (main.u32()?, main.u16()?);
+    let (_snapshot_conflict_horizon, ntodelete) = (main.u32()?, main.u16()?);
+    translation.skip_is_catalog_rel(&mut main)?;
     translation.edit(0, |delta, _| {
-        delta.push(Edit::RemoveItems(Slots::read(&mut main, count)?))?;
+        delta.push(Edit::RemoveItems(Slots::read(&mut main, ntodelete)?))?;
         delta.clear_flags(FLAGS, HAS_GARBAGE)
     })
 }

@@ -78,7 +78,10 @@ fn dispatch(translation: &mut Translation) -> Result<()> {
             record.blocks.iter().try_for_each(|block| translation.require_image(block.id))
         }
         // These have no image if full-page writes are off, and then change nothing.
-        (Manager::Xlog, xlog::HINT_IMAGE) => Ok(()),
+        (Manager::Xlog, xlog::HINT_IMAGE) => {
+            translation.pass_over(0);
+            Ok(())
+        }
         _ if record.blocks.is_empty() => Ok(()),
         _ => Err(Error::damaged("it names a page, and its type changes none")),
     }

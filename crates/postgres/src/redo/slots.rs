@@ -13,6 +13,10 @@ impl<'a> Slots<'a> {
         reader.take(count.into() * size_of::<u16>()).map(Self)
     }
 
+    pub fn of(bytes: &'a [u8]) -> Self {
+        Self(bytes)
+    }
+
     /// All that `reader` has left.
     pub fn rest(reader: Reader<'a>) -> Self {
         Self(reader.rest())

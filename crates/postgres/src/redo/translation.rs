@@ -12,15 +12,22 @@ pub(super) struct Translation<'a> {
     pub record: &'a Record<'a>,
     deltas: &'a mut Deltas,
     decompressed: &'a mut Vec<u8>,
+    /// One bit for each block id that has been [passed over](Self::pass_over).
+    passed_over: u64,
 }
 
 impl<'a> Translation<'a> {
     pub fn new(record: &'a Record, deltas: &'a mut Deltas, decompressed: &'a mut Vec<u8>) -> Self {
-        Self { record, deltas, decompressed }
+        Self { record, deltas, decompressed, passed_over: 0 }
     }
 
     pub fn main(&self) -> Reader<'a> {
         Reader::new(self.record.main)
+    }
+
+    /// Passes over `isCatalogRel` and its byte of padding, in the versions that have it.
+    pub fn skip_is_catalog_rel(&self, main: &mut Reader) -> Result<()> {
+        main.skip(if self.record.version.has_is_catalog_rel { 2 } else { 0 }).map(drop)
     }
 
     pub fn has_block(&self, id: u8) -> bool {
@@ -78,6 +85,11 @@ impl<'a> Translation<'a> {
         self.deltas.entry(page)
     }
 
+    /// For a block that the record may name without changing it.
+    pub fn pass_over(&mut self, id: u8) {
+        self.passed_over |= 1 << id;
+    }
+
     /// For a block that the record describes by its image alone.
     pub fn require_image(&self, id: u8) -> Result<()> {
         match image_to_apply(self.block(id)?) {
@@ -95,6 +107,11 @@ impl<'a> Translation<'a> {
             }
             if !self.is_seeded(block) {
                 self.restore(block)?;
+            }
+            // A minor release has added blocks to records before, under the same magic.
+            if self.deltas.get(block.page).is_none() && self.passed_over & 1 << block.id == 0 {
+                let id = block.id;
+                return Err(Error::damaged(format_args!("Silt does not know its block {id}")));
             }
             if block.will_initialize && !self.is_seeded(block) {
                 return Err(Error::damaged(format_args!("it fails to build {}", block.page)));

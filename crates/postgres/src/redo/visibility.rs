@@ -1,7 +1,7 @@
 //! The visibility map: two bits for each page of a table.
 //!
-//! Records clear bits without naming the map's page, which may not exist yet. An absent page is
-//! therefore an empty one.
+//! Before 17.11, records clear bits without naming the map's page, which may not exist yet. An
+//! absent page is therefore an empty one.
 
 use serde::{Deserialize, Serialize};
 use silt_base::{Lsn, Result, Value};
@@ -50,18 +50,27 @@ pub(super) fn entry_of(heap_block: u32) -> u16 {
 }
 
 /// Clears `bits` for the record's block `id`.
+///
+/// If the record names the map's page, as one of the `HEAP_*_BLKREF_VM` blocks, that page also
+/// gets its LSN, or comes as an image.
 pub(super) fn clear(translation: &mut Translation, id: u8, bits: u8) -> Result<()> {
     let heap_page = translation.page(id)?;
-    let entry = entry_of(heap_page.block);
-    translation.implied(map_page(heap_page)).push(VisibilityEdit::Clear { entry, bits })
+    let (page, entry) = (map_page(heap_page), entry_of(heap_page.block));
+    match translation.record.blocks.iter().find(|block| block.page == page) {
+        Some(named) => translation.edit_unstamped(named.id, |delta, _| {
+            delta.push(VisibilityEdit::ClearAndSetLsn { entry, bits })
+        }),
+        None => translation.implied(page).push(VisibilityEdit::Clear { entry, bits }),
+    }
 }
 
-/// Only setting a bit stamps the page.
+/// `Set` and `ClearAndSetLsn` give the page the record's LSN if they change a bit.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum VisibilityEdit {
     Set { entry: u16, bits: u8 },
     Clear { entry: u16, bits: u8 },
     ClearFrom { entry: u16 },
+    ClearAndSetLsn { entry: u16, bits: u8 },
 }
 
 impl VisibilityEdit {
@@ -80,6 +89,13 @@ impl VisibilityEdit {
             Self::Clear { entry, bits } => {
                 let (byte, shift) = locate(entry)?;
                 page.update(byte, |old| old & !(bits << shift));
+            }
+            Self::ClearAndSetLsn { entry, bits } => {
+                let (byte, shift) = locate(entry)?;
+                if page.get(byte) & bits << shift != 0 {
+                    page.update(byte, |old| old & !(bits << shift));
+                    page.set(header::LSN, position);
+                }
             }
             Self::ClearFrom { entry } => {
                 let (byte, shift) = locate(entry)?;

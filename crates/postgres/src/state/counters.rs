@@ -31,6 +31,11 @@ impl NextXid {
         self.0 as u32
     }
 
+    /// An `xid` that has been handed out, with its epoch in the high half.
+    pub fn widen(self, xid: u32) -> u64 {
+        self.0.wrapping_sub(self.xid().wrapping_sub(xid).into())
+    }
+
     /// Notes that `xid` has been handed out.
     pub fn pass(&mut self, xid: u32) {
         if xid >= FIRST_NORMAL_XID {

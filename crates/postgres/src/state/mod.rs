@@ -11,7 +11,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use silt_base::{Error, Key, Lsn, Result};
+use silt_base::{Error, Key, Lsn, MajorVersion, Result};
 
 pub use self::counters::{CommitTimeSpan, Counters, NextXid, follows};
 pub use self::setbacks::{DISORDER_MAX, Setback, Setbacks};
@@ -20,6 +20,8 @@ use crate::{Store, key};
 
 /// The version of all that this crate stores: keys, values and deltas.
 const FORMAT: u8 = 3;
+/// The same, for a later Postgres than 15. Silt 0.1 would misread that, and refuses this number.
+const FORMAT_AFTER_15: u8 = 4;
 
 /// A value with a key of its own, which every timeline has at every position.
 pub trait Item: Serialize + DeserializeOwned {
@@ -33,7 +35,7 @@ pub trait Item: Serialize + DeserializeOwned {
 pub async fn read<T: Item>(store: &impl Store, at: Lsn) -> Result<T> {
     let damaged = |how: &str| Error::damaged(format_args!("{} {how} at {at}", T::KEY));
     let bytes = store.get(T::KEY, at).await?.ok_or_else(|| damaged("is missing"))?;
-    if T::KEY == Control::KEY && bytes.first() != Some(&FORMAT) {
+    if T::KEY == Control::KEY && !matches!(bytes.first(), Some(&(FORMAT | FORMAT_AFTER_15))) {
         return Err(damaged("is in a format that this version of Silt does not know"));
     }
     postcard::from_bytes(&bytes).map_err(|_| damaged("is malformed"))
@@ -64,11 +66,41 @@ pub struct Control {
     pub system_identifier: u64,
     pub authentication_nonce: [u8; 32],
     pub parameters: Parameters,
+    /// Values that Silt 0.1 wrote stop short of this field.
+    #[serde(deserialize_with = "silt_base::appended_field")]
+    stored_traits: Option<Traits>,
+}
+
+/// What `initdb` settled for the life of a cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traits {
+    pub major: MajorVersion,
+    /// Whether an export has data checksums. A compute never does: storage has its own.
+    pub has_data_checksums: bool,
+    /// `default_char_signedness`, which says how `pg_trgm`'s indexes are ordered.
+    pub is_char_signed: bool,
+}
+
+impl Traits {
+    const UNRECORDED: Self =
+        Self { major: MajorVersion::UNRECORDED, has_data_checksums: false, is_char_signed: true };
 }
 
 impl Control {
-    pub fn new(system_identifier: u64, nonce: [u8; 32], parameters: Parameters) -> Self {
-        Self { format: FORMAT, system_identifier, authentication_nonce: nonce, parameters }
+    pub fn new(
+        system_identifier: u64,
+        authentication_nonce: [u8; 32],
+        parameters: Parameters,
+        traits: Traits,
+    ) -> Self {
+        let format =
+            if traits.major == MajorVersion::UNRECORDED { FORMAT } else { FORMAT_AFTER_15 };
+        let stored_traits = Some(traits);
+        Self { format, system_identifier, authentication_nonce, parameters, stored_traits }
+    }
+
+    pub fn traits(&self) -> Traits {
+        self.stored_traits.unwrap_or(Traits::UNRECORDED)
     }
 }
 

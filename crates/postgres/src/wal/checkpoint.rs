@@ -8,8 +8,9 @@ use silt_base::{Lsn, Result};
 use super::layout::{self, POSTGRES_TIMELINE};
 use super::operation::xlog;
 use super::record::{self, HEADER_BYTES, Manager};
+use crate::Version;
 use crate::reader::Reader;
-use crate::state::{CommitTimeSpan, Counters, NextXid};
+use crate::state::{CommitTimeSpan, Counters, NextXid, Parameters};
 
 /// Introduces the main data of a record, whose length follows in one byte.
 const SHORT_MAIN_DATA: u8 = 255;
@@ -40,7 +41,7 @@ impl Checkpoint {
 
     pub fn read(reader: &mut Reader) -> Result<Self> {
         let (redo, timeline) = (Lsn(reader.u64()?), reader.u32()?);
-        // The previous timeline, and whether full pages are written.
+        // `PrevTimeLineID`, `fullPageWrites`, and `wal_level` or padding.
         let next_xid = NextXid(reader.skip(12)?.u64()?);
         let (next_oid, next_multi, next_member) = (reader.u32()?, reader.u32()?, reader.u32()?);
         let (oldest_xid, oldest_xid_database) = (reader.u32()?, reader.u32()?);
@@ -63,14 +64,15 @@ impl Checkpoint {
         Ok(Self { redo, timeline, next_xid, counters, time })
     }
 
-    pub fn encode(&self) -> Vec<u8> {
+    pub fn encode(&self, version: Version) -> Vec<u8> {
         let counters = &self.counters;
         let span = counters.commit_times.unwrap_or(CommitTimeSpan { oldest: 0, newest: 0 });
         let mut body = Vec::new();
         body.put_u64_le(self.redo.0);
         body.put_u32_le(self.timeline);
         body.put_u32_le(self.timeline);
-        body.put_bytes(0, 8);
+        body.put_bytes(0, 4);
+        body.put_u32_le(if version.checkpoints_log_wal_level { Parameters::REPLICA } else { 0 });
         body.put_u64_le(self.next_xid.0);
         for counter in [
             counters.next_oid,
@@ -92,8 +94,8 @@ impl Checkpoint {
     }
 
     /// The record of a clean shutdown, to follow the record that begins at `last_start`.
-    pub fn shutdown_record(&self, last_start: Lsn) -> Vec<u8> {
-        let body = self.encode();
+    pub fn shutdown_record(&self, version: Version, last_start: Lsn) -> Vec<u8> {
+        let body = self.encode(version);
         let parts = [&[SHORT_MAIN_DATA, body.len() as u8], &body[..]].concat();
         let mut record = Vec::new();
         record.put_u32_le((HEADER_BYTES + parts.len()) as u32);

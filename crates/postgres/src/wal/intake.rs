@@ -12,6 +12,7 @@ use super::layout::{self, Boundary, LOG_PAGE_BYTES, SEGMENT_BYTES};
 use super::prepares::Prepares;
 use super::record::Record;
 use super::waiting;
+use crate::Version;
 use crate::redo::Translator;
 
 /// A stretch of log, of at most 64 MiB, that begins and ends at a record's end.
@@ -31,6 +32,7 @@ impl Run {
 
 /// The log of one running Postgres.
 pub struct Intake {
+    version: Version,
     accepted: Boundary,
     /// The latest that Postgres has written from `accepted.end` on.
     tail: BytesMut,
@@ -40,9 +42,9 @@ pub struct Intake {
 }
 
 impl Intake {
-    pub fn new(after: Boundary) -> Self {
-        let (framer, translator, prepares) = Default::default();
-        Self { accepted: after, tail: BytesMut::new(), framer, translator, prepares }
+    pub fn new(version: Version, after: Boundary) -> Self {
+        let (framer, (translator, prepares)) = (Framer::new(version), Default::default());
+        Self { version, accepted: after, tail: BytesMut::new(), framer, translator, prepares }
     }
 
     /// The end of the last run.
@@ -72,7 +74,7 @@ impl Intake {
                 Ok(None) | Err(_) => break,
             };
             let Boundary { last_start, end } = frame.boundary;
-            let (is_awaited, effect) = check(frame.record, &mut self.translator)
+            let (is_awaited, effect) = check(self.version, frame.record, &mut self.translator)
                 .context(format_args!("refusing the log record at {last_start}"))?;
             must_wait |= is_awaited;
             match effect {
@@ -102,7 +104,7 @@ impl Intake {
     /// Answers a read of a segment by the running Postgres. It finds page headers and the records
     /// of its prepared transactions, which is all that it looks for, and otherwise zeros.
     pub fn read(&self, position: Lsn, buffer: &mut [u8]) {
-        self.prepares.read(position, buffer);
+        self.prepares.read(self.version, position, buffer);
     }
 
     fn absorb(&mut self, position: Lsn, bytes: &[u8]) -> Result<()> {
@@ -124,8 +126,12 @@ impl Intake {
 
 /// Does all of ingest's decoding, so that no acknowledged record can fail there. Says whether
 /// the record must be waited for, and what it means.
-fn check<'a>(bytes: &'a [u8], translator: &mut Translator) -> Result<(bool, Effect<'a>)> {
-    let record = Record::decode_intact(bytes)?;
+fn check<'a>(
+    version: Version,
+    bytes: &'a [u8],
+    translator: &mut Translator,
+) -> Result<(bool, Effect<'a>)> {
+    let record = Record::decode_intact(version, bytes)?;
     let effect = Effect::decode(&record)?;
     drop(translator.translate(&record)?);
     Ok((waiting::must_wait(&record), effect))

@@ -7,6 +7,7 @@ mod intake;
 pub(crate) mod layout;
 pub(crate) mod operation;
 mod prepares;
+pub(crate) mod prune;
 pub mod record;
 mod waiting;
 

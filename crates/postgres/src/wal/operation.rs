@@ -14,6 +14,7 @@ pub mod xlog {
     pub const FULL_PAGE_WRITES: u8 = 0x80;
     pub const HINT_IMAGE: u8 = 0xA0;
     pub const IMAGE: u8 = 0xB0;
+    pub const CHECKPOINT_REDO: u8 = 0xE0;
 }
 
 pub mod transaction {
@@ -63,6 +64,17 @@ pub mod relation_map {
 
 pub mod standby {
     pub const LOCK: u8 = 0x00;
+    pub const RUNNING_XACTS: u8 = 0x10;
+    pub const INVALIDATIONS: u8 = 0x20;
+}
+
+pub mod replication_origin {
+    pub const SET: u8 = 0x00;
+    pub const DROP: u8 = 0x10;
+}
+
+pub mod logical_message {
+    pub const MESSAGE: u8 = 0x00;
 }
 
 pub mod heap {
@@ -81,6 +93,8 @@ pub mod heap {
 
 pub mod heap2 {
     pub const LOGICAL_REWRITE: u8 = 0x00;
+    /// From 17 on these three are `PRUNE_ON_ACCESS`, `PRUNE_VACUUM_SCAN` and
+    /// `PRUNE_VACUUM_CLEANUP`. Only `wal/prune.rs` tells them apart.
     pub const PRUNE: u8 = 0x10;
     pub const VACUUM: u8 = 0x20;
     pub const FREEZE: u8 = 0x30;

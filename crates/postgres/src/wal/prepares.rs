@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use silt_base::{Error, Lsn, Result};
 
 use super::layout::{self, LOG_PAGE_BYTES};
+use crate::Version;
 
 const KEPT_BYTES_MAX: usize = 256 << 20;
 /// A checkpoint can still ask for a record in the moment after its transaction has ended.
@@ -51,7 +52,7 @@ impl Prepares {
     }
 
     /// Fills `buffer` with the log at `position`: page headers, kept records, and zeros.
-    pub fn read(&self, position: Lsn, buffer: &mut [u8]) {
+    pub fn read(&self, version: Version, position: Lsn, buffer: &mut [u8]) {
         let end = position + buffer.len() as u64;
         buffer.fill(0);
         let mut overlay = |start: Lsn, bytes: &[u8]| {
@@ -63,7 +64,7 @@ impl Prepares {
         let first_page = layout::round_down(position, LOG_PAGE_BYTES);
         for page in (first_page.0..end.0).step_by(LOG_PAGE_BYTES as usize).map(Lsn) {
             // Only recovery compares the system identifier.
-            overlay(page, &layout::page_header(page, 0, 0));
+            overlay(page, &layout::page_header(version, page, 0, 0));
         }
         let earlier = self.kept.range(..end).rev();
         for (start, log) in earlier.take_while(|(start, log)| **start + log.len() as u64 > position)

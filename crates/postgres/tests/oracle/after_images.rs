@@ -7,7 +7,7 @@ use std::path::Path;
 
 use silt_postgres::page::{HEADER_BYTES, Page};
 use silt_postgres::wal::record::{Block, Record};
-use silt_postgres::{Fork, PageId};
+use silt_postgres::{Fork, PageId, Version};
 
 use super::kinds::{self, Kind};
 use super::log::Entry;
@@ -51,7 +51,7 @@ impl Report {
         let mut report = Self::default();
         for entry in log {
             report.log_bytes += entry.bytes.len() as u64;
-            let record = Record::decode(&entry.bytes).unwrap();
+            let record = Record::decode(Version::under_test(), &entry.bytes).unwrap();
             if let Err(error) = model.apply(&record, entry.end) {
                 report.failures.push(format!("{:?}: {error}", kinds::kind_of(&record)));
             }
@@ -132,12 +132,12 @@ impl fmt::Display for Report {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
             out,
-            "{:32}{:>10}{:>12}{:>10}  block ids",
+            "{:40}{:>10}{:>12}{:>10}  block ids",
             "type", "compared", "mismatched", "images"
         )?;
         for (kind, Tally { compared, mismatched, forced, compared_ids }) in &self.tallies {
             let name = format!("{:?} {}", kind.0, kinds::name_of(*kind).unwrap_or("?"));
-            writeln!(out, "{name:32}{compared:>10}{mismatched:>12}{forced:>10}  {compared_ids:?}")?;
+            writeln!(out, "{name:40}{compared:>10}{mismatched:>12}{forced:>10}  {compared_ids:?}")?;
         }
         let sum = |field: fn(&Tally) -> u64| self.tallies.values().map(field).sum::<u64>();
         let (compared, mismatched) = (sum(|tally| tally.compared), sum(|tally| tally.mismatched));

@@ -1,4 +1,4 @@
-//! Every type of record that names a page, as `pg_waldump` calls it.
+//! Every type of record that names a page, as `pg_waldump` calls it before and from 17.
 
 use silt_postgres::wal::record::Manager::{self, *};
 use silt_postgres::wal::record::Record;
@@ -16,9 +16,9 @@ pub fn name_of(kind: Kind) -> Option<&'static str> {
 
 /// The types that say how to change a page.
 pub const REPLAYED: &[(Kind, &str)] = &[
-    ((Heap2, 0x10), "PRUNE"),
-    ((Heap2, 0x20), "VACUUM"),
-    ((Heap2, 0x30), "FREEZE_PAGE"),
+    ((Heap2, 0x10), "PRUNE/PRUNE_ON_ACCESS"),
+    ((Heap2, 0x20), "VACUUM/PRUNE_VACUUM_SCAN"),
+    ((Heap2, 0x30), "FREEZE_PAGE/PRUNE_VACUUM_CLEANUP"),
     ((Heap2, 0x40), "VISIBLE"),
     ((Heap2, 0x50), "MULTI_INSERT"),
     ((Heap2, 0x60), "LOCK_UPDATED"),

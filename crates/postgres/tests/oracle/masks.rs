@@ -4,11 +4,11 @@
 use std::sync::LazyLock;
 
 use silt_base::{Lsn, Result};
-use silt_postgres::Binaries;
 use silt_postgres::page::{
     Field, HEADER_BYTES, LinePointer, LineState, PAGE_BYTES, Page, Tid, aligned, header,
 };
 use silt_postgres::wal::record::Manager;
+use silt_postgres::{Binaries, Version};
 
 /// Where B-tree, hash and GiST pages keep their flags.
 const FLAGS: Field<u16> = Field::at(PAGE_BYTES - 4);
@@ -37,8 +37,13 @@ pub fn mask(manager: Manager, block: u32, page: &mut Page) -> Result<()> {
 pub fn without_obsolete_flag(page: &Page) -> Page {
     const GIST_PAGE: u16 = 0xFF81;
     const TUPLES_DELETED: u16 = 1 << 2;
-    static IS_OLDER: LazyLock<bool> =
-        LazyLock::new(|| Binaries::find().unwrap().minor_version().unwrap() < 20);
+    /// For each major version, the first minor release that leaves the flag alone.
+    const FIXED_IN: [(u16, u32); 4] = [(15, 20), (16, 16), (17, 12), (18, 7)];
+    static IS_OLDER: LazyLock<bool> = LazyLock::new(|| {
+        let major = Version::under_test().major;
+        let minor = Binaries::find(major).unwrap().minor_version().unwrap();
+        FIXED_IN.iter().any(|fixed| fixed.0 == major.0 && minor < fixed.1)
+    });
 
     let mut page = page.clone();
     if *IS_OLDER && page.get(LAST_WORD) == GIST_PAGE {

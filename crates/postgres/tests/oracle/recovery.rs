@@ -8,9 +8,9 @@ use std::path::Path;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use silt_postgres::Fork;
 use silt_postgres::page::Page;
 use silt_postgres::wal::record::Record;
+use silt_postgres::{Fork, Version};
 
 use super::model::RelationPath;
 use super::{Model, Server, difference};
@@ -26,7 +26,9 @@ pub fn check(server: &Server, samples: usize) {
 
     let mut model = Model::of_directory(&server.path("initial"));
     for (index, entry) in server.log().enumerate() {
-        model.apply(&Record::decode(&entry.bytes).unwrap(), entry.end).unwrap();
+        model
+            .apply(&Record::decode(Version::under_test(), &entry.bytes).unwrap(), entry.end)
+            .unwrap();
         if stops.contains(&index) {
             let (pages, failures) = compare(&model, &server.recover(entry.start).data());
             println!("at {}: {pages} pages compared, {} differ", entry.end, failures.len());

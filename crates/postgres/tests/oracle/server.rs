@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use silt_base::Lsn;
-use silt_postgres::Stock;
+use silt_postgres::{Stock, Version};
 
 use super::log::Log;
 
@@ -32,6 +32,7 @@ impl Server {
         fs::create_dir(server.path("archive")).unwrap();
         let mut initdb = server.command("initdb");
         initdb.args(["--no-sync", "--no-locale", "--encoding=UTF8", "--username", SUPERUSER]);
+        initdb.args(Version::under_test().initdb_without_checksums);
         succeed(initdb.arg(server.path("initial")));
         server
     }

@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng};
 use silt_base::{ErrorKind, Lsn, Shard};
 use silt_postgres::wal::record::{self, HEADER_BYTES, Header, Manager};
 use silt_postgres::wal::{Boundary, Intake};
-use silt_postgres::{Ingest, history};
+use silt_postgres::{Ingest, Version, history};
 
 use crate::exported::Exported;
 use crate::memory::Memory;
@@ -39,7 +39,7 @@ fn short_records(memory: &Memory, log: &[u8]) -> Vec<(Boundary, Vec<u8>)> {
 fn offer(before: Boundary, bytes: &[u8]) -> silt_base::Result<Option<silt_postgres::wal::Run>> {
     let mut padded = bytes.to_vec();
     padded.resize(bytes.len().next_multiple_of(8), 0);
-    Intake::new(before).write(before.end, &padded)
+    Intake::new(Version::under_test(), before).write(before.end, &padded)
 }
 
 pub fn reseal(bytes: &mut [u8]) {
@@ -130,7 +130,9 @@ fn a_prepared_transaction_can_be_read_back() {
 #[test]
 fn minimal_logging_and_huge_records_are_refused() {
     let refusal = |workload: &dyn Fn(&Exported)| {
-        let memory = Memory::new(silt_postgres::image::DirectoryImage::initdb().unwrap());
+        let memory = Memory::new(
+            silt_postgres::image::DirectoryImage::initdb(Version::under_test().major).unwrap(),
+        );
         let stock = Exported::at(&memory, memory.start);
         workload(&stock);
         let log = std::fs::read(stock.segment_path(memory.start)).unwrap();
@@ -175,7 +177,8 @@ fn any_record_that_is_accepted_can_be_ingested() {
                 continue;
             };
             accepted += 1;
-            let (mut ingest, mut changes) = (Ingest::new(Shard::WHOLE, before.end), Vec::new());
+            let (mut ingest, mut changes) =
+                (Ingest::new(Version::under_test(), Shard::WHOLE, before.end), Vec::new());
             ingest.push(run.bytes.clone());
             while block_on(ingest.next(&memory, &mut changes)).unwrap().is_some() {}
             assert_eq!(ingest.position(), run.end());

@@ -11,6 +11,7 @@ mod upgraded;
 
 use bytes::Bytes;
 use silt_base::Lsn;
+use silt_postgres::Version;
 use silt_postgres::image::DirectoryImage;
 use silt_postgres::wal::record::Header;
 use silt_postgres::wal::{Boundary, Intake};
@@ -22,7 +23,7 @@ const SEGMENT_HEADER_BYTES: usize = 40;
 
 /// Runs `workload` on a new cluster. Returns storage as it was before, and the log since.
 fn record(workload: impl FnOnce(&Exported)) -> (Memory, Bytes) {
-    let memory = Memory::new(DirectoryImage::initdb().unwrap());
+    let memory = Memory::new(DirectoryImage::initdb(Version::under_test().major).unwrap());
     let mut stock = Exported::at(&memory, memory.start);
     stock.start();
     workload(&stock);
@@ -40,5 +41,5 @@ fn ingested(workload: impl FnOnce(&Exported)) -> Memory {
 /// For a `log` that begins with a segment, at `start`.
 fn intake_at(log: &[u8], start: Lsn) -> Intake {
     let last_start = Header::decode(&log[SEGMENT_HEADER_BYTES..]).unwrap().previous;
-    Intake::new(Boundary { last_start, end: start })
+    Intake::new(Version::under_test(), Boundary { last_start, end: start })
 }

@@ -10,7 +10,7 @@ use futures::executor::block_on;
 use silt_base::{Change, Error, Key, KeyRange, Lsn, Replay, Result, Shard, Value};
 use silt_postgres::directory::Export;
 use silt_postgres::image::DirectoryImage;
-use silt_postgres::{Fork, Ingest, Replayer, Store, key};
+use silt_postgres::{Fork, Ingest, Replayer, Store, Version, key};
 
 /// `None` is an erasure.
 type Versions = Vec<(Lsn, Option<Value>)>;
@@ -39,7 +39,7 @@ impl Memory {
 
     /// Ingests the next `log` as one shard, in one go.
     pub fn ingest(&mut self, log: &Bytes) {
-        let mut ingest = Ingest::new(Shard::WHOLE, self.end());
+        let mut ingest = Ingest::new(Version::under_test(), Shard::WHOLE, self.end());
         ingest.push(log.clone());
         let mut changes = Vec::new();
         while let Some(step) = block_on(ingest.next(self, &mut changes)).unwrap() {
@@ -52,7 +52,7 @@ impl Memory {
     pub fn ingest_the_hard_way(&mut self, log: &Bytes, count: u8) {
         let (start, reads, mut changes) = (self.end(), AtomicU32::new(0), Vec::new());
         for shard in Shard::all(count) {
-            let mut ingest = Ingest::new(shard, start);
+            let mut ingest = Ingest::new(Version::under_test(), shard, start);
             for piece in log.chunks(7001) {
                 ingest.push(log.slice_ref(piece));
                 loop {
@@ -126,9 +126,10 @@ impl Memory {
         }
     }
 
-    /// Writes the data directory as of `at`.
+    /// Writes the data directory as of `at`, without data checksums, as a compute sees it.
     pub fn export(&self, at: Lsn, directory: &Path) {
-        let mut export = block_on(Export::begin(self, at, self.start, SystemTime::now())).unwrap();
+        let mut export =
+            block_on(Export::begin(self, at, self.start, Some(false), SystemTime::now())).unwrap();
         let mut archive = Vec::new();
         while let Some(chunk) = block_on(export.next(self)).unwrap() {
             archive.extend_from_slice(&chunk);

@@ -10,11 +10,11 @@ use futures::executor::block_on;
 use rand::SeedableRng;
 use rand::seq::IndexedRandom;
 use silt_base::Lsn;
-use silt_postgres::Fork;
 use silt_postgres::directory::{Access, RelationPath, Snapshot};
 use silt_postgres::image::DirectoryImage;
 use silt_postgres::page::PAGE_BYTES;
 use silt_postgres::wal::SEGMENT_BYTES;
+use silt_postgres::{Fork, Version};
 
 use crate::exported::Exported;
 use crate::memory::Memory;
@@ -90,7 +90,7 @@ impl History {
 
 /// An image whose counters are about to wrap around.
 fn near_wraparound() -> Memory {
-    let fresh = Memory::new(DirectoryImage::initdb().unwrap());
+    let fresh = Memory::new(DirectoryImage::initdb(Version::under_test().major).unwrap());
     let stock = Exported::at(&fresh, fresh.start);
     stock.alone("postgres", "ALTER DATABASE template0 ALLOW_CONNECTIONS true\n");
     let freeze = || {

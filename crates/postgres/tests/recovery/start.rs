@@ -4,6 +4,7 @@ use std::time::SystemTime;
 
 use futures::executor::block_on;
 use silt_base::Lsn;
+use silt_postgres::Version;
 use silt_postgres::directory::{Access, Snapshot};
 use silt_postgres::image::DirectoryImage;
 use silt_postgres::wal::SEGMENT_BYTES;
@@ -72,7 +73,8 @@ fn a_relation_past_a_gigabyte_has_a_second_file() {
     let snapshot = block_on(Snapshot::read(&memory, memory.end())).unwrap();
     let (directory, number) = path.rsplit_once('/').unwrap();
     let numbers = number.parse().unwrap()..=number.parse().unwrap();
-    let files = block_on(snapshot.list(&memory, memory.end(), directory, numbers)).unwrap();
+    let files =
+        block_on(snapshot.list(&memory, &memory, memory.end(), directory, numbers)).unwrap();
     let [first, second] = &files[..] else { panic!("{files:?}") };
     assert_eq!((first.length, second.length), (1 << 30, 8192));
     assert_eq!(second.name, format!("{}.1", first.name));
@@ -84,7 +86,7 @@ fn a_relation_past_a_gigabyte_has_a_second_file() {
 #[test]
 fn unrelated_clusters_start_from_the_same_blueprint() {
     let [one, other] = [(); 2].map(|()| {
-        let memory = Memory::new(DirectoryImage::initdb().unwrap());
+        let memory = Memory::new(DirectoryImage::initdb(Version::under_test().major).unwrap());
         let snapshot = block_on(Snapshot::read(&memory, memory.start)).unwrap();
         snapshot.boot(Access::Write, SystemTime::now()).blueprint
     });
@@ -93,7 +95,7 @@ fn unrelated_clusters_start_from_the_same_blueprint() {
 
 #[test]
 fn the_application_role_cannot_reach_the_host() {
-    let memory = Memory::new(DirectoryImage::initdb().unwrap());
+    let memory = Memory::new(DirectoryImage::initdb(Version::under_test().major).unwrap());
     let mut stock = Exported::at(&memory, memory.start);
     stock.start();
     let as_app = |script: &str| stock.try_sql(&format!("\\connect app app\n{script}"));

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 
+use silt_postgres::Version;
 use silt_postgres::image::DirectoryImage;
 use silt_postgres::page::{HEADER_BYTES, header};
 
@@ -11,7 +12,7 @@ use crate::memory::Memory;
 
 #[test]
 fn a_copy_keeps_metapages_from_before_release_11() {
-    let fresh = Memory::new(DirectoryImage::initdb().unwrap());
+    let fresh = Memory::new(DirectoryImage::initdb(Version::under_test().major).unwrap());
     let mut old = Exported::at(&fresh, fresh.start);
     old.start();
     let paths = old.sql(

@@ -55,6 +55,23 @@ interpose! { compute;
         })
     }
 
+    /// `CREATE DATABASE` with `file_copy_method = clone`, which uses the files' own positions.
+    fn [copy_file_range](
+        from: c_int,
+        from_offset: *mut off_t,
+        to: c_int,
+        to_offset: *mut off_t,
+        length: usize,
+        flags: c_uint,
+    ) -> isize {
+        (descriptors::is_stand_in(from) || descriptors::is_stand_in(to)).then(|| {
+            match from_offset.is_null() && to_offset.is_null() {
+                true => Ok(copy_some(from, to, length)),
+                false => Err(Errno::OPNOTSUPP),
+            }
+        })
+    }
+
     fn [lseek, lseek64](file: c_int, offset: off_t, whence: c_int) -> off_t {
         with(file, |it| seek(compute, it, offset, whence))
     }
@@ -128,6 +145,16 @@ interpose! { compute;
     }
 }
 
+/// Copies up to `length` bytes through this library's `read` and `write`, and returns as they do.
+unsafe fn copy_some(from: c_int, to: c_int, length: usize) -> isize {
+    const BYTES_MAX: usize = 1 << 20;
+    let mut buffer = vec![0_u8; length.min(BYTES_MAX)];
+    match unsafe { libc::read(from, buffer.as_mut_ptr().cast(), buffer.len()) } {
+        read @ 1.. => unsafe { libc::write(to, buffer.as_ptr().cast(), read as usize) },
+        end_or_failure => end_or_failure,
+    }
+}
+
 fn forget(compute: &Compute, file: c_int) {
     descriptors::remove(file);
     if compute.sessions.is_client(file) {
@@ -178,6 +205,10 @@ unsafe fn read_at(
     offset: off_t,
 ) -> Result<isize> {
     let (start, mut done) = (unsigned(offset)?, 0);
+    if let Target::Paged(paged) = &mut file.target {
+        // From 17 on, a read of consecutive blocks has a part for each shared buffer.
+        paged.expect_read(start, parts.iter().map(|part| part.iov_len as u64).sum());
+    }
     for part in parts.iter().filter(|part| part.iov_len > 0) {
         let buffer = unsafe { from_raw_parts_mut(part.iov_base.cast(), part.iov_len) };
         let length = compute.read(file, start + done as u64, buffer)?;

@@ -1,6 +1,6 @@
 //! Calls that take a file's path.
 
-use std::ffi::{c_char, c_int, c_uint};
+use std::ffi::{CStr, c_char, c_int, c_uint};
 use std::time::SystemTime;
 
 use libc::off_t;
@@ -11,6 +11,11 @@ use super::{COMPUTE, identity, name, relative, to_c};
 use crate::compute::{Compute, Name};
 use crate::descriptors;
 use crate::path::TABLESPACES;
+
+const ALTER_SYSTEM_WARNING: &str =
+    "ALTER SYSTEM will not last: it is forgotten when this compute stops";
+const ALTER_SYSTEM_HINT: &str =
+    "Use `silt branch set` for a setting that lasts and that forks inherit.";
 
 interpose! { compute;
     /// `open` is variadic, but on Linux's 64-bit ABIs a third integer is passed the same way.
@@ -41,6 +46,9 @@ interpose! { compute;
 
     /// Postgres renames and links only small files, which are real.
     fn [rename, link](from: *const c_char, to: *const c_char) -> c_int {
+        if relative(compute, to) == Some("postgresql.auto.conf") {
+            compute.sessions.warn(&compute.files.host, ALTER_SYSTEM_WARNING, ALTER_SYSTEM_HINT);
+        }
         name(compute, from).or(name(compute, to)).map(|_| Err(Errno::PERM))
     }
 
@@ -74,6 +82,7 @@ macro_rules! interpose_stat {
             };
             if result == 0 {
                 unsafe { (*facts).st_uid = identity::shown((*facts).st_uid) };
+                unsafe { (*facts).st_size += added_bytes(path) };
             }
             result
         }
@@ -84,6 +93,12 @@ macro_rules! interpose_stat {
 interpose_stat!(stat(), stat64(), lstat(), lstat64());
 // What a build against glibc before 2.33 calls.
 interpose_stat!(__xstat(version), __xstat64(version), __lxstat(version), __lxstat64(version));
+
+/// Postgres reads no more of an extension's script than `stat` has shown.
+unsafe fn added_bytes(path: *const c_char) -> off_t {
+    let path = unsafe { CStr::from_ptr(path) }.to_str().unwrap_or_default();
+    COMPUTE.get().map_or(0, |compute| compute.extensions.added_bytes_max(path) as off_t)
+}
 
 unsafe fn stat_name(
     compute: &Compute,

@@ -53,7 +53,7 @@ fn inherit(which: Inherited) -> io::Result<OwnedFd> {
 
 unsafe extern "C" fn after_fork() {
     if let Some(compute) = COMPUTE.get() {
-        compute.files.host.set_channel(compute.sessions.take_channel());
+        compute.files.host.after_fork(compute.sessions.take_channel());
     }
 }
 
@@ -99,6 +99,11 @@ interpose! { compute;
         })
     }
 
+    /// A sandbox is one session. All that Postgres wants of a new one is a group to signal.
+    fn [setsid]() -> libc::pid_t {
+        Some(rustix::process::setpgid(None, None).map(|()| libc::getpid()))
+    }
+
     /// Postgres keeps a header in one System V segment, only to find the processes of an earlier
     /// run. A compute has none, and segments are shared by the whole machine, so it gets memory.
     fn [shmget](key: libc::key_t, length: usize, flags: c_int) -> c_int {
@@ -131,6 +136,8 @@ interpose! { compute;
             && flags == libc::MAP_SHARED | libc::MAP_ANONYMOUS;
         // After a failure libc's own attempt reports it, in `mmap`'s own way.
         let is_main = is_shared_memory && shared_buffers::is_main_mapping(length);
-        is_main.then(|| shared_buffers::map(length).ok())?.map(Ok)
+        let start = is_main.then(|| shared_buffers::map(length).ok())??;
+        shared_buffers::allocate_ends(compute.control);
+        Some(Ok(start))
     }
 }

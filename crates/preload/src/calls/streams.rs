@@ -1,11 +1,13 @@
 //! `fopen` of a paged file, as `pg_read_binary_file` does it. libc's own streams would read the
-//! stand-in descriptor without going through this library.
+//! stand-in descriptor without going through this library. Also `fopen` of an extension's files.
 
 use std::ffi::{CStr, c_char, c_int, c_void};
+use std::os::fd::IntoRawFd;
+use std::os::unix::fs::FileExt;
 
 use libc::{FILE, off_t};
-use rustix::fs::OFlags;
-use rustix::io::Errno;
+use rustix::fs::{MemfdFlags, OFlags, memfd_create};
+use rustix::io::{Errno, Result};
 
 use super::name;
 
@@ -24,6 +26,10 @@ unsafe extern "C" {
 
 interpose! { compute;
     fn [fopen, fopen64](path: *const c_char, mode: *const c_char) -> *mut FILE {
+        let text = (!path.is_null()).then(|| CStr::from_ptr(path).to_str().ok())??;
+        if let Some(contents) = compute.extensions.read(text) {
+            return Some(contents.and_then(|contents| stream_of(&contents)));
+        }
         let name = name(compute, path)?;
         if !matches!(CStr::from_ptr(mode).to_bytes(), b"r" | b"rb") {
             return Some(Err(Errno::PERM));
@@ -33,6 +39,12 @@ interpose! { compute;
             fopencookie(std::ptr::without_provenance_mut(file as usize), mode, functions)
         }))
     }
+}
+
+fn stream_of(contents: &[u8]) -> Result<*mut FILE> {
+    let file = std::fs::File::from(memfd_create("extension", MemfdFlags::CLOEXEC)?);
+    file.write_all_at(contents, 0).map_err(|_| Errno::NOMEM)?;
+    Ok(unsafe { libc::fdopen(file.into_raw_fd(), c"r".as_ptr()) })
 }
 
 unsafe extern "C" fn read(file: *mut c_void, buffer: *mut c_void, length: usize) -> isize {

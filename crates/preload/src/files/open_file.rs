@@ -17,11 +17,19 @@ pub struct OpenFile {
     pub id: FileId,
     kind: Kind,
     pub(super) read_ahead: ReadAhead,
+    /// Where the vectored read that is in progress ends.
+    expected_end: u64,
 }
 
 impl OpenFile {
     pub(super) fn new(id: FileId, kind: Kind) -> Self {
-        Self { id, kind, read_ahead: ReadAhead::default() }
+        Self { id, kind, read_ahead: ReadAhead::new(kind), expected_end: 0 }
+    }
+
+    /// Says that the next calls of [`Self::read`] are the parts of one read of these bytes, so that
+    /// a miss in the first fetches the others with it.
+    pub fn expect_read(&mut self, offset: u64, length: u64) {
+        self.expected_end = offset.saturating_add(length);
     }
 
     /// Returns how many bytes it read, which is fewer than asked only at the file's end.
@@ -31,8 +39,10 @@ impl OpenFile {
         offset: u64,
         buffer: &mut [u8],
     ) -> Result<usize> {
-        let length = files.scratch.length(self.id).saturating_sub(offset).min(buffer.len() as u64);
-        let blocks_end = (offset + length).div_ceil(PAGE) as u32;
+        let file_length = files.scratch.length(self.id);
+        let length = file_length.saturating_sub(offset).min(buffer.len() as u64);
+        let end = (offset + length).max(self.expected_end.min(file_length));
+        let blocks_end = end.div_ceil(PAGE) as u32;
         for (block, in_page, in_buffer) in spans(offset, length as usize) {
             let (target, wanted) = (&mut buffer[in_buffer], blocks_end - block);
             if let Ok(page) = target.try_into() {

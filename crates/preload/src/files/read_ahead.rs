@@ -1,17 +1,21 @@
 //! Gets pages that are not in the scratch: from the host's caches, or else from the host.
 //!
 //! A lookup asks for one page. A scan that has missed asks for more at once the longer it has run,
-//! and has the host fetch those beyond while it works.
+//! and has the host fetch those beyond while it works. An index scan has those fetched that
+//! `index_scans` predicts.
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Mutex;
 
 use rustix::io::Result;
-use silt_preload_protocol::{PAGE_BYTES, PAGES_PER_READ_MAX, PREFETCHED_PAGES_MAX};
+use silt_preload_protocol::{PAGE_BYTES, PAGES_PER_READ_MAX, PREFETCHED_PAGES_MAX, PageKey};
 
 use super::Files;
+use super::index_scans::{IndexScans, is_index};
 use crate::caches::Caches;
 use crate::host::{Host, Page};
+use crate::path::Kind;
 use crate::scratch::{FileId, Location};
 
 /// After this many consecutive blocks, a skip of up to `SKIP_FACTOR` times as many does not end a
@@ -20,11 +24,20 @@ const CHUNK_BLOCKS_MIN: u32 = 8;
 const SKIP_FACTOR: u32 = 8;
 /// A shorter scan has nothing fetched beyond the request that it waits for.
 const PREFETCH_AFTER_BLOCKS: u32 = 8;
+/// Postgres hints at one block at a time, 32 ahead of the one that it reads.
+const HINTS_PER_REQUEST: usize = 16;
+
+/// Of this process. Nobody waits for the lock, since it guards only guesses.
+static INDEX_SCANS: Mutex<IndexScans> = Mutex::new(IndexScans::new());
 
 /// What one process knows of its reads of one file.
 #[derive(Default)]
 pub struct ReadAhead {
     next_block: u32,
+    /// Whether no index can point into it, as into a free-space map.
+    is_auxiliary: bool,
+    /// By the page that it read last.
+    is_index: bool,
     /// How many blocks its scan has read. It never asks for more than as many again, so at most
     /// half of what it fetches can be in vain.
     streak: u32,
@@ -35,6 +48,9 @@ pub struct ReadAhead {
     /// Evicted blocks that Postgres has said it will read, oldest first. No cache can take them
     /// ahead of time, so they come along with the first of them that it does read.
     hinted: VecDeque<u32>,
+    /// The pages to prefetch for Postgres's last hints, and how many blocks those named.
+    unsent: Vec<PageKey>,
+    unsent_hints: usize,
     buffer: Vec<Page>,
     /// For each buffered page, its block and its write count before it was fetched. The copy is good
     /// for as long as that stands, since Postgres does not read a page that is dirty in its buffers.
@@ -42,6 +58,10 @@ pub struct ReadAhead {
 }
 
 impl ReadAhead {
+    pub fn new(kind: Kind) -> Self {
+        Self { is_auxiliary: kind == Kind::Auxiliary, ..Self::default() }
+    }
+
     #[cfg(test)]
     pub fn buffered_pages(&self) -> usize {
         self.buffer.capacity()
@@ -59,6 +79,24 @@ impl ReadAhead {
 
     /// Reads a page that is inherited or evicted. The caller will read `wanted` from there on.
     pub fn read(
+        &mut self,
+        files: &Files<impl Host>,
+        file: FileId,
+        place: (u32, Location),
+        wanted: u32,
+        page: &mut Page,
+    ) -> Result<()> {
+        self.read_or_fetch(files, file, place, wanted, page)?;
+        self.is_index = is_index(page);
+        if self.is_index
+            && let Ok(mut scans) = INDEX_SCANS.try_lock()
+        {
+            scans.note_read(page);
+        }
+        Ok(())
+    }
+
+    fn read_or_fetch(
         &mut self,
         files: &Files<impl Host>,
         file: FileId,
@@ -84,6 +122,14 @@ impl ReadAhead {
             if caches.read(*key, page) {
                 return Ok(());
             }
+            if !(self.is_index || self.is_auxiliary)
+                && self.streak < PREFETCH_AFTER_BLOCKS
+                && let Ok(mut scans) = INDEX_SCANS.try_lock()
+            {
+                // The leaf may be of another table's index, and name blocks that this one lacks.
+                self.unsent.extend(Self::lacking(files, file, scans.after_miss(*key)));
+            }
+            self.send_hints(files);
             self.prefetched_until.get_or_insert(block);
             self.prefetch_scan(files, caches, file, block);
         }
@@ -135,7 +181,16 @@ impl ReadAhead {
                 self.hinted.push_back(block);
             }
         }
-        Self::prefetch(files, file, blocks);
+        self.unsent_hints += blocks.len();
+        self.unsent.extend(Self::lacking(files, file, blocks));
+        if self.unsent_hints >= HINTS_PER_REQUEST {
+            self.send_hints(files);
+        }
+    }
+
+    fn send_hints(&mut self, files: &Files<impl Host>) {
+        self.unsent_hints = 0;
+        files.host.prefetch(std::mem::take(&mut self.unsent));
     }
 
     /// Keeps the host ahead of a scan that has come to `block`, in steps of a quarter of the lead.
@@ -151,21 +206,24 @@ impl ReadAhead {
         let blocks = until.max(block)..block + lead;
         if lead >= PREFETCH_AFTER_BLOCKS && blocks.len() as u32 >= lead / 4 {
             self.prefetched_until = Some(blocks.end);
-            Self::prefetch(files, file, blocks);
+            files.host.prefetch(Self::lacking(files, file, blocks));
         }
     }
 
-    /// Has the host fetch those of `blocks` that the compute has not changed, and the host lacks.
-    fn prefetch(files: &Files<impl Host>, file: FileId, blocks: Range<u32>) {
-        let Some(caches) = files.host.caches() else { return };
-        let blocks = blocks.take(PREFETCHED_PAGES_MAX.min(caches.prefetch_pages_max()) as usize);
+    /// Those of `blocks` that the compute has not changed, and the host lacks.
+    fn lacking(
+        files: &Files<impl Host>,
+        file: FileId,
+        blocks: impl IntoIterator<Item = u32>,
+    ) -> Vec<PageKey> {
+        let Some(caches) = files.host.caches() else { return Vec::new() };
+        let blocks =
+            blocks.into_iter().take(PREFETCHED_PAGES_MAX.min(caches.prefetch_pages_max()) as usize);
         let keys = blocks.filter_map(|block| match files.scratch.locate(file, block) {
             Ok(Location::Inherited(key)) if !caches.has(key) => Some(key),
             _ => None,
         });
-        for run in Vec::from_iter(keys).chunk_by(|key, next| key.plus(1) == *next) {
-            files.host.prefetch(run[0], run.len() as u32);
-        }
+        keys.collect()
     }
 }
 
@@ -177,7 +235,7 @@ fn fetch(
     pages: &mut [Page],
 ) -> Result<usize> {
     if let (_, Location::Inherited(first)) = batch[0] {
-        return files.host.read_pages(first, pages).map(|()| pages.len());
+        return files.host.read_pages(first, pages);
     }
     let blocks = batch.into_iter().filter_map(|(block, location)| match location {
         Location::Evicted(patch) => Some((block, patch)),

@@ -65,9 +65,9 @@ impl Host for ModelHost {
         None
     }
 
-    fn read_pages(&self, first: PageKey, pages: &mut [Page]) -> Result<()> {
-        (first.block..).zip(pages).for_each(|(block, page)| *page = inherited(block));
-        Ok(())
+    fn read_pages(&self, first: PageKey, pages: &mut [Page]) -> Result<usize> {
+        (first.block..).zip(&mut *pages).for_each(|(block, page)| *page = inherited(block));
+        Ok(pages.len())
     }
 
     fn read_evicted(
@@ -84,7 +84,7 @@ impl Host for ModelHost {
         Ok(blocks.len())
     }
 
-    fn prefetch(&self, _: PageKey, _: u32) {}
+    fn prefetch(&self, _: Vec<PageKey>) {}
 
     fn offer(&self, candidates: &[Candidate]) -> bool {
         self.offers.borrow_mut().push_back(candidates.into());
@@ -100,6 +100,10 @@ impl Host for ModelHost {
         let outcome =
             |it: &Candidate| Outcome { slot: it.slot, serial: it.serial, verdict: self.judge(it) };
         Some(offer.iter().map(outcome).collect())
+    }
+
+    fn has_client(&self) -> bool {
+        true
     }
 
     fn fail(&self, reason: &str) {

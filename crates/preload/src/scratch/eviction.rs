@@ -13,6 +13,7 @@ use silt_preload_protocol::{CANDIDATES_MAX, Candidate, Outcome, Patch, Verdict};
 use super::page_table::{Entry, PatchPlace};
 use super::slots::List;
 use super::{FileId, Location, Locked, Scratch};
+use crate::cancels::Cancels;
 use crate::host::Host;
 use crate::path::Kind;
 
@@ -22,6 +23,8 @@ const OFFERED_MAX: u32 = 8 * CANDIDATES_MAX as u32;
 const SECOND_LOOKS: usize = CANDIDATES_MAX / 8;
 /// Another process may take the answer that this one waits for.
 const ANSWER_PATIENCE: Duration = Duration::from_millis(5);
+/// A shorter wait is seen out, so that a cancel gets Postgres's own error.
+const CANCELLED_AFTER: Duration = Duration::from_secs(1);
 
 impl Scratch {
     /// Does what eviction needs done now, without waiting.
@@ -55,7 +58,8 @@ impl Scratch {
 
     /// Calls `take` under the lock, with the number of slots that may be in use after a write of
     /// this page, until it succeeds. Meanwhile it evicts. It fails if the pages that cannot be
-    /// evicted are too many by themselves, or if page servers stay silent.
+    /// evicted are too many by themselves, if page servers stay silent, or if it takes long and
+    /// the query is cancelled.
     pub(super) fn wait_for_room<T>(
         &self,
         host: &impl Host,
@@ -63,7 +67,10 @@ impl Scratch {
         block: u32,
         take: impl Fn(&Locked, u32) -> Option<T>,
     ) -> Result<T> {
-        let mut wait = None;
+        // A commit must not fail for a cancel, and to the checkpointer SIGINT means something else.
+        let is_for_query =
+            || kind != Kind::Auxiliary && (host.has_client() || self.is_beyond_end(file, block));
+        let (mut wait, mut cancels) = (None, None);
         loop {
             let locked = self.lock();
             let limit = locked.limit_for(file, kind, block)?;
@@ -75,6 +82,10 @@ impl Scratch {
                 return Err(Errno::NOSPC);
             }
             drop(locked);
+            let cancels = cancels.get_or_insert_with(Cancels::watch);
+            if wait.began.elapsed() > CANCELLED_AFTER && cancels.has_come() && is_for_query() {
+                return Err(Errno::CANCELED);
+            }
             while self.offer(host, wait.second_looks_left(self).min(CANDIDATES_MAX / 2)) {}
             if let Some(outcomes) = host.outcomes(ANSWER_PATIENCE) {
                 self.apply(outcomes);
@@ -128,6 +139,7 @@ impl Scratch {
 
 /// One write's wait for room.
 struct Wait {
+    began: Instant,
     /// The count of second looks at which each page that was kept before the wait has had one.
     all_looked_at: u64,
     /// The count of evicted pages, and when it last rose.
@@ -138,6 +150,7 @@ impl Wait {
     fn begin(&Locked { scratch, .. }: &Locked) -> Self {
         let kept = u64::from(scratch.slots.length(List::Kept));
         Self {
+            began: Instant::now(),
             all_looked_at: scratch.state.second_looks.get() + kept,
             evicted: (scratch.state.evicted.get(), Instant::now()),
         }

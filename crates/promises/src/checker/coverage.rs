@@ -9,7 +9,7 @@ use crate::record::*;
 /// A shorter load may miss a kind by chance.
 const LOAD_MIN: Duration = Duration::from_secs(100);
 /// The kinds, by [`kind_of`], that need Silt to have answered, and that are too many to miss.
-const NEEDED: [&str; 13] = [
+const NEEDED: [&str; 14] = [
     "commits",
     "migrations",
     "audits",
@@ -22,6 +22,7 @@ const NEEDED: [&str; 13] = [
     "times",
     "uses of an old password",
     "pages",
+    "splits",
     "calls of the log",
 ];
 
@@ -63,6 +64,7 @@ pub fn kind_of(operation: &Operation) -> Option<&'static str> {
         Operation::Trespass { .. } => "uses of an old password",
         Operation::Time { .. } => "times",
         Operation::Page(_) => "pages",
+        Operation::Split { .. } => "splits",
         Operation::Log { .. } => "calls of the log",
         _ => return None,
     })

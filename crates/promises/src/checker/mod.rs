@@ -3,6 +3,7 @@
 mod branches;
 mod chains;
 mod coverage;
+mod healing;
 mod log;
 mod outages;
 mod pages;
@@ -36,6 +37,7 @@ pub enum Promise {
     HistoryIsKept,
     NoTrespass,
     ServiceReturns,
+    HealsInTime,
     NoPanics,
 }
 
@@ -90,6 +92,7 @@ fn judge(events: &[Event], faults: &[Fault]) -> Verdict {
     times::judge(events, &chains, faults, &mut verdict);
     log::judge(events, &mut verdict);
     outages::judge(events, faults, &mut verdict);
+    healing::judge(events, faults, &mut verdict);
     refusals::judge(events, &chains, faults, &mut verdict);
     coverage::judge(events, &mut verdict);
     verdict

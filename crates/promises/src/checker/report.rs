@@ -20,7 +20,8 @@ impl Promise {
             Self::HistoryIsKept => "the history window is kept",
             Self::NoTrespass => "old passwords and read-only URLs write nothing",
             Self::ServiceReturns => "service returns",
-            Self::NoPanics => "no node panics",
+            Self::HealsInTime => "the cluster heals in time",
+            Self::NoPanics => "no node panics, or ends without a cause",
         }
     }
 }

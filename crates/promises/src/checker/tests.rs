@@ -283,3 +283,54 @@ fn damage_needs_a_cause() {
     Story::new().then(failed()).breaks_under(&[Fault { span, kind, nodes: Vec::new() }], &[]);
     Story::new().then(failed()).breaks(&[ServiceReturns]);
 }
+
+fn pulse(is_on_fork: bool) -> Operation {
+    Operation::Pulse { main: MAIN, is_on_fork }
+}
+
+/// A calm with some of the four signs of health, after which an acceptor is killed.
+fn healing(is_seen: [bool; 4]) -> (Story, Fault) {
+    let [is_up, commits, forks, survives] = is_seen;
+    let not_up = Vec::from_iter((!is_up).then(|| "acceptor-1".to_owned()));
+    let mut story = Story::new().after(20 * SECOND, Operation::Status { not_up });
+    for (is_seen, is_on_fork) in [(commits, false), (forks, true)] {
+        if is_seen {
+            story = story.then(pulse(is_on_fork));
+        }
+    }
+    story = story.after(20 * SECOND, Operation::Status { not_up: Vec::new() });
+    let start = story.0.last().map_or(0, |event| event.span.start);
+    if survives {
+        story = story.then(pulse(false));
+    }
+    let span = Span { start, end: start + 15 * SECOND };
+    (story, Fault { span, kind: FaultKind::KillAfterHealing, nodes: Vec::new() })
+}
+
+#[test]
+fn after_a_calm_all_nodes_are_up_all_tenants_served_and_an_acceptor_can_be_lost() {
+    let (story, kill) = healing([true; 4]);
+    story.breaks_under(&[kill], &[]);
+    for missing in 0..4 {
+        let (story, kill) = healing(std::array::from_fn(|sign| sign != missing));
+        story.breaks_under(&[kill], &[HealsInTime]);
+    }
+}
+
+#[test]
+fn an_awake_branch_takes_connections_without_a_control_plane() {
+    let hung = |seconds| {
+        let span = Span { start: 0, end: seconds * SECOND };
+        [Fault { span, kind: FaultKind::NoControlPlane, nodes: Vec::new() }]
+    };
+    let later = || Story::new().after(5 * SECOND, pulse(false));
+    later().breaks_under(&hung(8), &[]);
+    later().breaks_under(&hung(4), &[ServiceReturns]);
+}
+
+#[test]
+fn a_node_ends_only_for_a_fault_of_its_own_disk() {
+    let exit = || always(FaultKind::Exit);
+    Story::new().breaks_under(&[always(FaultKind::FlippedBits), exit()], &[]);
+    Story::new().breaks_under(&[always(FaultKind::DamagedObjects), exit()], &[NoPanics]);
+}

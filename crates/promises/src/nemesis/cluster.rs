@@ -3,7 +3,7 @@
 use std::fs;
 use std::net::Ipv4Addr;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use silt_base::{Error, Result};
@@ -43,7 +43,7 @@ impl Layout {
             (Kind::Acceptor, self.acceptors),
             (Kind::Pageserver, 3),
             (Kind::Compute, 2),
-            (Kind::Gateway, 1),
+            (Kind::Gateway, 2),
         ]
     }
 }
@@ -53,6 +53,10 @@ pub struct Cluster {
     pub target: Target,
     /// Whether it has a network and mounts of its own, which some faults need.
     pub is_isolated: bool,
+    /// Whether each node has a file system of its own, which others need.
+    pub has_disks: bool,
+    /// Another cluster's, for the same addresses.
+    pub wrong_secrets: PathBuf,
     _root: TempDir,
 }
 
@@ -75,19 +79,26 @@ impl Cluster {
             }),
             secrets: root.path().join("secrets"),
         };
-        let hosts = nodes.iter().map(|node| format!(" --host {}", node.address));
-        let init =
-            format!("secrets init {}{}", target.secrets.display(), hosts.collect::<String>());
-        run(programs.join("silt"), &init).await?;
+        let hosts = String::from_iter(nodes.iter().map(|node| format!(" --host {}", node.address)));
+        let wrong_secrets = root.path().join("wrong-secrets");
+        for secrets in [&target.secrets, &wrong_secrets] {
+            let init = format!("secrets init {}{hosts}", secrets.display());
+            run(programs.join("silt"), &init).await?;
+        }
         configure(&mut nodes, &target);
         if is_isolated {
             network::prepare(&nodes).await?;
         }
+        let mut has_disks = is_isolated;
         for node in &nodes {
-            disk::prepare(node, is_isolated)?;
+            fs::create_dir_all(&node.disk)?;
+            if has_disks && let Err(error) = disk::attach(node).await {
+                eprintln!("there are no full or hung disks: {error}");
+                has_disks = false;
+            }
             node.start()?;
         }
-        let cluster = Self { nodes, target, is_isolated, _root: root };
+        let cluster = Self { nodes, target, is_isolated, has_disks, wrong_secrets, _root: root };
         cluster.until_up().await?;
         Ok(cluster)
     }
@@ -99,15 +110,14 @@ impl Cluster {
     pub async fn stop(self) {
         for node in &self.nodes {
             node.kill().await;
-            let _ = disk::until_unmounted(node).await;
+            let _ = node.until_gone().await;
             disk::release(node);
         }
     }
 
     async fn until_up(&self) -> Result<()> {
         let api = self.target.api()?;
-        let wanted = self.nodes.iter().filter(|it| !matches!(it.kind, Kind::Objects | Kind::Etcd));
-        let wanted = wanted.count();
+        let wanted = self.nodes.iter().filter(|it| it.kind.is_silt()).count();
         for _ in 0..START_POLLS {
             let nodes = api.nodes().await.unwrap_or_default();
             if nodes.iter().filter(|node| node.state == silt_api::NodeState::Up).count() == wanted {

@@ -1,86 +1,60 @@
-//! Fills a node's disk, and flips bits on it.
+//! Fills a node's disk, makes it hang, and flips bits on it.
 
 use std::fs::{self, File};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::io::Write;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
-use rustix::fs::statvfs;
-use rustix::mount::{MountFlags, UnmountFlags, mount, mount_remount, unmount};
+use rustix::fs::{FallocateFlags, fallocate, statvfs};
+use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
 use silt_base::{Error, Result};
 
 use super::node::Node;
 use super::run;
 
 const DISK_BYTES: u64 = 16 << 30;
-const SHRINK_ATTEMPTS: u32 = 100;
-const UNMOUNT_POLLS: u32 = 600;
-const UNMOUNT_POLL_PAUSE: Duration = Duration::from_millis(50);
+const FILLER: &str = "filler";
 /// Files may be mostly zeros that nobody reads, so look about for a byte that is in use.
 const PROBES_PER_FLIP: u32 = 200;
 
-pub fn prepare(node: &Node, is_isolated: bool) -> Result<()> {
-    fs::create_dir_all(&node.disk)?;
-    if is_isolated {
-        mount("tmpfs", &node.disk, "tmpfs", MountFlags::empty(), c"mode=755")
-            .map_err(Error::internal)?;
-        make_room(node)?;
-    }
-    Ok(())
-}
-
-/// A killed compute host is to leave nothing behind, but an ordinary user's mounts take a moment.
-pub async fn until_unmounted(node: &Node) -> Result<()> {
-    for _ in 0..UNMOUNT_POLLS {
-        let mounts = fs::read_to_string("/proc/self/mounts")?;
-        let mut points = mounts.lines().filter_map(|line| line.split(' ').nth(1));
-        if !points.any(|point| Path::new(point).starts_with(node.dir())) {
-            return Ok(());
-        }
-        tokio::time::sleep(UNMOUNT_POLL_PAUSE).await;
-    }
-    Err(Error::internal(format_args!("{} was killed, and has left a mount behind", node.name)))
-}
-
-/// Copies a killed node's directory. A compute host's sandboxes outlive it for a moment and remove
-/// their own files, so a copy that sees files vanish is made anew.
-pub async fn copy(from: &Path, to: &Path) -> Result<()> {
-    let arguments = format!("--archive {} {}", from.display(), to.display());
-    for _ in 0..UNMOUNT_POLLS {
-        match run("cp", &arguments).await {
-            Err(error) if error.to_string().contains("No such file") => fs::remove_dir_all(to)?,
-            outcome => return outcome.map(drop),
-        }
-        tokio::time::sleep(UNMOUNT_POLL_PAUSE).await;
-    }
-    Err(Error::internal(format_args!(
-        "{} keeps changing after its node was killed",
-        from.display()
-    )))
+/// Gives the node a file system of its own, in memory, that can be frozen. It needs a loop device.
+pub async fn attach(node: &Node) -> Result<()> {
+    mount("tmpfs", &node.disk, "tmpfs", MountFlags::empty(), c"mode=755")
+        .map_err(Error::internal)?;
+    let image = node.disk.join("image");
+    File::create(&image)?.set_len(DISK_BYTES)?;
+    let (image, disk) = (image.display(), node.disk.display());
+    run("mkfs.ext4", &format!("-q -m 0 -O ^has_journal -E lazy_itable_init {image}")).await?;
+    run("mount", &format!("-o loop,discard,noinit_itable {image} {disk}")).await.map(drop)
 }
 
 pub fn release(node: &Node) {
-    let _ = unmount(&node.disk, UnmountFlags::DETACH);
+    while unmount(&node.disk, UnmountFlags::DETACH).is_ok() {}
 }
 
-/// Shrinks the disk to what is in use, which fails if the node has just written more.
+/// Returns once all that was written is flushed. Until [`thaw`], no write or flush returns.
+pub async fn freeze(node: &Node) -> Result<()> {
+    run("fsfreeze", &format!("--freeze {}", node.disk.display())).await.map(drop)
+}
+
+pub async fn thaw(node: &Node) -> Result<()> {
+    run("fsfreeze", &format!("--unfreeze {}", node.disk.display())).await.map(drop)
+}
+
+/// Takes all the space that is free just now. The node may still free some, and use that.
 pub fn fill(node: &Node) -> Result<()> {
-    let shrink = || {
-        let space = statvfs(&node.disk).map_err(Error::internal)?;
-        let used = (space.f_blocks - space.f_bfree).max(1) * space.f_frsize;
-        set_size(node, used)
-    };
-    (0..SHRINK_ATTEMPTS).fold(shrink(), |result, _| result.or_else(|_| shrink()))
+    let mut filler = File::options().create(true).append(true).open(node.disk.join(FILLER))?;
+    let space = statvfs(&node.disk).map_err(Error::internal)?;
+    // It takes what it can before it fails. Writes get the last few blocks.
+    let _ = fallocate(&filler, FallocateFlags::empty(), 0, space.f_blocks * space.f_frsize);
+    while filler.write_all(&[0; 4096]).is_ok() {}
+    Ok(())
 }
 
 pub fn make_room(node: &Node) -> Result<()> {
-    set_size(node, DISK_BYTES)
-}
-
-fn set_size(node: &Node, bytes: u64) -> Result<()> {
-    mount_remount(&node.disk, MountFlags::empty(), format!("size={bytes}")).map_err(Error::internal)
+    Ok(fs::remove_file(node.disk.join(FILLER))?)
 }
 
 /// One bit of one file.
@@ -116,15 +90,11 @@ fn flip(path: &Path, random: &mut impl Rng) -> Option<Flip> {
     Some(Flip { file, offset, original })
 }
 
-/// Stays on one file system, since a compute's mount is not its disk.
 fn files_under(dir: &Path) -> Vec<PathBuf> {
-    let device = fs::metadata(dir).map(|metadata| metadata.dev()).ok();
     let entries = fs::read_dir(dir).into_iter().flatten().flatten();
     let files = entries.flat_map(|entry| match entry.metadata() {
         Ok(metadata) if metadata.is_file() => vec![entry.path()],
-        Ok(metadata) if metadata.is_dir() && Some(metadata.dev()) == device => {
-            files_under(&entry.path())
-        }
+        Ok(metadata) if metadata.is_dir() => files_under(&entry.path()),
         _ => Vec::new(),
     });
     files.collect()

@@ -4,6 +4,7 @@ mod cluster;
 mod disk;
 mod drain;
 mod etcd;
+mod mistakes;
 mod network;
 mod node;
 mod strike;
@@ -24,22 +25,28 @@ pub use self::cluster::{Cluster, Layout};
 use self::node::{Kind, Node};
 use self::strike::Strike;
 use crate::record::FaultKind::{self, *};
-use crate::record::{FAULTS_FILE, Recorder};
+use crate::record::{FAULTS_FILE, Fault, Recorder, Span, now};
 
 /// Dealt like cards, so that a short run meets most kinds.
 #[rustfmt::skip]
-const DECK: [FaultKind; 27] = [
+const DECK: [FaultKind; 35] = [
     Kill, Kill, Kill, Kill, Pause, Pause, Pause, Slow, Partition, Partition, OneWayPartition,
     OneWayPartition, PacketLoss, EmptyDisk, EmptyDisk, OldDisk, FullDisk, FullDisk, FlippedBits,
     FlippedBits, DamagedObjects, SkewedClock, NoMajority, Blackout, Retirement, Retirement,
-    DamagedCatalog,
+    DamagedCatalog, PartialPartition, PartialPartition, HungDisk, HungDisk, SlowDisk,
+    Misconfiguration, Misconfiguration, NoControlPlane,
 ];
-const NEEDS_ISOLATION: [FaultKind; 4] = [Partition, OneWayPartition, PacketLoss, FullDisk];
+const NEEDS_ISOLATION: [FaultKind; 4] = [Partition, OneWayPartition, PartialPartition, PacketLoss];
+const NEEDS_DISKS: [FaultKind; 3] = [FullDisk, HungDisk, SlowDisk];
 /// These have a round to themselves. An old disk with no witness in reach is a documented limit,
 /// and etcd would copy a damaged member to one that lags.
-const SOLITARY: [FaultKind; 4] = [NoMajority, Blackout, OldDisk, DamagedCatalog];
+const SOLITARY: [FaultKind; 5] = [NoMajority, Blackout, OldDisk, DamagedCatalog, NoControlPlane];
 const OVERLAP_MAX: usize = 3;
 const CALM_MS_MAX: u64 = 4000;
+/// After this much of faults, and at the end of a run that is no shorter than the second, the
+/// cluster is left to heal. That time is added to the run's length.
+const HEALING_EVERY: Duration = Duration::from_secs(300);
+const LENGTH_WITH_HEALING_MIN: Duration = Duration::from_secs(100);
 
 /// Causes faults of the `wanted` kinds, or of all if there are none. Returns with each healed.
 pub async fn rage(
@@ -53,21 +60,38 @@ pub async fn rage(
     let mut cards = DECK.to_vec();
     cards.retain(|kind| wanted.is_empty() || wanted.contains(kind));
     cards.retain(|kind| cluster.is_isolated || !NEEDS_ISOLATION.contains(kind));
+    cards.retain(|kind| cluster.has_disks || !NEEDS_DISKS.contains(kind));
     if cards.is_empty() {
-        return Err(Error::invalid("these faults need root and nftables"));
+        return Err(Error::invalid("these faults need root, nftables and loop devices"));
     }
     let mut dealer =
         Dealer { cluster, cards, random: ChaCha8Rng::seed_from_u64(!seed), deck: Vec::new() };
-    let deadline = Instant::now() + length;
-    while Instant::now() < deadline {
-        sleep(Duration::from_millis(dealer.random.random_range(0..CALM_MS_MAX))).await;
-        for fault in join_all(dealer.round().into_iter().map(Strike::run)).await {
-            fault?.inspect(|fault| recorder.append(fault));
+    let mut left = length;
+    while !left.is_zero() {
+        let began = Instant::now();
+        while began.elapsed() < left.min(HEALING_EVERY) {
+            sleep(Duration::from_millis(dealer.random.random_range(0..CALM_MS_MAX))).await;
+            play(cluster, dealer.round(), &recorder).await?;
         }
-        for node in cluster.nodes.iter().filter(|node| node.pid().is_none()) {
-            eprintln!("{} ended by itself, and is started again", node.name);
-            node.start()?;
+        left = left.saturating_sub(began.elapsed());
+        if length >= LENGTH_WITH_HEALING_MIN {
+            play(cluster, Vec::from_iter(dealer.strike(KillAfterHealing, &[])), &recorder).await?;
         }
+    }
+    Ok(())
+}
+
+async fn play(cluster: &Cluster, round: Vec<Strike<'_>>, recorder: &Recorder) -> Result<()> {
+    for fault in join_all(round.into_iter().map(Strike::run)).await {
+        fault?.inspect(|fault| recorder.append(fault));
+    }
+    for node in cluster.nodes.iter().filter(|node| node.pid().is_none()) {
+        eprintln!("{} ended by itself, and is started again", node.name);
+        if node.kind.is_silt() {
+            let (span, nodes) = (Span::since(now()), vec![node.name.clone()]);
+            recorder.append(&Fault { span, kind: Exit, nodes });
+        }
+        node.start()?;
     }
     Ok(())
 }
@@ -90,17 +114,22 @@ impl<'a> Dealer<'a> {
                 self.deck.push(kind);
                 break;
             }
-            let mut candidates = self.candidates(kind);
-            candidates.retain(|node| strikes.iter().all(|strike| strike.node.name != node.name));
-            if let Some(&node) = candidates.choose(&mut self.random) {
-                let random = ChaCha8Rng::from_rng(&mut self.random);
-                strikes.push(Strike { cluster: self.cluster, kind, node, random });
-            }
+            let strike = self.strike(kind, &strikes);
+            strikes.extend(strike);
             if SOLITARY.contains(&kind) {
                 break;
             }
         }
         strikes
+    }
+
+    /// A fault for a node that none of `others` strikes.
+    fn strike(&mut self, kind: FaultKind, others: &[Strike]) -> Option<Strike<'a>> {
+        let mut candidates = self.candidates(kind);
+        candidates.retain(|node| others.iter().all(|strike| strike.node.name != node.name));
+        let &node = candidates.choose(&mut self.random)?;
+        let random = ChaCha8Rng::from_rng(&mut self.random);
+        Some(Strike { cluster: self.cluster, kind, node, random })
     }
 
     fn draw(&mut self) -> FaultKind {
@@ -127,10 +156,10 @@ impl<'a> Dealer<'a> {
             }
             FlippedBits => weighted.chain(cluster.of(Kind::Compute)).collect(),
             DamagedObjects => cluster.of(Kind::Objects).collect(),
-            NoMajority => cluster.of(Kind::Acceptor).skip(1).collect(),
-            SkewedClock => {
-                let is_ours = |node: &&Node| !matches!(node.kind, Kind::Objects | Kind::Etcd);
-                cluster.nodes.iter().filter(is_ours).collect()
+            NoMajority | KillAfterHealing => cluster.of(Kind::Acceptor).skip(1).collect(),
+            NoControlPlane => frail(Kind::Controller).chain(frail(Kind::Etcd)).collect(),
+            SkewedClock | Misconfiguration => {
+                cluster.nodes.iter().filter(|node| node.kind.is_silt()).collect()
             }
             _ => cluster.nodes.iter().chain(cluster.of(Kind::Acceptor)).collect(),
         }

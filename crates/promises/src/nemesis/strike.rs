@@ -13,14 +13,20 @@ use tokio::time::sleep;
 use super::cluster::Cluster;
 use super::network::{Barrier, Cut};
 use super::node::{Kind, Node};
-use super::{disk, drain, etcd};
-use crate::record::{Fault, FaultKind, SKEW_MAX, Span, now};
+use super::{disk, drain, etcd, mistakes, run};
+use crate::record::{Fault, FaultKind, HEALING_MAX, SKEW_MAX, Span, now};
 
 const HOLD_MS: std::ops::Range<u64> = 300..7000;
 /// Now and then a fault outlasts every deadline in the settings, so that the node counts as gone.
 const LONG_HOLD: Duration = Duration::from_secs(25);
 const LONG_HOLD_ONE_IN: u32 = 30;
 const NO_MAJORITY_HOLD: Duration = Duration::from_secs(8);
+const NO_CONTROL_PLANE_HOLD: Duration = Duration::from_secs(8);
+/// Long enough for each first branch to commit, even if its compute is replaced just then.
+const AFTER_HEALING_HOLD: Duration = Duration::from_secs(15);
+/// Longer than most others, so that a disk is often found degraded, and then broken.
+const DISK_HOLD_FACTOR: u32 = 2;
+const DISK_STALL_MS_MAX: u64 = 1500;
 /// Long enough for a node to start, or to find that it cannot.
 const SETTLE: Duration = Duration::from_secs(3);
 const SIGNAL_DELIVERY: Duration = Duration::from_millis(200);
@@ -50,21 +56,35 @@ impl<'a> Strike<'a> {
             FaultKind::Kill | FaultKind::Blackout => Some(self.kill(&nodes, None).await?),
             FaultKind::Pause => Some(self.pause(&nodes, None).await),
             FaultKind::NoMajority => Some(self.take_the_majority(&nodes).await?),
+            FaultKind::NoControlPlane => {
+                sleep(SETTLE).await;
+                Some(self.pause(&nodes, Some(NO_CONTROL_PLANE_HOLD)).await)
+            }
+            FaultKind::KillAfterHealing => {
+                sleep(HEALING_MAX).await;
+                Some(self.kill(&nodes, Some(AFTER_HEALING_HOLD)).await?)
+            }
             FaultKind::Slow => Some(self.stutter().await),
             FaultKind::Partition => self.cut(&[Cut::Everything]).await?,
             FaultKind::OneWayPartition => {
                 self.cut(&[Cut::PacketsOut, Cut::PacketsIn, Cut::CallsOut, Cut::CallsIn]).await?
             }
+            FaultKind::PartialPartition => self.cut_from_a_role().await?,
             FaultKind::PacketLoss => self.cut(&[Cut::Percent(5), Cut::Percent(30)]).await?,
             FaultKind::EmptyDisk => Some(self.empty_the_disk().await?),
             FaultKind::OldDisk => Some(self.roll_the_disk_back().await?),
             FaultKind::FullDisk => Some(self.fill_the_disk().await?),
+            FaultKind::HungDisk => Some(self.hang_the_disk().await?),
+            FaultKind::SlowDisk => Some(self.slow_the_disk().await?),
+            FaultKind::Misconfiguration => Some(self.misconfigure().await?),
             FaultKind::FlippedBits => self.flip_bits().await?,
             FaultKind::DamagedCatalog => Some(self.damage_the_catalog().await?),
             FaultKind::Retirement | FaultKind::Drain => self.drain().await?,
             FaultKind::DamagedObjects => Some(self.damage_objects().await?),
             FaultKind::SkewedClock => Some(self.skew_the_clock().await?),
-            FaultKind::PowerLoss => return Err(Error::invalid("a process has no power to cut")),
+            FaultKind::PowerLoss | FaultKind::Exit => {
+                return Err(Error::invalid("this fault cannot be caused here"));
+            }
         };
         let nodes = nodes.iter().map(|node| node.name.clone()).collect();
         Ok(span.map(|span| Fault { span, kind: self.kind, nodes }))
@@ -81,6 +101,7 @@ impl<'a> Strike<'a> {
                 let is_durable = |node: &Node| matches!(node.kind, Kind::Acceptor | Kind::Objects);
                 cluster.nodes.iter().filter(|it| is_durable(it) || self.random.random()).collect()
             }
+            FaultKind::NoControlPlane => cluster.of(self.node.kind).collect(),
             _ => vec![self.node],
         }
     }
@@ -137,7 +158,28 @@ impl<'a> Strike<'a> {
         let others = self.cluster.nodes.iter().filter(|other| other.name != self.node.name);
         let others: Vec<_> = others.filter(|_| is_total || self.random.random()).collect();
         let cut = *cuts.choose(&mut self.random).expect("there is a way to cut");
-        let barrier = Barrier::raise(self.node, &others, cut).await?;
+        self.cut_from(&others, cut).await
+    }
+
+    /// Chooses among the roles that the node has to do with.
+    async fn cut_from_a_role(&mut self) -> Result<Option<Span>> {
+        use Kind::*;
+        let roles: &[Kind] = match self.node.kind {
+            Objects => &[Controller, Acceptor, Pageserver],
+            Etcd => &[Etcd, Controller],
+            Controller => &[Objects, Etcd, Controller, Acceptor, Pageserver, Compute, Gateway],
+            Acceptor => &[Objects, Controller, Acceptor, Pageserver, Compute],
+            Pageserver => &[Objects, Controller, Acceptor, Compute],
+            Compute => &[Controller, Acceptor, Pageserver, Gateway],
+            Gateway => &[Controller, Compute],
+        };
+        let role = *roles.choose(&mut self.random).expect("there are some");
+        let others = self.cluster.of(role).filter(|other| other.name != self.node.name);
+        self.cut_from(&Vec::from_iter(others), Cut::Everything).await
+    }
+
+    async fn cut_from(&mut self, others: &[&Node], cut: Cut) -> Result<Option<Span>> {
+        let barrier = Barrier::raise(self.node, others, cut).await?;
         let span = self.hold(None).await;
         Ok(barrier.lift().await?.then_some(span))
     }
@@ -157,9 +199,9 @@ impl<'a> Strike<'a> {
     async fn roll_the_disk_back(&mut self) -> Result<Span> {
         let (dir, copy) = (self.node.dir(), self.node.disk.join("copy"));
         self.node.kill().await;
-        disk::until_unmounted(self.node).await?;
+        self.node.until_gone().await?;
         std::fs::create_dir_all(&dir)?;
-        disk::copy(&dir, &copy).await?;
+        run("cp", &format!("--archive {} {}", dir.display(), copy.display())).await?;
         self.node.start()?;
         let length = SETTLE + self.any_length();
         let span = self.hold(Some(length)).await;
@@ -180,6 +222,35 @@ impl<'a> Strike<'a> {
         disk::make_room(self.node)?;
         self.node.start()?;
         Ok(span)
+    }
+
+    async fn hang_the_disk(&mut self) -> Result<Span> {
+        disk::freeze(self.node).await?;
+        let length = DISK_HOLD_FACTOR * self.any_length();
+        let span = self.hold(Some(length)).await;
+        disk::thaw(self.node).await.map(|()| span)
+    }
+
+    async fn slow_the_disk(&mut self) -> Result<Span> {
+        let (start, deadline) = (now(), Instant::now() + DISK_HOLD_FACTOR * self.any_length());
+        while Instant::now() < deadline {
+            disk::freeze(self.node).await?;
+            sleep(Duration::from_millis(self.random.random_range(0..DISK_STALL_MS_MAX))).await;
+            disk::thaw(self.node).await?;
+            sleep(BREATH).await;
+        }
+        Ok(Span::since(start))
+    }
+
+    /// The node restarts with a mistake, which it may refuse, and again without.
+    async fn misconfigure(&mut self) -> Result<Span> {
+        self.node.kill().await;
+        let made = mistakes::start_with_one(self.cluster, self.node, &mut self.random)?;
+        let length = SETTLE + self.any_length();
+        let span = self.hold(Some(length)).await;
+        self.node.kill().await;
+        made.undo(self.node).await?;
+        self.node.start().map(|()| span)
     }
 
     /// The node first runs on with the damage, and then starts from it. If it refuses to, it gets

@@ -63,6 +63,7 @@ impl Client {
         let (world, id, start) = (&self.world, self.world.next_branch_id(), now());
         let request = CreateBranch {
             at,
+            start: self.random.random(),
             ttl_seconds: Some(TIME_TO_LIVE_SECONDS),
             ..CreateBranch::fork(format!("fork-{id}"), &parent.name)
         };

@@ -62,8 +62,10 @@ impl<'a> Contest<'a> {
         let timeline =
             TimelineSpec { id: described.timeline, start: described.forked_at, membership };
         let lineage = Arc::new(Lineage {
+            // Acceptors do not look at it.
+            postgres: silt_base::MajorVersion::UNRECORDED,
             tenant: tenant.id,
-            shard_count: tenant.shape.shards,
+            first_shard_count: tenant.shape.shards,
             timeline: timeline.clone(),
             // Acceptors look at neither.
             ancestors: Vec::new(),

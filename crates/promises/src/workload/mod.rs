@@ -5,11 +5,13 @@ mod history;
 mod lane_writer;
 mod log;
 mod migrations;
+mod operator;
 mod passwords;
 mod recovery;
 mod rewinds;
 mod runs;
 mod session;
+mod splits;
 mod world;
 mod writers;
 
@@ -29,11 +31,14 @@ use self::world::{Shape, World};
 use crate::record::{LANES, MIGRATING_LANE, Operation, now};
 
 /// The first is busy, larger than its compute's buffers, and forgets its past almost at once.
-const TENANTS: [Shape; 3] = [
+const TENANTS: [Shape; 4] = [
     Shape { slots: 4096, shards: 2, history_seconds: 5, pause_ms: 6 },
     Shape { slots: 256, shards: 1, history_seconds: 400, pause_ms: 20 },
     Shape { slots: 16, shards: 4, history_seconds: 20, pause_ms: 150 },
+    Shape { slots: 1024, shards: 1, history_seconds: 12, pause_ms: 40 },
 ];
+/// The tenant that is split under load. Its history is short, so its old layers are soon freed.
+const SPLIT_TENANT: usize = 3;
 
 const RETRY_FOR: Duration = Duration::from_secs(1);
 
@@ -96,6 +101,15 @@ impl Workload {
             workload.clients.spawn(client().contend_for_logs());
             workload.clients.spawn(client().reset_and_restore());
             workload.clients.spawn(client().rotate_passwords());
+            workload.clients.spawn(client().evict_caches());
+            workload.clients.spawn(client().take_pulses(false));
+            workload.clients.spawn(client().take_pulses(true));
+            if tenant == 0 {
+                workload.clients.spawn(client().watch_status());
+            }
+            if tenant == SPLIT_TENANT {
+                workload.clients.spawn(client().split_shards());
+            }
         }
         Ok(workload)
     }

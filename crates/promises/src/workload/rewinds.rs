@@ -1,12 +1,12 @@
-//! The client that resets and restores branches under an open session.
+//! The client that resets, restores and undeletes branches under an open session.
 //!
-//! Either points a name at a new history, which the record calls a fork, and ends the old one as a
+//! Each points a name at a new history, which the record calls a fork, and ends the old one as a
 //! deletion does. No other client knows the name until that is over.
 
 use std::sync::Arc;
 
-use rand::Rng;
-use silt_api::{At, RestoreBranch};
+use rand::seq::IndexedRandom;
+use silt_api::{At, RestoreBranch, UndeleteBranch};
 use silt_base::{Error, Lsn, Result};
 
 use super::Client;
@@ -16,34 +16,45 @@ use crate::record::{BranchId, Operation, Time, now};
 
 const REWIND_PAUSE_MS: u64 = 3000;
 const COMMITS_BEFORE: u32 = 10;
+const WAYS: [Way; 5] = [Way::Reset, Way::Reset, Way::Restore, Way::Restore, Way::Undelete];
+
+#[derive(Clone, Copy, PartialEq)]
+enum Way {
+    Reset,
+    Restore,
+    Undelete,
+}
 
 impl Client {
     pub async fn reset_and_restore(mut self) {
         while self.rest(REWIND_PAUSE_MS).await {
             let main = self.tenant().main.clone();
             let Ok(branch) = self.fork(&main, None).await else { continue };
-            match self.rewind(&branch).await {
+            let way = *WAYS.choose(&mut self.random).expect("there are some");
+            match self.rewind(&branch, way).await {
                 Ok(successors) => {
                     for successor in successors {
                         let _ = self.visit(&successor).await;
                         self.share(successor).await;
                     }
                 }
+                // It may be deleted already, or still protected.
+                Err(_) if way == Way::Undelete => {}
                 Err(_) => self.delete(&branch).await,
             }
         }
     }
 
-    async fn rewind(&mut self, branch: &Arc<Branch>) -> Result<Vec<Arc<Branch>>> {
+    async fn rewind(&mut self, branch: &Arc<Branch>, way: Way) -> Result<Vec<Arc<Branch>>> {
         let mut writer = LaneWriter::open(&self.world, branch, 0).await?;
         for _ in 0..COMMITS_BEFORE {
             writer.write(&self.world, &mut self.random).await?;
         }
         let start = now();
-        let successors = if self.random.random() {
-            self.reset(branch).await
-        } else {
-            self.restore(branch).await
+        let successors = match way {
+            Way::Reset => self.reset(branch).await,
+            Way::Restore => self.restore(branch).await,
+            Way::Undelete => self.delete_and_undelete(branch).await,
         }?;
         self.world.record(start, Operation::Delete { branch: branch.id });
         // The checker demands that this fails.
@@ -70,6 +81,19 @@ impl Client {
             self.successor(start, made.branch, branch.id, Some(at), None),
             self.successor(start, made.kept, branch.id, None, None),
         ])
+    }
+
+    /// A branch that was once protected is kept, and comes back with all its commits.
+    async fn delete_and_undelete(&self, branch: &Branch) -> Result<Vec<Arc<Branch>>> {
+        let (api, tenant, start) = (&self.world.api, &self.tenant().name, now());
+        let steps = async {
+            api.set_protected(tenant, &branch.name, true).await?;
+            api.set_protected(tenant, &branch.name, false).await?;
+            api.delete_branch(tenant, &branch.name).await?;
+            api.undelete_branch(tenant, &branch.name, &UndeleteBranch::default()).await
+        };
+        let made = self.world.attempt("delete and undelete", steps).await?;
+        Ok(vec![self.successor(start, made, branch.id, None, None)])
     }
 
     fn successor(

@@ -6,6 +6,7 @@ create table entries (
     lane int, depth bigint, id bigint not null unique, padding text, digest text,
     primary key (lane, depth)
 );
+create table pulses (at timestamptz);
 
 insert into lanes select lane, 0, 0 from generate_series(0, :lanes - 1) lane;
 insert into cells

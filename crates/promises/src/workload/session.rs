@@ -1,8 +1,10 @@
 //! One Postgres connection, and the audits that are made through it.
 
 use std::str::FromStr;
+use std::time::Duration;
 
 use futures::SinkExt;
+use silt_api::PostgresUrl;
 use silt_base::{Error, ErrorKind, Result};
 use tokio::task::JoinHandle;
 use tokio_postgres::SimpleQueryMessage;
@@ -32,10 +34,23 @@ pub struct Session {
 }
 
 impl Session {
+    /// Goes through the URL's gateways as libpq does, until one answers.
     pub async fn connect(world: &World, url: &str) -> Result<Self> {
-        let connected = tokio_postgres::connect(url, world.tls.clone()).await;
-        let (client, connection) = connected.map_err(describe)?;
-        Ok(Self { client, connection: tokio::spawn(connection) })
+        let (parts, mut failure) = (PostgresUrl::parse(url)?, Error::unavailable("timed out"));
+        let patience =
+            if parts.gateways.len() > 1 { PostgresUrl::CONNECT_TIMEOUT } else { Duration::MAX };
+        for (_, url) in parts.attempts() {
+            let connect = tokio_postgres::connect(&url, world.tls.clone());
+            match tokio::time::timeout(patience, connect).await {
+                Ok(Ok((client, connection))) => {
+                    return Ok(Self { client, connection: tokio::spawn(connection) });
+                }
+                Ok(Err(error)) if error.as_db_error().is_some() => return Err(describe(error)),
+                Ok(Err(error)) => failure = describe(error),
+                Err(_) => {}
+            }
+        }
+        Err(failure)
     }
 
     /// The rows of all statements in `sql`.

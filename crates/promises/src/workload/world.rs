@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use silt_api::{At, CreateTenant, FIRST_BRANCH, Timestamp, UrlQuery};
-use silt_base::{Error, ErrorKind, Lsn, Result, TenantId};
+use silt_base::{Error, ErrorKind, Lsn, MajorVersion, Result, TenantId};
 use silt_wire::{Role, Secrets};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
@@ -90,17 +90,39 @@ impl World {
             recorder: Recorder::create(&out.join(OPERATIONS_FILE))?,
             branches_made: AtomicU32::new(0),
         };
+        let versions = world.postgres_versions().await?;
         for (number, &shape) in shapes.iter().enumerate() {
-            let tenant = world.create_tenant(format!("promises-{seed}-{number}"), shape).await?;
+            // Each tenant has another version, if the cluster has enough, and seeds take turns.
+            let postgres =
+                versions[((seed % versions.len() as u64) as usize + number) % versions.len()];
+            let name = format!("promises-{seed}-{number}");
+            println!("{name} runs PostgreSQL {postgres}");
+            let tenant = world.create_tenant(name, postgres, shape).await?;
             world.tenants.push(tenant);
         }
         Ok(world)
     }
 
-    async fn create_tenant(&self, name: String, shape: Shape) -> Result<Tenant> {
+    /// Those that every compute host has, ascending. There is at least one.
+    async fn postgres_versions(&self) -> Result<Vec<MajorVersion>> {
+        let mut hosts = self.api.retrying_for(SET_UP_PATIENCE).nodes().await?;
+        hosts.retain(|node| !node.postgres.is_empty());
+        let mut versions = hosts.first().map(|host| host.postgres.clone()).unwrap_or_default();
+        versions.retain(|version| hosts.iter().all(|host| host.postgres.contains(version)));
+        let none = || silt_base::Error::invalid("no version of Postgres is on every compute host");
+        Some(versions).filter(|versions| !versions.is_empty()).ok_or_else(none)
+    }
+
+    async fn create_tenant(
+        &self,
+        name: String,
+        postgres: MajorVersion,
+        shape: Shape,
+    ) -> Result<Tenant> {
         let Shape { slots, shards, history_seconds, .. } = shape;
         let (api, start) = (self.api.retrying_for(SET_UP_PATIENCE), now());
         let request = CreateTenant {
+            postgres: Some(postgres),
             shards: Some(shards),
             history_seconds: Some(history_seconds),
             ..CreateTenant::named(&name)

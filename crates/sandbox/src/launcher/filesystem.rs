@@ -2,8 +2,9 @@
 //! allow the same paths. Neither includes `/proc`, through which descriptors could be reopened.
 
 use std::ffi::CString;
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use landlock::{
@@ -19,7 +20,7 @@ use crate::protection::Isolation;
 use crate::protocol::{PROVIDED_MOUNT, Plan};
 
 /// Programs, libraries, locales and time zones. Those that a machine lacks are skipped.
-const SYSTEM: [&str; 12] = [
+pub const SYSTEM: [&str; 12] = [
     "/bin",
     "/lib",
     "/lib64",
@@ -33,21 +34,36 @@ const SYSTEM: [&str; 12] = [
     "/etc/ld.so.cache",
     "/etc/localtime",
 ];
-const DEVICES: [&str; 4] = ["/dev/null", "/dev/zero", "/dev/random", "/dev/urandom"];
+pub const DEVICES: [&str; 4] = ["/dev/null", "/dev/zero", "/dev/random", "/dev/urandom"];
 const WORKING_MOUNT: &str = "/pgdata";
 /// Each takes about 1 KiB of kernel memory, which the size of a tmpfs does not count.
 const FILES_MAX: u32 = 65536;
 
 /// Moves into the working directory, which with namespaces is in a new root.
 pub fn enter(plan: &Plan, user: Option<u32>) -> Result<()> {
+    let files = read_provided(plan)?;
     if plan.isolation == Isolation::Namespaces {
-        return enter_new_root(plan, user);
+        return enter_new_root(plan, user, files);
     }
     std::env::set_current_dir(&plan.directory)?;
     Ok(user.map_or(Ok(()), |id| std::os::unix::fs::chown(".", Some(id), Some(id)))?)
 }
 
-fn enter_new_root(plan: &Plan, user: Option<u32>) -> Result<()> {
+/// The name and content of each provided file. Fails if one is damaged.
+fn read_provided(plan: &Plan) -> Result<Vec<(&str, Vec<u8>)>> {
+    let mut files = Vec::new();
+    for (name, expected) in &plan.provided_checksums {
+        let path = plan.provided.join(name);
+        let content = fs::read(&path).context(path.display())?;
+        if silt_base::checksum(&content) != *expected {
+            return Err(Error::unavailable(format_args!("{} is damaged", path.display())));
+        }
+        files.push((name.as_str(), content));
+    }
+    Ok(files)
+}
+
+fn enter_new_root(plan: &Plan, user: Option<u32>, files: Vec<(&str, Vec<u8>)>) -> Result<()> {
     system::unshare(UnshareFlags::NEWNS | UnshareFlags::NEWIPC).context("create namespaces")?;
     let private = MountPropagationFlags::REC | MountPropagationFlags::PRIVATE;
     mount::mount_change("/", private).map_err(io::Error::from)?;
@@ -70,7 +86,15 @@ fn enter_new_root(plan: &Plan, user: Option<u32>) -> Result<()> {
     if let Some(path) = &plan.shared {
         bind(path, path).context(path.display())?;
     }
-    bind(&plan.provided, Path::new(PROVIDED_MOUNT))?;
+    // Copies in memory: a program that maps the disk's would run whatever the disk makes of them.
+    let provided = inside(Path::new(PROVIDED_MOUNT));
+    fs::create_dir(&provided)?;
+    mount::mount("silt", &provided, "tmpfs", MountFlags::empty(), c"mode=755")
+        .map_err(io::Error::from)?;
+    for (name, content) in files {
+        fs::write(provided.join(name), content)?;
+        fs::set_permissions(provided.join(name), Permissions::from_mode(0o555))?;
+    }
     // libpq, as `postgres_fdw` uses it, fails for a user who has no name.
     let group = user.unwrap_or(rustix::process::getegid().as_raw());
     let user = user.unwrap_or(rustix::process::geteuid().as_raw());

@@ -34,7 +34,7 @@ const ALLOWED: &[c_long] = &[
     SYS_ioctl, SYS_dup, SYS_dup3, SYS_pipe2, SYS_memfd_create, SYS_mmap, SYS_munmap, SYS_mremap,
     SYS_mprotect, SYS_madvise, SYS_msync, SYS_mincore, SYS_brk, SYS_membarrier,
     SYS_clone, SYS_execve, SYS_exit, SYS_exit_group, SYS_wait4,
-    SYS_waitid, SYS_kill, SYS_tkill, SYS_tgkill, SYS_setsid, SYS_setpgid, SYS_getsid, SYS_getpgid,
+    SYS_waitid, SYS_kill, SYS_tkill, SYS_tgkill, SYS_setpgid, SYS_getsid, SYS_getpgid,
     SYS_getpid, SYS_getppid, SYS_gettid, SYS_getuid, SYS_geteuid, SYS_getgid, SYS_getegid,
     SYS_getresuid, SYS_getresgid, SYS_getgroups, SYS_set_tid_address, SYS_set_robust_list, SYS_rseq,
     SYS_prctl, SYS_prlimit64, SYS_getrusage, SYS_getpriority, SYS_sched_yield,
@@ -58,7 +58,9 @@ const ALLOWED_HERE: &[c_long] = &[38, 163, 223];
 
 /// Succeed and do nothing. Landlock does not govern them, and they work on a read-only descriptor
 /// of a file that the same user owns. They cannot fail, since Postgres calls `chmod` on its socket.
-const IGNORED: &[c_long] = &[SYS_fchmod, SYS_fchmodat, SYS_utimensat];
+///
+/// Nor can `setsid`. But outside a CPU cgroup, each session would get a share of CPU of its own.
+const IGNORED: &[c_long] = &[SYS_fchmod, SYS_fchmodat, SYS_utimensat, SYS_setsid];
 #[cfg(target_arch = "x86_64")]
 const IGNORED_HERE: &[c_long] = &[SYS_chmod, SYS_utime, SYS_utimes];
 #[cfg(target_arch = "aarch64")]

@@ -13,9 +13,12 @@ pub async fn run(benchmark: Benchmark, context: &Context) -> Result<()> {
         .with_monitors(monitors(context)?);
     let report = benchmark.run(&cluster).await?;
     context.output.show(&report.to_json(), &report)?;
-    match report.problems().len() {
-        0 => Ok(()),
-        count => Err(Error::internal(format_args!("{count} operations failed or were wrong"))),
+    match report.problems() {
+        [] => Ok(()),
+        all @ [first, ..] => Err(Error::internal(format_args!(
+            "{} operations failed or were wrong, such as: {first}",
+            all.len()
+        ))),
     }
 }
 
@@ -26,7 +29,7 @@ fn monitors(context: &Context) -> Result<Option<Monitors>> {
     if !context.is_remote() {
         let cluster = context.local()?;
         let running = cluster.nodes().iter().filter(|node| cluster.process_of(node).is_some());
-        urls.extend(running.map(|node| cluster.url_of(node.monitor_port)));
+        urls.extend(running.map(|node| cluster.monitor_url(node)));
     }
     let Some(secrets) = credentials(context)?.filter(|_| !urls.is_empty()) else { return Ok(None) };
     let token_file = secrets.directory.join(ClusterSecrets::MONITOR_TOKEN_FILE);

@@ -10,6 +10,7 @@ use silt_base::{Error, ErrorKind, Result};
 
 use super::arguments::{BranchAt, BranchPath, seconds};
 use super::deleted::{deleted_table, show_deletion};
+use super::settings::Set;
 use crate::context::Context;
 use crate::output::{cell, table, time};
 
@@ -94,6 +95,8 @@ day. Any other is gone at once.")]
         #[arg(long, value_name = "BRANCH")]
         keep_as: Option<String>,
     },
+    /// Change or show a branch's Postgres settings, its size, and whether it is kept awake
+    Set(Set),
     /// Give a branch new passwords, which ends its sessions and voids its old URLs
     RotatePassword {
         #[arg(value_name = "TENANT/BRANCH")]
@@ -131,7 +134,8 @@ impl Command {
                     start,
                     ..CreateBranch::fork(&path.branch, from)
                 };
-                let branch = client.create_branch(&path.tenant, &request).await?;
+                let mut branch = client.create_branch(&path.tenant, &request).await?;
+                branch.url = branch.url.map(|url| context.with_authority(&url));
                 if start {
                     let no_url = || Error::unavailable("the cluster has no gateway");
                     return output.show(&branch, branch.url.as_ref().ok_or_else(no_url)?);
@@ -188,6 +192,7 @@ impl Command {
                 let text = format!("Restored {path} to {at}. Its old state is {kept}.");
                 output.show(&restored, text)
             }
+            Self::Set(set) => set.run(context).await,
             Self::RotatePassword { path } => {
                 let branch = client.rotate_password(&path.tenant, &path.branch).await?;
                 output.show(&branch, format_args!("Changed. `silt url {path}` gives the new URL."))

@@ -2,48 +2,70 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use serde_json::json;
 use silt_api::Client;
-use silt_base::{NodeName, Result};
+use silt_base::{Error, NodeName, Result};
+use silt_wire::Role;
+use tokio::time::sleep;
 
 use crate::context::Context;
 use crate::interruption::StopRequests;
-use crate::local::{LocalCluster, LocalNode, Shape};
+use crate::local::{LocalCluster, LocalNode, Shape, run_supervisor, supervise};
 use crate::output::{cell, table};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(200);
 /// `silt status` is what one runs when a controller is stuck, so it does not wait long for one.
 const STATUS_PATIENCE: Duration = Duration::from_secs(3);
+const READY_PATIENCE: Duration = Duration::from_secs(60);
+/// With a controller, which lists them, these can make a tenant and run its Postgres.
+const NODES_NEEDED: [(Role, usize); 4] =
+    [(Role::Acceptor, 3), (Role::PageServer, 1), (Role::Compute, 1), (Role::Gateway, 1)];
 
 #[derive(clap::Args)]
 #[command(
     after_help = "SILT_* variables set the nodes' options (see `silt serve ROLE --help`), and \
-                        are remembered in cluster.toml."
+                        are remembered in cluster.toml.\n\
+                        A node that dies is restarted, unless `silt node stop` stopped it."
 )]
 pub struct Up {
     /// Return once the cluster serves, and leave it running
     #[arg(long, short)]
     detach: bool,
+    /// Only restart dead nodes; `--detach` leaves such a command behind
+    #[arg(long, hide = true)]
+    supervise: bool,
     #[command(flatten)]
     shape: Shape,
 }
 
 impl Up {
     pub async fn run(self, context: &Context) -> Result<()> {
+        if self.supervise {
+            return run_supervisor(&context.local_dir).await;
+        }
         let mut stop_requests = StopRequests::listen()?;
         let cluster = LocalCluster::prepare(&context.local_dir, &self.shape)?;
         let is_down = || cluster.nodes().iter().all(|node| cluster.process_of(node).is_none());
         let was_down = is_down();
         let serve = async {
             cluster.start(cluster.nodes()).await?;
-            self.announce(context, &cluster)?;
-            while !self.detach && !is_down() {
-                tokio::time::sleep(WATCH_INTERVAL).await;
+            if self.detach {
+                cluster.start_supervisor().await?;
+                return self.announce(context, &cluster);
             }
-            Ok(())
+            self.announce(context, &cluster)?;
+            let until_stopped = async {
+                while cluster.nodes().iter().any(|node| cluster.should_run(node)) || !is_down() {
+                    sleep(WATCH_INTERVAL).await;
+                }
+            };
+            tokio::select! {
+                ended = supervise(&context.local_dir) => ended,
+                () = until_stopped => Ok(()),
+            }
         };
         let outcome = tokio::select! {
             outcome = serve => outcome,
@@ -117,6 +139,7 @@ impl NodeStatus {
     fn local(cluster: &LocalCluster, node: &LocalNode, listed: Option<Self>) -> Self {
         let process = cluster.process_of(node);
         let state = match (process, &listed) {
+            (None, _) if cluster.should_run(node) => "dead",
             (None, _) => "stopped",
             (Some(process), _) if !process.is_serving => "starting",
             (Some(_), Some(listed)) => &listed.state,
@@ -137,19 +160,58 @@ impl NodeStatus {
             pid: process.map(|process| process.pid.as_raw_pid()),
             dir: Some(cluster.dir_of(node)),
             log: Some(cluster.log_file(node)),
-            monitor_url: Some(cluster.url_of(node.monitor_port)),
+            monitor_url: Some(cluster.monitor_url(node)),
             load,
         }
     }
 }
 
-pub async fn status(context: &Context) -> Result<()> {
-    let (url, nodes) = if context.is_remote() {
-        (None, context.client()?.nodes().await?.into_iter().map(NodeStatus::listed).collect())
-    } else {
-        let cluster = context.local()?;
-        (Some(cluster.url()), local_status(&cluster, context.client().ok()).await)
-    };
+#[derive(clap::Args)]
+pub struct Status {
+    /// Wait until enough nodes are up to make and open a branch, and fail after a minute
+    #[arg(long)]
+    wait: bool,
+}
+
+impl Status {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let deadline = Instant::now() + READY_PATIENCE;
+        loop {
+            let found = find_nodes(context).await;
+            let ready = found.and_then(|(url, nodes)| {
+                if self.wait { check_ready(&nodes) } else { Ok(()) }.map(|()| (url, nodes))
+            });
+            match ready {
+                Err(_) if self.wait && Instant::now() < deadline => sleep(WATCH_INTERVAL).await,
+                ready => return ready.and_then(|(url, nodes)| show_status(context, url, nodes)),
+            }
+        }
+    }
+}
+
+/// The local cluster's URL, and the nodes.
+async fn find_nodes(context: &Context) -> Result<(Option<String>, Vec<NodeStatus>)> {
+    if context.is_remote() {
+        let nodes = context.client()?.nodes().await?;
+        return Ok((None, nodes.into_iter().map(NodeStatus::listed).collect()));
+    }
+    let cluster = context.local()?;
+    Ok((Some(cluster.url()), local_status(&cluster, context.client().ok()).await))
+}
+
+fn check_ready(nodes: &[NodeStatus]) -> Result<()> {
+    for (role, needed) in NODES_NEEDED {
+        // Only a node that a controller lists has an address.
+        let serves = |it: &&NodeStatus| it.role == role.as_str() && it.address.is_some();
+        let up = nodes.iter().filter(serves).filter(|node| node.state == "up").count();
+        if up < needed {
+            return Err(Error::unavailable(format!("{role}: {up} up, and {needed} needed")));
+        }
+    }
+    Ok(())
+}
+
+fn show_status(context: &Context, url: Option<String>, nodes: Vec<NodeStatus>) -> Result<()> {
     let rows = nodes.iter().map(|node: &NodeStatus| {
         let (name, role, state) = (node.name.to_string(), node.role.clone(), node.state.clone());
         [name, role, state, cell(node.zone.as_ref()), cell(node.address.as_ref()), cell(node.pid)]

@@ -23,7 +23,8 @@ impl Url {
     async fn fetch(&self, context: &Context) -> Result<BranchUrl> {
         let BranchAt { path, at } = &self.branch;
         let which = UrlQuery { at: *at, admin: self.admin };
-        context.client()?.url(&path.tenant, &path.branch, which).await
+        let found = context.client()?.url(&path.tenant, &path.branch, which).await?;
+        Ok(BranchUrl { url: context.with_authority(&found.url), ..found })
     }
 
     pub async fn run(self, context: &Context) -> Result<()> {

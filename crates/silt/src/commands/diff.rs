@@ -3,21 +3,13 @@
 use std::process::{ExitCode, Stdio};
 use std::str::FromStr;
 
-use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::json;
-use silt_api::{At, Client, UrlQuery};
+use silt_api::{At, Client, Invocation, Schema, UrlQuery};
 use silt_base::{Context as _, Error, Result};
-use similar::TextDiff;
 
 use super::arguments::BranchPath;
 use super::connect::postgres_client;
 use crate::context::Context;
-
-/// Each database's name, and whether the caller may connect to it, as JSON.
-const DATABASES: &str = "select pg_catalog.json_agg(pg_catalog.json_build_array(datname,
-        datallowconn and datconnlimit <> -2 and pg_catalog.has_database_privilege(oid, 'connect'))
-        order by datname)
-    from pg_catalog.pg_database where datname <> 'template0'";
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  silt diff shop/main shop/pr-7\n  \
@@ -34,8 +26,9 @@ pub struct Diff {
     exit_code: bool,
 }
 
+/// A branch, or a moment of its past.
 #[derive(Clone)]
-struct Side {
+pub struct Side {
     label: String,
     path: BranchPath,
     at: Option<At>,
@@ -55,73 +48,42 @@ impl FromStr for Side {
 }
 
 impl Side {
-    /// The roles, and then each database with its settings and its schema.
-    async fn schema(&self, client: &Client) -> Result<String> {
+    async fn schema(&self, client: &Client) -> Result<Schema> {
         let which = UrlQuery { at: self.at, admin: false };
-        let url = &client.url(&self.path.tenant, &self.path.branch, which).await?.url;
-        let query = ["--no-psqlrc", "--no-align", "--tuples-only", "--command", DATABASES];
-        let listing = match self.output_of("psql", url, &query).await {
-            // The branch may have dropped the database that its URL names.
-            Err(error) => self
-                .output_of("psql", &with_database(url, "postgres"), &query)
-                .await
-                .or(Err(error))?,
-            listing => listing?,
-        };
-        let databases: Vec<(String, bool)> =
-            serde_json::from_str(&listing).map_err(Error::internal).context(&self.label)?;
-
-        let (any, _) = databases.iter().find(|(_, is_open)| *is_open).ok_or_else(|| {
-            Error::unavailable(format_args!("{} has no database to connect to", self.label))
-        })?;
-        let roles = ["--roles-only", "--no-role-passwords", "--database", any];
-        let mut text = self.output_of("pg_dumpall", url, &roles).await?;
-        for (name, is_open) in &databases {
-            if *is_open {
-                let (url, schema) = (with_database(url, name), ["--schema-only", "--create"]);
-                text += &self.output_of("pg_dump", &url, &schema).await?;
-            } else {
-                eprintln!(
-                    "{}: database {name:?} is closed, so only its name is compared",
-                    self.label
-                );
-                text += &format!("-- Database {name:?}, which is closed\n");
-            }
+        let url = client.url(&self.path.tenant, &self.path.branch, which).await?.url;
+        let schema = Schema::dump(self.label.clone(), |wanted| output_of(&url, wanted)).await?;
+        for name in &schema.closed_databases {
+            eprintln!("{}: database {name:?} is closed, so only its name is compared", self.label);
         }
-        // Comments and psql's own commands differ from one dump to the next.
-        let is_noise = |line: &str| {
-            ["\\restrict ", "\\unrestrict ", "-- Name: "]
-                .iter()
-                .any(|start| line.starts_with(start))
-                || matches!(line, "" | "--")
-        };
-        Ok(text.lines().filter(|line| !is_noise(line)).flat_map(|line| [line, "\n"]).collect())
-    }
-
-    async fn output_of(&self, program: &str, url: &str, arguments: &[&str]) -> Result<String> {
-        let mut command = tokio::process::Command::from(postgres_client(program, url));
-        let output = command.args(arguments).stdin(Stdio::null()).output().await;
-        let output = output.context(format_args!("run {program}"))?;
-        if !output.status.success() {
-            let complaint = String::from_utf8_lossy(&output.stderr);
-            return Err(Error::unavailable(format_args!("{}: {}", self.label, complaint.trim())));
-        }
-        Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+        Ok(schema)
     }
 }
 
-/// libpq takes the last `dbname` that a URL gives.
-fn with_database(url: &str, name: &str) -> String {
+async fn output_of(
+    url: &str,
+    Invocation { program, database, arguments }: Invocation,
+) -> Result<String> {
+    // libpq takes the last `dbname` that a URL gives.
     let separator = if url.contains('?') { '&' } else { '?' };
-    format!("{url}{separator}dbname={}", utf8_percent_encode(name, NON_ALPHANUMERIC))
+    let url = database.map_or(url.to_owned(), |name| format!("{url}{separator}dbname={name}"));
+    let mut command = tokio::process::Command::from(postgres_client(program, &url));
+    let output = command.args(arguments).stdin(Stdio::null()).kill_on_drop(true).output().await;
+    let output = output.context(format_args!("run {program}"))?;
+    if !output.status.success() {
+        return Err(Error::unavailable(String::from_utf8_lossy(&output.stderr).trim()));
+    }
+    Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+}
+
+/// A unified diff, which is empty if the schemas are the same.
+pub async fn schema_diff(client: &Client, old: &Side, new: &Side) -> Result<String> {
+    let (old, new) = tokio::try_join!(old.schema(client), new.schema(client))?;
+    Ok(old.diff(&new))
 }
 
 impl Diff {
     pub async fn run(self, context: &Context) -> Result<ExitCode> {
-        let client = context.client()?;
-        let (old, new) = tokio::try_join!(self.old.schema(&client), self.new.schema(&client))?;
-        let changes = TextDiff::from_lines(&old, &new);
-        let diff = changes.unified_diff().header(&self.old.label, &self.new.label).to_string();
+        let diff = schema_diff(&context.client()?, &self.old, &self.new).await?;
         let is_same = diff.is_empty();
         let text = if is_same { "The schemas are the same." } else { diff.trim_end() };
         context.output.show(&json!({ "same": is_same, "diff": diff }), text)?;

@@ -44,14 +44,14 @@ pub async fn run(context: &Context) -> Result<()> {
     let protection = Protection::probe().await;
     let checks = [
         Check::new(
-            "PostgreSQL 15",
-            Binaries::find().map(drop),
-            "sudo apt-get install postgresql-15, or set SILT_POSTGRES_BIN",
+            "PostgreSQL",
+            Binaries::newest().map(drop),
+            "run `silt postgres install`, or sudo apt-get install postgresql, or set SILT_POSTGRES_BIN",
         ),
         Check::new(
             "psql",
             succeeds("psql", &["--version"]),
-            "sudo apt-get install postgresql-client-15",
+            "sudo apt-get install postgresql-client",
         ),
         Check::new(
             "sandbox",

@@ -4,7 +4,6 @@ mod arguments;
 mod audit;
 mod bench;
 mod branch;
-mod branch_url;
 mod cluster;
 mod compute;
 mod connect;
@@ -13,13 +12,19 @@ mod diff;
 mod doctor;
 mod export;
 mod import;
+mod logs;
+mod mcp;
 mod node;
+mod postgres;
+mod rebuild;
 mod rescue;
 mod run;
 mod sanitize;
 mod security;
+mod settings;
 mod storage;
 mod tenant;
+mod usage;
 
 use std::process::ExitCode;
 
@@ -37,12 +42,15 @@ pub enum Command {
     /// Stop the local cluster, keeping its data
     Down,
     /// Show every node
-    Status,
+    Status(cluster::Status),
     /// Check that this machine can run a cluster
     Doctor,
     /// Start, stop, drain or remove one node
     #[command(subcommand)]
     Node(node::Command),
+    /// List and install versions of Postgres
+    #[command(subcommand)]
+    Postgres(postgres::Command),
     /// Manage tenants: each is a database with all its branches
     #[command(subcommand)]
     Tenant(tenant::Command),
@@ -59,16 +67,24 @@ pub enum Command {
     Diff(diff::Diff),
     /// Run a command against a fork of its own, then delete the fork
     Run(run::Run),
+    /// Print a branch's Postgres server log
+    Logs(logs::Logs),
+    /// Show stored bytes, WAL and compute time
+    Usage(usage::Usage),
+    /// Serve the Model Context Protocol on standard input and output, for a coding agent
+    Mcp(mcp::Mcp),
     /// Show, start or stop a branch's Postgres server
     #[command(subcommand)]
     Compute(compute::Command),
     /// Look at stored pages
     #[command(subcommand)]
     Page(storage::Page),
-    /// Check that the stored pages of every branch are there and intact
+    /// Check that the stored pages of every branch are there and intact, and repair them
     Scrub(storage::Scrub),
     /// List the branches that have lost two acceptors, or go on without those
     Rescue(rescue::Rescue),
+    /// Bring back a cluster that has lost its catalog, or all its disks, from object storage
+    Rebuild(rebuild::Rebuild),
     /// Measure the cluster, checking every answer
     #[command(subcommand)]
     Bench(silt_bench::Benchmark),
@@ -100,20 +116,25 @@ impl Command {
         match self {
             Self::Up(up) => up.run(context).await?,
             Self::Down => cluster::down(context).await?,
-            Self::Status => cluster::status(context).await?,
+            Self::Status(status) => status.run(context).await?,
             Self::Doctor => doctor::run(context).await?,
             Self::Diff(diff) => return diff.run(context).await,
             Self::Node(command) => command.run(context).await?,
+            Self::Postgres(command) => command.run(context).await?,
             Self::Tenant(command) => command.run(context).await?,
             Self::Branch(command) => command.run(context).await?,
             Self::Url(url) => url.run(context).await?,
             Self::Psql(psql) => psql.run(context).await?,
             Self::Lsn(position) => position.run(context).await?,
             Self::Run(run) => return run.run(context).await,
+            Self::Logs(logs) => logs.run(context).await?,
+            Self::Usage(usage) => usage.run(context).await?,
+            Self::Mcp(mcp) => mcp.run(context).await?,
             Self::Compute(command) => command.run(context).await?,
             Self::Page(command) => command.run(context).await?,
             Self::Scrub(scrub) => scrub.run(context).await?,
             Self::Rescue(rescue) => rescue.run(context).await?,
+            Self::Rebuild(rebuild) => rebuild.run(context).await?,
             Self::Bench(benchmark) => bench::run(benchmark, context).await?,
             Self::Token(command) => command.run(context).await?,
             Self::Audit(audit) => audit.run(context).await?,

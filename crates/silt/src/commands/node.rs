@@ -63,7 +63,7 @@ async fn remove(context: &Context, name: NodeName) -> Result<()> {
     let planned = local.as_ref().and_then(|cluster| Some((cluster, cluster.node(name).ok()?)));
     match planned {
         // It may be paused, and then no `silt down` would ever stop it.
-        Some((cluster, node)) if cluster.process_of(node).is_some() => {
+        Some((cluster, node)) if cluster.process_of(node).is_some() || cluster.should_run(node) => {
             return Err(Error::conflict(format_args!("drain {name} and switch it off first")));
         }
         Some(_) => {}

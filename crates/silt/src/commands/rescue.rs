@@ -27,6 +27,10 @@ pub struct Rescue {
 }
 
 impl Rescue {
+    pub fn of_all(accept_loss: bool) -> Self {
+        Self { only: None, accept_loss }
+    }
+
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = &context.client()?;
         let mut stranded = client.stranded_timelines(&self.prefix(client).await).await?;

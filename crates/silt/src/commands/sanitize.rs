@@ -3,13 +3,12 @@
 use std::process::Stdio;
 
 use serde_json::json;
-use silt_api::{UpdateTenant, UrlQuery};
+use silt_api::{PostgresUrl, UpdateTenant, UrlQuery};
 use silt_base::{Context as _, Error, Result};
 use silt_postgres::image::{SANITIZE, SANITIZE_REPORT};
 use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
 
-use super::branch_url::BranchUrl;
 use super::connect::postgres_client;
 use crate::context::Context;
 
@@ -49,7 +48,8 @@ impl Sanitize {
 async fn sanitize_branch(url: &str) -> Result<Vec<String>> {
     let mut removed = Vec::new();
     for database in psql(url, DATABASES).await? {
-        let url = BranchUrl::parse(url)?.with_database(&database);
+        let url =
+            PostgresUrl { database: database.clone(), ..PostgresUrl::parse(url)? }.to_string();
         let name = percent_encoding::percent_decode_str(&database).decode_utf8_lossy();
         let changes = psql(&url, &format!("{SANITIZE}{SANITIZE_REPORT}")).await;
         let changes = changes.context(format_args!("database {name:?}"))?;

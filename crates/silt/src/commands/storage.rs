@@ -72,14 +72,17 @@ impl Scrub {
             total.timelines += scrub.timelines;
             total.objects += scrub.objects;
             total.bytes += scrub.bytes;
-            total
-                .problems
-                .extend(scrub.problems.iter().map(|problem| format!("{tenant}: {problem}")));
+            total.repaired += scrub.repaired;
+            let named = |line: &String| format!("{tenant}: {line}");
+            total.problems.extend(scrub.problems.iter().map(named));
+            total.unreadable.extend(scrub.unreadable.iter().map(named));
         }
-        let silt_api::Scrub { timelines, objects, bytes, problems } = &total;
-        let summary =
-            format!("Checked {bytes} bytes in {objects} objects of {timelines} timelines.");
-        context.output.show(&total, [problems.as_slice(), &[summary]].concat().join("\n"))?;
+        let silt_api::Scrub { timelines, objects, bytes, repaired, problems, unreadable } = &total;
+        let summary = format!(
+            "Checked {bytes} bytes in {objects} objects of {timelines} timelines. Repairs: {repaired}."
+        );
+        let lines = [problems.as_slice(), unreadable, &[summary]].concat();
+        context.output.show(&total, lines.join("\n"))?;
         match problems.len() {
             0 => Ok(()),
             count => Err(Error::damaged(format_args!("problems found: {count}"))),

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use clap::builder::BoolishValueParser;
 use serde_json::json;
 use silt_api::{CreateTenant, FIRST_BRANCH, Tenant, UndeleteTenant, UpdateTenant};
-use silt_base::{Result, parse_size};
+use silt_base::{MajorVersion, Result, parse_size};
 
 use super::arguments::seconds;
 use super::deleted::{deleted_table, show_deletion};
@@ -20,7 +21,10 @@ pub enum Command {
     Create {
         /// Up to 63 small letters, digits, hyphens and underscores
         name: String,
-        /// How many page servers share its pages; it cannot be changed later [default: 1]
+        /// The major version of Postgres, such as 17 [default: the newest that the cluster has]
+        #[arg(long, value_name = "VERSION")]
+        postgres: Option<MajorVersion>,
+        /// How many page servers share its pages; Silt splits it into more as it grows [default: 1]
         #[arg(long)]
         shards: Option<u8>,
         /// How far back any moment can be read and forked [default: 7days]
@@ -49,6 +53,13 @@ pub enum Command {
         name: String,
         #[command(flatten)]
         settings: Settings,
+    },
+    /// Spread a tenant over more page servers, while it serves; no data is copied
+    Split {
+        name: String,
+        /// How many shards it has afterwards: a multiple of how many it has now, and at most 64
+        #[arg(long)]
+        shards: u8,
     },
     /// Delete a tenant with all its branches, even protected ones; it can be undeleted for a day
     Delete {
@@ -81,14 +92,20 @@ pub struct Settings {
     /// The most bytes in object storage, beyond which writers stop; 16TiB at first
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     storage_max: Option<u64>,
+    /// Make `app` a superuser in the forks that are made from now on; off at first
+    #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new())]
+    superuser_on_forks: Option<bool>,
+    /// Let a role's own password open the forks that inherited it; off at first
+    #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new())]
+    passwords_on_forks: Option<bool>,
 }
 
 impl Command {
     pub async fn run(self, context: &Context) -> Result<()> {
         let (client, output) = (context.client()?, context.output);
         match self {
-            Self::Create { name, shards, history } => {
-                let request = CreateTenant { name, shards, history_seconds: history };
+            Self::Create { name, postgres, shards, history } => {
+                let request = CreateTenant { name, postgres, shards, history_seconds: history };
                 let tenant = client.create_tenant(&request).await?;
                 output.show(&tenant, format_args!("Created {}/{FIRST_BRANCH}.", tenant.name))
             }
@@ -118,9 +135,15 @@ impl Command {
                     branches_max: settings.branches_max,
                     storage_bytes_max: settings.storage_max,
                     sanitized: false,
+                    superuser_on_forks: settings.superuser_on_forks,
+                    passwords_on_forks: settings.passwords_on_forks,
                 };
                 let tenant = client.update_tenant(&name, &request).await?;
                 output.show(&tenant, listing(std::slice::from_ref(&tenant)))
+            }
+            Self::Split { name, shards } => {
+                let tenant = client.split_tenant(&name, shards).await?;
+                output.show(&tenant, format_args!("{name} has {} shards.", tenant.shards))
             }
             Self::Delete { name, purge } => {
                 show_deletion(output, "tenant", &name, client.remove_tenant(&name, purge).await?)
@@ -144,10 +167,27 @@ fn listing(tenants: &[Tenant]) -> String {
             span(tenant.undelete_seconds),
             tenant.branches_max.to_string(),
             format!("{}MiB", tenant.storage_bytes_max >> 20),
+            tenant.postgres.to_string(),
+            match (tenant.superuser_on_forks, tenant.passwords_on_forks) {
+                (true, true) => "superuser, passwords",
+                (true, false) => "superuser",
+                (false, true) => "passwords",
+                (false, false) => "-",
+            }
+            .into(),
         ]
     });
-    let headings =
-        ["NAME", "SHARDS", "HISTORY", "CREATED", "UNDELETE", "BRANCHES MAX", "STORAGE MAX"];
+    let headings = [
+        "NAME",
+        "SHARDS",
+        "HISTORY",
+        "CREATED",
+        "UNDELETE",
+        "BRANCHES MAX",
+        "STORAGE MAX",
+        "POSTGRES",
+        "ON FORKS",
+    ];
     let warnings =
         tenants.iter().filter(|tenant| tenant.needs_sanitizing).map(|Tenant { name, .. }| {
             format!(

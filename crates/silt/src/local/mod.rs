@@ -1,6 +1,6 @@
 //! A whole cluster on this machine, each node a process of its own.
 //!
-//! Nothing supervises the nodes: one that stops stays stopped until it is started.
+//! A node that dies is restarted. One that is stopped on purpose stays so until it is started.
 //!
 //! | In `SILT_DIR` | Holds |
 //! |---|---|
@@ -8,11 +8,12 @@
 //! | `secrets/` | keys, certificates and the operator's token |
 //! | `objects/` | object storage |
 //! | `<node>/` | that node's disk |
-//! | `logs/`, `run/` | each node's log and pid file, which outlive its disk |
+//! | `logs/`, `run/` | each node's log, pid file and lock, which outlive its disk |
 
 mod plan;
 mod ports;
 mod process;
+mod supervisor;
 
 use std::fs::{self, File};
 use std::net::SocketAddr;
@@ -29,6 +30,7 @@ use silt_wire::security::ClusterSecrets;
 use plan::Plan;
 pub use plan::{LocalNode, Shape};
 use ports::Claims;
+pub use supervisor::{run_supervisor, supervise};
 
 const PLAN_FILE: &str = "cluster.toml";
 const JOIN_PATIENCE: Duration = Duration::from_secs(60);
@@ -75,8 +77,7 @@ impl LocalCluster {
         let plan = plan.grown_to(shape, &mut claims)?;
         let cluster = Self { dir: dir.to_owned(), plan, _claims: claims };
         if !cluster.secrets_dir().exists() {
-            let names = [cluster.plan.address.to_string(), "localhost".to_owned()];
-            ClusterSecrets::generate(&names)?.store(&cluster.secrets_dir())?;
+            ClusterSecrets::generate(&cluster.plan.host_names())?.store(&cluster.secrets_dir())?;
         }
         cluster.store_plan()?;
         Ok(cluster)
@@ -115,7 +116,8 @@ impl LocalCluster {
     }
 
     pub fn sockets_of(&self, node: &LocalNode) -> [SocketAddr; 3] {
-        [node.port, node.public_port, node.monitor_port].map(|port| self.plan.socket(port))
+        let plan = &self.plan;
+        [plan.socket(node.port), plan.public_socket(node), plan.socket(node.monitor_port)]
     }
 
     pub fn uses_tls(&self) -> bool {
@@ -128,13 +130,21 @@ impl LocalCluster {
 
     /// The controllers' URLs, as `SILT_URL` takes them.
     pub fn url(&self) -> String {
-        let urls = self.plan.nodes_of(Role::Controller).map(|node| self.url_of(node.public_port));
+        let sockets = self.plan.nodes_of(Role::Controller).map(|it| self.plan.public_socket(it));
+        let urls = sockets.map(|socket| self.url_of(socket));
         urls.collect::<Vec<_>>().join(",")
     }
 
-    pub fn url_of(&self, port: u16) -> String {
+    pub fn monitor_url(&self, node: &LocalNode) -> String {
+        self.url_of(self.plan.socket(node.monitor_port))
+    }
+
+    /// The URL at which this machine reaches the HTTP server that listens on `socket`.
+    fn url_of(&self, socket: SocketAddr) -> String {
+        let socket =
+            if socket.ip().is_unspecified() { self.plan.socket(socket.port()) } else { socket };
         let scheme = if self.plan.tls { "https" } else { "http" };
-        format!("{scheme}://{}", self.plan.socket(port))
+        format!("{scheme}://{socket}")
     }
 
     pub fn token_file(&self) -> PathBuf {
@@ -151,7 +161,14 @@ impl LocalCluster {
         options.token = Some(token);
         options.ca_file =
             self.plan.tls.then(|| self.secrets_dir().join(ClusterSecrets::AUTHORITY_FILE));
+        // By that name a controller shows the cluster's own certificate, whatever else it has.
+        options.server_name = self.has_public_certificate().then(|| "controller.silt".into());
         Ok(options)
+    }
+
+    /// Whether an operator has supplied the certificate of its gateways and its API.
+    pub fn has_public_certificate(&self) -> bool {
+        self.plan.settings.contains_key("SILT_PUBLIC_CERTIFICATE")
     }
 
     /// Starts those of `nodes` that are not running, and returns once all of them serve.
@@ -191,6 +208,7 @@ impl LocalCluster {
 
     /// Stops every node, computes first, so that they can still save their last writes.
     pub async fn stop(&self) -> Result<()> {
+        self.stop_supervisor().await?;
         let is_front = |node: &&LocalNode| matches!(node.role, Role::Gateway | Role::Compute);
         let (front, storage): (Vec<_>, Vec<_>) = self.nodes().iter().partition(is_front);
         for group in [front, storage] {

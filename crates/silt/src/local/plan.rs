@@ -14,6 +14,9 @@ const PAGE_SERVERS_AT_FIRST: u16 = 2;
 /// These say which cluster a command talks to. They are no settings of its nodes.
 const CLIENT_VARIABLES: [&str; 4] = ["SILT_DIR", "SILT_URL", "SILT_TOKEN", "SILT_CA_FILE"];
 
+/// `SILT_*` and `AWS_*` variables.
+pub type Settings = BTreeMap<String, String>;
+
 /// What `silt up` is asked for. A cluster that exists can grow, but keeps its address and its TLS.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Shape {
@@ -57,7 +60,7 @@ pub struct Plan {
     pub address: IpAddr,
     pub tls: bool,
     /// The variables that `silt up` was given, so that `silt node start` gives them too.
-    pub settings: BTreeMap<String, String>,
+    pub settings: Settings,
     pub nodes: Vec<LocalNode>,
 }
 
@@ -101,6 +104,8 @@ impl Plan {
             format!("this cluster was made for the address {}, and cannot change", self.address)
         } else if !self.tls && !self.address.is_loopback() {
             format!("{} is not a loopback address, so it needs --tls", self.address)
+        } else if let Some(open) = self.exposed_socket() {
+            format!("{open} is not on loopback, so it needs --tls or SILT_EXPOSE_PLAINTEXT=true")
         } else if shape.controllers > 1 && !has_etcd {
             "several controllers need etcd: name it in SILT_ETCD".to_owned()
         } else {
@@ -117,6 +122,34 @@ impl Plan {
         SocketAddr::new(self.address, port)
     }
 
+    /// Where the node listens for users. The first controller and the first gateway can be given a
+    /// place, as in a container, whose ports are published by number.
+    pub fn public_socket(&self, node: &LocalNode) -> SocketAddr {
+        let variable = match node.role {
+            Role::Controller => Some("SILT_HTTP_LISTEN"),
+            Role::Gateway => Some("SILT_POSTGRES_LISTEN"),
+            _ => None,
+        };
+        let is_first = self.nodes_of(node.role).next().is_some_and(|it| it.name == node.name);
+        let given = variable.filter(|_| is_first).and_then(|name| self.settings.get(name));
+        given.and_then(|text| text.parse().ok()).unwrap_or(self.socket(node.public_port))
+    }
+
+    /// A socket that other machines could reach without TLS, unless that was asked for.
+    fn exposed_socket(&self) -> Option<SocketAddr> {
+        let is_meant = self.settings.get("SILT_EXPOSE_PLAINTEXT").is_some_and(|it| it == "true");
+        let mut sockets = self.nodes.iter().map(|node| self.public_socket(node));
+        sockets.find(|socket| !self.tls && !is_meant && !socket.ip().is_loopback())
+    }
+
+    /// The names for the certificate that users see.
+    pub fn host_names(&self) -> Vec<String> {
+        let gateway = self.settings.get("SILT_GATEWAY_ADDRESS").and_then(|it| it.rsplit_once(':'));
+        let mut names = vec![self.address.to_string(), "localhost".to_owned()];
+        names.extend(gateway.map(|(host, _)| host.trim_matches(['[', ']']).to_owned()));
+        names
+    }
+
     /// Such as `acceptor-4`. A node that was removed leaves a gap in the numbers.
     fn free_name(&self, role: Role) -> Result<NodeName> {
         let mut names = (1..).map(|number| format!("{role}-{number}"));
@@ -125,7 +158,7 @@ impl Plan {
     }
 }
 
-fn settings_in_environment() -> impl Iterator<Item = (String, String)> {
+pub fn settings_in_environment() -> impl Iterator<Item = (String, String)> {
     std::env::vars_os()
         .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()))
         .filter(|(name, _)| name.starts_with("SILT_") || name.starts_with("AWS_"))

@@ -9,6 +9,7 @@ mod pid_file;
 mod priority;
 mod variables;
 
+use std::mem::ManuallyDrop;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
@@ -92,6 +93,8 @@ impl<RoleOptions: clap::Args> Settings<RoleOptions> {
         allow_many_open_files()?;
         crate::private_directory::create(&self.node.dir)?;
         let pid_file = PidFile::hold(&self.pid_file.unwrap_or(self.node.dir.join("node.pid")))?;
+        // Held until the process ends: whoever finds it free can read the node's last words.
+        let pid_file = ManuallyDrop::new(pid_file);
         let mut stop_requests = StopRequests::listen()?;
         memory::keep_tight(role);
 

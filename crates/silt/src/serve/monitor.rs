@@ -18,7 +18,12 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 pub fn start(node: &Node, address: SocketAddr) -> Result<()> {
     let (listener, _) = node.bind_public(address)?;
     let router = Router::new().route("/health", get(health)).route("/metrics", get(all_metrics));
-    tokio::spawn(http::serve(node.clone(), listener, router.with_state(node.clone())));
+    tokio::spawn(http::serve(
+        node.clone(),
+        http::Audience::Monitoring,
+        listener,
+        router.with_state(node.clone()),
+    ));
     Ok(())
 }
 

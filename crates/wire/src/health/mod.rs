@@ -6,6 +6,7 @@
 //! compare them to decide who is at fault.
 
 mod disk;
+pub mod latency;
 pub(crate) mod peers;
 mod tracker;
 

@@ -1,6 +1,6 @@
 //! What nodes ask of a controller. Every call is idempotent, so any controller may be asked again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use silt_base::{
-    BootId, ComputeId, Error, FairShare, Generation, Incarnation, Lineage, Lsn, Member, Membership,
-    NodeName, Place, Result, Shard, TenantId, TimelineId, checksum,
+    BootId, ComputeId, Error, FairShare, Generation, Incarnation, Lineage, Lsn, MajorVersion,
+    Member, Membership, NodeName, Place, Result, Shard, TenantId, TimelineId, checksum,
 };
 
 use super::pages::Routes;
 use crate::health::Symptom;
+use crate::security::Verifier;
 use crate::{NodeEntry, Protocol, Role};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,6 +57,10 @@ pub struct NodeStatus {
     pub symptoms: Vec<Symptom>,
     /// What confines a compute host's computes, and its gaps.
     pub protection: Option<String>,
+    /// The versions of Postgres that a compute host can run, ascending.
+    pub postgres_versions: Vec<MajorVersion>,
+    /// The nodes whose last heartbeat reached a controller on time.
+    pub heard: BTreeSet<NodeName>,
 }
 
 /// A controller's answer to a heartbeat.
@@ -162,7 +167,10 @@ impl FromStr for Login {
             Some(Self { role: names.next()?, tenant: names.next()?, branch: names.next()?, at })
         };
         parsed().ok_or_else(|| {
-            Error::invalid("the user name must be role.tenant.branch, as `silt url` prints it")
+            Error::invalid(
+                "the user name must be role.tenant.branch, as `silt url` prints it, unless options \
+                 has -c silt.branch=tenant/branch or the TLS server name begins with tenant--branch",
+            )
         })
     }
 }
@@ -170,6 +178,12 @@ impl FromStr for Login {
 /// What a gateway checks a login against.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Password(pub String);
+
+impl fmt::Debug for Password {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Password")
+    }
+}
 
 /// Where a running compute is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -237,4 +251,11 @@ crate::service! {
 
     /// With a controller's credentials: what it takes to call a branch's storage nodes directly.
     fn locate(tenant: String, branch: String) -> (Arc<Lineage>, Routes);
+
+    /// From a page server, for a client that may have missed a split.
+    fn routes(tenant: TenantId) -> Routes;
+
+    /// From a gateway: the password that the role itself has, if that opens the branch now. It
+    /// wakes nothing.
+    fn own_password(login: Login) -> Option<Verifier>;
 }

@@ -5,7 +5,10 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use silt_base::{Key, KeyRange, KeySet, Lineage, Lsn, NodeName, Retention, TenantId, TimelineId};
+use silt_base::{
+    Inherited, Key, KeyRange, KeySet, Lineage, Lsn, NodeName, Retention, Shard, TenantId,
+    TimelineId,
+};
 
 use crate::{Protocol, Role};
 
@@ -18,6 +21,7 @@ pub const CHANGED_RANGES_MAX: usize = 1 << 17;
 pub const CONNECTIONS_PER_CLIENT: usize = 4;
 
 /// For each shard of a tenant, the page servers to ask, in order. The first is its owner.
+/// Their number only grows, when the tenant is split.
 pub type Routes = Vec<Vec<NodeName>>;
 
 /// Which shard of which timeline a call is about.
@@ -25,7 +29,9 @@ pub type Routes = Vec<Vec<NodeName>>;
 pub struct Subject {
     /// Given by controllers. A compute gives none, and means the lineage in its credentials.
     pub lineage: Option<Arc<Lineage>>,
-    pub shard: u8,
+    /// One of as many as the caller's [`Routes`] have. A shard that has been split is answered for
+    /// until its WAL or its layers are gone, and from then on calls wait or fail.
+    pub shard: Shard,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,7 +57,7 @@ pub struct Pages {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Changes {
     pub timeline: TimelineId,
-    pub after: Lsn,
+    pub after: Option<Lsn>,
     pub upto: Lsn,
     pub keys: KeySet,
 }
@@ -81,6 +87,8 @@ pub struct ScrubReport {
     pub objects: u64,
     pub bytes: u64,
     pub problems: Vec<String>,
+    /// The keys of which a version is lost.
+    pub unreadable: Vec<KeyRange>,
     /// The position of the newest manifest, or zero if there is none.
     pub reaches: Lsn,
 }
@@ -108,7 +116,7 @@ crate::service! {
     fn upload(subject: Subject, through: Lsn) -> Lsn;
 
     /// Has the owner drop the versions that `retention` does not keep, and any orphaned objects.
-    fn clean(subject: Subject, retention: Retention) -> ();
+    fn clean(subject: Subject, retention: Retention) -> Inherited;
 
     /// Checks that every object of this timeline and shard exists and is intact.
     fn scrub(subject: Subject) -> ScrubReport;
@@ -125,5 +133,19 @@ crate::service! {
 
     /// Every key of this shard that was written or erased after `after` and up to `upto`, and
     /// perhaps others. One timeline of the lineage must have written all that WAL. Waits as `read`.
-    fn changes(subject: Subject, after: Lsn, upto: Lsn) -> Changes;
+    ///
+    /// Without `after`: every key in which the timeline that wrote `upto` differs from its start, at
+    /// any LSN up to there that is still kept.
+    fn changes(subject: Subject, after: Option<Lsn>, upto: Lsn) -> Changes;
+
+    /// As `read` for a caller that caches, with each value [compressed](super::compressed). A key
+    /// may come with an LSN up to `at` whose version the caller has, hints restored.
+    fn read_compressed(subject: Subject, at: Lsn, keys: Vec<(Key, Option<Lsn>)>) -> Pages;
+
+    /// The routes of the subject's tenant, as a controller has them now.
+    fn routes(subject: Subject) -> Routes;
+
+    /// Mends the objects of this timeline and shard, or of its image, from the server's own copies.
+    /// Returns how many it has written.
+    fn repair(subject: Subject, is_image: bool) -> u64;
 }

@@ -5,10 +5,14 @@
 
 mod failed_logins;
 mod lobby;
+mod public_tls;
 mod secrets;
 mod token;
+mod verifier;
 
 pub use failed_logins::{fail_login, log_failed_login};
 pub use lobby::{Lobby, Stranger};
+pub use public_tls::{CertificateOptions, Handshake, PublicTls};
 pub use secrets::{ClusterSecrets, Rotation, Secrets};
 pub use token::{Access, Principal, Token};
+pub use verifier::{Salting, Verifier};

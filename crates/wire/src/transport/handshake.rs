@@ -35,7 +35,7 @@ const STRANGER_BYTES_MAX: usize = 8 << 10;
 const GREETING_TOKEN_BYTES_MAX: usize = STRANGER_BYTES_MAX / 2;
 /// A connection whose peer acknowledges nothing for this long is closed, so that a healed
 /// partition is not followed by minutes of retransmission back-off.
-const SILENCE_MAX: Duration = Duration::from_secs(10);
+pub(super) const SILENCE_MAX: Duration = Duration::from_secs(10);
 /// A spare is replaced after this long, when whoever took it no longer needs the processor most.
 const REPLACEMENT_PAUSE: Duration = Duration::from_millis(50);
 const PEERS_REMEMBERED_MAX: usize = 4096;
@@ -48,7 +48,7 @@ static SPARES_MISSED: LazyLock<Counter> = LazyLock::new(|| {
 
 pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
-fn socket_of(stream: &Stream) -> &TcpStream {
+pub(super) fn socket_of(stream: &Stream) -> &TcpStream {
     match stream {
         Either::Left(plain) => plain,
         Either::Right(encrypted) => encrypted.get_ref().0,

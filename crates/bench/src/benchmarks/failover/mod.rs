@@ -1,155 +1,83 @@
-//! Each acceptor and each page server is killed, and later frozen, while the main job runs.
+//! One node or machine after another fails while the main job runs.
 //!
-//! The job's time is divided evenly among the faults. The first third of each share is calm, the
-//! node is out for the second, and it is back for the third. Beside the job, probes commit and read
-//! without pause, so that no delay goes unseen.
+//! The goal holds for each fault alone: the p99 of excess stays within 2 s; no run fails but those
+//! that had a session on the machine; those get their error within 5 s; and every primary commits
+//! again within 3 s. Beside the job, probes commit, read and log in without pause, so that no delay
+//! goes unseen.
+//!
+//! `local` strikes the nodes of a cluster on this machine. Separate machines strike themselves, by
+//! a `timetable` that the benchmark only reads. `summary` holds both against the goal.
 
+mod fault;
+mod local;
 mod probe;
+mod summary;
+mod timetable;
 
-use std::time::{Duration, Instant};
+use std::path::PathBuf;
+use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use silt_api::NodeRole;
-use silt_base::{Error, Result};
-use tokio::time::sleep;
+use silt_base::Result;
 use tokio_util::sync::CancellationToken;
 
-use self::probe::{Probe, Record, Timing};
+use self::probe::Probe;
+use self::timetable::Timetable;
 use super::pr_run;
-use crate::harness::{Cluster, LocalNode, Report, Samples, progress};
+use super::pr_run::through_faults::Job;
+use crate::harness::{Cluster, Report, Session};
 
-const COMMIT_DELAY_GOAL_MS: f64 = 50.0;
-const READ_DELAY_GOAL_MS: f64 = 5000.0;
-/// New tenants go to the lightest page server, so with this many each one owns some.
-const PROBES_PER_PAGE_SERVER: usize = 2;
-const PARTS_OF_A_SHARE: u32 = 3;
+/// New tenants go to the lightest page server and host, so with this many each one has some.
+const PROBES_PER_NODE: usize = 2;
+/// What `docs/limits.md` recommends to clients whose gateways have no load balancer.
+const TCP_USER_TIMEOUT: Duration = Duration::from_secs(4);
 
-#[derive(Clone, Copy)]
-enum Fault {
-    Killed,
-    Frozen,
+#[derive(Debug, clap::Args)]
+#[group(id = "failover")]
+pub struct Options {
+    /// When each of the separate machines strikes itself, as `scripts/bench-cluster.sh timetable`
+    /// prints it. Runs then arrive for as long as it lasts
+    #[arg(long)]
+    timetable: Option<PathBuf>,
+    #[command(flatten)]
+    pub job: pr_run::Options,
 }
 
-/// A stretch of time during which one thing was true of the cluster. It begins where the last ends.
-struct Phase {
-    name: String,
-    /// The role that was struck, unless all was calm.
-    role: Option<NodeRole>,
-    ended: Instant,
-}
-
-pub async fn run(cluster: &Cluster, job: pr_run::Options) -> Result<Report> {
-    let victims = victims(cluster)?;
-    let probe_count = PROBES_PER_PAGE_SERVER * cluster.local_nodes(NodeRole::Pageserver).len();
-    let duration = job.expected_duration();
-    let mut probes = Vec::new();
-    for number in 0..probe_count {
-        probes.push(Probe::prepare(cluster, number, duration).await?);
+pub async fn run(cluster: &Cluster, Options { timetable, job }: Options) -> Result<Report> {
+    let nodes = cluster.api.nodes().await?;
+    let timetable = timetable.map(|path| Timetable::read(&path, &nodes)).transpose()?;
+    let victims = if timetable.is_none() { local::victims(cluster)? } else { Vec::new() };
+    let length = timetable.as_ref().map_or(job.expected_duration(), Timetable::length_of_runs);
+    let count = |role| nodes.iter().filter(|node| node.role == role).count();
+    let probe_count = PROBES_PER_NODE * count(NodeRole::Pageserver).max(count(NodeRole::Compute));
+    let probes = (0..probe_count).map(|number| Probe::prepare(cluster, number, length));
+    let probes = try_join_all(probes).await?;
+    let mut job = Job::prepare(cluster, job, timetable.as_ref().map(|_| length)).await?;
+    Session::give_up_on_silent_machines_after(TCP_USER_TIMEOUT);
+    if let Some(timetable) = &timetable {
+        timetable.until_runs_begin().await?;
     }
 
-    let part = duration / (PARTS_OF_A_SHARE * victims.len() as u32);
-    let disturb = async {
-        let is_over = CancellationToken::new();
-        let strike = async {
-            let _over_however_it_ends = is_over.drop_guard_ref();
-            strike_each(&victims, part).await
-        };
-        tokio::join!(strike, try_join_all(probes.iter().map(|probe| probe.watch(&is_over))))
+    let is_over = CancellationToken::new();
+    let strike = async {
+        let _over_however_it_ends = is_over.drop_guard_ref();
+        match timetable {
+            Some(timetable) => Ok(timetable.follow().await),
+            None => local::strike_each(&victims, length).await,
+        }
     };
-    let (job, (phases, records)) = pr_run::run_beside(cluster, job, disturb).await?;
+    let watch = join_all(probes.iter().map(|probe| probe.watch(&is_over)));
+    let (launched, faults, records) = tokio::join!(job.launch(), strike, watch);
 
     let mut report = Report::new("failover");
-    job.problems().iter().for_each(|problem| report.problem(problem));
-    let (phases, records) = (phases?, records?);
+    let (launched, faults, outages) = (launched?, faults?, job.stop_primaries().await);
     for (probe, record) in probes.iter().zip(&records) {
         probe.check(record).await.unwrap_or_else(|error| report.problem(error));
     }
-    report.figure("outage_seconds", part.as_secs_f64());
-    summarize(&mut report, &job, &phases, &records);
+    report.figure("runs_per_hour", job.rate());
+    let runs = job.finish(launched).await?;
+    summary::of_primaries(&mut report, &faults, outages);
+    summary::of_faults(&mut report, &faults, &runs, &records);
     Ok(report)
-}
-
-fn summarize(report: &mut Report, job: &Report, phases: &[Phase], records: &[Record]) {
-    let commits = Vec::from_iter(records.iter().flat_map(|record| &record.commits).copied());
-    let reads = Vec::from_iter(records.iter().flat_map(|record| &record.reads).copied());
-    tabulate(report, "commit_ms", phases, &commits);
-    tabulate(report, "read_ms", phases, &reads);
-    report.distribution("main_job_ms", "wait", job.samples("wait_ms", "all"));
-    report.distribution("main_job_ms", "excess", job.samples("excess_ms", "all"));
-    let primary = job.samples("busiest_primary_commit_ms", "with runs");
-    report.distribution("main_job_ms", "busiest primary's commit", primary);
-
-    let delay = |role, timings| {
-        during(phases, |phase| phase.role == Some(role), timings).max()
-            - during(phases, |phase| phase.role.is_none(), timings).median()
-    };
-    report.goal("commit_delay_max_ms", delay(NodeRole::Acceptor, &commits), COMMIT_DELAY_GOAL_MS);
-    // A host may have read a probe's pages ahead, but every run has to ask a page server.
-    let read_delay = delay(NodeRole::Pageserver, &reads).max(job.samples("excess_ms", "all").max());
-    report.goal("read_delay_max_ms", read_delay, READ_DELAY_GOAL_MS);
-}
-
-struct Victim<'a> {
-    role: NodeRole,
-    node: &'a LocalNode,
-    fault: Fault,
-}
-
-fn victims(cluster: &Cluster) -> Result<Vec<Victim<'_>>> {
-    let mut victims = Vec::new();
-    for (role, count_min) in [(NodeRole::Acceptor, 3), (NodeRole::Pageserver, 2)] {
-        let nodes = cluster.local_nodes(role);
-        if nodes.len() < count_min {
-            let needed = format!("a local cluster with at least {count_min} {role} nodes");
-            return Err(Error::invalid(format_args!("this benchmark needs {needed}")));
-        }
-        for fault in [Fault::Killed, Fault::Frozen] {
-            victims.extend(nodes.iter().map(|&node| Victim { role, node, fault }));
-        }
-    }
-    Ok(victims)
-}
-
-async fn strike_each(victims: &[Victim<'_>], part: Duration) -> Result<Vec<Phase>> {
-    let mut phases = Vec::new();
-    let mut end_phase = |name, role| phases.push(Phase { name, role, ended: Instant::now() });
-    for &Victim { role, node, fault } in victims {
-        sleep(part).await;
-        end_phase("calm".to_owned(), None);
-        let (out, back) = match fault {
-            Fault::Killed => ("killed", "restarted"),
-            Fault::Frozen => ("frozen", "thawed"),
-        };
-        progress(format_args!("{} is {out}", node.name));
-        let frozen = match fault {
-            Fault::Killed => node.kill().await.map(|()| None)?,
-            Fault::Frozen => Some(node.freeze()?),
-        };
-        sleep(part).await;
-        end_phase(format!("{role} {out}"), Some(role));
-        match frozen {
-            Some(frozen) => drop(frozen),
-            None => node.start().await?,
-        }
-        sleep(part).await;
-        end_phase(format!("{role} {back}"), Some(role));
-    }
-    Ok(phases)
-}
-
-/// One row for each kind of phase.
-fn tabulate(report: &mut Report, table: &'static str, phases: &[Phase], timings: &[Timing]) {
-    let mut seen = std::collections::HashSet::new();
-    for name in phases.iter().map(|phase| &phase.name).filter(|&name| seen.insert(name)) {
-        report.distribution(table, name, during(phases, |phase| phase.name == *name, timings));
-    }
-}
-
-/// The times of what ended in the chosen phases, so that a fault is charged with what it cut short.
-fn during(phases: &[Phase], is_chosen: impl Fn(&Phase) -> bool, timings: &[Timing]) -> Samples {
-    let counts = |timing: &&Timing| {
-        let phase = phases.iter().find(|phase| timing.ended <= phase.ended).or(phases.last());
-        phase.is_some_and(&is_chosen)
-    };
-    Samples::of_durations(timings.iter().filter(counts).map(|timing| timing.took))
 }

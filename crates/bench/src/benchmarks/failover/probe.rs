@@ -1,34 +1,51 @@
-//! An awake tenant that commits single rows, and reads pages that its Postgres has never had.
+//! An awake tenant, with clients such as an application's: one session commits single rows, one
+//! reads pages that its Postgres has never had, and new ones keep logging in to commit once.
 
+use std::collections::HashSet;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
 use silt_api::CreateTenant;
-use silt_base::Result;
+use silt_base::{Context, Error, Result};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use crate::harness::{Branch, Cluster, Session};
+use crate::harness::{Branch, Cluster, Locating, Session, Whereabouts, within};
 
 const COMMIT_PAUSE: Duration = Duration::from_millis(10);
 const READ_PAUSE: Duration = Duration::from_millis(200);
+/// No login waits for the one before, as in a pool whose connections have all gone.
+const LOGIN_INTERVAL: Duration = Duration::from_millis(250);
+const LOGINS_AT_ONCE_MAX: usize = 64;
+const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
+/// Longer than any fault, so that it only keeps the benchmark itself from hanging.
+const PATIENCE: Duration = Duration::from_secs(60);
 /// The table has this many pages for each that will be read, so that reading ahead helps less.
 const PAGES_PER_READ: u64 = 4;
 
 pub struct Probe {
     branch: Branch,
     pages: u64,
+    /// How many commits have been sent. Each inserts its own number.
+    sent: AtomicU64,
 }
 
-#[derive(Clone, Copy)]
-pub struct Timing {
+/// One query; for a login, with the connection before it.
+pub struct Attempt {
+    pub began: Instant,
     pub ended: Instant,
-    pub took: Duration,
+    /// The number that it committed, or the page that it read.
+    pub outcome: Result<u64>,
+    /// Of a kept session that it found broken.
+    pub session: Option<Whereabouts>,
 }
 
 pub struct Record {
-    pub commits: Vec<Timing>,
-    pub reads: Vec<Timing>,
+    pub commits: Vec<Attempt>,
+    pub reads: Vec<Attempt>,
+    pub logins: Vec<Attempt>,
 }
 
 impl Probe {
@@ -45,50 +62,100 @@ impl Probe {
         );
         branch.connect().await?.text(&schema).await?;
         branch.stop_compute().await?;
-        Ok(Self { branch, pages })
+        Ok(Self { branch, pages, sent: AtomicU64::new(0) })
     }
 
-    /// Fails at the first query that fails or is wrong.
-    pub async fn watch(&self, is_over: &CancellationToken) -> Result<Record> {
-        let (commits, reads) = tokio::try_join!(self.commit(is_over), self.read(is_over))?;
-        Ok(Record { commits, reads })
-    }
-
-    async fn commit(&self, is_over: &CancellationToken) -> Result<Vec<Timing>> {
-        let (session, mut timings) = (self.branch.connect().await?, Vec::new());
-        while !is_over.is_cancelled() {
-            let insert = format!("insert into commits values ({})", timings.len() + 1);
-            timings.push(time(&session, &insert, "").await?);
-            sleep(COMMIT_PAUSE).await;
-        }
-        Ok(timings)
-    }
-
-    async fn read(&self, is_over: &CancellationToken) -> Result<Vec<Timing>> {
-        let (session, mut timings) = (self.branch.connect().await?, Vec::new());
+    pub async fn watch(&self, is_over: &CancellationToken) -> Record {
         let mut pages = Vec::from_iter(0..self.pages);
         pages.shuffle(&mut rand::rng());
-        for page in pages.into_iter().cycle().take_while(|_| !is_over.is_cancelled()) {
-            let select = format!(
-                "select n from pages where ctid = '({page},1)' and filler = repeat(md5(n::text), 20)"
-            );
-            timings.push(time(&session, &select, &page.to_string()).await?);
-            sleep(READ_PAUSE).await;
-        }
-        Ok(timings)
+        let mut pages = pages.into_iter().cycle();
+        let (commits, reads, logins) = tokio::join!(
+            self.keep_a_session(is_over, COMMIT_PAUSE, || self.next_commit()),
+            self.keep_a_session(is_over, READ_PAUSE, || read(pages.next().unwrap_or_default())),
+            self.keep_logging_in(is_over)
+        );
+        Record { commits, reads, logins }
     }
 
-    /// Asks a new compute, which knows only what storage tells it.
+    /// Connects again whenever the session breaks. Only logins count their failures to connect.
+    async fn keep_a_session(
+        &self,
+        is_over: &CancellationToken,
+        pause: Duration,
+        mut next: impl FnMut() -> Query,
+    ) -> Vec<Attempt> {
+        let mut attempts = Vec::new();
+        while !is_over.is_cancelled() {
+            let Ok(session) = within(PATIENCE, self.branch.connect()).await else {
+                sleep(RECONNECT_PAUSE).await;
+                continue;
+            };
+            let locating = Locating::start(&self.branch, &session);
+            while !is_over.is_cancelled() {
+                let attempt = attempt(next().run(&session)).await;
+                if attempt.outcome.is_err() {
+                    attempts.push(Attempt { session: Some(locating.finish().await), ..attempt });
+                    break;
+                }
+                attempts.push(attempt);
+                sleep(pause).await;
+            }
+        }
+        attempts
+    }
+
+    async fn keep_logging_in(&self, is_over: &CancellationToken) -> Vec<Attempt> {
+        let turns = stream::repeat(()).then(|()| sleep(LOGIN_INTERVAL));
+        let log_in =
+            |()| attempt(async { self.next_commit().run(&self.branch.connect().await?).await });
+        let logins = turns.take_until(is_over.cancelled()).map(log_in);
+        logins.buffer_unordered(LOGINS_AT_ONCE_MAX).collect().await
+    }
+
+    fn next_commit(&self) -> Query {
+        let number = self.sent.fetch_add(1, Relaxed);
+        let sql = format!("insert into commits values ({number}) returning n");
+        Query { sql, number }
+    }
+
+    /// Asks a new compute, which knows only what storage tells it, for every acknowledged commit.
     pub async fn check(&self, record: &Record) -> Result<()> {
         self.branch.stop_compute().await?;
-        let (session, count) = (self.branch.connect().await?, record.commits.len());
-        let select = "select count(distinct n), coalesce(max(n), 0) from commits";
-        time(&session, select, &format!("{count}|{count}")).await.map(drop)
+        let rows = self.branch.connect().await?.text("select n from commits").await?;
+        let (sent, mut held) = (self.sent.load(Relaxed), HashSet::new());
+        for row in rows.lines() {
+            if !row.parse().is_ok_and(|number: u64| number < sent && held.insert(number)) {
+                return Err(Error::damaged(format_args!("a probe holds {row:?} once too often")));
+            }
+        }
+        let attempts = record.commits.iter().chain(&record.logins);
+        let mut acknowledged = attempts.filter_map(|attempt| attempt.outcome.as_ref().ok());
+        let lost = acknowledged.find(|number| !held.contains(number));
+        let lost = lost.map(|number| Error::damaged(format_args!("commit {number} is lost")));
+        lost.map_or(Ok(()), Err).context(&self.branch.tenant)
     }
 }
 
-async fn time(session: &Session, sql: &str, expected: &str) -> Result<Timing> {
-    let began = Instant::now();
-    session.expect(sql, expected).await?;
-    Ok(Timing { ended: Instant::now(), took: began.elapsed() })
+/// A statement whose answer is a number that is known beforehand.
+struct Query {
+    sql: String,
+    number: u64,
+}
+
+impl Query {
+    async fn run(self, session: &Session) -> Result<u64> {
+        session.expect(&self.sql, &self.number.to_string()).await.map(|()| self.number)
+    }
+}
+
+fn read(page: u64) -> Query {
+    let sql = format!(
+        "select n from pages where ctid = '({page},1)' and filler = repeat(md5(n::text), 20)"
+    );
+    Query { sql, number: page }
+}
+
+async fn attempt(work: impl Future<Output = Result<u64>>) -> Attempt {
+    let (began, outcome) = (Instant::now(), within(PATIENCE, work).await);
+    Attempt { began, ended: Instant::now(), outcome, session: None }
 }

@@ -3,7 +3,7 @@
 //! The main job runs on the empty cluster and again, with the same seed, on the full one. Between
 //! the two, storage nodes are weighed and watched, and every node is restarted.
 
-mod population;
+pub(super) mod population;
 
 use std::time::{Duration, Instant};
 

@@ -29,6 +29,15 @@ struct Server {
 
 /// The time of each of the plan's runs, in order.
 pub async fn time(options: &Options, plan: &Plan) -> Result<Vec<Duration>> {
+    time_some(options, plan, plan.runs.clone()).await
+}
+
+/// The same, but zero for each run that is not among `runs`.
+pub async fn time_some(
+    options: &Options,
+    plan: &Plan,
+    mut runs: Vec<Arc<PlannedRun>>,
+) -> Result<Vec<Duration>> {
     let (_local, url) = match &options.stock_url {
         Some(url) => (None, url.clone()),
         None => {
@@ -38,10 +47,9 @@ pub async fn time(options: &Options, plan: &Plan) -> Result<Vec<Duration>> {
         }
     };
     let server = Server { url, prefix: format!("bench_{:08x}_", rand::random::<u32>()) };
-    let mut runs = plan.runs.clone();
     runs.sort_by_key(|run| run.tenant);
 
-    let (mut times, mut loaded) = (vec![Duration::ZERO; runs.len()], BTreeSet::new());
+    let (mut times, mut loaded) = (vec![Duration::ZERO; plan.runs.len()], BTreeSet::new());
     for batch in runs.chunks(options.stock_at_once.into()) {
         let needed = BTreeSet::from_iter(batch.iter().map(|run| run.tenant));
         server.drop_all("tenant", loaded.difference(&needed).copied()).await?;

@@ -12,6 +12,7 @@ use crate::harness::{Counters, Counts, Monitors, Report, Samples, StepCounts, mi
 const PROCESSOR_OVER_FLOOR_GOAL: f64 = 1.5;
 const PAGES_ASKED_OVER_READ_GOAL: f64 = 2.0;
 
+const NETWORK_BYTES: &str = "node_network_transmit_bytes_total";
 const PAGES_ASKED: &str = "silt_compute_pages_fetched_total";
 /// What is reported, each with the metrics whose sum it is. One that no node has is left out.
 const COSTS: [(&str, &[&str]); 9] = [
@@ -51,8 +52,14 @@ pub fn per_run(
     for (name, total) in costs(&counters) {
         report.figure(format!("{name}_per_run"), total / runs);
     }
-    if let Some(bytes) = counters.get("node_network_transmit_bytes_total") {
+    if let Some(bytes) = counters.get(NETWORK_BYTES) {
         report.figure("network_bytes_per_run", bytes / runs);
+    }
+    // The quiet phase may still hold compaction left from the loading, so these come gross too.
+    let gross = busy.counters.clone().unwrap_or_default();
+    let network = gross.get(NETWORK_BYTES).map(|bytes| ("network_bytes", bytes));
+    for (name, total) in costs(&gross).filter(|it| it.0.starts_with("object_")).chain(network) {
+        report.figure(format!("{name}_per_run_with_primaries"), total / runs);
     }
     if let Some(read) = pages_read {
         report.figure("pages_read_by_postgres_per_run", read);

@@ -15,7 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::baseline;
 use super::plan::{Plan, PlannedRun, PlannedTenant};
 use crate::application::Outcome;
-use crate::harness::{StockOptions, StockPostgres, reaped_processor_time};
+use crate::harness::{StockOptions, StockPostgres, others_processor_time};
 
 /// The copies of one batch take up to 3 GB.
 const BATCH_RUNS: usize = 20;
@@ -24,7 +24,7 @@ const BATCH_RUNS: usize = 20;
 pub struct Floor {
     /// Of each run, in order.
     pub waits: Vec<Duration>,
-    /// Of all the servers, from their start to their exit.
+    /// Of the machine, the benchmark apart, from the servers' start to their exit.
     pub processor_time: Duration,
 }
 
@@ -43,13 +43,16 @@ pub async fn measure(options: &StockOptions, plan: &Plan) -> Result<Floor> {
         let later = &plan.runs[floor.waits.len() + batch.len()..];
         templates.retain(|rank, _| later.iter().any(|run| run.tenant == *rank));
 
-        let (started, used_before) = (Instant::now(), reaped_processor_time());
+        // Writing the copies back is no part of a run.
+        tokio::task::block_in_place(rustix::fs::sync);
+        let used = || others_processor_time().unwrap_or_default();
+        let (started, used_before) = (Instant::now(), used());
         let tasks = batch.iter().zip(copies).map(|(run, copy)| {
             let due = started + (run.due - batch[0].due);
             AbortOnDropHandle::new(tokio::spawn(execute(Arc::clone(run), copy, due)))
         });
         let ended = try_join_all(tasks).await.map_err(Error::internal)?;
-        floor.processor_time += reaped_processor_time() - used_before;
+        floor.processor_time += used().saturating_sub(used_before);
         for (run, ended) in batch.iter().zip(ended) {
             let (wait, outcome, _files) = ended?;
             baseline::check(plan, run, &outcome)?;

@@ -12,19 +12,22 @@
 //! reports the times, and `costs` the requests and bytes.
 
 mod baseline;
+mod control;
 mod costs;
 mod floor;
 pub mod peak;
 mod plan;
 mod run;
+pub mod scale;
 mod shape;
 mod summary;
 mod tenants;
+pub mod through_faults;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::future::{join, join_all};
+use futures::future::join_all;
 use humantime::parse_duration;
 use silt_base::{Error, Result, parse_size};
 
@@ -37,6 +40,8 @@ use crate::harness::{Cluster, Report, StockOptions, choose_seed, progress};
 const BURST_FACTOR: f64 = 10.0;
 const MIX_TENANTS: u32 = 8;
 const FLEET_TENANTS: u32 = 2000;
+/// The tenants of a fleet that have a primary. All others are asleep.
+const FLEET_PRIMARIES: usize = 8;
 const FLEET_LARGEST_BYTES: u64 = 10_000_000_000;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -78,6 +83,9 @@ pub struct Options {
     /// Log records a second on the busiest primary
     #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(1..))]
     records: u32,
+    /// For `scale`: a fleet has this many primaries, and each writes `records`.
+    #[arg(skip)]
+    equal_primaries: Option<usize>,
     /// Tests in each run's suite
     #[arg(long, default_value_t = 40)]
     tests: usize,
@@ -101,7 +109,7 @@ pub struct Options {
     #[arg(long, default_value = "100MB", value_parser = parse_size)]
     stock_size: u64,
     #[command(flatten)]
-    stock: StockOptions,
+    pub(super) stock: StockOptions,
 }
 
 impl Options {
@@ -110,6 +118,8 @@ impl Options {
         match (self.fleet, self.size) {
             (true, size) => Shape::Fleet {
                 tenants: tenants(FLEET_TENANTS),
+                primaries: (self.equal_primaries)
+                    .unwrap_or(FLEET_PRIMARIES.min(tenants(FLEET_TENANTS).div_ceil(4))),
                 largest_bytes: size.unwrap_or(FLEET_LARGEST_BYTES),
             },
             (false, Some(bytes)) => Shape::Single { bytes },
@@ -135,15 +145,6 @@ impl Options {
 }
 
 pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
-    run_beside(cluster, options, async {}).await.map(|(report, ())| report)
-}
-
-/// Starts `other` with the first run, and keeps the primaries going until it has ended.
-pub async fn run_beside<T>(
-    cluster: &Cluster,
-    options: Options,
-    other: impl Future<Output = T>,
-) -> Result<(Report, T)> {
     let seed = choose_seed(options.seed);
     let plan = Plan::draw(&options, seed);
     if let Some(monitors) = &cluster.monitors {
@@ -162,7 +163,8 @@ pub async fn run_beside<T>(
     progress("measuring the primaries alone");
     let (before, ()) = tenants.measure(tokio::time::sleep(options.quiet)).await;
     progress(format_args!("{} runs at {} an hour", options.runs, options.runs_per_hour()));
-    let (during, (finished, outcome)) = tenants.measure(join(launch(&runs), other)).await;
+    let launched = control::beside(options.stock_url.as_deref(), launch(&runs));
+    let (during, (finished, control_times)) = tenants.measure(launched).await;
     progress("measuring the primaries alone again");
     let (after, ()) = tenants.measure(tokio::time::sleep(options.quiet)).await;
 
@@ -192,6 +194,7 @@ pub async fn run_beside<T>(
     let (quiet, pages_read) = (Phase::join(before, after), mean_pages_read(&finished));
     summary::of_runs(&mut report, &options, &runs, finished, &stock_times);
     floor.iter().for_each(|floor| summary::of_floor(&mut report, &floor.waits, &stock_times));
+    control::report(&mut report, control_times);
     summary::of_fleet(&mut report, &options, &quiet, &during);
     let floor_time = floor.map(|floor| floor.processor_time);
     costs::per_run(&mut report, [&quiet, &during], runs.len() as f64, pages_read, floor_time);
@@ -199,7 +202,7 @@ pub async fn run_beside<T>(
         Ok(ratio) => report.figure("stored_bytes_per_live_byte", ratio),
         Err(error) => report.problem(error.context("measure the stored bytes")),
     }
-    Ok((report, outcome))
+    Ok(report)
 }
 
 fn mean_pages_read(finished: &[Result<Finished>]) -> Option<f64> {

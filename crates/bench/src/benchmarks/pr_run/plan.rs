@@ -272,6 +272,7 @@ fn draw_tenant(options: &Options, rank: usize, random: &mut impl Rng) -> Planned
     let stack_depth = if state == State::Busy { STACK_DEPTH } else { 0 };
     let stack_seeds: Vec<u64> = (0..stack_depth).map(|_| random.random()).collect();
     let primary_seed = random.random();
+    let slowness = if options.equal_primaries.is_some() { 1 } else { (rank + 1).pow(2) };
     let tenant = |dataset: Dataset, bytes| {
         let script = |(version, &seed)| {
             Script::generate(&dataset, seed, version, MigrationClass::Small, options.tests)
@@ -284,7 +285,7 @@ fn draw_tenant(options: &Options, rank: usize, random: &mut impl Rng) -> Planned
             extra_tables: options.extra_tables,
             ancestors: options.ancestors,
             shards: usize::from(options.shards).div_ceil(rank + 1) as u8,
-            records_per_second: f64::from(options.records) / ((rank + 1) as f64).powi(2),
+            records_per_second: f64::from(options.records) / slowness as f64,
             primary_seed,
             stand_in: None,
         }

@@ -8,7 +8,7 @@ use silt_base::{Error, Result};
 use super::plan::PlannedRun;
 use super::tenants::Tenant;
 use crate::application::{Moment, Outcome, Window};
-use crate::harness::{Branch, StepCounts};
+use crate::harness::{Branch, Session, StepCounts};
 
 const TIME_LIMIT: Duration = Duration::from_secs(180);
 
@@ -54,12 +54,23 @@ impl Run {
         due: Instant,
         counts: &mut StepCounts,
     ) -> Result<Finished> {
+        self.execute_observed(due, counts, |_, _| ()).await
+    }
+
+    /// Shows `observe` the run's session as soon as it is open.
+    pub async fn execute_observed(
+        &self,
+        due: Instant,
+        counts: &mut StepCounts,
+        observe: impl FnOnce(&Branch, &Session),
+    ) -> Result<Finished> {
         let steps = async {
             let (branch, expected) = self.fork().await?;
             counts.end_step("fork", 1).await?;
             let forked = Instant::now();
             let session = branch.connect().await?;
             let connect_time = forked.elapsed();
+            observe(&branch, &session);
             counts.end_step("connect", 1).await?;
             let outcome = self.planned.script.run_counting(&session, counts).await?;
             let is_new = !matches!(self.source, Source::Existing(..));

@@ -1,7 +1,5 @@
 //! The three populations of tenants that runs can fork. No seed makes one lighter than another.
 
-/// The tenants of a fleet that have a primary. All others are asleep.
-const FLEET_PRIMARIES: usize = 8;
 /// With the 7.5 MB of an empty database, this makes 10 MB.
 const FLEET_BYTES_MIN: u64 = 2_500_000;
 
@@ -13,7 +11,7 @@ pub enum Shape {
     /// One tenant with a primary.
     Single { bytes: u64 },
     /// A few popular tenants with a primary, and a long tail that is asleep.
-    Fleet { tenants: usize, largest_bytes: u64 },
+    Fleet { tenants: usize, primaries: usize, largest_bytes: u64 },
 }
 
 /// A tenant's size, and with it its kind of [`Dataset`](crate::application::Dataset).
@@ -45,7 +43,7 @@ impl Shape {
     /// How many of the first ranks are busy.
     pub fn primaries(self) -> usize {
         match self {
-            Self::Fleet { tenants, .. } => FLEET_PRIMARIES.min(tenants.div_ceil(4)),
+            Self::Fleet { tenants, primaries, .. } => primaries.min(tenants),
             _ => self.tenants(),
         }
     }
@@ -87,7 +85,7 @@ mod tests {
 
     #[test]
     fn a_fleet_has_large_tenants_both_busy_and_evicted_and_a_long_small_tail() {
-        let fleet = Shape::Fleet { tenants: 2000, largest_bytes: 10_000_000_000 };
+        let fleet = Shape::Fleet { tenants: 2000, primaries: 8, largest_bytes: 10_000_000_000 };
         let tenant = |rank| (fleet.state(rank), fleet.size(rank));
         assert_eq!(tenant(1), (State::Busy, Size::ComputedBytes(10_000_000_000)));
         assert_eq!(tenant(8), (State::Evicted, Size::ComputedBytes(2_500_000_000)));

@@ -14,7 +14,7 @@ use crate::application::{MigrationClass, Outcome};
 use crate::harness::{Report, Samples, milliseconds, progress};
 
 /// How much longer than on stock Postgres the SQL may take without counting as excess.
-const ALLOWANCE: f64 = 1.25;
+pub const ALLOWANCE: f64 = 1.25;
 const EXCESS_GOAL_MS: f64 = 250.0;
 /// For the mix of small tenants, outside a burst.
 const MIX_EXCESS_GOAL_MS: f64 = 100.0;

@@ -137,7 +137,7 @@ impl Tenants {
         let stacks: Vec<_> = stacks.buffered(SET_UPS_AT_ONCE).try_collect().await?;
         let runs = runs.iter().map(|run| self.prepare_one(run, &stacks[run.tenant]));
         let mut runs: Vec<Arc<Run>> =
-            stream::iter(runs).buffer_unordered(SET_UPS_AT_ONCE).try_collect().await?;
+            stream::iter(runs).buffer_unordered(SMALL_LOADS_AT_ONCE).try_collect().await?;
         runs.sort_by_key(|run| run.planned.number);
         Ok(runs)
     }
@@ -199,9 +199,18 @@ impl Tenants {
         self.cluster.monitors.as_ref()?.read().await.map_err(progress).ok()
     }
 
-    pub async fn stop_primaries(&mut self) -> Result<()> {
+    pub fn primaries(&self) -> &[Primary] {
+        &self.primaries
+    }
+
+    /// For the caller to stop.
+    pub fn take_primaries(&mut self) -> Vec<Primary> {
         self.markers.clear();
-        try_join_all(self.primaries.drain(..).map(Primary::stop)).await.map(drop)
+        std::mem::take(&mut self.primaries)
+    }
+
+    pub async fn stop_primaries(&mut self) -> Result<()> {
+        try_join_all(self.take_primaries().into_iter().map(Primary::stop)).await.map(drop)
     }
 
     /// The bytes in object storage, with all history and branches, over the size of the databases.

@@ -22,7 +22,9 @@ use crate::{
 
 const HEARTBEAT: Duration = Duration::from_millis(250);
 /// A new saved position waits this long for an append to ride on before it is sent by itself.
-const ANNOUNCE_DELAY: Duration = Duration::from_millis(1);
+/// That wakes a timer and every acceptor, so it should not follow each commit. Whoever needs the
+/// position sooner finds the head or [probes](Proposer::probe), and both pass it on.
+const ANNOUNCE_DELAY: Duration = Duration::from_millis(20);
 /// An acceptor that is being caught up is asked this often, so that it is fed as soon as it can be.
 const STRANDED_PROBE: Duration = Duration::from_millis(10);
 /// How long a rival that holds a higher promise is given to take over, before we outbid it.
@@ -40,6 +42,7 @@ pub struct Proposer {
     source: Source,
     streams: BTreeMap<Member, Stream>,
     laggard_bytes: u64,
+    announce_delay: Duration,
     patience: Duration,
     heartbeat_at: Duration,
     announce_at: Option<Duration>,
@@ -70,6 +73,7 @@ impl Proposer {
             source: Source { history, tail: Tail::new(end), saved: end },
             streams: BTreeMap::new(),
             laggard_bytes: LAGGARD_BYTES,
+            announce_delay: ANNOUNCE_DELAY,
             patience,
             heartbeat_at: now + HEARTBEAT,
             announce_at: None,
@@ -89,6 +93,11 @@ impl Proposer {
     /// Changes how much saved log is kept for laggards.
     pub fn set_laggard_bytes(&mut self, bytes: u64) {
         self.laggard_bytes = bytes;
+    }
+
+    /// Changes how long a new saved position waits for an append to ride on.
+    pub fn set_announce_delay(&mut self, delay: Duration) {
+        self.announce_delay = delay;
     }
 
     pub fn term(&self) -> Term {
@@ -216,7 +225,7 @@ impl Proposer {
         let committed = quorum::committed_in(self.membership(), self.term(), self.peers.statuses());
         if let Some(committed) = committed.filter(|&committed| committed > self.saved()) {
             (self.source.saved, self.progress_at) = (committed, now);
-            self.announce_at.get_or_insert(now + ANNOUNCE_DELAY);
+            self.announce_at.get_or_insert(now + self.announce_delay);
         }
         let needed = self.streams.values().map(Stream::acknowledged).fold(self.saved(), Lsn::min);
         let oldest_kept = Lsn(self.saved().0.saturating_sub(self.laggard_bytes));

@@ -12,6 +12,8 @@ use super::server::Server;
 pub const PATIENCE: Duration = Duration::from_secs(10);
 /// So little that laggards often fall off the writer's tail.
 const LAGGARD_BYTES: u64 = 16;
+/// Short, since the stories take place within milliseconds.
+const ANNOUNCE_DELAY: Duration = Duration::from_millis(1);
 
 pub struct Actor {
     pub goal: Goal,
@@ -78,6 +80,7 @@ impl Actor {
 impl Writer {
     fn new(mut proposer: Proposer, oracle: &mut Oracle) -> Self {
         proposer.set_laggard_bytes(LAGGARD_BYTES);
+        proposer.set_announce_delay(ANNOUNCE_DELAY);
         let acknowledged = proposer.saved();
         oracle.elect(proposer.term(), acknowledged);
         Self { proposer, catch_up: None, acknowledged, unacknowledged: Vec::new(), probe: None }

@@ -1,5 +1,6 @@
 //! Finds a branch's compute, or records a new one and has its host start it.
 
+mod settings;
 mod start;
 
 use std::sync::Arc;
@@ -7,25 +8,28 @@ use std::time::{Duration, Instant};
 
 use silt_api::{CreateBranch, Timestamp};
 use silt_base::{ComputeId, Error, ErrorKind, Generation, Lsn, Membership, NodeName, Result};
-use silt_wire::Secrets;
 use silt_wire::protocol::compute::ComputeInfo;
 use silt_wire::protocol::control::{Login, Lookup, Password, Placement};
+use silt_wire::{Role, Secrets};
 
 use self::start::{Attempt, Preparation, Woken};
 use super::{BranchPath, Branches, Logins};
 use crate::admission::Admitted;
 use crate::cluster::hosts::{self, Wishes};
-use crate::cluster::{Nodes, Shards, placement, set_membership};
+use crate::cluster::{Nodes, Shards, placement};
 use crate::computes::Computes;
 use crate::history::History;
 use crate::metrics::METRICS;
 use crate::rows::{
     Branch, Compute, Holder, Receipt, RequestId, Rows, Slot, Tenant, Timeline, Transaction,
+    set_membership,
 };
 
 /// Long enough for a silent host to be found down, and shorter than a gateway waits.
 const PATIENCE: Duration = Duration::from_secs(15);
 const PAUSE_FOR_HOST: Duration = Duration::from_millis(250);
+/// A host that takes longer to answer may have lost power, and its machine's gateway with it.
+const PROMPT_HOST: Duration = Duration::from_millis(200);
 /// How many hosts may fail to start a branch before the fault is taken to be the branch's.
 const REFUSALS_MAX: usize = 3;
 const DEPOSED_MAX: usize = 8;
@@ -43,6 +47,8 @@ pub enum Occasion<'a> {
     Start(RequestId),
     /// Starts a new writer even if there is one.
     Takeover(RequestId),
+    /// Its settings say that it must have a writer.
+    KeepAwake,
 }
 
 /// A compute that the catalog has recorded.
@@ -66,8 +72,8 @@ pub struct Waker {
 
 impl Waker {
     /// Forks a branch. Given a `place` among the wakes, it records a writer in the same transaction
-    /// and returns its host, which starts it while the client connects. The fork needs no host: if
-    /// none can start it now, the first connection wakes it.
+    /// and returns its host, unless that is silent. The host starts it while the client connects. The
+    /// fork needs no host: if none can start it now, the first connection wakes it.
     pub async fn fork(
         &self,
         tenant: &Tenant,
@@ -84,12 +90,14 @@ impl Waker {
         let (branch, reserved) =
             self.branches.create_with(tenant, wanted, request, reserve).await?;
         let Some(Reserved { compute, fresh }) = reserved else { return Ok((branch, None)) };
-        let (waker, tenant, name, host) =
-            (self.clone(), tenant.clone(), branch.name.clone(), compute.host);
+        let (waker, tenant, fork, host) =
+            (self.clone(), tenant.clone(), branch.clone(), compute.host);
         tokio::spawn(async move {
-            let branch = Woken { path: BranchPath { tenant: &tenant, name: &name }, is_fork: true };
+            let branch =
+                Woken { path: BranchPath { tenant: &tenant, name: &fork.name }, branch: &fork };
             match waker.reach(branch, &compute, fresh).await {
                 Ok(Attempt::Running(_)) => waker.nodes.roster().note_start(host, &[]),
+                Ok(Attempt::Late) => {}
                 Ok(Attempt::Refused(error) | Attempt::Elsewhere(error) | Attempt::Again(error))
                 | Err(error) => {
                     tracing::debug!(%host, %error, "cannot start {} ahead", branch.path)
@@ -97,6 +105,12 @@ impl Waker {
             }
             drop(place);
         });
+        // The URL will name the gateway beside the host, and a dead one would cost its client 2 s.
+        // The start takes longer than this round trip anyway.
+        let has_choice = self.nodes.roster().of(Role::Gateway).nth(1).is_some();
+        if has_choice && !self.computes.is_prompt(host, PROMPT_HOST).await {
+            return Ok((branch, None));
+        }
         Ok((branch, Some(host)))
     }
 
@@ -132,14 +146,15 @@ impl Waker {
         let (mut avoid, mut refusals) = (Vec::new(), Vec::new());
         let gateway = match occasion {
             Occasion::Login { gateway, .. } => Some(gateway),
-            Occasion::Start(_) | Occasion::Takeover(_) => None,
+            Occasion::Start(_) | Occasion::Takeover(_) | Occasion::KeepAwake => None,
         };
         loop {
-            let wishes = Wishes { gateway, fork_of: None, avoid: &avoid };
-            let (Reserved { compute, fresh }, is_fork) =
+            let wishes = Wishes { gateway, avoid: &avoid, ..Wishes::default() };
+            let (Reserved { compute, fresh }, branch) =
                 self.reserve(path, occasion, wishes).await?;
             let is_fresh = fresh.is_some();
-            let failure = match self.reach(Woken { path, is_fork }, &compute, fresh).await? {
+            let failure = match self.reach(Woken { path, branch: &branch }, &compute, fresh).await?
+            {
                 Attempt::Running(info) => {
                     METRICS.wake_seconds.observe(began.elapsed().as_secs_f64());
                     if is_fresh {
@@ -152,14 +167,14 @@ impl Waker {
                     avoid.push(compute.host);
                     refusals.push(compute.host);
                     let is_worth_it = refusals.len() < REFUSALS_MAX && began.elapsed() <= PATIENCE;
-                    if !is_worth_it || !self.has_other_host(&avoid) {
+                    if !is_worth_it || !self.has_other_host(path.tenant, &avoid) {
                         return Err(error.context(format_args!("start {path}")));
                     }
                     error
                 }
                 Attempt::Elsewhere(error) => {
                     avoid.push(compute.host);
-                    if !self.has_other_host(&avoid) {
+                    if !self.has_other_host(path.tenant, &avoid) {
                         if error.kind() == ErrorKind::Busy {
                             return Err(error);
                         }
@@ -169,6 +184,14 @@ impl Waker {
                     }
                     error
                 }
+                Attempt::Late => {
+                    let with_it = [&avoid[..], &[compute.host]].concat();
+                    if !avoid.contains(&compute.host) && self.has_other_host(path.tenant, &with_it)
+                    {
+                        avoid = with_it;
+                    }
+                    Error::unavailable(format_args!("{} is slow", compute.host))
+                }
                 Attempt::Again(error) => error,
             };
             if began.elapsed() > PATIENCE {
@@ -177,18 +200,19 @@ impl Waker {
         }
     }
 
-    fn has_other_host(&self, avoid: &[NodeName]) -> bool {
-        hosts::host(&self.nodes.roster(), Wishes { avoid, ..Wishes::default() }).is_ok()
+    fn has_other_host(&self, tenant: &Tenant, avoid: &[NodeName]) -> bool {
+        let postgres = Some(tenant.postgres());
+        hosts::host(&self.nodes.roster(), Wishes { postgres, avoid, ..Wishes::default() }).is_ok()
     }
 
     /// The one transaction of a wake: it finds the compute, or picks a host, takes the lease and,
-    /// the first time, picks the acceptors. Also says whether the branch is a fork.
+    /// the first time, picks the acceptors.
     async fn reserve(
         &self,
         path: BranchPath<'_>,
         occasion: Occasion<'_>,
         wishes: Wishes<'_>,
-    ) -> Result<(Reserved, bool)> {
+    ) -> Result<(Reserved, Branch)> {
         let reserve = self.rows.transact_hastily(|transaction| async move {
             let (branch, timeline) = match occasion {
                 Occasion::Login { at: Some(_), .. } => {
@@ -218,11 +242,11 @@ impl Waker {
                     if is_first {
                         path.audit(request, "compute.takeover").record(&transaction);
                     }
-                    self.reserve_writer(&transaction, timeline, is_first, wishes).await
+                    self.reserve_writer(&transaction, &branch, timeline, is_first, wishes).await
                 }
-                _ => self.reserve_writer(&transaction, timeline, false, wishes).await,
+                _ => self.reserve_writer(&transaction, &branch, timeline, false, wishes).await,
             };
-            Ok((reserved?, branch.is_fork()))
+            Ok((reserved?, branch))
         });
         reserve.await
     }
@@ -230,12 +254,17 @@ impl Waker {
     async fn reserve_writer(
         &self,
         transaction: &Transaction,
+        branch: &Branch,
         timeline: Timeline,
         takes_over: bool,
         wishes: Wishes<'_>,
     ) -> Result<Reserved> {
         let slot = transaction.get(&Slot::at(timeline.id, None)).await?;
         let mut slot = slot.unwrap_or_else(|| Slot::empty(timeline.id, None));
+        if branch.keeps_awake() && slot.kept_awake.is_none() {
+            slot.kept_awake = Some(branch.name.clone());
+            transaction.put(&slot);
+        }
         match slot.current.take() {
             Some(compute) if !takes_over => return Ok(Reserved { compute, fresh: None }),
             Some(_) if slot.deposed.len() >= DEPOSED_MAX => {
@@ -254,9 +283,9 @@ impl Waker {
         slot: Slot,
         wishes: Wishes<'_>,
     ) -> Result<Reserved> {
-        if timeline.membership == Some(Membership::UNKNOWN) {
+        if timeline.has_unknown_members() {
             return Err(Error::unavailable(
-                "the catalog was restored, and not all acceptors answer yet",
+                "the catalog was restored, and this branch's WAL is not found yet; see `silt rescue`",
             ));
         }
         let compute = self.place(&timeline, wishes)?;
@@ -300,7 +329,11 @@ impl Waker {
     fn place(&self, timeline: &Timeline, wishes: Wishes<'_>) -> Result<Compute> {
         let mut roster = self.nodes.roster();
         let fork_of = timeline.parent.map(|_| timeline.tenant.id);
-        let host = &hosts::host(&roster, Wishes { fork_of, ..wishes })?.row;
+        let host = &hosts::host(
+            &roster,
+            Wishes { postgres: Some(timeline.postgres()), fork_of, ..wishes },
+        )?
+        .row;
         let compute = Compute {
             id: ComputeId::generate(),
             host: host.name,

@@ -124,7 +124,7 @@ fn hosts_are_not_blamed_for_acceptors_that_die_or_have_just_returned() {
 #[test]
 fn the_last_host_is_let_back_in() {
     let mut scene = Scene::new();
-    assert_eq!(scene.fail("h1", Check::Disk).after(seconds(5)), only("h1", Health::Degraded));
+    assert_eq!(scene.fail("h1", Check::Disk).after(seconds(5)), only("h1", Health::Broken));
     scene.silent.push("h2");
     assert_eq!(scene.after(seconds(4)), only("h2", Health::Down));
 }

@@ -76,9 +76,9 @@ fn shards_of_one_tenant_go_to_different_servers_and_zones() {
 fn a_shard_stays_through_a_restart_and_leaves_a_server_that_is_down() {
     let mut roster = roster_of(Role::PageServer, &[("a", 0), ("b", 0)]);
     hear(&mut roster, Role::PageServer, "a", |node| node.health = Health::Starting);
-    assert_eq!(rescuer(&roster, owned_by("a", 0), &[]), None);
+    assert_eq!(rescuer(&roster, TenantId(1), owned_by("a", 0), &[]), None);
     hear(&mut roster, Role::PageServer, "a", |node| node.health = Health::Down);
-    assert_eq!(rescuer(&roster, owned_by("a", 0), &[]), Some(name("b")));
+    assert_eq!(rescuer(&roster, TenantId(1), owned_by("a", 0), &[]), Some(name("b")));
 }
 
 #[test]
@@ -96,6 +96,23 @@ fn the_readers_of_a_silent_server_are_spread() {
     let routes = Vec::from_iter((0..300).map(|_| route(&roster, TenantId::generate(), name("a"))));
     for second in ["b", "c", "d"].map(name) {
         assert!(routes.iter().any(|route| route[..2] == [name("a"), second]));
+    }
+}
+
+#[test]
+fn a_route_spans_three_zones_and_a_lost_shard_goes_where_its_readers_went() {
+    let servers = [("a1", 0), ("a2", 0), ("a3", 0), ("b1", 0), ("b2", 7), ("c1", 8), ("c2", 9)];
+    let mut roster = roster_of(Role::PageServer, &servers);
+    let tenants = Vec::from_iter((0..100).map(|_| TenantId::generate()));
+    let routes = Vec::from_iter(tenants.iter().map(|&it| route(&roster, it, name("a1"))));
+    for server in ["a1", "a2", "a3"] {
+        hear(&mut roster, Role::PageServer, server, |node| node.health = Health::Down);
+    }
+    for (tenant, route) in tenants.into_iter().zip(routes) {
+        let mut zones = Vec::from_iter(route.iter().map(|server| &server.as_str()[..1]));
+        zones.sort_unstable();
+        assert_eq!(zones, ["a", "b", "c"]);
+        assert_eq!(rescuer(&roster, tenant, owned_by("a1", 0), &[]), Some(route[1]));
     }
 }
 

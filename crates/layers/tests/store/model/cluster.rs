@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
-use silt_base::{ErrorKind, Key, KeyRange, Lsn, Result, Shard};
+use silt_base::{Error, ErrorKind, Key, KeyRange, Lsn, Result, Shard};
 use silt_layers::{Batch, Origin, Owner, Read, Timeline, TimelineName, Tuning};
 
 use super::truth::Truth;
@@ -18,19 +18,24 @@ pub struct Cluster {
     pub world: World,
     pub truth: Truth,
     pub random: ChaCha8Rng,
+    /// The shard that the present step works on.
     pub shard: Shard,
+    pub first_shard_count: u8,
+    /// Each shard's confirmed upload of each branch, in a history that has splits.
+    pub uploads: Option<HashMap<(usize, Shard), Lsn>>,
     pub chain_max: u8,
     pub servers: Vec<Server>,
 }
 
 pub struct Server {
     pub node: Node,
-    pub open: HashMap<usize, Timeline>,
+    pub open: HashMap<(usize, Shard), Timeline>,
 }
 
 impl Cluster {
     pub fn name(&self, branch: usize) -> TimelineName {
-        TimelineName { shard: self.shard, ..name(branch as u128) }
+        let (shard, first_shard_count) = (self.shard, self.first_shard_count);
+        TimelineName { shard, first_shard_count, ..name(branch as u128) }
     }
 
     /// A server with sizes of its own, from absurdly small to ample.
@@ -67,11 +72,11 @@ impl Cluster {
         };
         let name = self.name(branch);
         let Server { node, open } = &mut self.servers[server];
-        let timeline = match open.get(&branch) {
+        let timeline = match open.get(&(branch, name.shard)) {
             Some(timeline) => timeline.clone(),
             None => node.store.timeline(name, origin).await?,
         };
-        open.insert(branch, timeline.clone());
+        open.insert((branch, name.shard), timeline.clone());
         if server > 0 {
             timeline.prefetch();
         }
@@ -84,6 +89,9 @@ impl Cluster {
         while timeline.ingested() < at {
             if timeline.ingested() < branch.trimmed {
                 let stored = timeline.refresh().await?;
+                if stored < branch.trimmed && self.shard.count < *self.world.shard_count.lock() {
+                    return Err(Error::unavailable("the shard was split"));
+                }
                 assert!(stored >= branch.trimmed, "log was trimmed that no manifest holds");
                 continue;
             }
@@ -126,6 +134,7 @@ impl Cluster {
 
     pub async fn upload(&mut self, server: usize, branch: usize) -> Result<()> {
         let uploaded = self.owner(server, branch).await?.upload().await?;
+        let uploaded = self.uploaded_everywhere(branch, uploaded);
         let branch = &mut self.truth.branches[branch];
         branch.trimmed = branch.trimmed.max(uploaded);
         Ok(())
@@ -152,7 +161,7 @@ impl Cluster {
         panic!("branch {branch} stays unreadable at {at}");
     }
 
-    async fn try_check(
+    pub async fn try_check(
         &mut self,
         server: usize,
         branch: usize,
@@ -190,13 +199,20 @@ impl Cluster {
             return Ok(());
         }
         let after = Lsn(self.random.random_range(start.0..=at.0));
+        let between = Lsn(self.random.random_range(after.0..=at.0));
         let ranges_max = *[4, 1000, 1000].choose(&mut self.random).unwrap();
         let changed = timeline.changes(after, at, ranges_max).await?;
         assert!(changed.ranges().len() <= ranges_max);
+        let diverged = timeline.divergence(at, ranges_max).await?;
         for &key in self.truth.keys.iter().filter(|key| self.shard.holds(**key)) {
-            let is_right = changed.contains(key)
-                || self.truth.read(branch, key, after) == self.truth.read(branch, key, at);
+            let is_same =
+                |lsn| self.truth.read(branch, key, lsn) == self.truth.read(branch, key, at);
+            let is_right = changed.contains(key) || is_same(after) && is_same(between);
             assert!(is_right, "wrong answer for changes of {key} on {branch}, {after} to {at}");
+            assert!(
+                diverged.contains(key) || is_same(start),
+                "wrong answer for changes of {key} since {start}"
+            );
         }
         Ok(())
     }

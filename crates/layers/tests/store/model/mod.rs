@@ -2,6 +2,7 @@
 //! keeps every version. `SILT_MODEL_SEEDS=1000..2000` runs other seeds.
 
 mod cluster;
+mod splits;
 mod truth;
 
 use std::ops::Range;
@@ -24,9 +25,13 @@ const DEADLINE: Duration = Duration::from_secs(24 * 3600);
 
 #[test]
 fn every_read_matches_the_model() {
+    run_seeds(seeds());
+}
+
+fn seeds() -> Range<u64> {
     let seeds = std::env::var("SILT_MODEL_SEEDS").unwrap_or("0..40".into());
     let (first, end) = seeds.split_once("..").expect("a range such as 0..40");
-    run_seeds(first.parse().unwrap()..end.parse().unwrap());
+    first.parse().unwrap()..end.parse().unwrap()
 }
 
 #[test]
@@ -50,6 +55,15 @@ fn the_model_catches_a_list_of_changes_that_lacks_a_key() {
 /// The model's own check must give its `verdict` on some seed. A seed fixes the history but not the
 /// order of background work, so on others the store may first report one of the `symptoms` itself.
 fn assert_caught(bug: &'static str, verdict: &str, symptoms: &[&str]) {
+    assert_caught_by(run_seeds, bug, verdict, symptoms);
+}
+
+fn assert_caught_by(
+    run_seeds: fn(Range<u64>),
+    bug: &'static str,
+    verdict: &str,
+    symptoms: &[&str],
+) {
     let is_verdict = |seed| {
         let run = || planted::with(bug, || run_seeds(seed..seed + 1));
         let Err(panic) = std::panic::catch_unwind(run) else { return false };
@@ -63,20 +77,21 @@ fn assert_caught(bug: &'static str, verdict: &str, symptoms: &[&str]) {
 
 fn run_seeds(seeds: Range<u64>) {
     for seed in seeds {
-        println!("seed {seed}");
-        let mut runtime = tokio::runtime::Builder::new_current_thread();
-        let history = async {
+        simulate(seed, async {
             let mut cluster = Cluster::new(seed).await;
             for _ in 0..STEPS {
                 cluster.step().await;
             }
             cluster.finish().await;
-        };
-        let runtime = runtime.enable_time().start_paused(true).build().unwrap();
-        runtime
-            .block_on(async { tokio::time::timeout(DEADLINE, history).await })
-            .expect("a deadlock");
+        });
     }
+}
+
+fn simulate(seed: u64, history: impl Future<Output = ()>) {
+    println!("seed {seed}");
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.enable_time().start_paused(true).build().unwrap();
+    runtime.block_on(async { tokio::time::timeout(DEADLINE, history).await }).expect("a deadlock");
 }
 
 /// Failures that a page server would shrug off.
@@ -103,10 +118,13 @@ impl Cluster {
             world: World::with_image(truth.image.clone()).await,
             truth,
             shard: *[Shard::WHOLE, Shard { number: 0, count: 2 }].choose(&mut random).unwrap(),
+            first_shard_count: 1,
+            uploads: None,
             chain_max: *[2, 5, 64].choose(&mut random).unwrap(),
             random,
             servers: Vec::new(),
         };
+        cluster.first_shard_count = cluster.shard.count;
         cluster.servers = (0..SERVERS).map(|_| cluster.start_server()).collect();
         cluster
     }
@@ -214,8 +232,9 @@ impl Cluster {
             self.truth.branches[branch].horizon = Lsn::MAX;
         }
         for unread in (0..self.truth.branches.len()).filter(|it| !self.truth.is_read(*it)) {
-            self.servers.iter_mut().for_each(|server| drop(server.open.remove(&unread)));
-            delete_timeline(&self.world.objects, self.name(unread)).await.unwrap();
+            self.servers.iter_mut().for_each(|it| it.open.retain(|(open, _), _| *open != unread));
+            let name = self.name(unread);
+            delete_timeline(&self.world.objects, name.tenant, name.timeline).await.unwrap();
         }
     }
 

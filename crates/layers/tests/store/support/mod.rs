@@ -14,8 +14,7 @@ use object_store::memory::InMemory;
 use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng};
 use silt_base::{
-    Change, Error, Generation, ImageId, Key, Lsn, Replay, Result, Shard, TenantId, TimelineId,
-    Value,
+    Change, Error, Generation, ImageId, Key, Lsn, Replay, Result, TenantId, TimelineId, Value,
 };
 use silt_layers::{
     Batch, Confirm, ImageWriter, Options, Origin, Owner, Store, Timeline, TimelineName, Tuning,
@@ -81,7 +80,7 @@ pub fn delta(seed: u64) -> Value {
 }
 
 pub fn name(number: u128) -> TimelineName {
-    TimelineName { tenant: TenantId(1), timeline: TimelineId(number), shard: Shard::WHOLE }
+    TimelineName::whole(TenantId(1), TimelineId(number))
 }
 
 /// Appends one record for each change, ten positions apart, and returns the last position.
@@ -113,6 +112,8 @@ pub async fn quiesce() {
 pub struct World {
     pub objects: Objects,
     generations: Arc<Mutex<HashMap<TimelineName, Generation>>>,
+    /// Shards of a lower count have been split, and are never confirmed again.
+    pub shard_count: Arc<Mutex<u8>>,
 }
 
 pub struct Node {
@@ -126,7 +127,11 @@ pub struct Node {
 impl World {
     /// A world whose image holds `contents`, which are in the order of their keys.
     pub async fn with_image(contents: impl IntoIterator<Item = (Key, Bytes)>) -> Self {
-        let world = Self { objects: Arc::new(InMemory::new()), generations: Arc::default() };
+        let world = Self {
+            objects: Arc::new(InMemory::new()),
+            generations: Arc::default(),
+            shard_count: Arc::default(),
+        };
         let mut writer = ImageWriter::with_tuning(world.objects.clone(), IMAGE, small_tuning());
         for (key, value) in contents {
             writer.put(key, &value).await.unwrap();
@@ -212,7 +217,9 @@ impl Node {
     pub async fn try_own(&self, timeline: &Timeline) -> Result<Owner> {
         let (name, generations) = (timeline.name(), &self.world.generations);
         let claim = |generation: &mut Generation| *generation = generation.next();
-        let claimed = *generations.lock().entry(name).and_modify(claim).or_insert(Generation(1));
+        // Above every generation of the shards that this one may have been split from.
+        let first = Generation(1 + 10_000 * u64::from(name.shard.count - name.first_shard_count));
+        let claimed = *generations.lock().entry(name).and_modify(claim).or_insert(first);
         self.claims.lock().insert(name, claimed);
         self.own_again(timeline).await
     }
@@ -220,13 +227,16 @@ impl Node {
     /// Owns a timeline under the generation that this node last claimed for it, if any.
     pub async fn own_again(&self, timeline: &Timeline) -> Result<Owner> {
         let (name, link) = (timeline.name(), self.link.clone());
-        let generations = self.world.generations.clone();
+        let world = self.world.clone();
         let claimed = *self.claims.lock().get(&name).ok_or(Error::superseded("never claimed"))?;
         let confirm: Confirm = Arc::new(move |generation| {
-            let (link, generations) = (link.clone(), generations.clone());
+            let (link, world) = (link.clone(), world.clone());
             async move {
-                let newest = link.request(async { generations.lock()[&name] }).await;
-                match newest.map_err(classify)? == generation {
+                let stands = link.request(async {
+                    world.generations.lock()[&name] == generation
+                        && name.shard.count >= *world.shard_count.lock()
+                });
+                match stands.await.map_err(classify)? {
                     true => Ok(()),
                     false => Err(Error::superseded("a newer generation was claimed")),
                 }

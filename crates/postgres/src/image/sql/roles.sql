@@ -13,7 +13,7 @@ ALTER ROLE app NOSUPERUSER NOREPLICATION INHERIT LOGIN CREATEDB CREATEROLE
     CONNECTION LIMIT -1 VALID UNTIL 'infinity';
 
 -- In PostgreSQL 15, CREATEROLE may grant any role that is not a superuser, even these three,
--- which reach the host's files and programs.
+-- which reach the host's files and programs. In any version, this also takes them from members.
 UPDATE pg_authid SET rolsuper = true
 WHERE rolname IN ('pg_execute_server_program', 'pg_read_server_files', 'pg_write_server_files');
 

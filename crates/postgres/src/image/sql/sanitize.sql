@@ -105,8 +105,9 @@ END $$;
 WITH kept AS (
     SELECT setdatabase, setrole, setconfig AS old, ARRAY(
         SELECT setting FROM unnest(setconfig) AS setting
-        WHERE setting !~* '^(\w+_preload_libraries|dynamic_library_path|lo_compat_privileges|allow_system_table_mods)='
-            AND NOT (setting ~* '^search_path=' AND setrole IN (SELECT oid FROM pg_authid WHERE rolsuper))
+        WHERE setting !~* '^(\w+_preload_libraries|dynamic_library_path|extension_control_path|lo_compat_privileges|allow_system_table_mods)='
+            AND NOT (setting ~* '^search_path=' AND setting <> 'search_path=pg_catalog, pg_temp'
+                AND setrole IN (SELECT oid FROM pg_authid WHERE rolsuper))
     ) AS new
     FROM pg_db_role_setting
 ), changed AS (
@@ -118,6 +119,15 @@ INSERT INTO removed
 SELECT 'the setting ' || setting FROM changed, unnest(old) AS setting WHERE setting <> ALL (new);
 
 DELETE FROM pg_db_role_setting WHERE setconfig IS NULL;
+
+-- pg_cron's scheduler is the first superuser, and uses the operators that its search path finds.
+DO $$
+BEGIN
+    IF EXISTS (SELECT FROM pg_extension WHERE extname = 'pg_cron') THEN
+        EXECUTE format('ALTER ROLE %s IN DATABASE %I SET search_path = pg_catalog, pg_temp',
+            10::oid::regrole, current_database());
+    END IF;
+END $$;
 
 -- The gateway checks passwords, so nothing needs these, and `pg_read_all_data` reads them.
 WITH changed AS (

@@ -21,19 +21,25 @@ use crate::wal::operation::btree::DELETE;
 const REUSABLE_AFTER: Field<u64> = Field::at(HEADER_BYTES);
 const DELETED_CONTENTS_END: usize = HEADER_BYTES + 8;
 
+/// `XLOG_BTREE_DELETE`, `xl_btree_delete`; and `XLOG_BTREE_VACUUM`, `xl_btree_vacuum`. The data
+/// has the deleted offsets, the updated ones, and an `xl_btree_update` for each of those.
 pub fn remove_tuples(translation: &mut Translation) -> Result<()> {
-    let mut main = translation.main();
-    if translation.record.operation == DELETE {
-        let _conflict_xid = main.u32()?;
+    let (mut main, is_vacuum) = (translation.main(), translation.record.operation != DELETE);
+    if !is_vacuum {
+        let _snapshot_conflict_horizon = main.u32()?;
     }
-    let (removed_count, shortened_count) = (main.u16()?, main.u16()?);
+    let (ndeleted, nupdated) = (main.u16()?, main.u16()?);
+    let clears_cycle_id = is_vacuum && translation.record.version.btree_vacuum_clears_cycle_id;
     translation.edit(0, |delta, mut data| {
-        let removed = Slots::read(&mut data, removed_count)?;
-        for slot in Slots::read(&mut data, shortened_count)?.iter() {
-            let row_count = data.u16()?;
-            delta.push(BtreeEdit::RemoveRows(slot, Slots::read(&mut data, row_count)?))?;
+        let deleted = Slots::read(&mut data, ndeleted)?;
+        for offnum in Slots::read(&mut data, nupdated)?.iter() {
+            let ndeletedtids = data.u16()?;
+            delta.push(BtreeEdit::RemoveRows(offnum, Slots::read(&mut data, ndeletedtids)?))?;
         }
-        delta.push(Edit::RemoveItems(removed))?;
+        delta.push(Edit::RemoveItems(deleted))?;
+        if clears_cycle_id {
+            delta.set(layout::VACUUM_CYCLE, 0)?;
+        }
         delta.clear_flags(layout::FLAGS, layout::HAS_GARBAGE)
     })
 }

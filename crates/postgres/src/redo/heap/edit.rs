@@ -104,9 +104,9 @@ impl HeapEdit<'_> {
             Self::Freeze { slot, xmax, flags, flags2, mover } => {
                 let tuple = tuple::live(page, slot)?;
                 tuple::XMAX.write(tuple, xmax)?;
-                tuple::FLAGS.write(tuple, flags)?;
-                tuple::FLAGS2.write(tuple, flags2)?;
-                mover.map_or(Ok(()), |xid| tuple::MOVER.write(tuple, xid))
+                tuple::INFOMASK.write(tuple, flags)?;
+                tuple::INFOMASK2.write(tuple, flags2)?;
+                mover.map_or(Ok(()), |xid| tuple::XVAC.write(tuple, xid))
             }
             Self::Prune { redirected, dead, unused } => prune(page, redirected, dead, unused),
             Self::Release(slots) => {
@@ -129,10 +129,10 @@ impl NewTuple<'_> {
         let tuple = &mut page.bytes_mut()[range.start..body_at];
         tuple::XMIN.write(tuple, self.xmin)?;
         tuple::XMAX.write(tuple, self.xmax)?;
-        tuple::NEXT.write(tuple, self.tid)?;
-        tuple::FLAGS2.write(tuple, self.flags2)?;
-        tuple::FLAGS.write(tuple, self.flags)?;
-        tuple::COLUMNS_AT.write(tuple, self.columns_at)?;
+        tuple::CTID.write(tuple, self.tid)?;
+        tuple::INFOMASK2.write(tuple, self.flags2)?;
+        tuple::INFOMASK.write(tuple, self.flags)?;
+        tuple::HOFF.write(tuple, self.columns_at)?;
         tuple::reset_command(tuple)?;
         Ok(body_at)
     }

@@ -5,12 +5,9 @@
 
 use silt_base::{Key, Result};
 
-use super::tuple::{self, Lifetime, XMAX_INVALID, XMIN_COMMITTED};
+use super::tuple::{self, HEAP_XMAX_INVALID, HEAP_XMIN_COMMITTED, HEAP_XMIN_INVALID, Lifetime};
 use crate::Fork;
 use crate::page::{HEADER_BYTES, Layout, LinePointer, LineState, PAGE_BYTES, Scalar, header};
-
-/// Together with [`XMIN_COMMITTED`] it means frozen.
-const XMIN_INVALID: u16 = 0x0200;
 
 /// Gives a table's page those of its writer's hints that follow from the page itself.
 ///
@@ -47,35 +44,36 @@ fn hint_page(page: &mut [u8; PAGE_BYTES]) -> Result<()> {
 }
 
 fn hint_as_visible(row: &mut [u8]) -> Result<()> {
-    let aborted_delete = if Lifetime::of(row)?.deleter != 0 { XMAX_INVALID } else { 0 };
-    let inserted = |flags| if flags & XMIN_INVALID == 0 { XMIN_COMMITTED } else { 0 };
-    tuple::FLAGS.update(row, |flags| flags | inserted(flags) | aborted_delete)
+    let aborted_delete = if Lifetime::of(row)?.deleter != 0 { HEAP_XMAX_INVALID } else { 0 };
+    let inserted = |flags| if flags & HEAP_XMIN_INVALID == 0 { HEAP_XMIN_COMMITTED } else { 0 };
+    tuple::INFOMASK.update(row, |flags| flags | inserted(flags) | aborted_delete)
 }
 
 #[cfg(test)]
 mod tests {
+    use super::tuple::{HEAP_XMAX_IS_MULTI, HEAP_XMAX_LOCK_ONLY};
     use super::*;
     use crate::page::Page;
 
-    const FROZEN: u16 = XMIN_COMMITTED | XMIN_INVALID;
+    const FROZEN: u16 = HEAP_XMIN_COMMITTED | HEAP_XMIN_INVALID;
 
     /// The flags, after hints were restored, of a plain, a frozen and an aborted row.
     fn restored(key: Key, special_bytes: u8, page_flags: u16) -> [u16; 3] {
         let mut page = Page::empty(special_bytes);
         page.set(header::FLAGS, page_flags);
-        for flags in [0, FROZEN, XMIN_INVALID] {
+        for flags in [0, FROZEN, HEAP_XMIN_INVALID] {
             let mut row = [0; tuple::HEADER_BYTES];
-            tuple::FLAGS.write(&mut row, flags).unwrap();
+            tuple::INFOMASK.write(&mut row, flags).unwrap();
             page.append_item(&row).unwrap();
         }
         restore_hints(key, page.bytes_mut());
-        [1, 2, 3].map(|slot| tuple::FLAGS.read(page.item(slot).unwrap()).unwrap())
+        [1, 2, 3].map(|slot| tuple::INFOMASK.read(page.item(slot).unwrap()).unwrap())
     }
 
     #[test]
     fn only_undecided_rows_of_a_tables_all_visible_page_are_hinted() {
-        let (unchanged, map) = ([0, FROZEN, XMIN_INVALID], Fork::Visibility as u8);
-        let hinted = [XMIN_COMMITTED, FROZEN, XMIN_INVALID];
+        let (unchanged, map) = ([0, FROZEN, HEAP_XMIN_INVALID], Fork::Visibility as u8);
+        let hinted = [HEAP_XMIN_COMMITTED, FROZEN, HEAP_XMIN_INVALID];
         assert_eq!(restored(Key::MIN, 0, header::ALL_VISIBLE), hinted);
         assert_eq!(restored(Key::MIN, 0, 0), unchanged);
         assert_eq!(restored(Key::MIN, 16, header::ALL_VISIBLE), unchanged);
@@ -84,8 +82,6 @@ mod tests {
 
     #[test]
     fn a_page_stays_prunable_only_while_a_row_may_be_dead() {
-        const LOCK_ONLY: u16 = 0x0080;
-        const MULTI: u16 = 0x1000;
         let restored = |page_flags, xmin, xmax, flags| {
             let mut page = Page::empty(0);
             page.set(header::FLAGS, page_flags);
@@ -93,20 +89,20 @@ mod tests {
             let mut row = [0; tuple::HEADER_BYTES];
             tuple::XMIN.write(&mut row, xmin).unwrap();
             tuple::XMAX.write(&mut row, xmax).unwrap();
-            tuple::FLAGS.write(&mut row, flags).unwrap();
+            tuple::INFOMASK.write(&mut row, flags).unwrap();
             page.append_item(&row).unwrap();
             restore_hints(Key::MIN, page.bytes_mut());
-            let flags = tuple::FLAGS.read(page.item(1).unwrap()).unwrap();
-            (page.get(header::PRUNE_XID), flags & XMAX_INVALID != 0)
+            let flags = tuple::INFOMASK.read(page.item(1).unwrap()).unwrap();
+            (page.get(header::PRUNE_XID), flags & HEAP_XMAX_INVALID != 0)
         };
-        assert_eq!(restored(0, 5, 0, XMAX_INVALID), (0, true));
-        assert_eq!(restored(0, 5, 7, LOCK_ONLY), (0, false));
+        assert_eq!(restored(0, 5, 0, HEAP_XMAX_INVALID), (0, true));
+        assert_eq!(restored(0, 5, 7, HEAP_XMAX_LOCK_ONLY), (0, false));
         assert_eq!(restored(0, 5, 7, 0), (7, false));
-        assert_eq!(restored(0, 5, 7, MULTI), (7, false));
-        assert_eq!(restored(0, 0, 0, XMAX_INVALID), (7, true));
+        assert_eq!(restored(0, 5, 7, HEAP_XMAX_IS_MULTI), (7, false));
+        assert_eq!(restored(0, 0, 0, HEAP_XMAX_INVALID), (7, true));
         // On an all-visible page a delete has aborted, and a lock may still be held.
         assert_eq!(restored(header::ALL_VISIBLE, 5, 7, 0), (0, true));
-        assert_eq!(restored(header::ALL_VISIBLE, 5, 7, LOCK_ONLY), (0, false));
-        assert_eq!(restored(header::ALL_VISIBLE, 5, 7, MULTI), (0, false));
+        assert_eq!(restored(header::ALL_VISIBLE, 5, 7, HEAP_XMAX_LOCK_ONLY), (0, false));
+        assert_eq!(restored(header::ALL_VISIBLE, 5, 7, HEAP_XMAX_IS_MULTI), (0, false));
     }
 }

@@ -28,9 +28,7 @@ pub(super) fn translate_heap(translation: &mut Translation) -> Result<()> {
 
 pub(super) fn translate_heap2(translation: &mut Translation) -> Result<()> {
     match translation.record.operation & heap::MASK {
-        heap2::PRUNE => maintenance::prune(translation),
-        heap2::VACUUM => maintenance::vacuum(translation),
-        heap2::FREEZE => maintenance::freeze(translation),
+        heap2::PRUNE | heap2::VACUUM | heap2::FREEZE => maintenance::prune(translation),
         heap2::MARK_VISIBLE => maintenance::mark_visible(translation),
         heap2::INSERT_MANY => rows::insert_many(translation),
         heap2::LOCK_SUCCESSOR => rows::lock(translation, |tid, locker| HeapEdit::LockSuccessor {

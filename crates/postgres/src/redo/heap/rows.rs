@@ -5,7 +5,7 @@ use silt_base::{Error, Result};
 use super::edit::{HeapEdit, NewTuple};
 use super::tuple::{self, Locker};
 use crate::page::{NO_BLOCK, Tid, header};
-use crate::reader::Reader;
+use crate::reader::{Reader, known_flags};
 use crate::redo::delta::Delta;
 use crate::redo::edit::Edit;
 use crate::redo::slots::Slots;
@@ -13,92 +13,108 @@ use crate::redo::translation::Translation;
 use crate::redo::visibility::{self, ALL_FROZEN, BOTH_BITS};
 use crate::wal::operation::heap::{HOT_UPDATE, INITIALIZES_PAGE};
 
-/// For an update, this is said of the old version's page.
-const WAS_ALL_VISIBLE: u8 = 1 << 0;
-const INSERT_FREEZES_PAGE: u8 = 1 << 5;
-const DELETE_WITHDRAWS: u8 = 1 << 3;
-const DELETE_MOVES_PARTITION: u8 = 1 << 4;
-const UPDATE_TARGET_WAS_ALL_VISIBLE: u8 = 1 << 1;
-const UPDATE_KEEPS_PREFIX: u8 = 1 << 5;
-const UPDATE_KEEPS_SUFFIX: u8 = 1 << 6;
-const LOCK_THAWS_PAGE: u8 = 1 << 0;
+// Each `*_KNOWN` adds the flags that only logical decoding reads.
+const XLH_INSERT_ALL_VISIBLE_CLEARED: u8 = 1 << 0;
+const XLH_INSERT_ALL_FROZEN_SET: u8 = 1 << 5;
+const XLH_INSERT_KNOWN: u8 = 0x3F;
 
-const IN_ANOTHER_PARTITION: Tid = Tid { block: NO_BLOCK, slot: 0xFFFD };
+const XLH_DELETE_ALL_VISIBLE_CLEARED: u8 = 1 << 0;
+const XLH_DELETE_IS_SUPER: u8 = 1 << 3;
+const XLH_DELETE_IS_PARTITION_MOVE: u8 = 1 << 4;
+const XLH_DELETE_KNOWN: u8 = 0x1F;
 
+const XLH_UPDATE_OLD_ALL_VISIBLE_CLEARED: u8 = 1 << 0;
+const XLH_UPDATE_NEW_ALL_VISIBLE_CLEARED: u8 = 1 << 1;
+const XLH_UPDATE_PREFIX_FROM_OLD: u8 = 1 << 5;
+const XLH_UPDATE_SUFFIX_FROM_OLD: u8 = 1 << 6;
+const XLH_UPDATE_KNOWN: u8 = 0x7F;
+
+const XLH_LOCK_ALL_FROZEN_CLEARED: u8 = 1 << 0;
+
+/// `MovedPartitionsBlockNumber` and `MovedPartitionsOffsetNumber`.
+const MOVED_PARTITIONS: Tid = Tid { block: NO_BLOCK, slot: 0xFFFD };
+
+/// `XLOG_HEAP_INSERT`, `xl_heap_insert`.
 pub fn insert(translation: &mut Translation) -> Result<()> {
     let mut main = translation.main();
-    let (slot, flags) = (main.u16()?, main.u8()?);
-    let tid = Tid { block: translation.block_number(0)?, slot };
+    let offnum = main.u16()?;
+    let flags = known_flags(main.u8()?, XLH_INSERT_KNOWN & !XLH_INSERT_ALL_FROZEN_SET)?;
+    let tid = Tid { block: translation.block_number(0)?, slot: offnum };
     let xid = translation.record.xid;
     initialize_if_asked(translation)?;
-    unmark_visible_if(flags & WAS_ALL_VISIBLE != 0, translation, 0)?;
+    clear_all_visible_if(flags & XLH_INSERT_ALL_VISIBLE_CLEARED != 0, translation, 0)?;
     translation.edit(0, |delta, mut data| {
         delta.push(HeapEdit::Insert(read_tuple(&mut data, None, tid, xid)?))
     })
 }
 
+/// `XLOG_HEAP2_MULTI_INSERT`, `xl_heap_multi_insert`, with an `xl_multi_insert_tuple` for each row.
 pub fn insert_many(translation: &mut Translation) -> Result<()> {
     let mut main = translation.main();
-    let (flags, count) = (main.u8()?, main.skip(1)?.u16()?);
+    let (flags, ntuples) = (known_flags(main.u8()?, XLH_INSERT_KNOWN)?, main.skip(1)?.u16()?);
     let (block, xid) = (translation.block_number(0)?, translation.record.xid);
     let is_new_page = initialize_if_asked(translation)?;
-    unmark_visible_if(flags & WAS_ALL_VISIBLE != 0, translation, 0)?;
+    clear_all_visible_if(flags & XLH_INSERT_ALL_VISIBLE_CLEARED != 0, translation, 0)?;
     translation.edit(0, |delta, mut data| {
-        // A new page is filled from its first slot on, so its slots go unsaid.
-        let mut slots = Slots::read(&mut main, if is_new_page { 0 } else { count })?.iter();
+        // A new page is filled from its first line pointer on, so its offsets go unsaid.
+        let mut offsets = Slots::read(&mut main, if is_new_page { 0 } else { ntuples })?.iter();
         let data_bytes = data.rest().len();
-        for number in 1..=count {
-            let tid = Tid { block, slot: slots.next().unwrap_or(number) };
+        for number in 1..=ntuples {
+            let tid = Tid { block, slot: offsets.next().unwrap_or(number) };
             let padding = (data_bytes - data.rest().len()) % 2;
-            let length = data.skip(padding)?.u16()?;
-            delta.push(HeapEdit::Insert(read_tuple(&mut data, Some(length), tid, xid)?))?;
+            let datalen = data.skip(padding)?.u16()?;
+            delta.push(HeapEdit::Insert(read_tuple(&mut data, Some(datalen), tid, xid)?))?;
         }
         if !data.is_empty() {
             return Err(Error::damaged("it has more tuples than it counts"));
         }
-        if flags & INSERT_FREEZES_PAGE != 0 {
+        if flags & XLH_INSERT_ALL_FROZEN_SET != 0 {
             delta.set_flags(header::FLAGS, header::ALL_VISIBLE)?;
         }
         Ok(())
     })
 }
 
+/// `XLOG_HEAP_DELETE`, `xl_heap_delete`.
 pub fn delete(translation: &mut Translation) -> Result<()> {
-    let Target { slot, locker, flags } = Target::read(&mut translation.main())?;
-    let tid = Tid { block: translation.block_number(0)?, slot };
+    let Target { offnum, locker, flags } = Target::read(&mut translation.main(), XLH_DELETE_KNOWN)?;
+    let tid = Tid { block: translation.block_number(0)?, slot: offnum };
     let xid = translation.record.xid;
-    let next = if flags & DELETE_MOVES_PARTITION != 0 { IN_ANOTHER_PARTITION } else { tid };
-    unmark_visible_if(flags & WAS_ALL_VISIBLE != 0, translation, 0)?;
+    let next = if flags & XLH_DELETE_IS_PARTITION_MOVE != 0 { MOVED_PARTITIONS } else { tid };
+    clear_all_visible_if(flags & XLH_DELETE_ALL_VISIBLE_CLEARED != 0, translation, 0)?;
     translation.edit(0, |delta, _| {
-        delta.push(match flags & DELETE_WITHDRAWS {
-            0 => HeapEdit::Expire { slot, locker, next, is_hot: false, xid },
+        delta.push(match flags & XLH_DELETE_IS_SUPER {
+            0 => HeapEdit::Expire { slot: offnum, locker, next, is_hot: false, xid },
             _ => HeapEdit::Withdraw { tid, mode: locker.mode, xid },
         })
     })
 }
 
+/// `XLOG_HEAP_UPDATE` and `XLOG_HEAP_HOT_UPDATE`, `xl_heap_update`.
+///
 /// Block 0 gets the new version. Block 1 has the old one, unless that is on the same page.
 pub fn update(translation: &mut Translation) -> Result<()> {
     let mut main = translation.main();
-    let Target { slot: old_slot, locker, flags } = Target::read(&mut main)?;
-    let (new_xmax, new_slot) = (main.u32()?, main.u16()?);
-    let next = Tid { block: translation.block_number(0)?, slot: new_slot };
+    let Target { offnum: old_slot, locker, flags } = Target::read(&mut main, XLH_UPDATE_KNOWN)?;
+    let (new_xmax, new_offnum) = (main.u32()?, main.u16()?);
+    let next = Tid { block: translation.block_number(0)?, slot: new_offnum };
     let (xid, is_hot) = (translation.record.xid, translation.record.operation == HOT_UPDATE);
     let old_id = u8::from(translation.has_block(1));
     let expire = HeapEdit::Expire { slot: old_slot, locker, next, is_hot, xid };
 
     if old_id != 0 {
-        if flags & (UPDATE_KEEPS_PREFIX | UPDATE_KEEPS_SUFFIX) != 0 {
+        if flags & (XLH_UPDATE_PREFIX_FROM_OLD | XLH_UPDATE_SUFFIX_FROM_OLD) != 0 {
             return Err(Error::damaged("it builds on a tuple of another page"));
         }
         initialize_if_asked(translation)?;
     }
-    unmark_visible_if(flags & WAS_ALL_VISIBLE != 0, translation, old_id)?;
-    unmark_visible_if(flags & UPDATE_TARGET_WAS_ALL_VISIBLE != 0, translation, 0)?;
+    clear_all_visible_if(flags & XLH_UPDATE_OLD_ALL_VISIBLE_CLEARED != 0, translation, old_id)?;
+    clear_all_visible_if(flags & XLH_UPDATE_NEW_ALL_VISIBLE_CLEARED != 0, translation, 0)?;
     translation.edit(old_id, |delta, _| delta.push(expire))?;
     translation.edit(0, |delta, mut data| {
         let mut kept = |flag: u8| if flags & flag != 0 { data.u16() } else { Ok(0) };
-        let (prefix, suffix) = (kept(UPDATE_KEEPS_PREFIX)?, kept(UPDATE_KEEPS_SUFFIX)?);
+        let (prefix, suffix) =
+            (kept(XLH_UPDATE_PREFIX_FROM_OLD)?, kept(XLH_UPDATE_SUFFIX_FROM_OLD)?);
         let new = NewTuple { xmax: new_xmax, ..read_tuple(&mut data, None, next, xid)? };
         delta.push(match (prefix, suffix) {
             (0, 0) => HeapEdit::Insert(new),
@@ -107,55 +123,69 @@ pub fn update(translation: &mut Translation) -> Result<()> {
     })
 }
 
-/// Completes a speculative insert, whose tuple held a token in place of its link.
+/// `XLOG_HEAP_CONFIRM`, `xl_heap_confirm`: ends a speculative insert, whose `t_ctid` held a token.
 pub fn confirm(translation: &mut Translation) -> Result<()> {
     let tid = Tid { block: translation.block_number(0)?, slot: translation.main().u16()? };
-    translation.edit(0, |delta, _| delta.set_in_item(tid.slot, tuple::NEXT, tid))
+    translation.edit(0, |delta, _| delta.set_in_item(tid.slot, tuple::CTID, tid))
 }
 
+/// `XLOG_HEAP_LOCK`, `xl_heap_lock`; and `XLOG_HEAP2_LOCK_UPDATED`, `xl_heap_lock_updated`.
 pub fn lock(
     translation: &mut Translation,
     edit: fn(Tid, Locker) -> HeapEdit<'static>,
 ) -> Result<()> {
-    let Target { slot, locker, flags } = Target::read(&mut translation.main())?;
-    let tid = Tid { block: translation.block_number(0)?, slot };
-    if flags & LOCK_THAWS_PAGE != 0 {
+    let Target { offnum, locker, flags } =
+        Target::read(&mut translation.main(), XLH_LOCK_ALL_FROZEN_CLEARED)?;
+    let tid = Tid { block: translation.block_number(0)?, slot: offnum };
+    if flags & XLH_LOCK_ALL_FROZEN_CLEARED != 0 {
         visibility::clear(translation, 0, ALL_FROZEN)?;
     }
     translation.edit(0, |delta, _| delta.push(edit(tid, locker)))
 }
 
+/// `XLOG_HEAP_INPLACE`, `xl_heap_inplace`. From 18 on, invalidations for a standby follow `offnum`.
 pub fn overwrite(translation: &mut Translation) -> Result<()> {
-    let slot = translation.main().u16()?;
-    translation.edit(0, |delta, data| delta.push(HeapEdit::OverwriteColumns(slot, data.rest())))
+    let offnum = translation.main().u16()?;
+    translation.edit(0, |delta, data| delta.push(HeapEdit::OverwriteColumns(offnum, data.rest())))
 }
 
-/// How the records that delete, update or lock a tuple all begin.
+/// How the records that delete, update or lock a tuple all begin: `xmax`, `offnum`,
+/// `infobits_set` and `flags`.
 struct Target {
-    slot: u16,
+    offnum: u16,
     locker: Locker,
     flags: u8,
 }
 
 impl Target {
-    fn read(main: &mut Reader) -> Result<Self> {
-        let (xmax, slot, mode, flags) = (main.u32()?, main.u16()?, main.u8()?, main.u8()?);
-        Ok(Self { slot, locker: Locker { xmax, mode }, flags })
+    fn read(main: &mut Reader, known: u8) -> Result<Self> {
+        let (xmax, offnum) = (main.u32()?, main.u16()?);
+        let locker = Locker { xmax, mode: known_flags(main.u8()?, Locker::XLHL_KNOWN)? };
+        Ok(Self { offnum, locker, flags: known_flags(main.u8()?, known)? })
     }
 }
 
-/// Reads a tuple whose body has `length`, or else is all that `data` has left.
+/// Reads an `xl_heap_header`, and a body that has `length` or else is all that `data` has left.
 fn read_tuple<'a>(
     data: &mut Reader<'a>,
     length: Option<u16>,
     tid: Tid,
     xmin: u32,
 ) -> Result<NewTuple<'a>> {
-    let (flags2, flags, columns_at) = (data.u16()?, data.u16()?, data.u8()?);
+    let (t_infomask2, t_infomask, t_hoff) = (data.u16()?, data.u16()?, data.u8()?);
     let body = data.take(length.map_or(data.rest().len(), usize::from))?;
-    Ok(NewTuple { tid, xmin, xmax: 0, flags2, flags, columns_at, body })
+    Ok(NewTuple {
+        tid,
+        xmin,
+        xmax: 0,
+        flags2: t_infomask2,
+        flags: t_infomask,
+        columns_at: t_hoff,
+        body,
+    })
 }
 
+/// Obeys `XLOG_HEAP_INIT_PAGE`, and says whether it is set.
 fn initialize_if_asked(translation: &mut Translation) -> Result<bool> {
     let is_asked = translation.record.operation & INITIALIZES_PAGE != 0;
     if is_asked {
@@ -165,9 +195,9 @@ fn initialize_if_asked(translation: &mut Translation) -> Result<bool> {
     Ok(is_asked)
 }
 
-/// Notes, on the page and in the map, that some transactions may not see all of block `id`.
-fn unmark_visible_if(was_marked: bool, translation: &mut Translation, id: u8) -> Result<()> {
-    if was_marked {
+/// Clears `PD_ALL_VISIBLE` on block `id`, and its bits in the visibility map.
+fn clear_all_visible_if(was_set: bool, translation: &mut Translation, id: u8) -> Result<()> {
+    if was_set {
         visibility::clear(translation, id, BOTH_BITS)?;
         translation
             .edit_unstamped(id, |delta, _| delta.clear_flags(header::FLAGS, header::ALL_VISIBLE))?;

@@ -1,4 +1,4 @@
-//! The header of a table's tuple.
+//! `HeapTupleHeaderData`, the header of a table's tuple.
 
 use serde::{Deserialize, Serialize};
 use silt_base::{Error, Result};
@@ -7,63 +7,71 @@ use crate::page::{Field, LineState, Page, Tid};
 
 pub const XMIN: Field<u32> = Field::at(0);
 pub const XMAX: Field<u32> = Field::at(4);
-/// The log does not carry command ids, so replay makes them all zero.
-const COMMAND: Field<u32> = Field::at(8);
-/// A `VACUUM FULL` from before PostgreSQL 9.0 put its transaction in the command id's place.
-pub const MOVER: Field<u32> = COMMAND;
+/// The WAL does not carry command ids, so replay makes them all zero.
+pub const CID: Field<u32> = Field::at(8);
+/// A `VACUUM FULL` from before PostgreSQL 9.0 put its xid in `t_cid`'s place: see [`HEAP_MOVED`].
+pub const XVAC: Field<u32> = CID;
 /// The next version of the row, or the tuple itself.
-pub const NEXT: Field<Tid> = Field::at(12);
-pub const FLAGS2: Field<u16> = Field::at(18);
-pub const FLAGS: Field<u16> = Field::at(20);
+pub const CTID: Field<Tid> = Field::at(12);
+pub const INFOMASK2: Field<u16> = Field::at(18);
+pub const INFOMASK: Field<u16> = Field::at(20);
 /// Where the columns begin, past the header and the bitmap of nulls.
-pub const COLUMNS_AT: Field<u8> = Field::at(22);
+pub const HOFF: Field<u8> = Field::at(22);
+/// `SizeofHeapTupleHeader`.
 pub const HEADER_BYTES: usize = 23;
 
-const KEY_SHARE_LOCK: u16 = 0x0010;
-const COMBINED_COMMAND: u16 = 0x0020;
-const EXCLUSIVE_LOCK: u16 = 0x0040;
-const LOCK_ONLY: u16 = 0x0080;
-pub const XMIN_COMMITTED: u16 = 0x0100;
-const XMAX_COMMITTED: u16 = 0x0400;
-pub const XMAX_INVALID: u16 = 0x0800;
-const XMAX_IS_MULTI: u16 = 0x1000;
-const MOVED: u16 = 0xC000;
-const LOCK_FLAGS: u16 = KEY_SHARE_LOCK | EXCLUSIVE_LOCK | XMAX_IS_MULTI;
+// `t_infomask`.
+const HEAP_XMAX_KEYSHR_LOCK: u16 = 0x0010;
+pub const HEAP_COMBOCID: u16 = 0x0020;
+const HEAP_XMAX_EXCL_LOCK: u16 = 0x0040;
+pub const HEAP_XMAX_LOCK_ONLY: u16 = 0x0080;
+pub const HEAP_XMIN_COMMITTED: u16 = 0x0100;
+/// Together with [`HEAP_XMIN_COMMITTED`] it means frozen.
+pub const HEAP_XMIN_INVALID: u16 = 0x0200;
+pub const HEAP_XMAX_COMMITTED: u16 = 0x0400;
+pub const HEAP_XMAX_INVALID: u16 = 0x0800;
+pub const HEAP_XMAX_IS_MULTI: u16 = 0x1000;
+pub const HEAP_MOVED: u16 = 0xC000;
+const LOCK_FLAGS: u16 = HEAP_XMAX_KEYSHR_LOCK | HEAP_XMAX_EXCL_LOCK | HEAP_XMAX_IS_MULTI;
 
-const KEYS_UPDATED: u16 = 0x2000;
-const HOT_UPDATED: u16 = 0x4000;
+// `t_infomask2`.
+const HEAP_KEYS_UPDATED: u16 = 0x2000;
+const HEAP_HOT_UPDATED: u16 = 0x4000;
 
 /// The transaction or multixact that deletes or locks a tuple.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Locker {
     pub xmax: u32,
-    /// How it holds the tuple, in the log's own packing.
+    /// How it holds the tuple: the WAL's `infobits_set`.
     pub mode: u8,
 }
 
 impl Locker {
-    /// Each bit of `mode`, with what it sets in [`FLAGS`] and in [`FLAGS2`].
+    /// The five `XLHL_*` bits.
+    pub const XLHL_KNOWN: u8 = 0x1F;
+    /// Each bit of `mode`, with what it sets in [`INFOMASK`] and in [`INFOMASK2`].
     const MODES: [(u8, u16, u16); 5] = [
-        (0x01, XMAX_IS_MULTI, 0),
-        (0x02, LOCK_ONLY, 0),
-        (0x04, EXCLUSIVE_LOCK, 0),
-        (0x08, KEY_SHARE_LOCK, 0),
-        (0x10, 0, KEYS_UPDATED),
+        (0x01, HEAP_XMAX_IS_MULTI, 0),
+        (0x02, HEAP_XMAX_LOCK_ONLY, 0),
+        (0x04, HEAP_XMAX_EXCL_LOCK, 0),
+        (0x08, HEAP_XMAX_KEYSHR_LOCK, 0),
+        (0x10, 0, HEAP_KEYS_UPDATED),
     ];
 
     /// Replaces all that the tuple says of its previous locker.
     pub fn take(self, tuple: &mut [u8]) -> Result<()> {
-        let stale = LOCK_FLAGS | LOCK_ONLY | XMAX_COMMITTED | XMAX_INVALID | MOVED;
-        let mut flags = FLAGS.read(tuple)? & !stale;
-        let mut flags2 = FLAGS2.read(tuple)? & !KEYS_UPDATED;
+        let stale =
+            LOCK_FLAGS | HEAP_XMAX_LOCK_ONLY | HEAP_XMAX_COMMITTED | HEAP_XMAX_INVALID | HEAP_MOVED;
+        let mut flags = INFOMASK.read(tuple)? & !stale;
+        let mut flags2 = INFOMASK2.read(tuple)? & !HEAP_KEYS_UPDATED;
         for (bit, first, second) in Self::MODES {
             if self.mode & bit != 0 {
                 flags |= first;
                 flags2 |= second;
             }
         }
-        FLAGS.write(tuple, flags)?;
-        FLAGS2.write(tuple, flags2)?;
+        INFOMASK.write(tuple, flags)?;
+        INFOMASK2.write(tuple, flags2)?;
         XMAX.write(tuple, self.xmax)
     }
 }
@@ -79,11 +87,12 @@ pub struct Lifetime {
 
 impl Lifetime {
     pub fn of(tuple: &[u8]) -> Result<Self> {
-        let flags = FLAGS.read(tuple)?;
-        let is_deleted = flags & (XMAX_INVALID | XMAX_IS_MULTI) == 0 && !is_only_locked(tuple)?;
+        let flags = INFOMASK.read(tuple)?;
+        let is_deleted =
+            flags & (HEAP_XMAX_INVALID | HEAP_XMAX_IS_MULTI) == 0 && !is_only_locked(tuple)?;
         Ok(Self {
             xmin: XMIN.read(tuple)?,
-            is_xmin_committed: flags & XMIN_COMMITTED != 0,
+            is_xmin_committed: flags & HEAP_XMIN_COMMITTED != 0,
             deleter: if is_deleted { XMAX.read(tuple)? } else { 0 },
         })
     }
@@ -99,28 +108,30 @@ pub fn live(page: &mut Page, slot: u16) -> Result<&mut [u8]> {
 
 /// Whether the tuple has been deleted, updated or withdrawn, whatever became of that transaction.
 pub fn may_be_deleted(tuple: &[u8]) -> Result<bool> {
-    let has_xmax = FLAGS.read(tuple)? & XMAX_INVALID == 0 && XMAX.read(tuple)? != 0;
+    let has_xmax = INFOMASK.read(tuple)? & HEAP_XMAX_INVALID == 0 && XMAX.read(tuple)? != 0;
     Ok(has_xmax && !is_only_locked(tuple)? || XMIN.read(tuple)? == 0)
 }
 
 pub fn is_only_locked(tuple: &[u8]) -> Result<bool> {
-    let flags = FLAGS.read(tuple)?;
-    Ok(flags & LOCK_ONLY != 0 || flags & LOCK_FLAGS == EXCLUSIVE_LOCK)
+    let flags = INFOMASK.read(tuple)?;
+    Ok(flags & HEAP_XMAX_LOCK_ONLY != 0 || flags & LOCK_FLAGS == HEAP_XMAX_EXCL_LOCK)
 }
 
 /// Points the tuple at `next`. A hot version is on the same page and in no index.
 pub fn link(tuple: &mut [u8], next: Tid, is_hot: bool) -> Result<()> {
-    FLAGS2.update(tuple, |flags| flags & !HOT_UPDATED | if is_hot { HOT_UPDATED } else { 0 })?;
-    NEXT.write(tuple, next)
+    INFOMASK2.update(tuple, |flags| {
+        flags & !HEAP_HOT_UPDATED | if is_hot { HEAP_HOT_UPDATED } else { 0 }
+    })?;
+    CTID.write(tuple, next)
 }
 
 pub fn reset_command(tuple: &mut [u8]) -> Result<()> {
-    FLAGS.update(tuple, |flags| flags & !COMBINED_COMMAND)?;
-    COMMAND.write(tuple, 0)
+    INFOMASK.update(tuple, |flags| flags & !HEAP_COMBOCID)?;
+    CID.write(tuple, 0)
 }
 
 /// The bytes after the header and the bitmap of nulls.
 pub fn columns(tuple: &mut [u8]) -> Result<&mut [u8]> {
-    let start = usize::from(COLUMNS_AT.read(tuple)?);
+    let start = usize::from(HOFF.read(tuple)?);
     tuple.get_mut(start..).ok_or_else(|| Error::damaged("a tuple is shorter than its header"))
 }

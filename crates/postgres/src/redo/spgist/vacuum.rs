@@ -40,13 +40,16 @@ pub fn root(translation: &mut Translation) -> Result<()> {
     translation.edit(0, |delta, _| delta.push(Edit::RemoveItems(Slots::read(&mut main, count)?)))
 }
 
+/// `XLOG_SPGIST_VACUUM_REDIRECT`, `spgxlogVacuumRedirect`.
 pub fn redirects(translation: &mut Translation) -> Result<()> {
     let mut main = translation.main();
-    let (count, first_trimmed, _conflict_xid) = (main.u16()?, main.u16()?, main.u32()?);
+    let (n_to_placeholder, first_placeholder) = (main.u16()?, main.u16()?);
+    let _snapshot_conflict_horizon = main.u32()?;
+    translation.skip_is_catalog_rel(&mut main)?;
     translation.edit(0, |delta, _| {
-        delta.push(SpGistEdit::ExpireRedirects(Slots::read(&mut main, count)?))?;
-        if first_trimmed != NO_SLOT {
-            delta.push(SpGistEdit::TrimPlaceholders(first_trimmed))?;
+        delta.push(SpGistEdit::ExpireRedirects(Slots::read(&mut main, n_to_placeholder)?))?;
+        if first_placeholder != NO_SLOT {
+            delta.push(SpGistEdit::TrimPlaceholders(first_placeholder))?;
         }
         Ok(())
     })

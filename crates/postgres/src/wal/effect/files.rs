@@ -4,12 +4,13 @@ use silt_base::{Error, Result};
 
 use super::unknown;
 use crate::key::Database;
-use crate::reader::Reader;
+use crate::reader::{Reader, known_flags};
 use crate::wal::operation::{database, relation_map, storage, tablespace};
 use crate::wal::record::{Manager, Record};
 use crate::{Fork, RelationFile};
 
-const RELATION_MAP_BYTES: usize = 512;
+/// `SMGR_TRUNCATE_HEAP`, `SMGR_TRUNCATE_VM` and `SMGR_TRUNCATE_FSM`.
+const SMGR_TRUNCATE_ALL: u32 = 0x07;
 
 #[derive(Debug)]
 pub enum FileEffect<'a> {
@@ -61,7 +62,7 @@ impl<'a> FileEffect<'a> {
             (Manager::Storage, storage::TRUNCATE) => Self::Truncate(Truncation {
                 blocks: main.u32()?,
                 relation: main.relation_file()?,
-                flags: main.u32()?,
+                flags: known_flags(main.u32()?, SMGR_TRUNCATE_ALL)?,
             }),
             (Manager::Database, database::CREATE) => Self::CreateDatabase(read_database(main)?),
             (Manager::Database, database::COPY) => {
@@ -80,7 +81,7 @@ impl<'a> FileEffect<'a> {
             (Manager::RelationMap, relation_map::UPDATE) => {
                 let database = read_database(main)?;
                 let map = main.counted::<1>()?.as_flattened();
-                if map.len() != RELATION_MAP_BYTES {
+                if map.len() != record.version.relation_map_bytes {
                     return Err(Error::damaged("a relation map has the wrong length"));
                 }
                 Self::RelationMap(database, map)

@@ -12,6 +12,7 @@ use silt_base::{Error, Result};
 pub use self::files::{FileEffect, Truncation};
 pub use self::transactions::{Ending, TransactionEffect};
 pub use self::vacancy::Vacancy;
+use super::operation::{logical_message, replication_origin, standby};
 use super::record::{Manager, Record};
 
 #[derive(Debug)]
@@ -31,7 +32,14 @@ impl<'a> Effect<'a> {
             }
             Hash | Gin | Gist | SpGist | Brin | Sequence | Generic => Self::None,
             // These serve standbys and logical replication, whose state Silt does not keep.
-            Standby | ReplicationOrigin | LogicalMessage => Self::None,
+            Standby | ReplicationOrigin | LogicalMessage => {
+                match (record.manager, record.operation) {
+                    (Standby, standby::LOCK | standby::RUNNING_XACTS | standby::INVALIDATIONS)
+                    | (ReplicationOrigin, replication_origin::SET | replication_origin::DROP)
+                    | (LogicalMessage, logical_message::MESSAGE) => Self::None,
+                    _ => return Err(unknown(record)),
+                }
+            }
             Storage | Database | Tablespace | RelationMap => {
                 Self::Files(FileEffect::decode(record)?)
             }

@@ -4,7 +4,7 @@ use silt_base::{Error, Result};
 
 use super::unknown;
 use crate::RelationFile;
-use crate::reader::Reader;
+use crate::reader::{Reader, known_flags};
 use crate::state::Parameters;
 use crate::status::{Area, Outcome};
 use crate::wal::checkpoint::Checkpoint;
@@ -12,19 +12,20 @@ use crate::wal::layout::POSTGRES_TIMELINE;
 use crate::wal::operation::{multi, status, transaction, xlog};
 use crate::wal::record::{Manager, Record};
 
-/// The optional parts of a commit or an abort.
-const HAS_DATABASE: u32 = 1 << 0;
-const HAS_SUBTRANSACTIONS: u32 = 1 << 1;
-const HAS_DROPPED_RELATIONS: u32 = 1 << 2;
-const HAS_INVALIDATIONS: u32 = 1 << 3;
-const HAS_PREPARED_XID: u32 = 1 << 4;
-const HAS_ORIGIN: u32 = 1 << 5;
-const HAS_PREPARED_NAME: u32 = 1 << 7;
-const HAS_DROPPED_STATISTICS: u32 = 1 << 8;
+// `xl_xact_xinfo`: the optional parts of a commit or an abort.
+const XINFO_HAS_DBINFO: u32 = 1 << 0;
+const XINFO_HAS_SUBXACTS: u32 = 1 << 1;
+const XINFO_HAS_RELFILELOCATORS: u32 = 1 << 2;
+const XINFO_HAS_INVALS: u32 = 1 << 3;
+const XINFO_HAS_TWOPHASE: u32 = 1 << 4;
+const XINFO_HAS_ORIGIN: u32 = 1 << 5;
+const XINFO_HAS_GID: u32 = 1 << 7;
+const XINFO_HAS_DROPPED_STATS: u32 = 1 << 8;
+/// With `XACT_XINFO_HAS_AE_LOCKS` and the three of `XACT_COMPLETION_*`, which add no part.
+const XINFO_KNOWN: u32 = 0xE000_01FF;
 
 /// The sizes of the entries of those parts that are skipped.
 const DATABASE_BYTES: usize = 8;
-const DROPPED_STATISTIC_BYTES: usize = 12;
 const INVALIDATION_BYTES: usize = 16;
 const ORIGIN_POSITION_BYTES: usize = 8;
 
@@ -87,6 +88,7 @@ impl<'a> TransactionEffect<'a> {
     pub fn decode(record: &Record<'a>) -> Result<Option<Self>> {
         use Manager::*;
         let main = &mut Reader::new(record.main);
+        let pageno_bytes = record.version.slru_pageno_bytes;
         Ok(Some(match (record.manager, record.operation) {
             (Xlog, _) => return Self::decode_xlog(record),
             (Transaction, operation) => match operation & transaction::MASK {
@@ -94,15 +96,23 @@ impl<'a> TransactionEffect<'a> {
                 transaction::PREPARE => Self::decode_prepare(record.main)?,
                 _ => Self::End(Ending::decode(record)?),
             },
-            (Clog, status::ZERO_PAGE) => Self::ZeroPage(Area::Outcomes, main.u32()?),
-            (CommitTimestamp, status::ZERO_PAGE) => Self::ZeroPage(Area::CommitTimes, main.u32()?),
-            (MultiXact, multi::ZERO_OFFSETS) => Self::ZeroPage(Area::MultiOffsets, main.u32()?),
-            (MultiXact, multi::ZERO_MEMBERS) => Self::ZeroPage(Area::MultiMembers, main.u32()?),
-            (Clog, status::TRUNCATE) => {
-                Self::TruncateOutcomes { oldest: main.skip(4)?.u32()?, database: main.u32()? }
+            (Clog, status::ZERO_PAGE) => Self::ZeroPage(Area::Outcomes, read_pageno(record)?),
+            (CommitTimestamp, status::ZERO_PAGE) => {
+                Self::ZeroPage(Area::CommitTimes, read_pageno(record)?)
             }
+            (MultiXact, multi::ZERO_OFFSETS) => {
+                Self::ZeroPage(Area::MultiOffsets, read_pageno(record)?)
+            }
+            (MultiXact, multi::ZERO_MEMBERS) => {
+                Self::ZeroPage(Area::MultiMembers, read_pageno(record)?)
+            }
+            // `xl_clog_truncate` and `xl_commit_ts_truncate`.
+            (Clog, status::TRUNCATE) => Self::TruncateOutcomes {
+                oldest: main.skip(pageno_bytes)?.u32()?,
+                database: main.u32()?,
+            },
             (CommitTimestamp, status::TRUNCATE) => {
-                Self::TruncateCommitTimes { oldest: main.skip(4)?.u32()? }
+                Self::TruncateCommitTimes { oldest: main.skip(pageno_bytes)?.u32()? }
             }
             (MultiXact, multi::CREATE) => Self::CreateMulti {
                 multi: main.u32()?,
@@ -135,6 +145,7 @@ impl<'a> TransactionEffect<'a> {
             xlog::NEXT_OID => Self::NextOid(main.u32()?),
             xlog::PARAMETERS => Self::Parameters(read_parameters(main)?),
             xlog::IMAGE | xlog::HINT_IMAGE | xlog::NOTHING | xlog::SWITCH => return Ok(None),
+            xlog::CHECKPOINT_REDO if record.version.checkpoints_log_wal_level => return Ok(None),
             xlog::BACKUP_END | xlog::RESTORE_POINT | xlog::FULL_PAGE_WRITES => return Ok(None),
             _ => return Err(unknown(record)),
         }))
@@ -155,6 +166,19 @@ impl<'a> TransactionEffect<'a> {
     }
 }
 
+/// The whole of a record that zeroes a page of an SLRU.
+fn read_pageno(record: &Record) -> Result<u32> {
+    match record.main.split_first_chunk() {
+        Some((low, high))
+            if record.main.len() == record.version.slru_pageno_bytes
+                && high.iter().all(|byte| *byte == 0) =>
+        {
+            Ok(u32::from_le_bytes(*low))
+        }
+        _ => Err(Error::damaged("the number of an SLRU's page is malformed")),
+    }
+}
+
 fn read_parameters(main: &mut Reader) -> Result<Parameters> {
     let parameters = Parameters {
         limits: [main.u32()?, main.u32()?, main.u32()?, main.u32()?, main.u32()?],
@@ -169,6 +193,7 @@ fn read_parameters(main: &mut Reader) -> Result<Parameters> {
 }
 
 impl<'a> Ending<'a> {
+    /// `xl_xact_commit` and `xl_xact_abort`.
     fn decode(record: &Record<'a>) -> Result<Self> {
         let (outcome, was_prepared) = match record.operation & transaction::MASK {
             transaction::COMMIT => (Outcome::Committed, false),
@@ -180,25 +205,33 @@ impl<'a> Ending<'a> {
         let main = &mut Reader::new(record.main);
         let time = main.u64()? as i64;
         let flags = if record.operation & transaction::HAS_FLAGS != 0 { main.u32()? } else { 0 };
-        let has = |part| flags & part != 0;
+        let xinfo = known_flags(flags, XINFO_KNOWN)?;
+        let has = |part| xinfo & part != 0;
 
-        if has(HAS_DATABASE) {
+        if has(XINFO_HAS_DBINFO) {
             main.skip(DATABASE_BYTES)?;
         }
-        let subtransactions = if has(HAS_SUBTRANSACTIONS) { main.counted()? } else { &[] };
-        let dropped = if has(HAS_DROPPED_RELATIONS) { main.counted()? } else { &[] };
-        if has(HAS_DROPPED_STATISTICS) {
-            main.counted::<DROPPED_STATISTIC_BYTES>()?;
+        let subtransactions = if has(XINFO_HAS_SUBXACTS) { main.counted()? } else { &[] };
+        let dropped = if has(XINFO_HAS_RELFILELOCATORS) { main.counted()? } else { &[] };
+        if has(XINFO_HAS_DROPPED_STATS) {
+            main.skip_counted(record.version.stats_item_bytes)?;
         }
-        if has(HAS_INVALIDATIONS) {
-            main.counted::<INVALIDATION_BYTES>()?;
+        if has(XINFO_HAS_INVALS) {
+            main.skip_counted(INVALIDATION_BYTES)?;
         }
-        let xid = if has(HAS_PREPARED_XID) { main.u32()? } else { record.xid };
-        if has(HAS_PREPARED_NAME) {
+        let xid = if has(XINFO_HAS_TWOPHASE) { main.u32()? } else { record.xid };
+        if has(XINFO_HAS_GID) {
             while main.u8()? != 0 {}
         }
-        let origin_time =
-            if has(HAS_ORIGIN) { main.skip(ORIGIN_POSITION_BYTES)?.u64()? as i64 } else { time };
+        let origin_time = if has(XINFO_HAS_ORIGIN) {
+            main.skip(ORIGIN_POSITION_BYTES)?.u64()? as i64
+        } else {
+            time
+        };
+        // A part of another size than was assumed would otherwise shift those after it, unnoticed.
+        if !main.is_empty() {
+            return Err(Error::damaged("a commit or an abort is longer than its parts"));
+        }
         let origin = record.origin;
         Ok(Self { xid, outcome, was_prepared, time, origin_time, origin, subtransactions, dropped })
     }

@@ -4,6 +4,7 @@ use silt_base::Result;
 
 use crate::reader::Reader;
 use crate::wal::operation::{btree, heap, heap2};
+use crate::wal::prune;
 use crate::wal::record::{Manager, Record};
 use crate::{Fork, PageId};
 
@@ -35,8 +36,12 @@ impl Vacancy {
                 .then_some(Self::Recyclable { page, is_free: false }));
         }
         // A record that wrote the map itself as well would write one key twice.
-        let is_usual = record.blocks.iter().all(|block| block.page.fork == Fork::Main);
-        let Some(page) = record.block(0).map(|block| block.page).filter(|_| is_usual) else {
+        let is_usual = record.blocks.iter().all(|block| block.page.fork != Fork::FreeSpace);
+        let Some(page) = record
+            .block(0)
+            .map(|block| block.page)
+            .filter(|page| is_usual && page.fork == Fork::Main)
+        else {
             return Ok(None);
         };
         Ok(Some(match (record.manager, operation) {
@@ -47,7 +52,12 @@ impl Vacancy {
             (Manager::Heap2, heap2::INSERT_MANY) => {
                 Self::Taken { page, rows: main.skip(2)?.u16()? }
             }
-            (Manager::Heap2, heap2::VACUUM) => Self::Freed { page, rows: main.u16()? },
+            (Manager::Heap2, heap2::PRUNE | heap2::VACUUM | heap2::FREEZE) => {
+                match prune::freed_by_vacuum(record)? {
+                    0 => return Ok(None),
+                    rows => Self::Freed { page, rows },
+                }
+            }
             (Manager::Btree, btree::UNLINK | btree::UNLINK_WITH_META) => {
                 Self::Recyclable { page, is_free: true }
             }

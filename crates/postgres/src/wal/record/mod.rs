@@ -14,8 +14,8 @@ use silt_base::{Error, Lsn, Result};
 
 pub use self::image::{Compression, Image};
 pub use self::manager::Manager;
-use crate::PageId;
-use crate::reader::Reader;
+use crate::reader::{Reader, known_flags};
+use crate::{PageId, Version};
 
 /// The length of the header that begins every record.
 pub const HEADER_BYTES: usize = 24;
@@ -23,8 +23,10 @@ pub const HEADER_BYTES: usize = 24;
 const BLOCKS_MAX: usize = 33;
 /// The checksum is the header's last field.
 const CHECKSUM_AT: usize = 20;
-/// The rest of the header's `info` holds flags that replay has no use for.
+/// `XLR_RMGR_INFO_MASK`.
 const OPERATION_MASK: u8 = 0xF0;
+/// `XLR_SPECIAL_REL_UPDATE` and `XLR_CHECK_CONSISTENCY`, which replay has no use for.
+const GENERAL_FLAGS: u8 = 0x03;
 
 /// The fixed start of a record, as it is: nothing in it has been checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,6 +86,8 @@ pub struct Block<'a> {
 /// A record whose parts have been found. What they mean depends on `manager` and `operation`.
 #[derive(Clone, Debug)]
 pub struct Record<'a> {
+    /// The Postgres that wrote it.
+    pub version: Version,
     /// The transaction or subtransaction that wrote it, or zero.
     pub xid: u32,
     pub manager: Manager,
@@ -98,20 +102,21 @@ pub struct Record<'a> {
 
 impl<'a> Record<'a> {
     /// Checks and decodes `bytes`: one record, without page headers or padding.
-    pub fn decode(bytes: &'a [u8]) -> Result<Self> {
+    pub fn decode(version: Version, bytes: &'a [u8]) -> Result<Self> {
         if !is_intact(bytes) {
             return Err(Error::damaged("a log record has the wrong length or checksum"));
         }
-        Self::decode_intact(bytes)
+        Self::decode_intact(version, bytes)
     }
 
     /// Like [`Record::decode`], for a caller that has already asked [`is_intact`].
-    pub fn decode_intact(bytes: &'a [u8]) -> Result<Self> {
+    pub fn decode_intact(version: Version, bytes: &'a [u8]) -> Result<Self> {
         let header = Header::decode(bytes)?;
         let mut record = Self {
+            version,
             xid: header.xid,
             manager: Manager::from_id(header.manager)?,
-            operation: header.info & OPERATION_MASK,
+            operation: known_flags(header.info, OPERATION_MASK | GENERAL_FLAGS)? & OPERATION_MASK,
             origin: 0,
             blocks: Vec::new(),
             main: &[],

@@ -25,14 +25,14 @@ fn record(manager: u8, info: u8, parts: &[&[u8]]) -> Vec<u8> {
 
 fn refusal(bytes: &[u8]) -> Error {
     let translate = |record| Translator::default().translate(&record).map(drop);
-    Record::decode(bytes).and_then(translate).unwrap_err()
+    Record::decode(Version::OLDEST, bytes).and_then(translate).unwrap_err()
 }
 
 #[test]
 fn finds_every_part() {
     let (origin, top_xid, main) = ([253, 7, 0], [252, 8, 0, 0, 0], [255, 3]);
     let bytes = record(HEAP, 0x12, &[&BLOCK, &MAP_BLOCK, &origin, &top_xid, &main, b"ab", b"xyz"]);
-    let record = Record::decode(&bytes).unwrap();
+    let record = Record::decode(Version::OLDEST, &bytes).unwrap();
     assert_eq!((record.operation, record.origin), (0x10, 7));
     assert_eq!((record.blocks[0].data, record.main), (&b"ab"[..], &b"xyz"[..]));
     let relation = RelationFile { tablespace: 1, database: 2, number: 3 };
@@ -44,10 +44,10 @@ fn any_changed_bit_or_missing_byte_is_noticed() {
     let bytes = record(HEAP, 0, &[&BLOCK, b"ab"]);
     assert!(is_intact(&bytes));
     for at in 0..bytes.len() {
-        assert!(Record::decode(&bytes[..at]).is_err());
+        assert!(Record::decode(Version::OLDEST, &bytes[..at]).is_err());
         let mut changed = bytes.clone();
         changed[at] ^= 1 << (at % 8);
-        assert!(Record::decode(&changed).is_err());
+        assert!(Record::decode(Version::OLDEST, &changed).is_err());
     }
 }
 
@@ -60,8 +60,17 @@ fn a_malformed_record_is_refused_with_the_reason() {
         (record(HEAP, 0, &[&[255, 3], b"toolong"]), "do not add up"),
         (record(HEAP, 0, &[&BLOCK, &BLOCK, b"abab"]), "out of range or order"),
         (record(HEAP, 0, &[&MAP_BLOCK]), "names no relation"),
-        (record(HEAP, 0, &[&[255, 3], b"xyz"]), "lacks block 0"),
-        (record(HEAP, 0, &[&BLOCK, &[255, 3], b"ab", b"xyz"]), "cut short"),
+        (record(HEAP, 0, &[&[255, 3], b"xy\0"]), "lacks block 0"),
+        (record(HEAP, 0, &[&BLOCK, &[255, 3], b"ab", b"xy\0"]), "cut short"),
+        (
+            record(HEAP, 0, &[&BLOCK, &[255, 3], b"ab", b"xy\x40"]),
+            "flags 0x40, which Silt does not know",
+        ),
+        (record(HEAP, 0x04, &[]), "flags 0x4, which Silt does not know"),
+        (
+            record(HEAP, 0x50, &[&BLOCK, &MAP_BLOCK, &[255, 2], b"ab", b"xy"]),
+            "does not know its block",
+        ),
         (record(btree, 0xF0, &[]), "no such type"),
         (record(commit, 0, &[&BLOCK, b"ab"]), "its type changes none"),
         (record(xlog, 0xB0, &[&BLOCK, b"ab"]), "has no image"),
@@ -97,8 +106,10 @@ fn a_gist_child_gets_the_position_of_its_split_even_from_an_image() {
     let parts = [&BLOCK[..], &child_entry, &[255, 4], &slot, &child, &remove_one];
     let bytes = record(Manager::Gist as u8, 0, &parts);
 
-    let values: Vec<_> =
-        Translator::default().translate(&Record::decode(&bytes).unwrap()).unwrap().collect();
+    let values: Vec<_> = Translator::default()
+        .translate(&Record::decode(Version::OLDEST, &bytes).unwrap())
+        .unwrap()
+        .collect();
     let (_, Value::Seed(seed)) = &values[1] else { panic!("{values:?}") };
     let page = redo::replay(None, &[(Lsn(0x77), seed.clone())]).unwrap();
     assert_eq!(page[FLAGS_AT - 12..FLAGS_AT - 4], [0, 0, 0, 0, 0x77, 0, 0, 0]);

@@ -6,12 +6,12 @@
 use std::ops::Range;
 
 use silt_base::{Key, Lsn};
-use silt_postgres::Fork;
 use silt_postgres::page::{
     Field, HEADER_BYTES, LinePointer, LineState, NO_SLOT, PAGE_BYTES, Page, Scalar, Tid, aligned,
     header,
 };
 use silt_postgres::redo::restore_hints;
+use silt_postgres::{Fork, Version};
 
 use super::{Difference, Findings};
 use crate::oracle::difference;
@@ -156,6 +156,10 @@ impl Pair<'_> {
             self.allow(Difference::CopiedVisibilityMap, |ours, theirs| {
                 let bytes = ours.bytes_mut().iter_mut().zip(theirs.bytes());
                 bytes.skip(HEADER_BYTES).for_each(|(own, other)| *own |= other);
+                // From 17.11 on, clearing a bit sets the LSN, but only where the bit was set.
+                if Version::under_test() != Version::OLDEST {
+                    ours.set(header::LSN, ours.get(header::LSN).max(theirs.get(header::LSN)));
+                }
             });
         }
     }

@@ -3,9 +3,8 @@
 use std::process::Command;
 
 use rustix::process::{DumpableBehavior, set_dumpable_behavior};
+use silt_api::PostgresUrl;
 use silt_base::{Error, Result};
-
-use crate::commands::branch_url::BranchUrl;
 
 /// The variables of libpq that would lead to another server, or that hold its secrets.
 const OTHER_SERVERS: [&str; 8] = [
@@ -28,7 +27,7 @@ pub fn give_only_the_fork(command: &mut Command, url: &str) -> Result<()> {
     for name in OTHER_SERVERS {
         command.env_remove(name);
     }
-    command.env("DATABASE_URL", url).envs(BranchUrl::parse(url)?.variables());
+    command.env("DATABASE_URL", url).envs(PostgresUrl::parse(url)?.variables());
     Ok(())
 }
 

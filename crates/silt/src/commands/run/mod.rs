@@ -4,11 +4,12 @@
 //! a small watcher that it started deletes it. If the machine dies, the fork's time to live does.
 
 mod environment;
+mod report;
 
 use std::io::Write;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{ExitCode, ExitStatus, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, getpgrp, kill_process};
 use rustix::termios::tcgetpgrp;
@@ -37,6 +38,9 @@ const SIGNAL_EXIT_BASE: i32 = 128;
 pub struct Run {
     #[command(flatten)]
     parent: BranchAt,
+    /// Print afterwards where the time went
+    #[arg(long)]
+    timing: bool,
     /// The program and its arguments; its exit code becomes that of `silt run`
     #[arg(last = true, required = true)]
     command: Vec<String>,
@@ -56,22 +60,34 @@ impl Run {
         let fork = BranchPath { tenant: parent.tenant, branch };
         let mut watcher = delete_when_this_process_ends(&fork)?;
         hide_own_secrets()?;
+        let began = Instant::now();
         let url = client.create_branch(&fork.tenant, &request).await?.url;
+        let forked = Instant::now();
         // By now the watcher has usually hidden its own copy of the token.
         let _ = watcher.stdout.take().expect("it is piped").read_u8().await;
         let url = url.ok_or_else(|| Error::unavailable("the cluster has no gateway"))?;
 
         let mut command = Command::new(&self.command[0]);
         command.args(&self.command[1..]);
-        give_only_the_fork(command.as_std_mut(), &url)?;
+        give_only_the_fork(command.as_std_mut(), &context.with_authority(&url))?;
         command.env("SILT_BRANCH", fork.to_string());
         let status = supervise(command, &client, &fork).await.context(&self.command[0]);
+        let command = forked.elapsed();
+        if status.as_ref().is_ok_and(|status| !status.success()) {
+            report::print_log(&client, &fork).await;
+        }
+        let activity = if self.timing { report::activity(&client, &fork).await } else { None };
 
+        let deleting = Instant::now();
         match client.delete_branch(&fork.tenant, &fork.branch).await {
             Err(error) if error.kind() != ErrorKind::NotFound => {
                 eprintln!("warning: {fork} is left to expire: {error}");
             }
             _ => watcher.kill().await?,
+        }
+        if self.timing {
+            let (fork, delete) = (forked - began, deleting.elapsed());
+            report::Timing { fork, command, activity, delete }.print();
         }
         let status = status?;
         let code = status.code().or(status.signal().map(|signal| SIGNAL_EXIT_BASE + signal));

@@ -5,9 +5,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
-use futures::{StreamExt, stream};
-use silt_api::{ImageFrame, ImportTenant};
-use silt_base::{Error, Key};
+use silt_api::{BeginImport, ImageFrame};
+use silt_base::{Key, PartId};
 use silt_postgres::Stock;
 use silt_testkit::{
     Cluster, Session, Signal, files_under, postgres_program, run, send_signal, until,
@@ -35,7 +34,7 @@ const DIGEST: &str = "SELECT count(*), md5(string_agg(orders::text, '' ORDER BY 
 const SETTINGS: &[&str] = &["fsync=off", "max_prepared_transactions=5"];
 
 /// A running server, unlike Silt's own in all that `initdb` can choose.
-async fn stock_with_shop() -> (Stock, Session) {
+pub(super) async fn stock_with_shop() -> (Stock, Session) {
     let mut stock = Stock::new().unwrap();
     let mut initdb = Command::from(stock.command("initdb"));
     let options = "-N -U postgres --data-checksums --wal-segsize=1 -E LATIN1 --locale=C";
@@ -53,7 +52,7 @@ async fn stock_with_shop() -> (Stock, Session) {
     (stock, shop)
 }
 
-fn url(stock: &Stock, user: &str, database: &str) -> String {
+pub(super) fn url(stock: &Stock, user: &str, database: &str) -> String {
     format!("postgresql:///{database}?user={user}&host={}", stock.root().display())
 }
 
@@ -70,7 +69,7 @@ async fn dump(url: &str) -> String {
 }
 
 fn images(cluster: &Cluster) -> usize {
-    let paths = files_under(&cluster.dir().join("objects"));
+    let paths = files_under(&cluster.objects());
     paths.iter().filter(|path| path.to_string_lossy().contains("/images/")).count()
 }
 
@@ -102,7 +101,9 @@ async fn a_running_server_is_imported_used_and_exported_again() {
         ["GRANT admin TO app", "COPY fresh FROM '/etc/passwd'", "GRANT pg_read_server_files TO app"]
     {
         let refusal = app.try_rows(attack).await.unwrap_err();
-        assert!(refusal.contains("superuser"), "{refusal}");
+        // From 16 on, the refusal of `COPY` names the role that it lacks instead.
+        let reasons = ["superuser", "SUPERUSER", "privileges of the \"pg_read_server_files\" role"];
+        assert!(reasons.iter().any(|reason| refusal.contains(reason)), "{refusal}");
     }
     cluster.amcheck("shop/main").await;
 
@@ -199,43 +200,28 @@ async fn what_cannot_be_imported_is_named() {
     fs::write(&table, pages).unwrap();
     assert!(refusal("").await.contains("checksum verification failed"));
 
-    fs::write(source.data().join("PG_VERSION"), "16\n").unwrap();
-    assert!(refusal("").await.contains("PostgreSQL 16"));
+    fs::write(source.data().join("PG_VERSION"), "14\n").unwrap();
+    assert!(refusal("").await.contains("PostgreSQL 14"));
     assert!(cluster.api().await.all_tenants("").await.unwrap().is_empty());
 }
 
 #[tokio::test]
-async fn an_interrupted_import_leaves_nothing() {
+async fn an_interrupted_import_makes_no_tenant_and_leaves_nothing_once_it_is_discarded() {
     let (cluster, (source, _shop)) = tokio::join!(Cluster::start(), stock_with_shop());
     cluster.silt("tenant create other").await;
     let (api, images_before) = (cluster.api().await, images(&cluster));
 
-    // An upload that breaks off once some of its layers are stored.
-    let page = |block| {
-        let (key, mut frame) = (Key { block, ..Key::MIN }, Vec::new());
-        let mut noise = vec![0; 8192];
-        rand::fill(&mut noise[..]);
-        ImageFrame::Entry(key, noise.into()).encode(&mut frame);
-        Ok(frame)
-    };
-    let (cut, is_cut) = tokio::sync::oneshot::channel::<()>();
-    let body = stream::iter(0..).map(page).take_until(is_cut);
-    let body = body.chain(stream::iter([Err(Error::unavailable("the line is down"))]));
-    let request = ImportTenant {
-        name: "shop".into(),
-        database: "app".into(),
-        shards: None,
-        history_seconds: None,
-    };
-    let cut_when_stored = async {
-        until("a layer is stored", async || images(&cluster) > images_before).await;
-        drop(cut);
-    };
-    let mut body = Some(body);
-    tokio::join!(api.import_tenant(&request, || body.take().unwrap()), cut_when_stored)
-        .0
-        .unwrap_err();
-    until("its layers are deleted", async || images(&cluster) == images_before).await;
+    // An upload that breaks off once a part is stored, and is then given up.
+    let wanted = BeginImport { name: "shop".into(), postgres: None };
+    let import = api.begin_import(&wanted).await.unwrap().id;
+    let part = ImageFrame::encode_part(vec![(Key::MIN, vec![7; 8192].into())]);
+    api.put_part(import, PartId(1), part.clone()).await.unwrap();
+    api.put_part(import, PartId(2), part.slice(..part.len() - 1)).await.unwrap_err();
+    assert_eq!(api.begin_import(&wanted).await.unwrap().parts, [PartId(1)]);
+    assert!(images(&cluster) > images_before);
+    cluster.silt("tenant import shop --discard").await;
+    api.put_part(import, PartId(3), part).await.unwrap_err();
+    assert_eq!(images(&cluster), images_before);
 
     // A command that is told to stop while the source keeps it waiting.
     let work = Stock::new().unwrap();

@@ -2,4 +2,5 @@
 
 mod forks;
 mod import_export;
+mod large_imports;
 mod transfer_faults;

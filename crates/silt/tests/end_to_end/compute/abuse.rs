@@ -101,7 +101,10 @@ async fn a_tenant_can_lock_itself_out_but_not_the_operator() {
         let error = session.try_rows(&format!("select 1; {sql}")).await.unwrap_err();
         assert!(error.contains("must be") || error.contains("permission denied"), "{error}");
     }
-    session.execute("alter role app nologin; alter database app connection limit 0").await;
+    // From 16 on, no role can change its own attributes.
+    let is_locked_out = session.try_rows("alter role app nologin").await.is_ok();
+    assert_eq!(is_locked_out, session.value("show server_version").await.starts_with("15."));
+    session.execute("alter database app connection limit 0").await;
     cluster.silt("compute stop shop/main").await;
     assert!(Session::try_connect(&cluster.url("shop/main").await).await.is_err());
     let undo = "alter role app login; alter database app connection limit -1";

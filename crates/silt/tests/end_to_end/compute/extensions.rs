@@ -3,10 +3,10 @@
 use silt_testkit::Cluster;
 
 /// Pages leave Postgres and the scratch all the time, also while an index is built.
-async fn tiny_cluster() -> Cluster {
+async fn tiny_cluster(postgres: u16) -> Cluster {
     let builder = Cluster::builder().setting("SILT_SHARED_BUFFERS", "2MiB");
     let cluster = builder.setting("SILT_SCRATCH_TARGET", "256KiB").start().await;
-    cluster.create_tenant("shop").await;
+    cluster.silt(&format!("tenant create shop --postgres {postgres}")).await;
     cluster
 }
 
@@ -28,7 +28,8 @@ async fn diverge(cluster: &Cluster, change: &str, query: &str, index: &str, answ
 
 #[tokio::test]
 async fn postgis() {
-    let cluster = tiny_cluster().await;
+    // The only version for which Debian 12 packages it.
+    let cluster = tiny_cluster(15).await;
     let set_up = "create extension postgis;
         create table places as select n, st_transform(st_point(n / 1000.0, 45, 4326), 3857) place
             from generate_series(1, 50000) n;
@@ -40,21 +41,30 @@ async fn postgis() {
     diverge(&cluster, &format!("{change} limit 7"), query, "by_place", ["10000", "5007"]).await;
 }
 
-#[tokio::test]
-async fn pgvector() {
-    let cluster = tiny_cluster().await;
+/// `silt postgres install` brings pgvector along for 16 and 18.
+async fn pgvector(postgres: u16, method: &str) {
+    let cluster = tiny_cluster(postgres).await;
     let admin = cluster.connect("shop/main --admin").await;
-    if admin.rows("select from pg_available_extensions where name = 'vector'").await.is_empty() {
-        return eprintln!("skipped: this Postgres has no pgvector, and Debian 12 packages none");
-    }
-    let set_up = "create extension vector;
+    let set_up = format!(
+        "create extension vector;
         create table items as select n, array[n, n % 97, n % 89]::vector(3) v
             from generate_series(1, 8000) n;
-        create index by_graph on items using hnsw (v vector_l2_ops)";
-    admin.execute(set_up).await;
+        create index by_distance on items using {method} (v vector_l2_ops)"
+    );
+    admin.execute(&set_up).await;
     let query = "select n from items order by v <-> '[8633, 0, 0]' limit 1";
     let change = "insert into items select n, array[n, n % 97, n % 89]::vector(3)
         from generate_series(8001, 9000) n";
     let nearest = "select n from items order by l2_distance(v, '[8633, 0, 0]') limit 1";
-    diverge(&cluster, change, query, "by_graph", [&admin.value(nearest).await, "8633"]).await;
+    diverge(&cluster, change, query, "by_distance", [&admin.value(nearest).await, "8633"]).await;
+}
+
+#[tokio::test]
+async fn pgvector_hnsw() {
+    pgvector(18, "hnsw").await;
+}
+
+#[tokio::test]
+async fn pgvector_ivfflat() {
+    pgvector(16, "ivfflat").await;
 }

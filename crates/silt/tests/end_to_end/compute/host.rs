@@ -287,3 +287,41 @@ async fn a_host_that_is_told_to_stop_ends_by_itself_and_leaves_no_files() {
     assert_eq!(fs::read_dir(cluster.dir_of("compute-1").join("computes")).unwrap().count(), 0);
     assert!(!cluster.log_of("compute-1").contains("WARN"), "{}", cluster.log_of("compute-1"));
 }
+
+#[tokio::test]
+async fn a_host_that_is_told_to_stop_serves_a_running_query_until_it_has_saved_all_commits() {
+    let builder = Cluster::builder().setting("SILT_SHARED_BUFFERS", "2MiB");
+    let cluster = builder.setting("SILT_SCRATCH_TARGET", "256KiB").start().await;
+    let session = cluster.create_tenant("shop").await;
+    session.execute("create table items as select generate_series(1, 300000) n").await;
+    let host = cluster.pid_of("compute-1");
+    let scans = session.try_rows("do $$ begin loop perform count(*) from items; end loop; end $$");
+    let stop = async {
+        until("the scans read from storage", async || {
+            cluster.figure("compute-1", "pages_refetched").await > 0
+        })
+        .await;
+        send_signal(host, Signal::TERM);
+        until_gone(&[host.cast_signed()]).await;
+    };
+    tokio::join!(scans, stop).0.unwrap_err();
+    let log = cluster.log_of("compute-1");
+    assert!(!log.contains("may be unsaved") && !log.contains("discarded"), "{log}");
+}
+
+#[tokio::test]
+async fn no_postgres_runs_a_library_that_the_disk_has_damaged() {
+    let cluster = Cluster::builder().setting("SILT_SPARE_COMPUTES", "0").start().await;
+    let main = cluster.create_tenant("shop").await;
+    let files = silt_testkit::files_under(&cluster.dir_of("compute-1"));
+    // Without namespaces the library is kept with the system's temporary files.
+    let Some(library) = files.iter().find(|it| it.ends_with("libsilt_preload.so")) else {
+        return eprintln!("skipped: the sandboxes have no namespaces");
+    };
+    let length = std::fs::metadata(library).unwrap().len();
+    std::fs::set_permissions(library, std::os::unix::fs::PermissionsExt::from_mode(0o755)).unwrap();
+    let file = std::fs::File::options().write(true).open(library).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, &vec![0xCC; length as usize], 0).unwrap();
+    main.execute("CREATE TABLE t AS SELECT generate_series(1, 1000) n").await;
+    assert_eq!(cluster.connect("shop/main").await.number("SELECT count(*) FROM t").await, 1000);
+}

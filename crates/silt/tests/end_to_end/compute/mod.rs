@@ -10,6 +10,7 @@ mod patches;
 mod postgres_state;
 mod scans;
 mod scratch;
+mod versions;
 mod warm_starts;
 
 use std::fs;

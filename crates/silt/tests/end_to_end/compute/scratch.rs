@@ -134,6 +134,50 @@ async fn a_full_scratch_without_page_servers_fails_a_statement_and_loses_no_comm
     assert_eq!(cluster.connect("shop/main").await.number(count).await, committed);
 }
 
+#[tokio::test]
+async fn a_statement_that_waits_for_room_can_be_cancelled() {
+    let (cluster, session) = small_cluster().await;
+    let add_lines = "insert into filler select repeat('x', 1000) from generate_series(1, 1000)";
+    session.execute("create table filler (line text) with (autovacuum_enabled = off)").await;
+    session.execute(&format!("{add_lines}; set statement_timeout = '5s'")).await;
+
+    let page_servers = ["pageserver-1", "pageserver-2"];
+    page_servers.into_iter().for_each(|node| cluster.pause_node(node));
+    let mut committed = 1;
+    let error = loop {
+        match session.try_rows(add_lines).await {
+            Ok(_) => committed += 1,
+            Err(error) => break error,
+        }
+    };
+    // Without the cancel it would wait for two minutes, and then find no space.
+    assert!(error.contains("Operation canceled"), "{error}");
+    page_servers.into_iter().for_each(|node| cluster.resume_node(node));
+    session.execute(&format!("reset statement_timeout; {add_lines}")).await;
+    assert_eq!(session.number("select count(*) / 1000 from filler").await, committed + 1);
+}
+
+/// Such a build logs its pages only at its end, so until then they all stay.
+#[tokio::test]
+async fn gin_builds_leave_the_scratch_and_one_too_large_fails_only_its_own_statement() {
+    let (cluster, session) = small_cluster().await;
+    let words =
+        "select array[md5(g::text) || repeat('x', 60)] words from generate_series(1, 200000) g";
+    session.execute(&format!("create table t as {words}")).await;
+    let error = session.try_rows("create index on t using gin (words)").await.unwrap_err();
+    assert!(error.contains("No space left on device"), "{error}");
+
+    for digit in 0..8 {
+        let part = format!("where words[1] like '{digit}%' or words[1] like '_{digit}%'");
+        session.execute(&format!("create index on t using gin (words) {part}")).await;
+    }
+    assert!(session.number("select pg_indexes_size('t')").await as u64 > LIMIT);
+    cluster.silt("compute stop shop/main --kill").await;
+    let find = "set enable_seqscan = off; select count(*) from t
+        where words @> array[md5('1') || repeat('x', 60)] and words[1] like '_4%'";
+    assert_eq!(cluster.connect("shop/main").await.number(find).await, 1);
+}
+
 /// Postgres counts on a full disk refusing an extension. If it refuses a dirty buffer instead, no
 /// session can read a page any more, nor drop the table that is to blame.
 #[tokio::test]

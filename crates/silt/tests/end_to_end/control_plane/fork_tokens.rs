@@ -75,6 +75,7 @@ async fn no_operation_lets_a_forks_only_token_change_or_open_another_branch() {
         for (method, _) in methods.as_object().unwrap() {
             let body = match path.rsplit('/').next().unwrap() {
                 "restore" => json!({ "at": at }),
+                "split" => json!({ "shards": 2 }),
                 "{branch}" => json!({ "ttl_seconds": 1 }),
                 "branches" if method == "post" => continue,
                 _ => json!({}),

@@ -19,9 +19,11 @@ fn fitting(name: &str) -> Value {
     match name {
         "tenant" => json!(["fuzz"]),
         "name" | "keep_as" => json!(["a", "b", "c", "fuzz"]),
-        "branch" | "from" => json!(["a", "b", "main", "main"]),
+        "branch" | "from" | "base" => json!(["a", "b", "main", "main"]),
         "node" => json!(["pageserver-2", "acceptor-1", "stranger"]),
-        "at" => json!(["0/0", "0/2000000", "FFFFFFFF/FFFFFFFF", "2020-01-01T00:00:00Z"]),
+        "at" | "base_at" => {
+            json!(["0/0", "0/2000000", "FFFFFFFF/FFFFFFFF", "2020-01-01T00:00:00Z"])
+        }
         "key" => json!(["1663/5/1259/main/0", "1663/5/1/vm/9"]),
         "admin" | "kill" | "takeover" => json!([true, false]),
         "id" | "prefix" | "after" | "note" => json!(["a", "1"]),
@@ -101,7 +103,7 @@ impl Fuzzer {
         match value {
             Value::Null => is("null"),
             Value::Bool(_) => is("boolean"),
-            Value::Number(_) => is("integer"),
+            Value::Number(number) => is("number") || (is("integer") && !number.is_f64()),
             Value::String(_) => {
                 is("string") && (schema["enum"].is_null() || contains(&schema["enum"], value))
             }

@@ -104,3 +104,20 @@ async fn a_relayed_session_ends_when_its_host_freezes() {
     cluster.resume_node("compute-1");
     assert!(outcome.expect("the session hung").stderr.contains("connection to server was lost"));
 }
+
+#[tokio::test]
+async fn a_start_leaves_a_frozen_host_that_does_not_count_as_down() {
+    let builder = Cluster::builder().arguments("--compute-hosts 2 --gateways 2");
+    let cluster = builder.setting("SILT_DOWN_AFTER", "1h").start().await;
+    let main = cluster.create_tenant("shop").await;
+    main.execute("create table kept as select 7").await;
+    cluster.silt("compute stop shop/main").await;
+    // The tenant's forks belong on one of the two.
+    for host in ["compute-1", "compute-2"] {
+        cluster.pause_node(host);
+        cluster.silt(&format!("branch create shop/{host} --from main --start")).await;
+        let fork = cluster.connect(&format!("shop/{host}")).await;
+        cluster.resume_node(host);
+        assert_eq!(fork.number("select * from kept").await, 7);
+    }
+}

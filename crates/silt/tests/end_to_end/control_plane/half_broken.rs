@@ -3,7 +3,7 @@
 use std::fs;
 
 use silt_api::{CreateTenant, NodeState, StartCompute};
-use silt_testkit::{Cluster, run, until};
+use silt_testkit::{Cluster, S3, run, until};
 use tokio::process::Command;
 
 use super::Shop;
@@ -123,4 +123,20 @@ async fn a_node_with_the_wrong_object_storage_stops_and_says_so() {
         let outcome = run(serve.kill_on_drop(true)).await;
         assert!(outcome.code != Some(0) && outcome.stderr.contains(complaint), "{outcome:?}");
     }
+}
+
+#[tokio::test]
+async fn a_controller_whose_keys_object_storage_refuses_stops_and_says_so() {
+    let dir = tempfile::tempdir().unwrap();
+    let s3 = S3::start(dir.path());
+    let silt = |line: &str| {
+        let mut command = Command::new(Cluster::binary());
+        command.args(line.split(' ')).env("SILT_DIR", dir.path().join("cluster"));
+        command.envs(s3.settings("bucket")).env("AWS_SECRET_ACCESS_KEY", "wrong");
+        command
+    };
+    let outcome = run(&mut silt("up --detach")).await;
+    run(&mut silt("down")).await;
+    let complaint = "object storage refuses this node";
+    assert!(outcome.code != Some(0) && outcome.stderr.contains(complaint), "{outcome:?}");
 }

@@ -11,6 +11,7 @@ mod healing;
 mod minority;
 mod names;
 mod quotas;
+mod rebuild;
 mod replicas;
 mod retention;
 mod round_trips;

@@ -123,10 +123,13 @@ async fn positions_and_times_before_a_fork_resolve_into_its_ancestors() {
 
 #[tokio::test]
 async fn scrub_finds_a_damaged_layer_and_a_lost_manifest() {
-    let shop = Shop::start().await;
+    let shop =
+        Shop::start_with(Cluster::builder().object_files(), CreateTenant::named("shop")).await;
     shop.api.upload("shop", "main").await.unwrap();
     let problems = async || shop.api.scrub("shop").await.unwrap().problems.join("\n");
     assert_eq!(problems().await, "");
+    // Or the scrub would repair them.
+    shop.cool(&["main"]).await;
 
     let (manifests, layers): (Vec<_>, Vec<_>) =
         shop.objects().into_iter().partition(|path| path.contains("manifest"));
@@ -188,7 +191,8 @@ async fn the_state_before_a_restore_goes_with_the_branch_that_keeps_it() {
 
 #[tokio::test]
 async fn an_owner_that_cannot_see_the_manifest_does_not_take_the_layers_for_orphans() {
-    let shop = Shop::start().await;
+    let shop =
+        Shop::start_with(Cluster::builder().object_files(), CreateTenant::named("shop")).await;
     shop.write("main", 1).await;
     shop.cool(&["main"]).await;
     shop.api.upload("shop", "main").await.unwrap();

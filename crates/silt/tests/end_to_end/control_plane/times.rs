@@ -276,7 +276,9 @@ async fn commits_of_a_slow_clock_stay_after_the_restore_or_fork_that_they_follow
 
 #[tokio::test]
 async fn a_time_that_a_restore_by_the_first_release_left_behind_is_refused() {
-    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    let postgres = Some(silt_base::MajorVersion::UNRECORDED);
+    let tenant = CreateTenant { postgres, ..CreateTenant::named("shop") };
+    let shop = Shop::start_with(Cluster::builder().embedded(), tenant).await;
     let first = shop.timed_write("main", 1).await;
     let second = shop.timed_write("main", 2).await;
     let third = shop.timed_write("main", 3).await;

@@ -89,7 +89,7 @@ async fn shop_with_laggard() -> (Cluster, &'static str, Lsn) {
     let controller = Credentials::of_controller(&cluster, "shop").await;
     let (head, subject) = (
         cluster.lsn("shop/main").await,
-        Subject { lineage: Some(controller.lineage.clone()), shard: 0 },
+        Subject { lineage: Some(controller.lineage.clone()), shard: silt_base::Shard::WHOLE },
     );
     let ingested = controller.server(owner).ingest(subject, head, PATIENCE).await.unwrap();
     assert!(ingested >= head);
@@ -212,4 +212,71 @@ async fn a_stuck_restore_blocks_no_fork_and_no_deletion_and_a_rescue_frees_the_s
     cluster.silt("rescue shop --accept-loss").await;
     until("its space is free", async || cluster.tenant_objects().is_empty()).await;
     cluster.create_tenant("shop").await;
+}
+
+/// Its WAL is in the directories under the mount points, so the real disks must not pass for empty.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fork_that_is_first_written_on_empty_directories_keeps_its_commits() {
+    let cluster = Cluster::start().await;
+    let session = cluster.create_tenant("shop").await;
+    session.execute("create table notes as select 'kept' as note").await;
+    cluster.silt("compute stop shop/main").await;
+    cluster.silt("branch upload shop/main").await;
+    cluster.silt("branch create shop/fork").await;
+    lose_two_disks(&cluster).await;
+    cluster.connect("shop/fork").await.execute("insert into notes values ('late')").await;
+    cluster.silt("compute stop shop/fork --kill").await;
+
+    // The operator goes too fast, and then back.
+    let exchange_disks = async || {
+        for node in LOST {
+            cluster.kill_node(node).await;
+        }
+        for node in LOST {
+            let [now, other, aside] =
+                ["", ".disk", ".aside"].map(|end| cluster.dir().join(format!("{node}{end}")));
+            for (from, to) in [(&now, &aside), (&other, &now), (&aside, &other)] {
+                fs::rename(from, to).unwrap();
+            }
+            cluster.start_node(node).await;
+        }
+    };
+    exchange_disks().await;
+    until("it is listed", async || cluster.silt("rescue").await.contains("shop/fork")).await;
+    let api = cluster.api().await.retrying_for(Duration::ZERO);
+    assert_eq!(api.lsn("shop", "fork").await.unwrap_err().kind(), ErrorKind::Unavailable);
+    exchange_disks().await;
+    until("it is back", async || api.lsn("shop", "fork").await.is_ok()).await;
+
+    return_two_disks(&cluster).await;
+    assert_eq!(notes(&cluster, "fork").await, ["kept", "late"]);
+    assert_eq!(notes(&cluster, "main").await, ["kept"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deletion_that_waits_for_silent_acceptors_blocks_no_read_and_no_fork() {
+    let cluster = Cluster::start().await;
+    let session = cluster.create_tenant("shop").await;
+    session.execute("create table notes as select 'kept' as note").await;
+    cluster.silt("branch create shop/doomed").await;
+    cluster.connect("shop/doomed").await.execute("insert into notes values ('own')").await;
+    cluster.silt("branch create shop/child --from doomed").await;
+    let at = cluster.lsn("shop/doomed").await;
+    for branch in ["main", "doomed"] {
+        cluster.silt(&format!("branch upload shop/{branch}")).await;
+    }
+    LOST.into_iter().for_each(|node| cluster.pause_node(node));
+    let api = cluster.api().await.retrying_for(Duration::ZERO);
+    let refusal = api.remove_branch("shop", "doomed", true).await.unwrap_err();
+    assert_eq!(refusal.kind(), ErrorKind::Unavailable);
+
+    cluster.silt(&format!("branch create shop/copy --from doomed --at {at}")).await;
+    for branch in ["doomed", "copy"] {
+        let url = cluster.silt(&format!("url shop/{branch} --at {at}")).await;
+        assert_eq!(Session::connect(&url).await.rows("table notes").await, ["kept", "own"]);
+    }
+    cluster.silt("branch create shop/grandchild --from child").await;
+    LOST.into_iter().for_each(|node| cluster.resume_node(node));
+    until("it is deleted", async || api.branch("shop", "doomed").await.is_err()).await;
+    assert_eq!(notes(&cluster, "copy").await, ["kept", "own"]);
 }

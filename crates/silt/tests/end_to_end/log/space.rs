@@ -39,7 +39,7 @@ fn assert_within_limit(cluster: &Cluster) {
 }
 
 fn archived_bytes(cluster: &Cluster) -> u64 {
-    let objects = files_under(&cluster.dir().join("objects"));
+    let objects = files_under(&cluster.objects());
     let archived = objects.iter().filter(|path| path.to_str().unwrap().contains("/log/"));
     archived.map(|path| bytes_under(path)).sum()
 }
@@ -92,7 +92,8 @@ async fn with_page_servers_down_log_waits_in_object_storage() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn with_object_storage_down_the_heavy_tenant_is_refused_and_resumes_by_itself() {
-    let cluster = small_cluster().await;
+    let cluster =
+        Cluster::builder().object_files().setting("SILT_LOG_DISK_LIMIT", LIMIT).start().await;
     let mut light = Ledger::create(&cluster, "light").await;
     let heavy = warmed_up(&cluster, "heavy").await;
     let load = light.begin_load(&cluster).await;

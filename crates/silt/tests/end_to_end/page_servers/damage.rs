@@ -2,9 +2,9 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use silt_testkit::{Session, bytes_under, files_under};
+use silt_testkit::{Cluster, Session, bytes_under, files_under};
 
 use super::support::*;
 
@@ -38,7 +38,7 @@ async fn a_damaged_cache_is_fetched_again() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_lost_manifest_is_not_taken_for_a_branch_without_writes() {
-    let builder = without_host_cache().setting("SILT_LOG_UPLOAD_AGE", "100ms");
+    let builder = without_host_cache().object_files().setting("SILT_LOG_UPLOAD_AGE", "100ms");
     let cluster =
         builder.setting("SILT_INGEST_WAIT", "1s").setting("SILT_READ_TIMEOUT", "3s").start().await;
     create_table(&cluster.create_tenant("shop").await, 1000).await;
@@ -64,7 +64,7 @@ async fn a_lost_manifest_is_not_taken_for_a_branch_without_writes() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_damaged_or_missing_object_is_an_error_that_scrub_names_and_no_other_tenant_feels() {
-    let cluster = without_host_cache().start().await;
+    let cluster = without_host_cache().object_files().start().await;
     let api = cluster.api().await;
     create_table(&cluster.create_tenant("shop").await, 20_000).await;
     create_table(&cluster.create_tenant("other").await, 100).await;
@@ -92,4 +92,59 @@ async fn a_damaged_or_missing_object_is_an_error_that_scrub_names_and_no_other_t
     api.evict("shop").await.unwrap();
     assert_eq!(stored_version(&cluster, "shop/main").await, 0);
     cluster.silt("scrub").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn objects_are_repaired_unasked_while_the_branch_is_written() {
+    let builder = without_host_cache().object_files().setting("SILT_SCRUB_PERIOD", "2s");
+    let cluster = builder.start().await;
+    let session = cluster.create_tenant("shop").await;
+    create_table(&session, 20_000).await;
+    cluster.silt("branch upload shop/main").await;
+    let is_manifest = |path: &PathBuf| path.iter().any(|part| part == "manifests");
+    let (manifests, layers): (Vec<_>, Vec<_>) =
+        cluster.tenant_objects().into_iter().partition(is_manifest);
+    let layer = layers.into_iter().max_by_key(|path| bytes_under(path)).unwrap();
+    let intact = fs::read(&layer).unwrap();
+    rot(&layer);
+    manifests.iter().for_each(|path| rot(path));
+
+    silt_testkit::until("the layer is repaired", async || {
+        session.execute("select pg_logical_emit_message(true, '', '')").await;
+        fs::read(&layer).unwrap() == intact
+    })
+    .await;
+    cluster.silt("scrub shop").await;
+    cluster.api().await.evict("shop").await.unwrap();
+    assert_eq!(stored_version(&cluster, "shop/main").await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_block_with_no_good_copy_fails_only_the_queries_that_read_its_pages() {
+    let cluster = Cluster::builder().object_files().start().await;
+    let session = cluster.create_tenant("shop").await;
+    session.execute("create table notes (note text) with (autovacuum_enabled = off)").await;
+    session.execute("insert into notes select md5(g::text) from generate_series(1, 60000) g").await;
+    let pages = session.number("select pg_relation_size('notes') / 8192").await;
+    cluster.silt("compute stop shop/main").await;
+    cluster.silt("branch upload shop/main").await;
+    let layer = cluster.tenant_objects().into_iter().max_by_key(|path| bytes_under(path)).unwrap();
+    let mut bytes = fs::read(&layer).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    fs::write(&layer, bytes).unwrap();
+    let api = cluster.api().await;
+    api.evict("shop").await.unwrap();
+
+    let [range] = &api.scrub("shop").await.unwrap().unreadable[..] else { panic!("one block") };
+    let block = |page: &str| page.rsplit('/').next().unwrap().parse::<i64>().unwrap();
+    let (first, last) = range.split_once(" to ").unwrap();
+    let lost = block(first)..=block(last);
+    assert!(lost.clone().count() < 10, "{range}");
+    let session = cluster.connect("shop/main").await;
+    for page in 0..pages {
+        let read = session.try_rows(&format!("select from notes where ctid = '({page},1)'")).await;
+        assert_eq!(read.is_err(), lost.contains(&page), "page {page} of {range}: {read:?}");
+    }
+    session.execute("create table others as select 1").await;
 }

@@ -3,7 +3,7 @@
 use std::fs;
 
 use silt_base::{ErrorKind, Retention};
-use silt_testkit::{Credentials, until};
+use silt_testkit::{Cluster, Credentials, bytes_under, until};
 use silt_wire::protocol::pages::Subject;
 
 use super::support::*;
@@ -29,15 +29,18 @@ async fn a_replaced_owner_that_wakes_deletes_nothing_and_serves_nothing_stale() 
 
     // The zombie is told to clean layers that it wrote, and that the successor still lists.
     let controller = Credentials::of_controller(&cluster, "shop").await;
-    let subject = Subject { lineage: Some(controller.lineage.clone()), shard: 0 };
+    let subject =
+        Subject { lineage: Some(controller.lineage.clone()), shard: silt_base::Shard::WHOLE };
     let read = |path| fs::read(&path).map(|bytes| (path, bytes)).unwrap();
     let before: Vec<_> = cluster.tenant_objects().into_iter().map(read).collect();
     cluster.resume_node(zombie);
     let (server, horizon) = (controller.server(zombie), retention.horizon);
     let cleaned = server.clean(subject.clone(), retention).await;
     let uploaded = server.upload(subject, horizon).await;
+    let after = cluster.tenant_objects();
     for (path, bytes) in before {
-        assert!(fs::read(&path).is_ok_and(|now| now == bytes), "{} was touched", path.display());
+        let is_same = after.contains(&path) && fs::read(&path).is_ok_and(|now| now == bytes);
+        assert!(is_same, "{} was touched", path.display());
     }
     assert_eq!(cleaned.unwrap_err().kind(), ErrorKind::Superseded);
     assert_eq!(uploaded.unwrap_err().kind(), ErrorKind::Superseded);
@@ -120,4 +123,41 @@ async fn a_reader_that_fell_behind_the_trimmed_log_catches_up_from_a_manifest() 
     cluster.kill_node(second).await;
     cluster.resume_node(first);
     assert_eq!(stored_version(&cluster, "shop/main").await, 3);
+}
+
+/// The host has every page, each one version too old. Whoever stands in must tell it so, from layers
+/// that another wrote and from WAL that it has not ingested yet.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_host_s_cache_learns_what_has_changed_from_whichever_page_server_is_left() {
+    const ROWS: u32 = 5000;
+    let cluster = Cluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    create_table(&main, ROWS).await;
+    let (owner, other) = owner_and_other(&cluster, "shop").await;
+    let fork = async |version: u32| {
+        cluster.silt(&format!("branch create shop/at-{version} --from main")).await;
+        cluster.connect(&format!("shop/at-{version}")).await
+    };
+    assert_eq!(try_version(&fork(0).await).await, Ok(0));
+    let cached = bytes_under(&cluster.dir_of("compute-1").join("page-cache"));
+    assert!(cached > u64::from(ROWS) * 250, "the host has cached only {cached} bytes");
+
+    set_version(&main, 1).await;
+    cluster.api().await.upload("shop", "main").await.unwrap();
+    cluster.pause_node(owner);
+    assert_eq!(try_version(&fork(1).await).await, Ok(1));
+
+    set_version(&main, 2).await;
+    cluster.kill_node(owner).await;
+    assert_eq!(try_version(&fork(2).await).await, Ok(2));
+
+    // With no page server, a fork must wait rather than take what the host has.
+    set_version(&main, 3).await;
+    cluster.kill_node(other).await;
+    fs::remove_dir_all(cluster.dir_of(owner).join("cache")).unwrap();
+    let read = async { try_version(&fork(3).await).await };
+    assert_eq!(tokio::join!(read, cluster.start_node(owner)).0, Ok(3));
+    for version in 0..=3 {
+        assert_eq!(stored_version(&cluster, &format!("shop/at-{version}")).await, version);
+    }
 }

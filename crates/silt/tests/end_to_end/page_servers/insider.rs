@@ -7,7 +7,7 @@ use silt_wire::protocol::pages::Subject;
 
 use super::support::*;
 
-const OWN: Subject = Subject { lineage: None, shard: 0 };
+const OWN: Subject = Subject { lineage: None, shard: silt_base::Shard::WHOLE };
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_compute_reaches_no_other_tenant_and_no_position_that_is_not_saved() {
@@ -24,7 +24,7 @@ async fn a_compute_reaches_no_other_tenant_and_no_position_that_is_not_saved() {
     })
     .await;
 
-    let theirs = Subject { lineage: Some(victim.lineage.clone()), shard: 0 };
+    let theirs = Subject { lineage: Some(victim.lineage.clone()), shard: silt_base::Shard::WHOLE };
     let refusals = [
         (server.read(theirs, head, vec![Key::MIN], false).await.err(), ErrorKind::Denied),
         (server.upload(OWN, head).await.err(), ErrorKind::Denied),

@@ -6,4 +6,5 @@ mod history;
 mod insider;
 mod limits;
 mod neighbours;
+mod splits;
 mod support;

@@ -8,7 +8,7 @@ use silt_wire::protocol::pages::{KEYS_PER_READ_MAX, Subject};
 
 use super::support::*;
 
-const OWN: Subject = Subject { lineage: None, shard: 0 };
+const OWN: Subject = Subject { lineage: None, shard: silt_base::Shard::WHOLE };
 /// Together they are more than the server has room for, as are the calls.
 const FORKS: [&str; 4] = ["a", "b", "c", "d"];
 const CALLS: usize = 100;

@@ -86,8 +86,10 @@ async fn no_node_lets_a_compute_touch_another_tenant() {
         compute::open_session(dialer, running.host, running.id, Default::default()).await.flatten(),
     );
 
-    let (theirs, head) =
-        (Subject { lineage: Some(shop.clone()), shard: 0 }, cluster.lsn("shop/main").await);
+    let (theirs, head) = (
+        Subject { lineage: Some(shop.clone()), shard: silt_base::Shard::WHOLE },
+        cluster.lsn("shop/main").await,
+    );
     assert_denied(intruder.server("pageserver-1").read(theirs, head, vec![Key::MIN], false).await);
     let log = Acceptors::new(dialer).log(shop.tenant, &shop.timeline);
     assert!(log.elect(WriterOptions::default()).await.is_err());
@@ -104,7 +106,8 @@ async fn every_http_operation_and_every_nodes_metrics_want_the_right_token() {
     let http = reqwest::Client::builder().no_proxy().tls_certs_only([authority]);
     let http = http.tls_danger_accept_invalid_hostnames(true).build().unwrap();
     let compute = Credentials::of_writer(&cluster, "rival").await.token;
-    let mut tokens = vec![String::new(), rival_api_token(&cluster).await];
+    let rival = rival_api_token(&cluster).await;
+    let mut tokens = vec![String::new(), rival.clone()];
     tokens.extend([compute, foreign_token()].map(|token| token.reveal().to_owned()));
     let assert_refused = async |method: &Method, url: &str, token: &str| {
         let request = http.request(method.clone(), url).bearer_auth(token.trim());
@@ -125,8 +128,15 @@ async fn every_http_operation_and_every_nodes_metrics_want_the_right_token() {
     let operations = operations_on_shop(&document.json().await.unwrap());
     assert!(operations.len() > 30, "{operations:?}");
     for (method, path) in operations {
+        let url = format!("{base}{path}");
         for token in &tokens {
-            assert_refused(&method, &format!("{base}{path}"), token).await;
+            if method == Method::GET && path == "/v1/identity" && *token == rival {
+                let reply = http.get(&url).bearer_auth(token).send().await.unwrap();
+                let identity: silt_api::Identity = reply.json().await.unwrap();
+                assert_eq!(identity.tenant.as_deref(), Some("rival"));
+            } else {
+                assert_refused(&method, &url, token).await;
+            }
         }
     }
     assert_eq!(psql(&cluster, NOTE).await, "kept");

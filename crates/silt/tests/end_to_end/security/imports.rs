@@ -118,7 +118,8 @@ async fn an_import_leaves_privileges_and_secrets_behind_and_names_them() {
 #[tokio::test]
 async fn a_tenant_that_already_has_them_is_sanitized_in_place() {
     let cluster = Cluster::start().await;
-    cluster.silt("tenant create shop").await;
+    // Only release 0.1 left such tenants, and it ran only 15.
+    cluster.silt("tenant create shop --postgres 15").await;
     cluster.connect("shop/main --admin").await.execute(POWERS_AND_SECRETS).await;
     cluster.silt("branch create shop/old").await;
     // The trap is set before the operator comes.

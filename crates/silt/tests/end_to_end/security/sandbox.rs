@@ -84,7 +84,11 @@ async fn a_shell_reaches_nothing_outside_its_compute() {
 
     // What Postgres needs of the system still works: time zones, JIT, workers and signals.
     spy.execute("set timezone = 'Europe/Paris'; set jit_above_cost = 0").await;
-    spy.execute("set force_parallel_mode = on").await;
+    spy.value(
+        "select set_config(name, 'on', false) from pg_settings
+        where name in ('force_parallel_mode', 'debug_parallel_query')",
+    )
+    .await;
     assert_eq!(spy.number("select max(n + 1) from generate_series(1, 1000) n").await, 1001);
     let cancelled = spy.try_rows("select pg_cancel_backend(pg_backend_pid()), pg_sleep(60)").await;
     assert!(cancelled.unwrap_err().contains("canceling statement due to user request"));

@@ -1,6 +1,6 @@
 //! The commands in the documents work as they are written.
 
-use silt_testkit::{Cluster, repository_file, run};
+use silt_testkit::{Cluster, repository_file, run, shell_blocks};
 use tokio::process::Command;
 
 fn read(file: &str) -> String {
@@ -8,9 +8,9 @@ fn read(file: &str) -> String {
 }
 
 /// Runs `prelude` and then a document's `sh` blocks, as one script, and returns what they printed.
+/// Those that need a container are left to the tests of `packaging`.
 async fn follow(prelude: &str, document: &str) -> String {
-    let text = read(document);
-    let blocks = text.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap());
+    let blocks = shell_blocks(document).into_iter().filter(|block| !block.starts_with("podman "));
     let script = format!("{prelude}\n{}", blocks.collect::<String>());
 
     let cluster = Cluster::start_embedded().await;
@@ -37,6 +37,14 @@ async fn moving_a_database_out_and_in() {
 }
 
 #[tokio::test]
+async fn roles_extensions_settings_and_logs() {
+    let printed = follow("", "docs/postgres.md").await;
+    for expected in ["CREATE EXTENSION", " on\n(1 row)", "it is refused", "ready to accept"] {
+        assert!(printed.contains(expected), "{expected:?} is not in {printed}");
+    }
+}
+
+#[tokio::test]
 async fn protecting_and_undeleting() {
     let printed = follow("", "docs/access.md").await;
     for expected in ["it is protected", " 1000\n(1 row)", "branch.undelete"] {
@@ -47,10 +55,11 @@ async fn protecting_and_undeleting() {
 #[tokio::test]
 async fn the_examples_for_python_and_node() {
     let prelude = format!(
-        "cp -r '{}' . && silt tenant create demo
+        "cp -r '{}' '{}' . && silt tenant create demo
          silt psql demo/main -c 'create table reviews as select generate_series(1, 100) as id'
          trap 'silt branch list demo' EXIT",
-        repository_file("examples").display()
+        repository_file("examples").display(),
+        repository_file("integrations").display()
     );
     let printed = follow(&prelude, "examples/README.md").await;
     assert!(printed.contains("4 passed") && printed.contains("pass 1"), "{printed}");
@@ -61,8 +70,10 @@ async fn the_examples_for_python_and_node() {
 #[tokio::test]
 async fn the_runbook_s_drill() {
     let printed = follow("", "docs/runbook.md").await;
-    assert_eq!(printed.matches("saved\n(1 row)").count(), 5, "{printed}");
+    assert_eq!(printed.matches("saved\n(1 row)").count(), 6, "{printed}");
     for expected in [
+        "Nothing to rescue",
+        "Repairs: 1.",
         "refused, as promised",
         "Rescued 1 of 1.",
         "Removed acceptor-1.",

@@ -130,8 +130,7 @@ async fn doctor_names_what_is_missing_and_the_fix() {
 
     let report = run(cluster.command("doctor").env("SILT_POSTGRES_BIN", "/absent")).await;
     assert_eq!(report.code, Some(1));
-    for line in
-        ["ok       sandbox", "install postgresql-15", &format!("controller-1 needs {address}")]
+    for line in ["ok       sandbox", "install postgresql", &format!("controller-1 needs {address}")]
     {
         assert!(report.stdout.contains(line), "{line:?} is not in {}", report.stdout);
     }

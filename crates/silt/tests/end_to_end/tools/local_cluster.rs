@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::process::Stdio;
 
+use serde_json::Value;
 use silt_testkit::{Cluster, Session, Signal, run, send_signal, until};
 use tokio::process::Command;
 
@@ -108,7 +109,7 @@ async fn mistakes_get_clear_errors() {
         assert!(refusal.contains(complaint), "silt {line}: {refusal}");
     }
     let refusal = cluster.try_silt("--json lsn absent/main").await.failure();
-    let refusal: serde_json::Value = serde_json::from_str(&refusal).unwrap();
+    let refusal: Value = serde_json::from_str(&refusal).unwrap();
     assert_eq!((&refusal["code"], &refusal["retry"]), (&"not_found".into(), &false.into()));
 }
 
@@ -127,6 +128,57 @@ async fn a_cluster_that_could_never_start_is_refused_and_not_remembered() {
         assert!(refusal.contains(complaint), "{option}: {refusal}");
         assert!(!dir.path().join("cluster.toml").exists(), "{option} is remembered");
     }
+}
+
+#[tokio::test]
+async fn up_fails_and_leaves_nothing_where_no_compute_can_start() {
+    for (variable, value, complaint) in [
+        ("SILT_POSTGRES_SETTINGS", "work_mem=lots", "work_mem"),
+        ("SILT_POSTGRES_SETTINGS", "shared_preload_libraries=absent", "absent"),
+        ("SILT_COMPUTE_MEMORY", "1MiB", "no compute can start"),
+    ] {
+        let dir = tempfile::tempdir().unwrap();
+        let silt = async |arguments: &[&str]| {
+            let mut silt = Command::new(Cluster::binary());
+            run(silt.args(arguments).env("SILT_DIR", dir.path()).env(variable, value)).await
+        };
+        let outcome = silt(&["up", "--detach"]).await;
+        let left = traces_of(dir.path());
+        silt(&["down"]).await.success();
+        let refusal = outcome.failure();
+        assert!(refusal.contains(complaint), "{value}: {refusal}");
+        assert_eq!(left, [""; 0]);
+    }
+}
+
+#[tokio::test]
+async fn nodes_that_die_are_restarted_but_not_one_that_was_stopped() {
+    let cluster = Cluster::start_embedded().await;
+    cluster
+        .create_tenant("shop")
+        .await
+        .execute("create table notes as select 'saved' as note")
+        .await;
+    let supervisor = cluster.pid_of("supervisor");
+    cluster.kill_node("pageserver-2").await;
+    let nodes = async || cluster.json("status").await["nodes"].as_array().unwrap().clone();
+    let killed = Vec::from_iter(nodes().await.iter().filter_map(|node| node["pid"].as_u64()));
+    killed.iter().for_each(|&pid| send_signal(pid as u32, Signal::KILL));
+
+    until("seven nodes are back", async || {
+        let is_new = |pid| !killed.contains(&pid);
+        let is_back = |it: &&Value| it["state"] == "up" && it["pid"].as_u64().is_some_and(is_new);
+        nodes().await.iter().filter(is_back).count() == 7
+    })
+    .await;
+    cluster.silt("status --wait").await;
+    assert_eq!(cluster.connect("shop/main").await.value("select note from notes").await, "saved");
+    let stopped = nodes().await.into_iter().find(|node| node["name"] == "pageserver-2").unwrap();
+    assert_eq!(stopped["state"], "stopped");
+    assert!(cluster.log_of("supervisor").contains("acceptor-1 died"));
+
+    cluster.silt("down").await;
+    assert!(fs::read(format!("/proc/{supervisor}/cmdline")).unwrap_or_default().is_empty());
 }
 
 #[tokio::test]

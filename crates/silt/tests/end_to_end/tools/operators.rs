@@ -1,39 +1,33 @@
 //! What an operator sees: the console, the metrics and the alerts built on them.
 
 use silt_api::CreateBranch;
-use silt_testkit::{Cluster, Session, repository_file, run};
+use silt_testkit::{Cluster, repository_file, run};
 use tokio::process::Command;
 
 #[tokio::test]
-async fn the_console_finds_a_tenant_forks_a_moment_and_shows_the_nodes() {
+async fn the_console_shows_a_thousand_forks_and_does_what_the_command_line_does() {
     let cluster = Cluster::start().await;
     cluster.silt("tenant create other").await;
     let session = cluster.create_tenant("shop").await;
     session.execute("create table notes as select 'early' as note").await;
     let early = cluster.lsn("shop/main").await;
-    let api = cluster.api().await;
-    for number in 0..100 {
-        session.execute("update notes set note = 'late'").await;
-        api.create_branch("shop", &CreateBranch::fork(format!("pr-{number}"), "main"))
-            .await
-            .unwrap();
-    }
-
+    session.execute("update notes set note = 'late'").await;
     drop(session);
-    let figure = async |name| cluster.try_figure("compute-1", name).await;
-    let is_idle = async || figure("computes").await == Some(1) && figure("load").await == Some(0);
-    silt_testkit::until("the compute counts as idle", is_idle).await;
+    let api = cluster.api().await;
+    for number in 0..1000 {
+        let fork = CreateBranch::fork(format!("pr-{number}"), "main");
+        let ttl_seconds = (number % 5 > 0).then_some(3600);
+        api.create_branch("shop", &CreateBranch { ttl_seconds, ..fork }).await.unwrap();
+    }
 
     let mut browser = Command::new("/usr/bin/python3");
     browser.arg(repository_file("crates/silt/tests/end_to_end/tools/console.py"));
-    browser
-        .env("SILT_URL", cluster.api_url().await)
-        .env("SILT_TOKEN", cluster.secret("operator.token"));
-    let url = run(browser.env("FORK_AT", early.to_string())).await.success();
-    assert_eq!(Session::connect(&url).await.value("select note from notes").await, "early");
+    browser.env("SILT", Cluster::binary()).env("SILT_URL", cluster.api_url().await);
+    browser.env("SILT_TOKEN", cluster.secret("operator.token"));
+    run(browser.env("FORK_AT", early.to_string())).await.success();
 
     let moment = async |branch| api.branch("shop", branch).await.unwrap().moment;
-    assert!(moment("main").await <= moment("from-console").await);
+    assert!(moment("main").await <= moment("try").await);
 }
 
 async fn get(url: &str, token: &str) -> Option<String> {

@@ -14,12 +14,12 @@ use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use serde::{Deserialize, Serialize};
 use silt_base::{Context, Error, Result, TokenId};
-use tokio_rustls::rustls::crypto::{self, CryptoProvider};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 pub use self::rotation::Rotation;
+use super::public_tls::{Identity, provider};
 use super::{Principal, Token};
 use crate::Role;
 
@@ -99,13 +99,11 @@ impl Secrets {
     }
 
     pub fn tls_server(&self) -> Result<Arc<ServerConfig>> {
-        let key = PrivateKeyDer::from_pem_slice(self.private_key.as_bytes());
-        let config = ServerConfig::builder_with_provider(provider())
-            .with_safe_default_protocol_versions()
-            .map_err(Error::internal)?
-            .with_no_client_auth()
-            .with_single_cert(vec![certificate(&self.certificate)?], key.map_err(Error::invalid)?);
-        Ok(Arc::new(config.map_err(Error::invalid)?))
+        Ok(self.identity()?.config)
+    }
+
+    pub(crate) fn identity(&self) -> Result<Identity> {
+        Identity::new(self.certificate.as_bytes(), self.private_key.as_bytes())
     }
 
     pub fn tls_client(&self) -> Result<Arc<ClientConfig>> {
@@ -128,10 +126,6 @@ impl Secrets {
 fn seed(encoded: Option<&String>) -> Result<Vec<u8>> {
     let encoded = encoded.ok_or_else(|| Error::denied("only controllers hold the signing key"))?;
     BASE64.decode(encoded).map_err(Error::invalid)
-}
-
-fn provider() -> Arc<CryptoProvider> {
-    Arc::new(crypto::aws_lc_rs::default_provider())
 }
 
 fn certificate(pem: &str) -> Result<CertificateDer<'static>> {

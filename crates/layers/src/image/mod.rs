@@ -1,0 +1,145 @@
+//! Images: immutable snapshots of all keys, which tenants fork from.
+//!
+//! An image is stored as a timeline is, with one manifest. It exists once the manifest does. Each of
+//! its runs covers all of its time, and a key's value is that in the last run which has the key.
+
+mod parts;
+
+use std::sync::Arc;
+
+use silt_base::{Error, ErrorKind, ImageId, Key, Lsn, Result, Shard};
+use silt_objects::Objects;
+
+pub use self::parts::ImageParts;
+use crate::Tuning;
+use crate::erasures::Erasures;
+use crate::format::{LayerRecord, Manifest, NewLayer, RunRecord, RunWriter};
+use crate::storage::{Home, Layer, ManifestName, delete_all};
+use crate::store::Shared;
+use crate::timeline::Core;
+use crate::version::{Entry, Kind};
+
+/// The position of every version in an image's layers. The image's own is known only at the end,
+/// and reads report that one.
+const NOMINAL_POSITION: Lsn = Lsn(1);
+
+#[derive(Clone)]
+pub struct Image(pub(crate) Arc<Core>);
+
+impl Image {
+    pub(crate) async fn open(shared: Arc<Shared>, id: ImageId) -> Result<Self> {
+        let fetch = || image_manifest(&shared.objects, id);
+        let manifest = shared.manifest_hedge.race(fetch(), fetch()).await?;
+        let start = manifest.start;
+        let manifest = Some((ManifestName::default(), manifest));
+        Core::new(shared, Home::Image(id), None, start, manifest).map(Self)
+    }
+
+    pub fn position(&self) -> Lsn {
+        self.0.start
+    }
+}
+
+/// Writes an image, holding one layer in memory at a time. After a failure, start a new writer.
+pub struct ImageWriter {
+    objects: Objects,
+    id: ImageId,
+    run: RunWriter,
+    layers: Vec<LayerRecord>,
+    last_key: Option<Key>,
+    /// Set while a layer is neither in `run` nor in `layers`, and for good if its upload fails.
+    is_torn: bool,
+}
+
+impl ImageWriter {
+    pub fn new(objects: Objects, id: ImageId) -> Self {
+        Self::with_tuning(objects, id, Tuning::default())
+    }
+
+    pub fn with_tuning(objects: Objects, id: ImageId, tuning: Tuning) -> Self {
+        let run = RunWriter::new(tuning, Shard::WHOLE, Erasures::default());
+        Self { objects, id, run, layers: Vec::new(), last_key: None, is_torn: false }
+    }
+
+    /// Adds a key that is greater than all before it.
+    pub async fn put(&mut self, key: Key, value: &[u8]) -> Result<()> {
+        self.check_whole()?;
+        if let Some(last) = self.last_key.filter(|last| *last >= key) {
+            return Err(Error::invalid(format_args!("an image got key {key} after {last}")));
+        }
+        self.last_key = Some(key);
+        let (position, kind) = (NOMINAL_POSITION, Kind::Image);
+        let entry = Entry { key, position, kind, bytes: value, follows: None, depth: Some(0) };
+        if let Some(layer) = self.run.push(&entry) {
+            self.is_torn = true;
+            self.layers.push(upload(&self.objects, self.id, layer).await?);
+            self.is_torn = false;
+        }
+        Ok(())
+    }
+
+    /// Makes the image exist. Fails with [`ErrorKind::Conflict`] if another writer was first.
+    pub async fn finish(self, position: Lsn) -> Result<()> {
+        let (objects, id) = (self.objects.clone(), self.id);
+        let manifest = manifest_of(vec![self.into_layers().await?], position)?;
+        match Home::Image(id).put_manifest(&objects, ManifestName::default(), &manifest).await {
+            Err(error) if error.kind() == ErrorKind::Conflict => {
+                resolve_conflict(&objects, id, &manifest).await
+            }
+            result => result,
+        }
+    }
+
+    async fn into_layers(self) -> Result<Vec<LayerRecord>> {
+        self.check_whole()?;
+        let Self { objects, id, run, mut layers, .. } = self;
+        if let Some(layer) = run.finish() {
+            layers.push(upload(&objects, id, layer).await?);
+        }
+        Ok(layers)
+    }
+
+    fn check_whole(&self) -> Result<()> {
+        match self.is_torn {
+            true => Err(Error::invalid("a layer of this image was lost: write it afresh")),
+            false => Ok(()),
+        }
+    }
+}
+
+fn manifest_of(runs: Vec<Vec<LayerRecord>>, position: Lsn) -> Result<Manifest> {
+    if position < NOMINAL_POSITION {
+        return Err(Error::invalid("an image cannot be at position zero"));
+    }
+    let run = |layers| RunRecord { after: Lsn::ZERO, upto: position, layers };
+    let runs = runs.into_iter().map(run).collect();
+    Ok(Manifest { start: position, position, runs, ..Manifest::default() })
+}
+
+async fn upload(objects: &Objects, id: ImageId, layer: NewLayer) -> Result<LayerRecord> {
+    Layer::stored(Home::Image(id), layer.record.clone()).put(objects, layer.bytes).await?;
+    Ok(layer.record)
+}
+
+/// The manifest that was there first may be this writer's own, put by a request that was retried.
+async fn resolve_conflict(objects: &Objects, id: ImageId, ours: &Manifest) -> Result<()> {
+    if image_manifest(objects, id).await?.encode() == ours.encode() {
+        return Ok(());
+    }
+    let layers = ours.runs.iter().flat_map(|run| &run.layers);
+    delete_all(objects, layers.map(|layer| Home::Image(id).layer_path(layer)).collect()).await?;
+    Err(Error::conflict(format_args!("image {id} already exists")))
+}
+
+pub(crate) async fn image_manifest(objects: &Objects, id: ImageId) -> Result<Manifest> {
+    let manifest = Home::Image(id).manifest(objects, ManifestName::default()).await;
+    manifest.map_err(|error| match error.kind() {
+        ErrorKind::NotFound => Error::not_found(format_args!("image {id} does not exist")),
+        _ => error,
+    })
+}
+
+/// Deletes an image, finished or not. It may be repeated.
+pub async fn delete_image(objects: &Objects, id: ImageId) -> Result<()> {
+    Home::Image(id).delete(objects).await
+}

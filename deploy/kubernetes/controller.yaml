@@ -1,0 +1,54 @@
+# Controllers keep nothing. The setting SILT_CONTROLLERS names each of them.
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: {name: controller}
+spec:
+  serviceName: silt-nodes
+  replicas: 2
+  podManagementPolicy: Parallel
+  selector: {matchLabels: &labels {app: silt, role: controller}}
+  template:
+    metadata: {labels: *labels}
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      securityContext: {runAsNonRoot: true, fsGroup: 10001, fsGroupChangePolicy: OnRootMismatch, seccompProfile: {type: RuntimeDefault}}
+      topologySpreadConstraints:
+        - {topologyKey: kubernetes.io/hostname, maxSkew: 1, whenUnsatisfiable: DoNotSchedule, labelSelector: {matchLabels: *labels}}
+        - {topologyKey: topology.kubernetes.io/zone, maxSkew: 1, whenUnsatisfiable: ScheduleAnyway, labelSelector: {matchLabels: *labels}}
+      containers:
+        - name: controller
+          image: silt
+          args: [silt, serve, controller, --name, $(POD), --advertise, $(POD).silt-nodes]
+          env:
+            - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+          envFrom:
+            - configMapRef: {name: silt}
+            - secretRef: {name: silt-object-store}
+          ports:
+            - {name: monitor, containerPort: 7490}
+            - {name: api, containerPort: 7480}
+          readinessProbe: {httpGet: {path: /health, port: monitor, scheme: HTTPS}, periodSeconds: 2}
+          resources: {requests: {memory: 256Mi}}
+          securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
+          volumeMounts:
+            - {name: data, mountPath: /var/lib/silt}
+            - {name: secrets, mountPath: /etc/silt, readOnly: true}
+      volumes:
+        - {name: secrets, secret: {secretName: silt-controller}}
+        - {name: data, emptyDir: {}}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: controller}
+spec:
+  maxUnavailable: 1
+  selector: {matchLabels: {app: silt, role: controller}}
+---
+apiVersion: v1
+kind: Service
+metadata: {name: silt-api}
+spec:
+  selector: {app: silt, role: controller}
+  ports:
+    - {name: api, port: 7480}
