@@ -94,6 +94,20 @@ newest code: [the list below](#the-patches) names the commit for each.
 - [Small faults of 0.1](small-faults.md): ports, a planted bug in a release build, and what our tests had in common.
 - [A review of history](review-of-history.md): two ways to lose a branch, and several leaks.
 
+## Bugs
+
+One file for each: how it showed, its cause, the fix and what that cost, and the test.
+
+### Lost data
+
+### Wrong answers
+
+### Security
+
+### Crashes, hangs and other broken promises
+
+### Faults of the checks
+
 ## The patches
 
 | Patch | Applies to |
