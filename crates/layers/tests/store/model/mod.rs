@@ -264,12 +264,18 @@ impl Cluster {
             owner.clean(&retention).await.unwrap();
             quiesce().await;
             let listed = owner.clean(&retention).await.unwrap().stored_bytes_after;
+            // Only while all that is listed exists does another sum of sizes show an orphan.
+            self.assert_intact(branch).await;
             assert_eq!(self.world.stored_bytes(self.name(branch)).await, listed, "orphans remain");
             for at in retention.points.into_iter().chain([self.pick_kept(branch)]) {
                 self.check(0, branch, at, &keys).await;
             }
-            let scrub = scrub_timeline(&self.world.objects, self.name(branch)).await.unwrap();
-            assert_eq!(scrub.problems, [""; 0]);
+            self.assert_intact(branch).await;
         }
+    }
+
+    async fn assert_intact(&self, branch: usize) {
+        let scrub = scrub_timeline(&self.world.objects, self.name(branch)).await.unwrap();
+        assert_eq!(scrub.problems, [""; 0]);
     }
 }
