@@ -104,9 +104,13 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 
 ### Security
 
+- [Processes that keep forking outran the end of their sandbox](bug-processes-outrun-the-kill.md)
+
 ### Crashes, hangs and other broken promises
 
 ### Faults of the checks
+
+- [The model of the layers called a missing layer an orphan](bug-model-calls-a-missing-layer-an-orphan.md)
 
 ## The patches
 
