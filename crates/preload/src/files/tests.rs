@@ -287,3 +287,26 @@ fn scattered_evicted_pages_that_postgres_hints_at_come_in_few_requests() {
     }
     assert!((1..=11).contains(&files.host.evicted_reads.get()));
 }
+
+/// Other backends set hints in a shared buffer while it is written. Here the write itself changes
+/// its source, which maps the second half of the slot that it goes to.
+#[test]
+#[allow(unsafe_code)]
+fn a_page_that_changes_while_it_is_written_reads_back() {
+    use rustix::mm::{MapFlags, ProtFlags, mmap};
+    const HALF: usize = PAGE_BYTES / 2;
+    let files = files(|_| false);
+    let (mut file, scratch) = (open(&files, "base/5/9_fsm"), &files.host.scratch);
+    let before = [[1; HALF], [2; HALF]].concat();
+    scratch.write_all_at(&before, HALF as u64).unwrap();
+    let (anywhere, length) = (std::ptr::null_mut(), HALF + PAGE_BYTES);
+    // SAFETY: the mapping is new, lies within its file, and is never unmapped.
+    let source = unsafe {
+        let start = mmap(anywhere, length, ProtFlags::READ, MapFlags::SHARED, scratch, 0).unwrap();
+        std::slice::from_raw_parts(start.cast::<u8>().add(HALF), PAGE_BYTES)
+    };
+    file.write(&files, 0, source).unwrap();
+    let mut page = [0; PAGE_BYTES];
+    file.read(&files, 0, &mut page).unwrap();
+    assert!(page[..] == before);
+}

@@ -146,6 +146,10 @@ impl Scratch {
         if block >= BLOCKS_MAX {
             return Err(Errno::FBIG);
         }
+        // Other backends set hints in a shared buffer while it is written, so the slot and its
+        // checksum must come from one copy. The compiler could otherwise read the original again.
+        let mut copy = *page;
+        let page = &*std::hint::black_box(&mut copy);
         // Postgres extends a relation with zeros, and fills the page in its buffers. They take no
         // slot, but this is where it expects to hear of a full disk.
         if *page == [0; PAGE_BYTES] {
