@@ -102,11 +102,15 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 
 ### Wrong answers
 
+- [Postgres ran the library from a disk, unchecked](bug-library-on-disk.md)
+
 ### Security
 
 - [Processes that keep forking outran the end of their sandbox](bug-processes-outrun-the-kill.md)
 
 ### Crashes, hangs and other broken promises
+
+- [A page that changed while it was written ended the compute](bug-page-changed-during-write.md)
 
 ### Faults of the checks
 

@@ -1,7 +1,7 @@
 //! What the host and a launcher say to each other, over two `SOCK_SEQPACKET` sockets.
 //!
 //! On the *setup* socket, the launcher's standard input:
-//! 1. The host sends a [`Plan`], with the descriptors to inherit.
+//! 1. The host sends a [`Plan`], with the descriptors to inherit, and last the provided file.
 //! 2. The main process sends `Ok`, with its pidfd and working directory. The kernel adds its pid.
 //! 3. The host fills the directory and sends `()`.
 //! 4. The socket closes when `execve` succeeds. An `Err` takes the place of 2 or 4 on failure.
@@ -12,7 +12,7 @@
 use std::ffi::CString;
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
 use std::path::PathBuf;
 
 use rustix::net::{
@@ -28,8 +28,11 @@ use crate::protection::{Isolation, Limits, User};
 
 /// The launcher's first argument.
 pub const SUBCOMMAND: &str = "sandbox-launcher";
-/// Where a sandbox with namespaces sees the files that the host provides.
-pub const PROVIDED_MOUNT: &str = "/provided";
+/// Where a sandbox with namespaces has its copy of the file that the host provides.
+pub const PROVIDED_PATH: &str = "/provided/file";
+/// Any other sandbox inherits that file as this descriptor, which lies above all the others.
+pub const PROVIDED_DESCRIPTOR: RawFd = FIRST_INHERITED + DESCRIPTORS_MAX as RawFd;
+pub const FIRST_INHERITED: RawFd = 3;
 pub const DESCRIPTORS_MAX: usize = 64;
 const MESSAGE_BYTES_MAX: usize = 128 << 10;
 
@@ -42,7 +45,6 @@ pub struct Plan {
     pub groups: Groups,
     /// The working directory, or with namespaces an empty one to mount the new root on.
     pub directory: PathBuf,
-    pub provided: PathBuf,
     pub read_only: Vec<PathBuf>,
     pub shared: Option<PathBuf>,
     /// Begins with the program's absolute path.

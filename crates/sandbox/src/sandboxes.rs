@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
 use std::sync::{Arc, OnceLock};
 
+use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use serde::de::DeserializeOwned;
 use silt_base::{Context, Error, Result};
 use tokio::io::Interest;
@@ -24,8 +25,6 @@ use crate::priority::Priority;
 use crate::protection::{Isolation, Limits, Protection, User};
 use crate::protocol::{self, Message, Plan, Report};
 use crate::sandbox::{Lifetime, Owner, Sandbox};
-
-const PROVIDED: &str = "provided";
 
 /// What to run in a sandbox. Its standard input and output are `/dev/null`.
 #[derive(Debug, Default)]
@@ -49,8 +48,10 @@ pub struct Spec {
 
 /// The sandboxes of one host.
 pub struct Sandboxes {
-    /// Holds the provided files, and a directory for each sandbox, named as its cgroups are.
+    /// Holds a directory for each sandbox, named as its cgroups are.
     base: PathBuf,
+    /// Sealed memory.
+    provided: OwnedFd,
     limits: Limits,
     protection: Protection,
     host_groups: Groups,
@@ -122,8 +123,8 @@ impl Sandboxes {
         create_directory(base, 0o711)?;
         let tasks = TaskTracker::new();
         tasks.close();
-        let sandboxes = Self { base: base.into(), limits, protection, host_groups, tasks };
-        create_directory(&base.join(PROVIDED), 0o755)?;
+        let (base, provided) = (base.into(), sealed(&[])?);
+        let sandboxes = Self { base, provided, limits, protection, host_groups, tasks };
         let trial = Spec {
             program: "/bin/sh".into(),
             arguments: vec!["-c".into(), "test -w file".into()],
@@ -145,14 +146,16 @@ impl Sandboxes {
         &self.protection
     }
 
-    /// Stores a file that every sandbox may read and execute, and returns its path there.
-    pub fn provide(&self, name: &str, content: &[u8]) -> Result<PathBuf> {
-        let path = self.base.join(PROVIDED).join(name);
-        let mut file = fs::File::create_new(&path).context(path.display())?;
-        io::Write::write_all(&mut file, content).context(path.display())?;
-        file.set_permissions(Permissions::from_mode(0o555))?;
-        let is_mounted = self.protection.isolation == Isolation::Namespaces;
-        Ok(if is_mounted { Path::new(protocol::PROVIDED_MOUNT).join(name) } else { path })
+    /// Sets the one file that every later sandbox may read and map, and returns its path there.
+    ///
+    /// It is on no disk, which could damage it or forbid its execution.
+    pub fn provide(&mut self, content: &[u8]) -> Result<PathBuf> {
+        self.provided = sealed(content).context("keep a file in memory")?;
+        Ok(match self.protection.isolation {
+            Isolation::Namespaces => protocol::PROVIDED_PATH.into(),
+            // Landlock has no rules for a memfd.
+            _ => format!("/proc/self/fd/{}", protocol::PROVIDED_DESCRIPTOR).into(),
+        })
     }
 
     /// Returns once the program has been executed.
@@ -161,7 +164,8 @@ impl Sandboxes {
         let (setup, their_setup) = protocol::socket_pair()?;
         let (lifeline, their_lifeline) = protocol::socket_pair()?;
         rustix::net::sockopt::set_socket_passcred(&setup, true).map_err(io::Error::from)?;
-        let inherited: Vec<_> = spec.descriptors.iter().map(AsFd::as_fd).collect();
+        let inherited = spec.descriptors.iter().chain([&self.provided]);
+        let inherited = Vec::from_iter(inherited.map(AsFd::as_fd));
         protocol::send(&setup, &plan, &inherited).context("describe a sandbox")?;
         let (setup, lifeline) = (register(setup)?, register(lifeline)?);
 
@@ -223,7 +227,6 @@ impl Sandboxes {
             limits: self.limits,
             groups: self.host_groups.child(&name),
             directory: self.base.join(&name),
-            provided: self.base.join(PROVIDED),
             read_only: spec.read_only.clone(),
             shared: spec.shared.clone(),
             arguments: arguments.map(c_string).collect::<Result<_>>()?,
@@ -265,6 +268,16 @@ fn public_prefix(root: &Path) -> Result<String> {
 fn create_directory(path: &Path, mode: u32) -> Result<()> {
     DirBuilder::new().mode(mode).create(path).context(path.display())?;
     Ok(fs::set_permissions(path, Permissions::from_mode(mode))?)
+}
+
+/// A file in memory that nobody can change.
+fn sealed(content: &[u8]) -> io::Result<OwnedFd> {
+    let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
+    let mut file = fs::File::from(memfd_create("provided", flags)?);
+    io::Write::write_all(&mut file, content)?;
+    let seals = SealFlags::WRITE | SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL;
+    fcntl_add_seals(&file, seals)?;
+    Ok(file.into())
 }
 
 fn random_name() -> String {

@@ -14,6 +14,7 @@ use silt_postgres::Binaries;
 use silt_postgres::directory::Blueprint;
 use silt_preload_protocol::{ControlBlock, ENABLING_VARIABLE, Inherited, PAGE_BYTES, TABLES_BYTES};
 use silt_sandbox::{Limits, Sandbox, Sandboxes, Spec};
+use tokio::io::AsyncReadExt;
 use tokio::process::ChildStderr;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -24,7 +25,6 @@ use crate::termination::Termination;
 
 /// The library that is preloaded into Postgres.
 pub const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/libsilt_preload.so"));
-const LIBRARY_NAME: &str = "libsilt_preload.so";
 const COMPUTES_DIRECTORY: &str = "computes";
 const SANDBOXES_DIRECTORY: &str = "sandboxes";
 const SCRATCH_FILE: &str = "scratch";
@@ -53,8 +53,9 @@ impl Launcher {
         let usual = Limits::default();
         let file_bytes = options.scratch_limit.max(usual.directory_bytes);
         let limits = Limits { memory_bytes: options.compute_memory, file_bytes, ..usual };
-        let sandboxes = Sandboxes::open(&directory.join(SANDBOXES_DIRECTORY), limits).await?;
-        let library = sandboxes.provide(LIBRARY_NAME, LIBRARY)?;
+        let mut sandboxes = Sandboxes::open(&directory.join(SANDBOXES_DIRECTORY), limits).await?;
+        let library = sandboxes.provide(LIBRARY)?;
+        try_library(&sandboxes, &library).await?;
 
         let root = directory.join(COMPUTES_DIRECTORY);
         remove(&root);
@@ -146,6 +147,26 @@ impl Launcher {
             entries: data_directory::blank(blueprint, settings::configuration(&self.options)),
             descriptors,
         }
+    }
+}
+
+/// The dynamic linker only complains of a library that it cannot preload, and goes on without it.
+async fn try_library(sandboxes: &Sandboxes, library: &Path) -> Result<()> {
+    let trial = Spec {
+        program: "/bin/sh".into(),
+        arguments: vec!["-c".into(), ":".into()],
+        environment: vec![("LD_PRELOAD".into(), library.into())],
+        ..Spec::default()
+    };
+    let (mut sandbox, mut complaint) = (sandboxes.spawn(trial).await?, String::new());
+    if let Some(mut stderr) = sandbox.take_stderr() {
+        stderr.read_to_string(&mut complaint).await?;
+    }
+    drop(sandbox);
+    sandboxes.emptied().await;
+    match complaint.lines().find(|line| line.contains(&*library.to_string_lossy())) {
+        Some(line) => Err(Error::invalid(format_args!("no sandbox can load the library: {line}"))),
+        None => Ok(()),
     }
 }
 

@@ -38,8 +38,8 @@ async fn run() -> Result<ExitCode> {
     let directory = Path::new(directory);
     let isolation =
         if isolation == "landlock" { Isolation::Landlock } else { Isolation::Namespaces };
-    let sandboxes = Sandboxes::open_at_most(&directory.join("host"), LIMITS, isolation).await?;
-    let provided = sandboxes.provide("file", b"provided\n")?;
+    let mut sandboxes = Sandboxes::open_at_most(&directory.join("host"), LIMITS, isolation).await?;
+    let provided = sandboxes.provide(b"provided\n")?;
     let spec = || Spec {
         program: program.into(),
         arguments: arguments.to_vec(),

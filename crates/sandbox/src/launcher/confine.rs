@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::fd::{AsFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, OwnedFd};
 
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{self, Gid, PidfdFlags, Resource, Rlimit, Uid};
@@ -12,11 +12,10 @@ use silt_base::{Context, Error, Result};
 
 use super::{filesystem, seccomp, system};
 use crate::protection::{Isolation, User};
-use crate::protocol::{self, Plan, Report};
+use crate::protocol::{self, FIRST_INHERITED, PROVIDED_DESCRIPTOR, Plan, Report};
 
 /// The sandbox waits on the host, so the host goes first.
 const NICENESS_BELOW_HOST: i32 = 5;
-const FIRST_INHERITED: RawFd = 3;
 /// Far below the host's own limit. The kernel lets a process send descriptors only while its user
 /// has fewer in flight than that limit, so a sandbox of the host's user could stop all hand-overs.
 const DESCRIPTORS_MAX: u64 = 4096;
@@ -26,6 +25,7 @@ pub struct Handover {
     pub user: Option<u32>,
     pub cgroups: Vec<File>,
     pub descriptors: Vec<OwnedFd>,
+    pub provided: File,
 }
 
 pub fn execute(plan: &Plan, handover: Handover) -> Result<Infallible> {
@@ -47,7 +47,8 @@ pub fn execute(plan: &Plan, handover: Handover) -> Result<Infallible> {
     seccomp::install(plan.isolation).context("apply seccomp")?;
     protocol::receive::<()>(io::stdin())?.ok_or_else(|| Error::unavailable("the host gave up"))?;
 
-    let setup = place_descriptors(handover.descriptors).context("pass on descriptors")?;
+    let provided = (plan.isolation != Isolation::Namespaces).then_some(handover.provided.into());
+    let setup = place_descriptors(handover.descriptors, provided).context("pass on descriptors")?;
     let execve = system::prepare_execve(&plan.arguments, &plan.environment);
     // The limits come last: this program's allocator may have reserved more than they allow.
     let error = set_limits(plan).err().unwrap_or_else(execve);
@@ -69,11 +70,13 @@ fn drop_privileges(user: Option<u32>) -> io::Result<()> {
 }
 
 /// Returns the setup socket, which `execve` will close. No other descriptor may be used after this.
-fn place_descriptors(descriptors: Vec<OwnedFd>) -> io::Result<OwnedFd> {
-    let above = FIRST_INHERITED + descriptors.len() as RawFd;
+fn place_descriptors(descriptors: Vec<OwnedFd>, provided: Option<OwnedFd>) -> io::Result<OwnedFd> {
+    let above = PROVIDED_DESCRIPTOR + 1;
     let setup = fcntl_dupfd_cloexec(io::stdin(), above)?;
-    let moved = descriptors.into_iter().map(|descriptor| fcntl_dupfd_cloexec(descriptor, above));
-    for (target, source) in (FIRST_INHERITED..).zip(moved.collect::<Result<Vec<_>, _>>()?) {
+    let provided = provided.map(|it| (PROVIDED_DESCRIPTOR, it));
+    let placed = (FIRST_INHERITED..).zip(descriptors).chain(provided);
+    let moved = placed.map(|(target, it)| Ok((target, fcntl_dupfd_cloexec(it, above)?)));
+    for (target, source) in moved.collect::<io::Result<Vec<_>>>()? {
         system::duplicate_onto(source, target)?;
     }
     system::replace_with_null(1)?;

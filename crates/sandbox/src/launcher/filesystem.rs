@@ -4,6 +4,7 @@
 use std::ffi::CString;
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use landlock::{
@@ -16,7 +17,7 @@ use silt_base::{Context, Error, Result};
 
 use super::system;
 use crate::protection::Isolation;
-use crate::protocol::{PROVIDED_MOUNT, Plan};
+use crate::protocol::{PROVIDED_PATH, Plan};
 
 /// Programs, libraries, locales and time zones. Those that a machine lacks are skipped.
 const SYSTEM: [&str; 12] = [
@@ -39,15 +40,15 @@ const WORKING_MOUNT: &str = "/pgdata";
 const FILES_MAX: u32 = 65536;
 
 /// Moves into the working directory, which with namespaces is in a new root.
-pub fn enter(plan: &Plan, user: Option<u32>) -> Result<()> {
+pub fn enter(plan: &Plan, user: Option<u32>, provided: &File) -> Result<()> {
     if plan.isolation == Isolation::Namespaces {
-        return enter_new_root(plan, user);
+        return enter_new_root(plan, user, provided);
     }
     std::env::set_current_dir(&plan.directory)?;
     Ok(user.map_or(Ok(()), |id| std::os::unix::fs::chown(".", Some(id), Some(id)))?)
 }
 
-fn enter_new_root(plan: &Plan, user: Option<u32>) -> Result<()> {
+fn enter_new_root(plan: &Plan, user: Option<u32>, provided: &File) -> Result<()> {
     system::unshare(UnshareFlags::NEWNS | UnshareFlags::NEWIPC).context("create namespaces")?;
     let private = MountPropagationFlags::REC | MountPropagationFlags::PRIVATE;
     mount::mount_change("/", private).map_err(io::Error::from)?;
@@ -70,7 +71,7 @@ fn enter_new_root(plan: &Plan, user: Option<u32>) -> Result<()> {
     if let Some(path) = &plan.shared {
         bind(path, path).context(path.display())?;
     }
-    bind(&plan.provided, Path::new(PROVIDED_MOUNT))?;
+    copy_provided(provided).context(PROVIDED_PATH)?;
     // libpq, as `postgres_fdw` uses it, fails for a user who has no name.
     let group = user.unwrap_or(rustix::process::getegid().as_raw());
     let user = user.unwrap_or(rustix::process::geteuid().as_raw());
@@ -107,6 +108,18 @@ fn bind(source: &Path, target: &Path) -> io::Result<()> {
     Ok(mount::mount_bind_recursive(source, target)?)
 }
 
+/// A memfd cannot be mounted, so it is copied to a tmpfs from which code may be mapped.
+fn copy_provided(provided: &File) -> io::Result<()> {
+    let path = inside(Path::new(PROVIDED_PATH));
+    let directory = path.with_file_name("");
+    fs::create_dir(&directory)?;
+    mount::mount("silt", directory, "tmpfs", MountFlags::NOSUID | MountFlags::NODEV, c"mode=755")?;
+    let mut content = vec![0; provided.metadata()?.len() as usize];
+    // Every launcher shares this descriptor's offset.
+    provided.read_exact_at(&mut content, 0)?;
+    fs::write(path, content)
+}
+
 fn mount_tmpfs(target: &Path, options: String) -> io::Result<()> {
     let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOEXEC;
     Ok(mount::mount("silt", target, "tmpfs", flags, CString::new(options)?.as_c_str())?)
@@ -116,8 +129,7 @@ fn mount_tmpfs(target: &Path, options: String) -> io::Result<()> {
 pub fn restrict_with_landlock(plan: &Plan) -> Result<()> {
     let abi = ABI::V6;
     let system = SYSTEM.iter().chain(&["/etc/passwd"]).map(Path::new);
-    let readable =
-        system.chain(plan.read_only.iter().chain([&plan.provided]).map(PathBuf::as_path));
+    let readable = system.chain(plan.read_only.iter().map(PathBuf::as_path));
     let own =
         AccessFs::from_all(abi) & !(AccessFs::Execute | AccessFs::MakeChar | AccessFs::MakeBlock);
     let restrict = || {

@@ -120,7 +120,7 @@ impl Host {
         let public =
             list(self.path("")).filter(|it| it.file_name().to_string_lossy().starts_with("silt-"));
         let bases = public.map(|it| it.path()).chain([self.path("host/sandboxes")]);
-        bases.flat_map(list).map(|it| it.path()).filter(|it| !it.ends_with("provided")).collect()
+        bases.flat_map(list).map(|it| it.path()).collect()
     }
 }
 
