@@ -103,6 +103,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 ### Wrong answers
 
 - [Postgres ran the library from a disk, unchecked](bug-library-on-disk.md)
+- [A fork of a live head was refused as not kept](bug-live-head-not-kept.md)
 
 ### Security
 

@@ -174,18 +174,33 @@ impl History {
     ) -> Result<Point> {
         let ancestry = self.ancestry_down_to(timeline, position).await?;
         let holder = row_of(transaction, ancestry.last().reference()).await?;
-        let pins = Pin::on_position(holder.id, position);
-        let is_pinned = async {
-            match self.rows.first(&pins).await? {
-                Some(pin) => Ok::<_, Error>(transaction.get(&pin.key()).await?.is_some()),
-                None => Ok(false),
-            }
-        };
+        let is_pinned = self.is_pinned(transaction, holder.id, position);
         if ancestry.is_cut_off(position) || position < holder.horizon && !is_pinned.await? {
             let ancestry = self.ancestry(timeline).await?;
             return Err(ancestry.not_kept(format_args!("{position} is not kept")));
         }
         Ok(Point { timeline: holder, position })
+    }
+
+    /// If so, `transaction` has read one of the pins, and conflicts with its release.
+    async fn is_pinned(
+        &self,
+        transaction: &Transaction,
+        timeline: TimelineId,
+        position: Lsn,
+    ) -> Result<bool> {
+        let (pins, mut released) = (Pin::on_position(timeline, position), Vec::new());
+        loop {
+            // Each listing starts over, since a new pin may sort before one that has been released.
+            let listed = self.rows.page(&pins, None, released.len() + 1).await?;
+            let Some(pin) = listed.into_iter().find(|pin| !released.contains(pin)) else {
+                return Ok(false);
+            };
+            if transaction.get(&pin.key()).await?.is_some() {
+                return Ok(true);
+            }
+            released.push(pin);
+        }
     }
 
     /// The end of the last whole record at or before `position`.

@@ -52,6 +52,25 @@ async fn a_fork_below_the_horizon_loses_to_the_release_of_the_last_pin_there() {
 }
 
 #[tokio::test]
+async fn a_position_stays_kept_when_the_first_of_its_pins_is_released_under_the_reader() {
+    let fixture = Fixture::new().await;
+    let Fixture { controller: Controller { rows, history, .. }, main, .. } = &fixture;
+    let [released, lasting] =
+        [1, 2].map(|id| Pin { timeline: main.id, position: Lsn(150), holder: Holder(id) });
+    fixture.put(&lasting).await;
+    fixture.raise_horizon(200).await;
+    let fixture = &fixture;
+    let resolve = rows.transact(|transaction| async move {
+        // The listing has the pin, the transaction finds it gone, and that is then current.
+        transaction.prefetch(released.key()).await?;
+        fixture.put(&released).await;
+        let point = history.kept_point(&transaction, main, lasting.position).await;
+        rows.write(|it| it.delete(released.key())).await.and(point)
+    });
+    resolve.await.unwrap();
+}
+
+#[tokio::test]
 async fn cleanup_sees_every_pin_below_the_horizon_however_many_share_a_position() {
     let fixture = Fixture::new().await;
     let positions = (0..2500).map(|index| Lsn(101 + index / 7));
