@@ -100,6 +100,10 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 
 ### Lost data
 
+- [Uploads into an empty mount point were confirmed](bug-unmounted-object-store.md)
+- [A starting controller marked an empty mount point as the cluster's](bug-empty-store-adopted.md)
+- [Acceptors trimmed on an object that was only listed](bug-listing-taken-for-proof.md)
+
 ### Wrong answers
 
 - [Postgres ran the library from a disk, unchecked](bug-library-on-disk.md)

@@ -103,6 +103,7 @@ impl AuditLog {
         let path = object(&last.log, &format!("{}-from-{}.jsonl", last.event.id, first.event.id));
         let lines: String = batch.iter().map(line).collect();
         self.objects.put(&path, lines.into()).await.map_err(classify)?;
+        // The rows go on the word of our own put, never of an object that was found.
         for entries in batch.chunks(DELETIONS_PER_TRANSACTION) {
             let keys = entries.iter().map(Row::key);
             self.rows.write(|transaction| keys.for_each(|key| transaction.delete(key))).await?;

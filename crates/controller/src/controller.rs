@@ -81,7 +81,8 @@ impl Controller {
     ) -> Self {
         let witness =
             Witness::new(node.name(), &rows, objects.clone(), options.lost_catalog_edition);
-        let foundation = Arc::new(Foundation::new(rows.clone(), objects.clone(), witness));
+        let foundation =
+            Arc::new(Foundation::new(node.clone(), rows.clone(), objects.clone(), witness));
         let shared = Shared::new(&node, rows, objects, options);
         let logins = Arc::new(shared.logins(&node, options));
         let uploader = Arc::new(shared.uploader());

@@ -50,7 +50,7 @@ use silt_wire::health::Check;
 /// Serves until the node is asked to stop.
 pub async fn run(node: Node, options: Options) -> Result<()> {
     let rows = rows::Rows::new(options.open_catalog(node.options()).await?);
-    let objects = silt_objects::open(node.object_store()?)?;
+    let objects = silt_objects::open_for_cluster(node.object_store()?, node.cluster_id())?;
     let litter = silt_objects::Litter::of(node.object_store()?);
     let controller = Arc::new(Controller::new(node.clone(), rows, objects, litter, &options));
     let checked = match controller.foundation.check_catalog().await {

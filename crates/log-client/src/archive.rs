@@ -19,7 +19,7 @@ use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
 use silt_base::{Context, Error, ErrorKind, Lsn, Result, TenantId, TimelineId, checksum};
-use silt_objects::{Objects, classify, timeline_prefix};
+use silt_objects::{Objects, classify, make_durable, timeline_prefix};
 
 const MAGIC: &[u8; 8] = b"SILT-LOG";
 const VERSION: u32 = 1;
@@ -38,21 +38,29 @@ pub async fn put(
     objects.put(&path(tenant, timeline, &range), payload).await.map(drop).map_err(classify)
 }
 
-/// How far the archive reaches without a gap from `from`.
+/// How far the archive reaches without a gap from `from`, in objects that will last. A listing
+/// alone would not prove that: it shows the object of a put that is about to fail.
 pub async fn reach(
     objects: &Objects,
     tenant: TenantId,
     timeline: TimelineId,
     from: Lsn,
 ) -> Result<Lsn> {
-    let extend = |reached: Lsn, range: Range<Lsn>| match range.contains(&reached) {
-        true => range.end,
-        false => reached,
-    };
-    Ok(list(objects, tenant, timeline).await?.into_iter().fold(from, extend))
+    let mut reached = from;
+    for range in list(objects, tenant, timeline).await? {
+        if range.contains(&reached) {
+            match make_durable(objects, &path(tenant, timeline, &range)).await {
+                Ok(()) => reached = range.end,
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+    Ok(reached)
 }
 
-/// Deletes the objects that end at or before `position`.
+/// Deletes the objects that end at or before `position`. The caller has the catalog's word that all
+/// shards have uploaded that far, or that the timeline is deleted.
 pub async fn discard_before(
     objects: &Objects,
     tenant: TenantId,
@@ -154,6 +162,19 @@ mod tests {
         discard_before(&objects, TENANT, TIMELINE, Lsn(24)).await.unwrap();
         let left = list(&objects, TENANT, TIMELINE).await.unwrap();
         assert_eq!(left, [Lsn(15)..Lsn(25), Lsn(30)..Lsn(35)]);
+    }
+
+    #[tokio::test]
+    async fn an_object_that_is_only_listed_does_not_count() {
+        let directory = tempfile::tempdir().unwrap();
+        let location = directory.path().to_str().unwrap();
+        let peer = silt_objects::open(location).unwrap();
+        silt_objects::claim(&peer, 1).await.unwrap();
+        put(&peer, TENANT, TIMELINE, Lsn(10), vec![7; 10].into()).await.unwrap();
+        // This handle lists, and can make nothing durable.
+        let objects = silt_objects::open_for_cluster(location, || None).unwrap();
+        assert_eq!(list(&objects, TENANT, TIMELINE).await.unwrap().len(), 1);
+        reach(&objects, TENANT, TIMELINE, Lsn(10)).await.unwrap_err();
     }
 
     #[test]

@@ -1,4 +1,12 @@
-//! Opens object storage, a local directory or S3, so that a finished put is durable.
+//! Opens object storage, a local directory or S3, so that its answers can be relied on.
+//!
+//! WAL is trimmed, objects are deleted and rows are dropped on these answers. Through
+//! [`open_for_cluster`]:
+//!
+//! - A put that succeeded is durable, in the store that has the cluster's mark.
+//! - "Not found", a listing and a deletion are that store's, and never an empty mount point's.
+//! - An object that is listed or read may be that of a put which is failing, and may vanish again.
+//!   Only [`make_durable`] proves that another node's put will last.
 //!
 //! The layout of the store:
 //!
@@ -9,23 +17,28 @@
 //! | `tenants/<tenant>/<timeline>/<shard>/` | layers and manifests | the shard's owner |
 //! | `tenants/<tenant>/<timeline>/log/` | log that page servers have not uploaded yet | acceptors |
 
+mod bucket;
+mod directory;
 mod hedge;
 mod identity;
 mod litter;
+#[cfg(test)]
+mod tests;
 
 use std::error::Error as _;
-use std::os::unix::fs::DirBuilderExt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
+use object_store::{ClientConfigKey, GetOptions, ObjectStore, RetryConfig};
 use silt_base::{Context, Error, ImageId, Result, TenantId, TimelineId};
 
+use self::bucket::Bucket;
+use self::directory::{Directory, SyncFolder};
 pub use self::hedge::Hedge;
+use self::identity::Guard;
 pub use self::identity::{check_identity, claim};
 pub use self::litter::Litter;
 
@@ -33,15 +46,37 @@ const S3_SCHEME: &str = "s3://";
 
 pub type Objects = Arc<dyn ObjectStore>;
 
-/// Opens a directory, or `s3://bucket/prefix` with the usual `AWS_*` environment variables.
-pub fn open(location: &str) -> Result<Objects> {
-    let Some(bucket_and_prefix) = location.strip_prefix(S3_SCHEME) else {
-        let created = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(location);
-        created.context(format_args!("create {location}"))?;
-        let store = LocalFileSystem::new_with_prefix(location).map_err(Error::invalid)?;
-        return Ok(Arc::new(store.with_fsync(true)));
-    };
+/// Opens a node's store, with no I/O: a directory, or `s3://bucket/prefix` with the usual `AWS_*`
+/// environment variables.
+///
+/// Requests fail, as in an outage, while the store lacks the mark of `cluster_id`. As long as that
+/// is not known, any cluster's store may be read, and none written.
+pub fn open_for_cluster(
+    location: &str,
+    cluster_id: impl Fn() -> Option<u128> + Send + Sync + 'static,
+) -> Result<Objects> {
     check_settings(location)?;
+    let guard = Guard::new(location, cluster_id);
+    Ok(match location.strip_prefix(S3_SCHEME) {
+        Some(bucket) => Arc::new(Bucket::new(open_s3(bucket)?, guard)),
+        None => Arc::new(Directory::new(location, Some(guard))),
+    })
+}
+
+/// Opens a directory whatever mark it has, for tests and benchmarks. No node may use this.
+pub fn open(directory: &str) -> Result<Objects> {
+    std::fs::create_dir_all(directory).context(format_args!("create {directory}"))?;
+    Ok(Arc::new(Directory::new(directory, None)))
+}
+
+/// Returns once an object that was seen is as durable as if this node had put it.
+pub async fn make_durable(objects: &Objects, path: &Path) -> Result<()> {
+    let mut options = GetOptions { head: true, ..GetOptions::default() };
+    options.extensions.insert(SyncFolder);
+    objects.get_opts(path, options).await.map(drop).map_err(classify)
+}
+
+fn open_s3(bucket_and_prefix: &str) -> Result<Objects> {
     let (bucket, prefix) = bucket_and_prefix.split_once('/').unwrap_or((bucket_and_prefix, ""));
     // Callers have deadlines and retries of their own, so give up much sooner than the default.
     let retry = RetryConfig {
@@ -96,6 +131,14 @@ pub fn classify(error: object_store::Error) -> Error {
             Error::unavailable(format_args!("object storage: {text}{}", root.unwrap_or_default()))
         }
     }
+}
+
+fn failure(cause: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> object_store::Error {
+    object_store::Error::Generic { store: "storage", source: cause.into() }
+}
+
+fn unsupported<T>() -> object_store::Result<T> {
+    Err(object_store::Error::NotSupported { source: "Silt makes no such request".into() })
 }
 
 pub fn image_prefix(image: ImageId) -> Path {

@@ -48,7 +48,7 @@ fn tidy(path: &Path, age: Duration) -> io::Result<()> {
 }
 
 /// The store writes to `<name>#<number>`, and allows no object such a name.
-fn is_staging(path: &Path) -> bool {
+pub(crate) fn is_staging(path: &Path) -> bool {
     let suffix = path.file_name().and_then(|name| Some(name.to_str()?.rsplit_once('#')?.1));
     suffix.is_some_and(|suffix| suffix.parse::<u64>().is_ok())
 }

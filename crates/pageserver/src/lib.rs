@@ -42,7 +42,7 @@ use crate::service::PageServer;
 
 /// Serves until the node is asked to stop.
 pub async fn run(node: Node, options: Options) -> Result<()> {
-    let objects = silt_objects::open(node.object_store()?)?;
+    let objects = silt_objects::open_for_cluster(node.object_store()?, node.cluster_id())?;
     let store = Store::new(objects.clone(), Arc::new(Replayer), options.for_layers(node.dir()))?;
     let (workshop, _threads) = Workshop::start(&node, objects, options.ingest_threads())?;
     let residents = Arc::new(Residents::new(&node, store.clone(), workshop, &options));

@@ -38,7 +38,7 @@ impl Claims {
             return Ok(generation);
         }
         claims.remove(&name.shard);
-        // An upload to the wrong store would be confirmed, and its WAL trimmed.
+        // A claim deposes the last owner, which is of no use to one that cannot upload.
         node.health().require(Check::ObjectStorage).await?;
         let generation = node.control().claim_shard(node.name(), name.tenant, name.shard).await?;
         tracing::info!(tenant = %name.tenant, shard = %name.shard, %generation, "claimed a shard");
@@ -90,6 +90,9 @@ impl Ownership {
     }
 
     /// Uploads all that is ingested, and returns the position up to which log may now be trimmed.
+    ///
+    /// The proof: a put succeeds only once it is durable in the cluster's store, and this tenure's
+    /// own manifest was put after every layer that it lists.
     pub async fn upload(&self) -> Result<Lsn> {
         self.as_owner(|owner| async move {
             let uploaded = owner.upload().await?;

@@ -7,6 +7,7 @@
 //! - [`http`] serves users and monitoring systems.
 //! - [`Node`] ties them together for one process: its port, its peers and its heartbeat.
 
+mod cluster_id;
 mod controllers;
 mod directory;
 pub mod health;

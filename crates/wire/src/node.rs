@@ -11,6 +11,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
+use crate::cluster_id::ClusterId;
 use crate::controllers::Controllers;
 use crate::health::peers::{self, Pings};
 use crate::health::{Check, Health, probe_disk};
@@ -79,6 +80,7 @@ struct Inner {
     listener: Mutex<Option<TcpListener>>,
     dialer: Dialer,
     controllers: Controllers,
+    cluster_id: ClusterId,
     health: Health,
     status: Mutex<NodeStatus>,
     is_serving: watch::Sender<bool>,
@@ -99,6 +101,7 @@ impl Node {
             greeter: Greeter { name: options.name, role, secrets, tls: tls.map(Into::into) },
             listener: Mutex::new(Some(listener)),
             controllers: Controllers::new(options.name, role, &options.controllers, &dialer),
+            cluster_id: ClusterId::stored_in(options.dir.join("cluster-id")),
             health: Health::default(),
             dialer,
             status: Mutex::default(),
@@ -108,6 +111,9 @@ impl Node {
         }));
         node.spawn(node.health().clone().keep_time());
         node.spawn(node.clone().send_heartbeats());
+        if matches!(role, Role::Acceptor | Role::PageServer) {
+            node.spawn(node.clone().follow_cluster_id());
+        }
         if matches!(role, Role::Acceptor | Role::PageServer | Role::Compute) {
             node.watch_disk();
         }
@@ -183,6 +189,17 @@ impl Node {
     pub fn object_store(&self) -> Result<&str> {
         let location = self.0.options.object_store.as_deref();
         location.ok_or_else(|| Error::invalid(format!("a {} needs --object-store", self.role())))
+    }
+
+    /// Tells what this node's object storage must be marked with, as far as that is known.
+    pub fn cluster_id(&self) -> impl Fn() -> Option<u128> + Send + Sync + use<> {
+        let node = self.clone();
+        move || node.0.cluster_id.get()
+    }
+
+    /// A controller reads the id in its catalog. Other nodes hear it from controllers.
+    pub fn learn_cluster_id(&self, id: u128) {
+        self.0.cluster_id.learn(id);
     }
 
     pub fn status(&self) -> NodeStatus {
@@ -261,6 +278,14 @@ impl Node {
     /// Runs a task until the node stops.
     fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         tokio::spawn(self.stopping().clone().run_until_cancelled_owned(task));
+    }
+
+    async fn follow_cluster_id(self) {
+        let mut heard = self.controllers().cluster_id();
+        loop {
+            heard.borrow_and_update().inspect(|&id| self.learn_cluster_id(id));
+            let _ = heard.changed().await;
+        }
     }
 
     async fn send_heartbeats(self) {

@@ -45,7 +45,8 @@ impl Duties {
         if let Some(objects) = self.objects.get() {
             return Ok(objects);
         }
-        let opened = silt_objects::open(self.node.object_store()?)?;
+        let opened =
+            silt_objects::open_for_cluster(self.node.object_store()?, self.node.cluster_id())?;
         Ok(self.objects.get_or_init(|| opened))
     }
 

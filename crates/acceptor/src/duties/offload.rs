@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 use futures::{StreamExt, TryStreamExt, stream};
 use silt_base::{Error, Lsn, Result};
 use silt_log_client::archive;
-use silt_wire::health::Check;
 use tokio::time::{sleep, timeout};
 
 use super::Duties;
@@ -78,9 +77,10 @@ impl Duties {
     }
 
     /// Makes the archive reach what was committed, dropping our copy step by step.
+    ///
+    /// Each byte that is dropped is in an object that our own put, or [`archive::reach`], has made
+    /// durable in the cluster's store.
     async fn offload(&self, Holding { id, status, .. }: Holding) -> Result<()> {
-        // In the wrong store, this log would be lost to everyone else.
-        self.node.health().require(Check::ObjectStorage).await?;
         let mut archived = status.trimmed;
         while archived < status.commit {
             archived = archive::reach(self.objects()?, id.tenant, id.timeline, archived).await?;

@@ -22,6 +22,7 @@ use tokio::task::JoinHandle;
 pub const START: Lsn = Lsn(1 << 24);
 /// An address at which nothing listens.
 pub const NOWHERE: &str = "127.0.0.1:1";
+const CLUSTER_ID: u128 = 7;
 const PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct Group {
@@ -76,7 +77,8 @@ impl Group {
             controllers: Vec::new(),
             cuts: Vec::new(),
         };
-        std::fs::create_dir(group.objects_dir()).unwrap();
+        let objects = silt_objects::open(group.objects_dir().to_str().unwrap()).unwrap();
+        silt_objects::claim(&objects, CLUSTER_ID).await.unwrap();
         (0..3).for_each(|index| group.start_node(index));
         for index in 0..3 {
             let member = group.member(index).await;
@@ -114,6 +116,7 @@ impl Group {
         place.object_store = Some(self.objects_dir().display().to_string());
         place.controllers = self.controllers.clone();
         let node = Node::start(Role::Acceptor, place, secrets).unwrap();
+        node.learn_cluster_id(CLUSTER_ID);
         self.share_addresses(Some(&node));
         let task = tokio::spawn(silt_acceptor::run(node.clone(), options));
         self.running[index] = Some((node, task));

@@ -92,3 +92,21 @@ async fn without_object_storage_the_heavy_tenant_is_refused_and_later_resumes() 
     group.check(&heavy).await;
     group.check(&light).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_log_is_moved_to_an_empty_mount_point() {
+    let group = Group::start(LIMIT).await;
+    let mut timeline = group.timeline();
+    let (mount_point, volume) = (group.objects_dir(), group.objects_dir().with_file_name("volume"));
+    fs::rename(&mount_point, &volume).unwrap();
+    fs::create_dir(&mount_point).unwrap();
+    timeline.write(1, 10 << 20).await;
+    // Time for several attempts by each member.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    fs::rename(&volume, &mount_point).expect("the mount point is still empty");
+    until("the log has moved", async || {
+        group.status(0, &timeline).await.is_some_and(|it| it.trimmed == timeline.end())
+    })
+    .await;
+    group.check(&timeline).await;
+}

@@ -10,15 +10,21 @@ use silt_base::{Error, ErrorKind, ImageId, Result};
 use silt_layers::ImageWriter;
 use silt_objects::Objects;
 use silt_postgres::image::DirectoryImage;
+use silt_wire::Node;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 pub use self::witness::Witness;
-use crate::rows::{Cluster, ClusterId, Image, Key, Rows};
+use crate::rows::{Cluster, ClusterId, Founder, Image, Key, Rows};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const IMAGE_PATIENCE: Duration = Duration::from_secs(30);
+/// How long, and how often, a controller looks for the mark that a new cluster's founder is making.
+const MARK_PATIENCE: Duration = Duration::from_secs(3);
+const MARK_PAUSE: Duration = Duration::from_millis(20);
 
 pub struct Foundation {
+    node: Node,
     rows: Rows,
     objects: Objects,
     pub witness: Witness,
@@ -29,9 +35,9 @@ pub struct Foundation {
 }
 
 impl Foundation {
-    pub fn new(rows: Rows, objects: Objects, witness: Witness) -> Self {
+    pub fn new(node: Node, rows: Rows, objects: Objects, witness: Witness) -> Self {
         let (cluster_id, image) = Default::default();
-        Self { rows: rows.unguarded(), objects, witness, cluster_id, image }
+        Self { node, rows: rows.unguarded(), objects, witness, cluster_id, image }
     }
 
     pub fn cluster_id(&self) -> Option<u128> {
@@ -52,7 +58,7 @@ impl Foundation {
     /// Opens the catalog for use, or says why it cannot be opened now.
     pub async fn check_catalog(&self) -> Result<()> {
         let check = async {
-            self.claim_objects(self.update_cluster(None).await?.id).await?;
+            self.check_objects(self.update_cluster(None).await?).await?;
             self.witness.vouch().await
         };
         let verdict = check.await;
@@ -112,7 +118,10 @@ impl Foundation {
                     return Ok(cluster);
                 }
                 Some(cluster) => Cluster { empty_image: image, ..cluster },
-                None => Cluster { id: ClusterId(rand::random()), empty_image: image },
+                None => {
+                    transaction.put(&Founder(self.node.name()));
+                    Cluster { id: ClusterId(rand::random()), empty_image: image }
+                }
             };
             transaction.put(&cluster);
             Ok(cluster)
@@ -120,13 +129,37 @@ impl Foundation {
         update.await
     }
 
-    async fn claim_objects(&self, ClusterId(cluster): ClusterId) -> Result<()> {
-        match silt_objects::claim(&self.objects, cluster).await {
+    /// An unmarked store may be an empty mount point. So a cluster marks one store, once: through
+    /// the controller that made its row, and before it has stored anything.
+    async fn check_objects(&self, cluster: Cluster) -> Result<()> {
+        let (ClusterId(id), is_new) = (cluster.id, cluster.empty_image.is_none());
+        self.node.learn_cluster_id(id);
+        let founder = self.rows.get(&Key::<Founder>::all()).await?;
+        let is_founder = founder.is_none_or(|Founder(name)| name == self.node.name());
+        let deadline = Instant::now() + MARK_PATIENCE;
+        let outcome = loop {
+            if is_new && is_founder {
+                break silt_objects::claim(&self.objects, id).await;
+            }
+            match silt_objects::check_identity(&self.objects, Some(id)).await {
+                Err(_) if is_new && Instant::now() < deadline => {
+                    tokio::time::sleep(MARK_PAUSE).await;
+                }
+                outcome => break outcome,
+            }
+        };
+        match outcome {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                Err(Error::unavailable(format_args!(
+                    "this is not the object storage of cluster {id:032x}: {error}. Mount it, or \
+                     check --object-store"
+                )))
+            }
             Err(error) if error.kind() == ErrorKind::Conflict => Err(Error::conflict(
                 "the object storage belongs to another catalog: restore that catalog, check \
                  --etcd and --etcd-namespace, or give an empty --object-store",
             )),
-            outcome => outcome.inspect(|()| _ = self.cluster_id.set(cluster)),
+            outcome => outcome.inspect(|()| _ = self.cluster_id.set(id)),
         }
     }
 

@@ -1,6 +1,7 @@
-//! The two rows about the whole cluster.
+//! The rows about the whole cluster.
 
 use serde::{Deserialize, Serialize};
+use silt_base::NodeName;
 
 use super::{Image, Key, Row};
 
@@ -17,6 +18,18 @@ pub struct Cluster {
 
 impl Row for Cluster {
     const TABLE: &str = "cluster";
+
+    fn key(&self) -> Key<Self> {
+        Key::all()
+    }
+}
+
+/// The controller that made the cluster's row. No other marks object storage as the cluster's.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Founder(pub NodeName);
+
+impl Row for Founder {
+    const TABLE: &str = "founder";
 
     fn key(&self) -> Key<Self> {
         Key::all()

@@ -2,6 +2,7 @@
 //! that has no other node to talk to.
 
 mod fixture;
+mod object_storage;
 mod old_restores;
 mod round_trips;
 mod safeguards;

@@ -118,6 +118,7 @@ impl Reclaimer {
         remove.await
     }
 
+    /// An empty listing proves that nothing is left, since only the cluster's store gives one.
     async fn delete_objects(&self, prefix: &Path) -> Result<()> {
         let paths = self.objects.list(Some(prefix)).map_ok(|object| object.location).boxed();
         let mut deletions = self.objects.delete_stream(paths);

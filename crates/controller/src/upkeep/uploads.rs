@@ -138,6 +138,8 @@ impl Uploader {
 
     /// Records an upload, in the transaction that finds its generation to be the newest. Returns
     /// the shard's furthest.
+    ///
+    /// The owner's word is proof enough: its puts succeed only in the cluster's store, durably.
     pub async fn confirm(
         &self,
         reference: TimelineRef,

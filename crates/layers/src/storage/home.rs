@@ -84,6 +84,9 @@ impl Home {
     }
 
     /// The newest manifest, unless there is none or it is the one called `known`.
+    ///
+    /// "None" is the cluster's store's answer, or this fails. The manifest may yet vanish, if its
+    /// put is failing, so nothing is trimmed or deleted on it: an owner first puts its own.
     pub async fn newest_manifest(
         self,
         objects: &Objects,

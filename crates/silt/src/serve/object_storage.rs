@@ -1,7 +1,8 @@
 //! Checks that an acceptor's or a page server's object storage is the cluster's.
 //!
 //! Neither waits for this to start, since commits and reads must go on while object storage or the
-//! controllers are down. But neither writes there until the check has passed.
+//! controllers are down. The check tells the operator and the controllers. It guards no data: each
+//! request does that for itself.
 
 use std::sync::{Arc, OnceLock};
 
@@ -65,13 +66,14 @@ impl Probe {
         outcome
     }
 
-    /// A directory may be on a mount that hangs.
+    /// Setting up a client for S3 reads files.
     async fn open(&self) -> Result<Objects> {
         if let Some(objects) = self.objects.get() {
             return Ok(objects.clone());
         }
-        let location = self.location.clone();
-        let opened = tokio::task::spawn_blocking(move || silt_objects::open(&location)).await;
+        let (location, cluster_id) = (self.location.clone(), self.node.cluster_id());
+        let open = move || silt_objects::open_for_cluster(&location, cluster_id);
+        let opened = tokio::task::spawn_blocking(open).await;
         let opened = opened.map_err(Error::internal)??;
         Ok(self.objects.get_or_init(|| opened).clone())
     }

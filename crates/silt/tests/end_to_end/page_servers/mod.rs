@@ -5,5 +5,6 @@ mod failover;
 mod history;
 mod insider;
 mod limits;
+mod mounts;
 mod neighbours;
 mod support;

@@ -1,0 +1,29 @@
+//! Which store a controller takes for the cluster's.
+
+use super::*;
+use crate::rows::{Cluster, Founder, Image, Key};
+
+async fn assert_that_an_unmarked_store_is_left_alone(fixture: &Fixture, objects: &Objects) {
+    objects.delete(&"cluster".into()).await.unwrap();
+    let verdict = fixture.controller.foundation.check_catalog().await;
+    assert_eq!(kind(verdict), Some(ErrorKind::Unavailable));
+    assert!(objects.head(&"cluster".into()).await.is_err());
+}
+
+#[tokio::test]
+async fn a_cluster_that_has_stored_something_adopts_no_empty_store() {
+    let objects: Objects = Arc::new(InMemory::new());
+    let fixture = Fixture::with_objects(objects.clone()).await;
+    let cluster = fixture.controller.rows.get(&Key::<Cluster>::all()).await.unwrap().unwrap();
+    let empty_image = Some(Image { id: fixture.tenant.facts.image, position: START });
+    fixture.put(&Cluster { empty_image, ..cluster }).await;
+    assert_that_an_unmarked_store_is_left_alone(&fixture, &objects).await;
+}
+
+#[tokio::test]
+async fn only_one_controller_marks_a_new_clusters_store() {
+    let objects: Objects = Arc::new(InMemory::new());
+    let fixture = Fixture::with_objects(objects.clone()).await;
+    fixture.put(&Founder(name("another"))).await;
+    assert_that_an_unmarked_store_is_left_alone(&fixture, &objects).await;
+}

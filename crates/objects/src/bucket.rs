@@ -1,0 +1,120 @@
+//! Object storage in S3, where a wrong endpoint or bucket answers just as the right one does.
+//!
+//! No request can be tied to another there, so the mark is read anew after each answer that
+//! somebody may act on: a put, a listing or "not found". It is read before a series of deletions.
+
+use std::fmt;
+use std::sync::Arc;
+
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryFutureExt};
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+use tokio::sync::OnceCell;
+
+use crate::directory::SyncFolder;
+use crate::identity::{Access, Guard, is_mark, read_mark};
+use crate::{Objects, unsupported};
+
+type Listing = BoxStream<'static, Result<ObjectMeta>>;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Bucket {
+    objects: Objects,
+    guard: Guard,
+    /// Set once a put was admitted. Until then none is sent, to spare another cluster's store.
+    was_admitted: Arc<OnceCell<()>>,
+}
+
+impl Bucket {
+    pub fn new(objects: Objects, guard: Guard) -> Self {
+        Self { objects, guard, was_admitted: Arc::default() }
+    }
+
+    async fn admit(self, access: Access) -> Result<()> {
+        self.guard.admit(read_mark(&self.objects).await?.as_deref(), access)
+    }
+
+    /// Ends `listing` with an error, unless the store then has the mark.
+    fn admit_listing(&self, listing: Listing) -> Listing {
+        let verdict = self.clone().admit(Access::Read).map_ok(|()| stream::empty());
+        listing.chain(verdict.try_flatten_stream()).boxed()
+    }
+}
+
+impl fmt::Display for Bucket {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.objects.fmt(formatter)
+    }
+}
+
+#[async_trait::async_trait]
+impl ObjectStore for Bucket {
+    async fn put_opts(&self, path: &Path, bytes: PutPayload, how: PutOptions) -> Result<PutResult> {
+        if is_mark(path) {
+            return self.objects.put_opts(path, bytes, how).await;
+        }
+        self.was_admitted.get_or_try_init(|| self.clone().admit(Access::Write)).await?;
+        let put = self.objects.put_opts(path, bytes, how).await;
+        if matches!(put, Ok(_) | Err(Error::AlreadyExists { .. } | Error::NotFound { .. })) {
+            self.clone().admit(Access::Write).await?;
+        }
+        put
+    }
+
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        let must_last = options.extensions.get::<SyncFolder>().is_some();
+        let found = self.objects.get_opts(path, options).await;
+        if must_last {
+            // S3 shows an object only once it is durable.
+            self.clone().admit(Access::Write).await?;
+        } else if matches!(found, Err(Error::NotFound { .. })) && !is_mark(path) {
+            self.clone().admit(Access::Read).await?;
+        }
+        found
+    }
+
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        let bucket = self.clone();
+        let deletions = async move {
+            let mut paths = paths.peekable();
+            if std::pin::Pin::new(&mut paths).peek().await.is_none() {
+                return Ok::<_, Error>(stream::empty().boxed());
+            }
+            bucket.clone().admit(Access::Write).await?;
+            Ok(bucket.objects.delete_stream(paths.boxed()))
+        };
+        deletions.try_flatten_stream().boxed()
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> Listing {
+        self.admit_listing(self.objects.list(prefix))
+    }
+
+    fn list_with_offset(&self, prefix: Option<&Path>, offset: &Path) -> Listing {
+        self.admit_listing(self.objects.list_with_offset(prefix, offset))
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        let listing = self.objects.list_with_delimiter(prefix).await?;
+        self.clone().admit(Access::Read).await.map(|()| listing)
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        _: &Path,
+        _: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        unsupported()
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
+        unsupported()
+    }
+}
