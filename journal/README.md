@@ -108,6 +108,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 
 - [Postgres ran the library from a disk, unchecked](bug-library-on-disk.md)
 - [A fork of a live head was refused as not kept](bug-live-head-not-kept.md)
+- [A late list of changes left an erased page in the host's cache](bug-late-list-of-changes.md)
 
 ### Security
 

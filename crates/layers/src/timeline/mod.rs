@@ -146,6 +146,7 @@ impl Timeline {
 
     /// A set of at most `ranges_max` ranges that has every key which was written or erased after
     /// `after` and up to `upto`, and may have others. `after` is not before this timeline's start.
+    /// From the start itself, it may lack a key that is absent there and at every LSN still kept.
     pub async fn changes(&self, after: Lsn, upto: Lsn, ranges_max: usize) -> Result<KeySet> {
         self.core.changes(after, upto, ranges_max).await
     }

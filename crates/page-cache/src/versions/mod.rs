@@ -119,14 +119,18 @@ impl Versions {
         self.history.changed_after(lsn, bounds)
     }
 
-    /// Raises K to `upto`. `changed` has every key that changed after `after`, which K has reached,
-    /// and up to there. Returns how many entries it has closed.
+    /// Raises K to `upto`. `changed` is a page server's list for `after`, which K has reached, up
+    /// to there. Returns how many entries it has closed.
     pub fn advance(&mut self, after: Lsn, upto: Lsn, changed: KeySet) -> usize {
         let known_through = self.history.known_through();
         assert!(after <= known_through, "nothing is known between {known_through} and {after}");
         if upto <= known_through {
             return 0;
         }
+        // The list may lack a key that was both made and erased after `after`. If K has risen while
+        // the list was on its way, that key may have an entry, and then the history has the key.
+        let meanwhile = self.history.changed_after(after, Key::MIN..=Key::MAX);
+        let changed = changed.union(meanwhile.ranges().iter().cloned());
         let mut outdated = self.table.entries_of(&changed);
         outdated.retain(|(_, entry)| entry.is_open && entry.until < upto.0);
         let last = if planted::is_on("changed-page-is-closed-late") { upto } else { known_through };
