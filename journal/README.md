@@ -113,6 +113,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 ### Security
 
 - [Processes that keep forking outran the end of their sandbox](bug-processes-outrun-the-kill.md)
+- [A fork could fill its host's memory for good](bug-fork-pinned-index-memory.md)
+- [A fork could read what its parent wrote later](bug-fork-read-later-writes.md)
 
 ### Crashes, hangs and other broken promises
 

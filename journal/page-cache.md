@@ -1,5 +1,7 @@
 # A page cache that is read without asking
 
+Computes no longer read the cache themselves: [that let a fork see its parent's later writes](bug-fork-read-later-writes.md).
+
 ## The problem
 
 A pull-request run reads some 1,500 pages, each only after the last. In 0.1 the host kept copies in

@@ -3,21 +3,19 @@
 //! The library may be hostile. Whatever it sends, or leaves unread, costs the host a bounded amount
 //! of memory, and can end only its own compute.
 
-use std::io::ErrorKind::{BrokenPipe, ConnectionReset};
 use std::io::IoSlice;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use silt_base::{Error, Lsn, Result};
-use silt_page_cache::View;
 use silt_postgres::directory::Snapshot;
 use silt_preload_protocol::{
     MESSAGE_BYTES_MAX, PAGES_PER_READ_MAX, PREFETCHED_PAGES_MAX, ReplyHeader, Request, decode,
-    descriptors, encode,
+    encode,
 };
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, Interest};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
 use tokio::sync::{Mutex, Semaphore};
 
@@ -92,11 +90,8 @@ impl Requests {
     /// Answers one process until it has gone. `on_cancel_key` is told its session's key.
     pub async fn serve(&self, channel: UnixStream, on_cancel_key: impl Fn(Vec<u8>)) {
         let mut channel = BufReader::with_capacity(SHORT_REQUEST_BYTES, channel);
-        let has_caches = &mut false;
         while let Ok(length) = channel.read_u32_le().await {
-            if let Err(error) =
-                self.answer(&mut channel, length as usize, has_caches, &on_cancel_key).await
-            {
+            if let Err(error) = self.answer(&mut channel, length as usize, &on_cancel_key).await {
                 return self.termination.end(error);
             }
         }
@@ -107,7 +102,6 @@ impl Requests {
         &self,
         channel: &mut BufReader<UnixStream>,
         length: usize,
-        has_caches: &mut bool,
         on_cancel_key: &impl Fn(Vec<u8>),
     ) -> Result<()> {
         let malformed = || Error::invalid("Postgres's library sent a malformed request");
@@ -123,10 +117,7 @@ impl Requests {
         let (request, channel) = (decode(&bytes).ok_or_else(malformed)?, channel.get_mut());
         let is_read = matches!(
             request,
-            Request::OpenCaches
-                | Request::ReadPages { .. }
-                | Request::ReadEvicted { .. }
-                | Request::ReadWal { .. }
+            Request::ReadPages { .. } | Request::ReadEvicted { .. } | Request::ReadWal { .. }
         );
         let _place = match place {
             None if is_read => Some(self.large.acquire().await),
@@ -139,12 +130,6 @@ impl Requests {
                     Ok(files) => reply(channel, &[&encode(&files)]).await,
                     Err(error) => self.refuse(channel, error).await?,
                 }
-            }
-            // Descriptors that nobody receives count against a limit that all computes share.
-            Request::OpenCaches if !*has_caches => {
-                let (levels, descriptors) = self.storage.caches().await.map(View::share).unzip();
-                *has_caches = levels.is_some();
-                reply_with(channel, &encode(&levels), &descriptors.unwrap_or_default()).await?;
             }
             Request::ReadPages { first, count } if count <= PAGES_PER_READ_MAX => {
                 self.send_pages(channel, self.storage.read_inherited(first, count).await).await?;
@@ -169,10 +154,7 @@ impl Requests {
             }
             Request::CancelKey(key) => on_cancel_key(key),
             Request::Fail(reason) => return Err(Error::damaged(reason.escape_default())),
-            Request::OpenCaches
-            | Request::ReadPages { .. }
-            | Request::ReadEvicted { .. }
-            | Request::ReadWal { .. } => {
+            Request::ReadPages { .. } | Request::ReadEvicted { .. } | Request::ReadWal { .. } => {
                 return Err(malformed());
             }
         }
@@ -214,20 +196,4 @@ async fn reply(channel: &mut UnixStream, body: &[&[u8]]) {
     {
         IoSlice::advance_slices(&mut unsent, sent);
     }
-}
-
-/// The descriptors go with the header's first byte.
-async fn reply_with(
-    channel: &mut UnixStream,
-    body: &[u8],
-    enclosed: &[BorrowedFd<'_>],
-) -> Result<()> {
-    let message = [&(body.len() as u32).to_le_bytes(), body].concat();
-    let send = || descriptors::send(&*channel, &message, enclosed);
-    match channel.async_io(Interest::WRITABLE, send).await {
-        Ok(sent) => drop(channel.write_all(&message[sent..]).await),
-        Err(error) if matches!(error.kind(), BrokenPipe | ConnectionReset) => {}
-        Err(error) => return Err(Error::from(error).context("share the page cache")),
-    }
-    Ok(())
 }

@@ -21,7 +21,7 @@ use crate::timeline::{self, Budget, INDEX_EXTENSION, SLOTS_EXTENSION, TimelineCa
 use crate::versions::Knowledge;
 
 const TIMELINES_MAX: usize = 50_000;
-/// Beyond these, open caches that are not in use are closed. Each has three descriptors.
+/// Beyond these, open caches that are not in use are closed. Each has a descriptor.
 const OPEN_MAX: usize = 256;
 const INDEX_BYTES_MAX: usize = 1 << 30;
 /// Above this part of the limit caches that are not in use are deleted, and above the second the

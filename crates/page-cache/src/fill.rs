@@ -219,9 +219,7 @@ impl FilledCache {
             }
             let lsn = self.source().map(|source| source.lsn).ok();
             let keys = blocks.map(move |block| Key { block, ..key });
-            stream::iter(
-                keys.filter(move |&key| lsn.is_some_and(|it| self.cache.find(key, it).is_none())),
-            )
+            stream::iter(keys.filter(move |&key| lsn.is_some_and(|it| !self.cache.has(key, it))))
         });
         let batches = lacking.flatten().chunks(PAGES_PER_BATCH).map(Ok).boxed();
         batches.try_for_each_concurrent(BATCHES_AT_ONCE, |keys| self.fetch(keys, is_small)).await

@@ -1,7 +1,8 @@
-//! A compute host's copies of pages, which its computes read without asking anyone.
+//! A compute host's copies of pages, so that its computes seldom wait for a page server.
 //!
-//! There is one cache for each timeline: a file of slots, and an index in shared memory. All forks
-//! of the timeline read it, each at its own LSN. `docs/internals/page-cache.md` has the design.
+//! There is one cache for each timeline: a file of slots, and an index in memory. All forks of the
+//! timeline are served from it, each at its own LSN. Both hold what the timeline wrote after a fork,
+//! so neither is ever handed to a compute. `docs/internals/page-cache.md` has the design.
 //!
 //! Each module builds only on those below it.
 //!

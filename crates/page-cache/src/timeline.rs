@@ -5,8 +5,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, IoSlice};
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,22 +13,21 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use rustix::fs::OFlags;
 use silt_base::{Key, KeySet, Lsn, checksum};
-use silt_preload_protocol::{
-    CELL_BYTES, CacheEntry, CacheIndex, PAGE_BYTES, WritableIndex, page_checksum,
-};
+use silt_preload_protocol::PAGE_BYTES;
 
 use crate::metrics::METRICS;
-use crate::page::{PageCopy, page_key};
+use crate::page::PageCopy;
 use crate::sizes::KnownSizes;
-use crate::versions::{Knowledge, Room, Table, Version, Versions};
+use crate::versions::{CacheEntry, Knowledge, Room, Version, Versions};
 
 pub const SLOTS_EXTENSION: &str = "pages";
 pub const INDEX_EXTENSION: &str = "index";
 const DRAFT_EXTENSION: &str = "draft";
 /// Changes with the saved index's layout, and with what a page of a given LSN looks like.
 const FORMAT: u8 = 1;
+/// How much of the index is copied for saving before readers get a turn.
+const CELLS_PER_LOCK: usize = 1 << 14;
 const PAGE: u64 = PAGE_BYTES as u64;
 
 /// The disk that all caches of a host share, in slots.
@@ -51,10 +49,6 @@ pub struct TimelineCache {
     /// Without an extension.
     path: PathBuf,
     slots: File,
-    /// What computes are given: the index's memory, and the slots for reading only.
-    shared: [OwnedFd; 2],
-    /// For lookups that need no lock.
-    index: CacheIndex,
     slots_max: u32,
     budget: Arc<Budget>,
     /// Held from taking slots until they are entered, and to shorten the file. It has the number of
@@ -91,33 +85,23 @@ impl TimelineCache {
         let slots_path = path.with_extension(SLOTS_EXTENSION);
         let mut options = File::options();
         let slots = options.read(true).write(true).create(true).mode(0o600).open(&slots_path)?;
-        let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NOATIME;
-        let read_only = rustix::fs::open(&slots_path, flags, 0.into())?;
         let (knowledge, entries) = load(&path).unwrap_or((blank, Vec::new()));
         let length = slots.metadata()?.len() / PAGE;
         let length = if entries.is_empty() { 0 } else { length.min(slots_max.into()) };
         slots.set_len(length * PAGE)?;
 
-        let (index, memory) = WritableIndex::create(Table::cells_for(slots_max as usize))?;
         let cache = Self {
             path,
             slots,
-            index: CacheIndex::map(&memory)?,
-            shared: [memory, read_only],
             slots_max,
             budget,
             writing: Mutex::new(charged),
-            versions: Mutex::new(Versions::new(index, knowledge, length as u32, entries)),
+            versions: Mutex::new(Versions::new(slots_max, knowledge, length as u32, entries)),
             is_unsaved: false.into(),
             sizes: Mutex::default(),
         };
         cache.charge(&mut cache.writing.lock());
         Ok(cache)
-    }
-
-    /// The index, and the slots.
-    pub fn descriptors(&self) -> [BorrowedFd<'_>; 2] {
-        self.shared.each_ref().map(AsFd::as_fd)
     }
 
     pub fn versions(&self) -> MutexGuard<'_, Versions> {
@@ -130,18 +114,19 @@ impl TimelineCache {
     }
 
     pub fn index_bytes(&self) -> usize {
-        self.index.cells() * CELL_BYTES
+        size_of_val(self.versions().cells())
     }
 
-    /// Looks as a compute does, so it may miss. K must have reached `lsn`.
-    pub fn find(&self, key: Key, lsn: Lsn) -> Option<CacheEntry> {
-        self.index.find(page_key(key), lsn.0)
+    /// Whether [`Self::read`] is likely to find `key`. K must have reached `lsn`.
+    pub fn has(&self, key: Key, lsn: Lsn) -> bool {
+        self.versions().find(key, lsn).is_some()
     }
 
     /// K must have reached `lsn`.
     pub fn read(&self, key: Key, lsn: Lsn) -> Option<Bytes> {
         let (entry, mut page) = (self.versions().find(key, lsn)?, Box::new([0; PAGE_BYTES]));
-        if !entry.read(&self.slots, &mut page) {
+        let read = self.slots.read_exact_at(&mut page[..], u64::from(entry.slot) * PAGE);
+        if read.is_err() || page_checksum(&page[..]) != entry.checksum {
             self.versions().discard(entry);
             return None;
         }
@@ -200,10 +185,15 @@ impl TimelineCache {
         if !self.is_unsaved.swap(false, Relaxed) {
             return Ok(());
         }
-        // An entry that is seen after K was read is true for that K too, so no lock is held.
-        let knowledge = self.versions().knowledge();
-        let entries = (0..self.index.cells()).filter_map(|cell| self.index.get(cell));
-        let entries = Vec::from_iter(entries.filter(|it| it.from <= knowledge.known_through.0));
+        // An entry that is seen after K was read is true for that K too, so the lock can be let go.
+        let (knowledge, mut entries) = (self.versions().knowledge(), Vec::<CacheEntry>::new());
+        for number in 0.. {
+            let versions = self.versions();
+            let Some(cells) = versions.cells().chunks(CELLS_PER_LOCK).nth(number) else { break };
+            entries
+                .extend(cells.iter().flatten().filter(|it| it.from <= knowledge.known_through.0));
+            MutexGuard::unlock_fair(versions);
+        }
         let saved = (self.path.file_name().map(|name| name.to_string_lossy()), knowledge, entries);
         let mut bytes = postcard::to_extend(&saved, vec![FORMAT]).map_err(io::Error::other)?;
         bytes.extend(checksum(&bytes).to_le_bytes());
@@ -217,6 +207,11 @@ impl TimelineCache {
         self.budget.used.fetch_add(slots.into(), Relaxed);
         self.budget.used.fetch_sub(std::mem::replace(charged, slots).into(), Relaxed);
     }
+}
+
+/// CRC-64, since it alone tells a page from whatever else has been put in its slot.
+fn page_checksum(page: &[u8]) -> u64 {
+    crc_fast::crc64_nvme(page)
 }
 
 /// Deletes the files of the cache at `path`.

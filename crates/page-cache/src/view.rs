@@ -4,7 +4,6 @@
 //! timeline has changed few keys, it answers only for those, and the others are read from its
 //! parent's cache at the fork; and so on. So a fork of a fork finds its grandparent's pages.
 
-use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -12,17 +11,18 @@ use bytes::Bytes;
 use silt_base::{Key, KeySet, Lineage, Lsn, Result, TimelineSpec};
 use silt_page_client::PageClient;
 use silt_postgres::directory::StoredFork;
-use silt_preload_protocol::{CACHE_LEVELS_MAX, CacheLevel};
 
 use crate::caches::PageCaches;
 use crate::fill::{FilledCache, Source};
 use crate::metrics::METRICS;
-use crate::page::{Fetched, page_key};
+use crate::page::Fetched;
 use crate::sizes::{KnownSizes, Sizes};
 use crate::timeline::Cause;
 use crate::versions::Knowledge;
 
-/// A scan prefetches at most one part in this many of the host's cache.
+/// The most caches that one compute reads.
+const LEVELS_MAX: usize = 4;
+/// One request prefetches at most one part in this many of the host's cache.
 const PREFETCH_PARTS: u64 = 8;
 
 /// Gives the pages of one lineage at one LSN.
@@ -58,7 +58,7 @@ impl View {
             let timeline = lineage.writer_before(lsn).unwrap_or(eldest(lineage));
             let filled = bring_up_to(caches, client, timeline, lsn).await?;
             let diverged = filled.cache.versions().knowledge().diverged;
-            let only = diverged.filter(|_| levels.len() + 1 < CACHE_LEVELS_MAX);
+            let only = diverged.filter(|_| levels.len() + 1 < LEVELS_MAX);
             let (is_last, is_own) = (only.is_none(), timeline.id == lineage.timeline.id);
             levels.push(Level { filled, lsn, only, is_own });
             if is_last {
@@ -75,24 +75,15 @@ impl View {
         Ok(Self { caches: caches.clone(), client: client.clone(), start, is_fork, levels })
     }
 
-    /// What the library needs to read the caches itself, with two descriptors for each level.
-    pub fn share(&self) -> (Vec<CacheLevel>, Vec<BorrowedFd<'_>>) {
-        let prefetch_pages_max = (self.caches.pages_max() / PREFETCH_PARTS).min(u32::MAX.into());
-        let describe = |level: &Level| CacheLevel {
-            lsn: level.lsn.0,
-            ranges: (level.only.iter().flat_map(|only| only.ranges()))
-                .map(|range| (page_key(*range.start()), page_key(*range.end())))
-                .collect(),
-            prefetch_pages_max: prefetch_pages_max as u32,
-        };
-        let descriptors = self.levels.iter().flat_map(|level| level.filled.cache.descriptors());
-        (self.levels.iter().map(describe).collect(), descriptors.collect())
+    /// The most pages that are worth prefetching at once.
+    pub fn prefetch_pages_max(&self) -> usize {
+        (self.caches.pages_max() / PREFETCH_PARTS) as usize
     }
 
-    /// Whether [`Self::read`] is likely to find `key`. It never waits.
+    /// Whether [`Self::read`] is likely to find `key`. It does not wait for the disk.
     pub fn has(&self, key: Key) -> bool {
         let level = &self.levels[self.level_of(key)];
-        level.filled.cache.find(key, level.lsn).is_some()
+        level.filled.cache.has(key, level.lsn)
     }
 
     /// The page as it was at the compute's start. It may wait for the disk.

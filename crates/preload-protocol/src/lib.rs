@@ -4,13 +4,11 @@
 //! Postgres, which may be hostile: the host checks all that it receives, and never waits on or
 //! trusts the [`ControlBlock`].
 
-mod cache_index;
 mod control;
 pub mod descriptors;
 mod messages;
 pub mod wal;
 
-pub use cache_index::*;
 pub use control::{ControlBlock, SESSIONS_MAX, SessionSlot, monotonic_nanos};
 pub use messages::*;
 

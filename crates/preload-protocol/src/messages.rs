@@ -9,8 +9,6 @@ use serde::{Deserialize, Serialize};
 pub const PAGES_PER_READ_MAX: u32 = 64;
 /// The most pages that one request prefetches, and that are fetched ahead of one scan.
 pub const PREFETCHED_PAGES_MAX: u32 = 2048;
-/// The most page caches that one compute reads.
-pub const CACHE_LEVELS_MAX: usize = 4;
 /// The most pages that one list offers for eviction.
 pub const CANDIDATES_MAX: usize = 64;
 /// No request, session or list is longer.
@@ -38,10 +36,6 @@ impl PageKey {
 pub enum Request {
     /// Gets the [`StoredFile`]s of a directory whose names begin with one of `numbers`.
     ListFiles { directory: String, numbers: RangeInclusive<u32> },
-    /// Gets the [`crate::CacheLevel`]s in which to look for pages that this compute has not changed,
-    /// or `None` while they are not ready. The header comes with two descriptors for each: its index
-    /// and its slots. A channel gets them only once.
-    OpenCaches,
     /// Gets consecutive pages that this compute has not changed.
     ReadPages { first: PageKey, count: u32 },
     /// Gets blocks of one file that this compute has evicted: at least the first, and the others up

@@ -6,16 +6,11 @@ use std::time::Duration;
 use rustix::io::Result;
 use silt_preload_protocol::{Candidate, Outcome, PAGE_BYTES, PageKey, Patch, StoredFile};
 
-use crate::caches::Caches;
-
 pub type Page = [u8; PAGE_BYTES];
 
 pub trait Host {
     /// The files that the branch had at the start, of those in `directory` with these numbers.
     fn list_files(&self, directory: &str, numbers: RangeInclusive<u32>) -> Result<Vec<StoredFile>>;
-
-    /// The host's page caches, once they are ready.
-    fn caches(&self) -> Option<&Caches>;
 
     /// Fills `pages` with consecutive pages that this compute has not changed.
     fn read_pages(&self, first: PageKey, pages: &mut [Page]) -> Result<()>;

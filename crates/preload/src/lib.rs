@@ -13,7 +13,6 @@
 //! | `wal` | writes and flushes of the WAL |
 //! | `session` | a client's socket, which comes from the host instead of a listener |
 //! | `shared_buffers` | huge pages for Postgres's shared memory |
-//! | `caches` | the host's page caches, which hold pages that this compute has not changed |
 //! | `link` | this process's requests to the host |
 //!
 //! A call that the library misses must fail, never answer wrongly. So a paged file has no real
@@ -24,7 +23,6 @@
 // Unit tests must reach the real libc, which leaves what only `calls` uses unused.
 #![cfg_attr(test, allow(dead_code))]
 
-mod caches;
 #[cfg(not(test))]
 #[allow(unsafe_code)]
 mod calls;

@@ -3,7 +3,7 @@
 use std::io::IoSliceMut;
 use std::ops::RangeInclusive;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -14,7 +14,6 @@ use silt_preload_protocol::{
     StoredFile, decode, descriptors, encode,
 };
 
-use crate::caches::Caches;
 use crate::host::{Host, Page};
 
 pub struct Link {
@@ -22,8 +21,6 @@ pub struct Link {
     evictions: OwnedFd,
     /// This process's own channel, opened when it first needs one.
     channel: Mutex<Option<OwnedFd>>,
-    /// A forked process keeps its parent's.
-    caches: OnceLock<Caches>,
     /// Room for one list of outcomes.
     inbox: Mutex<Vec<u8>>,
 }
@@ -33,13 +30,7 @@ pub struct Channel<'a>(MutexGuard<'a, Option<OwnedFd>>);
 
 impl Link {
     pub fn new(channels: OwnedFd, evictions: OwnedFd) -> Self {
-        Self {
-            channels,
-            evictions,
-            channel: Mutex::new(None),
-            caches: OnceLock::new(),
-            inbox: Mutex::default(),
-        }
+        Self { channels, evictions, channel: Mutex::new(None), inbox: Mutex::default() }
     }
 
     /// For a process that has just been forked, which must not use its parent's channel.
@@ -59,13 +50,6 @@ impl Link {
         };
         self.set_channel(Some(received.pop().ok_or(Errno::MFILE)?));
         Ok(())
-    }
-
-    /// For the postmaster, so that no backend has to ask for the caches.
-    pub fn open_caches_for_children(&self) {
-        if self.caches.get().is_none() && self.caches().is_some() {
-            self.set_channel(None);
-        }
     }
 
     /// Sends a request. If it has a reply, the caller must take that from the result.
@@ -94,17 +78,11 @@ impl Channel<'_> {
     }
 
     pub fn receive(self) -> Result<Vec<u8>> {
-        self.receive_with_descriptors().map(|(body, _)| body)
-    }
-
-    fn receive_with_descriptors(self) -> Result<(Vec<u8>, Vec<OwnedFd>)> {
         let mut header = [0; ReplyHeader::BYTES];
-        let (length, enclosed) =
-            descriptors::receive(&self, &mut header).unwrap_or_else(|_| exit());
-        receive_all(self.as_fd(), &mut header[length..]);
+        receive_all(self.as_fd(), &mut header);
         let mut body = vec![0; body_length(header)?];
         receive_all(self.as_fd(), &mut body);
-        Ok((body, enclosed))
+        Ok(body)
     }
 }
 
@@ -118,16 +96,6 @@ impl Host for Link {
     fn list_files(&self, directory: &str, numbers: RangeInclusive<u32>) -> Result<Vec<StoredFile>> {
         let request = Request::ListFiles { directory: directory.into(), numbers };
         decode(&self.send(&request)?.receive()?).ok_or(Errno::IO)
-    }
-
-    fn caches(&self) -> Option<&Caches> {
-        if self.caches.get().is_none() {
-            let channel = self.send(&Request::OpenCaches).ok()?;
-            let (body, descriptors) = channel.receive_with_descriptors().ok()?;
-            let levels = decode::<Option<_>>(&body)??;
-            let _ = self.caches.set(Caches::open(levels, descriptors).unwrap_or_default());
-        }
-        self.caches.get()
     }
 
     fn read_pages(&self, first: PageKey, pages: &mut [Page]) -> Result<()> {

@@ -1,7 +1,6 @@
 //! Gets the pages that a compute has not changed: from the host's caches, or else from page servers.
 //!
-//! The library reads the caches itself, so most requests that come here are misses. A page that is
-//! on its way for one request is not asked for again by another.
+//! A page that is on its way for one request is not asked for again by another.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -87,7 +86,7 @@ impl Inherited {
     }
 
     /// The compute's caches, unless they are not ready in time.
-    pub async fn view(&self) -> Option<&View> {
+    async fn view(&self) -> Option<&View> {
         self.when_set(&self.view).await
     }
 
@@ -99,7 +98,7 @@ impl Inherited {
     /// The pages of `keys`, in order. Those that are not cached are read at `floor`.
     pub async fn read(self: &Arc<Self>, keys: &[Key], floor: Lsn) -> Result<Vec<Bytes>> {
         let mut cached = vec![None; keys.len()];
-        if self.view.get().is_some_and(|view| keys.iter().any(|key| view.has(*key))) {
+        if self.view().await.is_some_and(|view| keys.iter().any(|key| view.has(*key))) {
             let (this, keys) = (self.clone(), keys.to_vec());
             let read = move || keys.iter().map(|key| this.view.get()?.read(*key)).collect();
             cached = spawn_blocking(read).await.map_err(Error::internal)?;
@@ -130,9 +129,10 @@ impl Inherited {
     /// Begins to fetch those of `keys` that are neither cached nor on their way, if there is room.
     pub fn prefetch(self: &Arc<Self>, keys: impl Iterator<Item = Key>, floor: Lsn) {
         let Some(view) = self.view.get() else { return };
+        let mut new =
+            Vec::from_iter(keys.take(view.prefetch_pages_max()).filter(|key| !view.has(*key)));
         let mut in_flight = self.in_flight.lock();
-        let new =
-            Vec::from_iter(keys.filter(|key| !in_flight.contains_key(key) && !view.has(*key)));
+        new.retain(|key| !in_flight.contains_key(key));
         for keys in new.chunks(PAGES_PER_PREFETCH) {
             match HOST_PREFETCHES.try_acquire_many(keys.len() as u32) {
                 Ok(room) if in_flight.len() < IN_FLIGHT_MAX => {

@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use silt_base::{Error, Key, KeyRange, Lsn, Result};
-use silt_page_cache::{PageCaches, View, key_of};
+use silt_page_cache::{PageCaches, key_of};
 use silt_page_client::PageClient;
 use silt_postgres::directory::Snapshot;
 use silt_postgres::page::{PAGE_BYTES, Page};
@@ -68,11 +68,6 @@ impl Storage {
     /// How many pages were read from page servers for Postgres.
     pub fn pages_fetched(&self) -> u64 {
         self.inherited.pages_fetched.load(Ordering::Relaxed)
-    }
-
-    /// The host's caches of the pages that the compute started with, unless they are not ready.
-    pub async fn caches(&self) -> Option<&View> {
-        self.inherited.view().await
     }
 
     /// The stored files of `directory` that have one of these numbers.

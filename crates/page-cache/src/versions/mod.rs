@@ -8,8 +8,8 @@
 //!
 //! - K only rises, and [`Versions::advance`] closes the entries of all that changed before it does.
 //! - A page that was read before K is open only if the history shows no change since.
-//! - A compute is given the cache only to read at an LSN that K has reached. So it needs no K, and
-//!   any entry that it sees from then on, however late it uses it, is true at that LSN.
+//! - The cache is read only at an LSN that K has reached. An entry that is found is true at that LSN,
+//!   however late it is used.
 //!
 //! No invariant concerns what a slot holds: a reader checks that against the checksum.
 
@@ -25,10 +25,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use silt_base::{Key, KeyRange, KeySet, Lsn, planted};
-use silt_preload_protocol::{CacheEntry, CacheIndex, PageKey, WritableIndex};
+use silt_preload_protocol::PageKey;
 
 use self::history::History;
-pub use self::table::Table;
+pub use self::table::CacheEntry;
+use self::table::Table;
 use crate::page::page_key;
 
 /// Versions of one key share a run of cells, which must stay short.
@@ -82,12 +83,12 @@ pub struct Room {
 impl Versions {
     /// `entries` must keep the invariant for `knowledge`. Any beyond `slots` are left out.
     pub fn new(
-        index: WritableIndex,
+        slots_max: u32,
         Knowledge { known_through, diverged }: Knowledge,
         slots: u32,
         entries: Vec<CacheEntry>,
     ) -> Self {
-        let (table, history) = (Table::new(index), History::new(known_through));
+        let (table, history) = (Table::new(slots_max as usize), History::new(known_through));
         let (superseded, free) = Default::default();
         let mut versions = Self { table, history, diverged, superseded, slots, free, hand: 0 };
         versions.table.reserve(entries.len());
@@ -95,8 +96,9 @@ impl Versions {
         versions
     }
 
-    pub fn index(&self) -> &CacheIndex {
-        self.table.index()
+    /// The entries, among empty cells.
+    pub fn cells(&self) -> &[Option<CacheEntry>] {
+        self.table.cells()
     }
 
     pub fn knowledge(&self) -> Knowledge {
@@ -111,7 +113,7 @@ impl Versions {
     /// The version of `key` at `lsn`, which K has reached.
     pub fn find(&self, key: Key, lsn: Lsn) -> Option<CacheEntry> {
         assert!(lsn <= self.history.known_through(), "{lsn} is beyond what the cache knows");
-        self.index().find(page_key(key), lsn.0)
+        self.table.versions(page_key(key)).map(|(_, it)| it).find(|it| it.holds_at(lsn))
     }
 
     /// Every key of `bounds` that changed after `lsn` and up to K.
@@ -158,7 +160,7 @@ impl Versions {
                 && old.from <= new.until
                 && (old.is_open || new.from <= old.until)
         };
-        let Some((cell, old)) = self.index().versions(new.key).find(is_same) else { return false };
+        let Some((cell, old)) = self.table.versions(new.key).find(is_same) else { return false };
         let (from, until) = (old.from.min(new.from), old.until.max(new.until));
         let is_open = old.is_open || new.is_open;
         self.table.replace(cell, CacheEntry { from, until, is_open, ..old });
@@ -189,7 +191,7 @@ impl Versions {
             return self.release(slot);
         }
         let entry = self.entry_for(version, slot);
-        let others = Vec::from_iter(self.index().versions(entry.key));
+        let others = Vec::from_iter(self.table.versions(entry.key));
         let oldest = others.iter().min_by_key(|(_, other)| (other.is_open, other.until));
         if let Some(&(cell, _)) = oldest.filter(|_| others.len() >= VERSIONS_PER_KEY_MAX) {
             self.remove(cell);
@@ -213,7 +215,7 @@ impl Versions {
     /// Drops an entry whose slot does not have its page.
     pub fn discard(&mut self, entry: CacheEntry) {
         let is_it = |it: &CacheEntry| (it.slot, it.checksum) == (entry.slot, entry.checksum);
-        let found = self.index().versions(entry.key).find(|(_, it)| is_it(it));
+        let found = self.table.versions(entry.key).find(|(_, it)| is_it(it));
         found.into_iter().for_each(|(cell, _)| self.remove(cell));
     }
 
@@ -262,7 +264,7 @@ impl Versions {
     /// Returns false if there was none.
     fn drop_oldest_superseded(&mut self) -> bool {
         let Some((key, from)) = self.superseded.pop_front() else { return false };
-        let found = self.index().versions(key).find(|(_, it)| it.from == from && !it.is_open);
+        let found = self.table.versions(key).find(|(_, it)| it.from == from && !it.is_open);
         found.into_iter().for_each(|(cell, _)| self.remove(cell));
         true
     }
@@ -271,10 +273,10 @@ impl Versions {
     /// emptying the table from one end would crowd the rest.
     fn evict_any(&mut self) {
         const STRIDE: usize = 2_147_483_647;
-        let cells = self.index().cells();
+        let cells = self.cells().len();
         while self.table.len() > 0 {
             self.hand = (self.hand + STRIDE) % cells;
-            if self.index().get(self.hand).is_some() {
+            if self.cells()[self.hand].is_some() {
                 return self.remove(self.hand);
             }
         }

@@ -1,19 +1,38 @@
-//! The host's side of the shared index: open addressing with linear probing.
+//! A cache's index: open addressing with linear probing.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use silt_base::KeySet;
-use silt_preload_protocol::{CacheEntry, CacheIndex, PROBES_MAX, PageKey, WritableIndex};
+use serde::{Deserialize, Serialize};
+use silt_base::{KeySet, Lsn};
+use silt_preload_protocol::PageKey;
 
 use crate::page::{key_of, page_key};
 
 const CELLS_MIN: usize = 4096;
+/// No entry is this many cells or more after the one at which a search for its key begins.
+const PROBES_MAX: usize = 256;
+
+/// One version of one page.
+///
+/// Invariant: at each LSN in `from..=until` the timeline's page has this checksum. If the entry is
+/// open, it also has at each later LSN up to the one through which the cache knows all changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CacheEntry {
+    pub key: PageKey,
+    pub from: u64,
+    pub until: u64,
+    pub is_open: bool,
+    /// Where the page was put. The slot may have been reused or damaged since.
+    pub slot: u32,
+    pub checksum: u64,
+}
 
 /// Invariant: no empty cell lies between an entry and the cell at which a search for it begins. So
 /// the host finds every entry of a key, which it must in order to close them.
 pub struct Table {
-    index: WritableIndex,
+    cells: Vec<Option<CacheEntry>>,
+    cells_max: usize,
     entries: usize,
     /// For each relation fork that has entries.
     extents: BTreeMap<u128, Extent>,
@@ -26,19 +45,33 @@ struct Extent {
     last_block: u32,
 }
 
+impl CacheEntry {
+    /// Whether this is the version at `lsn`. The cache must know all changes up to there.
+    pub fn holds_at(&self, Lsn(lsn): Lsn) -> bool {
+        self.from <= lsn && (self.is_open || lsn <= self.until)
+    }
+}
+
 impl Table {
-    pub fn new(mut index: WritableIndex) -> Self {
-        index.set_cells(CELLS_MIN.min(index.cells_max()));
-        Self { index, entries: 0, extents: BTreeMap::new() }
+    pub fn new(entries_max: usize) -> Self {
+        let cells_max = Self::cells_for(entries_max);
+        let cells = vec![None; CELLS_MIN.min(cells_max)];
+        Self { cells, cells_max, entries: 0, extents: BTreeMap::new() }
     }
 
     /// How many cells a table needs for `entries`. It is never more than two thirds full.
-    pub fn cells_for(entries: usize) -> usize {
+    fn cells_for(entries: usize) -> usize {
         entries + entries.div_ceil(2)
     }
 
-    pub fn index(&self) -> &CacheIndex {
-        &self.index
+    pub fn cells(&self) -> &[Option<CacheEntry>] {
+        &self.cells
+    }
+
+    /// The entries of `key`, each with the number of its cell.
+    pub fn versions(&self, key: PageKey) -> impl Iterator<Item = (usize, CacheEntry)> {
+        let occupied = self.probes(key).map_while(|cell| Some((cell, self.cells[cell]?)));
+        occupied.filter(move |(_, entry)| entry.key == key)
     }
 
     pub fn len(&self) -> usize {
@@ -47,9 +80,9 @@ impl Table {
 
     /// Returns false if there is no room near its key's cell.
     pub fn insert(&mut self, entry: CacheEntry) -> bool {
-        let is_free = |cell: &usize| self.index.get(*cell).is_none();
-        let Some(cell) = self.index.probes(entry.key).find(is_free) else { return false };
-        self.index.set(cell, Some(entry));
+        let is_free = |cell: &usize| self.cells[*cell].is_none();
+        let Some(cell) = self.probes(entry.key).find(is_free) else { return false };
+        self.cells[cell] = Some(entry);
         self.entries += 1;
         let extent = self.extents.entry(entry.key.fork).or_default();
         *extent = Extent {
@@ -61,24 +94,24 @@ impl Table {
 
     /// `entry` has the key of the one that it replaces.
     pub fn replace(&mut self, cell: usize, entry: CacheEntry) {
-        assert_eq!(self.index.get(cell).map(|old| old.key), Some(entry.key));
-        self.index.set(cell, Some(entry));
+        assert_eq!(self.cells[cell].map(|old| old.key), Some(entry.key));
+        self.cells[cell] = Some(entry);
     }
 
     /// Later entries move up to close the gap, so other cells' numbers no longer hold.
     pub fn remove(&mut self, cell: usize) -> CacheEntry {
-        let removed = self.index.get(cell).expect("the cell has an entry");
-        let cells = self.index.cells();
+        let removed = self.cells[cell].expect("the cell has an entry");
+        let cells = self.cells.len();
         let distance = |from: usize, to: usize| (to + cells - from) % cells;
         let (mut gap, mut next) = (cell, (cell + 1) % cells);
-        self.index.set(gap, None);
+        self.cells[gap] = None;
         while distance(gap, next) < PROBES_MAX
-            && let Some(entry) = self.index.get(next)
+            && let Some(entry) = self.cells[next]
         {
-            let home = self.index.probes(entry.key).next().expect("there are cells");
+            let home = self.probes(entry.key).next().expect("there are cells");
             if distance(home, next) >= distance(gap, next) {
-                self.index.set(gap, Some(entry));
-                self.index.set(next, None);
+                self.cells[gap] = Some(entry);
+                self.cells[next] = None;
                 gap = next;
             }
             next = (next + 1) % cells;
@@ -93,35 +126,29 @@ impl Table {
         removed
     }
 
-    /// Makes room for `entries` in all, as far as the index can grow. Readers miss meanwhile.
+    /// Makes room for `entries` in all, as far as the index can grow.
     /// Returns the entries that no longer found a place.
     pub fn reserve(&mut self, entries: usize) -> Vec<CacheEntry> {
-        let (cells, cells_max) = (self.index.cells(), self.index.cells_max());
+        let (cells, cells_max) = (self.cells.len(), self.cells_max);
         if Self::cells_for(entries) <= cells || cells == cells_max {
             return Vec::new();
         }
         let mut all = self.take_all();
-        self.index.set_cells(Self::cells_for(entries).max(2 * cells).min(cells_max));
+        self.cells = vec![None; Self::cells_for(entries).max(2 * cells).min(cells_max)];
         all.retain(|&entry| !self.insert(entry));
         all
     }
 
     pub fn take_all(&mut self) -> Vec<CacheEntry> {
         self.extents.clear();
-        let mut all = Vec::with_capacity(std::mem::take(&mut self.entries));
-        for cell in 0..self.index.cells() {
-            if let Some(entry) = self.index.get(cell) {
-                all.push(entry);
-                self.index.set(cell, None);
-            }
-        }
-        all
+        self.entries = 0;
+        self.cells.iter_mut().filter_map(Option::take).collect()
     }
 
     /// The entries of `keys`, each with its cell. It looks at each key or at each cell, whichever
     /// are fewer.
     pub fn entries_of(&self, keys: &KeySet) -> Vec<(usize, CacheEntry)> {
-        let (mut found, mut lookups_left) = (Vec::new(), self.index.cells() / 4);
+        let (mut found, mut lookups_left) = (Vec::new(), self.cells.len() / 4);
         for range in keys.ranges() {
             let (first, last) = (page_key(*range.start()), page_key(*range.end()));
             for (&fork, extent) in self.extents.range(first.fork..=last.fork) {
@@ -130,15 +157,24 @@ impl Table {
                 for block in from..=to.min(extent.last_block) {
                     let Some(left) = lookups_left.checked_sub(1) else { return self.sift(keys) };
                     lookups_left = left;
-                    found.extend(self.index.versions(PageKey { fork, block }));
+                    found.extend(self.versions(PageKey { fork, block }));
                 }
             }
         }
         found
     }
 
+    /// The cells in which an entry of `key` can be, in the order in which they are searched.
+    fn probes(&self, key: PageKey) -> impl Iterator<Item = usize> + use<> {
+        let mix = |word: u64| (word ^ word >> 32).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+        let hash = mix(mix(mix((key.fork >> 64) as u64) ^ key.fork as u64) ^ u64::from(key.block));
+        let cells = self.cells.len();
+        let home = ((u128::from(mix(hash)) * cells as u128) >> 64) as usize;
+        (home..cells).chain(0..home).take(PROBES_MAX)
+    }
+
     fn sift(&self, keys: &KeySet) -> Vec<(usize, CacheEntry)> {
-        let all = (0..self.index.cells()).filter_map(|cell| Some((cell, self.index.get(cell)?)));
+        let all = (0..self.cells.len()).filter_map(|cell| Some((cell, self.cells[cell]?)));
         all.filter(|(_, entry)| keys.contains(key_of(entry.key))).collect()
     }
 }

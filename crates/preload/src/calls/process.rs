@@ -68,7 +68,6 @@ interpose! { compute;
     /// Every client is said to be local, whatever its socket is.
     fn [accept](socket: c_int, address: *mut sockaddr, length: *mut socklen_t) -> c_int {
         (socket == LISTENER.load(Relaxed)).then(|| {
-            compute.files.host.open_caches_for_children();
             let client = compute.sessions.accept()?;
             if !address.is_null() {
                 address.cast::<u8>().write_bytes(0, *length as usize);

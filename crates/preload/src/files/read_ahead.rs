@@ -1,6 +1,6 @@
-//! Gets pages that are not in the scratch: from the host's caches, or else from the host.
+//! Gets pages that are not in the scratch from the host.
 //!
-//! A lookup asks for one page. A scan that has missed asks for more at once the longer it has run,
+//! A lookup asks for one page. A scan asks for more at once the longer it has run,
 //! and has the host fetch those beyond while it works.
 
 use std::collections::VecDeque;
@@ -10,7 +10,6 @@ use rustix::io::Result;
 use silt_preload_protocol::{PAGE_BYTES, PAGES_PER_READ_MAX, PREFETCHED_PAGES_MAX};
 
 use super::Files;
-use crate::caches::Caches;
 use crate::host::{Host, Page};
 use crate::scratch::{FileId, Location};
 
@@ -30,8 +29,8 @@ pub struct ReadAhead {
     streak: u32,
     /// How many of them came since the last skip.
     chunk: u32,
-    /// How far the host has been told to prefetch. `None` until the scan has missed.
-    prefetched_until: Option<u32>,
+    /// How far the host has been told to prefetch.
+    prefetched_until: u32,
     /// Evicted blocks that Postgres has said it will read, oldest first. No cache can take them
     /// ahead of time, so they come along with the first of them that it does read.
     hinted: VecDeque<u32>,
@@ -50,7 +49,7 @@ impl ReadAhead {
     pub fn note_read(&mut self, block: u32) {
         let skip_max = if self.chunk < CHUNK_BLOCKS_MIN { 0 } else { self.chunk * SKIP_FACTOR };
         if block.checked_sub(self.next_block).is_none_or(|skipped| skipped > skip_max) {
-            (self.streak, self.prefetched_until) = (0, None);
+            (self.streak, self.prefetched_until) = (0, 0);
         }
         self.chunk = if block == self.next_block { self.chunk + 1 } else { 1 };
         self.streak += 1;
@@ -67,9 +66,8 @@ impl ReadAhead {
         page: &mut Page,
     ) -> Result<()> {
         let is_inherited = matches!(location, Location::Inherited(_));
-        let caches = is_inherited.then(|| files.host.caches()).flatten();
-        if let Some(caches) = caches {
-            self.prefetch_scan(files, caches, file, block);
+        if is_inherited {
+            self.prefetch_scan(files, file, block);
         }
         let current = (block, files.scratch.write_count(file, block));
         if let Some(index) = self.write_counts.iter().position(|buffered| *buffered == current) {
@@ -79,13 +77,6 @@ impl ReadAhead {
                 (self.buffer, self.write_counts) = Default::default();
             }
             return Ok(());
-        }
-        if let (Some(caches), Location::Inherited(key)) = (caches, &location) {
-            if caches.read(*key, page) {
-                return Ok(());
-            }
-            self.prefetched_until.get_or_insert(block);
-            self.prefetch_scan(files, caches, file, block);
         }
         self.write_counts.clear();
         let locked = files.scratch.lock();
@@ -99,7 +90,6 @@ impl ReadAhead {
         } else {
             for next in block + 1..block + wanted.max(self.streak - 1).min(PAGES_PER_READ_MAX) {
                 match locked.locate(file, next)? {
-                    Location::Inherited(key) if caches.is_some_and(|it| it.has(key)) => break,
                     it @ Location::Inherited(_) if is_inherited => batch.push((next, it)),
                     it @ Location::Evicted(_) if !is_inherited => batch.push((next, it)),
                     _ => break,
@@ -139,28 +129,20 @@ impl ReadAhead {
     }
 
     /// Keeps the host ahead of a scan that has come to `block`, in steps of a quarter of the lead.
-    fn prefetch_scan(
-        &mut self,
-        files: &Files<impl Host>,
-        caches: &Caches,
-        file: FileId,
-        block: u32,
-    ) {
-        let Some(until) = self.prefetched_until else { return };
-        let lead = self.streak.min(PREFETCHED_PAGES_MAX).min(caches.prefetch_pages_max());
-        let blocks = until.max(block)..block + lead;
+    fn prefetch_scan(&mut self, files: &Files<impl Host>, file: FileId, block: u32) {
+        let lead = self.streak.min(PREFETCHED_PAGES_MAX);
+        let blocks = self.prefetched_until.max(block)..block + lead;
         if lead >= PREFETCH_AFTER_BLOCKS && blocks.len() as u32 >= lead / 4 {
-            self.prefetched_until = Some(blocks.end);
+            self.prefetched_until = blocks.end;
             Self::prefetch(files, file, blocks);
         }
     }
 
-    /// Has the host fetch those of `blocks` that the compute has not changed, and the host lacks.
+    /// Has the host fetch those of `blocks` that the compute has not changed.
     fn prefetch(files: &Files<impl Host>, file: FileId, blocks: Range<u32>) {
-        let Some(caches) = files.host.caches() else { return };
-        let blocks = blocks.take(PREFETCHED_PAGES_MAX.min(caches.prefetch_pages_max()) as usize);
+        let blocks = blocks.take(PREFETCHED_PAGES_MAX as usize);
         let keys = blocks.filter_map(|block| match files.scratch.locate(file, block) {
-            Ok(Location::Inherited(key)) if !caches.has(key) => Some(key),
+            Ok(Location::Inherited(key)) => Some(key),
             _ => None,
         });
         for run in Vec::from_iter(keys).chunk_by(|key, next| key.plus(1) == *next) {

@@ -61,10 +61,6 @@ impl Host for ModelHost {
         Ok(Vec::from_iter(numbers.contains(&20_000).then_some(file)))
     }
 
-    fn caches(&self) -> Option<&crate::caches::Caches> {
-        None
-    }
-
     fn read_pages(&self, first: PageKey, pages: &mut [Page]) -> Result<()> {
         (first.block..).zip(pages).for_each(|(block, page)| *page = inherited(block));
         Ok(())

@@ -1,6 +1,8 @@
 //! The host's page cache: what it spares page servers, and that it serves each fork its own moment.
 
-use std::fs;
+use std::fmt::Display;
+use std::fs::{self, Metadata};
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use silt_testkit::{Cluster, Session, bytes_under, files_under, until};
@@ -135,4 +137,65 @@ async fn a_cache_smaller_than_the_table_keeps_to_its_limit() {
         assert_eq!(sum, round * PAGES / 3);
         assert!((1..=512).contains(&cached_pages(&cluster)));
     }
+}
+
+/// The files that a process has open, which code that breaks into it can read.
+fn open_files(pid: impl Display) -> Vec<(PathBuf, Metadata)> {
+    let links = fs::read_dir(format!("/proc/{pid}/fd")).unwrap().map(|it| it.unwrap().path());
+    let files = links.filter_map(|link| Some((link.clone(), fs::metadata(link).ok()?)));
+    files.filter(|(_, facts)| facts.is_file()).collect()
+}
+
+/// Backends inherit all that it has.
+async fn postmaster(cluster: &Cluster, branch: &str) -> impl Display {
+    cluster.api().await.compute("shop", branch).await.unwrap().pid
+}
+
+#[tokio::test]
+async fn a_fork_holds_no_file_with_its_parents_later_rows() {
+    const SECRET: &str = "written-after-the-fork";
+    let has_secret = |path: &PathBuf| {
+        let bytes = fs::read(path).unwrap_or_default();
+        bytes.windows(SECRET.len()).any(|it| it == SECRET.as_bytes())
+    };
+    let cluster = Cluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    main.execute("CREATE TABLE t (note text)").await;
+    cluster.silt("branch create shop/early --from main").await;
+    let early = cluster.connect("shop/early").await;
+
+    main.execute(&format!("INSERT INTO t VALUES ('{SECRET}')")).await;
+    cluster.silt("branch create shop/late --from main").await;
+    assert_eq!(cluster.connect("shop/late").await.number("SELECT count(*) FROM t").await, 1);
+    until("the row is cached", async || cache_files(&cluster).iter().any(has_secret)).await;
+
+    assert_eq!(early.number("SELECT count(*) FROM t").await, 0);
+    // The library's tables are gigabytes of holes.
+    for (path, facts) in open_files(postmaster(&cluster, "early").await) {
+        assert!(facts.len() > 1 << 30 || !has_secret(&path), "{:?} has it", fs::read_link(path));
+    }
+}
+
+/// Reading a hole of a file in memory fills it, and nobody would be charged for that.
+#[tokio::test]
+async fn no_file_with_holes_outlives_a_compute_that_mapped_it() {
+    let cluster = Cluster::start().await;
+    cluster.create_tenant("shop").await;
+    cluster.silt("branch create shop/fork --from main").await;
+    let _session = cluster.connect("shop/fork").await;
+    let maps = fs::read_to_string(format!("/proc/{}/maps", postmaster(&cluster, "fork").await));
+    let maps = maps.unwrap();
+    let in_memory = maps.lines().filter(|line| line.contains("/memfd:"));
+    let inodes = Vec::from_iter(in_memory.filter_map(|line| line.split_whitespace().nth(4)));
+    assert!(!inodes.is_empty(), "it has at least the library's tables");
+    cluster.silt("compute stop shop/fork --kill").await;
+
+    let is_left = |(_, facts): &(_, Metadata)| {
+        facts.len() > facts.blocks() * 512 + (16 << 20)
+            && inodes.contains(&&*facts.ino().to_string())
+    };
+    until("the host has closed them", async || {
+        !open_files(cluster.pid_of(HOST)).iter().any(is_left)
+    })
+    .await;
 }
