@@ -119,6 +119,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 ### Crashes, hangs and other broken promises
 
 - [A page that changed while it was written ended the compute](bug-page-changed-during-write.md)
+- [Many truncations stalled ingest](bug-truncations-stall-ingest.md)
+- [Overlapping erasures took quadratic memory](bug-overlapping-erasures.md)
 
 ### Faults of the checks
 

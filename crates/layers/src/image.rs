@@ -9,7 +9,6 @@ use silt_base::{Error, ErrorKind, ImageId, Key, Lsn, Result, Shard};
 use silt_objects::Objects;
 
 use crate::Tuning;
-use crate::erasures::Erasures;
 use crate::format::{LayerRecord, Manifest, NewLayer, RunRecord, RunWriter};
 use crate::storage::{Home, Layer, ManifestName, delete_all};
 use crate::store::Shared;
@@ -54,7 +53,7 @@ impl ImageWriter {
     }
 
     pub fn with_tuning(objects: Objects, id: ImageId, tuning: Tuning) -> Self {
-        let run = RunWriter::new(tuning, Shard::WHOLE, Erasures::default());
+        let run = RunWriter::new(tuning, Shard::WHOLE, Vec::new());
         Self { objects, id, run, layers: Vec::new(), last_key: None, is_torn: false }
     }
 
@@ -67,11 +66,12 @@ impl ImageWriter {
         self.last_key = Some(key);
         let (position, kind) = (NOMINAL_POSITION, Kind::Image);
         let entry = Entry { key, position, kind, bytes: value, follows: None, depth: Some(0) };
-        if let Some(layer) = self.run.push(&entry) {
+        while let Some(layer) = self.run.cut_before(&entry) {
             self.is_torn = true;
             self.layers.push(upload(&self.objects, self.id, layer).await?);
             self.is_torn = false;
         }
+        self.run.push(&entry);
         Ok(())
     }
 
@@ -82,7 +82,7 @@ impl ImageWriter {
             return Err(Error::invalid("an image cannot be at position zero"));
         }
         let Self { objects, id, run, mut layers, .. } = self;
-        if let Some(layer) = run.finish() {
+        for layer in run.finish() {
             layers.push(upload(&objects, id, layer).await?);
         }
         let runs = vec![RunRecord { after: Lsn::ZERO, upto: position, layers }];

@@ -77,7 +77,7 @@ impl Owner {
         if !is_worthwhile(possible_gain(&self.core, &input, &readers, &last).await?) {
             return Ok(());
         }
-        let erasures = erasures_of(&self.core, &input.runs).await?;
+        let erasures = Erasures::from(erasures_of(&self.core, &input.runs).await?);
         let survey = self.survey(&input, &readers, &erasures, total).await?;
         if !is_worthwhile(survey.garbage) {
             return self.update(|snapshot| snapshot.survey = Arc::new(survey));

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::{Buf, Bytes};
 use silt_base::{Context, Error, ErrorKind, Key, Lsn, Result};
 
-use crate::erasures::Erasures;
+use crate::erasures::{Erasure, Gathered};
 use crate::format::{Block, Directory, Extent};
 use crate::run::Run;
 use crate::storage::Layer;
@@ -174,14 +174,15 @@ impl OpenLayer<'_> {
 }
 
 /// All erasures of `runs`.
-pub async fn erasures_of(core: &Core, runs: &[Arc<Run>]) -> Result<Erasures> {
-    let mut erasures = Erasures::default();
+pub async fn erasures_of(core: &Core, runs: &[Arc<Run>]) -> Result<Vec<Erasure>> {
+    let mut erasures = Gathered::default();
     for run in runs {
         for layer in run.layers.iter().filter(|layer| layer.record.has_erasures) {
-            erasures.extend(&directory_of(core, run, layer).await?.erasures);
+            let parts = directory_of(core, run, layer).await?.erasures.sorted();
+            parts.into_iter().for_each(|part| erasures.add(part));
         }
     }
-    Ok(erasures)
+    Ok(erasures.finish())
 }
 
 /// The directory of one of `run`'s layers.

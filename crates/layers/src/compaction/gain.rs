@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use silt_base::{Lsn, Result};
+use silt_base::{KeySet, Lsn, Result};
 
 use super::cursor::{directory_of, erasures_of};
 use super::rewrite::Claimed;
@@ -39,9 +39,9 @@ pub async fn possible_gain(
 async fn erased_bytes(core: &Core, runs: &[Arc<Run>], from: Lsn, to: Lsn) -> Result<u64> {
     let newer = &runs[runs.partition_point(|run| run.upto <= from)..];
     let erasures = erasures_of(core, newer).await?;
-    let is_new = |position: &Lsn| from < *position && *position <= to;
-    let ranges = erasures.iter().filter(|(_, positions)| positions.iter().any(is_new));
-    let ranges: Vec<_> = ranges.map(|(range, _)| range).collect();
+    let new = erasures.into_iter().filter(|it| from < it.position && it.position <= to);
+    let erased = KeySet::default().union(new.map(|erasure| erasure.range()));
+    let ranges = erased.ranges();
     let mut bytes = 0;
     for run in runs {
         for layer in &run.layers {

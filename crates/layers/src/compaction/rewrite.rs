@@ -6,7 +6,7 @@ use silt_base::{Lsn, Result};
 use tokio::sync::OwnedMutexGuard;
 
 use crate::background::{Turn, blocking};
-use crate::erasures::Erasures;
+use crate::erasures::Erasure;
 use crate::format::{NewLayer, RunWriter};
 use crate::metrics::METRICS;
 use crate::run::Run;
@@ -54,7 +54,7 @@ impl<'a, 'owner> Output<'a, 'owner> {
     pub async fn new(
         core: &'a Arc<Core>,
         input: &[Arc<Run>],
-        erasures: Erasures,
+        erasures: Vec<Erasure>,
         destination: Destination<'a, 'owner>,
     ) -> Self {
         let bytes: u64 = input.iter().map(|run| run.bytes).sum();
@@ -68,20 +68,25 @@ impl<'a, 'owner> Output<'a, 'owner> {
     }
 
     pub async fn push(&mut self, entry: &Entry) -> Result<()> {
-        if let Some(layer) = self.writer.push(entry) {
+        while let Some(layer) = self.writer.cut_before(entry) {
             Box::pin(self.destination.store(self.core, layer, self.is_hot)).await?;
             // Queues again, so that other tenants get a turn between two layers.
             self.turn = None;
             self.turn = Some(self.destination.take_turn(self.core).await);
         }
+        self.writer.push(entry);
         Ok(())
     }
 
     pub async fn finish(mut self) -> Result<()> {
-        match self.writer.finish() {
-            Some(layer) => self.destination.store(self.core, layer, self.is_hot).await,
-            None => Ok(()),
+        for layer in self.writer.finish() {
+            let _turn = match self.turn.take() {
+                Some(turn) => turn,
+                None => self.destination.take_turn(self.core).await,
+            };
+            self.destination.store(self.core, layer, self.is_hot).await?;
         }
+        Ok(())
     }
 }
 

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use silt_base::{Key, KeyRange, Lsn, Result, Retention};
 
 use super::cursor::Merged;
-use crate::erasures::Erasures;
+use crate::erasures::{Erasure, Erasures};
 use crate::format::raw_size;
 use crate::run::Run;
 use crate::timeline::Core;
@@ -154,11 +154,10 @@ impl<'a> Thinned<'a> {
 
     /// Charges a span to the last point before the key changes again.
     fn attribute(&mut self, key: Key, point: Lsn, bytes: u64) {
-        let erasures = self.erasures.positions(key);
-        let erased = erasures.get(erasures.partition_point(|position| *position <= point));
-        let written = self.upcoming.as_ref().filter(|it| it.key == key).map(|it| &it.position);
-        let changes_at = erased.into_iter().chain(written).min().copied().unwrap_or(Lsn::MAX);
-        self.pinned[self.readers.span_of(changes_at).saturating_sub(1)] += bytes;
+        let written = self.upcoming.as_ref().filter(|it| it.key == key).map(|it| it.position);
+        let unwritten = &self.readers.points[..self.readers.span_of(written.unwrap_or(Lsn::MAX))];
+        let readers = unwritten.partition_point(|at| self.erasures.latest(key, *at) <= Some(point));
+        self.pinned[readers.saturating_sub(1)] += bytes;
     }
 }
 
@@ -166,22 +165,19 @@ pub fn size(entries: &[Entry]) -> u64 {
     entries.iter().map(|entry| raw_size(&entry.bytes)).sum()
 }
 
-/// The erasures that still hide something: the last of each span, except in the first span, where
-/// all that they hid is dropped with them unless an ancestor has it.
-pub async fn thin_erasures(core: &Core, erasures: &Erasures, readers: &Readers) -> Erasures {
-    let mut kept = Erasures::default();
-    for (range, positions) in erasures.iter() {
-        for (index, position) in positions.iter().enumerate() {
-            let span = readers.span_of(*position);
-            let is_needed = match readers.points.get(span) {
-                None => readers.has_horizon,
-                Some(point) if positions.get(index + 1).is_some_and(|next| next <= point) => false,
-                Some(_) => span > 0 || may_inherit(core, range.clone()).await,
-            };
-            if is_needed {
-                kept.insert(&range, *position);
-            }
-        }
+/// The erasures that may still hide something: a range's last in each span, except in the first
+/// span, where all that they hid is dropped with them unless an ancestor has it.
+pub async fn thin_erasures(core: &Core, erasures: &Erasures, readers: &Readers) -> Vec<Erasure> {
+    let place = |erasure: &Erasure| (erasure.range(), readers.span_of(erasure.position));
+    let (mut erasures, mut kept) = (erasures.sorted().into_iter().peekable(), Vec::new());
+    while let Some(erasure) = erasures.next() {
+        let span = readers.span_of(erasure.position);
+        let is_needed = match readers.points.get(span) {
+            None => readers.has_horizon,
+            Some(_) if erasures.peek().map(place) == Some(place(&erasure)) => false,
+            Some(_) => span > 0 || may_inherit(core, erasure.range()).await,
+        };
+        kept.extend(is_needed.then_some(erasure));
     }
     kept
 }

@@ -5,12 +5,16 @@
 
 use std::ops::Range;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use silt_base::{Key, KeyRange, Lsn, Result};
+use silt_base::{Error, Key, KeyRange, Lsn, Result};
 
 use super::{Extent, decode_versioned, encode_versioned};
-use crate::erasures::Erasures;
+use crate::erasures::{Erasure, Erasures, Gathered};
 use crate::version::Tag;
+
+/// It covers the layer's blocks too. Version 1 differs only in its erasures: see [`join_pieces`].
+const VERSION: u8 = 2;
 
 /// Keys are numbered from zero in ascending order.
 #[derive(Default, Serialize, Deserialize)]
@@ -22,6 +26,8 @@ pub struct Directory {
     suffixes: Vec<u32>,
     pub(super) links: Vec<Links>,
     pub blocks: Vec<BlockStart>,
+    /// Stored after the other fields, as a sorted list.
+    #[serde(skip)]
     pub erasures: Erasures,
 }
 
@@ -53,11 +59,15 @@ impl Directory {
     }
 
     pub(super) fn encode(&self) -> Vec<u8> {
-        encode_versioned(self)
+        encode_versioned(VERSION, &(self, self.erasures.sorted()))
     }
 
     pub fn decode(encoded: &[u8]) -> Result<Self> {
-        decode_versioned(encoded)
+        let (version, serialized) = decode_versioned(VERSION, encoded)?;
+        let rest = &mut serialized.as_slice();
+        let directory = take(rest)?;
+        let erasures = if version == 1 { join_pieces(rest)? } else { take(rest)? };
+        Ok(Self { erasures: erasures.into(), ..directory })
     }
 
     pub fn weight(&self) -> usize {
@@ -112,4 +122,48 @@ impl Directory {
 
 fn in_one_stretch(first: Key, key: Key) -> bool {
     Key { block: first.block, ..key } == first
+}
+
+/// Version 1 cut erasures into disjoint pieces, each with the positions of all that cover it. They
+/// are read one at a time, as together they can be the square of what they stand for.
+fn join_pieces(rest: &mut &[u8]) -> Result<Vec<Erasure>> {
+    let mut gathered = Gathered::default();
+    for _ in 0..take::<usize>(rest)? {
+        let (first, last, positions): (Key, Key, Vec<Lsn>) = take(rest)?;
+        positions.into_iter().for_each(|position| gathered.add(Erasure { first, last, position }));
+    }
+    Ok(gathered.finish())
+}
+
+fn take<T: DeserializeOwned>(rest: &mut &[u8]) -> Result<T> {
+    let value;
+    (value, *rest) = postcard::take_from_bytes(rest).map_err(Error::damaged)?;
+    Ok(value)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    #[test]
+    fn the_pieces_of_version_1_are_joined_again() {
+        let key = |block| Key { block, ..Key::MIN };
+        // Fifty erasures of all the blocks, and one of every other block at position 100.
+        let positions = |block| (1..=50).chain((block % 2 == 1).then_some(100)).map(Lsn).collect();
+        let pieces: BTreeMap<Key, (Key, Vec<Lsn>)> =
+            (0..20).map(|block| (key(block), (key(block), positions(block)))).collect();
+        let mut directory = Directory::default();
+        directory.push_key(key(3), Links { follows: None, last: Tag::of(Lsn(7)), depth: None });
+        let encoded = encode_versioned(1, &(directory, pieces, 1010usize));
+
+        let old = Directory::decode(&encoded).unwrap();
+        for directory in [Directory::decode(&old.encode()).unwrap(), old] {
+            assert_eq!((directory.search(key(3)), directory.erasures.iter().count()), (Ok(0), 60));
+            let latest = |block, at| directory.erasures.latest(key(block), Lsn(at));
+            assert_eq!([latest(3, 100), latest(4, 100)], [Some(Lsn(100)), Some(Lsn(50))]);
+            assert_eq!([latest(19, 7), latest(20, 7)], [Some(Lsn(7)), None]);
+        }
+    }
 }

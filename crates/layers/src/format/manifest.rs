@@ -7,6 +7,8 @@ use silt_base::{Error, Generation, Key, Lsn, Result, Retention, Shard, checksum}
 
 use super::{Extent, decode_versioned, encode_versioned};
 
+const VERSION: u8 = 1;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Manifest {
     /// Where the timeline forks. An image starts at its own position.
@@ -72,14 +74,17 @@ pub struct Survey {
 
 impl Manifest {
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = encode_versioned(self);
+        let mut bytes = encode_versioned(VERSION, self);
         bytes.extend(checksum(&bytes).to_le_bytes());
         bytes
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         match bytes.split_last_chunk() {
-            Some((body, sum)) if checksum(body).to_le_bytes() == *sum => decode_versioned(body),
+            Some((body, sum)) if checksum(body).to_le_bytes() == *sum => {
+                let (_, serialized) = decode_versioned(VERSION, body)?;
+                postcard::from_bytes(&serialized).map_err(Error::damaged)
+            }
             _ => Err(Error::damaged("it fails its checksum")),
         }
     }

@@ -11,7 +11,6 @@ mod writer;
 
 use std::ops::Range;
 
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use silt_base::{Error, Result, checksum};
 
@@ -19,9 +18,6 @@ pub use block::Block;
 pub use directory::Directory;
 pub use manifest::{LayerId, LayerRecord, Manifest, RunRecord, Survey, Tenure};
 pub use writer::{NewLayer, RunWriter, raw_size};
-
-/// Starts every manifest and every directory. A directory's version covers its blocks.
-const VERSION: u8 = 1;
 
 /// A stretch of a layer, and the checksum of its bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,15 +59,18 @@ fn serialize(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("a vector has room")
 }
 
-fn encode_versioned(value: &impl Serialize) -> Vec<u8> {
-    [&[VERSION], compress(&serialize(value)).as_slice()].concat()
+fn encode_versioned(version: u8, value: &impl Serialize) -> Vec<u8> {
+    [&[version], compress(&serialize(value)).as_slice()].concat()
 }
 
-fn decode_versioned<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+/// The version, which is at most `newest`, and the serialized value.
+fn decode_versioned(newest: u8, bytes: &[u8]) -> Result<(u8, Vec<u8>)> {
     match bytes.split_first() {
-        Some((&VERSION, body)) => postcard::from_bytes(&decompress(body)?).map_err(Error::damaged),
+        Some((version, body)) if (1..=newest).contains(version) => {
+            Ok((*version, decompress(body)?))
+        }
         Some((version, _)) => Err(Error::damaged(format_args!(
-            "it is in format {version}, and this release reads only format {VERSION}"
+            "it is in format {version}, and this release reads only up to format {newest}"
         ))),
         None => Err(Error::damaged("it is empty")),
     }

@@ -1,18 +1,20 @@
 //! Turns an ordered stream of versions into the layers of a run.
 
 use bytes::Bytes;
-use silt_base::{Key, KeyRange, Lsn, Shard};
+use silt_base::{Key, Lsn, Shard};
 
 use super::block::BlockBuilder;
 use super::directory::{BlockStart, Directory, Links};
 use super::{Extent, LayerId, LayerRecord, Tenure};
 use crate::Tuning;
-use crate::erasures::{Erasures, successor};
+use crate::erasures::{Erasure, predecessor, successor};
 use crate::version::{Entry, Tag};
 
 /// These keep a directory, which is loaded whole, to a few hundred kilobytes.
-const LAYER_KEYS_MAX: u32 = 32 << 10;
+const LAYER_KEYS_MAX: usize = 32 << 10;
 const LAYER_BLOCKS_MAX: usize = 4 << 10;
+/// What an erasure is reckoned at. The 16,384 of a default layer take 3 MiB of memory.
+const LAYER_BYTES_PER_ERASURE: usize = 1 << 10;
 /// A block grows this many times longer before one key's versions are parted. Images of one page
 /// are much alike, but are compressed against each other only within a block.
 const ONE_KEY_STRETCH: usize = 4;
@@ -35,9 +37,10 @@ pub struct NewLayer {
 pub struct RunWriter {
     tuning: Tuning,
     shard: Shard,
-    erasures: Erasures,
-    /// The present layer answers for the erasures from this key on.
-    erasures_from: Key,
+    /// The erasures that begin after every key so far, the nearest last.
+    upcoming: Vec<Erasure>,
+    /// The others, less the parts that finished layers hold.
+    begun: Vec<Erasure>,
     layer: LayerBuilder,
 }
 
@@ -54,45 +57,76 @@ struct LayerBuilder {
 }
 
 impl RunWriter {
-    pub fn new(tuning: Tuning, shard: Shard, erasures: Erasures) -> Self {
-        Self { tuning, shard, erasures, erasures_from: Key::MIN, layer: LayerBuilder::default() }
+    pub fn new(tuning: Tuning, shard: Shard, mut erasures: Vec<Erasure>) -> Self {
+        erasures.sort_unstable_by(|one, other| other.cmp(one));
+        let (begun, layer) = Default::default();
+        Self { tuning, shard, upcoming: erasures, begun, layer }
     }
 
-    /// Adds the next version in the order of key and position. Returns a layer if one is full.
-    #[must_use]
-    pub fn push(&mut self, entry: &Entry<impl AsRef<[u8]>>) -> Option<NewLayer> {
-        let full = self.cut_if_full(entry.key, entry.position);
-        self.layer.push(entry, self.tuning.block_bytes);
-        full
-    }
-
-    /// The last layer, unless the run is empty.
-    pub fn finish(mut self) -> Option<NewLayer> {
-        self.take_layer(self.erasures_from..=Key::MAX)
-    }
-
-    fn cut_if_full(&mut self, next_key: Key, next_position: Lsn) -> Option<NewLayer> {
+    /// A layer that is full before `next`. Call it until there is none, and then [`Self::push`].
+    pub fn cut_before<B>(&mut self, next: &Entry<B>) -> Option<NewLayer> {
+        // A layer repeats the erasures that span it, so it is worth as many keys at least.
+        let keys_max = LAYER_KEYS_MAX.max(self.begun.len());
         let is_full = self.layer.bytes.len() >= self.tuning.layer_bytes
-            || self.layer.directory.key_count() >= LAYER_KEYS_MAX
+            || self.layer.directory.key_count() as usize >= keys_max
             || self.layer.directory.blocks.len() >= LAYER_BLOCKS_MAX;
-        let last_key = self.layer.last_key.filter(|_| is_full)?;
-        let full = self.take_layer(self.erasures_from..=last_key);
-        if next_key == last_key {
-            self.erasures_from = last_key;
-            self.layer.resumes_at = next_position;
-        } else {
-            self.erasures_from = successor(last_key).unwrap_or(next_key);
+        match self.layer.last_key.filter(|_| is_full) {
+            Some(last) if last == next.key => {
+                let full = self.take_layer(last, Some(last));
+                self.layer.resumes_at = next.position;
+                full
+            }
+            Some(last) => self.take_layer(last, successor(last)),
+            None => self.begin_erasures(next.key),
         }
-        full
     }
 
-    fn take_layer(&mut self, answers_for: KeyRange) -> Option<NewLayer> {
+    /// Adds the next version in the order of key and position.
+    pub fn push(&mut self, entry: &Entry<impl AsRef<[u8]>>) {
+        assert!(self.upcoming.last().is_none_or(|erasure| erasure.first > entry.key));
+        self.layer.push(entry, self.tuning.block_bytes);
+    }
+
+    /// The remaining layers.
+    pub fn finish(mut self) -> impl Iterator<Item = NewLayer> {
+        std::iter::from_fn(move || {
+            self.begin_erasures(Key::MAX).or_else(|| self.take_layer(Key::MAX, None))
+        })
+    }
+
+    /// Takes in the erasures that begin up to `key`, unless they fill a layer first.
+    fn begin_erasures(&mut self, key: Key) -> Option<NewLayer> {
+        while let Some(&next) = self.upcoming.last().filter(|next| next.first <= key) {
+            if let Some(last) = predecessor(next.first).filter(|last| self.is_worth_ending(*last)) {
+                return self.take_layer(last, Some(next.first));
+            }
+            self.begun.extend(self.upcoming.pop());
+        }
+        None
+    }
+
+    /// Whether the layer has enough erasures, and a cut after `last` would repeat at most half of
+    /// them. Counting only at powers of two keeps the work linear.
+    fn is_worth_ending(&self, last: Key) -> bool {
+        let count = self.begun.len();
+        count >= self.tuning.layer_bytes / LAYER_BYTES_PER_ERASURE
+            && count.is_power_of_two()
+            && 2 * self.begun.iter().filter(|erasure| erasure.last <= last).count() >= count
+    }
+
+    /// Ends the layer with key `last`. The next one answers for the keys from `next_first` on.
+    fn take_layer(&mut self, last: Key, next_first: Option<Key>) -> Option<NewLayer> {
         let mut layer = std::mem::take(&mut self.layer);
         layer.finish_block();
         let LayerBuilder { mut bytes, mut directory, .. } = layer;
-        directory.erasures = self.erasures.within(&answers_for);
+        let inside = self.begun.iter().map(|it| Erasure { last: it.last.min(last), ..*it });
+        directory.erasures = Vec::from_iter(inside.filter(|it| it.first <= it.last)).into();
+        self.begun.retain_mut(|erasure| {
+            erasure.first = erasure.first.max(next_first.unwrap_or(Key::MAX));
+            next_first.is_some() && erasure.first <= erasure.last
+        });
         let written = layer.last_key.map(|last| directory.key(0)..=last);
-        let ranges = || directory.erasures.iter().map(|(range, _)| range).chain(written.clone());
+        let ranges = || directory.erasures.iter().map(|it| it.range()).chain(written.clone());
         let record = LayerRecord {
             id: LayerId::generate(),
             shard: self.shard,

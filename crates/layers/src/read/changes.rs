@@ -63,6 +63,9 @@ impl Core {
             let load = |parts: &mut Parts| parts.directory(self, layer).ok_or(Stop::Lacking);
             let directory = Parts::new(&self.shared.cache).complete(load).await?;
             found.extend(interval.erased(&directory.erasures));
+            if found.len() > ranges_max {
+                changed = changed.union(found.drain(..)).widened(ranges_max);
+            }
             if layer.record.newest <= after {
                 continue;
             }
@@ -73,9 +76,6 @@ impl Core {
                     found.extend(self.sift(layer, &directory, interval).await?);
                 }
                 None => found.extend((0..directory.key_count()).map(|it| only(directory.key(it)))),
-            }
-            if found.len() > ranges_max {
-                changed = changed.union(found.drain(..)).widened(ranges_max);
             }
             tokio::task::consume_budget().await;
         }
@@ -119,8 +119,7 @@ impl Interval {
 
     fn erased(self, erasures: &Erasures) -> impl Iterator<Item = KeyRange> {
         let erasures = erasures.iter().filter(|_| !planted::is_on("changes-omit-erasures"));
-        let inside = erasures.filter(move |(_, lsns)| lsns.iter().any(|&lsn| self.contains(lsn)));
-        inside.map(|(range, _)| range)
+        erasures.filter(move |it| self.contains(it.position)).map(|it| it.range())
     }
 }
 

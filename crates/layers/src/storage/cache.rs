@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -90,8 +91,12 @@ struct ByWeight;
 pub struct Cache {
     objects: Objects,
     memory: sync::Cache<Name, Entry, ByWeight>,
-    /// The capacity that `memory` was given, and has unless the process is short of memory.
+    /// Directories that would crowd a partition of `memory`, or not fit one. Reads pass them as
+    /// often as any other. They may take half of the capacity, and `memory` has what they leave.
+    large: sync::Cache<Name, Entry, ByWeight>,
     memory_bytes: u64,
+    /// Of both together. It is `memory_bytes` unless the process is short of memory.
+    capacity: AtomicU64,
     /// What was closed since the last [`Self::shed`], and not opened again.
     closed: Mutex<HashSet<Source>>,
     pub chunks: Arc<Chunks>,
@@ -99,17 +104,44 @@ pub struct Cache {
 
 impl Cache {
     pub fn new(objects: Objects, options: &Options) -> Result<Self> {
+        let bytes = options.memory_cache_bytes;
+        let partitions = 1 << (bytes / PARTITION_BYTES_MIN).clamp(1, PARTITIONS_MAX).ilog2();
         Ok(Self {
             chunks: Chunks::new(objects.clone(), options)?,
             objects,
-            memory: weighted(options.memory_cache_bytes),
-            memory_bytes: options.memory_cache_bytes,
+            memory: weighted(bytes, TYPICAL_ITEM_BYTES, partitions),
+            large: weighted(bytes / 2, PARTITION_BYTES_MIN, 1),
+            memory_bytes: bytes,
+            capacity: bytes.into(),
             closed: Mutex::default(),
         })
     }
 
     pub fn limit_memory(&self, percent: u64) {
-        self.memory.set_capacity(self.memory_bytes * percent / 100);
+        self.capacity.store(self.memory_bytes * percent / 100, Relaxed);
+        self.share_capacity();
+    }
+
+    fn share_capacity(&self) {
+        let capacity = self.capacity.load(Relaxed);
+        self.large.set_capacity(capacity / 2);
+        self.memory.set_capacity(capacity.saturating_sub(self.large.weight()));
+    }
+
+    fn is_large(&self, name: &Name, entry: &Entry) -> bool {
+        matches!(entry.0, Item::Directory(_))
+            && ByWeight.weight(name, entry) > self.memory.shard_capacity() / 2
+            && ByWeight.weight(name, entry) < self.large.capacity()
+    }
+
+    fn keep_part(&self, name: Name, entry: Entry) {
+        if self.is_large(&name, &entry) {
+            self.memory.remove(&name);
+            self.large.insert(name, entry);
+            self.share_capacity();
+        } else {
+            self.memory.insert(name, entry);
+        }
     }
 
     pub fn disk_bytes(&self) -> u64 {
@@ -117,7 +149,9 @@ impl Cache {
     }
 
     pub fn part(&self, layer: LayerId, part: Part) -> Option<Item> {
-        self.memory.get(&Name::Part(layer, part)).map(|entry| entry.0)
+        let name = Name::Part(layer, part);
+        let large = || (part == Part::Directory).then(|| self.large.get(&name)).flatten();
+        self.memory.get(&name).or_else(large).map(|entry| entry.0)
     }
 
     /// Loads a part from a local file, if the kernel has that in memory. Whatever goes wrong here
@@ -133,8 +167,10 @@ impl Cache {
         let item = extent.verify(&bytes).and_then(|()| Item::decode(part, &bytes)).ok()?;
         METRICS.memory_cache_misses.inc();
         if reuse == Reuse::Likely {
-            self.memory
-                .insert(Name::Part(layer.record.id, part), Entry(item.clone(), layer.home.into()));
+            self.keep_part(
+                Name::Part(layer.record.id, part),
+                Entry(item.clone(), layer.home.into()),
+            );
         }
         Some(item)
     }
@@ -163,7 +199,7 @@ impl Cache {
 
     pub fn keep_directory(&self, home: Home, layer: LayerId, directory: Directory) {
         let entry = Entry(Item::Directory(directory.into()), home.into());
-        self.memory.insert(Name::Part(layer, Part::Directory), entry);
+        self.keep_part(Name::Part(layer, Part::Directory), entry);
     }
 
     /// Copies a layer that was just uploaded to the disk cache.
@@ -171,8 +207,11 @@ impl Cache {
         self.chunks.write((layer, 0), bytes).await;
     }
 
-    /// Frees the disk that a deleted layer took. What is in memory ages out.
+    /// Frees the disk that a deleted layer took. Its small parts age out of memory.
     pub fn forget(&self, layer: &Layer) {
+        if self.large.remove(&Name::Part(layer.record.id, Part::Directory)).is_some() {
+            self.share_capacity();
+        }
         self.chunks.remove(layer, 0..layer.record.bytes());
     }
 
@@ -199,7 +238,10 @@ impl Cache {
     }
 
     fn evict_from_memory(&self, sources: &HashSet<Source>) {
-        self.memory.retain(|_, Entry(_, source)| !sources.contains(source));
+        for cache in [&self.memory, &self.large] {
+            cache.retain(|_, Entry(_, source)| !sources.contains(source));
+        }
+        self.share_capacity();
     }
 
     /// Brings the part at `extent` into memory.
@@ -209,7 +251,12 @@ impl Cache {
             let bytes = self.read_verified(layer, extent).await?;
             Item::decode(part, &bytes).map(|item| Entry(item, layer.home.into())).context(layer)
         };
-        Ok(self.memory.get_or_insert_async(&Name::Part(layer.record.id, part), decode).await?.0)
+        let name = Name::Part(layer.record.id, part);
+        let entry = self.memory.get_or_insert_async(&name, decode).await?;
+        if self.is_large(&name, &entry) {
+            self.keep_part(name, entry.clone());
+        }
+        Ok(entry.0)
     }
 
     async fn read_verified(&self, layer: &Arc<Layer>, extent: Extent) -> Result<Bytes> {
@@ -225,11 +272,10 @@ impl Cache {
     }
 }
 
-fn weighted(limit: u64) -> sync::Cache<Name, Entry, ByWeight> {
-    let partitions = 1 << (limit / PARTITION_BYTES_MIN).clamp(1, PARTITIONS_MAX).ilog2();
+fn weighted(limit: u64, item_bytes: u64, partitions: usize) -> sync::Cache<Name, Entry, ByWeight> {
     let options = OptionsBuilder::new()
         .weight_capacity(limit)
-        .estimated_items_capacity((limit / TYPICAL_ITEM_BYTES).max(1) as usize)
+        .estimated_items_capacity((limit / item_bytes).max(1) as usize)
         .shards(partitions)
         .build()
         .expect("both capacities are given");

@@ -59,14 +59,15 @@ impl Core {
     pub(super) fn write_run(&self, memtable: &Memtable) -> Result<Arc<Run>> {
         let contents = memtable.contents.read();
         let mut writer =
-            RunWriter::new(self.shared.tuning, self.shard(), contents.erasures.clone());
+            RunWriter::new(self.shared.tuning, self.shard(), contents.erasures.iter().collect());
         let mut layers = Vec::new();
         for entry in contents.entries() {
-            if let Some(layer) = writer.push(&entry) {
+            while let Some(layer) = writer.cut_before(&entry) {
                 layers.push(self.spill(layer)?);
             }
+            writer.push(&entry);
         }
-        if let Some(layer) = writer.finish() {
+        for layer in writer.finish() {
             layers.push(self.spill(layer)?);
         }
         Ok(Run::new(memtable.after, contents.ingested, layers))

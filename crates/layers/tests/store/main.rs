@@ -2,6 +2,7 @@
 
 mod cold;
 mod damage;
+mod erasures;
 mod history;
 mod limits;
 mod model;
