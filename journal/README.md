@@ -109,9 +109,18 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Postgres ran the library from a disk, unchecked](bug-library-on-disk.md)
 - [A fork of a live head was refused as not kept](bug-live-head-not-kept.md)
 - [A late list of changes left an erased page in the host's cache](bug-late-list-of-changes.md)
+- [A reset that skipped the seal left the old writer committing](bug-reset-without-a-seal.md)
+- [The repeat of a purge destroyed the name's next tenant](bug-repeated-purge.md)
+- [A delayed delete destroyed the name's next branch](bug-late-delete.md)
+
+### Wrong answers
+
+- [A purge and an undelete both succeeded, and the data lived](bug-purge-races-undelete.md)
 
 ### Security
 
+- [A rotation that was cut short left the old sessions running](bug-abandoned-rotation.md)
+- [One damaged member of etcd revived a revoked token](bug-damaged-member-revives-a-token.md)
 - [Processes that keep forking outran the end of their sandbox](bug-processes-outrun-the-kill.md)
 - [A fork could fill its host's memory for good](bug-fork-pinned-index-memory.md)
 - [A fork could read what its parent wrote later](bug-fork-read-later-writes.md)
@@ -121,6 +130,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A page that changed while it was written ended the compute](bug-page-changed-during-write.md)
 - [Many truncations stalled ingest](bug-truncations-stall-ingest.md)
 - [Overlapping erasures took quadratic memory](bug-overlapping-erasures.md)
+- [Deleting and undeleting passed the limit on ancestors](bug-undeletes-pass-the-limit-on-depth.md)
+- [An undelete voided a branch's read-only URLs](bug-undelete-voids-read-only-urls.md)
 
 ### Faults of the checks
 

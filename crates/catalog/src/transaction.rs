@@ -70,14 +70,6 @@ impl Transaction {
         Ok(!self.is_guessing && !self.catalog.can_confirm() || self.is_current().await?)
     }
 
-    /// Whether one member of etcd says that every key that was read is still as it was.
-    pub async fn is_current_unconfirmed(&self) -> Result<bool> {
-        let reads = self.reads.lock().clone();
-        let present = reads.keys().map(|key| self.catalog.get_unconfirmed(key));
-        let present = try_join_all(present).await?;
-        Ok(reads.into_values().eq(present))
-    }
-
     pub fn has_writes(&self) -> bool {
         !self.writes.lock().is_empty()
     }

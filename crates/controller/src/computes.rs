@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use silt_api::Timestamp;
-use silt_base::{BootId, ComputeId, ErrorKind, Lsn, NodeName, Result, TenantId, TimelineId};
+use silt_base::{BootId, ComputeId, Error, ErrorKind, Lsn, NodeName, Result, TenantId, TimelineId};
 use silt_wire::protocol::compute::{self, ComputeInfo};
 use silt_wire::protocol::control::ComputeAdvice;
 use silt_wire::{Dialer, Role};
 
 use crate::cluster::{Nodes, Shards};
 use crate::history;
-use crate::rows::{Compute, Row, Rows, Slot, Transaction};
+use crate::rows::{self, Compute, Key, Row, Rows, Slot, Transaction};
 
 /// For calls that a live host answers at once.
 const PROMPT_ANSWER: Duration = Duration::from_secs(2);
@@ -104,6 +104,29 @@ impl Computes {
             join_all(readers.iter().map(|reader| self.kill(reader))).await;
         }
         end
+    }
+
+    /// Succeeds only if no writer of `timeline` runs anywhere. Leases do not tell, since that of a
+    /// compute on a silent host may have been ended, so every host must answer.
+    pub async fn kill_writers_everywhere(&self, timeline: TimelineId) -> Result<()> {
+        // By its id first, which also bars a start that is still on its way.
+        let slot = self.rows.get(&Slot::at(timeline, None)).await?;
+        let leased = Vec::from_iter(slot.iter().flat_map(Slot::computes));
+        let kill = async |host: NodeName| {
+            let client = compute::Client::new(&self.dialer, host).with_timeout(PROMPT_ANSWER);
+            let kill = async {
+                for writer in leased.iter().filter(|writer| writer.host == host) {
+                    client.stop(writer.id, true).await?;
+                }
+                client.kill_writers(timeline).await
+            };
+            kill.await.map_err(|error| {
+                Error::unavailable(format_args!("{host} may still run a writer: {error}"))
+            })
+        };
+        let nodes = self.rows.all(Key::<rows::Node>::all()).await?;
+        let hosts = nodes.iter().filter(|node| node.role == Role::Compute);
+        join_all(hosts.map(|host| kill(host.name))).await.into_iter().collect()
     }
 
     /// Has hosts delete what they keep of an ended timeline, which may have slept on any of them.

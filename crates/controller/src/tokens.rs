@@ -41,7 +41,7 @@ impl Tokens {
         };
         let TokenLimits { is_forks_only, expires_at } = match guess {
             Some(limits) => limits,
-            None => self.rows.transact_hastily(check).await?,
+            None => self.rows.transact(check).await?,
         };
         match expires_at.filter(|end| *end <= Timestamp::now()) {
             Some(end) => Err(Error::denied(format_args!("the token expired at {end}"))),

@@ -17,7 +17,7 @@ use silt_page_client::Servers;
 use silt_wire::protocol::compute::{self, ComputeInfo, ComputeSpec};
 use silt_wire::transport::lanes::Lanes;
 use silt_wire::transport::{read_message, write_message};
-use silt_wire::{Incoming, Node, Principal, Role};
+use silt_wire::{Access, Incoming, Node, Principal, Role};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
@@ -184,7 +184,8 @@ async fn live(compute: &Compute, entry: &Entry, host: &Facilities) -> Error {
 impl compute::Service for Calls {
     async fn start(&self, caller: &Principal, spec: ComputeSpec) -> Result<ComputeInfo> {
         caller.require(&[Role::Controller])?;
-        let (entry, is_new) = self.0.roster.lock().enrol(spec.id)?;
+        let writes = (spec.access == Access::Write).then_some(spec.lineage.timeline.id);
+        let (entry, is_new) = self.0.roster.lock().enrol(spec.id, writes)?;
         if is_new {
             tokio::spawn(self.0.clone().tend(spec, entry.clone()));
         }
@@ -200,6 +201,17 @@ impl compute::Service for Calls {
         if let Some(entry) = entry {
             entry.stop(reason, kill).await;
         }
+        Ok(())
+    }
+
+    async fn kill_writers(&self, caller: &Principal, timeline: TimelineId) -> Result<()> {
+        caller.require(&[Role::Controller])?;
+        let mut writers = Vec::from_iter(self.0.roster.lock().entries.values().cloned());
+        writers.retain(|entry| entry.writes == Some(timeline));
+        let kill = async |entry: Arc<Entry>| {
+            entry.stop(Error::unavailable("it was told to"), true).await;
+        };
+        futures::future::join_all(writers.into_iter().map(kill)).await;
         Ok(())
     }
 

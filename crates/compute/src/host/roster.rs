@@ -3,7 +3,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
-use silt_base::{ComputeId, Error, Result};
+use silt_base::{ComputeId, Error, Result, TimelineId};
 use silt_log_client::Writer;
 use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
@@ -18,6 +18,8 @@ const ENDINGS_REMEMBERED: usize = 8192;
 /// One compute, from the request to start it until nothing of it is left.
 #[derive(Default)]
 pub struct Entry {
+    /// `None` if it is read-only.
+    pub writes: Option<TimelineId>,
     pub closing: Termination,
     /// Cancelled if the compute is to stop without saving what is unsaved.
     pub killed: CancellationToken,
@@ -69,12 +71,20 @@ pub struct Roster {
 
 impl Roster {
     /// The entry for `id`, and whether it is new.
-    pub fn enrol(&mut self, id: ComputeId) -> Result<(Arc<Entry>, bool)> {
+    pub fn enrol(
+        &mut self,
+        id: ComputeId,
+        writes: Option<TimelineId>,
+    ) -> Result<(Arc<Entry>, bool)> {
         match self.find(id) {
             Ok(entry) => Ok((entry, false)),
             Err(over) if self.endings.contains_key(&id) => Err(over),
             Err(_) if self.is_closed => Err(Error::busy("the compute host is stopping")),
-            Err(_) => Ok((self.entries.entry(id).or_default().clone(), true)),
+            Err(_) => {
+                let entry = Arc::new(Entry { writes, ..Entry::default() });
+                self.entries.insert(id, entry.clone());
+                Ok((entry, true))
+            }
         }
     }
 

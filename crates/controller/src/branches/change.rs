@@ -8,13 +8,13 @@
 //! 3. A transaction moves the name and ends the timeline.
 //!
 //! Step 2 is left out in two cases. An operator has written the acceptors off. Or nothing of the
-//! log's tail is wanted, and most acceptors are on other disks, so that no writer has a quorum; a
-//! task then seals the log if those disks return.
+//! log's tail is wanted, most acceptors are on other disks, and every compute host has ended its
+//! writers; a task then seals the log if those disks return.
 
 use std::time::Duration;
 
 use silt_api::{BRANCH_NAME_LENGTH_MAX, RestoreBranch, Timestamp, check_branch_name};
-use silt_base::{Context, Error, Lsn, Result, TenantId, TimelineId};
+use silt_base::{Context, Error, Lsn, Result, TenantId, TimelineId, planted};
 
 use super::protection::check_unprotected;
 use super::{BranchPath, Branches, delete_branch, put_branch, taken};
@@ -27,6 +27,8 @@ use crate::rows::{
 
 /// How long a seal is tried that is expected to fail.
 const HOPELESS_PATIENCE: Duration = Duration::from_millis(500);
+const WAITS: &str =
+    "the change will finish once the branch's writer can be fenced, or after `silt rescue`";
 
 impl Branches {
     /// Until when the tenant keeps a branch that is deleted now, if that `is_kept` at all.
@@ -140,14 +142,12 @@ impl Branches {
             match tokio::try_join!(transaction.get(key), transaction.prefetch(old.key()))?.0 {
                 Some(now) if now.timeline == branch.timeline && now.change == branch.change => {
                     let end = match end {
-                        Err(_) if self.may_skip_seal(&transaction, &now, old).await? => {
+                        Err(error) if self.is_tail_unwanted(&transaction, &now, old).await? => {
+                            self.fence_without_quorum(old, error.clone()).await.context(WAITS)?;
                             transaction.put(&Work::Seal(old.reference()).backstop());
                             self.history.uploads(old).await?.everywhere()
                         }
-                        end => end.clone().context(
-                            "the change will finish once the branch's writer can be fenced, or \
-                             after `silt rescue`",
-                        )?,
+                        end => end.clone().context(WAITS)?,
                     };
                     self.move_name(&transaction, now, end, overhang).await
                 }
@@ -173,22 +173,33 @@ impl Branches {
         }
     }
 
-    pub(super) fn is_quorum_displaced(&self, timeline: &Timeline) -> bool {
+    /// Stands in for a fence that failed with `error`. Acceptors on other disks cannot fence anyone,
+    /// and their own disks may be back within a writer's patience, so only the hosts' word will do.
+    pub(super) async fn fence_without_quorum(
+        &self,
+        timeline: &Timeline,
+        error: Error,
+    ) -> Result<()> {
+        match self.is_quorum_displaced(timeline) {
+            true if planted::is_on("displaced-quorum-is-a-fence") => Ok(()),
+            true => self.computes.kill_writers_everywhere(timeline.id).await,
+            false => Err(error),
+        }
+    }
+
+    fn is_quorum_displaced(&self, timeline: &Timeline) -> bool {
         let membership = timeline.membership.as_ref();
         membership.is_some_and(|it| placement::is_quorum_displaced(&self.nodes.roster(), it))
     }
 
-    /// Whether no writer can commit, and no branch will be made at the log's end to stay. One that
+    /// Whether no branch will be made at the log's end to stay. One that
     /// can be undeleted stays: at the uploaded LSN it would lack acknowledged commits.
-    async fn may_skip_seal(
+    async fn is_tail_unwanted(
         &self,
         transaction: &Transaction,
         branch: &Branch,
         old: &Timeline,
     ) -> Result<bool> {
-        if !self.is_quorum_displaced(old) {
-            return Ok(false);
-        }
         let is_tail_unwanted = match branch.change {
             Some(Change::Delete) => true,
             Some(Change::Replace { keep_as: None, .. }) => !branch.safeguards().was_protected,

@@ -1,10 +1,11 @@
 //! Decides to delete a branch, and for how long it can be undeleted. [`super::change`] does the rest.
 
 use silt_api::Timestamp;
-use silt_base::{ErrorKind, Result, TenantId};
+use silt_base::{Error, ErrorKind, Result, TenantId};
 
 use super::change::record;
 use super::protection::check_unprotected;
+use super::undelete::Purge;
 use super::{BranchPath, Branches};
 use crate::history;
 use crate::rows::{AuditEntry, Branch, Change, Receipt, RequestId, Timeline, Transaction};
@@ -44,6 +45,9 @@ impl Branches {
             let timeline = history::row_of(&transaction, branch.timeline_ref()).await?;
             let is_kept = !purge && branch.is_worth_keeping();
             let purge_at = tenant.purge_time_from_now().filter(|_| is_kept);
+            if purge_at.is_some() {
+                check_room_to_keep(path, &timeline)?;
+            }
             let made = purge_at.map(|time| time.to_string());
             transaction.put(&Receipt { made, ..Receipt::new(request) });
             let entry = path.audit(request, "branch.delete");
@@ -57,11 +61,10 @@ impl Branches {
                 self.finish_change(path.tenant.facts.id, path.name).await.map(|()| purge_at)
             }
             Err(error) if purge && error.kind() == ErrorKind::NotFound => {
-                let check = |transaction| async move {
-                    request.caller.reconfirm(&transaction, path.tenant).await
-                };
-                let tenant = &self.rows.transact(check).await?;
-                self.purge_deleted(BranchPath { tenant, ..path }, request).await.map(|()| None)
+                match self.purge_deleted(path, request).await? {
+                    Purge::Done => Ok(None),
+                    Purge::Overtaken => Box::pin(self.delete(path, purge, request)).await,
+                }
             }
             Err(error) => Err(error),
         }
@@ -109,10 +112,21 @@ impl Branches {
     /// Ends the sessions of a branch whose tenant is deleted, and may be undeleted.
     pub async fn suspend_with_tenant(&self, branch: &Branch) -> Result<()> {
         let Err(error) = self.stop_and_fence(branch).await else { return Ok(()) };
-        // No writer can commit if the branch has just been sealed, or has lost its quorum.
-        let timeline = self.rows.get(&Timeline::at(branch.timeline_ref())).await?;
-        let is_silent = timeline.is_none_or(|it| it.is_ended || self.is_quorum_displaced(&it));
-        if is_silent { Ok(()) } else { Err(error) }
+        match self.rows.get(&Timeline::at(branch.timeline_ref())).await? {
+            Some(timeline) if timeline.is_ended => Ok(()),
+            Some(timeline) => self.fence_without_quorum(&timeline, error).await,
+            None => Ok(()),
+        }
+    }
+}
+
+/// A branch that is kept goes on in a fork of its timeline, which must leave room for a fork of it.
+pub(super) fn check_room_to_keep(path: BranchPath<'_>, timeline: &Timeline) -> Result<()> {
+    match timeline.depth + 1 < history::DEPTH_MAX {
+        true => Ok(()),
+        false => Err(Error::conflict(format_args!(
+            "{path} has too many ancestors to be kept for an undelete; delete it with --purge"
+        ))),
     }
 }
 

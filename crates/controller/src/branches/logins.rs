@@ -29,7 +29,8 @@ impl Logins {
     /// after a reset or a restore the same position can hold other data.
     pub fn password(&self, branch: &Branch, role: &str, at: Option<Lsn>) -> Result<Password> {
         let kind = if role == Login::ADMIN_ROLE { Login::ADMIN_ROLE } else { Login::OWNER_ROLE };
-        let view = at.map_or_else(String::new, |at| format!("/{}/{at}", branch.timeline));
+        let timeline = branch.origin_of(branch.timeline);
+        let view = at.map_or_else(String::new, |at| format!("/{timeline}/{at}"));
         let purpose = format!("password/{kind}/{:032x}{view}", branch.salt);
         let secret = self.node.secrets().derive(purpose.as_bytes())?;
         Ok(Password(hex::encode(&secret[..PASSWORD_BYTES])))

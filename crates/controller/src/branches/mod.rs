@@ -6,6 +6,7 @@ mod logins;
 mod past;
 mod protection;
 mod quota;
+mod rotation;
 mod undelete;
 mod wake;
 
@@ -176,22 +177,6 @@ impl Branches {
         Ok((branch, added))
     }
 
-    /// Stopping the computes ends the sessions that an old password opened. It also leaves nothing
-    /// to reach for a gateway that remembers one while controllers are down.
-    pub async fn rotate_passwords(
-        &self,
-        path: BranchPath<'_>,
-        request: RequestId,
-    ) -> Result<Branch> {
-        let change = |branch: &mut Branch| {
-            branch.salt = rand::random();
-            Ok(String::new())
-        };
-        let branch = self.update(path, request, "branch.rotate-password", change).await?;
-        self.stop_and_fence(&branch).await?;
-        Ok(branch)
-    }
-
     /// Ends the branch's sessions. A later wake starts a new writer.
     async fn stop_and_fence(&self, branch: &Branch) -> Result<()> {
         self.computes.stop_all(branch.timeline, false).await?;
@@ -243,6 +228,7 @@ pub fn new_branch(name: &str, timeline: &Timeline, created_at: Timestamp) -> Bra
         change: None,
         stored_safeguards: Some(Safeguards::default()),
         label: None,
+        continues: None,
     }
 }
 

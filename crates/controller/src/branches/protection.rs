@@ -5,6 +5,7 @@ use std::time::Duration;
 use silt_api::Timestamp;
 use silt_base::{Error, Result};
 
+use super::delete::check_room_to_keep;
 use super::{BranchPath, Branches, delete_branch, put_branch};
 use crate::rows::{Branch, Receipt, RequestId};
 
@@ -34,9 +35,13 @@ impl Branches {
         time_to_live: Option<Duration>,
         request: RequestId,
     ) -> Result<Branch> {
+        let timeline = self.timeline(path).await?;
         let change = |branch: &mut Branch| {
             if time_to_live.is_some() {
                 check_unprotected(path, branch, "given a time to live")?;
+            }
+            if time_to_live.is_some() && branch.is_worth_keeping() {
+                check_room_to_keep(path, &timeline)?;
             }
             // Or a time to live of a second would be a way to delete it beyond recall.
             branch.safeguards_mut().is_long_lived = branch.is_worth_keeping();
@@ -47,7 +52,7 @@ impl Branches {
     }
 
     /// Applies `change`, which returns the detail for the audit log, to a branch's row.
-    pub(super) async fn update(
+    async fn update(
         &self,
         path: BranchPath<'_>,
         request: RequestId,

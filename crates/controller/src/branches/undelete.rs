@@ -6,9 +6,18 @@ use silt_base::{Error, Lsn, Result, TenantId};
 
 use super::{BranchPath, Branches, put_branch, taken};
 use crate::rows::{
-    AuditEntry, Branch, BranchId, Caller, DeletedBranch, Key, Receipt, RequestId, Row, Timeline,
-    TimelineRef, Transaction, Work,
+    AuditEntry, Branch, BranchId, Caller, Continuation, DeletedBranch, Key, Receipt, RequestId,
+    Row, Timeline, TimelineRef, Transaction, Work,
 };
+
+/// Each takes up to seven writes, and etcd allows 128.
+const PURGES_PER_TRANSACTION: usize = 16;
+
+pub(super) enum Purge {
+    Done,
+    /// A branch has the name again, or another copy of the request has been answered.
+    Overtaken,
+}
 
 impl Branches {
     /// The branch comes back with its history and its URL, and with no time to live.
@@ -42,7 +51,9 @@ impl Branches {
                 return Err(taken(target).context("give it another name"));
             }
             remove(&transaction, &deleted);
-            let branch = Branch { name: target.name.into(), ..deleted.branch };
+            let origin = deleted.branch.origin_of(deleted.sealed);
+            let continues = Some(Continuation { timeline: deleted.branch.timeline, origin });
+            let branch = Branch { name: target.name.into(), continues, ..deleted.branch };
             put_branch(&transaction, &branch);
             transaction.put(&Receipt::new(request));
             let detail = format_args!("{} was deleted at {}", path.name, deleted.deleted_at);
@@ -52,34 +63,48 @@ impl Branches {
         undelete.await
     }
 
-    /// Purges every branch that was deleted under this name.
+    /// Purges every branch that was deleted under this name. The transaction that takes the last
+    /// of them finds the name free, and writes the receipt.
     pub(super) async fn purge_deleted(
         &self,
         path: BranchPath<'_>,
         request: RequestId,
-    ) -> Result<()> {
-        let (all, caller) = (self.deleted_as(path).await?, request.caller);
-        if all.is_empty() {
-            return Err(path.not_found());
+    ) -> Result<Purge> {
+        let caller = request.caller;
+        let purge_some = |transaction| async move {
+            caller.reconfirm(&transaction, path.tenant).await?;
+            let is_repeat = Receipt::find(&transaction, request).await?.is_some();
+            if is_repeat || transaction.get(&path.key()).await?.is_some() {
+                return Ok(Some(Purge::Overtaken));
+            }
+            let all = self.deleted_as(path).await?;
+            if all.is_empty() {
+                return Err(path.not_found());
+            }
+            all.iter().try_for_each(|deleted| caller.require_right_to_purge(&deleted.branch))?;
+            for listed in all.iter().take(PURGES_PER_TRANSACTION) {
+                let Some(deleted) = transaction.get(&listed.key()).await? else { return Ok(None) };
+                purge(&transaction, &deleted, Some(caller)).await?;
+            }
+            let is_last = all.len() <= PURGES_PER_TRANSACTION;
+            Ok(is_last.then(|| transaction.put(&Receipt::new(request))).map(|()| Purge::Done))
+        };
+        loop {
+            if let Some(outcome) = self.rows.transact(purge_some).await? {
+                return Ok(outcome);
+            }
         }
-        all.iter().try_for_each(|deleted| caller.require_right_to_purge(&deleted.branch))?;
-        for deleted in &all {
-            self.purge_if(&deleted.key(), Some(caller), |_| true).await?;
-        }
-        // A repeat must not purge a later branch of this name.
-        self.rows.write(|transaction| transaction.put(&Receipt::new(request))).await
     }
 
     /// Purges a deleted branch whose time is up. It may since have come back and gone again.
     pub async fn purge_if_due(&self, tenant: TenantId, name: &str, id: BranchId) -> Result<()> {
         let is_due = |deleted: &DeletedBranch| deleted.purge_at <= Timestamp::now();
-        self.purge_if(&DeletedBranch::at(tenant, name, id), None, is_due).await
+        self.purge_if(&DeletedBranch::at(tenant, name, id), is_due).await
     }
 
     /// For a tenant that is being purged, and has no other branch left.
     pub async fn purge_all_deleted(&self, tenant: TenantId) -> Result<()> {
-        let purge =
-            async |deleted: DeletedBranch| self.purge_if(&deleted.key(), None, |_| true).await;
+        let purge = async |deleted: DeletedBranch| self.purge_if(&deleted.key(), |_| true).await;
         let mut all = self.rows.scan(DeletedBranch::starting(tenant, ""));
         while let Some(deleted) = all.try_next().await? {
             purge(deleted).await?;
@@ -90,30 +115,13 @@ impl Branches {
     async fn purge_if(
         &self,
         key: &Key<DeletedBranch>,
-        caller: Option<Caller>,
         is_doomed: fn(&DeletedBranch) -> bool,
     ) -> Result<()> {
         let purge = self.rows.transact(|transaction| async move {
-            let Some(deleted) = transaction.get(key).await?.filter(is_doomed) else {
-                return Ok(());
-            };
-            let branch = &deleted.branch;
-            caller.map_or(Ok(()), |caller| caller.require_right_to_purge(branch))?;
-            remove(&transaction, &deleted);
-            for id in [deleted.sealed, branch.timeline] {
-                // The sealed one has been reclaimed already if nothing was ever written to it.
-                let reference = TimelineRef { tenant: branch.tenant, id };
-                let Some(timeline) = transaction.get(&Timeline::at(reference)).await? else {
-                    continue;
-                };
-                if id == branch.timeline {
-                    let entry = AuditEntry::new(caller, "branch.purge", &branch.name);
-                    entry.of(&timeline.tenant).record(&transaction);
-                }
-                transaction.put(&Timeline { is_ended: true, horizon: Lsn::MAX, ..timeline });
-                transaction.put(&Work::Reclaim(reference).now());
+            match transaction.get(key).await?.filter(is_doomed) {
+                Some(deleted) => purge(&transaction, &deleted, None).await,
+                None => Ok(()),
             }
-            Ok(())
         });
         purge.await
     }
@@ -123,6 +131,28 @@ impl Branches {
         let prefix = format!("{}/", path.name);
         self.rows.all(DeletedBranch::starting(path.tenant.facts.id, &prefix)).await
     }
+}
+
+async fn purge(
+    transaction: &Transaction,
+    deleted: &DeletedBranch,
+    caller: Option<Caller>,
+) -> Result<()> {
+    let branch = &deleted.branch;
+    caller.map_or(Ok(()), |caller| caller.require_right_to_purge(branch))?;
+    remove(transaction, deleted);
+    for id in [deleted.sealed, branch.timeline] {
+        // The sealed one has been reclaimed already if nothing was ever written to it.
+        let reference = TimelineRef { tenant: branch.tenant, id };
+        let Some(timeline) = transaction.get(&Timeline::at(reference)).await? else { continue };
+        if id == branch.timeline {
+            let entry = AuditEntry::new(caller, "branch.purge", &branch.name);
+            entry.of(&timeline.tenant).record(transaction);
+        }
+        transaction.put(&Timeline { is_ended: true, horizon: Lsn::MAX, ..timeline });
+        transaction.put(&Work::Reclaim(reference).now());
+    }
+    Ok(())
 }
 
 fn remove(transaction: &Transaction, deleted: &DeletedBranch) {

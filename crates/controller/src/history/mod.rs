@@ -32,7 +32,7 @@ const MOMENT_PATIENCE: Duration = Duration::from_millis(20);
 /// How long acceptors have to show that a position is saved, before page servers are asked too.
 const ACCEPTORS_HEAD_START: Duration = Duration::from_millis(250);
 /// A lineage travels in a compute's credentials, which must fit in a greeting.
-const DEPTH_MAX: u32 = 2000;
+pub const DEPTH_MAX: u32 = 2000;
 const FORKS_REMEMBERED: usize = 100_000;
 const ANCESTORS_AT_ONCE: usize = 64;
 

@@ -53,15 +53,14 @@ async fn create_branch(
     Body(wanted): Body<CreateBranch>,
 ) -> Reply<Branch> {
     let (controller, wanted) = (&controller, &wanted);
-    let create = on.run(controller, |tenant, request| async move {
+    let create = on.run(controller, wanted, |tenant, request| async move {
         let start = || {
             let (role, branch) = (Login::OWNER_ROLE.into(), wanted.name.clone());
             let login = Login { role, tenant: tenant.facts.name.clone(), branch, at: None };
             controller.admission.admit_wake(&login).ok()
         };
         let place = wanted.start.then(start).flatten();
-        let (branch, host) =
-            controller.waker.fork(&tenant, wanted, request.with_body(wanted), place).await?;
+        let (branch, host) = controller.waker.fork(&tenant, wanted, request, place).await?;
         let url = || controller.logins.url_beside(host, &tenant, &branch, Login::OWNER_ROLE, None);
         let url = request.caller.require_access(&branch).and_then(|()| url()).ok();
         Ok(Branch { url, ..show(&tenant, branch) })
@@ -88,7 +87,10 @@ async fn update_branch(
 ) -> Reply<Branch> {
     let request = on.call.request.with_body(&wanted);
     let branch = match wanted.ttl_seconds.map(|ttl| ttl.map(Duration::from_secs)) {
-        Some(ttl) => controller.branches.set_time_to_live(on.path(), ttl, request).await?,
+        Some(ttl) => {
+            let set = || controller.branches.set_time_to_live(on.path(), ttl, request);
+            controller.rows.answer(request, set).await?
+        }
         None => controller.branches.get(on.path()).await?,
     };
     Ok(Json(show_to(&controller, on.call.caller, &on.tenant, branch)))
@@ -105,9 +107,9 @@ async fn delete_branch(
     Query(query): Query<DeleteQuery>,
 ) -> Reply<Deletion> {
     let (controller, name, query) = (&controller, &named.branch, &query);
-    let delete = on.run(controller, |tenant, request| async move {
+    let delete = on.run(controller, query, |tenant, request| async move {
         let path = BranchPath { tenant: &tenant, name };
-        controller.branches.delete(path, query.purge, request.with_body(query)).await
+        controller.branches.delete(path, query.purge, request).await
     });
     Ok(Json(Deletion { purge_at: delete.await? }))
 }
@@ -116,7 +118,8 @@ async fn delete_branch(
 #[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/protect", tag = "branches",
     params(TenantName, BranchName), responses((status = OK, body = Branch)))]
 async fn protect_branch(State(controller): State<Shared>, on: OnBranch) -> Reply<Branch> {
-    let branch = controller.branches.set_protected(on.path(), true, on.call.request).await?;
+    let protect = || controller.branches.set_protected(on.path(), true, on.call.request);
+    let branch = controller.rows.answer(on.call.request, protect).await?;
     Ok(Json(show_to(&controller, on.call.caller, &on.tenant, branch)))
 }
 
@@ -124,7 +127,8 @@ async fn protect_branch(State(controller): State<Shared>, on: OnBranch) -> Reply
 #[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/unprotect", tag = "branches",
     params(TenantName, BranchName), responses((status = OK, body = Branch)))]
 async fn unprotect_branch(State(controller): State<Shared>, on: OnBranch) -> Reply<Branch> {
-    let branch = controller.branches.set_protected(on.path(), false, on.call.request).await?;
+    let unprotect = || controller.branches.set_protected(on.path(), false, on.call.request);
+    let branch = controller.rows.answer(on.call.request, unprotect).await?;
     Ok(Json(show_to(&controller, on.call.caller, &on.tenant, branch)))
 }
 
@@ -132,7 +136,8 @@ async fn unprotect_branch(State(controller): State<Shared>, on: OnBranch) -> Rep
 #[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/reset", tag = "branches",
     params(TenantName, BranchName), responses((status = OK, body = Branch)))]
 async fn reset_branch(State(controller): State<Shared>, on: OnBranch) -> Reply<Branch> {
-    let branch = controller.branches.reset(on.path(), on.call.request).await?;
+    let reset = || controller.branches.reset(on.path(), on.call.request);
+    let branch = controller.rows.answer(on.call.request, reset).await?;
     Ok(Json(show_to(&controller, on.call.caller, &on.tenant, branch)))
 }
 
@@ -146,7 +151,8 @@ async fn restore_branch(
     Body(wanted): Body<RestoreBranch>,
 ) -> Reply<Restored> {
     let request = on.call.request.with_body(&wanted);
-    let both = controller.branches.restore(on.path(), &wanted, request).await?;
+    let restore = || controller.branches.restore(on.path(), &wanted, request);
+    let both = controller.rows.answer(request, restore).await?;
     let [branch, kept] =
         <[_; 2]>::from(both).map(|row| show_to(&controller, on.call.caller, &on.tenant, row));
     Ok(Json(Restored { branch, kept }))
@@ -156,7 +162,8 @@ async fn restore_branch(
 #[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/rotate-password",
     tag = "branches", params(TenantName, BranchName), responses((status = OK, body = Branch)))]
 async fn rotate_password(State(controller): State<Shared>, on: OnBranch) -> Reply<Branch> {
-    let branch = controller.branches.rotate_passwords(on.path(), on.call.request).await?;
+    let rotate = || controller.branches.rotate_passwords(on.path(), on.call.request);
+    let branch = controller.rows.answer(on.call.request, rotate).await?;
     Ok(Json(show_to(&controller, on.call.caller, &on.tenant, branch)))
 }
 
@@ -170,7 +177,7 @@ async fn get_url(
     Query(query): Query<UrlQuery>,
 ) -> Reply<BranchUrl> {
     let (controller, name) = (&controller, &named.branch);
-    let get = on.run(controller, |tenant, request| async move {
+    let get = on.run(controller, &(), |tenant, request| async move {
         let (caller, path) = (request.caller, BranchPath { tenant: &tenant, name });
         let role = match query.admin {
             true => caller.require_operator().map(|()| Login::ADMIN_ROLE)?,
@@ -179,7 +186,7 @@ async fn get_url(
         let (branch, position) = if query.at.is_some() {
             let check =
                 |transaction| async move { caller.reconfirm(&transaction, path.tenant).await };
-            let tenant = &controller.rows.transact_hastily(check).await?;
+            let tenant = &controller.rows.transact(check).await?;
             let resolve = controller.branches.resolve(BranchPath { tenant, name }, query.at);
             resolve.await.map(|(branch, point)| (branch, Some(point.position)))?
         } else {

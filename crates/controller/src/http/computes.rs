@@ -43,7 +43,8 @@ async fn start_compute(
     } else {
         Occasion::Start(on.call.request)
     };
-    let (compute, info) = controller.waker.wake(on.path(), occasion).await?;
+    let wake = || controller.waker.wake(on.path(), occasion);
+    let (compute, info) = controller.rows.answer(on.call.request, wake).await?;
     Ok(Json(show(&on, &compute, info)))
 }
 
@@ -58,7 +59,10 @@ async fn stop_compute(
 ) -> Reply<Done> {
     let request = on.call.request.with_body(&wanted);
     let find = |transaction| async move { Receipt::find(&transaction, request).await };
-    if controller.rows.transact(find).await?.is_none() {
+    let stop = || async {
+        if controller.rows.transact(find).await?.is_some() {
+            return Ok(());
+        }
         let branch = controller.branches.get(on.path()).await?;
         request.caller.require_access(&branch)?;
         controller.computes.stop_all(branch.timeline, wanted.kill).await?;
@@ -66,8 +70,9 @@ async fn stop_compute(
             transaction.put(&Receipt::new(request));
             on.path().audit(request, "compute.stop").record(transaction);
         });
-        record.await?;
-    }
+        record.await
+    };
+    controller.rows.answer(request, stop).await?;
     Ok(Json(Done {}))
 }
 

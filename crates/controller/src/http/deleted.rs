@@ -43,7 +43,8 @@ async fn undelete_branch(
     Body(wanted): Body<UndeleteBranch>,
 ) -> Reply<Branch> {
     let request = on.call.request.with_body(&wanted);
-    let branch = controller.branches.undelete(on.path(), &wanted, request).await?;
+    let undelete = || controller.branches.undelete(on.path(), &wanted, request);
+    let branch = controller.rows.answer(request, undelete).await?;
     Ok(Json(branches::show_to(&controller, on.call.caller, &on.tenant, branch)))
 }
 
@@ -73,5 +74,6 @@ async fn undelete_tenant(
     Body(wanted): Body<UndeleteTenant>,
 ) -> Reply<Tenant> {
     let request = call.request.with_body(&wanted);
-    Ok(Json(tenants::show(controller.tenants.undelete(&named.tenant, &wanted, request).await?)))
+    let undelete = || controller.tenants.undelete(&named.tenant, &wanted, request);
+    Ok(Json(tenants::show(controller.rows.answer(request, undelete).await?)))
 }

@@ -6,8 +6,8 @@ use axum::body::Bytes;
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use silt_api::IDEMPOTENCY_KEY;
 use silt_base::{Error, ErrorKind};
@@ -96,8 +96,8 @@ async fn authenticate(
 
 /// The same for each repeat of a request, and unlike that of any other caller or operation.
 fn request_id(parts: &Parts, controller: &Shared, caller: Caller) -> Result<RequestId, Error> {
-    let Some(key) = parts.headers.get(IDEMPOTENCY_KEY) else {
-        return Ok(RequestId::by(caller, rand::random()));
+    let Some(key) = parts.headers.get(IDEMPOTENCY_KEY).filter(|_| !parts.method.is_safe()) else {
+        return Ok(RequestId::without_key(caller));
     };
     let operation = format!("request/{}/{}/{} ", caller.token, parts.method, parts.uri.path());
     let digest =
@@ -149,7 +149,8 @@ impl FromRequestParts<Shared> for OnTenant {
     async fn from_request_parts(parts: &mut Parts, controller: &Shared) -> Result<Self, Refusal> {
         let Path(TenantName { tenant: name }) = Path::from_request_parts(parts, controller).await?;
         let call = Call::admit(parts, controller, &name).await?;
-        Ok(Self { tenant: call.reach(controller, &name).await?, call })
+        let tenant = controller.rows.answer(call.request, || call.reach(controller, &name)).await?;
+        Ok(Self { tenant, call })
     }
 }
 
@@ -166,21 +167,25 @@ impl OnGuessedTenant {
     pub async fn run<T, F>(
         self,
         controller: &Shared,
+        body: &impl Serialize,
         act: impl Fn(Tenant, RequestId) -> F,
     ) -> Result<T, Error>
     where
         F: Future<Output = Result<T, Error>>,
     {
-        let Self { call, guess } = self;
-        let (guessed, name) = (guess.facts.id, guess.facts.name.clone());
-        let error = match act(guess, call.request).await {
-            Ok(value) => return Ok(value),
-            Err(error) => error,
+        let Self { call, guess } = &self;
+        let (request, act) = (call.request.with_body(body), &act);
+        let attempt = || async move {
+            let error = match act(guess.clone(), request).await {
+                Ok(value) => return Ok(value),
+                Err(error) => error,
+            };
+            match call.read_and_reach(controller, &guess.facts.name).await? {
+                tenant if tenant.facts.id == guess.facts.id => Err(error),
+                tenant => act(tenant, request).await,
+            }
         };
-        match call.read_and_reach(controller, &name).await? {
-            tenant if tenant.facts.id == guessed => Err(error),
-            tenant => act(tenant, call.request).await,
-        }
+        controller.rows.answer(request, attempt).await
     }
 }
 
@@ -193,7 +198,10 @@ impl FromRequestParts<Shared> for OnGuessedTenant {
         let is_own = |it: &Tenant| call.caller.tenant.is_none_or(|own| own == it.facts.id);
         let guess = match controller.tenants.guess(&name).await?.filter(is_own) {
             Some(guess) => guess,
-            None => call.read_and_reach(controller, &name).await?,
+            None => {
+                let reach = || call.read_and_reach(controller, &name);
+                controller.rows.answer(call.request, reach).await?
+            }
         };
         Ok(Self { call, guess })
     }

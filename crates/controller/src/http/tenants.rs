@@ -45,7 +45,8 @@ async fn create_tenant(
 ) -> Reply<Tenant> {
     let origin = Origin::Empty(controller.foundation.empty_image().await?);
     let request = call.request.with_body(&wanted);
-    Ok(Json(show(controller.tenants.create(&wanted, origin, request).await?)))
+    let create = || controller.tenants.create(&wanted, origin, request);
+    Ok(Json(show(controller.rows.answer(request, create).await?)))
 }
 
 /// Shows a tenant.
@@ -65,7 +66,8 @@ async fn update_tenant(
 ) -> Reply<Tenant> {
     on.call.caller.require_operator()?;
     let request = on.call.request.with_body(&wanted);
-    Ok(Json(show(controller.tenants.update(&on.tenant, &wanted, request).await?)))
+    let update = || controller.tenants.update(&on.tenant, &wanted, request);
+    Ok(Json(show(controller.rows.answer(request, update).await?)))
 }
 
 /// Deletes a tenant with all its branches, even protected ones. It can be undeleted for a while.
@@ -78,9 +80,8 @@ async fn delete_tenant(
     Query(query): Query<DeleteQuery>,
 ) -> Reply<Deletion> {
     let request = call.request.with_body(&query);
-    Ok(Json(Deletion {
-        purge_at: controller.tenants.delete(&named.tenant, query.purge, request).await?,
-    }))
+    let delete = || controller.tenants.delete(&named.tenant, query.purge, request);
+    Ok(Json(Deletion { purge_at: controller.rows.answer(request, delete).await? }))
 }
 
 /// Adds up what a tenant keeps in object storage.

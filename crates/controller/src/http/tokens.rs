@@ -44,12 +44,15 @@ async fn create_token(
     Operator(call): Operator,
     Body(wanted): Body<CreateToken>,
 ) -> Reply<Token> {
-    let tenant = match &wanted.tenant {
-        Some(name) => Some(controller.tenants.get(name).await?),
-        None => None,
+    let request = call.request.with_body(&wanted);
+    let create = || async {
+        let tenant = match &wanted.tenant {
+            Some(name) => Some(controller.tenants.get(name).await?),
+            None => None,
+        };
+        controller.tokens.create(tenant.as_ref(), &wanted, request).await
     };
-    let (token, secret) =
-        controller.tokens.create(tenant.as_ref(), &wanted, call.request.with_body(&wanted)).await?;
+    let (token, secret) = controller.rows.answer(request, create).await?;
     Ok(Json(Token { secret: Some(secret.reveal().to_owned()), ..show(token) }))
 }
 

@@ -1,13 +1,20 @@
 //! Rows about the API's callers: their tokens, and the requests that they may repeat.
 
 use std::net::IpAddr;
+use std::time::{Duration, Instant};
 
 use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 use silt_api::Timestamp;
-use silt_base::{Context, Error, Result, TenantId, TokenId};
+use silt_base::{Context, Error, ErrorKind, Result, TenantId, TokenId, planted};
 
-use super::{Branch, Key, Row, Tenant, Transaction};
+use super::{Branch, Key, Row, Rows, Tenant, Transaction};
+
+pub const RECEIPTS_KEPT_FOR: Duration = Duration::from_secs(3600);
+/// A copy of a request that is held up for longer could outlive the receipt of another copy.
+const HELD_UP_MAX: Duration = Duration::from_secs(RECEIPTS_KEPT_FOR.as_secs() / 2);
+/// A refusal may quote the request, which is not ours to keep at any length.
+const REFUSAL_BYTES_MAX: usize = 500;
 
 /// A token is good while its row is there and not revoked. The first operator's token, which is
 /// made before there is a catalog, needs no row and gets one only to be revoked.
@@ -130,12 +137,24 @@ pub struct RequestId {
     id: u128,
     /// A digest of the body, for an operation that has one.
     body: Option<[u8; 16]>,
+    /// When this copy arrived. `None` if it has no key, and so is the only one.
+    arrived: Option<Instant>,
     pub caller: Caller,
 }
 
 impl RequestId {
+    /// A request that may come again under the same `id`.
     pub fn by(caller: Caller, id: u128) -> Self {
-        Self { id, body: None, caller }
+        Self { id, body: None, arrived: Some(Instant::now()), caller }
+    }
+
+    pub fn without_key(caller: Caller) -> Self {
+        Self { id: rand::random(), body: None, arrived: None, caller }
+    }
+
+    /// For a request whose body took long to send: it has arrived only now.
+    pub fn arrived_at(self, now: Instant) -> Self {
+        Self { arrived: self.arrived.and(Some(now)), ..self }
     }
 
     /// A request of the first operator's.
@@ -152,7 +171,8 @@ impl RequestId {
     }
 }
 
-/// Says that a request took effect. It is written in the same transaction as the effect.
+/// Says that a request took effect, or that it never will. It is written in the same transaction
+/// as the effect, or before the refusal is given.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Receipt {
     pub request: u128,
@@ -162,19 +182,27 @@ pub struct Receipt {
     /// Receipts of Silt 0.1 stop short of this field.
     #[serde(deserialize_with = "silt_base::appended_field")]
     pub body: Option<[u8; 16]>,
+    #[serde(deserialize_with = "silt_base::appended_field")]
+    pub refusal: Option<Error>,
 }
 
 impl Receipt {
     pub fn new(request: RequestId) -> Self {
-        Self { request: request.id, written_at: Timestamp::now(), made: None, body: request.body }
+        let RequestId { id: request, body, .. } = request;
+        Self { request, written_at: Timestamp::now(), made: None, body, refusal: None }
     }
 
-    /// The receipt of an earlier coming of `request`. Refuses a key that came with another body.
+    /// The receipt of an earlier coming of `request`. Refuses a key that came with another body,
+    /// and a request that was refused before.
     pub async fn find(transaction: &Transaction, request: RequestId) -> Result<Option<Self>> {
         match transaction.get(&Self::at(request.id)).await? {
             Some(Self { body, .. }) if body.is_some() && body != request.body => Err(
                 Error::conflict("this Idempotency-Key was used for a request with another body"),
             ),
+            Some(Self { refusal: Some(refusal), .. }) => Err(refusal),
+            None if request.arrived.is_some_and(|arrived| arrived.elapsed() > HELD_UP_MAX) => {
+                Err(Error::unavailable("the request was held up for too long"))
+            }
             receipt => Ok(receipt),
         }
     }
@@ -186,6 +214,38 @@ impl Receipt {
 
     fn at(request: u128) -> Key<Self> {
         Key::new(format_args!("{request:032x}"))
+    }
+}
+
+impl Rows {
+    /// Has `act` answer `request`, and makes a refusal final: another copy of the request may be
+    /// held up on its way, and would act on whatever has the name by then.
+    pub async fn answer<T, F>(&self, request: RequestId, act: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let is_final = |error: &Error| !error.may_be_local() || error.kind() == ErrorKind::Denied;
+        let refusal = &match act().await {
+            Err(error) if request.arrived.is_some() && is_final(&error) => error,
+            outcome => return outcome,
+        };
+        if planted::is_on("refusal-leaves-no-receipt") {
+            return Err(refusal.clone());
+        }
+        let record = self.transact(|transaction| async move {
+            Token::check_in_force(&transaction, request.caller.token).await?;
+            if let Some(receipt) = transaction.get(&Receipt::at(request.id)).await? {
+                return Ok(receipt.refusal.is_none());
+            }
+            let text = refusal.to_string();
+            let text = &text[..text.floor_char_boundary(REFUSAL_BYTES_MAX)];
+            let refusal = Some(Error::new(refusal.kind(), text));
+            transaction.put(&Receipt { refusal, ..Receipt::new(request) });
+            Ok(false)
+        });
+        // If another copy took effect, perhaps since the refusal, this one is answered as a repeat.
+        let has_taken_effect = record.await?;
+        if has_taken_effect { act().await } else { Err(refusal.clone()) }
     }
 }
 

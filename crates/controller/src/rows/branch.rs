@@ -49,6 +49,16 @@ pub struct Branch {
     pub stored_safeguards: Option<Safeguards>,
     #[serde(deserialize_with = "silt_base::appended_field")]
     pub label: Option<String>,
+    /// Set by an undelete. Read it with [`Branch::origin_of`].
+    #[serde(deserialize_with = "silt_base::appended_field")]
+    pub continues: Option<Continuation>,
+}
+
+/// Says that `timeline` goes on from the very end of `origin`, so every LSN of that means the same.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Continuation {
+    pub timeline: TimelineId,
+    pub origin: TimelineId,
 }
 
 /// What keeps a branch from a slip of the hand and from a leaked token.
@@ -137,6 +147,11 @@ impl Branch {
         let Safeguards { was_protected, is_long_lived, .. } = self.safeguards();
         let is_old = Timestamp::now().since(self.created_at) > LONG_LIFE;
         was_protected || is_long_lived || is_old && self.expires_at.is_none()
+    }
+
+    /// What `timeline` was called before the branch was first deleted and undeleted on it.
+    pub fn origin_of(&self, timeline: TimelineId) -> TimelineId {
+        self.continues.filter(|it| it.timeline == timeline).map_or(timeline, |it| it.origin)
     }
 
     pub fn timeline_ref(&self) -> TimelineRef {

@@ -58,8 +58,6 @@ impl Rows {
     /// For the path of a run. A transaction's first attempt works on guessed rows, so it waits for
     /// etcd only once: to commit, or to find all its rows current. After a wrong guess it runs again
     /// on real reads. Its body must therefore do nothing with a stale row that cannot be undone.
-    ///
-    /// Even a hasty transaction then reads its rows twice, so those that exist held at one moment.
     pub fn guessing(&self) -> Self {
         Self { is_guessing: true, ..self.clone() }
     }
@@ -144,8 +142,7 @@ impl Rows {
     }
 
     /// Like [`Rows::transact`], but if `body` succeeds without writing, no second member of etcd
-    /// confirms its rows. For the path of a fork or a connection, where that would take time and
-    /// an old row can do no lasting harm.
+    /// confirms its rows. Only for hints, such as routes: an old token or password opens doors.
     pub async fn transact_hastily<T, F>(&self, body: impl Fn(Transaction) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
@@ -187,9 +184,8 @@ impl Rows {
     async fn finish(&self, transaction: &silt_catalog::Transaction, reads: Reads) -> Result<bool> {
         match reads {
             _ if transaction.has_writes() => self.commit(transaction).await,
-            Reads::Confirmed => transaction.is_confirmed().await,
-            Reads::Unconfirmed if self.is_guessing => transaction.is_current_unconfirmed().await,
-            Reads::Unconfirmed => Ok(true),
+            Reads::Unconfirmed if !self.is_guessing => Ok(true),
+            _ => transaction.is_confirmed().await,
         }
     }
 

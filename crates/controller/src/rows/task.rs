@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use silt_api::Timestamp;
-use silt_base::{TenantId, checksum};
+use silt_base::{ComputeId, TenantId, checksum};
 
 use super::{BranchId, Key, PurgedTenant, Row, TenantFacts, TimelineRef, TransferId};
 
@@ -44,6 +44,8 @@ pub enum Work {
     PurgeTenant(TenantFacts),
     /// Holds a tenant's stored bytes against its limit.
     CheckStorage(TenantFacts),
+    /// Stops the computes that a replaced password opened, should the rotation's request not have.
+    EndSessions(TimelineRef, Vec<ComputeId>),
 }
 
 /// Keeps work that takes minutes from holding up work that takes milliseconds.
@@ -77,6 +79,7 @@ impl Work {
             Self::Reclaim(timeline)
             | Self::Sweep(timeline)
             | Self::Seal(timeline)
+            | Self::EndSessions(timeline, _)
             | Self::FinishMove(timeline)
             | Self::Clean(timeline) => Some(timeline.tenant),
             Self::ExpireTransfer(_) => None,
@@ -117,6 +120,13 @@ impl fmt::Display for Work {
             Self::Reclaim(timeline) => write!(formatter, "reclaim/{timeline}"),
             Self::Sweep(timeline) => write!(formatter, "sweep/{timeline}"),
             Self::Seal(timeline) => write!(formatter, "seal/{timeline}"),
+            Self::EndSessions(timeline, computes) => {
+                write!(
+                    formatter,
+                    "end-sessions/{timeline}/{}",
+                    checksum(format!("{computes:?}").as_bytes())
+                )
+            }
             Self::FinishMove(timeline) => write!(formatter, "move/{timeline}"),
             Self::Clean(timeline) => write!(formatter, "clean/{timeline}"),
             Self::CleanTenant(tenant) => write!(formatter, "clean-tenant/{tenant}"),

@@ -7,16 +7,21 @@
 //! A tenant is undeleted only from such a row, and only until that is marked as being purged. So
 //! no branch is deleted of a tenant that can still come back.
 
+use std::ops::ControlFlow::{Break, Continue};
+
 use futures::TryStreamExt;
 use silt_api::{Timestamp, UndeleteTenant};
 use silt_base::{Error, Result, TenantId};
 
 use super::{Tenants, taken};
 use crate::rows::{
-    AuditEntry, Branch, Caller, DeletedTenant, Receipt, RequestId, Row, Tenant, TenantFacts, Work,
+    AuditEntry, Branch, Caller, DeletedTenant, Receipt, RequestId, Row, Tenant, TenantFacts,
+    Transaction, Work,
 };
 
 const BRANCHES_AT_ONCE: usize = 64;
+/// Each takes three writes, and etcd allows 128.
+const PURGES_PER_TRANSACTION: usize = 32;
 
 impl Tenants {
     /// Returns until when it can be undeleted.
@@ -50,7 +55,15 @@ impl Tenants {
         match begin.await? {
             Some((Some(facts), purge_at)) => self.finish_deletion(&facts).await.map(|()| purge_at),
             Some((None, purge_at)) => Ok(purge_at),
-            None if purge => self.purge_deleted(name, request).await.map(|()| None),
+            None if purge => match self.mark_deleted(name, request).await? {
+                Some(marked) => {
+                    for facts in &marked {
+                        self.purge(facts).await?;
+                    }
+                    Ok(None)
+                }
+                None => Box::pin(self.delete(name, purge, request)).await,
+            },
             None => Err(Tenant::not_found(name)),
         }
     }
@@ -127,31 +140,54 @@ impl Tenants {
         undelete.await
     }
 
-    /// Purges every tenant that was deleted under this name.
-    async fn purge_deleted(&self, name: &str, request: RequestId) -> Result<()> {
-        let all = self.deleted_as(name).await?;
-        if all.is_empty() {
-            return Err(Tenant::not_found(name));
+    /// Marks for purging every tenant that was deleted under this name, and returns them. The
+    /// transaction that marks the last of them finds the name free, and writes the receipt.
+    ///
+    /// Returns `None` if a tenant has the name again, or another copy of the request was answered.
+    async fn mark_deleted(
+        &self,
+        name: &str,
+        request: RequestId,
+    ) -> Result<Option<Vec<TenantFacts>>> {
+        let mark_some = |transaction| async move {
+            let is_repeat = Receipt::find(&transaction, request).await?.is_some();
+            if is_repeat || transaction.get(&Tenant::at(name)).await?.is_some() {
+                return Ok(Break(None));
+            }
+            let all = self.deleted_as(name).await?;
+            if all.is_empty() {
+                return Err(Tenant::not_found(name));
+            }
+            let mut unmarked = all.iter().filter(|deleted| !deleted.is_being_purged);
+            for listed in unmarked.by_ref().take(PURGES_PER_TRANSACTION) {
+                match transaction.get(&listed.key()).await? {
+                    Some(deleted) => mark(&transaction, deleted, Some(request.caller)),
+                    None => return Ok(Continue(())),
+                }
+            }
+            if unmarked.next().is_some() {
+                return Ok(Continue(()));
+            }
+            transaction.put(&Receipt::new(request));
+            Ok(Break(Some(all.into_iter().map(|deleted| deleted.tenant.facts).collect())))
+        };
+        loop {
+            if let Break(marked) = self.rows.transact(mark_some).await? {
+                return Ok(marked);
+            }
         }
-        for deleted in &all {
-            self.purge(&deleted.tenant.facts, Some(request.caller)).await?;
-        }
-        // A repeat must not purge a later tenant of this name.
-        self.rows.write(|transaction| transaction.put(&Receipt::new(request))).await
     }
 
-    /// Purges a deleted tenant if a `caller` asks, if its time is up, or if its purge has begun.
-    pub async fn purge(&self, facts: &TenantFacts, caller: Option<Caller>) -> Result<()> {
+    /// Purges a deleted tenant if its time is up, or if its purge has begun.
+    pub async fn purge(&self, facts: &TenantFacts) -> Result<()> {
         let key = &DeletedTenant::at(facts);
         let begin = self.rows.transact(|transaction| async move {
             let Some(deleted) = transaction.get(key).await? else { return Ok(false) };
-            let is_due = caller.is_some() || deleted.purge_at <= Timestamp::now();
+            let is_due = deleted.purge_at <= Timestamp::now();
             if deleted.is_being_purged || !is_due {
                 return Ok(deleted.is_being_purged);
             }
-            transaction.put(&DeletedTenant { is_being_purged: true, ..deleted });
-            transaction.put(&Work::PurgeTenant(facts.clone()).backstop());
-            AuditEntry::new(caller, "tenant.purge", &facts.name).of(facts).record(&transaction);
+            mark(&transaction, deleted, None);
             Ok(true)
         });
         if !begin.await? {
@@ -185,4 +221,11 @@ impl Tenants {
     async fn deleted_as(&self, name: &str) -> Result<Vec<DeletedTenant>> {
         self.rows.all(DeletedTenant::starting(&format!("{name}/"))).await
     }
+}
+
+fn mark(transaction: &Transaction, deleted: DeletedTenant, caller: Option<Caller>) {
+    let facts = &deleted.tenant.facts;
+    transaction.put(&Work::PurgeTenant(facts.clone()).backstop());
+    AuditEntry::new(caller, "tenant.purge", &facts.name).of(facts).record(transaction);
+    transaction.put(&DeletedTenant { is_being_purged: true, ..deleted });
 }

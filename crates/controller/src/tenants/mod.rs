@@ -52,7 +52,7 @@ impl Tenants {
             let tenant = transaction.get(&Tenant::at(name)).await?;
             tenant.filter(|tenant| !tenant.is_being_deleted).ok_or_else(|| Tenant::not_found(name))
         };
-        self.rows.transact_hastily(get).await
+        self.rows.transact(get).await
     }
 
     /// The tenant as it probably is, for a transaction that begins with [`Tenant::check_alive`].

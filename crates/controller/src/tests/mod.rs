@@ -1,7 +1,9 @@
 //! The races that the catalog's transactions order, each played out step by step on a controller
 //! that has no other node to talk to.
 
+mod damaged_member;
 mod fixture;
+mod interruptions;
 mod object_storage;
 mod old_restores;
 mod round_trips;

@@ -32,6 +32,7 @@ impl Transfers {
             let image = self.write_image(image, body, lease).await?;
             // The image is not held in memory, so its LSN stands for it.
             let id = id.with_body(&(&wanted, &database, image.position));
+            let id = id.arrived_at(std::time::Instant::now());
             self.tenants.create(&wanted, Origin::Import { image, database: &database }, id).await
         };
         let outcome = import.await;

@@ -13,7 +13,7 @@ use crate::audit_log::{ARCHIVE_AFTER, AuditLog};
 use crate::branches::Branches;
 use crate::cluster::{Memberships, Nodes};
 use crate::foundation::Foundation;
-use crate::rows::{Key, Lane, Receipt, Row, Rows, Task, Work};
+use crate::rows::{Key, Lane, RECEIPTS_KEPT_FOR, Receipt, Row, Rows, Task, Work};
 use crate::tenants::Tenants;
 use crate::transfers::Leases;
 
@@ -24,7 +24,6 @@ const QUICK_TASK_DEADLINE: Duration = Duration::from_secs(600);
 const SLOW_TASKS_AT_ONCE: usize = 16;
 /// A slow task can take hours, so one tenant may not have every place.
 const SLOW_TASKS_PER_TENANT: usize = SLOW_TASKS_AT_ONCE / 2;
-const RECEIPTS_KEPT_FOR: Duration = Duration::from_secs(3600);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 const RECEIPTS_PER_TRANSACTION: usize = 100;
 
@@ -93,6 +92,7 @@ impl Worker {
             }
             Work::FinishTenantDeletion(facts) => self.tenants.finish_deletion(facts).await,
             Work::Seal(timeline) => self.branches.seal_late(*timeline).await,
+            Work::EndSessions(timeline, old) => self.branches.end_sessions(*timeline, old).await,
             Work::FinishMove(timeline) => self.memberships.repair(*timeline).await,
             Work::ReclaimTenant(tenant) => self.reclaimer.reclaim_tenant(tenant).await,
             Work::Reclaim(timeline) => self.reclaimer.reclaim(*timeline).await,
@@ -103,7 +103,7 @@ impl Worker {
             Work::PurgeBranch { tenant, branch, id } => {
                 self.branches.purge_if_due(*tenant, branch, *id).await
             }
-            Work::PurgeTenant(facts) => self.tenants.purge(facts, None).await,
+            Work::PurgeTenant(facts) => self.tenants.purge(facts).await,
             Work::CheckStorage(facts) => self.storage_limits.check(facts).await,
         }
     }

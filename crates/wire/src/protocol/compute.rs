@@ -68,6 +68,9 @@ crate::service! {
 
     /// Deletes the tenant's cached pages.
     fn evict(tenant: TenantId) -> ();
+
+    /// Kills every writer of the timeline, whether or not the catalog still knows it.
+    fn kill_writers(timeline: TimelineId) -> ();
 }
 
 /// A gateway's connection to one Postgres backend.

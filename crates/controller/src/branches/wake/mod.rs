@@ -102,7 +102,7 @@ impl Waker {
 
     /// A login's password, and the compute that [`Self::wake`] would have found at the same moment.
     pub async fn look_up(&self, path: BranchPath<'_>, login: &Login) -> Result<Lookup> {
-        let look_up = self.rows.transact_hastily(|transaction| async move {
+        let look_up = self.rows.transact(|transaction| async move {
             let branch = async {
                 match login.at {
                     Some(_) => self.branches.unsettled(&transaction, path).await,
@@ -189,7 +189,7 @@ impl Waker {
         occasion: Occasion<'_>,
         wishes: Wishes<'_>,
     ) -> Result<(Reserved, bool)> {
-        let reserve = self.rows.transact_hastily(|transaction| async move {
+        let reserve = self.rows.transact(|transaction| async move {
             let (branch, timeline) = match occasion {
                 Occasion::Login { at: Some(_), .. } => {
                     self.branches.open_to_read(&transaction, path).await?
@@ -210,7 +210,12 @@ impl Waker {
                     Err(Error::denied("the password has changed"))
                 }
                 Occasion::Login { at: Some(at), .. } => {
-                    self.reserve_reader(&transaction, &timeline, at, wishes).await
+                    let reserved = self.reserve_reader(&transaction, &timeline, at, wishes).await?;
+                    // So that a rotation of the passwords which has listed the computes runs again.
+                    if reserved.fresh.is_some() {
+                        transaction.put(&branch);
+                    }
+                    Ok(reserved)
                 }
                 Occasion::Takeover(request) => {
                     let is_first = Receipt::find(&transaction, request).await?.is_none();

@@ -8,6 +8,7 @@ mod fuzz;
 mod getting_through;
 mod half_broken;
 mod healing;
+mod late_requests;
 mod minority;
 mod names;
 mod quotas;

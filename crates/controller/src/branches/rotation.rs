@@ -1,0 +1,67 @@
+//! Giving a branch new passwords, and ending the sessions that the old ones opened.
+//!
+//! Stopping the computes ends those sessions. It also leaves nothing to reach for a gateway that
+//! remembers an old password while controllers are down.
+
+use futures::future::join_all;
+use silt_base::{ComputeId, Error, Result, planted};
+
+use super::{BranchPath, Branches};
+use crate::rows::{Branch, Receipt, RequestId, Row, Slot, Timeline, TimelineRef, Work};
+
+impl Branches {
+    pub async fn rotate_passwords(
+        &self,
+        path: BranchPath<'_>,
+        request: RequestId,
+    ) -> Result<Branch> {
+        let rotate = self.rows.transact(|transaction| async move {
+            let branch = self.settled(&transaction, path).await?;
+            request.caller.require_access(&branch)?;
+            if let Some(receipt) = Receipt::find(&transaction, request).await? {
+                let ids = receipt.made.iter().flat_map(|ids| ids.split_whitespace());
+                return Ok((branch, ids.map(str::parse).collect::<Result<_>>()?, None));
+            }
+            // The list is whole: a new writer changes its slot, and a new reader the branch's row.
+            transaction.prefetch(Slot::at(branch.timeline, None)).await?;
+            let slots = self.rows.all(Slot::of(branch.timeline)).await?;
+            let old = Vec::from_iter(slots.iter().flat_map(Slot::computes).map(|it| it.id));
+            let task = Work::EndSessions(branch.timeline_ref(), old.clone()).backstop();
+            if !planted::is_on("rotation-leaves-no-task") {
+                transaction.put(&task);
+            }
+            let branch = Branch { salt: rand::random(), ..branch };
+            transaction.put(&branch);
+            let made = Some(old.iter().map(|id| format!("{id} ")).collect());
+            transaction.put(&Receipt { made, ..Receipt::new(request) });
+            path.audit(request, "branch.rotate-password").record(&transaction);
+            Ok((branch, old, Some(task)))
+        });
+        let (branch, old, task) = rotate.await?;
+        self.end_sessions(branch.timeline_ref(), &old).await?;
+        if let Some(task) = task {
+            self.rows.write(|transaction| transaction.delete(task.key())).await?;
+        }
+        Ok(branch)
+    }
+
+    /// Stops the `old` computes and fences every writer from before them, but spares later ones.
+    pub async fn end_sessions(&self, timeline: TimelineRef, old: &[ComputeId]) -> Result<()> {
+        let slots = self.rows.all(Slot::of(timeline.id)).await?;
+        let doomed = slots.iter().flat_map(Slot::computes).filter(|it| old.contains(&it.id));
+        let stops = join_all(doomed.map(|compute| self.computes.stop(compute, false))).await;
+        stops.into_iter().collect::<Result<()>>()?;
+        let Some(timeline) = self.rows.get(&Timeline::at(timeline)).await? else { return Ok(()) };
+        // A host that counts as down has not been told, and clients may still reach it.
+        match self.computes.writer(timeline.id).await? {
+            _ if timeline.is_ended => Ok(()),
+            // One that runs has won an election, which has deposed all before it.
+            Some(later) if !self.computes.has_lost_host(&later) => {
+                let is_starting =
+                    |error| Error::unavailable(format_args!("a writer is starting: {error}"));
+                self.computes.inspect(&later).await.map(drop).map_err(is_starting)
+            }
+            _ => self.history.log(&timeline).depose().await,
+        }
+    }
+}
