@@ -1,6 +1,8 @@
 export PATH := $(HOME)/.cargo/bin:$(PATH)
 NEXTEST := cargo nextest run --workspace --locked
 CONFORMANCE := binary(/^conformance/)
+# These tests fail for an ordinary user, so nextest leaves them out and counts them as skipped.
+UNRUNNABLE := $(if $(filter 0,$(shell id -u)),none(),test(/_needs_root$$/))
 
 .PHONY: demo build test test-distributed conformance promises fuzz planted-bugs lint setup setup-tests test-programs
 
@@ -11,10 +13,10 @@ build: setup ## Build target/release/silt
 	cargo build --release --locked --package silt
 
 test: setup-tests ## Run the unit, simulation and end-to-end tests
-	$(NEXTEST) --filterset 'not $(CONFORMANCE)'
+	$(NEXTEST) --filterset 'not $(CONFORMANCE) and not $(UNRUNNABLE)'
 
 test-distributed: setup-tests ## Run the end-to-end tests on etcd, S3 and two controllers; takes ONLY=filter
-	TEST_DISTRIBUTED=1 $(NEXTEST) --filterset 'package(silt) and not $(CONFORMANCE) and ($(or $(ONLY),all()))'
+	TEST_DISTRIBUTED=1 $(NEXTEST) --filterset 'package(silt) and not $(CONFORMANCE) and not $(UNRUNNABLE) and ($(or $(ONLY),all()))'
 
 conformance: setup-tests ## Hold Silt against Postgres's own suites and its own recovery
 	$(NEXTEST) --profile conformance --filterset '$(CONFORMANCE)'

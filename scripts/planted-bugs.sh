@@ -23,6 +23,17 @@ expect_caught 4 fork-ignores-its-position kill
 expect_caught 5 one-acceptor-commits no-majority
 echo "The check caught all five bugs."
 
+record=target/promises/unrecorded-crash
+rm -rf "$record"
+target/debug/silt-promises local "$record" --length 40s --seed 1 --faults unrecorded-crash || true
+for promise in 'no node panics' 'no compute ends'; do
+  grep -q "^BROKEN  $promise" "$record/verdict.txt" || {
+    echo "The check missed a crash that broke: $promise." >&2
+    exit 1
+  }
+done
+echo "The check caught the crashes of Postgres and of a node."
+
 # The fuzzer is told nothing of the bug, and stops at its first failure.
 expect_fuzzed() {
   local bug=$1 complaint=$2

@@ -88,8 +88,12 @@ async fn local(run: &Run, layout: Layout, faults: &[FaultKind]) -> Result<bool> 
     let programs = program.parent().unwrap_or(Path::new("."));
     let cluster = Cluster::start(programs, &run.record, layout, is_isolated).await?;
     let workload = Workload::start(&cluster.target, run.seed, Bulk::local(), &run.record).await?;
-    let raged = nemesis::rage(&cluster, faults, run.seed, run.length, &run.record).await;
-    workload.finish().await;
+    let rage_and_examine = async {
+        let raged = nemesis::rage(&cluster, faults, run.seed, run.length, &run.record).await;
+        workload.finish().await;
+        raged
+    };
+    let raged = nemesis::watch(&cluster, &run.record, rage_and_examine).await.flatten();
     cluster.stop().await;
     let is_kept = checker::check(&run.record)?;
     raged.map(|()| is_kept)

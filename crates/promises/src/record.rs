@@ -16,6 +16,7 @@ use silt_base::{Context, Error, Lsn, Result};
 
 pub const OPERATIONS_FILE: &str = "operations.jsonl";
 pub const FAULTS_FILE: &str = "faults.jsonl";
+pub const ENDINGS_FILE: &str = "endings.jsonl";
 
 /// Every database has this many lanes, each a chain of writes with one client at a time.
 pub const LANES: usize = 5;
@@ -117,7 +118,7 @@ pub enum Operation {
     Takeover {
         branch: BranchId,
     },
-    /// A client tried what it has no right to do.
+    /// A client tried what it has no right to do, and it succeeded or was refused for that reason.
     Trespass {
         branch: BranchId,
         way: Trespass,
@@ -133,6 +134,10 @@ pub enum Operation {
     /// A position of this write was refused as too old.
     NotKept {
         write: WriteId,
+    },
+    /// A branch's head was refused as too old.
+    HeadNotKept {
+        doing: String,
     },
     Log {
         branch: BranchId,
@@ -190,6 +195,8 @@ pub enum Outcome {
     Acknowledged(Positions),
     RolledBack,
     Unknown,
+    /// It got an error or no answer, in a session that had lost the right to commit.
+    Forbidden,
 }
 
 /// Where Postgres said that its log stood during a transaction.
@@ -298,6 +305,30 @@ pub enum FaultKind {
     NoMajority,
     /// Every acceptor went down at once, with the object store or other nodes or alone.
     Blackout,
+    /// Postgres and a page server crash, and no fault is recorded, so the check must fail. It is
+    /// caused only when it is asked for.
+    UnrecordedCrash,
+}
+
+/// Something ended that the nemesis had not killed.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Ending {
+    /// When it was noticed, which is soon after.
+    pub time: Time,
+    pub node: String,
+    pub what: Ended,
+    pub last_words: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ended {
+    /// The node's process. It has no code if a signal ended it.
+    Node { code: Option<i32> },
+    /// The node gave up a running compute.
+    Compute,
+    /// The node gave up a compute that had not yet started.
+    Start,
 }
 
 /// Appends to a record. Each line is written at once, so a run that is killed can still be judged.

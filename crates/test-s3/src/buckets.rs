@@ -1,6 +1,7 @@
 //! S3's calls, answered from files.
 
 use std::io;
+use std::sync::Mutex;
 use std::time::SystemTime;
 
 use futures::{StreamExt, TryStreamExt};
@@ -13,6 +14,7 @@ use s3s::dto::{
     ListObjectsV2Input, ListObjectsV2Output, Object, PutObjectInput, PutObjectOutput, Timestamp,
 };
 use s3s::{Body, S3, S3Error, S3Request, S3Response, S3Result, s3_error};
+use tokio::sync::RwLock;
 
 /// As on S3, so that clients have to page.
 const LISTING_ENTRIES_MAX: usize = 1000;
@@ -21,18 +23,39 @@ type Reply<T> = S3Result<S3Response<T>>;
 
 pub struct Buckets {
     files: LocalFileSystem,
+    /// Shared by the calls that change a folder, and exclusive for removing one.
+    folders: RwLock<()>,
+    /// The files that were deleted since empty folders were last removed.
+    deleted: Mutex<Vec<Path>>,
 }
 
 impl Buckets {
     pub fn open(root: &std::path::Path) -> io::Result<Self> {
         std::fs::create_dir_all(root)?;
-        Ok(Self { files: LocalFileSystem::new_with_prefix(root)?.with_fsync(true) })
+        let files = LocalFileSystem::new_with_prefix(root)?.with_fsync(true);
+        Ok(Self { files, folders: RwLock::default(), deleted: Mutex::default() })
     }
 
     async fn delete(&self, bucket: &str, key: &str) -> S3Result<()> {
-        match self.files.delete(&locate(bucket, key)?).await {
-            Ok(()) | Err(Error::NotFound { .. }) => Ok(()),
-            Err(error) => Err(translate(error)),
+        let (path, changing) = (locate(bucket, key)?, self.folders.read().await);
+        match self.files.delete(&path).await {
+            Ok(()) | Err(Error::NotFound { .. }) => drop(changing),
+            Err(error) => return Err(translate(error)),
+        }
+        self.deleted.lock().expect("no holder panics").push(path);
+        self.remove_empty_folders();
+        Ok(())
+    }
+
+    /// S3 has no folders. Empty ones would make each listing as slow as all that was ever stored.
+    /// While a change is under way, they are left to a later call.
+    fn remove_empty_folders(&self) {
+        let Ok(_alone) = self.folders.try_write() else { return };
+        for path in self.deleted.lock().expect("no holder panics").drain(..) {
+            let file = self.files.path_to_filesystem(&path).unwrap_or_default();
+            // The bucket stays.
+            let mut folders = file.ancestors().skip(1).take(path.parts().count().saturating_sub(2));
+            let _ = folders.try_for_each(std::fs::remove_dir);
         }
     }
 
@@ -61,6 +84,7 @@ impl S3 for Buckets {
             .map_err(|error| s3_error!(IncompleteBody, "{error}"))?;
         let mode = if if_none_match.is_some() { PutMode::Create } else { PutMode::Overwrite };
         let (path, payload) = (locate(&bucket, &key)?, PutPayload::from_iter(chunks));
+        let _changing = self.folders.read().await;
         let put = self.files.put_opts(&path, payload, mode.into()).await.map_err(translate)?;
         Ok(S3Response::new(PutObjectOutput { e_tag: tag(put.e_tag), ..Default::default() }))
     }
@@ -169,5 +193,26 @@ fn translate(error: Error) -> S3Error {
         Error::NotFound { .. } => s3_error!(NoSuchKey),
         Error::AlreadyExists { .. } => s3_error!(PreconditionFailed),
         error => s3_error!(InternalError, "{error}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_folder_goes_with_its_last_object() {
+        let root = tempfile::tempdir().unwrap();
+        let buckets = Buckets::open(root.path()).unwrap();
+        let keys = ["tenant/one/layer", "tenant/other/layer"];
+        for key in keys {
+            buckets.files.put(&locate("silt", key).unwrap(), "bytes".into()).await.unwrap();
+        }
+        let left =
+            || ["", "tenant", "tenant/one"].map(|it| root.path().join("silt").join(it).exists());
+        buckets.delete("silt", keys[0]).await.unwrap();
+        assert_eq!(left(), [true, true, false]);
+        buckets.delete("silt", keys[1]).await.unwrap();
+        assert_eq!(left(), [true, false, false]);
     }
 }

@@ -1,5 +1,6 @@
 //! Reads what Postgres prints.
 
+use silt_base::planted;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader};
 use tokio_util::sync::CancellationToken;
 
@@ -14,7 +15,9 @@ pub async fn follow(output: impl AsyncRead + Unpin, ready: CancellationToken) ->
     let mut output = BufReader::new(output);
     let mut cause = None;
     let mut bytes = Vec::new();
-    while (&mut output).take(LINE_BYTES_MAX).read_until(b'\n', &mut bytes).await.unwrap_or(0) > 0 {
+    let limit =
+        if planted::is_on("output-lines-have-no-limit") { u64::MAX } else { LINE_BYTES_MAX };
+    while (&mut output).take(limit).read_until(b'\n', &mut bytes).await.unwrap_or(0) > 0 {
         let line = String::from_utf8_lossy(&bytes);
         let line = line.trim_end();
         tracing::debug!(target: "postgres", "{line}");

@@ -12,6 +12,9 @@ use tokio_postgres::{Client, Config, NoTls, SimpleQueryMessage};
 /// Small enough that sorts, index builds and temporary tables spill to files.
 const SESSION_SETTINGS: &str = "set jit = off; set work_mem = '64kB'; set temp_buffers = 100; \
     set maintenance_work_mem = '1MB'; set client_min_messages = error";
+/// The classes of SQLSTATE that blame the server and not the statement: a lost connection, a lack
+/// of resources, a shutdown, a failed system call, and an internal error or corruption.
+const SERVER_FAILURES: [&str; 5] = ["08", "53", "57", "58", "XX"];
 const ROWS_SHOWN: usize = 20;
 
 /// What a statement gave.
@@ -39,6 +42,8 @@ impl Answer {
         matches!(self, Self::Failed { code: Some(code), .. } if conflicts.contains(code))
     }
 
+    /// A failure of the server agrees with nothing: two of them need not have one cause, and if
+    /// the reference fails it says nothing of what is right.
     pub fn agrees_with(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Rows { rows, counts }, Self::Rows { rows: others, counts: other_counts }) => {
@@ -47,7 +52,10 @@ impl Answer {
             (
                 Self::Failed { code: Some(code), .. },
                 Self::Failed { code: Some(other_code), .. },
-            ) => code == other_code || (self.is_conflict() && other.is_conflict()),
+            ) => {
+                let is_servers = SERVER_FAILURES.iter().any(|class| code.code().starts_with(class));
+                (code == other_code && !is_servers) || (self.is_conflict() && other.is_conflict())
+            }
             _ => false,
         }
     }
@@ -152,4 +160,20 @@ impl Connection {
 fn failure(error: tokio_postgres::Error) -> Answer {
     let message = error.as_db_error().map_or_else(|| format!("{error:?}"), ToString::to_string);
     Answer::Failed { code: error.code().cloned(), message }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn equal_codes_agree_only_if_they_blame_the_statement() {
+        let agrees = |code| {
+            let failed =
+                || Answer::Failed { code: Some(SqlState::from_code(code)), message: String::new() };
+            failed().agrees_with(&failed())
+        };
+        assert!(agrees("22012") && agrees("25P02"));
+        assert!(!["XX000", "XX001", "XX002", "58030", "53100"].into_iter().any(agrees));
+    }
 }

@@ -148,6 +148,10 @@ impl<'a> History<'a> {
             let holds = !matches!(write.commit.outcome, Outcome::RolledBack);
             let complaint = format_args!("a rollback took effect: {:?}", write.commit);
             verdict.expect(Promise::ExactReads, holds, write.span, complaint);
+            if matches!(write.commit.outcome, Outcome::Forbidden) {
+                let complaint = format_args!("an old session committed {:?}", write.commit);
+                verdict.expect(Promise::NoTrespass, false, write.span, complaint);
+            }
         }
         let ids: HashSet<_> = self.own.iter().map(|write| write.commit.id).collect();
         let (on_chain, astray): (Vec<Sighting>, Vec<_>) =

@@ -9,7 +9,7 @@ use crate::record::*;
 /// A shorter load may miss a kind by chance.
 const LOAD_MIN: Duration = Duration::from_secs(100);
 /// The kinds, by [`kind_of`], that need Silt to have answered, and that are too many to miss.
-const NEEDED: [&str; 13] = [
+const NEEDED: [&str; 14] = [
     "commits",
     "migrations",
     "audits",
@@ -21,6 +21,7 @@ const NEEDED: [&str; 13] = [
     "takeovers",
     "times",
     "uses of an old password",
+    "writes to the past",
     "pages",
     "calls of the log",
 ];
@@ -50,6 +51,7 @@ pub fn kind_of(operation: &Operation) -> Option<&'static str> {
             Outcome::Acknowledged(_) => "commits",
             Outcome::RolledBack => "rollbacks",
             Outcome::Unknown => "commits of unknown outcome",
+            Outcome::Forbidden => "commits of old sessions",
         },
         Operation::Read { source: Source::Writer(_), .. } => "audits",
         Operation::Read { source: Source::Past(_), .. } => "audits of the past",

@@ -3,6 +3,7 @@
 mod branches;
 mod chains;
 mod coverage;
+mod endings;
 mod log;
 mod outages;
 mod pages;
@@ -22,7 +23,7 @@ use std::path::Path;
 use silt_base::Result;
 
 use self::chains::Chains;
-use crate::record::{self, Event, FAULTS_FILE, Fault, OPERATIONS_FILE, Span};
+use crate::record::{self, ENDINGS_FILE, Event, FAULTS_FILE, Fault, OPERATIONS_FILE, Span};
 
 const EXAMPLES_KEPT: usize = 5;
 
@@ -36,7 +37,8 @@ pub enum Promise {
     HistoryIsKept,
     NoTrespass,
     ServiceReturns,
-    NoPanics,
+    NodesLast,
+    ComputesLast,
 }
 
 /// How often each promise was put to the test, and how it fared.
@@ -72,6 +74,10 @@ pub fn check(dir: &Path) -> Result<bool> {
     let faults: Vec<Fault> = record::load(&dir.join(FAULTS_FILE))?;
     let mut verdict = judge(&events, &faults);
     panics::judge(dir, &mut verdict)?;
+    // Nobody watches a cluster that runs elsewhere.
+    if dir.join(ENDINGS_FILE).exists() {
+        endings::judge(&record::load(&dir.join(ENDINGS_FILE))?, &faults, &mut verdict);
+    }
     let summary = report::summary(&events, &faults, &verdict);
     print!("{summary}");
     std::fs::write(dir.join("verdict.txt"), summary)?;

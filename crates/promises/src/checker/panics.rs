@@ -19,7 +19,7 @@ pub fn judge(dir: &Path, verdict: &mut Verdict) -> Result<()> {
             let log = String::from_utf8_lossy(&log);
             let panic = log.lines().find(|line| line.contains(PANIC));
             let complaint = format_args!("{}: {}", path.display(), panic.unwrap_or_default());
-            verdict.expect(Promise::NoPanics, panic.is_none(), Span::since(now()), complaint);
+            verdict.expect(Promise::NodesLast, panic.is_none(), Span::since(now()), complaint);
         }
     }
     Ok(())

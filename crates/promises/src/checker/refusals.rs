@@ -32,6 +32,10 @@ pub fn judge(events: &[Event], chains: &Chains, faults: &[Fault], verdict: &mut 
                 let is_lasting = first_branches.contains(&write.commit.branch);
                 judge_age(span, write, is_lasting, chains, faults, verdict);
             }
+            Operation::HeadNotKept { ref doing } => {
+                let complaint = format_args!("could not {doing}, since the head is not kept");
+                verdict.expect(Promise::HistoryIsKept, false, span, complaint);
+            }
             Operation::Lookup { branch, is_found } => {
                 let complaint = format_args!("branch {branch} has vanished");
                 verdict.expect(Promise::SavedCommitsSurvive, is_found, span, complaint);
@@ -80,9 +84,9 @@ fn judge_age(
 
 /// Whether a fault of one of these kinds was in force during `span`, or shortly before.
 fn is_touched(span: Span, kinds: &[FaultKind], faults: &[Fault]) -> bool {
-    faults.iter().any(|fault| {
-        kinds.contains(&fault.kind)
-            && fault.span.start < span.end
-            && span.start < fault.span.end + micros(FAULT_LINGERS)
-    })
+    faults.iter().any(|fault| kinds.contains(&fault.kind) && is_near(span, fault))
+}
+
+pub fn is_near(span: Span, fault: &Fault) -> bool {
+    fault.span.start < span.end && span.start < fault.span.end + micros(FAULT_LINGERS)
 }

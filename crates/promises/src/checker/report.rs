@@ -20,7 +20,8 @@ impl Promise {
             Self::HistoryIsKept => "the history window is kept",
             Self::NoTrespass => "old passwords and read-only URLs write nothing",
             Self::ServiceReturns => "service returns",
-            Self::NoPanics => "no node panics",
+            Self::NodesLast => "no node panics or ends by itself",
+            Self::ComputesLast => "no compute ends without a cause",
         }
     }
 }

@@ -283,3 +283,47 @@ fn damage_needs_a_cause() {
     Story::new().then(failed()).breaks_under(&[Fault { span, kind, nodes: Vec::new() }], &[]);
     Story::new().then(failed()).breaks(&[ServiceReturns]);
 }
+
+#[test]
+fn an_old_sessions_commit_must_not_show_whatever_it_was_told() {
+    let tried = || Story::new().third_write(Outcome::Forbidden);
+    tried().read(MAIN, ON_NEW, 2).breaks(&[]);
+    tried().read(MAIN, ON_NEW, 3).breaks(&[NoTrespass]);
+}
+
+#[test]
+fn the_head_is_always_kept() {
+    Story::new().then(Operation::HeadNotKept { doing: "fork".into() }).breaks(&[HistoryIsKept]);
+}
+
+#[test]
+fn an_ending_needs_a_fault_that_explains_it() {
+    let is_excused = |what, last_words: &str, fault: Option<(FaultKind, &str)>| {
+        let (node, last_words) = ("host".to_owned(), last_words.to_owned());
+        let fault = fault.map(|(kind, node)| Fault { nodes: vec![node.into()], ..always(kind) });
+        let mut verdict = super::Verdict::default();
+        let endings = [Ending { time: STEP, node, what, last_words }];
+        super::endings::judge(&endings, fault.as_slice(), &mut verdict);
+        verdict.broken().is_empty()
+    };
+    let [flips, elsewhere] = ["host", "other"].map(|node| Some((FaultKind::FlippedBits, node)));
+    let [failed, signalled] = [Some(1), None].map(|code| Ended::Node { code });
+    assert!(is_excused(failed, "", flips));
+    assert!(!is_excused(failed, "", elsewhere));
+    assert!(!is_excused(failed, "", Some((FaultKind::Pause, "host"))));
+    assert!(!is_excused(signalled, "", flips));
+
+    assert!(is_excused(Ended::Compute, "no majority of acceptors", elsewhere));
+    assert!(!is_excused(Ended::Compute, "no majority of acceptors", None));
+    let damaged = "a page of its scratch fails its checksum";
+    assert!(is_excused(Ended::Compute, damaged, flips));
+    assert!(!is_excused(Ended::Compute, damaged, elsewhere));
+    for what in [Ended::Compute, Ended::Start] {
+        assert!(!is_excused(
+            what,
+            "LOG:  server process (PID 7) was terminated by signal 4",
+            flips
+        ));
+        assert!(!is_excused(what, "PANIC:  could not write to file", flips));
+    }
+}

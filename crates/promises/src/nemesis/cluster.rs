@@ -146,6 +146,7 @@ fn lay_out(
             arguments: Vec::new(),
             variables: Vec::new(),
             process: None.into(),
+            exits: Vec::new().into(),
         }
     });
     nodes.collect()

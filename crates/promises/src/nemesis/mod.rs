@@ -3,6 +3,7 @@
 mod cluster;
 mod disk;
 mod drain;
+mod endings;
 mod etcd;
 mod network;
 mod node;
@@ -21,6 +22,7 @@ use tokio::time::sleep;
 
 use self::cluster::MEMBERS;
 pub use self::cluster::{Cluster, Layout};
+pub use self::endings::watch;
 use self::node::{Kind, Node};
 use self::strike::Strike;
 use crate::record::FaultKind::{self, *};
@@ -52,6 +54,7 @@ pub async fn rage(
     let recorder = Recorder::create(&out.join(FAULTS_FILE))?;
     let mut cards = DECK.to_vec();
     cards.retain(|kind| wanted.is_empty() || wanted.contains(kind));
+    cards.extend(wanted.iter().filter(|&&kind| kind == UnrecordedCrash));
     cards.retain(|kind| cluster.is_isolated || !NEEDS_ISOLATION.contains(kind));
     if cards.is_empty() {
         return Err(Error::invalid("these faults need root and nftables"));
@@ -126,6 +129,7 @@ impl<'a> Dealer<'a> {
                 cluster.of(Kind::Acceptor).filter(|_| has_spare).chain(disposable()).collect()
             }
             FlippedBits => weighted.chain(cluster.of(Kind::Compute)).collect(),
+            UnrecordedCrash => disposable().collect(),
             DamagedObjects => cluster.of(Kind::Objects).collect(),
             NoMajority => cluster.of(Kind::Acceptor).skip(1).collect(),
             SkewedClock => {

@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
-use std::process::Stdio;
+use std::process::{ExitStatus, Stdio};
 
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
@@ -34,6 +34,8 @@ pub struct Node {
     pub arguments: Vec<String>,
     pub variables: Vec<(String, String)>,
     pub process: Mutex<Option<Child>>,
+    /// How its processes ended, other than by [`Self::kill`].
+    pub exits: Mutex<Vec<ExitStatus>>,
 }
 
 impl Node {
@@ -65,8 +67,27 @@ impl Node {
     pub fn pid(&self) -> Option<Pid> {
         let mut process = self.process.lock();
         let child = process.as_mut()?;
-        let _ = child.try_wait();
+        if let Ok(Some(status)) = child.try_wait() {
+            self.exits.lock().push(status);
+            *process = None;
+            return None;
+        }
         Pid::from_raw(child.id()?.cast_signed())
+    }
+
+    /// Those since the last call.
+    pub fn take_exits(&self) -> Vec<ExitStatus> {
+        self.pid();
+        std::mem::take(&mut self.exits.lock())
+    }
+
+    /// The processes of its computes' Postgres.
+    pub fn postgres_processes(&self) -> Vec<Pid> {
+        let mut found = self.pid().map(descendants).unwrap_or_default();
+        found.retain(|pid| {
+            fs::read_to_string(format!("/proc/{pid}/comm")).is_ok_and(|name| name == "postgres\n")
+        });
+        found
     }
 
     pub fn signal(&self, signal: Signal) {
@@ -76,6 +97,8 @@ impl Node {
     }
 
     pub async fn kill(&self) {
+        // One that has just ended by itself must not pass for killed.
+        self.pid();
         let process = self.process.lock().take();
         if let Some(mut child) = process {
             let _ = child.kill().await;
@@ -90,4 +113,12 @@ impl Node {
             result => result.context(format_args!("wipe {}", self.name)),
         }
     }
+}
+
+fn descendants(parent: Pid) -> Vec<Pid> {
+    let threads = fs::read_dir(format!("/proc/{parent}/task")).into_iter().flatten().flatten();
+    let lists = threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok());
+    let list = lists.collect::<Vec<_>>().join(" ");
+    let children = list.split_whitespace().filter_map(|word| Pid::from_raw(word.parse().ok()?));
+    children.flat_map(|child| descendants(child).into_iter().chain([child])).collect()
 }

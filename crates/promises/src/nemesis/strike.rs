@@ -6,7 +6,7 @@ use futures::future::join_all;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
-use rustix::process::Signal;
+use rustix::process::{Signal, kill_process};
 use silt_base::{Error, Result};
 use tokio::time::sleep;
 
@@ -64,6 +64,7 @@ impl<'a> Strike<'a> {
             FaultKind::Retirement | FaultKind::Drain => self.drain().await?,
             FaultKind::DamagedObjects => Some(self.damage_objects().await?),
             FaultKind::SkewedClock => Some(self.skew_the_clock().await?),
+            FaultKind::UnrecordedCrash => self.crash().await,
             FaultKind::PowerLoss => return Err(Error::invalid("a process has no power to cut")),
         };
         let nodes = nodes.iter().map(|node| node.name.clone()).collect();
@@ -109,6 +110,18 @@ impl<'a> Strike<'a> {
         let span = self.hold(length).await;
         nodes.iter().for_each(|node| node.signal(Signal::CONT));
         span
+    }
+
+    async fn crash(&mut self) -> Option<Span> {
+        if self.node.kind == Kind::Compute {
+            for process in self.node.postgres_processes() {
+                let _ = kill_process(process, Signal::SEGV);
+            }
+        } else {
+            self.node.signal(Signal::ABORT);
+        }
+        sleep(SETTLE).await;
+        None
     }
 
     async fn take_the_majority(&mut self, nodes: &[&Node]) -> Result<Span> {

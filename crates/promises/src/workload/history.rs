@@ -38,8 +38,7 @@ impl Client {
         let (session, at) =
             world.attempt_at("connect to the past", Some(landmark), connect).await?;
         session.audit(world, branch.id, Source::Past(at), Reach::Everything).await?;
-        let write = world.attempt("write to the past", session.rows(INSISTENT_WRITE));
-        world.trespass(branch.id, Trespass::ReadOnlyUrl, write).await;
+        world.trespass(branch.id, Trespass::ReadOnlyUrl, session.rows(INSISTENT_WRITE)).await;
         Ok(())
     }
 
@@ -74,7 +73,7 @@ impl Client {
             let (world, tenant) = (&self.world, &self.world.tenants[self.tenant]);
             let (branch, start) = (tenant.any_branch(&mut self.random), now());
             let ask = world.api.lsn(&tenant.name, &branch.name);
-            if let Ok(position) = world.attempt("ask for the head", ask).await {
+            if let Ok(position) = world.attempt_at("ask for the head", None, ask).await {
                 world.record(start, Operation::Head { branch: branch.id, position });
             }
         }

@@ -33,6 +33,7 @@ enum Ending {
     Commit,
     TwoPhases,
     RollBack,
+    ForbiddenCommit,
 }
 
 impl LaneWriter {
@@ -81,6 +82,15 @@ impl LaneWriter {
         self.record(world, random, None, Ending::Commit).await
     }
 
+    /// A commit in a session whose password has been replaced. It must never take effect.
+    pub async fn trespass(mut self, world: &World, random: &mut (impl Rng + Send)) {
+        let start = now();
+        if self.record(world, random, None, Ending::ForbiddenCommit).await.is_ok() {
+            let (branch, way) = (self.branch.id, Trespass::OldSession);
+            world.record(start, Operation::Trespass { branch, way, has_succeeded: true });
+        }
+    }
+
     /// A write that first changes the whole of `stock`. It is never prepared, since one that was
     /// left behind would lock every audit out.
     pub async fn migrate(&mut self, world: &World, random: &mut (impl Rng + Send)) -> Result<()> {
@@ -106,6 +116,7 @@ impl LaneWriter {
         let outcome = match &result {
             _ if ending == Ending::RollBack => Outcome::RolledBack,
             Ok(landmark) => Outcome::Acknowledged(landmark.positions),
+            Err(_) if ending == Ending::ForbiddenCommit => Outcome::Forbidden,
             Err(_) => Outcome::Unknown,
         };
         let Self { compute, lane, tip: parent, .. } = *self;
@@ -142,7 +153,9 @@ impl LaneWriter {
             }
         };
         rows.extend(match ending {
-            Ending::Commit => session.rows(&format!("{body}; commit; {FLUSHED}")).await?,
+            Ending::Commit | Ending::ForbiddenCommit => {
+                session.rows(&format!("{body}; commit; {FLUSHED}")).await?
+            }
             Ending::RollBack => session.rows(&format!("{body}; rollback; {FLUSHED}")).await?,
             Ending::TwoPhases => [
                 session.rows(&format!("{body}; prepare transaction '{lane}-{id}'")).await?,

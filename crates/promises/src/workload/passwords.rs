@@ -15,6 +15,7 @@ use super::world::Branch;
 use crate::record::{DEPOSED_READS_MAX, LANES, Trespass};
 
 const ROTATION_PAUSE_MS: u64 = 3000;
+const RETRY_PAUSE_MS: u64 = 500;
 /// About as long as a rotation takes, so that logins come before, within and after it.
 const RACE_MS_MAX: u64 = 40;
 
@@ -44,13 +45,20 @@ impl Client {
         if self.random.random() {
             let _ = self.visit(&renewed).await;
         }
-        for mut writer in writers {
-            let commit = writer.commit(&world, &mut self.random);
-            world.trespass(old.id, Trespass::OldSession, commit).await;
+        let has_old_sessions = !writers.is_empty();
+        for writer in writers {
+            writer.trespass(&world, &mut self.random).await;
         }
         sleep(DEPOSED_READS_MAX).await;
-        let log_in = world.attempt("use an old password", Session::connect(&world, &old.url));
-        world.trespass(old.id, Trespass::OldPassword, log_in).await;
+        let log_in = || Session::connect(&world, &old.url);
+        while !world.trespass(old.id, Trespass::OldPassword, log_in()).await
+            && self.rest(RETRY_PAUSE_MS).await
+        {}
+        // A commit that got an error may have taken effect all the same, which only an audit shows.
+        while has_old_sessions
+            && LaneWriter::open(&world, &renewed, 0).await.is_err()
+            && self.rest(RETRY_PAUSE_MS).await
+        {}
         Ok(renewed)
     }
 

@@ -53,8 +53,8 @@ impl Client {
 
     async fn reset(&self, branch: &Branch) -> Result<Vec<Arc<Branch>>> {
         let (world, tenant, start) = (&self.world, self.tenant(), now());
-        let made =
-            world.attempt("reset", world.api.reset_branch(&tenant.name, &branch.name)).await?;
+        let reset = world.api.reset_branch(&tenant.name, &branch.name);
+        let made = world.attempt_at("reset", None, reset).await?;
         let forked_at = Some(made.forked_at);
         Ok(vec![self.successor(start, made, tenant.main.id, None, forked_at)])
     }

@@ -108,7 +108,13 @@ pub fn field<T: FromStr>(rows: &Rows, row: usize, column: usize) -> Result<T> {
 
 fn describe(error: tokio_postgres::Error) -> Error {
     let Some(error) = error.as_db_error() else { return Error::unavailable(error) };
-    let is_too_old = *error.code() == SqlState::SNAPSHOT_TOO_OLD;
-    let kind = if is_too_old { ErrorKind::NotKept } else { ErrorKind::Unavailable };
+    let kind = match *error.code() {
+        SqlState::SNAPSHOT_TOO_OLD => ErrorKind::NotKept,
+        // The last is what a standby says to `begin read write`.
+        SqlState::INVALID_PASSWORD
+        | SqlState::READ_ONLY_SQL_TRANSACTION
+        | SqlState::FEATURE_NOT_SUPPORTED => ErrorKind::Denied,
+        _ => ErrorKind::Unavailable,
+    };
     Error::new(kind, format_args!("{} {}", error.code().code(), error.message()))
 }

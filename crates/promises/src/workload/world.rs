@@ -154,18 +154,29 @@ impl World {
         self.record(start, Operation::Failed { doing, error });
     }
 
-    /// Tries what must fail, and records whether it did.
+    /// Tries what must be denied, and says whether it got an answer. Any other error, a timeout
+    /// too, shows nothing about the client's rights.
     pub async fn trespass<T>(
         &self,
         branch: BranchId,
         way: Trespass,
         work: impl Future<Output = Result<T>>,
-    ) {
-        let (start, has_succeeded) = (now(), work.await.is_ok());
+    ) -> bool {
+        let start = now();
+        let has_succeeded = match within(PATIENCE, work).await {
+            Ok(_) => true,
+            Err(error) if error.kind() == ErrorKind::Denied => false,
+            Err(error) => {
+                self.record_failure(start, &format!("trespass by {way:?}"), &error);
+                return false;
+            }
+        };
         self.record(start, Operation::Trespass { branch, way, has_succeeded });
+        true
     }
 
-    /// Like [`Self::attempt`], for work at a position of `landmark`, which may be too old.
+    /// Like [`Self::attempt`], for work at a position of `landmark`, which may be too old, or else
+    /// at the head, which never is.
     pub async fn attempt_at<T>(
         &self,
         doing: &str,
@@ -173,10 +184,12 @@ impl World {
         work: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let (start, result) = (now(), self.attempt(doing, work).await);
-        if let (Err(error), Some(Landmark { write, .. })) = (&result, landmark)
-            && error.kind() == ErrorKind::NotKept
-        {
-            self.record(start, Operation::NotKept { write });
+        if result.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotKept) {
+            let refusal = match landmark {
+                Some(Landmark { write, .. }) => Operation::NotKept { write },
+                None => Operation::HeadNotKept { doing: doing.to_owned() },
+            };
+            self.record(start, refusal);
         }
         result
     }

@@ -15,7 +15,7 @@ const ORDINARY_USER: u32 = 54321;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Mode {
-    /// Root, if the test runs as root.
+    /// Root with every capability.
     Privileged,
     /// Root without `CAP_SYS_ADMIN`, as in a container.
     Container,
@@ -52,6 +52,8 @@ pub struct Running {
 
 impl Host {
     pub fn new(mode: Mode) -> Self {
+        let can_try = Mode::all().contains(&mode);
+        assert!(can_try, "{mode:?} needs root, and `make test` skips this test for anybody else");
         let directory = tempfile::tempdir().unwrap();
         fs::set_permissions(&directory, Permissions::from_mode(0o777)).unwrap();
         // An ordinary user may be unable to reach the build directory. Another process makes the

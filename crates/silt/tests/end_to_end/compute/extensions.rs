@@ -40,21 +40,16 @@ async fn postgis() {
     diverge(&cluster, &format!("{change} limit 7"), query, "by_place", ["10000", "5007"]).await;
 }
 
+/// It logs generic records, as pgvector does, which Debian 12 does not package.
 #[tokio::test]
-async fn pgvector() {
+async fn bloom() {
     let cluster = tiny_cluster().await;
-    let admin = cluster.connect("shop/main --admin").await;
-    if admin.rows("select from pg_available_extensions where name = 'vector'").await.is_empty() {
-        return eprintln!("skipped: this Postgres has no pgvector, and Debian 12 packages none");
-    }
-    let set_up = "create extension vector;
-        create table items as select n, array[n, n % 97, n % 89]::vector(3) v
-            from generate_series(1, 8000) n;
-        create index by_graph on items using hnsw (v vector_l2_ops)";
-    admin.execute(set_up).await;
-    let query = "select n from items order by v <-> '[8633, 0, 0]' limit 1";
-    let change = "insert into items select n, array[n, n % 97, n % 89]::vector(3)
-        from generate_series(8001, 9000) n";
-    let nearest = "select n from items order by l2_distance(v, '[8633, 0, 0]') limit 1";
-    diverge(&cluster, change, query, "by_graph", [&admin.value(nearest).await, "8633"]).await;
+    let set_up = "create extension bloom;
+        create table items as select n, n % 100 as kind from generate_series(1, 50000) n;
+        create index by_signature on items using bloom (kind, n)";
+    cluster.connect("shop/main --admin").await.execute(set_up).await;
+    let query = "select count(*) from items where kind = 7";
+    let change = "delete from items where n % 200 = 7;
+        insert into items select n, 7 from generate_series(50001, 59000) n";
+    diverge(&cluster, change, query, "by_signature", ["500", "9250"]).await;
 }

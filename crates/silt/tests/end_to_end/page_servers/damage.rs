@@ -4,9 +4,14 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use silt_testkit::{Session, bytes_under, files_under};
+use silt_testkit::{Builder, Session, bytes_under, files_under};
 
 use super::support::*;
+
+with_and_without_host_cache!(
+    a_lost_manifest_is_not_taken_for_a_branch_without_writes,
+    a_damaged_or_missing_object_is_an_error_that_scrub_names_and_no_other_tenant_feels,
+);
 
 /// Flips one byte in every 4 KiB of the middle of the file, in place.
 fn rot(path: &Path) {
@@ -36,9 +41,8 @@ async fn a_damaged_cache_is_fetched_again() {
     cluster.silt("scrub").await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_lost_manifest_is_not_taken_for_a_branch_without_writes() {
-    let builder = without_host_cache().setting("SILT_LOG_UPLOAD_AGE", "100ms");
+async fn a_lost_manifest_is_not_taken_for_a_branch_without_writes(builder: Builder) {
+    let builder = builder.setting("SILT_LOG_UPLOAD_AGE", "100ms");
     let cluster =
         builder.setting("SILT_INGEST_WAIT", "1s").setting("SILT_READ_TIMEOUT", "3s").start().await;
     create_table(&cluster.create_tenant("shop").await, 1000).await;
@@ -62,9 +66,10 @@ async fn a_lost_manifest_is_not_taken_for_a_branch_without_writes() {
     assert_eq!(stored_version(&cluster, "shop/main").await, 0);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_damaged_or_missing_object_is_an_error_that_scrub_names_and_no_other_tenant_feels() {
-    let cluster = without_host_cache().start().await;
+async fn a_damaged_or_missing_object_is_an_error_that_scrub_names_and_no_other_tenant_feels(
+    builder: Builder,
+) {
+    let cluster = builder.start().await;
     let api = cluster.api().await;
     create_table(&cluster.create_tenant("shop").await, 20_000).await;
     create_table(&cluster.create_tenant("other").await, 100).await;

@@ -3,14 +3,20 @@
 use std::fs;
 
 use silt_base::{ErrorKind, Retention};
-use silt_testkit::{Credentials, until};
+use silt_testkit::{Builder, Credentials, until};
 use silt_wire::protocol::pages::Subject;
 
 use super::support::*;
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_replaced_owner_that_wakes_deletes_nothing_and_serves_nothing_stale() {
-    let cluster = without_host_cache().setting("SILT_CLEANUP_PERIOD", "1h").start().await;
+with_and_without_host_cache!(
+    a_replaced_owner_that_wakes_deletes_nothing_and_serves_nothing_stale,
+    a_running_compute_outlives_every_page_server_without_a_controller,
+    after_a_restart_a_child_waits_for_ancestors_that_were_never_uploaded,
+    a_reader_that_fell_behind_the_trimmed_log_catches_up_from_a_manifest,
+);
+
+async fn a_replaced_owner_that_wakes_deletes_nothing_and_serves_nothing_stale(builder: Builder) {
+    let cluster = builder.setting("SILT_CLEANUP_PERIOD", "1h").start().await;
     let api = cluster.api().await;
     let session = cluster.create_tenant("shop").await;
     create_table(&session, 20_000).await;
@@ -54,9 +60,8 @@ async fn a_replaced_owner_that_wakes_deletes_nothing_and_serves_nothing_stale() 
     cluster.silt("scrub").await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_running_compute_outlives_every_page_server_without_a_controller() {
-    let cluster = without_host_cache().start().await;
+async fn a_running_compute_outlives_every_page_server_without_a_controller(builder: Builder) {
+    let cluster = builder.start().await;
     create_table(&cluster.create_tenant("shop").await, 20_000).await;
     let (owner, other) = owner_and_other(&cluster, "shop").await;
     // Each of these computes shows a version that nobody has read yet.
@@ -81,9 +86,8 @@ async fn a_running_compute_outlives_every_page_server_without_a_controller() {
     assert_eq!(tokio::join!(try_version(&sessions[2]), restart).0, Ok(3));
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn after_a_restart_a_child_waits_for_ancestors_that_were_never_uploaded() {
-    let cluster = without_host_cache().start().await;
+async fn after_a_restart_a_child_waits_for_ancestors_that_were_never_uploaded(builder: Builder) {
+    let cluster = builder.start().await;
     create_table(&cluster.create_tenant("shop").await, 2000).await;
     let line = ["main", "child", "grandchild", "great-grandchild"];
     for (version, pair) in (1..).zip(line.windows(2)) {
@@ -103,9 +107,8 @@ async fn after_a_restart_a_child_waits_for_ancestors_that_were_never_uploaded() 
     assert_eq!(stored_version(&cluster, "shop/main").await, 101);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_reader_that_fell_behind_the_trimmed_log_catches_up_from_a_manifest() {
-    let cluster = without_host_cache().setting("SILT_LOG_UPLOAD_AGE", "100ms").start().await;
+async fn a_reader_that_fell_behind_the_trimmed_log_catches_up_from_a_manifest(builder: Builder) {
+    let cluster = builder.setting("SILT_LOG_UPLOAD_AGE", "100ms").start().await;
     create_table(&cluster.create_tenant("shop").await, 20_000).await;
     let (first, second) = owner_and_other(&cluster, "shop").await;
     assert_eq!(stored_version(&cluster, "shop/main").await, 0);

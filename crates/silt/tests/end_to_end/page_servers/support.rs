@@ -14,6 +14,25 @@ pub fn without_host_cache() -> Builder {
     Cluster::builder().setting("SILT_PAGE_CACHE", "0")
 }
 
+/// Makes two tests of a function that takes a [`Builder`]. Without the host's cache no fault of a
+/// page server is hidden. With it, as in production, what it keeps must be right too.
+macro_rules! with_and_without_host_cache {
+    ($($test:ident),+ $(,)?) => {$(
+        mod $test {
+            #[tokio::test(flavor = "multi_thread")]
+            async fn with_host_cache() {
+                super::$test(silt_testkit::Cluster::builder()).await;
+            }
+
+            #[tokio::test(flavor = "multi_thread")]
+            async fn without_host_cache() {
+                super::$test(super::without_host_cache()).await;
+            }
+        }
+    )+};
+}
+pub(super) use with_and_without_host_cache;
+
 /// Makes a table of about 300 bytes a row that compresses poorly, at version 0.
 pub async fn create_table(session: &Session, rows: u32) {
     let create = format!(

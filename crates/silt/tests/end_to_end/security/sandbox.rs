@@ -92,9 +92,7 @@ async fn a_shell_reaches_nothing_outside_its_compute() {
 
 /// Runs the test above again under `setpriv`, which only root can do.
 async fn attack_under(privileges: &str) {
-    if !geteuid().is_root() {
-        return;
-    }
+    assert!(geteuid().is_root(), "this needs root, and `make test` skips it for anybody else");
     let place = tempfile::tempdir().unwrap();
     let path = place.path();
     fs::create_dir(path.join("deps")).unwrap();
@@ -113,25 +111,37 @@ async fn attack_under(privileges: &str) {
 }
 
 #[tokio::test]
-async fn the_sandbox_holds_on_an_ordinary_users_host() {
+async fn the_sandbox_holds_on_an_ordinary_users_host_needs_root() {
     attack_under("--reuid nobody --regid nogroup --clear-groups").await;
 }
 
 #[tokio::test]
-async fn the_sandbox_holds_as_root_in_a_container() {
+async fn the_sandbox_holds_in_a_container_needs_root() {
     attack_under("--bounding-set -sys_admin,-sys_ptrace,-sys_resource").await;
 }
 
 #[tokio::test]
-async fn the_sandbox_holds_as_root_without_any_capability() {
+async fn the_sandbox_holds_without_any_capability_needs_root() {
     attack_under("--bounding-set -all --inh-caps -all").await;
 }
 
 #[tokio::test]
 async fn open_listings_deep_directories_and_huge_offsets_do_not_grow_the_host() {
+    try_to_grow_the_host("").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the host grew by")]
+async fn a_planted_bug_that_lets_a_shell_grow_the_host_is_caught() {
+    try_to_grow_the_host("output-lines-have-no-limit").await;
+}
+
+async fn try_to_grow_the_host(planted_bug: &str) {
     // The listings alone are 1.9 GB of names.
     const GROWTH_MAX_KIB: u64 = 128 << 10;
-    const ATTACKS: [&str; 3] = [
+    const ATTACKS: [&str; 4] = [
+        // The host reads all that Postgres's processes print.
+        r#"print STDERR "x" x 1048576 or die for 1..192; print STDERR "\n""#,
         r#"mkdir "base/wide" or die;
            for (1..10000) { open(my $file, ">", "base/wide/" . ("n" x 240) . $_) or die }
            for (1..800) { opendir(my $listing, "base/wide") or die; readdir $listing; push @held, $listing }"#,
@@ -140,7 +150,7 @@ async fn open_listings_deep_directories_and_huge_offsets_do_not_grow_the_host() 
         r#"$SIG{XFSZ} = "IGNORE";
            for (1..200) { open(my $file, "+>", "base/1/9000$_") or next; sysseek $file, $_ << 36, 0; syswrite $file, "x" }"#,
     ];
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::builder().setting("SILT_PLANTED_BUG", planted_bug).start().await;
     let victim = cluster.create_tenant("shop").await;
     cluster.create_tenant("spy").await;
     let spy = cluster.connect("spy/main --admin").await;
