@@ -124,6 +124,9 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Processes that keep forking outran the end of their sandbox](bug-processes-outrun-the-kill.md)
 - [A fork could fill its host's memory for good](bug-fork-pinned-index-memory.md)
 - [A fork could read what its parent wrote later](bug-fork-read-later-writes.md)
+- [Forks that left a large WAL record unfinished froze other branches' commits](bug-unfinished-records-hold-turns.md)
+- [Ordinary URLs kept other tenants from starting on a host](bug-tenants-keep-others-from-starting.md)
+- [A compute could make its host keep megabytes of text](bug-unbounded-reason.md)
 
 ### Crashes, hangs and other broken promises
 
@@ -132,6 +135,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Overlapping erasures took quadratic memory](bug-overlapping-erasures.md)
 - [Deleting and undeleting passed the limit on ancestors](bug-undeletes-pass-the-limit-on-depth.md)
 - [An undelete voided a branch's read-only URLs](bug-undelete-voids-read-only-urls.md)
+- [A compute over twelve hours old needed a controller to use its third acceptor](bug-old-credentials-need-a-controller.md)
 
 ### Faults of the checks
 

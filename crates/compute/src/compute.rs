@@ -162,7 +162,7 @@ impl Compute {
         wal::receive(
             wal.clone(),
             wal_socket,
-            host.large_records.turn_for(self.lineage.tenant),
+            host.large_records.turns_for(self.lineage.tenant, self.is_fork),
             slice,
         )
     }
@@ -200,6 +200,11 @@ impl Compute {
     /// Whether it writes a branch that is no fork.
     pub fn is_primary(&self) -> bool {
         !self.is_fork && self.wal.writer().is_some()
+    }
+
+    /// Blocks while it reads `/proc`.
+    pub fn memory_bytes(&self) -> u64 {
+        self.postmaster.memory_bytes()
     }
 
     /// Tells the host's disk what the scratch file takes, and the library what it may take.

@@ -30,6 +30,8 @@ const CHANNELS_MAX: usize = 256;
 const LARGE_REQUESTS_MAX: usize = 64;
 /// All other requests fit.
 const SHORT_REQUEST_BYTES: usize = 512;
+/// The host remembers why each of thousands of computes ended.
+const REASON_CHARACTERS_MAX: usize = 512;
 const WAL_READ_BYTES_MAX: u32 = 64 << 10;
 
 pub struct Requests {
@@ -153,7 +155,7 @@ impl Requests {
                 reply(channel, &[]).await;
             }
             Request::CancelKey(key) => on_cancel_key(key),
-            Request::Fail(reason) => return Err(Error::damaged(reason.escape_default())),
+            Request::Fail(reason) => return Err(failure(&reason)),
             Request::ReadPages { .. } | Request::ReadEvicted { .. } | Request::ReadWal { .. } => {
                 return Err(malformed());
             }
@@ -185,6 +187,10 @@ impl Requests {
     }
 }
 
+fn failure(reason: &str) -> Error {
+    Error::damaged(String::from_iter(reason.escape_default().take(REASON_CHARACTERS_MAX)))
+}
+
 /// A process that has gone is noticed at the next read.
 async fn reply(channel: &mut UnixStream, body: &[&[u8]]) {
     let header = (body.iter().map(|part| part.len()).sum::<usize>() as u32).to_le_bytes();
@@ -195,5 +201,16 @@ async fn reply(channel: &mut UnixStream, body: &[&[u8]]) {
         && let Ok(sent @ 1..) = channel.write_vectored(unsent).await
     {
         IoSlice::advance_slices(&mut unsent, sent);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_librarys_reason_for_failing_is_cut_short() {
+        let kept = failure(&"\u{1}".repeat(MESSAGE_BYTES_MAX)).to_string();
+        assert!(kept.len() <= 2 * REASON_CHARACTERS_MAX, "{} bytes", kept.len());
     }
 }

@@ -30,6 +30,25 @@ pub fn visit_tree(ancestor: Pid, mut visit: impl FnMut(Pid)) {
     }
 }
 
+/// The private memory of all below the parent of `main`, which adopts the sandbox's orphans. Shared
+/// memory counts once.
+pub fn memory_of_family(main: Pid) -> u64 {
+    let parent = Kin::of(number(main)).and_then(|kin| Pid::from_raw(kin.parent.cast_signed()));
+    let (mut private_kibibytes, mut shared_kibibytes) = (0, 0);
+    visit_tree(parent.unwrap_or(main), |process| {
+        // The process chooses its name, which need not be UTF-8.
+        let status = fs::read(format!("/proc/{process}/status")).unwrap_or_default();
+        let status = String::from_utf8_lossy(&status);
+        let field = |name| -> Option<u64> {
+            let line = status.lines().find_map(|line| line.strip_prefix(name))?;
+            line.split_whitespace().next()?.parse().ok()
+        };
+        private_kibibytes += field("RssAnon:").unwrap_or(0);
+        shared_kibibytes = field("RssShmem:").unwrap_or(0).max(shared_kibibytes);
+    });
+    (private_kibibytes + shared_kibibytes) << 10
+}
+
 pub fn number(process: Pid) -> u32 {
     process.as_raw_pid().cast_unsigned()
 }

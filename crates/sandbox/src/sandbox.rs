@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 use crate::cgroup::Groups;
 use crate::directory::{Entry, WorkingDirectory};
 use crate::priority::Priority;
-use crate::processes::number;
+use crate::processes::{memory_of_family, number};
 
 /// A running program and all that it starts. Dropping this kills them and removes their files.
 pub struct Sandbox {
@@ -58,6 +58,11 @@ impl Sandbox {
     /// The main process's id, as the host sees it.
     pub fn pid(&self) -> u32 {
         number(self.main)
+    }
+
+    /// The memory that its processes hold, apart from cached files. Blocks while it reads `/proc`.
+    pub fn memory_bytes(&self) -> u64 {
+        if self.owner.0.cleared.is_cancelled() { 0 } else { memory_of_family(self.main) }
     }
 
     /// The standard error of all its processes, once. It ends when they all have.

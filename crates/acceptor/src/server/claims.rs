@@ -3,13 +3,12 @@
 //! Only controllers make memberships. One that a compute made up would put its log on any disk that
 //! it likes, and out of reach of those who seal, move or delete it.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use futures::{FutureExt, future};
-use silt_base::{Error, Member, Membership, Result};
-use silt_consensus::{Action, Request};
+use silt_base::{Error, Member, Result};
+use silt_consensus::{Action, Fate, Request, Status};
 use silt_wire::protocol::log::{self, Envelope};
 use silt_wire::{Node, Principal};
 
@@ -26,6 +25,9 @@ pub struct Doubt<'a> {
     envelope: &'a Envelope,
     /// Acceptors store only what has passed this check, so the word of any will do.
     peers: Vec<Member>,
+    /// The timeline may have been deleted and forgotten, and a peer that was down then would not
+    /// know. A deletion reaches a majority, so it takes a majority to say that there was none.
+    may_be_deleted: bool,
 }
 
 /// Finds no doubt unless the membership has changed, or the compute is old and the timeline unknown.
@@ -44,37 +46,53 @@ pub fn doubt<'a>(
     }
     let known =
         engine.check(engine.store.membership(LogId { tenant, timeline }, Instant::now()))?;
+    let may_be_deleted = known.is_none() && !is_fresh;
     let peers = match known {
         Some(known) if is_signed || *known == *claimed => return Ok(None),
         Some(known) if claimed.generation < known.generation => return Ok(None),
         Some(known) => known.everyone().chain(claimed.everyone()).collect(),
-        None if is_fresh => claimed.everyone().collect(),
-        // The timeline may have been deleted, and a peer that was down then would not know.
-        None => Vec::new(),
+        None => claimed.everyone().collect(),
     };
-    Ok(Some(Doubt { envelope, peers }))
+    Ok(Some(Doubt { envelope, peers, may_be_deleted }))
 }
 
 impl Doubt<'_> {
-    /// Fails unless a peer or the catalog has the same membership.
+    /// Fails unless the catalog or enough peers have the same membership.
     pub async fn resolve(self, node: &Node) -> Result<()> {
         let Envelope { tenant, timeline, ref request } = *self.envelope;
         let control = node.control().with_timeout(WITNESS_TIMEOUT);
-        let catalog = async { control.membership(tenant, timeline).await.ok()?.map(Arc::new) };
-        let peers = self.peers.iter().map(|&peer| self.membership_at(node, peer).boxed());
-        let witnesses: FuturesUnordered<_> = peers.chain([catalog.boxed()]).collect();
-        match witnesses.any(|seen| future::ready(seen.as_ref() == Some(&request.membership))).await
-        {
+        let catalog = async {
+            let stored = control.membership(tenant, timeline).await;
+            stored.is_ok_and(|it| it.as_ref() == Some(&*request.membership))
+        };
+        let witnesses =
+            FuturesUnordered::from_iter([catalog.boxed(), self.peers_agree(node).boxed()]);
+        match witnesses.any(future::ready).await {
             true => Ok(()),
             false => Err(Error::unavailable("nobody confirms the membership in this request")),
         }
     }
 
-    async fn membership_at(&self, node: &Node, to: Member) -> Option<Arc<Membership>> {
+    async fn peers_agree(&self, node: &Node) -> bool {
+        let claimed = &self.envelope.request.membership;
+        let ask = |peer| self.status_at(node, peer).map(move |status| (peer, status));
+        let mut answers = FuturesUnordered::from_iter(self.peers.clone().into_iter().map(ask));
+        let mut holders = Vec::new();
+        while let Some((peer, status)) = answers.next().await {
+            let Some(status) = status.filter(|it| it.membership == *claimed) else { continue };
+            holders.extend((status.fate != Fate::Deleted).then_some(peer));
+            if !self.may_be_deleted || claimed.is_quorum(|member| holders.contains(member)) {
+                return true;
+            }
+        }
+        false
+    }
+
+    async fn status_at(&self, node: &Node, to: Member) -> Option<Status> {
         let Request { start, ref membership, .. } = self.envelope.request;
         let request = Request::lone(to, start, membership.clone(), Action::Poll);
         let client = log::Client::new(node.dialer(), to.node).with_timeout(WITNESS_TIMEOUT);
         let reply = client.step(Envelope { request, ..*self.envelope }).await.ok()??;
-        Some(reply.status.membership)
+        Some(reply.status)
     }
 }

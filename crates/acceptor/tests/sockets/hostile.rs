@@ -9,7 +9,7 @@ use silt_log_client::Acceptors;
 use silt_wire::protocol::log::{self, Envelope};
 use silt_wire::{Access, Dialer, Principal, Role, channel};
 
-use crate::group::{Group, START, Timeline, name};
+use crate::group::{Group, START, Timeline, name, until};
 
 const LIMIT: u64 = 64 << 20;
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
@@ -124,6 +124,24 @@ async fn credentials_that_may_have_outlived_a_tombstone_start_no_timeline() {
     alive.write(1, 100).await;
     alive.log = Acceptors::new(&writer_of(&group, &alive, DAY)).log(alive.tenant, &alive.spec);
     alive.write(1, 100).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn old_credentials_bring_a_timeline_to_a_member_only_if_a_majority_has_it() {
+    let mut group = Group::start(LIMIT).await;
+    // So that no member brings the timeline to another by itself.
+    [(0, 1), (0, 2), (1, 2)].into_iter().for_each(|(from, to)| group.cut(from, to));
+    group.stop_node(2).await;
+    group.start_node(2);
+    let timeline = group.timeline();
+    let last = log::Client::new(&writer_of(&group, &timeline, DAY), name(2));
+    let configure = |index: usize| timeline.envelope(group.members[index], Action::Configure);
+    until("it is back", async || group.poll(2, &timeline).await.is_some()).await;
+
+    group.calls(0).step(configure(0)).await.unwrap();
+    assert!(last.step(configure(2)).await.is_err());
+    group.calls(1).step(configure(1)).await.unwrap();
+    until("it takes the timeline", async || last.step(configure(2)).await.is_ok()).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

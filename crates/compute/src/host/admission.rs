@@ -3,13 +3,14 @@
 
 use std::collections::HashMap;
 use std::fs;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use silt_base::scheduling::RunQueue;
-use silt_base::{Error, Result, TenantId};
+use silt_base::{Error, Result, TenantId, planted};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::displacement::{self, Holding, Need, is_excessive};
 use super::line::{Line, Ticket};
 use crate::compute::Compute;
 
@@ -18,6 +19,11 @@ pub const IDLE_ENOUGH_TO_YIELD: Duration = Duration::from_secs(10);
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(8);
 /// Most runs are short, so a place usually frees itself sooner than this.
 const DISPLACE_AFTER: Duration = Duration::from_secs(3);
+/// Any role can make an orderly stop take longer than a start waits. A displaced compute gets this
+/// long for it, by when Postgres has written its asynchronous commits unasked.
+const DISPLACED_STOP_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Lets freed memory show before another compute is displaced.
+const DISPLACE_INTERVAL: Duration = Duration::from_millis(500);
 const RECHECK_INTERVAL: Duration = Duration::from_millis(10);
 /// Processors are short when each has this many threads waiting, and this many computes in use.
 const RUNNABLE_PER_CORE: usize = 3;
@@ -31,6 +37,8 @@ const YOUTH: Duration = Duration::from_secs(2);
 const YOUNG_ALLOWED_MIN: usize = 8;
 /// Memory is short when less than this part of it is available.
 const MEMORY_RESERVE: u64 = 10;
+/// What a compute is expected to take, when shares of memory are compared.
+const NEW_COMPUTE_BYTES: u64 = 32 << 20;
 
 pub struct Admission {
     line: Line,
@@ -63,23 +71,34 @@ struct Load {
 impl Load {
     fn of_machine() -> Self {
         let memory = fs::read_to_string("/proc/meminfo").unwrap_or_default();
-        let kibibytes = |name| {
+        let bytes = |name| {
             let line = memory.lines().find_map(|line| line.strip_prefix(name))?;
-            line.split_whitespace().next()?.parse().ok()
+            Some(line.split_whitespace().next()?.parse::<u64>().ok()? << 10)
         };
         Self {
             runnable_threads: RunQueue::open().threads().unwrap_or(0),
-            memory_total: kibibytes("MemTotal:").unwrap_or(0),
-            memory_available: kibibytes("MemAvailable:").unwrap_or(u64::MAX),
+            memory_total: bytes("MemTotal:").unwrap_or(0),
+            memory_available: bytes("MemAvailable:").unwrap_or(u64::MAX),
             ..Self::default()
         }
+    }
+
+    /// For tests: as if the machine had little memory, and only these computes used it.
+    fn with_little_memory(self, running: &[Arc<Compute>]) -> Self {
+        let memory_total = 512_u64 << 20;
+        let used = running.iter().map(|compute| compute.memory_bytes()).sum();
+        Self { memory_total, memory_available: memory_total.saturating_sub(used), ..self }
+    }
+
+    fn memory_deficit(self) -> u64 {
+        (self.memory_total / MEMORY_RESERVE).saturating_sub(self.memory_available)
     }
 
     /// Other programs' load alone never keeps out a compute, since waiting would not help it.
     fn shortage(self, cores: usize) -> Option<Shortage> {
         if self.free_places == 0 {
             Some(Shortage::Places)
-        } else if self.memory_available < self.memory_total / MEMORY_RESERVE && self.is_hosting {
+        } else if self.memory_deficit() > 0 && self.is_hosting {
             Some(Shortage::Memory)
         } else {
             let is_crowded = self.runnable_threads >= RUNNABLE_PER_CORE * cores
@@ -108,22 +127,30 @@ impl Admission {
         running: impl Fn() -> Vec<Arc<Compute>>,
     ) -> Result<Ticket> {
         let ticket = self.line.join(tenant);
-        let mut displace_at = Some(Instant::now() + DISPLACE_AFTER);
+        let mut press_at = Instant::now() + DISPLACE_AFTER;
         let wait = async {
+            let mut displaced = Weak::new();
             loop {
                 ticket.until_first().await;
                 let running = running();
-                let shortage = match self.measure(tenant, &running).shortage(self.cores) {
+                let (load, may_press) =
+                    (self.measure(tenant, &running), Instant::now() >= press_at);
+                let shortage = load.shortage(self.cores).filter(|it| {
+                    *it != Shortage::Processors || !may_press || !self.is_outdone(tenant, &running)
+                });
+                let shortage = match shortage {
                     None if ticket.take_place(self.computes_max) => return,
                     shortage => shortage.unwrap_or(Shortage::Places),
                 };
                 *self.shortage.lock() = shortage;
-                if shortage != Shortage::Processors
-                    && !make_room(&running)
-                    && displace_at.is_some_and(|due| Instant::now() >= due)
-                    && self.displace_for(tenant, &running)
-                {
-                    displace_at = None;
+                if running.iter().any(|it| Arc::as_ptr(it) == displaced.as_ptr()) {
+                    press_at = Instant::now() + DISPLACE_INTERVAL;
+                } else if shortage != Shortage::Processors {
+                    make_room(&running);
+                    if may_press {
+                        displaced = self.displace_for(tenant, shortage, load, running).await;
+                        press_at = Instant::now() + DISPLACE_INTERVAL;
+                    }
                 }
                 sleep(RECHECK_INTERVAL).await;
             }
@@ -132,17 +159,58 @@ impl Admission {
         Ok(ticket)
     }
 
-    /// Stops a compute of the tenant that has most, if that is twice what `tenant` is about to have.
-    /// It is the idlest or else the newest, so that a primary outlasts its forks.
-    fn displace_for(&self, tenant: TenantId, running: &[Arc<Compute>]) -> bool {
-        let places = |compute: &Compute| self.line.places_of(compute.lineage.tenant);
-        let excessive = 2 * (self.line.places_of(tenant) + 1);
-        let forks = running.iter().filter(|compute| !compute.is_primary());
-        let victim = forks.max_by_key(|it| (places(it), it.sessions.idle_for(), it.ready_at));
-        let Some(victim) = victim.filter(|it| places(it) >= excessive) else { return false };
-        let why = "its host is full, and its tenant has more than a fair share; retry later";
-        victim.sessions.closing.end(Error::busy(why));
-        true
+    /// Whether `tenant` has no compute, or another has more than a fair share of those in use.
+    /// Such a start goes ahead though processors are short, since the kernel shares those out.
+    fn is_outdone(&self, tenant: TenantId, running: &[Arc<Compute>]) -> bool {
+        let mut counts = HashMap::<_, u64>::new();
+        let active = running.iter().filter(|compute| compute.sessions.are_active());
+        active.for_each(|compute| *counts.entry(compute.lineage.tenant).or_default() += 1);
+        let about_to_have = counts.remove(&tenant).unwrap_or(0) + 1;
+        self.line.places_of(tenant) == 0
+            || counts.into_values().any(|count| is_excessive(count, about_to_have))
+    }
+
+    /// Stops the compute that must give way to a start of `tenant`'s, if one must, and returns it.
+    async fn displace_for(
+        &self,
+        tenant: TenantId,
+        shortage: Shortage,
+        load: Load,
+        running: Vec<Arc<Compute>>,
+    ) -> Weak<Compute> {
+        let own_running = running.iter().filter(|it| it.lineage.tenant == tenant).count();
+        let starts = (self.line.places_of(tenant).saturating_sub(own_running) + 1) as u64;
+        let is_for_memory = shortage == Shortage::Memory;
+        let need = match is_for_memory {
+            true => {
+                Need { tenant, coming: starts * NEW_COMPUTE_BYTES, deficit: load.memory_deficit() }
+            }
+            false => Need { tenant, coming: starts, deficit: 1 },
+        };
+        let holding = move |compute: &Arc<Compute>| Holding {
+            tenant: compute.lineage.tenant,
+            amount: if is_for_memory { compute.memory_bytes() } else { 1 },
+            is_primary: compute.is_primary(),
+            is_stopping: compute.sessions.closing.check().is_err(),
+            idle_for: compute.sessions.idle_for(),
+            ready_at: compute.ready_at,
+        };
+        let choose = move || {
+            let holdings = Vec::from_iter(running.iter().map(holding));
+            displacement::victim(&holdings, need).map(|index| running[index].clone())
+        };
+        let Ok(Some(victim)) = tokio::task::spawn_blocking(choose).await else {
+            return Weak::new();
+        };
+        let reason =
+            Error::busy("its host is full, and its tenant has more than a fair share; retry later");
+        victim.sessions.closing.end(reason.clone());
+        let termination = victim.termination().clone();
+        victim.termination().spawn(async move {
+            sleep(DISPLACED_STOP_TIMEOUT).await;
+            termination.end(reason);
+        });
+        Arc::downgrade(&victim)
     }
 
     /// The load that a start of `tenant`'s meets.
@@ -152,12 +220,16 @@ impl Admission {
         let starting = self.line.starts_younger_than(YOUTH);
         let active = || running.iter().filter(|compute| compute.sessions.are_active());
         let owners = active().map(|compute| compute.lineage.tenant);
+        let machine = match planted::is_on("memory-seems-small") {
+            true => Load::of_machine().with_little_memory(running),
+            false => Load::of_machine(),
+        };
         Load {
             free_places,
             is_hosting: free_places < self.computes_max,
             in_use: starting + count_against(tenant, owners, RIVALS_PER_CORE_MAX * self.cores),
             young_in_use: starting + active().filter(|it| it.ready_at.elapsed() < YOUTH).count(),
-            ..Load::of_machine()
+            ..machine
         }
     }
 
@@ -183,16 +255,13 @@ fn count_against(
     own + counts.into_values().map(|count| count.min(rival_max)).sum::<usize>()
 }
 
-/// Stops the compute that has been idle longest, unless one is stopping already. Returns whether
-/// one is stopping now.
-fn make_room(running: &[Arc<Compute>]) -> bool {
-    let is_one_stopping = || running.iter().any(|it| it.sessions.closing.check().is_err());
-    if !is_one_stopping()
+/// Stops the compute that has been idle longest, unless one is stopping already.
+fn make_room(running: &[Arc<Compute>]) {
+    if running.iter().all(|it| it.sessions.closing.check().is_ok())
         && let Some(idlest) = running.iter().max_by_key(|compute| compute.sessions.idle_for())
     {
         idlest.sessions.close_if_idle(IDLE_ENOUGH_TO_YIELD);
     }
-    is_one_stopping()
 }
 
 #[cfg(test)]

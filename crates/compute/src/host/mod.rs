@@ -2,6 +2,7 @@
 
 mod admission;
 mod attach;
+mod displacement;
 mod line;
 mod report;
 mod roster;

@@ -60,6 +60,10 @@ impl Postmaster {
         self.sandbox.pid()
     }
 
+    pub fn memory_bytes(&self) -> u64 {
+        self.sandbox.memory_bytes()
+    }
+
     /// Gives Postgres its branch. It goes on once its [`Endpoints`] are served.
     pub fn bind(&self, boot: &Boot, statistics: Option<Vec<u8>>, is_fork: bool) -> Result<()> {
         self.sandbox.set_priority(if is_fork { Priority::Fork } else { Priority::Primary });

@@ -18,7 +18,7 @@ use silt_preload_protocol::wal::{Header, WRITE_BYTES_MAX};
 use tokio::runtime::Handle;
 
 use super::Wal;
-use super::large_records::{LARGE_RECORD_BYTES, Turn};
+use super::large_records::{LARGE_RECORD_BYTES, Turns};
 use crate::metrics::METRICS;
 
 const BUFFER_BYTES: usize = 128 << 10;
@@ -26,7 +26,7 @@ const BUFFER_BYTES: usize = 128 << 10;
 struct Receiver {
     wal: Arc<Wal>,
     socket: Arc<UnixStream>,
-    turn: Turn,
+    turns: Turns,
     runtime: Handle,
     /// Consecutive writes that have arrived together. Acceptors get them as one.
     pending: Vec<u8>,
@@ -42,11 +42,11 @@ struct Awaited {
 }
 
 /// Serves `socket` on a thread of its own, until Postgres has gone.
-pub fn receive(wal: Arc<Wal>, socket: UnixStream, turn: Turn, slice: Slice) -> Result<()> {
+pub fn receive(wal: Arc<Wal>, socket: UnixStream, turns: Turns, slice: Slice) -> Result<()> {
     let mut receiver = Receiver {
         wal,
         socket: Arc::new(socket),
-        turn,
+        turns,
         runtime: Handle::current(),
         pending: Vec::new(),
         pending_start: Lsn::ZERO,
@@ -102,14 +102,13 @@ impl Receiver {
         }
         self.wal.termination.check()?;
         let writer = self.wal.writable()?;
-        let (run, unfinished_bytes) = {
-            let mut intake = self.wal.intake.lock();
-            let run = intake.write(self.pending_start, &self.pending).context("WAL was refused")?;
-            (run, intake.unfinished_bytes())
-        };
+        let run = self.wal.intake.lock().write(self.pending_start, &self.pending);
+        let run = run.context("WAL was refused")?;
         self.pending_start += self.pending.len() as u64;
         self.pending.clear();
         if let Some(run) = run {
+            let wait = || self.runtime.block_on(self.wal.termination.guard(self.turns.take()));
+            let turn = (run.bytes.len() > LARGE_RECORD_BYTES).then(wait).transpose()?;
             let (end, bytes, sent_at) = (run.end(), run.bytes.len() as u64, monotonic_nanos());
             if writer.append(run.bytes)? != end {
                 return Err(Error::internal("Postgres and its writer disagree on the WAL's end"));
@@ -117,16 +116,13 @@ impl Receiver {
             self.wal.appended.store(end.0, Release);
             self.awaited = run.must_wait.then_some(Awaited { end, sent_at }).or(self.awaited);
             METRICS.log_bytes.inc_by(bytes);
-            if let Some(turn) = self.turn.hand_over() {
+            if let Some(turn) = turn {
                 writer.when_saved(end, move |_| drop(turn));
             }
             if let Some(delay) = self.wal.throttle.delay(bytes, Instant::now()) {
                 METRICS.slowed_writes.inc();
                 std::thread::sleep(delay);
             }
-        }
-        if unfinished_bytes > LARGE_RECORD_BYTES && !self.turn.is_held() {
-            self.runtime.block_on(self.wal.termination.guard(self.turn.acquire()))?;
         }
         Ok(())
     }

@@ -50,11 +50,6 @@ impl Intake {
         self.accepted.end
     }
 
-    /// How much has been written beyond [`Self::end`].
-    pub fn unfinished_bytes(&self) -> usize {
-        self.tail.len()
-    }
-
     /// Takes one write to one segment, and returns the records that it completes.
     ///
     /// An error means that the write must fail and this Postgres be discarded.

@@ -82,6 +82,19 @@ async fn a_tenant_that_crowds_the_processors_keeps_out_only_its_own_computes() {
 }
 
 #[tokio::test]
+async fn two_tenants_that_crowd_the_processors_keep_out_no_third() {
+    let cluster = with_a_host_of_one_core().await;
+    for tenant in ["first", "second", "modest"] {
+        cluster.silt(&format!("tenant create {tenant}")).await;
+    }
+    cluster.silt("branch create modest/fork").await;
+    let (first, second) = (forks_of(&cluster, "first").await, forks_of(&cluster, "second").await);
+    spin(&[&first[..CROWD / 2], &second[..CROWD / 2]].concat()).await;
+    let _main = cluster.connect("modest/main").await;
+    cluster.connect("modest/fork").await;
+}
+
+#[tokio::test]
 async fn starts_that_wait_for_storage_keep_no_other_out() {
     let cluster = with_a_host_of_one_core().await;
     cluster.silt("tenant create stuck").await;

@@ -1,5 +1,6 @@
 //! A pull request's code stays inside its fork, and nobody can lock the others out.
 
+mod hoarding;
 mod imports;
 mod lockouts;
 mod sandbox;
