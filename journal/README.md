@@ -103,6 +103,9 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Uploads into an empty mount point were confirmed](bug-unmounted-object-store.md)
 - [A starting controller marked an empty mount point as the cluster's](bug-empty-store-adopted.md)
 - [Acceptors trimmed on an object that was only listed](bug-listing-taken-for-proof.md)
+- [An import of a crashed standby lacked its latest commits](bug-import-of-a-standby.md)
+- [An import of a tar backup left out its tablespaces](bug-import-without-tablespaces.md)
+- [A running server's directory was imported, torn](bug-import-of-a-running-directory.md)
 
 ### Wrong answers
 
@@ -127,6 +130,9 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Forks that left a large WAL record unfinished froze other branches' commits](bug-unfinished-records-hold-turns.md)
 - [Ordinary URLs kept other tenants from starting on a host](bug-tenants-keep-others-from-starting.md)
 - [A compute could make its host keep megabytes of text](bug-unbounded-reason.md)
+- [A source could take the operator's files into its tenant](bug-import-read-the-operators-files.md)
+- [An import left ways to a superuser](bug-import-left-ways-to-a-superuser.md)
+- [Any tenant could write its roles through a view](bug-roles-written-through-a-view.md)
 
 ### Crashes, hangs and other broken promises
 
@@ -136,6 +142,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Deleting and undeleting passed the limit on ancestors](bug-undeletes-pass-the-limit-on-depth.md)
 - [An undelete voided a branch's read-only URLs](bug-undelete-voids-read-only-urls.md)
 - [A compute over twelve hours old needed a controller to use its third acceptor](bug-old-credentials-need-a-controller.md)
+- [A source with large WAL segments could not be imported](bug-import-of-large-wal-segments.md)
+- [A stray file of multixact members made an import claim four billion](bug-import-of-members-ahead.md)
 
 ### Faults of the checks
 

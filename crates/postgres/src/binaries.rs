@@ -10,7 +10,7 @@ use std::sync::OnceLock;
 
 use nix::unistd::User;
 use rustix::fs::{MemfdFlags, memfd_create};
-use rustix::process::{getegid, geteuid};
+use rustix::process::{getegid, geteuid, getpid};
 use rustix::thread::{CapabilitySet, capabilities};
 use silt_base::{Error, Result};
 
@@ -110,6 +110,16 @@ impl Binaries {
         minor.ok_or_else(|| Error::internal(format_args!("{text:?} names no version of Postgres")))
     }
 
+    /// The directories that the programs may load code and data from, besides the system's.
+    pub(crate) fn installation(&self) -> Vec<PathBuf> {
+        let real = self.path("postgres").canonicalize().unwrap_or_default();
+        let prefixes = [self.directory.parent(), real.ancestors().nth(2)].into_iter().flatten();
+        let parts =
+            prefixes.flat_map(|it| ["bin", "lib", "lib64", "share"].map(|part| it.join(part)));
+        let libraries = std::env::var_os("LD_LIBRARY_PATH").unwrap_or_default();
+        parts.chain(std::env::split_paths(&libraries)).chain([self.directory.clone()]).collect()
+    }
+
     pub fn path(&self, program: &str) -> PathBuf {
         self.directory.join(program)
     }
@@ -117,11 +127,18 @@ impl Binaries {
     /// Runs `program` as [`Binaries::account`], with no input and none of our environment but the
     /// path to shared libraries.
     pub fn command(&self, program: &str) -> Command {
+        self.command_from(program, false)
+    }
+
+    /// If this thread `is_confined`, it must outlive the program.
+    pub(crate) fn command_from(&self, program: &str, is_confined: bool) -> Command {
         let mut command = Command::new(self.path(program));
         command.env_clear().current_dir("/").stdin(Stdio::null());
         command.envs(std::env::vars_os().filter(|(name, _)| name == "LD_LIBRARY_PATH"));
         if let Some(library) = ROOT_LIBRARY.get() {
-            let path = format!("/proc/{}/fd/{}", std::process::id(), library.as_raw_fd());
+            // Under Landlock, a child may look into no thread but the one that was confined.
+            let thread = if is_confined { rustix::thread::gettid() } else { getpid() };
+            let path = format!("/proc/{thread}/fd/{}", library.as_raw_fd());
             command.env("LD_PRELOAD", path);
         } else if can_switch_user() {
             command.uid(self.account.uid).gid(self.account.gid);

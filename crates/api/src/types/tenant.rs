@@ -26,7 +26,7 @@ pub struct Tenant {
     /// Once it has this much in object storage its forks stop, and once `main` has, that stops too.
     #[serde(default)]
     pub storage_bytes_max: u64,
-    /// Release 0.1 imported it, and `silt tenant sanitize` has not been run on it.
+    /// An earlier release made or imported it, and `silt tenant sanitize` has not been run on it.
     #[serde(default)]
     pub needs_sanitizing: bool,
     pub created_at: Timestamp,

@@ -97,30 +97,30 @@ impl Foundation {
         }
     }
 
-    async fn ensure_image(&self) -> Result<Image> {
+    pub(crate) async fn ensure_image(&self) -> Result<Image> {
         let cluster = self.update_cluster(None).await?;
-        if let Some(image) = cluster.empty_image {
+        if let Some(image) = cluster.current_image() {
             return Ok(image);
         }
         let own = self.write_empty_image().await?;
-        let chosen = self.update_cluster(Some(own)).await?.empty_image.unwrap_or(own);
+        let chosen = self.update_cluster(Some(own)).await?.current_image().unwrap_or(own);
         if chosen != own {
             silt_layers::delete_image(&self.objects, own.id).await?;
         }
         Ok(chosen)
     }
 
-    /// Makes the cluster's row if there is none, and gives it `image` if it has none.
+    /// Makes the cluster's row if there is none, and gives it `image` if it has no current one.
     async fn update_cluster(&self, image: Option<Image>) -> Result<Cluster> {
         let update = self.rows.transact(|transaction| async move {
             let cluster = match transaction.get(&Key::<Cluster>::all()).await? {
-                Some(cluster) if cluster.empty_image.is_some() || image.is_none() => {
+                Some(cluster) if cluster.current_image().is_some() || image.is_none() => {
                     return Ok(cluster);
                 }
-                Some(cluster) => Cluster { empty_image: image, ..cluster },
+                Some(cluster) => Cluster::new(cluster.id, image),
                 None => {
                     transaction.put(&Founder(self.node.name()));
-                    Cluster { id: ClusterId(rand::random()), empty_image: image }
+                    Cluster::new(ClusterId(rand::random()), image)
                 }
             };
             transaction.put(&cluster);

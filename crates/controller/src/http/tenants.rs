@@ -114,7 +114,7 @@ pub fn show(tenant: rows::Tenant) -> Tenant {
     let policy = tenant.policy();
     Tenant {
         undelete_seconds: policy.undelete_window.as_secs(),
-        needs_sanitizing: policy.needs_sanitizing,
+        needs_sanitizing: policy.sanitized != rows::Sanitized::ByPresentRules,
         branches_max: policy.branches_max,
         storage_bytes_max: policy.storage_bytes_max,
         name: tenant.facts.name,

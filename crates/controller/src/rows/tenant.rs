@@ -51,8 +51,15 @@ pub struct Policy {
     pub overuse: Overuse,
     /// While the tenant is being deleted: until when it is kept, or `None` for a purge.
     pub purge_at: Option<Timestamp>,
-    /// Silt 0.1 imported it, with the source's privileges and secrets.
-    pub needs_sanitizing: bool,
+    pub sanitized: Sanitized,
+}
+
+/// Which rules have closed a tenant's ways to a superuser. The first two were stored as a `bool`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sanitized {
+    ByEarlierRules,
+    Never,
+    ByPresentRules,
 }
 
 impl Default for Policy {
@@ -63,7 +70,7 @@ impl Default for Policy {
             storage_bytes_max: 16 << 40,
             overuse: Overuse::None,
             purge_at: None,
-            needs_sanitizing: false,
+            sanitized: Sanitized::ByPresentRules,
         }
     }
 }
@@ -115,8 +122,7 @@ impl Tenant {
     }
 
     pub fn policy(&self) -> Policy {
-        self.stored_policy
-            .unwrap_or(Policy { needs_sanitizing: self.owns_image, ..Policy::default() })
+        self.stored_policy.unwrap_or(Policy { sanitized: Sanitized::Never, ..Policy::default() })
     }
 
     pub fn policy_mut(&mut self) -> &mut Policy {

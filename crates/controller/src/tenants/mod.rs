@@ -13,8 +13,8 @@ use silt_postgres::image::APP_DATABASE;
 use crate::branches::{Branches, new_branch};
 use crate::cluster::{Shards, set_owners};
 use crate::rows::{
-    Branch, Image, Overuse, Policy, Receipt, RequestId, Row, Rows, Safeguards, Tenant, TenantFacts,
-    Timeline, Transaction, Transfer, TransferId, Work,
+    Branch, Image, Overuse, Policy, Receipt, RequestId, Row, Rows, Safeguards, Sanitized, Tenant,
+    TenantFacts, Timeline, Transaction, Transfer, TransferId, Work,
 };
 
 const HISTORY_DEFAULT: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -162,7 +162,7 @@ fn apply_settings(transaction: &Transaction, tenant: &mut Tenant, wanted: &Updat
         changes.push(format!("at most {limit} bytes"));
     }
     if wanted.sanitized {
-        tenant.policy_mut().needs_sanitizing = false;
+        tenant.policy_mut().sanitized = Sanitized::ByPresentRules;
         changes.push("sanitized".into());
     }
     changes.join(", ")

@@ -27,3 +27,17 @@ async fn only_one_controller_marks_a_new_clusters_store() {
     fixture.put(&Founder(name("another"))).await;
     assert_that_an_unmarked_store_is_left_alone(&fixture, &objects).await;
 }
+
+#[tokio::test]
+async fn new_tenants_do_not_fork_from_the_image_of_an_earlier_release() {
+    let fixture = Fixture::new().await;
+    let Controller { rows, foundation, .. } = &fixture.controller;
+    let cluster = rows.get(&Key::<Cluster>::all()).await.unwrap().unwrap();
+    let earlier = Image { id: fixture.tenant.facts.image, position: START };
+    fixture
+        .put(&Cluster { empty_image: Some(earlier), empty_image_revision: None, ..cluster })
+        .await;
+    let image = foundation.ensure_image().await.unwrap();
+    assert_ne!(image, earlier);
+    assert_eq!(foundation.ensure_image().await.unwrap(), image);
+}

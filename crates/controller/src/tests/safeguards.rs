@@ -8,7 +8,7 @@ use silt_base::ErrorKind;
 use super::fixture::{Fixture, kind};
 use crate::branches::BranchPath;
 use crate::history;
-use crate::rows::{AuditEntry, Branch, Key, RequestId, Tenant};
+use crate::rows::{AuditEntry, Branch, Key, RequestId, Sanitized, Tenant};
 
 fn request() -> RequestId {
     RequestId::new(rand::random())
@@ -111,6 +111,6 @@ async fn an_import_of_the_first_release_needs_sanitizing_until_that_is_recorded(
     for sanitized in [false, true] {
         let wanted = UpdateTenant { branches_max: Some(5), sanitized, ..Default::default() };
         let updated = fixture.controller.tenants.update(&fixture.tenant, &wanted, request()).await;
-        assert_eq!(updated.unwrap().policy().needs_sanitizing, !sanitized);
+        assert_eq!(updated.unwrap().policy().sanitized == Sanitized::ByPresentRules, sanitized);
     }
 }

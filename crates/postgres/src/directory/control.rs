@@ -16,6 +16,8 @@ const CONTENT_BYTES: usize = 296;
 const CONTROL_VERSION: u32 = 1300;
 const CATALOG_VERSION: u32 = 202_209_061;
 const SHUT_DOWN: u32 = 1;
+/// `DB_SHUTDOWNED_IN_RECOVERY` and `DB_IN_ARCHIVE_RECOVERY`.
+const STANDBY_STATES: [u32; 2] = [2, 5];
 /// Where the made-up positions on the pages of unlogged indexes begin.
 const FIRST_UNLOGGED_POSITION: u64 = 1000;
 const FLOAT_SAMPLE: f64 = 1_234_567.0;
@@ -47,7 +49,9 @@ pub struct ControlFile {
     pub control: Control,
     pub checkpoint: Checkpoint,
     pub is_shut_down: bool,
+    pub is_standby: bool,
     pub has_data_checksums: bool,
+    pub wal_segment_bytes: u32,
 }
 
 impl ControlFile {
@@ -79,7 +83,9 @@ impl ControlFile {
             control: Control::new(system_identifier, at(NONCE_AT).array()?, parameters),
             checkpoint: Checkpoint::read(&mut at(CHECKPOINT_AT))?,
             is_shut_down: at(STATE_AT).u32()? == SHUT_DOWN,
+            is_standby: STANDBY_STATES.contains(&at(STATE_AT).u32()?),
             has_data_checksums: at(DATA_CHECKSUMS_AT).u32()? != 0,
+            wal_segment_bytes: at(SEGMENT_BYTES_AT).u32()?,
         })
     }
 }

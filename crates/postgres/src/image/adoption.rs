@@ -9,33 +9,25 @@ use std::os::unix::fs::PermissionsExt;
 
 use silt_base::{Context, Error, Result};
 
-use super::workshop::{self, ROLES, Workshop};
-use super::{ADMIN_ROLE, APP_DATABASE, APP_ROLE, SANITIZE, SANITIZE_REPORT};
-use crate::directory::control::ControlFile;
-use crate::directory::path::CONTROL_FILE;
-use crate::directory::settings::PREPARED_TRANSACTIONS_MIN;
+use super::workshop::{RECOVERY_SIGNAL, ROLES, STANDBY_SIGNAL, TEMPLATE_DATABASE, Workshop};
+use super::{ADMIN_ROLE, APP_DATABASE, APP_ROLE, Sanitizer};
 
 const ADOPT_CLUSTER: &str = include_str!("sql/adopt_cluster.sql");
-const ADOPT_DATABASE: &str = include_str!("sql/adopt_database.sql");
-const GRANT_OWNERS: &str = include_str!("sql/grant_owners.sql");
 
-/// The database from which the others are found, and the one that clients expect to find.
-const TEMPLATE_DATABASE: &str = "template1";
+/// The database that clients expect to find.
 const MAINTENANCE_DATABASE: &str = "postgres";
 /// These would have Postgres wait for more log, or follow links out of the copy.
 const LEFT_BEHIND: [&str; 4] =
-    ["standby.signal", "recovery.signal", "tablespace_map", "postmaster.pid"];
+    [STANDBY_SIGNAL, RECOVERY_SIGNAL, "tablespace_map", "postmaster.pid"];
 
 /// Postgres gives its first role the OID 10, and what users make OIDs from 16384 on.
 const FIRST_SUPERUSER: &str = "SELECT rolname FROM pg_authid WHERE oid = 10";
 /// A connection limit of -2 marks a database that is half dropped.
 const DATABASES: &str = "SELECT datname FROM pg_database WHERE datallowconn AND datconnlimit <> -2";
 const TABLE_COUNT: &str = "SELECT count(*) FROM pg_class WHERE oid >= 16384 AND relkind = 'r'";
-const MISSING_EXTENSIONS: &str =
-    "SELECT extname FROM pg_extension EXCEPT SELECT name FROM pg_available_extensions";
-/// `template0` is left frozen. A closed database is included, since its owner can open it.
-const ALL_DATABASES: &str =
-    "SELECT datname FROM pg_database WHERE (datallowconn OR oid >= 16384) AND datconnlimit <> -2";
+const MISSING_FILES: &str = "SELECT pg_relation_filepath(oid) FROM pg_class
+    WHERE relpersistence = 'p' AND pg_relation_filepath(oid) IS NOT NULL
+        AND (pg_stat_file(pg_relation_filepath(oid), true)).size IS NULL LIMIT 3";
 
 /// A database of the source that takes connections.
 pub struct Adopted {
@@ -43,23 +35,20 @@ pub struct Adopted {
     tables: u64,
 }
 
-pub fn adopt(workshop: &Workshop) -> Result<Vec<Adopted>> {
-    let has_data_checksums = make_startable(workshop)?;
-    let first =
-        workshop.query(TEMPLATE_DATABASE, FIRST_SUPERUSER).context("recovering the copy")?;
+/// Also returns each privilege or secret that was left behind.
+pub fn adopt(
+    workshop: &Workshop,
+    sanitizer: &mut Sanitizer,
+) -> Result<(Vec<Adopted>, Vec<String>)> {
+    let has_data_checksums = make_startable(workshop).context("recovering the copy")?;
     if has_data_checksums {
-        workshop::run(workshop.binaries.command("pg_checksums").arg(workshop.data()))?;
+        workshop.check_pages()?;
     }
-    let app = format!("SELECT 1 FROM pg_authid WHERE rolname = '{APP_ROLE}'");
-    let first = first.concat();
-    // An export of Silt's is already arranged as a tenant is.
-    let is_export = first == ADMIN_ROLE && !workshop.query(TEMPLATE_DATABASE, &app)?.is_empty();
-    let heir = if first == ADMIN_ROLE { APP_ROLE } else { &first };
-    let preamble =
-        format!("SET search_path = pg_catalog;\n\nSET silt.heir = '{}';\n", hex::encode(heir));
+    let mut removed = sanitizer.clear_catalogs(workshop)?;
 
+    let first = workshop.query(TEMPLATE_DATABASE, FIRST_SUPERUSER)?.concat();
     let mut databases = workshop.query(TEMPLATE_DATABASE, DATABASES)?;
-    let mut script = [&preamble, ADOPT_CLUSTER, ROLES].join("\n");
+    let mut script = ["SET search_path = pg_catalog;\n", ADOPT_CLUSTER, ROLES].join("\n");
     if !databases.iter().any(|name| name == MAINTENANCE_DATABASE) {
         script += &format!("\nCREATE DATABASE {MAINTENANCE_DATABASE} TEMPLATE template0;\n");
         databases.push(MAINTENANCE_DATABASE.into());
@@ -67,29 +56,13 @@ pub fn adopt(workshop: &Workshop) -> Result<Vec<Adopted>> {
     workshop.execute(TEMPLATE_DATABASE, &script)?;
 
     let mut counted = Vec::new();
-    for database in databases {
-        let script = if is_export { String::new() } else { [&preamble, ADOPT_DATABASE].join("\n") };
-        let tables = adopt_database(workshop, &database, &script);
-        let tables = tables.context(format_args!("database {database:?}"))?;
-        counted.push(Adopted { name: database, tables });
+    for name in databases {
+        let tables = count_tables(workshop, &name).context(format_args!("database {name:?}"))?;
+        counted.push(Adopted { name, tables });
     }
-    if !is_export {
-        workshop.execute(TEMPLATE_DATABASE, GRANT_OWNERS)?;
-    }
-    Ok(counted)
-}
-
-/// Removes the source's privileges and secrets, and says what they were.
-pub fn sanitize(workshop: &Workshop) -> Result<Vec<String>> {
-    let mut removed = Vec::new();
-    for database in workshop.query(TEMPLATE_DATABASE, ALL_DATABASES)? {
-        let changes = workshop.query_after(&database, SANITIZE, SANITIZE_REPORT);
-        let changes = changes.context(format_args!("sanitizing database {database:?}"))?;
-        let describe =
-            |change: Vec<u8>| format!("{database}: {}", String::from_utf8_lossy(&change));
-        removed.extend(changes.into_iter().map(describe));
-    }
-    Ok(removed)
+    let heir = if first == ADMIN_ROLE { APP_ROLE } else { &first };
+    removed.extend(sanitizer.sanitize(workshop, heir)?);
+    Ok((counted, removed))
 }
 
 /// The database for a tenant's URLs: the one that `wanted` names, or else the one in which a
@@ -115,7 +88,7 @@ pub fn choose_database(
 /// Returns whether the copy's pages have checksums.
 fn make_startable(workshop: &Workshop) -> Result<bool> {
     let data = workshop.data();
-    let file = ControlFile::decode(&fs::read(data.join(CONTROL_FILE))?)?;
+    let was_to_follow = data.join(STANDBY_SIGNAL).try_exists()?;
     for name in LEFT_BEHIND {
         match fs::remove_file(data.join(name)) {
             Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
@@ -129,22 +102,23 @@ fn make_startable(workshop: &Workshop) -> Result<bool> {
     fs::create_dir(slots)?;
     fs::set_permissions(&data, fs::Permissions::from_mode(0o700))?;
 
-    let parameters = file.control.parameters;
-    let prepared = PREPARED_TRANSACTIONS_MIN.max(parameters.prepared_transactions_max() as usize);
-    workshop.configure(prepared, parameters.tracks_commit_times)?;
+    let file = workshop.configure()?;
     workshop.binaries.account().take(&data)?;
+    if file.is_standby || was_to_follow {
+        workshop.promote()?;
+    }
+    workshop.execute(TEMPLATE_DATABASE, "")?;
     Ok(file.has_data_checksums)
 }
 
-/// Returns its number of tables.
-fn adopt_database(workshop: &Workshop, database: &str, script: &str) -> Result<u64> {
-    let missing = workshop.query(database, MISSING_EXTENSIONS)?;
+/// Fails if some are not there.
+fn count_tables(workshop: &Workshop, database: &str) -> Result<u64> {
+    let missing = workshop.query(database, MISSING_FILES)?;
     if !missing.is_empty() {
         return Err(Error::invalid(format_args!(
-            "it uses extensions that are not installed here: {}",
+            "the source lacks the files of some tables or indexes, such as {}",
             missing.join(", ")
         )));
     }
-    workshop.execute(database, script)?;
     workshop.query(database, TABLE_COUNT)?.concat().parse().map_err(Error::internal)
 }

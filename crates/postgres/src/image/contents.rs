@@ -1,19 +1,19 @@
 //! Finds what of a cleanly stopped data directory belongs in storage, and under which keys.
 
 use std::collections::{BTreeMap, HashSet};
-use std::fs;
+use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use silt_base::{Context, Error, Key, Lsn, Result};
+use silt_base::{Error, Key, Lsn, Result, planted};
 
+use super::tree::Tree;
 use crate::directory::control::ControlFile;
 use crate::directory::path::{self, FILE_BLOCKS, RelationPath};
 use crate::key::{self, Database};
 use crate::page::{PAGE_BYTES, header};
-use crate::state::{CommitTime, Control, Item, LastRecord, LatestCommit, Setbacks};
+use crate::state::{CommitTime, Control, Counters, Item, LastRecord, LatestCommit, Setbacks};
 use crate::status::{Area, SEGMENT_PAGES};
 use crate::wal::layout::{self, Boundary, LOG_PAGE_BYTES, SEGMENT_BYTES};
 use crate::{Fork, RelationFile};
@@ -27,7 +27,7 @@ pub enum Values {
     One(Bytes),
     /// The values of consecutive keys.
     File {
-        path: PathBuf,
+        path: String,
         pages: u32,
     },
 }
@@ -41,16 +41,16 @@ impl Values {
     }
 }
 
-pub struct Contents {
-    root: PathBuf,
+pub struct Contents<'a> {
+    tree: &'a Tree,
     pub position: Lsn,
     /// By first key, ascending.
     pub sources: Vec<(Key, Values)>,
 }
 
-impl Contents {
-    pub fn survey(root: &Path) -> Result<Self> {
-        let file = ControlFile::decode(&fs::read(root.join(path::CONTROL_FILE))?)?;
+impl<'a> Contents<'a> {
+    pub fn survey(tree: &'a Tree) -> Result<Self> {
+        let file = ControlFile::decode(&tree.read(path::CONTROL_FILE)?)?;
         if !file.is_shut_down {
             return Err(Error::invalid("Postgres has not shut it down cleanly"));
         }
@@ -58,10 +58,10 @@ impl Contents {
         // one begins with a segment, safely after the checkpoint.
         let last_start = file.checkpoint.redo;
         let position = layout::round_up(last_start + LOG_PAGE_BYTES, SEGMENT_BYTES);
-        let mut contents = Self { root: root.into(), position, sources: Vec::new() };
+        let mut contents = Self { tree, position, sources: Vec::new() };
 
         let (mut counters, next_xid) = (file.checkpoint.counters, file.checkpoint.next_xid);
-        counters.oldest_member = contents.oldest_member(counters.next_member)?;
+        counters.oldest_member = contents.oldest_member(&counters)?;
         for area in Area::ALL {
             let present = counters.segments(area, next_xid);
             for segment in present.into_iter().flat_map(|present| present.iter()) {
@@ -95,33 +95,55 @@ impl Contents {
         self.add(T::KEY, item.encode());
     }
 
-    fn names(&self, directory: &str) -> Result<Vec<String>> {
-        let entries = fs::read_dir(self.root.join(directory)).context(directory)?;
-        entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
-    }
-
     /// The start of the file of members that lies furthest behind the next member.
-    fn oldest_member(&self, next_member: u32) -> Result<u32> {
-        let names = self.names(Area::MultiMembers.directory())?;
+    ///
+    /// The numbers wrap, so a stray file just ahead of that member also lies far behind it. Beyond
+    /// half of the circle, only the files that the oldest multixact reaches count.
+    fn oldest_member(&self, counters: &Counters) -> Result<u32> {
+        let behind = |member: u32| counters.next_member.wrapping_sub(member);
+        let file_start = |member| member - member % Area::MultiMembers.entries_per_segment();
+        let needed = self.first_member_in_use(counters)?.map_or(0, |it| behind(file_start(it)));
+        let reach = if planted::is_on("import_takes_members_ahead") {
+            u32::MAX
+        } else {
+            needed.max(1 << 31)
+        };
+        let names = self.tree.names(Area::MultiMembers.directory())?;
         let starts = names.iter().filter_map(|name| {
             path::status_segment(name)?.checked_mul(Area::MultiMembers.entries_per_segment())
         });
-        Ok(starts.max_by_key(|start| next_member.wrapping_sub(*start)).unwrap_or(next_member))
+        let starts = starts.filter(|start| behind(*start) <= reach);
+        Ok(starts.max_by_key(|start| behind(*start)).unwrap_or(counters.next_member))
+    }
+
+    /// Postgres's `find_multixact_start`, for the oldest multixact.
+    fn first_member_in_use(&self, counters: &Counters) -> Result<Option<u32>> {
+        let (multi, per_file) = (counters.oldest_multi, Area::MultiOffsets.entries_per_segment());
+        let file = self.tree.file_if_present(&status_path(Area::MultiOffsets, multi / per_file))?;
+        let mut offset = [0; 4];
+        let at = u64::from(multi % per_file) * offset.len() as u64;
+        let is_read = file.is_some_and(|file| file.read_exact_at(&mut offset, at).is_ok());
+        // Zero is an entry that was never written.
+        let offset = u32::from_le_bytes(offset);
+        Ok((is_read && multi != counters.next_multi && offset != 0).then_some(offset))
     }
 
     fn add_status(&mut self, area: Area, segment: u32) -> Result<()> {
-        let path = self.root.join(area.directory()).join(path::status_segment_name(segment));
-        if path.try_exists()? {
-            let pages = count_pages(&path, SEGMENT_PAGES)?;
+        let path = status_path(area, segment);
+        if let Some(file) = self.tree.file_if_present(&path)? {
+            let pages = count_pages(&file, &path, SEGMENT_PAGES)?;
             self.sources.push((area.key(segment * SEGMENT_PAGES), Values::File { path, pages }));
         }
         Ok(())
     }
 
     fn add_prepared(&mut self) -> Result<()> {
-        for name in self.names(path::PREPARED)? {
+        for name in self.tree.names(path::PREPARED)? {
             if let Ok(xid) = u32::from_str_radix(&name, 16) {
-                self.add(key::prepared(xid), fs::read(self.root.join(path::PREPARED).join(name))?);
+                self.add(
+                    key::prepared(xid),
+                    self.tree.read(&format!("{}/{name}", path::PREPARED))?,
+                );
             }
         }
         Ok(())
@@ -129,13 +151,13 @@ impl Contents {
 
     fn add_databases(&mut self) -> Result<()> {
         let mut parents = vec!["base".to_owned()];
-        for id in self.names(path::TABLESPACES)?.iter().filter_map(|name| name.parse().ok()) {
+        for id in self.tree.names(path::TABLESPACES)?.iter().filter_map(|name| name.parse().ok()) {
             self.add(key::tablespace(id), Bytes::new());
             parents.push(path::tablespace_path(id));
         }
         self.add_database(Database::GLOBAL)?;
         for parent in parents {
-            for name in self.names(&parent)? {
+            for name in self.tree.names(&parent)? {
                 if let Some(database) = Database::of_path(&format!("{parent}/{name}")) {
                     self.add_database(database)?;
                 }
@@ -146,10 +168,11 @@ impl Contents {
 
     fn add_database(&mut self, database: Database) -> Result<()> {
         let directory = database.path();
-        let map = self.root.join(&directory).join(path::RELATION_MAP_FILE);
-        self.add(database.key(), if map.try_exists()? { fs::read(map)? } else { Vec::new() });
+        let map = format!("{directory}/{}", path::RELATION_MAP_FILE);
+        let has_map = self.tree.file_if_present(&map)?.is_some();
+        self.add(database.key(), if has_map { self.tree.read(&map)? } else { Vec::new() });
 
-        let names = self.names(&directory)?;
+        let names = self.tree.names(&directory)?;
         let parse = |name| RelationPath::parse(&format!("{directory}/{name}"));
         let files: Vec<_> = names.iter().filter_map(parse).collect();
         let unlogged: HashSet<_> =
@@ -177,8 +200,9 @@ impl Contents {
 
     /// Returns the length that the file gives its fork. Truncation leaves empty files behind.
     fn add_relation_file(&mut self, file: RelationPath) -> Result<u32> {
-        let (path, first) = (self.path_of(file), file.page_at(0));
-        let pages = count_pages(&path, FILE_BLOCKS.min(u32::MAX - first.block))?;
+        let (path, first) = (path_of(file), file.page_at(0));
+        let pages =
+            count_pages(&self.tree.file(&path)?, &path, FILE_BLOCKS.min(u32::MAX - first.block))?;
         if pages == 0 {
             return Ok(0);
         }
@@ -186,25 +210,30 @@ impl Contents {
         Ok(first.block + pages)
     }
 
-    fn path_of(&self, file: RelationPath) -> PathBuf {
-        self.root.join(file.relation.directory().path()).join(file.name())
-    }
-
     /// The pages of an index end in a special space, and those of a table do not.
     fn is_index(&self, relation: RelationFile) -> bool {
-        let main = self.path_of(RelationPath { relation, fork: Fork::Main, segment: 0 });
+        let main = path_of(RelationPath { relation, fork: Fork::Main, segment: 0 });
         let mut special = [0; 2];
-        fs::File::open(main).is_ok_and(|file| {
+        self.tree.file(&main).is_ok_and(|file| {
             file.read_exact_at(&mut special, header::SPECIAL.offset().into()).is_ok()
                 && (1..PAGE_BYTES).contains(&u16::from_le_bytes(special).into())
         })
     }
 }
 
+fn path_of(file: RelationPath) -> String {
+    format!("{}/{}", file.relation.directory().path(), file.name())
+}
+
+fn status_path(area: Area, segment: u32) -> String {
+    format!("{}/{}", area.directory(), path::status_segment_name(segment))
+}
+
 /// Like Postgres, this ignores the part of a page that a crash can leave at a file's end.
-fn count_pages(path: &Path, limit: u32) -> Result<u32> {
-    let pages = fs::metadata(path).context(path.display())?.len() / PAGE_BYTES as u64;
-    u32::try_from(pages).ok().filter(|pages| *pages <= limit).ok_or_else(|| {
-        Error::invalid(format_args!("{} is longer than Postgres makes it", path.display()))
-    })
+fn count_pages(file: &File, path: &str, limit: u32) -> Result<u32> {
+    let pages = file.metadata()?.len() / PAGE_BYTES as u64;
+    u32::try_from(pages)
+        .ok()
+        .filter(|pages| *pages <= limit)
+        .ok_or_else(|| Error::invalid(format_args!("{path} is longer than Postgres makes it")))
 }

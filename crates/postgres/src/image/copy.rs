@@ -3,55 +3,99 @@
 //! Root may be importing a directory that another user controls, and may change meanwhile. So only
 //! the links that Postgres itself makes are followed, and each file is judged once it is open.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Metadata};
+use std::io::Read;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use rustix::fs::{Mode, OFlags};
-use silt_base::{Context, Error, Result};
+use silt_base::{Context, Error, Result, planted};
 
 use super::Progress;
+use super::workshop::{RECOVERY_SIGNAL, STANDBY_SIGNAL};
 use crate::directory::path::{TABLESPACES, VERSION_FILE, tablespace_path};
 
+pub const PID_FILE: &str = "postmaster.pid";
 const WAL: &str = "pg_wal";
 /// Present in a directory that is itself a base backup.
 const BACKUP_LABEL: &str = "backup_label";
+/// Stands for the links under `pg_tblspc`, in a base backup that was made as tar archives.
+const TABLESPACE_MAP: &str = "tablespace_map";
+/// What is copied besides the directories `pg_*`.
+const DATA: [&str; 7] =
+    ["base", "global", VERSION_FILE, BACKUP_LABEL, TABLESPACE_MAP, STANDBY_SIGNAL, RECOVERY_SIGNAL];
+/// That of the coarsest file systems that Postgres runs on.
+const FILE_TIME_RESOLUTION: Duration = Duration::from_secs(1);
 /// A common place for the server's own log, which is often a link and holds no data.
 const SERVER_LOG: &str = "pg_log";
 
 /// The copy has no links, through which Postgres could reach the source.
+///
+/// A server in another container or on another machine cannot be seen to run. But if no file has
+/// changed from before the copy until after it, the copy is what a crash would have left.
 pub fn copy_data(source: &Path, target: &Path, progress: Progress) -> Result<()> {
-    let owner = fs::metadata(source)?.uid();
-    let mut copy = Copy { source, target, owner, files: Vec::new(), bytes: 0 };
+    let listing = Listing::of(source)?;
+    listing.check_complete()?;
+    if source.join(PID_FILE).try_exists()? {
+        // From then on, a write cannot leave a file with the time that was listed.
+        std::thread::sleep(FILE_TIME_RESOLUTION);
+    }
     fs::create_dir(target)?;
-    for entry in fs::read_dir(source)? {
-        let name = entry?.file_name();
-        let is_data = ["base", "global", VERSION_FILE, BACKUP_LABEL].iter().any(|it| name == *it)
-            || name.as_encoded_bytes().starts_with(b"pg_") && source.join(&name).is_dir();
-        if is_data && name != SERVER_LOG {
-            copy.survey(name.into())?;
-        }
+    for path in &listing.directories {
+        fs::create_dir(target.join(path))?;
     }
-    let mut done = 0;
-    for path in &copy.files {
-        done += copy.copy_file(path).context(path.display())?;
-        progress(done, copy.bytes);
+    let (mut done, total) = (0, listing.files.values().map(|version| version.bytes).sum());
+    let copied = listing.files.keys().try_for_each(|path| {
+        done += listing.copy_file(path, target).context(path.display())?;
+        progress(done, total);
+        Ok(())
+    });
+    // This comes first, since it also explains a file that has vanished.
+    if Listing::of(source)? != listing && !planted::is_on("import_ignores_changed_files") {
+        return Err(Error::conflict(
+            "its files changed while they were copied, so Postgres is running there: \
+             stop it, or import from its URL",
+        ));
     }
-    Ok(())
+    copied
 }
 
-/// Paths other than `source` and `target` are relative to both.
-struct Copy<'a> {
+/// What is to be copied. Paths are relative to `source`.
+#[derive(PartialEq)]
+struct Listing<'a> {
     source: &'a Path,
-    target: &'a Path,
     /// The user who owns `source`.
     owner: u32,
-    files: Vec<PathBuf>,
-    bytes: u64,
+    directories: BTreeSet<PathBuf>,
+    files: BTreeMap<PathBuf, FileVersion>,
 }
 
-impl Copy<'_> {
-    /// Makes the directories of a tree, and lists its files.
+#[derive(PartialEq)]
+struct FileVersion {
+    bytes: u64,
+    modified: SystemTime,
+    /// `st_ctime`, in seconds and nanoseconds.
+    changed: (i64, i64),
+}
+
+impl<'a> Listing<'a> {
+    fn of(source: &'a Path) -> Result<Self> {
+        let owner = fs::metadata(source)?.uid();
+        let mut listing =
+            Self { source, owner, directories: BTreeSet::new(), files: BTreeMap::new() };
+        for entry in fs::read_dir(source)? {
+            let name = entry?.file_name();
+            let is_data = DATA.iter().any(|it| name == *it)
+                || name.as_encoded_bytes().starts_with(b"pg_") && source.join(&name).is_dir();
+            if is_data && name != SERVER_LOG {
+                listing.survey(name.into())?;
+            }
+        }
+        Ok(listing)
+    }
+
     fn survey(&mut self, path: PathBuf) -> Result<()> {
         let from = self.source.join(&path);
         let is_tablespace = path.parent() == Some(Path::new(TABLESPACES));
@@ -65,11 +109,14 @@ impl Copy<'_> {
             )));
         }
         if metadata.is_file() && !may_be_link {
-            self.bytes += metadata.len();
-            self.files.push(path);
+            // NFS may answer from its cache unless the file is opened.
+            let (_, metadata) = self.open(&path).context(path.display())?;
+            let changed = (metadata.ctime(), metadata.ctime_nsec());
+            let version =
+                FileVersion { bytes: metadata.len(), modified: metadata.modified()?, changed };
+            self.files.insert(path, version);
         } else if metadata.is_dir() {
             self.check_owner(&metadata).context(path.display())?;
-            fs::create_dir(self.target.join(&path))?;
             // A tablespace's location may also hold the files of other versions and programs.
             let own = PathBuf::from(tablespace_path(0));
             for entry in fs::read_dir(from)? {
@@ -78,20 +125,55 @@ impl Copy<'_> {
                     self.survey(path.join(name))?;
                 }
             }
+            self.directories.insert(path);
         }
         Ok(())
     }
 
-    fn copy_file(&self, path: &Path) -> Result<u64> {
+    /// Refuses a directory that has some of its data elsewhere. Recovery would not notice.
+    fn check_complete(&self) -> Result<()> {
+        let has = |name: &str| self.files.contains_key(Path::new(name));
+        if has(RECOVERY_SIGNAL) && !has(STANDBY_SIGNAL) {
+            return Err(Error::invalid(format_args!(
+                "it has {RECOVERY_SIGNAL}, so some of its commits are in a WAL archive: \
+                 let Postgres finish that recovery first"
+            )));
+        }
+        // The map's locations are not followed: they are the original's, which may still be there.
+        let mut map = Vec::new();
+        if has(TABLESPACE_MAP) && has(BACKUP_LABEL) {
+            self.open(Path::new(TABLESPACE_MAP))?.0.read_to_end(&mut map)?;
+        }
+        let map = String::from_utf8_lossy(&map);
+        let mapped = map.lines().filter_map(|line| line.split(' ').next());
+        let linked = self
+            .directories
+            .iter()
+            .filter_map(|path| path.strip_prefix(TABLESPACES).ok()?.to_str());
+        for id in mapped.chain(linked).filter_map(|id| id.parse().ok()) {
+            if !self.directories.contains(Path::new(&tablespace_path(id))) {
+                return Err(Error::invalid(format_args!(
+                    "the files of tablespace {id} are missing: make {TABLESPACES}/{id} a link to \
+                     where they are mounted, or to where a backup's {id}.tar is unpacked"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    fn copy_file(&self, path: &Path, target: &Path) -> Result<u64> {
+        Ok(std::io::copy(&mut self.open(path)?.0, &mut File::create_new(target.join(path))?)?)
+    }
+
+    fn open(&self, path: &Path) -> Result<(File, Metadata)> {
         let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits().cast_signed();
-        let mut from =
-            File::options().read(true).custom_flags(flags).open(self.source.join(path))?;
+        let from = File::options().read(true).custom_flags(flags).open(self.source.join(path))?;
         let metadata = from.metadata()?;
         if !metadata.is_file() {
             return Err(Error::conflict("it was replaced while it was being copied"));
         }
         self.check_owner(&metadata)?;
-        Ok(std::io::copy(&mut from, &mut File::create_new(self.target.join(path))?)?)
+        Ok((from, metadata))
     }
 
     /// Refuses what the directory's owner could not have read by itself.

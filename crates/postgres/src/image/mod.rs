@@ -1,11 +1,17 @@
 //! Turns a data directory into the image that a tenant's first timeline forks from.
 
 mod adoption;
+mod confinement;
 mod contents;
 mod copy;
 mod metapages;
+mod reference;
+mod sanitizer;
 mod source;
 mod tablespaces;
+#[cfg(test)]
+mod tests;
+mod tree;
 mod workshop;
 
 use std::fs::File;
@@ -17,7 +23,9 @@ use bytes::Bytes;
 use silt_base::{Context, Key, Lsn, Result};
 
 use self::contents::{Contents, Values};
+pub use self::sanitizer::{Sanitizer, SuperuserAccess};
 pub use self::source::{Progress, Source};
+use self::tree::Tree;
 use self::workshop::Workshop;
 use crate::page::PAGE_BYTES;
 
@@ -25,12 +33,6 @@ use crate::page::PAGE_BYTES;
 pub const APP_ROLE: &str = "app";
 pub const ADMIN_ROLE: &str = "admin";
 pub const APP_DATABASE: &str = "app";
-
-/// A superuser's script that removes, from one database, the privileges and the secrets that an
-/// import must not bring along.
-pub const SANITIZE: &str = include_str!("sql/sanitize.sql");
-/// Lists what [`SANITIZE`] has changed in the same session.
-pub const SANITIZE_REPORT: &str = "TABLE pg_temp.removed";
 
 /// What an import decided and changed.
 pub struct ImportReport {
@@ -46,6 +48,7 @@ pub struct ImportReport {
 pub struct DirectoryImage {
     position: Lsn,
     bytes: u64,
+    tree: Arc<Tree>,
     sources: std::vec::IntoIter<(Key, Values)>,
     reading: Option<OpenFile>,
     /// Keeps a directory of our own making until it has been read.
@@ -61,12 +64,14 @@ struct OpenFile {
 impl DirectoryImage {
     /// Reads a directory that Postgres has shut down cleanly, as it is.
     pub fn open(directory: &Path) -> Result<Self> {
-        let contents = Contents::survey(directory)
-            .context(format_args!("reading the data directory {}", directory.display()))?;
+        let doing = format!("reading the data directory {}", directory.display());
+        let tree = Arc::new(Tree::open(directory).context(&doing)?);
+        let contents = Contents::survey(&tree).context(&doing)?;
         Ok(Self {
             position: contents.position,
             bytes: contents.sources.iter().map(|(_, source)| source.length()).sum(),
             sources: contents.sources.into_iter(),
+            tree,
             reading: None,
             workshop: None,
         })
@@ -87,12 +92,12 @@ impl DirectoryImage {
         work_directory: &Path,
         progress: Progress,
     ) -> Result<(Self, ImportReport)> {
-        let workshop = Workshop::new(work_directory)?;
+        let workshop = Workshop::for_source(work_directory)?;
         let landed = source.copy(&workshop, progress)?;
         tablespaces::keep_inside(&workshop.data())?;
-        let databases = adoption::adopt(&workshop)?;
+        let mut sanitizer = Sanitizer::new(work_directory)?;
+        let (databases, removed) = adoption::adopt(&workshop, &mut sanitizer)?;
         let database = adoption::choose_database(databases, database, landed.as_deref())?;
-        let removed = adoption::sanitize(&workshop)?;
         Ok((Self::of_workshop(workshop)?, ImportReport { database, removed }))
     }
 
@@ -106,7 +111,7 @@ impl DirectoryImage {
     pub fn another_reader(&self) -> Self {
         assert!(self.reading.is_none());
         let (sources, workshop) = (self.sources.clone(), self.workshop.clone());
-        Self { sources, workshop, reading: None, ..*self }
+        Self { sources, workshop, tree: self.tree.clone(), reading: None, ..*self }
     }
 
     /// Where the log of a timeline that forks from this image begins.
@@ -136,7 +141,7 @@ impl DirectoryImage {
                 None => return Ok(None),
                 Some((key, Values::One(value))) => return Ok(Some((key, value))),
                 Some((first, Values::File { path, pages })) => {
-                    let file = File::open(&path).context(path.display())?;
+                    let file = self.tree.file(&path)?;
                     self.reading = Some(OpenFile { file, first, pages: 0..pages });
                 }
             }

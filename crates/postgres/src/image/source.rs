@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::str::FromStr;
 
 use percent_encoding::percent_decode_str;
@@ -11,13 +11,13 @@ use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 use silt_base::{Context, Error, Result};
 
-use super::copy::copy_data;
+use super::confinement::{self, Reach};
+use super::copy::{PID_FILE, copy_data};
 use super::workshop::{self, Workshop};
 use crate::MAJOR_VERSION;
 use crate::directory::control::ControlFile;
 use crate::directory::path::{CONTROL_FILE, TABLESPACES, VERSION_FILE};
 
-const PID_FILE: &str = "postmaster.pid";
 const TABLESPACES_QUERY: &str = "SELECT oid, pg_tablespace_location(oid) FROM pg_tablespace
     WHERE pg_tablespace_location(oid) LIKE '/%' ORDER BY oid";
 
@@ -103,7 +103,9 @@ impl Server<'_> {
     fn copy(&self, progress: Progress) -> Result<String> {
         check_version(&self.ask("SHOW server_version")?)?;
         let (data, tablespaces) = (self.workshop.data(), self.ask(TABLESPACES_QUERY)?);
-        let outside = || tablespaces.lines().filter_map(|line| line.split_once('|'));
+        // The source chooses what it answers, and an OID becomes part of a path here.
+        let is_oid = |(id, _): &(&str, &str)| id.parse::<u32>().is_ok();
+        let outside = || tablespaces.lines().filter_map(|line| line.split_once('|')).filter(is_oid);
         let escape = |path: &str| path.replace('=', "\\=");
 
         let mut backup = self.client("pg_basebackup");
@@ -113,15 +115,21 @@ impl Server<'_> {
             let landing = data.with_file_name(id).display().to_string();
             backup.arg(format!("--tablespace-mapping={}={}", escape(location), escape(&landing)));
         }
-        run_backup(backup, progress)?;
+        // The source names the files and the links that the backup writes.
+        let root = self.workshop.root();
+        let backup = confinement::within(root, Reach::CallersFiles, || {
+            backup.env("LC_ALL", "C").stderr(Stdio::piped()).spawn().context("pg_basebackup")
+        })?;
+        follow_backup(backup, progress)?;
 
         // The backup was told where to put only the tablespaces that there were.
         if self.ask(TABLESPACES_QUERY)? != tablespaces {
             return Err(Error::conflict("the source's tablespaces changed while it was copied"));
         }
-        for (id, _) in outside() {
-            let link = data.join(TABLESPACES).join(id);
-            fs::remove_file(&link)?;
+        let links: Vec<_> = outside().map(|(id, _)| data.join(TABLESPACES).join(id)).collect();
+        refuse_links(root, &links)?;
+        for ((id, _), link) in outside().zip(&links) {
+            fs::remove_file(link)?;
             fs::rename(data.with_file_name(id), link)?;
         }
         self.ask("SELECT current_database()")
@@ -154,10 +162,23 @@ impl Server<'_> {
     }
 }
 
+/// The caller is about to write in `directory`, and may be root.
+fn refuse_links(directory: &Path, expected: &[PathBuf]) -> Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        let (path, kind) = (entry.path(), entry.file_type()?);
+        if kind.is_dir() {
+            refuse_links(&path, expected)?;
+        } else if kind.is_symlink() && !expected.contains(&path) {
+            let name = entry.file_name();
+            return Err(Error::invalid(format_args!("the backup has a symbolic link {name:?}")));
+        }
+    }
+    Ok(())
+}
+
 /// Passes on lines such as `1024/8192 kB (12%), 0/1 tablespace`, and keeps others for an error.
-fn run_backup(mut backup: Command, progress: Progress) -> Result<()> {
-    let mut child =
-        backup.env("LC_ALL", "C").stderr(Stdio::piped()).spawn().context("pg_basebackup")?;
+fn follow_backup(mut child: Child, progress: Progress) -> Result<()> {
     let mut complaint = String::new();
     for line in BufReader::new(child.stderr.take().expect("it is piped")).split(b'\n') {
         let line = String::from_utf8_lossy(&line?).into_owned();

@@ -1,7 +1,9 @@
 //! A private data directory, and Postgres in single-user mode to work on it.
 
+use std::ffi::OsStr;
 use std::fs;
 use std::io::{Seek, Write};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -9,8 +11,11 @@ use std::process::Command;
 use silt_base::{Context, Error, Result};
 use tempfile::TempDir;
 
-use super::{ADMIN_ROLE, APP_DATABASE};
+use super::confinement::{self, Reach};
+use super::{ADMIN_ROLE, APP_DATABASE, SuperuserAccess};
 use crate::Binaries;
+use crate::directory::control::ControlFile;
+use crate::directory::path::CONTROL_FILE;
 use crate::directory::settings;
 
 pub const ROLES: &str = include_str!("sql/roles.sql");
@@ -18,10 +23,20 @@ const CREATE_DATABASE: &str = "CREATE DATABASE app OWNER app TEMPLATE template0;
 /// Frozen pages need no transaction status and no hint bits, so reading them dirties nothing.
 const SETTLE: &str = "VACUUM (FREEZE, ANALYZE);\n\n";
 
+/// The database from which the others are found.
+pub const TEMPLATE_DATABASE: &str = "template1";
+const PROMPT: &str = "backend> ";
+pub const STANDBY_SIGNAL: &str = "standby.signal";
+pub const RECOVERY_SIGNAL: &str = "recovery.signal";
+/// The default of `max_wal_size`.
+const WAL_MEGABYTES_MIN: u32 = 1024;
+
 /// Deleted when it is dropped.
 pub struct Workshop {
     pub binaries: Binaries,
     root: TempDir,
+    /// Whether its data may make Postgres run any code.
+    is_hostile: bool,
 }
 
 impl Workshop {
@@ -32,18 +47,32 @@ impl Workshop {
         let root = root.context(format_args!("making a directory in {}", parent.display()))?;
         fs::set_permissions(root.path(), fs::Permissions::from_mode(0o700))?;
         binaries.account().take(root.path())?;
-        Ok(Self { binaries, root })
+        Ok(Self { binaries, root, is_hostile: false })
+    }
+
+    pub fn for_source(parent: &Path) -> Result<Self> {
+        Ok(Self { is_hostile: true, ..Self::new(parent)? })
+    }
+
+    #[cfg(test)]
+    pub fn trusted(self) -> Self {
+        Self { is_hostile: false, ..self }
     }
 
     pub fn data(&self) -> PathBuf {
         self.root.path().join("data")
     }
 
-    pub fn initdb(&self) -> Result<()> {
+    /// A cluster as Postgres makes it.
+    pub fn plain_initdb(&self) -> Result<()> {
         let mut initdb = self.binaries.command("initdb");
         initdb.args(["--no-sync", "--auth=trust", "--encoding=UTF8", "--locale=C.UTF-8"]);
         run(initdb.args(["--username", ADMIN_ROLE, "--pgdata"]).arg(self.data()))?;
-        self.configure(settings::PREPARED_TRANSACTIONS_MIN, false)?;
+        self.configure().map(drop)
+    }
+
+    pub fn initdb(&self) -> Result<()> {
+        self.plain_initdb()?;
         self.execute("postgres", &[ROLES, CREATE_DATABASE, SETTLE].join("\n"))?;
         self.execute("template1", SETTLE)?;
         self.execute(APP_DATABASE, SETTLE)?;
@@ -52,11 +81,22 @@ impl Workshop {
 
     /// Replaces the directory's configuration by a compute's. The image then records the same
     /// parameters as a compute has, and the first start need not log a change.
-    pub fn configure(&self, prepared_transactions: usize, tracks_commit_times: bool) -> Result<()> {
+    ///
+    /// It follows links, so it must come before anything of a source's has run.
+    pub fn configure(&self) -> Result<ControlFile> {
+        let file = ControlFile::decode(&fs::read(self.data().join(CONTROL_FILE))?)?;
+        let parameters = file.control.parameters;
+        let prepared_transactions = settings::PREPARED_TRANSACTIONS_MIN
+            .max(parameters.prepared_transactions_max() as usize);
+        let tracks_commit_times = parameters.tracks_commit_times;
+        // Postgres wants room for two segments.
+        let wal_megabytes = (2 * (file.wal_segment_bytes >> 20)).max(WAL_MEGABYTES_MIN);
         let pinned = settings::PINNED.map(|(name, value)| format!("{name} = '{value}'\n")).concat();
         let configuration = format!(
             "{pinned}max_prepared_transactions = {prepared_transactions}\n\
              track_commit_timestamp = {tracks_commit_times}\n\
+             min_wal_size = {wal_megabytes}\nmax_wal_size = {wal_megabytes}\n\
+             dynamic_shared_memory_type = mmap\n\
              allow_in_place_tablespaces = on\nexit_on_error = on\nlog_checkpoints = off\n\
              log_line_prefix = ''\nlog_min_error_statement = panic\nlog_min_messages = error\n"
         );
@@ -67,40 +107,71 @@ impl Workshop {
             fs::write(&path, text)?;
             self.binaries.account().take(&path)?;
         }
-        Ok(())
+        Ok(file)
+    }
+
+    /// Replays all the WAL of a standby's copy, onto the latest timeline that it has.
+    ///
+    /// Crash recovery would stay on the control file's timeline, and single-user mode has no standby
+    /// mode. So this is archive recovery from an empty archive, which falls back on `pg_wal`.
+    pub fn promote(&self) -> Result<()> {
+        let signal = self.data().join(RECOVERY_SIGNAL);
+        fs::File::create_new(&signal)?;
+        self.binaries.account().take(&signal)?;
+        self.run("postgres", |postgres| {
+            postgres.args(["--single", "-c", "restore_command=exit 1", "-c", "hot_standby=off"]);
+            postgres.arg("-D").arg(self.data()).arg(TEMPLATE_DATABASE)
+        })
+        .map(drop)
     }
 
     /// Runs commands, each ended by a semicolon and an empty line, as the first superuser.
     /// Postgres recovers first if it must, and shuts down cleanly afterwards.
     pub fn execute(&self, database: &str, script: &str) -> Result<String> {
-        let mut input = tempfile::tempfile_in(self.root.path())?;
-        input.write_all(script.as_bytes())?;
-        input.rewind()?;
-        let mut postgres = self.binaries.command("postgres");
-        postgres.args(["--single", "-j", "-c", "default_transaction_read_only=off", "-D"]);
-        run(postgres.arg(self.data()).arg("--").arg(database).stdin(input))
+        self.run_script(database.as_bytes(), script)
     }
 
     /// The rows of a query of one column.
     pub fn query(&self, database: &str, query: &str) -> Result<Vec<String>> {
-        let rows = self.query_after(database, "", query)?.into_iter().map(String::from_utf8);
+        let rows = self.rows(database.as_bytes(), "", query)?.into_iter().map(String::from_utf8);
         let rows: Result<_, _> = rows.collect();
         rows.map_err(|_| Error::invalid("the name of a role or a database is not UTF-8"))
     }
 
-    /// Runs `script` and then `query` in one session. The rows are in the database's encoding.
-    pub fn query_after(&self, database: &str, script: &str, query: &str) -> Result<Vec<Vec<u8>>> {
-        // Single-user mode prints for people, so each value is marked and spelled in digits.
-        const MARK: &str = "value=";
-        let script = format!(
-            "SET search_path = pg_catalog;\n\n{script}\n\
-             SELECT '{MARK}' || encode(textsend(it::text), 'hex') FROM ({query}) AS rows (it);\n"
-        );
-        let printed = self.execute(database, &script)?;
-        let values = printed.split(MARK).skip(1).map(|rest| rest.split('"').next());
-        values
-            .map(|digits| hex::decode(digits.unwrap_or_default()).map_err(Error::internal))
-            .collect()
+    /// Fails if a page's checksum is wrong.
+    pub fn check_pages(&self) -> Result<()> {
+        self.run("pg_checksums", |command| command.arg(self.data())).map(drop)
+    }
+
+    pub fn root(&self) -> &Path {
+        self.root.path()
+    }
+
+    fn run(
+        &self,
+        program: &str,
+        prepare: impl FnOnce(&mut Command) -> &mut Command + Send,
+    ) -> Result<String> {
+        let run = || run(prepare(&mut self.binaries.command_from(program, self.is_hostile)));
+        if !self.is_hostile {
+            return run();
+        }
+        confinement::within(self.root(), Reach::Programs(&self.binaries), run)
+    }
+}
+
+impl SuperuserAccess for Workshop {
+    fn run_script(&self, database: &[u8], script: &str) -> Result<String> {
+        let mut input = tempfile::tempfile_in(self.root.path())?;
+        input.write_all(script.as_bytes())?;
+        input.rewind()?;
+        let printed = self.run("postgres", |postgres| {
+            postgres.args(["--single", "-j", "-c", "default_transaction_read_only=off"]);
+            // Only a prepared transaction can hold a lock here, and it will not end.
+            postgres.args(["-c", "lock_timeout=10ms", "-D"]).arg(self.data());
+            postgres.arg("--").arg(OsStr::from_bytes(database)).stdin(input)
+        })?;
+        Ok(printed.lines().flat_map(|line| [line.trim_start_matches(PROMPT), "\n"]).collect())
     }
 }
 

@@ -31,7 +31,7 @@ pub enum Command {
     Import(Import),
     /// Write a branch out as a data directory that plain Postgres starts from
     Export(Export),
-    /// Remove the privileges and secrets that an import by release 0.1 brought along
+    /// Close the ways to a superuser, and remove the secrets, that an earlier release left in a tenant
     Sanitize(Sanitize),
     /// List tenants
     List {
@@ -151,7 +151,7 @@ fn listing(tenants: &[Tenant]) -> String {
     let warnings =
         tenants.iter().filter(|tenant| tenant.needs_sanitizing).map(|Tenant { name, .. }| {
             format!(
-                "\nwarning: release 0.1 imported {name} unsafely; run `silt tenant sanitize {name}`"
+                "\nwarning: an earlier release left {name} unsafe; run `silt tenant sanitize {name}`"
             )
         });
     table(headings, rows) + &warnings.collect::<String>()

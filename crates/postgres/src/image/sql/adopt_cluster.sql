@@ -1,3 +1,10 @@
+-- In a source that has never made anything, single-user mode would give out built-in OIDs.
+BEGIN;
+
+DO $$ BEGIN WHILE lo_create(0) < 16384 LOOP END LOOP; END $$;
+
+ROLLBACK;
+
 -- The first superuser owns the catalogs, so it must stay a superuser. It gives up its name to an
 -- ordinary role, the heir, which takes over its other objects: a dump then names the same owners.
 DO $$

@@ -1,15 +1,12 @@
 -- Passes on what superusers own in one database: the first superuser's to its heir, and the
--- others' to `app`. Extensions, and functions in untrusted languages, stay with superusers.
-
--- Only a prepared transaction can hold a lock here, and it will not end. What it has locked keeps
--- its owner, and `app` may only use it.
-SET lock_timeout = '10ms';
-
+-- others' to `app`. Functions in untrusted languages stay with superusers, and so do the members of
+-- extensions, except for tables and views: those run code as their owner.
 DO $$
 DECLARE
     first_heir name :=
         convert_from(decode(current_setting('silt.heir'), 'hex'), getdatabaseencoding());
     object record;
+    given bigint := 0;
 BEGIN
     FOR object IN
         WITH owned (catalog, id, owner) AS (
@@ -37,28 +34,25 @@ BEGIN
         WHERE owner IN (SELECT oid FROM pg_authid WHERE rolsuper)
             -- Lower numbers are built in.
             AND (id >= 16384 OR type IN ('database', 'large object') OR identity = 'public')
-            AND coalesce(schema, '') !~ '^pg_'
-            AND NOT EXISTS (
-                SELECT FROM pg_depend
-                WHERE (classid, objid, objsubid) = (catalog, id, 0) AND deptype IN ('e', 'i'))
+            AND coalesce(schema, '') !~ '^pg_(toast|temp)'
+            AND (catalog = 'pg_class'::regclass AND type <> 'sequence'
+                OR schema IS DISTINCT FROM 'pg_catalog' AND NOT EXISTS (
+                    SELECT FROM pg_depend
+                    WHERE (classid, objid, objsubid) = (catalog, id, 0) AND deptype IN ('e', 'i')))
     LOOP
         BEGIN
             SET LOCAL exit_on_error = off;
             EXECUTE format('ALTER %s %s OWNER TO %I', object.type, object.identity, object.heir);
         EXCEPTION
             WHEN lock_not_available THEN
-                EXECUTE format('GRANT ALL ON %s TO app', concat_ws(', ', object.identity, (
-                    SELECT string_agg(objid::regclass::text, ', ')
-                    FROM pg_depend JOIN pg_sequence ON seqrelid = objid
-                    WHERE refobjid = object.id)));
-                -- A foreign key's action would run such a trigger as the table's owner.
-                IF object.type <> 'sequence' THEN
-                    EXECUTE format('REVOKE TRIGGER ON %s FROM app', object.identity);
-                END IF;
+                RAISE '% % would stay a superuser''s, since it is locked: end the prepared or long '
+                    'transaction that holds it, and try again', object.type, object.identity;
             WHEN OTHERS THEN
                 RAISE 'cannot give away % %: %', object.type, object.identity, SQLERRM;
         END;
         -- One transaction could not lock them all.
         COMMIT;
+        given := given + 1;
     END LOOP;
+    INSERT INTO removed SELECT format('the owner of %s objects of superusers', given) WHERE given > 0;
 END $$;

@@ -1,6 +1,4 @@
 -- Lets `app` act as every ordinary role that owns something.
-SET search_path = pg_catalog;
-
 DO $$
 DECLARE
     owner name;
@@ -8,7 +6,7 @@ BEGIN
     FOR owner IN
         SELECT rolname FROM pg_authid
         WHERE oid IN (SELECT refobjid FROM pg_shdepend WHERE deptype = 'o')
-            AND NOT rolsuper AND NOT pg_has_role(oid, 'app', 'member')
+            AND NOT rolsuper AND rolname <> 'pg_database_owner' AND NOT pg_has_role(oid, 'app', 'member')
     LOOP
         EXECUTE format('GRANT %I TO app', owner);
     END LOOP;

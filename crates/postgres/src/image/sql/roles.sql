@@ -12,10 +12,10 @@ ALTER ROLE admin SUPERUSER LOGIN CONNECTION LIMIT -1 VALID UNTIL 'infinity';
 ALTER ROLE app NOSUPERUSER NOREPLICATION INHERIT LOGIN CREATEDB CREATEROLE
     CONNECTION LIMIT -1 VALID UNTIL 'infinity';
 
--- In PostgreSQL 15, CREATEROLE may grant any role that is not a superuser, even these three,
--- which reach the host's files and programs.
-UPDATE pg_authid SET rolsuper = true
-WHERE rolname IN ('pg_execute_server_program', 'pg_read_server_files', 'pg_write_server_files');
+-- In PostgreSQL 15, CREATEROLE may grant any role that is not a superuser, even these four:
+-- `pg_read_server_files`, `pg_write_server_files`, `pg_execute_server_program`, and
+-- `pg_write_all_data`, which can change `pg_authid` through the view `pg_group`.
+UPDATE pg_authid SET rolsuper = true WHERE oid IN (4569, 4570, 4571, 6182);
 
 -- For the same reason, no ordinary role may be a way to a superuser.
 DELETE FROM pg_auth_members

@@ -1,55 +1,43 @@
 -- Removes from one database, and from the shared catalogs, what would give an ordinary role more
 -- than it has in a new tenant, and the credentials of other servers. It lists each change in the
 -- temporary table `removed`. It is safe to run again, and on a database that a tenant has used.
-SET search_path = pg_catalog;
+WITH changed AS (
+    UPDATE pg_language SET lanpltrusted = false
+    WHERE lanpltrusted AND (tableoid, oid) NOT IN (TABLE vouched) RETURNING lanname)
+INSERT INTO removed SELECT format('the trust in language %I', lanname) FROM changed;
 
-SET standard_conforming_strings = on;
+-- As in `roles.sql`, which was shorter when older tenants were made.
+WITH changed AS (
+    UPDATE pg_authid SET rolsuper = true WHERE oid IN (4569, 4570, 4571, 6182) AND NOT rolsuper
+    RETURNING rolname)
+INSERT INTO removed SELECT format('the right to grant %I', rolname) FROM changed;
 
-SET lock_timeout = '10s';
-
--- First, or the statements below would run the tenant's code as a superuser.
-UPDATE pg_event_trigger SET evtenabled = 'D' WHERE evtenabled <> 'D';
-
-CREATE TEMPORARY TABLE removed (what text);
-
-UPDATE pg_language SET lanpltrusted = false
-WHERE lanpltrusted AND (lanname IN ('c', 'internal') OR lanname ~ '^pl.*u$');
-
--- Functions whose code SQL's privileges do not confine, and which no extension vouches for.
-CREATE TEMPORARY VIEW unconfined AS
+-- Functions whose code SQL's privileges do not confine, and that Postgres or their extension does
+-- not offer to everybody.
+CREATE TEMPORARY TABLE restricted AS
+WITH open AS (SELECT id FROM functions WHERE 'EXECUTE ' || trait || ' -' IN (TABLE genuine))
 SELECT oid FROM pg_proc AS own
-WHERE oid >= 16384 AND prokind <> 'a'
-    AND prolang IN (SELECT oid FROM pg_language WHERE NOT lanpltrusted)
-    AND NOT EXISTS (
-        SELECT FROM pg_depend
-        WHERE (classid, objid) = (own.tableoid, own.oid) AND deptype IN ('e', 'i'))
+WHERE prokind <> 'a' AND prolang IN (SELECT oid FROM pg_language WHERE NOT lanpltrusted)
+    AND oid NOT IN (TABLE open)
+    -- `CREATE TYPE AS RANGE` makes these.
+    AND NOT (prolang = 12 AND prosrc ~ '^(multi)?range_constructor[0-3]$' AND EXISTS (
+        SELECT FROM pg_depend WHERE (classid, objid, deptype) = (own.tableoid, own.oid, 'i')))
     -- Another name for a built-in function that anyone may call, as a type's input function is.
-    AND NOT (prolang = 12 AND EXISTS (
-        SELECT FROM pg_proc
-        WHERE oid < 16384 AND prosrc = own.prosrc AND NOT EXISTS (
-            SELECT FROM pg_init_privs WHERE (classoid, objoid) = (pg_proc.tableoid, pg_proc.oid))));
+    -- With types of another layout, it would read and write any memory.
+    AND NOT (prolang = 12 AND oid >= 16384 AND EXISTS (
+        SELECT FROM pg_proc AS original
+        WHERE oid < 16384 AND oid IN (TABLE open) AND proisstrict <= own.proisstrict
+            AND (prosrc, pronargs, proretset) = (own.prosrc, own.pronargs, own.proretset)
+            AND NOT EXISTS (
+                SELECT FROM unnest(array_append(own.proargtypes, own.prorettype),
+                    array_append(original.proargtypes, original.prorettype)) AS pair (one, other)
+                JOIN pg_type AS mine ON mine.oid = one JOIN pg_type AS theirs ON theirs.oid = other
+                WHERE one <> other AND (one < 16384 OR theirs.typtype <> 'b'
+                    OR (mine.typlen, mine.typbyval) <> (theirs.typlen, theirs.typbyval)))));
 
 -- Each row is a statement, in the order in which they must run.
 CREATE TEMPORARY VIEW statements (step, statement) AS
-WITH superusers AS (SELECT oid FROM pg_authid WHERE rolsuper),
-members AS (SELECT classid, objid FROM pg_depend WHERE deptype = 'e'),
-grants (catalog, id, object, columns, acl) AS (
-    SELECT tableoid, oid, 'ROUTINE ' || oid::regprocedure, '',
-        coalesce(proacl, acldefault('f', proowner))
-    FROM pg_proc
-    WHERE oid IN (TABLE unconfined)
-        OR prolang IN (SELECT oid FROM pg_language WHERE NOT lanpltrusted)
-            AND (tableoid, oid) IN (SELECT classoid, objoid FROM pg_init_privs)
-    UNION ALL SELECT tableoid, oid, 'TABLE ' || oid::regclass, '', relacl
-    FROM pg_class WHERE oid < 16384 AND relnamespace = 'pg_catalog'::regnamespace
-    UNION ALL SELECT 'pg_class'::regclass, attrelid, 'TABLE ' || attrelid::regclass,
-        format(' (%I)', attname), attacl
-    FROM pg_attribute JOIN pg_class ON pg_class.oid = attrelid
-    WHERE attrelid < 16384 AND relnamespace = 'pg_catalog'::regnamespace
-    UNION ALL SELECT tableoid, oid, 'SCHEMA pg_catalog', '', nspacl
-    FROM pg_namespace WHERE nspname = 'pg_catalog'
-    UNION ALL SELECT tableoid, oid, format('PARAMETER %I', parname), '', paracl FROM pg_parameter_acl
-)
+WITH superusers AS (SELECT oid FROM pg_authid WHERE rolsuper)
 -- A tenant may have used one of the ways below already. This comes first, to hold `app` to the rest.
 SELECT 0, 'ALTER ROLE app NOSUPERUSER' FROM pg_authid WHERE rolname = 'app' AND rolsuper
 UNION ALL SELECT 0, format('REVOKE %s FROM %s', roleid::regrole, member::regrole)
@@ -57,28 +45,22 @@ FROM pg_auth_members
 WHERE roleid IN (TABLE superusers) AND (member NOT IN (TABLE superusers) OR member = to_regrole('app'))
 -- An event trigger runs as whoever fires it, and a trusted extension's script runs as a superuser.
 UNION ALL SELECT 1, format('DROP EVENT TRIGGER %I', evtname)
-FROM pg_event_trigger WHERE (tableoid, oid) NOT IN (TABLE members)
--- A function's owner can grant it or replace it. A cast between built-in types runs in any session.
+FROM pg_event_trigger
+WHERE (tableoid, oid) NOT IN (SELECT classid, objid FROM pg_depend WHERE deptype = 'e')
+-- A function's owner can grant it or replace it.
 UNION ALL SELECT 2, format('ALTER ROUTINE %s OWNER TO admin', oid::regprocedure)
 FROM pg_proc
-WHERE proowner NOT IN (TABLE superusers) AND (
-    oid < 16384 OR oid IN (TABLE unconfined)
-    OR (tableoid, oid) IN (TABLE members) AND prokind <> 'a'
-        AND prolang IN (SELECT oid FROM pg_language WHERE NOT lanpltrusted)
-    OR oid IN (SELECT castfunc FROM pg_cast WHERE castsource < 16384 AND casttarget < 16384))
+WHERE proowner NOT IN (TABLE superusers)
+    AND (oid < 16384 OR pronamespace = 11 OR oid IN (TABLE restricted))
 UNION ALL SELECT 3, format('ALTER ROUTINE %s SECURITY INVOKER', oid::regprocedure)
 FROM pg_proc
-WHERE prosecdef AND proowner IN (TABLE superusers) AND (tableoid, oid) NOT IN (TABLE members)
+WHERE prosecdef AND proowner IN (TABLE superusers)
+    AND oid NOT IN (SELECT id FROM definers WHERE trait IN (TABLE genuine))
 -- CREATEROLE lets `app` take any ordinary role, so a grant to one is a grant to all.
-UNION ALL SELECT 4, format('REVOKE %s%s ON %s FROM %s CASCADE', privilege_type, columns, object,
+UNION ALL SELECT 4, format('REVOKE %s%s ON %s FROM %s CASCADE', privilege, columns, object,
     CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
-FROM grants, aclexplode(acl) AS given
-WHERE grantee NOT IN (TABLE superusers) AND NOT EXISTS (
-    SELECT FROM pg_init_privs, aclexplode(initprivs) AS initial
-    WHERE (classoid, objoid) = (catalog, id) AND (objsubid = 0) = (columns = '')
-        AND (objsubid = 0 OR columns = format(' (%I)', (
-            SELECT attname FROM pg_attribute WHERE (attrelid, attnum) = (id, objsubid))))
-        AND (initial.grantee, initial.privilege_type) = (given.grantee, given.privilege_type))
+FROM grants
+WHERE trait NOT IN (TABLE genuine) AND (privilege <> 'EXECUTE' OR id IN (TABLE restricted))
 -- These would grant the restricted functions of any extension that is installed later.
 UNION ALL SELECT 5, format('ALTER DEFAULT PRIVILEGES FOR ROLE %s%s REVOKE ALL ON FUNCTIONS FROM %s',
     defaclrole::regrole, ' IN SCHEMA ' || nullif(defaclnamespace, 0)::regnamespace, grantee::regrole)
@@ -105,7 +87,7 @@ END $$;
 WITH kept AS (
     SELECT setdatabase, setrole, setconfig AS old, ARRAY(
         SELECT setting FROM unnest(setconfig) AS setting
-        WHERE setting !~* '^(\w+_preload_libraries|dynamic_library_path|lo_compat_privileges|allow_system_table_mods)='
+        WHERE setting !~* '^(\w+_preload_libraries|dynamic_library_path|extension_destdir|lo_compat_privileges|allow_system_table_mods)='
             AND NOT (setting ~* '^search_path=' AND setrole IN (SELECT oid FROM pg_authid WHERE rolsuper))
     ) AS new
     FROM pg_db_role_setting

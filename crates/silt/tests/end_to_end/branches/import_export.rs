@@ -127,6 +127,8 @@ async fn a_crashed_directory_is_recovered_and_left_untouched() {
     let expected = shop.value(DIGEST).await;
     shop.execute("CHECKPOINT").await;
     shop.execute("INSERT INTO books.ledger VALUES (1)").await;
+    // A superuser's table could not be given away while it is locked.
+    shop.execute("ALTER TABLE events OWNER TO clerk; ALTER TABLE events_1 OWNER TO clerk").await;
     shop.execute("BEGIN; INSERT INTO events (day) VALUES (1); PREPARE TRANSACTION 'open'").await;
     let import = format!("tenant import shop --from {}", source.data().display());
     assert!(cluster.try_silt(&import).await.failure().contains("is running"));

@@ -2,4 +2,5 @@
 
 mod forks;
 mod import_export;
+mod import_sources;
 mod transfer_faults;

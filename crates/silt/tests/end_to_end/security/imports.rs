@@ -51,7 +51,6 @@ async fn assert_harmless(app: &Session) {
         "SELECT lo_import('PG_VERSION')",
         "SELECT pg_read_file('PG_VERSION')",
         "SELECT slurp('PG_VERSION')",
-        "CREATE OR REPLACE FUNCTION spell(bool) RETURNS date RETURN current_date",
         "CREATE FUNCTION pg_catalog.now(int) RETURNS int RETURN 1",
         "SET session_preload_libraries = 'x'",
     ] {
@@ -69,6 +68,7 @@ async fn assert_harmless(app: &Session) {
         "SELECT FROM pg_attribute WHERE attacl::text ~ 'etl'",
         "SELECT FROM pg_default_acl WHERE defaclacl::text ~ 'etl'",
         "TABLE pg_event_trigger",
+        "SELECT FROM pg_cast WHERE castfunc = 'spell'::regproc",
         "TABLE pg_parameter_acl",
         "SELECT FROM pg_db_role_setting WHERE setconfig::text ~ 'preload'",
         "SELECT WHERE pg_has_role('admin', 'member')",
@@ -84,7 +84,7 @@ async fn assert_harmless(app: &Session) {
     app.execute("SELECT dblink_get_connections(), subname FROM pg_subscription").await;
 }
 
-async fn stock() -> (Stock, Session) {
+pub async fn stock() -> (Stock, Session) {
     let mut stock = Stock::new().unwrap();
     run(Command::from(stock.command("initdb")).args(["-N", "-U", "postgres"])).await.success();
     stock.start(&["fsync=off"]).unwrap();

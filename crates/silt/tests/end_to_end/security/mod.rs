@@ -1,6 +1,7 @@
 //! A pull request's code stays inside its fork, and nobody can lock the others out.
 
 mod hoarding;
+mod hostile_imports;
 mod imports;
 mod lockouts;
 mod sandbox;

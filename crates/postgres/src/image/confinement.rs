@@ -1,0 +1,60 @@
+//! Keeps the programs that work on a source's copy away from the caller's files.
+//!
+//! A source can make a Postgres that opens it run any code, and that Postgres may be running as the
+//! operator. A kernel without Landlock confines nothing.
+
+use std::path::{Path, PathBuf};
+
+use landlock::{
+    ABI, Access, AccessFs, AccessNet, Ruleset, RulesetAttr, RulesetCreatedAttr, Scope,
+    path_beneath_rules,
+};
+use silt_base::{Error, Result};
+
+use crate::Binaries;
+
+const LANDLOCK: ABI = ABI::V6;
+/// The system's programs, libraries, locales and time zones.
+#[rustfmt::skip]
+const SYSTEM: [&str; 13] = [
+    "/bin", "/lib", "/lib64", "/usr/bin", "/usr/lib", "/usr/lib64", "/usr/local/lib", "/usr/share",
+    "/dev/urandom", "/etc/ld.so.cache", "/etc/localtime", "/etc/nsswitch.conf", "/etc/passwd",
+];
+
+/// What a program may use outside its directory, where it can write nothing.
+pub enum Reach<'a> {
+    /// This installation and the system's own files, and no TCP.
+    Programs(&'a Binaries),
+    /// All that the caller can read, and the network. Credentials may be anywhere.
+    CallersFiles,
+}
+
+/// Runs `body` on a thread that is confined to `directory`, as are the processes that it starts.
+pub fn within<T: Send>(
+    directory: &Path,
+    reach: Reach,
+    body: impl FnOnce() -> Result<T> + Send,
+) -> Result<T> {
+    let confined = || {
+        restrict_thread(directory, reach).map_err(Error::internal)?;
+        body()
+    };
+    let outcome = std::thread::scope(|scope| scope.spawn(confined).join());
+    outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+fn restrict_thread(directory: &Path, reach: Reach) -> Result<(), landlock::RulesetError> {
+    let (all, reading) = (AccessFs::from_all(LANDLOCK), AccessFs::from_read(LANDLOCK));
+    let mut rules = Ruleset::default().handle_access(all)?;
+    let readable = match reach {
+        Reach::CallersFiles => vec![PathBuf::from("/")],
+        Reach::Programs(binaries) => {
+            rules = rules.handle_access(AccessNet::from_all(LANDLOCK))?;
+            rules = rules.scope(Scope::from_all(LANDLOCK))?;
+            SYSTEM.iter().map(PathBuf::from).chain(binaries.installation()).collect()
+        }
+    };
+    let writable = path_beneath_rules([directory, Path::new("/dev/null")], all);
+    let rules = rules.create()?.add_rules(path_beneath_rules(readable, reading))?;
+    rules.add_rules(writable)?.restrict_self().map(drop)
+}

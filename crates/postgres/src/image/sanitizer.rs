@@ -1,0 +1,109 @@
+//! Leaves the ordinary roles of a cluster no way to a superuser, and no secrets of other servers.
+//!
+//! Whoever was a superuser there is taken to be hostile. Every database is processed, since anyone
+//! may copy a template, closed or not. Then the result is examined, and refused if a way is left.
+
+use std::path::Path;
+
+use silt_base::{Context, Error, Result};
+
+use super::reference::{Reference, TRAITS};
+use super::workshop::TEMPLATE_DATABASE;
+
+const PARK: &str = include_str!("sql/park.sql");
+const VOUCHED: &str = include_str!("sql/vouched.sql");
+const UNPARK: &str = include_str!("sql/unpark.sql");
+const ADOPT_DATABASE: &str = include_str!("sql/adopt_database.sql");
+const SANITIZE: &str = include_str!("sql/sanitize.sql");
+const GRANT_OWNERS: &str = include_str!("sql/grant_owners.sql");
+const EXAMINE: &str = include_str!("sql/examine.sql");
+
+/// The first two outrank what is set for a database, and the planner's guesses here are wild.
+const SETTINGS: &str = "SET search_path = pg_catalog;\n\nSET standard_conforming_strings = on;
+
+    SET quote_all_identifiers = off;\n\nSET jit = off;\n\n";
+const BEGIN_REPORT: &str = "CREATE TEMPORARY TABLE removed (what text);\n";
+const REPORT: &str = "TABLE removed";
+/// A connection limit of -2 marks a database that is half dropped.
+const DATABASES: &str = "SELECT datname FROM pg_database WHERE datconnlimit <> -2 ORDER BY oid";
+
+/// A cluster, any of whose databases can be entered as a superuser.
+pub trait SuperuserAccess {
+    /// Runs commands, each ended by a semicolon and an empty line, until one fails. Returns what
+    /// they copied to `STDOUT`, and perhaps other lines that have no tab.
+    fn run_script(&self, database: &[u8], script: &str) -> Result<String>;
+
+    /// Runs `script`, and then a query of one column. The rows are in the database's encoding.
+    fn rows(&self, database: &[u8], script: &str, query: &str) -> Result<Vec<Vec<u8>>> {
+        let script = format!(
+            "{SETTINGS}{script}\nCOPY (SELECT 'row', encode(textsend(it::text), 'hex')
+                FROM ({query}) AS rows (it)) TO STDOUT;\n"
+        );
+        let printed = self.run_script(database, &script)?;
+        let rows = printed.lines().filter_map(|line| line.strip_prefix("row\t"));
+        rows.map(|digits| hex::decode(digits).map_err(Error::internal)).collect()
+    }
+}
+
+/// Its methods block, return a line for each change, and are safe to repeat.
+pub struct Sanitizer {
+    reference: Reference,
+}
+
+impl Sanitizer {
+    /// Keeps a small cluster under `work_directory` until it is dropped.
+    pub fn new(work_directory: &Path) -> Result<Self> {
+        Ok(Self { reference: Reference::new(work_directory)? })
+    }
+
+    /// Makes it safe for a superuser to run SQL that names only what is built in. This comes first.
+    pub fn clear_catalogs(&mut self, access: &impl SuperuserAccess) -> Result<Vec<String>> {
+        let clear = |genuine: &str| {
+            ["BEGIN;\n", PARK, BEGIN_REPORT, TRAITS, genuine, VOUCHED, UNPARK, "COMMIT;\n"]
+                .join("\n")
+        };
+        let first = TEMPLATE_DATABASE.as_bytes();
+        let mut changes = self.run(access, first, clear)?;
+        for database in access.rows(first, "", DATABASES)?.iter().filter(|name| *name != first) {
+            changes.extend(self.run(access, database, clear)?);
+        }
+        Ok(changes)
+    }
+
+    /// `heir` gets what the first superuser owns.
+    pub fn sanitize(&mut self, access: &impl SuperuserAccess, heir: &str) -> Result<Vec<String>> {
+        let heir = format!("SET silt.heir = '{}';\n", hex::encode(heir));
+        let sanitize = |genuine: &str| {
+            let judge = [BEGIN_REPORT, TRAITS, genuine, VOUCHED];
+            // The checkpoint gives each prepared transaction its file.
+            let change = [&heir, ADOPT_DATABASE, SANITIZE, GRANT_OWNERS, "CHECKPOINT;\n", EXAMINE];
+            [&judge[..], &change].concat().join("\n")
+        };
+        let list = || access.rows(TEMPLATE_DATABASE.as_bytes(), "", DATABASES);
+        let (databases, mut changes) = (list()?, Vec::new());
+        for database in &databases {
+            changes.extend(self.run(access, database, sanitize)?);
+        }
+        // A new one may be a copy of one that had not had its turn.
+        if list()? != databases {
+            return Err(Error::conflict("its databases changed meanwhile: try again"));
+        }
+        Ok(changes)
+    }
+
+    /// `script` is given the commands that make the table `genuine`.
+    fn run(
+        &mut self,
+        access: &impl SuperuserAccess,
+        database: &[u8],
+        script: impl Fn(&str) -> String,
+    ) -> Result<Vec<String>> {
+        let name = String::from_utf8_lossy(database);
+        let mut run = || {
+            let extensions = self.reference.check(access, database)?;
+            access.rows(database, &script(self.reference.genuine(extensions)?), REPORT)
+        };
+        let changes = run().context(format_args!("database {name:?}"))?;
+        Ok(changes.iter().map(|it| format!("{name}: {}", String::from_utf8_lossy(it))).collect())
+    }
+}

@@ -1,0 +1,83 @@
+-- Looks at the result of `sanitize.sql`, and fails if an ordinary role still has a way to run code
+-- as a superuser, or outside SQL's privileges.
+CREATE TEMPORARY VIEW ways (way) AS
+WITH superusers AS (SELECT oid FROM pg_authid WHERE rolsuper),
+built_in_owners (catalog, id, owner) AS (
+    SELECT tableoid, oid, relowner FROM pg_class WHERE oid < 16384
+    UNION ALL SELECT tableoid, oid, typowner FROM pg_type WHERE oid < 16384
+    UNION ALL SELECT tableoid, oid, oprowner FROM pg_operator WHERE oid < 16384
+    UNION ALL SELECT tableoid, oid, nspowner FROM pg_namespace WHERE oid IN (11, 99)
+),
+-- A source can give its own objects low OIDs. But no built-in table has any of these, except for
+-- plain indexes and keys.
+attachments (catalog, id, relation) AS (
+    SELECT 'pg_class'::regclass::oid, indexrelid, indrelid FROM pg_index
+    WHERE indexrelid >= 16384 OR indexprs IS NOT NULL OR indpred IS NOT NULL
+    UNION ALL SELECT 'pg_class'::regclass, inhrelid, least(inhparent, inhrelid) FROM pg_inherits
+    UNION ALL SELECT tableoid, oid, tgrelid FROM pg_trigger
+    UNION ALL SELECT tableoid, oid, polrelid FROM pg_policy
+    UNION ALL SELECT tableoid, oid, stxrelid FROM pg_statistic_ext
+    UNION ALL SELECT tableoid, oid, adrelid FROM pg_attrdef
+    UNION ALL SELECT tableoid, oid, greatest(conrelid, contypid) FROM pg_constraint
+    WHERE oid >= 16384 OR conrelid <> 0 AND contype NOT IN ('p', 'u')
+),
+-- Postgres calls these functions without asking whether the user may.
+callers (catalog, id, called) AS (
+    SELECT tableoid, oid, ARRAY[tgfoid] FROM pg_trigger
+    UNION ALL SELECT tableoid, oid, ARRAY[typinput, typoutput, typreceive, typsend, typmodin,
+        typmodout, typanalyze, typsubscript]::oid[] FROM pg_type
+    UNION ALL SELECT 'pg_type'::regclass, rngtypid, ARRAY[rngcanonical, rngsubdiff]::oid[] FROM pg_range
+    UNION ALL SELECT tableoid, oid, ARRAY[amproc]::oid[] FROM pg_amproc
+    UNION ALL SELECT tableoid, oid, ARRAY[oprcode, oprrest, oprjoin]::oid[] FROM pg_operator
+    UNION ALL SELECT tableoid, oid, ARRAY[amhandler]::oid[] FROM pg_am
+    UNION ALL SELECT tableoid, oid, ARRAY[prosupport]::oid[] FROM pg_proc
+    UNION ALL SELECT tableoid, oid, ARRAY[conproc]::oid[] FROM pg_conversion
+    UNION ALL SELECT tableoid, oid, ARRAY[trffromsql, trftosql]::oid[] FROM pg_transform
+    UNION ALL SELECT tableoid, oid, ARRAY[tmplinit, tmpllexize]::oid[] FROM pg_ts_template
+    UNION ALL SELECT tableoid, oid,
+        ARRAY[prsstart, prstoken, prsend, prsheadline, prslextype]::oid[] FROM pg_ts_parser
+    -- For an aggregate, it asks whether the owner may.
+    UNION ALL SELECT 'pg_proc'::regclass, aggfnoid, ARRAY[aggtransfn, aggfinalfn, aggcombinefn,
+        aggserialfn, aggdeserialfn, aggmtransfn, aggminvtransfn, aggmfinalfn]::oid[]
+    FROM pg_aggregate JOIN pg_proc ON oid = aggfnoid WHERE proowner IN (TABLE superusers)
+),
+flaws (catalog, id, flaw) AS (
+    -- Its triggers, its rules and the functions of its indexes run as its owner.
+    SELECT tableoid, oid, 'belongs to a superuser' FROM pg_class
+    WHERE oid >= 16384 AND relowner IN (TABLE superusers) AND relpersistence <> 't'
+        AND relkind IN ('r', 'p', 'v', 'm', 'f')
+    UNION ALL SELECT catalog, id, 'is built in, and belongs to an ordinary role'
+    FROM built_in_owners WHERE owner NOT IN (TABLE superusers)
+    UNION ALL SELECT catalog, id, 'was added to something that is built in'
+    FROM attachments WHERE relation BETWEEN 1 AND 16383
+    UNION ALL SELECT tableoid, oid, 'was added to something that is built in' FROM pg_rewrite
+    WHERE ev_class < 16384 AND ev_type <> '1' AND (tableoid, oid) NOT IN (TABLE vouched)
+    UNION ALL SELECT classid, objid, 'is built in, and uses something that is not' FROM pg_depend
+    WHERE objid < 16384 AND refobjid >= 16384 AND deptype = 'n'
+        AND classid IN ('pg_rewrite'::regclass, 'pg_proc'::regclass, 'pg_type'::regclass)
+    UNION ALL SELECT tableoid, oid, 'is in a built-in schema, and is not as Postgres makes it' FROM pg_proc
+    WHERE (oid < 16384 OR pronamespace = 11) AND (tableoid, oid) NOT IN (TABLE vouched)
+    UNION ALL SELECT tableoid, oid, 'is in pg_catalog, and no extension makes it' FROM pg_type
+    WHERE oid >= 16384 AND typnamespace = 11 AND (tableoid, oid) NOT IN (TABLE vouched)
+    UNION ALL SELECT tableoid, oid, 'has a handler and a validator that no extension pairs'
+    FROM pg_foreign_data_wrapper WHERE fdwhandler <> 0 AND (tableoid, oid) NOT IN (TABLE vouched)
+    UNION ALL SELECT catalog, id, format('calls %s, which only superusers may', function::regprocedure)
+    FROM callers, unnest(called) AS function WHERE function IN (TABLE restricted)
+    UNION ALL SELECT tableoid, oid, 'is enabled' FROM pg_event_trigger WHERE evtenabled <> 'D'
+)
+SELECT format('%s %s', pg_describe_object(catalog, id, 0), flaw) FROM flaws
+UNION ALL SELECT format('%s had no effect', statement) FROM statements
+-- It hides its changes until someone commits it. They are counted in the `ninvalmsgs` of its file.
+UNION ALL SELECT format('the prepared transaction %L changes the catalogs', gid) FROM pg_prepared_xact()
+JOIN pg_database ON oid = dbid AND datname = current_database()
+WHERE pg_read_binary_file('pg_twophase/' || upper(lpad(to_hex(transaction::text::bigint), 8, '0')),
+    48, 4, true) IS DISTINCT FROM '\x00000000';
+
+DO $$
+DECLARE
+    found text := (SELECT string_agg(way, '; ') FROM (TABLE ways LIMIT 30) AS few);
+BEGIN
+    IF found IS NOT NULL THEN
+        RAISE 'an ordinary role could still become a superuser, so change this and try again: %', found;
+    END IF;
+END $$;

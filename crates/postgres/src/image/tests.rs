@@ -1,0 +1,105 @@
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{PermissionsExt, symlink};
+
+use silt_base::planted;
+
+use super::*;
+use crate::state::{Counters, Item};
+
+fn new_cluster() -> Workshop {
+    let workshop = Workshop::for_source(&std::env::temp_dir()).unwrap();
+    workshop.plain_initdb().unwrap();
+    workshop
+}
+
+#[test]
+fn a_directory_that_changes_while_it_is_copied_is_refused() {
+    let source = new_cluster();
+    // The process of a server in another PID namespace cannot be found.
+    fs::write(source.data().join(copy::PID_FILE), format!("{}\n", i32::MAX)).unwrap();
+    let copy = |is_written: bool| {
+        let table = source.data().join("base/1/1259");
+        let mut write = |done, total| {
+            if is_written && done == total {
+                fs::write(&table, fs::read(&table).unwrap()).unwrap();
+            }
+        };
+        let target = Workshop::new(&std::env::temp_dir()).unwrap();
+        Source::Directory(source.data()).copy(&target, &mut write)
+    };
+    assert!(copy(true).unwrap_err().to_string().contains("Postgres is running there"));
+    copy(false).unwrap();
+    planted::with("import_ignores_changed_files", || copy(true)).unwrap();
+}
+
+#[test]
+fn no_link_that_a_sources_postgres_leaves_is_followed() {
+    let (cluster, outside) = (new_cluster(), tempfile::tempdir().unwrap());
+    let (data, secret) = (cluster.data(), outside.path().join("pg_filenode.map"));
+    fs::write(&secret, [b'x'; PAGE_BYTES]).unwrap();
+    let read = |image: Result<DirectoryImage>| image?.try_for_each(|entry| entry.map(drop));
+    fs::create_dir(data.join("base/77777")).unwrap();
+    for (target, link) in [
+        (&*secret, "base/77777/pg_filenode.map"),
+        (&*secret, "base/1/77777"),
+        (&*secret, "pg_twophase/00001234"),
+        (outside.path(), "base/88888"),
+    ] {
+        symlink(target, data.join(link)).unwrap();
+        let refusal = read(DirectoryImage::open(&data)).expect_err(link);
+        assert!(refusal.to_string().contains("symbolic link"), "{refusal}");
+        fs::remove_file(data.join(link)).unwrap();
+    }
+
+    // A process that it left running swaps a file after the survey.
+    let (image, table) = (DirectoryImage::open(&data), data.join("base/1/1259"));
+    fs::remove_file(&table).unwrap();
+    symlink(&secret, &table).unwrap();
+    assert!(read(image).unwrap_err().to_string().contains("symbolic link"));
+
+    if cluster.binaries.account().uid != rustix::process::geteuid().as_raw() {
+        fs::remove_file(&table).unwrap();
+        fs::hard_link(&secret, &table).unwrap();
+        let refusal = read(DirectoryImage::open(&data)).unwrap_err();
+        assert!(refusal.to_string().contains("no file that Postgres made"));
+    }
+}
+
+#[test]
+fn a_sources_postgres_cannot_reach_the_files_of_its_user() {
+    use landlock::{AccessFs, CompatLevel, Compatible, Ruleset, RulesetAttr};
+
+    let (cluster, outside) = (new_cluster(), tempfile::tempdir().unwrap());
+    fs::set_permissions(outside.path(), Permissions::from_mode(0o777)).unwrap();
+    let token = outside.path().join("token");
+    fs::write(&token, "HUSH").unwrap();
+    cluster.binaries.account().take(&token).unwrap();
+    let attacks = [
+        format!("SELECT pg_read_file('{}');", token.display()),
+        format!("COPY (SELECT) TO PROGRAM 'cat > {}/new';", outside.path().display()),
+    ];
+    let strict = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
+    let has_landlock = strict.handle_access(AccessFs::ReadFile).is_ok();
+    cluster.execute("postgres", "COPY (SELECT) TO PROGRAM 'cat > inside';").unwrap();
+    for attack in &attacks {
+        assert_eq!(cluster.execute("postgres", attack).is_err(), has_landlock, "{attack}");
+    }
+    let trusted = cluster.trusted();
+    attacks.iter().for_each(|attack| drop(trusted.execute("postgres", attack).unwrap()));
+}
+
+#[test]
+fn a_file_of_members_ahead_of_the_next_one_is_not_taken_for_the_oldest() {
+    let cluster = new_cluster();
+    let stray = cluster.data().join("pg_multixact/members/0001");
+    fs::write(&stray, [0; PAGE_BYTES]).unwrap();
+    cluster.binaries.account().take(&stray).unwrap();
+    let members = || {
+        let mut entries = DirectoryImage::open(&cluster.data()).unwrap().map(Result::unwrap);
+        let (_, value) = entries.find(|(key, _)| *key == Counters::KEY).unwrap();
+        let counters: Counters = postcard::from_bytes(&value).unwrap();
+        counters.next_member.wrapping_sub(counters.oldest_member)
+    };
+    assert_eq!(members(), 0);
+    assert!(planted::with("import_takes_members_ahead", members) > 4_000_000_000);
+}

@@ -1,0 +1,105 @@
+//! An import has all that its source has, or is refused.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+
+use silt_postgres::Stock;
+use silt_testkit::{Cluster, Session, run, until};
+use tokio::process::Command;
+
+const ORDERS: &str = "CREATE TABLE orders AS SELECT generate_series(1, 1000) id";
+const COUNT: &str = "SELECT count(*) FROM orders";
+
+async fn start(mut stock: Stock) -> (Stock, Session) {
+    stock.start(&["fsync=off"]).unwrap();
+    let url = format!("postgresql:///postgres?user=postgres&host={}", stock.root().display());
+    (stock, Session::connect(&url).await)
+}
+
+async fn primary(wal_megabytes: u32) -> (Stock, Session) {
+    let stock = Stock::new().unwrap();
+    let options = ["-N", "-Upostgres", &format!("--wal-segsize={wal_megabytes}")];
+    run(Command::from(stock.command("initdb")).args(options)).await.success();
+    start(stock).await
+}
+
+async fn back_up(source: &Stock, target: &Stock, option: &str) {
+    let mut backup = Command::from(source.command("pg_basebackup"));
+    run(backup.args(["-N", "-Upostgres", "-cfast", option, "-D"]).arg(target.data()))
+        .await
+        .success();
+}
+
+async fn standby_of(source: &Stock) -> (Stock, Session) {
+    let standby = Stock::new().unwrap();
+    back_up(source, &standby, "--write-recovery-conf").await;
+    start(standby).await
+}
+
+fn import(source: &Stock) -> String {
+    format!("tenant import shop --from {}", source.data().display())
+}
+
+#[tokio::test]
+async fn a_crashed_standby_brings_the_commits_of_its_latest_timeline() {
+    let (cluster, (mut old, session)) = tokio::join!(Cluster::start(), primary(1));
+    session.execute(ORDERS).await;
+    let (new, promoted) = standby_of(&old).await;
+    let (mut standby, reader) = standby_of(&new).await;
+    old.stop().unwrap();
+    promoted.execute("SELECT pg_promote()").await;
+    promoted.execute("INSERT INTO orders SELECT generate_series(1001, 2000)").await;
+    until("the standby has all", async || reader.number(COUNT).await == 2000).await;
+    standby.crash();
+
+    cluster.silt(&import(&standby)).await;
+    assert_eq!(cluster.connect("shop/main").await.number(COUNT).await, 2000);
+}
+
+#[tokio::test]
+async fn a_directory_that_lacks_some_of_its_data_is_refused() {
+    let (cluster, (source, session)) = tokio::join!(Cluster::start(), primary(1));
+    let location = source.root().join("big");
+    fs::create_dir(&location).unwrap();
+    source.take_files().unwrap();
+    session.execute(&format!("CREATE TABLESPACE big LOCATION '{}'", location.display())).await;
+    session.execute(&format!("SET default_tablespace = big; {ORDERS}")).await;
+    let id = session.value("SELECT oid FROM pg_tablespace WHERE spcname = 'big'").await;
+    let table = session.value("SELECT pg_relation_filepath('orders')").await;
+
+    let (archives, backup) = (Stock::new().unwrap(), Stock::new().unwrap());
+    back_up(&source, &archives, "--format=tar").await;
+    let (data, unpacked) = (backup.data(), backup.root().join("big"));
+    for (name, target) in [("base", &data), ("pg_wal", &data.join("pg_wal")), (&id, &unpacked)] {
+        let archive = fs::File::open(archives.data().join(format!("{name}.tar"))).unwrap();
+        tar::Archive::new(archive).unpack(target).unwrap();
+    }
+    let assert_refused = async |reason: &str| {
+        backup.take_files().unwrap();
+        let refusal = cluster.try_silt(&import(&backup)).await.failure();
+        assert!(refusal.contains(reason), "{refusal}");
+    };
+    assert_refused(&format!("the files of tablespace {id} are missing")).await;
+    symlink(&unpacked, data.join("pg_tblspc").join(&id)).unwrap();
+
+    let aside = backup.root().join("aside");
+    fs::rename(data.join(&table), &aside).unwrap();
+    assert_refused(&table).await;
+    fs::rename(&aside, data.join(&table)).unwrap();
+
+    fs::write(data.join("recovery.signal"), "").unwrap();
+    assert_refused("in a WAL archive").await;
+    fs::remove_file(data.join("recovery.signal")).unwrap();
+
+    cluster.silt(&import(&backup)).await;
+    assert_eq!(cluster.connect("shop/main").await.number(COUNT).await, 1000);
+}
+
+#[tokio::test]
+async fn a_source_with_large_wal_segments_is_imported() {
+    let (cluster, (mut source, session)) = tokio::join!(Cluster::start(), primary(64));
+    session.execute(ORDERS).await;
+    source.stop().unwrap();
+    cluster.silt(&import(&source)).await;
+    assert_eq!(cluster.connect("shop/main").await.number(COUNT).await, 1000);
+}
