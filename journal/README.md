@@ -115,6 +115,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A reset that skipped the seal left the old writer committing](bug-reset-without-a-seal.md)
 - [The repeat of a purge destroyed the name's next tenant](bug-repeated-purge.md)
 - [A delayed delete destroyed the name's next branch](bug-late-delete.md)
+- [`silt diff` called different schemas the same](bug-diff-missed-differences.md)
 
 ### Wrong answers
 
@@ -133,6 +134,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A source could take the operator's files into its tenant](bug-import-read-the-operators-files.md)
 - [An import left ways to a superuser](bug-import-left-ways-to-a-superuser.md)
 - [Any tenant could write its roles through a view](bug-roles-written-through-a-view.md)
+- [`silt diff` connected wherever a fork told it to](bug-diff-followed-a-name.md)
 
 ### Crashes, hangs and other broken promises
 

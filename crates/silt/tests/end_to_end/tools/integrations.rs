@@ -121,6 +121,38 @@ async fn diff_sees_roles_and_every_database() {
 }
 
 #[tokio::test]
+async fn diff_sees_every_byte_of_a_literal() {
+    let cluster = Cluster::start().await;
+    let session = cluster.create_tenant("shop").await;
+    let url = cluster.url("shop/main").await;
+    for (encoding, old, new, line) in [
+        ("UTF8", r"Dear\nBye", r"Dear\n\n--\nBye", "\n+\n+--\n"),
+        ("LATIN1", r"\xa3", r"\xa5", "'¥'"),
+        ("SQL_ASCII", r"\xa3", r"\xa5", "a5'"),
+    ] {
+        let options = format!("encoding '{encoding}' locale 'C' template template0");
+        session.execute(&format!(r#"create database "{encoding}" {options}"#)).await;
+        let other =
+            Session::connect(&format!("{}/{encoding}", url.rsplit_once('/').unwrap().0)).await;
+        other.execute(&format!("create table mail (body text default E'{old}')")).await;
+        let before = cluster.lsn("shop/main").await;
+        other.execute(&format!("alter table mail alter body set default E'{new}'")).await;
+        let diff = cluster.silt(&format!("diff shop/main@{before} shop/main")).await;
+        assert!(diff.contains(line), "{encoding}: {diff}");
+    }
+}
+
+#[tokio::test]
+async fn diff_takes_no_databases_name_for_a_connection_string() {
+    let cluster = Cluster::start().await;
+    let session = cluster.create_tenant("shop").await;
+    cluster.silt("branch create shop/before").await;
+    session.execute(r#"create database " host=/elsewhere user='\\' ""#).await;
+    let diff = cluster.silt("diff shop/before shop/main").await;
+    assert!(diff.contains(r#"+CREATE DATABASE " host=/elsewhere"#), "{diff}");
+}
+
+#[tokio::test]
 async fn doctor_names_what_is_missing_and_the_fix() {
     let cluster = Cluster::start_embedded().await;
     let status = cluster.json("status").await;

@@ -1,5 +1,7 @@
 //! `silt diff`.
 
+mod dump;
+
 use std::process::{ExitCode, Stdio};
 use std::str::FromStr;
 
@@ -13,9 +15,11 @@ use super::arguments::BranchPath;
 use super::connect::postgres_client;
 use crate::context::Context;
 
-/// Each database's name, and whether the caller may connect to it, as JSON.
+/// Each database's name, whether the caller may connect to it, and the encoding for its dump, as
+/// JSON. Nothing can be converted from `SQL_ASCII`.
 const DATABASES: &str = "select pg_catalog.json_agg(pg_catalog.json_build_array(datname,
-        datallowconn and datconnlimit <> -2 and pg_catalog.has_database_privilege(oid, 'connect'))
+        datallowconn and datconnlimit <> -2 and pg_catalog.has_database_privilege(oid, 'connect'),
+        case encoding when 0 then 'SQL_ASCII' else 'UTF8' end)
         order by datname)
     from pg_catalog.pg_database where datname <> 'template0'";
 
@@ -68,18 +72,23 @@ impl Side {
                 .or(Err(error))?,
             listing => listing?,
         };
-        let databases: Vec<(String, bool)> =
-            serde_json::from_str(&listing).map_err(Error::internal).context(&self.label)?;
+        let databases: Vec<(String, bool, String)> =
+            serde_json::from_slice(&listing).map_err(Error::internal).context(&self.label)?;
 
-        let (any, _) = databases.iter().find(|(_, is_open)| *is_open).ok_or_else(|| {
+        let (any, ..) = databases.iter().find(|(_, is_open, _)| *is_open).ok_or_else(|| {
             Error::unavailable(format_args!("{} has no database to connect to", self.label))
         })?;
-        let roles = ["--roles-only", "--no-role-passwords", "--database", any];
-        let mut text = self.output_of("pg_dumpall", url, &roles).await?;
-        for (name, is_open) in &databases {
+        // A name by itself would be taken for a connection string if it had `=` in it.
+        let any = format!("dbname='{}'", any.replace('\\', r"\\").replace('\'', r"\'"));
+        let roles = ["--roles-only", "--no-role-passwords", "--database", &any];
+        let mut text = dump::essence(&self.output_of("pg_dumpall", url, &roles).await?);
+        for (name, is_open, encoding) in &databases {
             if *is_open {
-                let (url, schema) = (with_database(url, name), ["--schema-only", "--create"]);
-                text += &self.output_of("pg_dump", &url, &schema).await?;
+                let (url, schema) = (
+                    with_database(url, name),
+                    ["--schema-only", "--create", "--encoding", encoding],
+                );
+                text += &dump::essence(&self.output_of("pg_dump", &url, &schema).await?);
             } else {
                 eprintln!(
                     "{}: database {name:?} is closed, so only its name is compared",
@@ -88,25 +97,20 @@ impl Side {
                 text += &format!("-- Database {name:?}, which is closed\n");
             }
         }
-        // Comments and psql's own commands differ from one dump to the next.
-        let is_noise = |line: &str| {
-            ["\\restrict ", "\\unrestrict ", "-- Name: "]
-                .iter()
-                .any(|start| line.starts_with(start))
-                || matches!(line, "" | "--")
-        };
-        Ok(text.lines().filter(|line| !is_noise(line)).flat_map(|line| [line, "\n"]).collect())
+        Ok(text)
     }
 
-    async fn output_of(&self, program: &str, url: &str, arguments: &[&str]) -> Result<String> {
+    async fn output_of(&self, program: &str, url: &str, arguments: &[&str]) -> Result<Vec<u8>> {
         let mut command = tokio::process::Command::from(postgres_client(program, url));
+        // The names of roles and databases have no encoding of their own, so none is converted.
+        command.env("PGCLIENTENCODING", "SQL_ASCII");
         let output = command.args(arguments).stdin(Stdio::null()).output().await;
         let output = output.context(format_args!("run {program}"))?;
         if !output.status.success() {
             let complaint = String::from_utf8_lossy(&output.stderr);
             return Err(Error::unavailable(format_args!("{}: {}", self.label, complaint.trim())));
         }
-        Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+        Ok(output.stdout)
     }
 }
 
