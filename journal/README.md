@@ -135,6 +135,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [An import left ways to a superuser](bug-import-left-ways-to-a-superuser.md)
 - [Any tenant could write its roles through a view](bug-roles-written-through-a-view.md)
 - [`silt diff` connected wherever a fork told it to](bug-diff-followed-a-name.md)
+- [Clients that stopped reading kept their places in the gateway](bug-unread-sessions-kept-places.md)
 
 ### Crashes, hangs and other broken promises
 
@@ -146,6 +147,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A compute over twelve hours old needed a controller to use its third acceptor](bug-old-credentials-need-a-controller.md)
 - [A source with large WAL segments could not be imported](bug-import-of-large-wal-segments.md)
 - [A stray file of multixact members made an import claim four billion](bug-import-of-members-ahead.md)
+- [A session could take over another's cancel key](bug-colliding-cancel-keys.md)
+- [A gateway waited for ever for a silent backend](bug-greeting-without-a-timeout.md)
 
 ### Faults of the checks
 

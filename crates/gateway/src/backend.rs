@@ -1,13 +1,17 @@
 //! Reads the start of a session that a host relays, for its cancel key.
 
+use std::time::Duration;
+
 use bytes::Buf;
-use silt_base::Result;
-use silt_wire::Stream;
-use tokio::io::BufReader;
+use silt_base::{Error, Result};
+use tokio::io::{AsyncRead, BufReader};
+use tokio::time::timeout;
 
 use crate::messages::{CancelKey, Message, malformed, tag};
 
 const GREETING_BYTES_MAX: usize = 64 << 10;
+/// Meanwhile the session has a place, even if its client has gone.
+const GREETING_PATIENCE: Duration = Duration::from_secs(60);
 
 /// All that a backend says up to its first readiness for a query, or its refusal.
 #[derive(Default)]
@@ -16,7 +20,12 @@ pub struct Greeting {
     pub cancel_key: Option<CancelKey>,
 }
 
-pub async fn read_greeting(backend: &mut Stream) -> Result<Greeting> {
+pub async fn read_greeting(backend: impl AsyncRead + Unpin) -> Result<Greeting> {
+    let greeting = timeout(GREETING_PATIENCE, read_until_ready(backend)).await;
+    greeting.map_err(|_| Error::unavailable("Postgres did not begin the session in time"))?
+}
+
+async fn read_until_ready(backend: impl AsyncRead + Unpin) -> Result<Greeting> {
     let mut backend = BufReader::new(backend);
     let mut greeting = Greeting::default();
     while greeting.bytes.len() < GREETING_BYTES_MAX {
@@ -32,4 +41,16 @@ pub async fn read_greeting(backend: &mut Stream) -> Result<Greeting> {
         }
     }
     Err(malformed())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_backend_that_says_nothing_is_given_up() {
+        let (backend, _open) = tokio::io::duplex(1);
+        let greeting = timeout(2 * GREETING_PATIENCE, read_greeting(backend)).await;
+        assert!(greeting.expect("it waits for ever").is_err_and(|error| error.is_retryable()));
+    }
 }

@@ -1,5 +1,6 @@
 //! The session of a client that has proven its password.
 
+use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 
@@ -14,7 +15,7 @@ use tokio::io::AsyncReadExt;
 use tokio_util::either::Either;
 
 use crate::backend::{self, Greeting};
-use crate::messages::{Startup, send};
+use crate::messages::Startup;
 use crate::routing::Credential;
 use crate::{Gateway, METRICS};
 
@@ -62,7 +63,12 @@ impl<'a> Attached<'a> {
                 gateway.router.attach(credential, &request).await?;
             let path = match ticket.filter(|_| request.wants_ticket) {
                 Some(ticket) => hand_over(ticket, client).ok(),
-                None => Some(Path::RelayedTwice(backend::read_greeting(&mut host).await?)),
+                None => tokio::select! {
+                    greeting = backend::read_greeting(&mut host) => Some(Path::RelayedTwice(greeting?)),
+                    () = until_host_is_lost(gateway.node.health(), placement.host) => {
+                        return Err(Error::unavailable(format_args!("{} is silent", placement.host)));
+                    }
+                },
             };
             match path {
                 Some(path) => break (placement, host, path),
@@ -77,9 +83,12 @@ impl<'a> Attached<'a> {
     pub async fn run(self, client: Stream) {
         let Self { gateway, placement, host, path, _slot } = self;
         let register = |key| gateway.cancel_keys.register(key, placement);
+        // Hanging up on the host ends the session, as a key that is taken must.
         let hold_key = async |mut host: Stream| {
-            let _key = read_message(&mut host).await.map(register);
-            let _ = host.read_u8().await;
+            let key = read_message(&mut host).await.map(register);
+            if !matches!(key, Ok(None)) {
+                let _ = host.read_u8().await;
+            }
         };
         let host_hangs = until_host_is_lost(gateway.node.health(), placement.host);
         count_session(gateway, 1);
@@ -96,10 +105,12 @@ impl<'a> Attached<'a> {
             },
             Path::RelayedTwice(Greeting { bytes, cancel_key }) => {
                 METRICS.relayed_twice.inc();
-                let _key = cancel_key.map(register);
-                tokio::select! {
-                    _ = gateway.lanes.run(relay_to_host(client, host, bytes)) => {}
-                    () = host_hangs => {}
+                let key = cancel_key.map(register);
+                if !matches!(key, Some(None)) {
+                    tokio::select! {
+                        _ = gateway.lanes.run(relay_to_host(client, host, bytes)) => {}
+                        () = host_hangs => {}
+                    }
                 }
             }
         }
@@ -148,14 +159,17 @@ fn take_place(gateway: &Gateway, login: &Login) -> Result<Place<String>> {
 
 async fn relay_to_backend(mut client: Stream, backend: UnixStream) -> Result<()> {
     lanes::adopt(&mut client)?;
-    Ok(lanes::relay(client, tokio::net::UnixStream::from_std(backend)?).await?)
+    let socket = backend.try_clone()?.into();
+    Ok(lanes::relay(client, tokio::net::UnixStream::from_std(backend)?, socket).await?)
 }
 
 async fn relay_to_host(mut client: Stream, mut host: Stream, greeting: Vec<u8>) -> Result<()> {
     lanes::adopt(&mut client)?;
     lanes::adopt(&mut host)?;
-    send(&mut client, &greeting).await?;
-    Ok(lanes::relay(client, host).await?)
+    let socket = lanes::socket_of(&host).as_fd().try_clone_to_owned()?;
+    let (replies, requests) = tokio::io::split(host);
+    let host = tokio::io::join(greeting.as_slice().chain(replies), requests);
+    Ok(lanes::relay(client, host, socket).await?)
 }
 
 fn count_session(gateway: &Gateway, change: i64) {

@@ -97,5 +97,8 @@ async fn check_role(compute: &Compute, role: Option<&str>) -> Result<()> {
 
 async fn relay(mut gateway: Stream, backend: std::os::unix::net::UnixStream) -> Result<()> {
     lanes::adopt(&mut gateway)?;
-    Ok(lanes::relay(gateway, UnixStream::from_std(backend)?).await?)
+    let socket = backend.try_clone()?.into();
+    let relayed = lanes::relay(&mut gateway, UnixStream::from_std(backend)?, socket).await;
+    lanes::part_from(gateway).await?;
+    Ok(relayed?)
 }

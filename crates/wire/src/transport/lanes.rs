@@ -6,19 +6,20 @@
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::num::NonZeroUsize;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use silt_base::scheduling::{RunQueue, Slice};
 use silt_base::{Context, Error, Result, runtimes};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, split};
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::either::Either;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::AbortOnDropHandle;
@@ -179,8 +180,47 @@ impl Census {
     }
 }
 
+const LAST_WORDS_PATIENCE: Duration = Duration::from_secs(10);
+
 /// Carries bytes both ways, until the server has closed its side.
+///
+/// A client may take any time over a live server's replies, and [`LAST_WORDS_PATIENCE`] over the rest.
+/// `server_socket` is a duplicate, which shows the server's end while nothing is read from it.
 pub async fn relay(
+    client: impl AsyncRead + AsyncWrite,
+    server: impl AsyncRead + AsyncWrite,
+    server_socket: OwnedFd,
+) -> std::io::Result<()> {
+    let is_overdue = async {
+        until_hung_up(&server_socket).await;
+        sleep(LAST_WORDS_PATIENCE).await;
+    };
+    tokio::select! {
+        carried = carry(client, server) => carried,
+        () = is_overdue => Err(std::io::ErrorKind::TimedOut.into()),
+    }
+}
+
+/// Ends a relay's connection to another relay. An orderly close would wait behind whatever that
+/// one's client leaves unread, so it is reset unless it hangs up in time.
+pub async fn part_from(relay: Stream) -> std::io::Result<()> {
+    let socket = socket_of(&relay);
+    if timeout(LAST_WORDS_PATIENCE, until_hung_up(socket)).await.is_err() {
+        socket2::SockRef::from(socket).set_linger(Some(Duration::ZERO))?;
+    }
+    Ok(())
+}
+
+/// It polls, since waiting for the socket would wake this task for each message.
+async fn until_hung_up(socket: &impl AsFd) {
+    const INTERVAL: Duration = Duration::from_secs(1);
+    let mut watched = [PollFd::new(socket, PollFlags::RDHUP)];
+    while poll(&mut watched, Some(&Timespec::default())) != Ok(1) {
+        sleep(INTERVAL).await;
+    }
+}
+
+async fn carry(
     client: impl AsyncRead + AsyncWrite,
     server: impl AsyncRead + AsyncWrite,
 ) -> std::io::Result<()> {
@@ -220,6 +260,13 @@ async fn copy(
         buffer.clear();
     }
     to.shutdown().await
+}
+
+pub fn socket_of(stream: &Stream) -> &TcpStream {
+    match stream {
+        Either::Left(plain) => plain,
+        Either::Right(encrypted) => encrypted.get_ref().0,
+    }
 }
 
 /// Has the current runtime watch the stream's socket, in place of the one that opened it.

@@ -1,6 +1,7 @@
 //! What a Postgres client can and cannot do through a branch's URL.
 
 use std::process::Stdio;
+use std::time::Duration;
 
 use futures::{SinkExt, StreamExt, TryStreamExt};
 use silt_testkit::{Cluster, Session, Signal, postgres_program, run, send_signal, until};
@@ -189,4 +190,41 @@ async fn copy_and_cancel(cluster: Cluster) {
     send_signal(sleeper.id().unwrap(), Signal::INT);
     let complaint = sleeper.wait_with_output().await.unwrap().stderr;
     assert!(String::from_utf8_lossy(&complaint).contains("canceling statement"));
+}
+
+#[tokio::test]
+async fn a_client_that_stops_reading_keeps_its_place_only_while_its_backend_lives() {
+    stop_reading(Cluster::builder().arguments("--tls").start().await).await;
+}
+
+#[tokio::test]
+async fn a_client_that_stops_reading_loses_its_place_with_a_backend_on_another_machine() {
+    let cluster = Cluster::builder().setting("SILT_PLANTED_BUG", "host-seems-remote");
+    stop_reading(cluster.arguments("--tls").start().await).await;
+}
+
+async fn stop_reading(cluster: Cluster) {
+    /// More than a relay allows for the last words of a backend that has gone.
+    const LONG_PAUSE: Duration = Duration::from_secs(13);
+    cluster.silt("tenant create shop").await;
+    let url = cluster.url("shop/main").await;
+    let psql = async |sql: &str| run(postgres_program("psql").args(["-qAtc", sql, &url])).await;
+    // Each stops reading once the pipe of its output is full.
+    let [slow, _stuck] = ["slow", "stuck"].map(|name| {
+        let rows = "copy (select repeat('x', 999) from generate_series(1, 100000)) to stdout";
+        let mut reader = postgres_program("psql");
+        reader.args(["-qc", rows, &url]).env("PGAPPNAME", name);
+        reader.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap()
+    });
+    let blocked = "select count(*) from pg_stat_activity where wait_event = 'ClientWrite'";
+    until("both backends wait", async || psql(blocked).await.success() == "2").await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let end =
+        "select pg_terminate_backend(pid) from pg_stat_activity where application_name = 'stuck'";
+    assert_eq!(psql(end).await.success(), "t");
+
+    tokio::time::sleep(LONG_PAUSE).await;
+    assert_eq!(slow.wait_with_output().await.unwrap().stdout.len(), 100_000_000);
+    until("no place is held", async || cluster.try_figure("gateway-1", "load").await == Some(0))
+        .await;
 }
