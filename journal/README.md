@@ -149,6 +149,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A stray file of multixact members made an import claim four billion](bug-import-of-members-ahead.md)
 - [A session could take over another's cancel key](bug-colliding-cancel-keys.md)
 - [A gateway waited for ever for a silent backend](bug-greeting-without-a-timeout.md)
+- [A killed `silt run` left its fork](bug-killed-run-left-its-fork.md)
+- [An interrupted `silt up` left nodes running](bug-interrupted-up-left-nodes.md)
 
 ### Faults of the checks
 

@@ -151,7 +151,7 @@ impl Command {
             }
             Self::Delete { path, if_exists, purge, after_input } => {
                 if after_input {
-                    super::run::watch().await?;
+                    return super::run::watch(&client, &path).await;
                 }
                 match client.remove_branch(&path.tenant, &path.branch, purge).await {
                     Err(error) if if_exists && error.kind() == ErrorKind::NotFound => {

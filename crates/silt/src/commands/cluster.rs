@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::Serialize;
 use serde_json::json;
 use silt_api::Client;
-use silt_base::{NodeName, Result};
+use silt_base::{Error, NodeName, Result};
 
 use crate::context::Context;
 use crate::interruption::StopRequests;
@@ -37,17 +37,23 @@ impl Up {
         let cluster = LocalCluster::prepare(&context.local_dir, &self.shape)?;
         let is_down = || cluster.nodes().iter().all(|node| cluster.process_of(node).is_none());
         let was_down = is_down();
+        let mut is_announced = false;
         let serve = async {
             cluster.start(cluster.nodes()).await?;
             self.announce(context, &cluster)?;
+            is_announced = true;
             while !self.detach && !is_down() {
                 tokio::time::sleep(WATCH_INTERVAL).await;
             }
             Ok(())
         };
         let outcome = tokio::select! {
-            outcome = serve => outcome,
-            _ = stop_requests.next() => return cluster.stop().await,
+            outcome = serve => Some(outcome),
+            _ = stop_requests.next() => None,
+        };
+        let Some(outcome) = outcome else {
+            cluster.stop().await?;
+            return if is_announced { Ok(()) } else { Err(Error::unavailable("interrupted")) };
         };
         if outcome.is_err() && was_down {
             cluster.stop().await?;

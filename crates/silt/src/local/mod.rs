@@ -18,6 +18,7 @@ use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -25,6 +26,7 @@ use silt_api::{Client, ClientOptions, NodeState};
 use silt_base::{Context, Error, NodeName, Result};
 use silt_wire::Role;
 use silt_wire::security::ClusterSecrets;
+use tokio::task::AbortHandle;
 
 use plan::Plan;
 pub use plan::{LocalNode, Shape};
@@ -39,6 +41,8 @@ pub struct LocalCluster {
     plan: Plan,
     /// Keeps other clusters off the ports of new nodes until those listen.
     _claims: Claims,
+    /// The nodes that this process has started, each with the task that waits for its end.
+    children: Mutex<Vec<(LocalNode, AbortHandle)>>,
 }
 
 impl LocalCluster {
@@ -56,7 +60,12 @@ impl LocalCluster {
         let file = dir.join(PLAN_FILE);
         let text = fs::read_to_string(&file).context(file.display())?;
         let plan = toml::from_str(&text).map_err(Error::invalid).context(file.display())?;
-        Ok(Self { dir: dir.to_owned(), plan, _claims: Claims::default() })
+        Ok(Self {
+            dir: dir.to_owned(),
+            plan,
+            _claims: Claims::default(),
+            children: Mutex::default(),
+        })
     }
 
     /// Opens the cluster in `dir`, making it or growing it to `shape` as needed.
@@ -73,7 +82,8 @@ impl LocalCluster {
         let plan = if Self::exists_in(dir) { Self::open(dir)?.plan } else { Plan::new(shape) };
         let mut claims = Claims::default();
         let plan = plan.grown_to(shape, &mut claims)?;
-        let cluster = Self { dir: dir.to_owned(), plan, _claims: claims };
+        let cluster =
+            Self { dir: dir.to_owned(), plan, _claims: claims, children: Mutex::default() };
         if !cluster.secrets_dir().exists() {
             let names = [cluster.plan.address.to_string(), "localhost".to_owned()];
             ClusterSecrets::generate(&names)?.store(&cluster.secrets_dir())?;
@@ -191,6 +201,7 @@ impl LocalCluster {
 
     /// Stops every node, computes first, so that they can still save their last writes.
     pub async fn stop(&self) -> Result<()> {
+        self.until_children_can_be_found().await?;
         let is_front = |node: &&LocalNode| matches!(node.role, Role::Gateway | Role::Compute);
         let (front, storage): (Vec<_>, Vec<_>) = self.nodes().iter().partition(is_front);
         for group in [front, storage] {

@@ -40,7 +40,12 @@ impl LocalCluster {
             None => {
                 let mut child = self.command(node)?.spawn().context(node.name)?;
                 // Waiting also keeps a foreground `silt up` from collecting zombies.
-                Some(tokio::spawn(async move { child.wait().await }))
+                let waiter = tokio::spawn(async move { child.wait().await });
+                self.children
+                    .lock()
+                    .expect("nothing panics with it")
+                    .push((node.clone(), waiter.abort_handle()));
+                Some(waiter)
             }
         };
         let deadline = Instant::now() + START_PATIENCE;
@@ -56,6 +61,21 @@ impl LocalCluster {
                 _ => sleep(POLL_INTERVAL).await,
             }
         }
+    }
+
+    /// A node is found by its pid file, which it locks only some time after it is started.
+    pub(super) async fn until_children_can_be_found(&self) -> Result<()> {
+        let children = self.children.lock().expect("nothing panics with it").clone();
+        let deadline = Instant::now() + START_PATIENCE;
+        for (node, waiter) in children {
+            while self.process_of(&node).is_none() && !waiter.is_finished() {
+                if Instant::now() > deadline {
+                    return Err(self.failure(&node, "neither starts nor ends"));
+                }
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+        Ok(())
     }
 
     fn command(&self, node: &LocalNode) -> Result<Command> {

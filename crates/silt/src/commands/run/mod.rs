@@ -8,13 +8,13 @@ mod environment;
 use std::io::Write;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{ExitCode, ExitStatus, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, getpgrp, kill_process};
 use rustix::termios::tcgetpgrp;
 use silt_api::{Client, CreateBranch, UpdateBranch};
 use silt_base::{Context as _, Error, ErrorKind, Result};
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
 
 use self::environment::{give_only_the_fork, hide_own_secrets};
@@ -25,6 +25,9 @@ use crate::interruption::StopRequests;
 /// Long enough that an outage of the controllers does not cost a running command its fork.
 const TIME_TO_LIVE: Duration = Duration::from_secs(3600);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(300);
+/// After this, the watcher leaves the fork to its time to live.
+const WATCHER_PATIENCE: Duration = Duration::from_secs(120);
+const WATCHER_PAUSE: Duration = Duration::from_secs(2);
 /// A shell reports death by a signal as this plus the signal's number.
 const SIGNAL_EXIT_BASE: i32 = 128;
 
@@ -56,7 +59,12 @@ impl Run {
         let fork = BranchPath { tenant: parent.tenant, branch };
         let mut watcher = delete_when_this_process_ends(&fork)?;
         hide_own_secrets()?;
-        let url = client.create_branch(&fork.tenant, &request).await?.url;
+        let created = client.create_branch(&fork.tenant, &request).await;
+        // Without an answer, the fork may still be on its way.
+        if !created.as_ref().is_err_and(Error::is_retryable) {
+            let _ = watcher.stdin.as_mut().expect("it is piped").write_all(b"\n").await;
+        }
+        let url = created?.url;
         // By now the watcher has usually hidden its own copy of the token.
         let _ = watcher.stdout.take().expect("it is piped").read_u8().await;
         let url = url.ok_or_else(|| Error::unavailable("the cluster has no gateway"))?;
@@ -81,18 +89,31 @@ impl Run {
 
 fn delete_when_this_process_ends(fork: &BranchPath) -> Result<Child> {
     let mut watcher = Command::new(std::env::current_exe()?);
-    watcher.args(["branch", "delete", "--if-exists", "--after-input", "--", &fork.to_string()]);
+    watcher.args(["branch", "delete", "--after-input", "--", &fork.to_string()]);
     watcher.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).process_group(0);
     Ok(watcher.spawn()?)
 }
 
-/// The watcher's side: says that it is ready, and waits for `silt run` to end.
-pub async fn watch() -> Result<()> {
+/// The watcher's side: says that it is ready, waits for `silt run` to end, and deletes the fork.
+///
+/// It has input once the request for the fork is answered. Without that, "not found" may only mean
+/// "not yet".
+pub async fn watch(client: &Client, fork: &BranchPath) -> Result<()> {
     hide_own_secrets()?;
     // `silt run` may have been killed already.
     let _ = std::io::stdout().write_all(b"\n");
-    tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await?;
-    Ok(())
+    let was_answered = tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await? > 0;
+    let deadline = Instant::now() + WATCHER_PATIENCE;
+    loop {
+        let Err(error) = client.delete_branch(&fork.tenant, &fork.branch).await else {
+            return Ok(());
+        };
+        let may_yet_come = error.kind() == ErrorKind::NotFound && !was_answered;
+        if !(may_yet_come || error.is_retryable()) || Instant::now() > deadline {
+            return Err(error);
+        }
+        tokio::time::sleep(WATCHER_PAUSE).await;
+    }
 }
 
 /// Runs the command to its end, passing on signals and keeping the fork alive.

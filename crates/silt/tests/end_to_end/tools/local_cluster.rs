@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 use std::process::Stdio;
+use std::time::Duration;
 
 use silt_testkit::{Cluster, Session, Signal, run, send_signal, until};
 use tokio::process::Command;
@@ -83,6 +84,38 @@ async fn run_removes_its_fork_even_when_killed() {
         assert!(!running.wait().await.unwrap().success());
         until("the fork is gone", async || branch_count(&cluster).await == 1).await;
     }
+}
+
+#[tokio::test]
+async fn the_watcher_of_a_killed_run_removes_a_fork_that_is_made_late() {
+    let cluster = Cluster::start().await;
+    cluster.silt("tenant create shop").await;
+    // Its input is closed, as if the run had been killed while it waited for its fork.
+    let mut watcher = cluster.command("branch delete --after-input shop/late");
+    let mut watcher = watcher.stdin(Stdio::null()).kill_on_drop(true).spawn().unwrap();
+    let early = tokio::time::timeout(Duration::from_secs(1), watcher.wait()).await;
+    assert!(early.is_err(), "the watcher has given up");
+    // The watcher may delete it before the answer is made.
+    cluster.try_silt("branch create shop/late").await;
+    assert!(watcher.wait().await.unwrap().success());
+    assert_eq!(branch_count(&cluster).await, 1);
+}
+
+#[tokio::test]
+async fn an_up_that_is_interrupted_at_once_fails_and_leaves_no_nodes() {
+    let dir = tempfile::tempdir().unwrap();
+    // `silt up` waits for this lock, so it hears of the signal just after it has started the nodes.
+    let plan = fs::File::open(dir.path()).unwrap();
+    plan.lock().unwrap();
+    let mut up = Command::new(Cluster::binary());
+    let mut up = up.args(["up", "--detach"]).env("SILT_DIR", dir.path()).spawn().unwrap();
+    until("it listens for signals", async || dir.path().join("run").exists()).await;
+    send_signal(up.id().unwrap(), Signal::INT);
+    plan.unlock().unwrap();
+    let status = up.wait().await.unwrap();
+    let left = traces_of(dir.path());
+    run(Command::new(Cluster::binary()).arg("down").env("SILT_DIR", dir.path())).await;
+    assert_eq!((status.code(), left), (Some(1), Vec::new()));
 }
 
 #[tokio::test]
