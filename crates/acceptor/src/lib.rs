@@ -9,7 +9,7 @@
 //! | `store` | timelines' state and log, checkpoints, space; no threads and no sockets |
 //! | `engine` | the threads that drive the store, with group commit |
 //! | `server` | connections and credentials |
-//! | `duties` | what it does unasked: marks, reports, offload, catch-up and repair |
+//! | `duties` | what it does unasked: marks, recovery, reports, offload, catch-up and repair |
 //!
 //! `docs/internals/acceptor.md` explains how they fit together.
 
@@ -70,14 +70,16 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
 async fn live(node: &Node, options: &Options, server: &Server) -> Result<()> {
     let (path, name, limit) =
         (node.dir().join(STORE_DIRECTORY), node.name(), options.log_disk_limit);
+    let directory = node.dir().to_owned();
     let key = MarkKey::new(node.secrets().derive_for_role(b"marks"));
     let engine = blocking(move || {
         let disk = Arc::new(Directory::open(&path).context(path.display())?);
         let unix_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         let (store, committer, reclaimer) = Store::open(disk, name, key, limit, unix_time)?;
-        Engine::start(store, committer, reclaimer)
+        let may_be_old = store.consult_boot_witness(&directory)?;
+        Ok((Engine::start(store, committer, reclaimer)?, may_be_old))
     });
-    let engine = engine.await?;
+    let (engine, may_be_old) = engine.await?;
     // The threads must not outlive this future, even if it is dropped.
     let _halt = engine.halt_on_drop();
     let duties = Duties::new(node, options, &engine);
@@ -87,11 +89,18 @@ async fn live(node: &Node, options: &Options, server: &Server) -> Result<()> {
         duties.prove_disk_is_current().await?;
         let member = engine.store.member();
         server.answer_from(&engine);
-        node.update_status(|status| status.incarnation = Some(member.incarnation));
-        node.announce_serving(true);
-        tracing::info!(incarnation = %member.incarnation, "serving");
         let voting = async { duties.hear_catalog().await.map(|()| server.vote_from(&engine)) };
-        tokio::try_join!(voting, duties.run()).map(drop)
+        let working = async {
+            if may_be_old {
+                tracing::info!("nothing proves this disk current, so it must hear its peers");
+                duties.hear_running_peers().await;
+            }
+            node.update_status(|status| status.incarnation = Some(member.incarnation));
+            node.announce_serving(true);
+            tracing::info!(incarnation = %member.incarnation, "serving");
+            duties.run().await
+        };
+        tokio::try_join!(voting, working).map(drop)
     };
     tokio::select! {
         Err(error) = serving => engine.fail(error),

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use silt_base::{Generation, Lsn, Member, Membership, Term, planted};
 
 use crate::{
-    Action, Fate, Intent, Outcome, RUN_BYTES_MAX, Reply, Request, Room, Status, TermHistory,
-    WRITER_SILENCE,
+    Action, Fate, Intent, Outcome, RUN_BYTES_MAX, Reply, Request, Room, Standing, Status,
+    TermHistory, WRITER_SILENCE,
 };
 
 /// All that an acceptor keeps of one timeline, apart from the log's bytes. The default is a
@@ -146,6 +146,14 @@ impl Acceptor {
         self.fate
     }
 
+    pub(crate) fn promised(&self) -> Term {
+        self.promised
+    }
+
+    pub(crate) fn history(&self) -> &TermHistory {
+        &self.history
+    }
+
     /// Where the timeline's log begins.
     pub fn start(&self) -> Lsn {
         self.start
@@ -172,6 +180,7 @@ impl Acceptor {
             end: self.end,
             silence: surroundings.silence,
             room: surroundings.room,
+            standing: Standing::default(),
         }
     }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use silt_base::{Lsn, Term};
 
 /// How advanced a log is. The greater of two reaches holds all that is committed in the other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Reach {
     /// The last term that starts at or before `end`.
     pub term: Term,
@@ -45,9 +45,11 @@ impl TermHistory {
         Reach { term: last.map_or(Term(0), |&(term, _)| term), end }
     }
 
-    /// A reach that all forgotten terms lie below.
-    pub(crate) fn forgotten(&self) -> Option<Reach> {
-        self.0.first().map(|&(term, end)| Reach { term, end })
+    /// Like [`Self::reach`], but a log that was cut back for sharing no term with this history may
+    /// have held commits up to where the history begins.
+    pub(crate) fn once_reached(&self, end: Lsn) -> Reach {
+        let forgotten = self.0.first().map(|&(term, end)| Reach { term, end });
+        forgotten.filter(|forgotten| forgotten.end > end).unwrap_or(self.reach(end))
     }
 
     /// The history of a writer that wins `term` and continues this log from `end`.

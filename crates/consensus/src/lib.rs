@@ -10,12 +10,14 @@ mod history;
 mod message;
 pub mod quorum;
 pub mod reconfiguration;
+mod recovery;
 mod rollback;
 
 pub use acceptor::{Acceptor, Head, Record, Step, Surroundings};
 pub use client::{Client, Conclusion, Errand, Goal, Proposer};
 pub use history::{Reach, TermHistory};
 pub use message::{Action, Fate, Intent, Outcome, Reply, Request, RequestId, Room, Status};
+pub use recovery::{Doubt, Epoch, Recovery, Standing, Testimony, Trust};
 pub use rollback::{Boot, Mark, Marks};
 
 /// The longest run that an acceptor takes.

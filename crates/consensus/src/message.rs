@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use silt_base::{Lsn, Member, Membership, Term};
 
-use crate::{Mark, Reach, TermHistory};
+use crate::{Mark, Reach, Standing, TermHistory};
 
 /// Numbers one client's requests in the order sent, so a reply shows how recent it is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -131,6 +131,8 @@ pub struct Status {
     /// How long ago a writer was last heard.
     pub silence: Duration,
     pub room: Room,
+    /// The server sets it, with [`crate::Doubt::qualify`].
+    pub standing: Standing,
 }
 
 impl Status {

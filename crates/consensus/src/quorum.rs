@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use silt_base::{Lsn, Member, Membership, Term, planted};
 
-use crate::{Fate, Reach, Status, TermHistory};
+use crate::{Fate, Reach, Status, TermHistory, Trust};
 
 pub type Statuses = BTreeMap<Member, Status>;
 
@@ -36,17 +36,68 @@ fn majority_value<V: Ord + Copy>(members: &[Member], value: impl Fn(&Member) -> 
     values.get(members.len() / 2).copied()
 }
 
+/// How far `member`'s status can be relied on. One from before a start that another status knows of
+/// may show what the disk has lost since.
+pub fn trust(statuses: &Statuses, member: &Member) -> Trust {
+    let Some(Status { standing, .. }) = statuses.get(member) else { return Trust::Suspect };
+    let mut known = statuses.values().flat_map(|other| &other.standing.epochs);
+    let is_outdated = known.any(|(peer, epoch)| peer == member && *epoch > standing.epoch);
+    match is_outdated && !planted::is_on("answer-outlives-its-disk") {
+        true => Trust::Suspect,
+        false => standing.trust,
+    }
+}
+
 /// The greatest value that a quorum reaches. A member without a value reaches none.
+///
+/// Of each list, a quorum is a majority whose disks are current, or else all of it: old disks are a
+/// minority, so a majority of all is current even if nobody knows which.
 pub(crate) fn quorum_value<V: Ord + Copy>(
     membership: &Membership,
+    statuses: &Statuses,
     value: impl Fn(&Member) -> Option<V>,
 ) -> Option<V> {
-    lists(membership).map(|members| majority_value(members, &value).flatten()).min().flatten()
+    let value_if =
+        |least, member: &Member| value(member).filter(|_| trust(statuses, member) >= least);
+    let of_list = |members: &Vec<Member>| {
+        let of_all = members.iter().map(|member| value_if(Trust::Behind, member)).min();
+        majority_value(members, |member| value_if(Trust::Current, member)).max(of_all).flatten()
+    };
+    lists(membership).map(of_list).min().flatten()
+}
+
+/// Whether those that have a status and for which `agrees` holds form a quorum.
+pub fn is_reached(
+    membership: &Membership,
+    statuses: &Statuses,
+    agrees: impl Fn(&Member) -> bool,
+) -> bool {
+    quorum_value(membership, statuses, |member| agrees(member).then_some(())).is_some()
+}
+
+/// What to add to an error about a missing quorum: which acceptors answer and do not count, if it
+/// lacks only them.
+pub fn explain_suspects(membership: &Membership, statuses: &Statuses) -> String {
+    let answers = |member: &Member| statuses.contains_key(member);
+    if !membership.is_quorum(answers) || is_reached(membership, statuses, |_| true) {
+        return String::new();
+    }
+    let names = |is_named: &dyn Fn(&Member) -> bool| {
+        let named = membership.everyone().filter(is_named);
+        Vec::from_iter(named.map(|member| member.node.to_string())).join(" and ")
+    };
+    let suspects = names(&|member| answers(member) && trust(statuses, member) < Trust::Current);
+    let awaited = Some(names(&|member| !answers(member))).filter(|silent| !silent.is_empty());
+    format!(
+        "; {suspects} may have started on an old copy of a disk, and must first catch up with {}; \
+         if that cannot be, see `silt node vouch`",
+        awaited.as_deref().unwrap_or("the others")
+    )
 }
 
 /// The election rule: once a quorum has voted for `term`, continue the most advanced voter's log.
 pub fn mandate(membership: &Membership, term: Term, votes: &Statuses) -> Option<Mandate> {
-    if !membership.is_quorum(|member| votes.contains_key(member)) {
+    if !is_reached(membership, votes, |_| true) {
         return None;
     }
     let donor = votes.values().max_by_key(|vote| match planted::is_on("donor-by-term") {
@@ -72,7 +123,7 @@ pub fn committed_in(membership: &Membership, term: Term, statuses: &Statuses) ->
     if planted::is_on("one-acceptor-commits") {
         return membership.members.iter().filter_map(end_of).max();
     }
-    quorum_value(membership, end_of)
+    quorum_value(membership, statuses, end_of)
 }
 
 /// The highest position known to be committed, by the commit rule or on any member's word.
@@ -88,21 +139,23 @@ pub fn saved(membership: &Membership, statuses: &Statuses) -> Option<Saved> {
 /// A position that nothing committed before the statuses were asked for lies beyond.
 ///
 /// A commit is on a majority, so it is at most what a majority reaches, supposing the worst of the
-/// silent. In a joint membership either list may have committed alone: the members before it, and
-/// the successors after it, for a client that knows more than the acceptors have been told.
+/// silent and of disks that may be old. In a joint membership either list may have committed alone:
+/// the members before it, and the successors after it, for a client that knows more than the
+/// acceptors have been told.
 pub fn ceiling(membership: &Membership, statuses: &Statuses) -> Option<Lsn> {
     const UNKNOWN: Reach = Reach { term: Term(u64::MAX), end: Lsn::MAX };
-    if !membership.is_quorum(|member| statuses.contains_key(member)) {
+    if !is_reached(membership, statuses, |_| true) {
         return None;
     }
-    // A member that was cut back for sharing no term with a history may have held commits up to
-    // where that history begins.
-    let once_reached = |status: &Status| {
-        let cut_off = status.history.forgotten().filter(|forgotten| forgotten.end > status.end);
-        cut_off.unwrap_or(status.reach())
+    let reach_if = |least, member: &Member| {
+        let status = statuses.get(member).filter(|_| trust(statuses, member) >= least);
+        status.map_or(UNKNOWN, |status| status.history.once_reached(status.end))
     };
-    let reach = |member: &Member| statuses.get(member).map_or(UNKNOWN, once_reached);
-    Some(lists(membership).filter_map(|members| majority_value(members, reach)).max()?.end)
+    let of_list = |members: &Vec<Member>| {
+        let of_all = members.iter().map(|member| reach_if(Trust::Behind, member)).max();
+        majority_value(members, |member| reach_if(Trust::Current, member)).min(of_all)
+    };
+    Some(lists(membership).filter_map(of_list).max()?.end)
 }
 
 /// The hand-over rule: whether the successors can do without the members.
@@ -112,7 +165,7 @@ pub fn ceiling(membership: &Membership, statuses: &Statuses) -> Option<Lsn> {
 /// there has both the log and a promise as high as any that the members can elect alone.
 pub fn is_handed_over(membership: &Membership, ceiling: Lsn, statuses: &Statuses) -> bool {
     statuses.values().map(|status| status.history.term()).any(|term| {
-        membership.is_quorum(|member| {
+        is_reached(membership, statuses, |member| {
             statuses.get(member).is_some_and(|status| status.is_level(term, ceiling))
         })
     })

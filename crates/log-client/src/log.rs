@@ -10,8 +10,9 @@ use silt_base::{
     Context, Error, ErrorKind, Lsn, Member, Membership, NodeName, Result, TenantId, TimelineId,
     TimelineSpec,
 };
+use silt_consensus::quorum::{self, Statuses};
 use silt_consensus::{
-    Action, Client, Conclusion, Errand, Fate, Goal, Outcome, Reply, Request, Room,
+    Action, Client, Conclusion, Errand, Fate, Goal, Outcome, Reply, Request, Room, Trust,
 };
 use silt_objects::Objects;
 use silt_wire::Dialer;
@@ -185,21 +186,25 @@ impl Log {
             tokio::time::sleep(OUTAGE_PAUSE).await;
             let Some(membership) = self.membership() else { continue };
             let mut replies = self.poll_everyone(&membership);
-            let mut heard = Vec::new();
-            while !membership.is_quorum(|member| heard.contains(member))
+            let mut heard = Statuses::new();
+            while !quorum::is_reached(&membership, &heard, |_| true)
                 && let Some(reply) = replies.next().await
             {
                 let Some(Reply { from, status, .. }) = reply else { continue };
-                heard.push(from);
                 saved = saved.max(Some(status.commit));
                 if self.learn(&status.membership) {
                     heard_at = now();
                 }
+                heard.insert(from, status);
             }
-            if membership.is_quorum(|member| heard.contains(member)) {
+            if quorum::is_reached(&membership, &heard, |_| true) {
                 heard_at = now();
             } else if now() >= heard_at + patience {
-                return no_majority(patience, saved);
+                return no_majority(
+                    patience,
+                    saved,
+                    &quorum::explain_suspects(&membership, &heard),
+                );
             }
         }
     }
@@ -224,7 +229,9 @@ impl Log {
         let Some(membership) = self.membership() else { return true };
         let replies = self.poll_everyone(&membership);
         let replies = Vec::from_iter(replies.collect::<Vec<_>>().await.into_iter().flatten());
-        let is_blank = |reply: &Reply| reply.status.membership.members.is_empty();
+        let is_blank = |Reply { status, .. }: &Reply| {
+            status.membership.members.is_empty() && status.standing.trust > Trust::Suspect
+        };
         replies.iter().any(|reply| reply.status.fate == Fate::Deleted)
             || membership
                 .is_quorum(|it| replies.iter().any(|reply| reply.from == *it && is_blank(reply)))
@@ -343,10 +350,10 @@ impl Log {
     }
 }
 
-fn no_majority(patience: Duration, saved: Option<Lsn>) -> Error {
+fn no_majority(patience: Duration, saved: Option<Lsn>, suspects: &str) -> Error {
     let known = match saved {
         Some(saved) => format!("the last position known to be saved is {saved}"),
         None => "no acceptor says how far the log is saved".to_owned(),
     };
-    Error::unavailable(format_args!("no majority of acceptors for {patience:?}; {known}"))
+    Error::unavailable(format_args!("no majority of acceptors for {patience:?}; {known}{suspects}"))
 }

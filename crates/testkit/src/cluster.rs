@@ -13,6 +13,7 @@ use silt_base::Lsn;
 use tempfile::TempDir;
 use tokio::process::Command;
 
+use crate::files::forget_boot;
 use crate::{
     Etcd, Outcome, S3, Session, files_under, own_loopback, postgres_program, run, send_signal,
     until,
@@ -222,6 +223,12 @@ impl Cluster {
         self.silt(&format!("node stop {node} --kill")).await;
     }
 
+    /// Kills an acceptor, and takes away what it keeps in its machine's memory.
+    pub async fn switch_off(&self, node: &str) {
+        self.kill_node(node).await;
+        forget_boot(&self.dir_of(node));
+    }
+
     pub async fn start_node(&self, node: &str) {
         self.silt(&format!("node start {node}")).await;
     }
@@ -272,5 +279,6 @@ impl Drop for Cluster {
         }
         // Waiting closes the janitor's input first.
         let _ = self.janitor.wait();
+        forget_boot(self.dir());
     }
 }

@@ -14,3 +14,14 @@ pub fn files_under(path: &Path) -> Vec<PathBuf> {
 pub fn bytes_under(path: &Path) -> u64 {
     files_under(path).iter().filter_map(|file| Some(file.metadata().ok()?.len())).sum()
 }
+
+/// Removes the boot witnesses of the acceptors at or below `dir`, as a restart of the machine does.
+pub(crate) fn forget_boot(dir: &Path) {
+    let place = dir.to_string_lossy();
+    let place = &place[place.rfind("silt-test-").expect("it is in a test's cluster")..];
+    let place = place.replace(|it: char| !it.is_ascii_alphanumeric(), "-");
+    let files = std::fs::read_dir("/dev/shm").into_iter().flatten().flatten();
+    for file in files.filter(|file| file.file_name().to_string_lossy().contains(&place)) {
+        std::fs::remove_file(file.path()).ok();
+    }
+}

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use futures::{StreamExt, stream};
 use silt_base::{Generation, Lsn, Result};
 use silt_consensus::{Reach, WRITER_SILENCE};
-use silt_log_client::Acceptors;
+use silt_log_client::{Acceptors, Log};
 use tokio::time::sleep;
 
 use super::Duties;
@@ -43,17 +43,19 @@ impl Duties {
                     doubtful.push(holding);
                 }
             }
-            let attempts = stream::iter(doubtful).map(|holding| catch_up(&acceptors, holding));
+            let attempts = stream::iter(doubtful).map(async |holding| {
+                let log = acceptors.log(holding.id.tenant, &holding.spec());
+                let is_level = self.catch_up(holding.id, &log).await.ok()?;
+                is_level.then(|| (holding.id, sighting(&holding)))
+            });
             let results: Vec<_> = attempts.buffer_unordered(TIMELINES_AT_ONCE).collect().await;
             level.extend(results.into_iter().flatten());
         }
     }
-}
 
-async fn catch_up(acceptors: &Acceptors, holding: Holding) -> Option<(LogId, Sighting)> {
-    let id = holding.id;
-    let result = acceptors.log(id.tenant, &holding.spec()).with_patience(PATIENCE).catch_up().await;
-    let is_level =
-        result.inspect_err(|error| tracing::debug!(%error, %id.timeline, "cannot catch up"));
-    is_level.ok()?.then(|| (id, sighting(&holding)))
+    /// Says whether every member is level afterwards.
+    pub(super) async fn catch_up(&self, id: LogId, log: &Log) -> Result<bool> {
+        let is_level = log.clone().with_patience(PATIENCE).catch_up().await;
+        is_level.inspect_err(|error| tracing::debug!(%error, %id.timeline, "cannot catch up"))
+    }
 }

@@ -145,7 +145,7 @@ impl Duties {
     ///
     /// The peer may be an old copy that started while we were down. Our evidence against it lasts
     /// only until we serve again, since clients then show us its newer marks.
-    async fn compare_marks(&self, peer: NodeName) -> Result<bool> {
+    pub(super) async fn compare_marks(&self, peer: NodeName) -> Result<bool> {
         let client = log::Client::new(self.node.dialer(), peer).with_timeout(PEER_TIMEOUT);
         let show = async {
             match self.engine.store.witnessed(peer) {

@@ -1,8 +1,9 @@
-//! What an acceptor does unasked. No duty looks at a timeline that holds no log.
+//! What an acceptor does unasked. Only recovery looks at a timeline that holds no log.
 
 mod catch_up;
 mod marks;
 mod offload;
+mod recovery;
 mod repair;
 mod reports;
 
@@ -34,6 +35,8 @@ impl Duties {
             result = self.report_marks() => result,
             result = self.hear_late_peers() => result,
             result = self.repair_damage() => result,
+            result = self.pay_debts() => result,
+            never = self.hear_peers() => never,
             never = self.report_logs() => never,
             never = self.offload_when_cramped() => never,
             never = self.catch_up_laggards() => never,

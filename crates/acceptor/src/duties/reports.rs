@@ -168,7 +168,7 @@ impl Duties {
                 ("disk_limit_bytes", space.limit),
                 ("upload_lag_bytes", log_bytes),
             ];
-            status.figures = figures.map(|(name, figure)| (name.to_owned(), figure)).into();
+            status.figures.extend(figures.map(|(name, figure)| (name.to_owned(), figure)));
         });
     }
 }

@@ -54,9 +54,9 @@ fn leaves_room_for_fencing(action: &Action) -> bool {
 
 /// Whether a request must wait until the catalog has been asked if the disk is an old copy.
 ///
-/// A peer's word is too little for deciding where a log ends: it may be the very one that missed
-/// the lost commits. A live writer need not wait, since it knows its log and carries marks of its
-/// own. Nobody else has work that could go on without the catalog.
+/// One old disk catches up with its peers, but if most are old, only the catalog can tell. A live
+/// writer need not wait, since it knows its log and carries marks of its own. Nobody else has work
+/// that could go on without the catalog.
 pub fn needs_the_catalog(caller: &Principal, envelope: &Envelope) -> bool {
     match envelope.request.action {
         Action::Vote { intent, .. } => !matches!(intent, Intent::Continue { .. }),

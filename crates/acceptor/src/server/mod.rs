@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use silt_base::{Error, Lsn, Member, Result, TenantId, TimelineId};
-use silt_consensus::{Action, BATCH_BYTES, Fate, Mark, Outcome, RUN_BYTES_MAX, Reply};
-use silt_wire::protocol::log::{self, Envelope, Excerpt};
+use silt_consensus::{Action, BATCH_BYTES, Epoch, Fate, Mark, Outcome, RUN_BYTES_MAX, Reply};
+use silt_wire::protocol::log::{self, Envelope, Excerpt, Greeting, Testimonies};
 use silt_wire::transport::lanes::Lanes;
 use silt_wire::{Incoming, Node, Principal, Role};
 use tokio::runtime::Handle;
@@ -20,7 +20,7 @@ use tokio::time::{timeout, timeout_at};
 use tokio_util::task::TaskTracker;
 
 use self::limits::{Budget, Connections, weight};
-use crate::engine::{Engine, Submitted};
+use crate::engine::{Engine, Submitted, blocking};
 use crate::store::{Answer, LogId, Task};
 
 /// How long a request waits for a starting acceptor.
@@ -176,6 +176,38 @@ impl log::Service for Calls {
         }
     }
 
+    async fn greet(&self, caller: &Principal, peer: Member, epoch: Epoch) -> Result<Greeting> {
+        caller.require(&[Role::Acceptor])?;
+        let engine = running(&self.server.trusted).await?;
+        let your_epoch = engine.check(engine.store.note_epoch(peer, epoch))?;
+        Ok(Greeting { member: engine.store.member(), own_epoch: engine.store.epoch(), your_epoch })
+    }
+
+    async fn testify(
+        &self,
+        caller: &Principal,
+        member: Member,
+        suspect: Member,
+        tenant: TenantId,
+        timeline: TimelineId,
+    ) -> Result<Testimonies> {
+        caller.require(&[Role::Acceptor])?;
+        let engine = running_as(&self.server.trusted, member).await?;
+        let store = engine.store.clone();
+        let page = blocking(move || store.testify(suspect, LogId { tenant, timeline })).await;
+        let page = engine.check(page)?;
+        let testimonies = page.testimonies.into_iter().map(|(id, it)| (id.tenant, id.timeline, it));
+        let next = page.next.map(|id| (id.tenant, id.timeline));
+        Ok(Testimonies { testimonies: testimonies.collect(), next })
+    }
+
+    async fn vouch(&self, caller: &Principal, member: Member) -> Result<()> {
+        caller.require(&[Role::Controller])?;
+        let engine = running_as(&self.server.confirmed, member).await?;
+        tracing::warn!("an operator vouches that this disk is no old copy");
+        engine.check(engine.store.vouch())
+    }
+
     async fn mark_of(&self, caller: &Principal, member: Member) -> Result<Option<Mark>> {
         caller.require(&[Role::Acceptor])?;
         let engine = running(&self.server.witness).await?;
@@ -206,6 +238,11 @@ async fn running(slot: &watch::Sender<Option<Arc<Engine>>>) -> Result<Arc<Engine
     engine.ok_or_else(|| {
         Error::unavailable("the acceptor has not confirmed that its disk is current")
     })
+}
+
+async fn running_as(slot: &watch::Sender<Option<Arc<Engine>>>, me: Member) -> Result<Arc<Engine>> {
+    let engine = Some(running(slot).await?).filter(|engine| engine.store.member() == me);
+    engine.ok_or_else(|| Error::conflict(format_args!("{} is on another disk by now", me.node)))
 }
 
 /// Starts on a request, unless it proves that the disk is an old copy.

@@ -9,7 +9,7 @@ use silt_base::{Error, ErrorKind, Lsn, NodeName, Result, Term};
 use silt_consensus::{Action, BATCH_BYTES, Head, Mark, Outcome, Record, Reply, Request, Room};
 
 use super::entry::Entry;
-use super::{Draft, LogId, Reading, Store, stamped};
+use super::{Draft, LogId, Reading, Store};
 use crate::journal::{Address, Batch, Journal};
 use crate::metrics::METRICS;
 
@@ -120,7 +120,9 @@ impl Committer {
         self.write_and_publish(now)?;
         let mark = self.store.mark();
         let answer = |(id, staged): (LogId, Option<Staged>)| match staged {
-            Some(Staged { reply, fetch }) => self.answer(id, stamped(reply, mark), fetch, now),
+            Some(Staged { reply, fetch }) => {
+                self.answer(id, self.store.stamped(reply, mark), fetch, now)
+            }
             None => Ok(Answer::default()),
         };
         staged.into_iter().map(answer).collect()
@@ -169,7 +171,7 @@ impl Committer {
         if request.from_writer && !draft.takes_uncommitted {
             surroundings.room = Room::Full;
         }
-        let step = draft.acceptor.handle(request, &surroundings);
+        let step = draft.handle(request, &surroundings);
         for record in step.records {
             let bytes = if matches!(record, Record::Append { .. }) { &step.bytes[..] } else { &[] };
             self.push(&Entry::Record { id, record, bytes });
@@ -239,6 +241,9 @@ impl Committer {
             tables.apply(entry, span, now)?;
         }
         tables.summary.position = self.journal.end();
+        if let Some(witness) = tables.boot_witness.as_ref().filter(|_| self.needs_sync) {
+            witness.advance(tables.summary.identity.sequence())?;
+        }
         for (&id, _) in self.drafts.iter().filter(|(_, draft)| draft.heard_writer) {
             tables.resident(id, now)?.heard_writer = Some(now);
         }
@@ -266,7 +271,7 @@ impl Committer {
         // A later task of the same batch may have cut or trimmed what was asked for.
         let is_intact = status.history == reply.status.history && !reading.is_empty();
         if !is_intact {
-            (reply.outcome, reply.status) = (Outcome::Refused, status);
+            reply.outcome = Outcome::Refused;
         }
         Ok(Answer { reply: Some(reply), fetched: is_intact.then_some(reading) })
     }

@@ -57,6 +57,11 @@ impl Identity {
         self.sequence
     }
 
+    /// Whether the disk held `sequence` when this process found it, whatever the clock has done.
+    pub(super) fn started_with(&self, sequence: u64) -> bool {
+        self.boots.back().is_some_and(|jump| sequence <= jump.from) && !self.has_lost(sequence)
+    }
+
     pub(super) fn has_lost(&self, sequence: u64) -> bool {
         if planted::is_on("old-disk-votes") {
             return false;

@@ -101,11 +101,22 @@ impl Index {
         let keys: Vec<Key> = self.read(|reading| {
             reading.open_table(HOLDING)?.iter()?.map(|row| Ok(row?.0.value())).collect()
         })?;
-        let load = |(tenant, timeline)| {
-            let id = LogId { tenant: TenantId(tenant), timeline: TimelineId(timeline) };
+        let load = |key| {
+            let id = log_id(key);
             Ok((id, self.get(id)?.ok_or_else(|| Error::damaged("the index lacks a timeline"))?))
         };
         keys.into_iter().map(load).collect()
+    }
+
+    /// At most `count` timelines in order, beginning with `from`.
+    pub fn timelines_from(&self, from: LogId, count: usize) -> Result<Vec<(LogId, Timeline)>> {
+        let rows: Vec<(Key, Result<Timeline>)> = self.read(|reading| {
+            let table = reading.open_table(TIMELINES)?;
+            let rows = table.range(key(from)..)?.take(count);
+            rows.map(|row| Ok(row.map(|(key, value)| (key.value(), decode(value.value())))?))
+                .collect()
+        })?;
+        rows.into_iter().map(|(key, timeline)| Ok((log_id(key), timeline?))).collect()
     }
 
     /// Stores a checkpoint, all or nothing. `Busy` means that the disk is full.
@@ -209,14 +220,18 @@ fn key(id: LogId) -> Key {
     (id.tenant.0, id.timeline.0)
 }
 
+fn log_id((tenant, timeline): Key) -> LogId {
+    LogId { tenant: TenantId(tenant), timeline: TimelineId(timeline) }
+}
+
 /// Values carry a checksum, because the database checks its own only when it is opened.
-fn encode(value: &impl Serialize) -> Vec<u8> {
+pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
     let mut bytes = postcard::to_stdvec(value).expect("state is plain data");
     bytes.extend(checksum(&bytes).to_le_bytes());
     bytes
 }
 
-fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     let intact =
         bytes.split_last_chunk().filter(|(body, sum)| checksum(body).to_le_bytes() == **sum);
     let value = intact.and_then(|(body, _)| postcard::from_bytes(body).ok());

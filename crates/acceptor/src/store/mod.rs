@@ -6,6 +6,7 @@
 //! - The [`Reclaimer`] copies the tables into the [`Index`], which bounds replay, lets idle
 //!   timelines leave memory, and frees segments.
 
+mod boot_witness;
 mod committer;
 mod entry;
 mod extents;
@@ -13,6 +14,7 @@ mod identity;
 mod index;
 mod reading;
 mod reclaimer;
+mod recovery;
 mod room;
 mod tables;
 #[cfg(test)]
@@ -36,7 +38,9 @@ use silt_base::{
     Error, Incarnation, Lsn, Member, Membership, NodeName, Result, TenantId, TimelineId,
     TimelineSpec,
 };
-use silt_consensus::{Acceptor, Mark, Reply, Request, Status, Surroundings};
+use silt_consensus::{
+    Acceptor, Doubt, Epoch, Mark, Recovery, Reply, Request, Status, Step, Surroundings,
+};
 use tables::{Resident, Tables};
 use tokio::sync::watch;
 
@@ -81,6 +85,18 @@ struct Draft {
     /// Whether its writer is still below the limits on log that is not committed.
     takes_uncommitted: bool,
     heard_writer: bool,
+    doubt: Doubt,
+}
+
+impl Draft {
+    fn handle(&mut self, request: Request, surroundings: &Surroundings) -> Step {
+        let asked = request.membership.clone();
+        let mut step = self.acceptor.handle(request, surroundings);
+        if let Some(reply) = &mut step.reply {
+            self.doubt.qualify(&mut reply.status, surroundings.me, &self.acceptor, &asked);
+        }
+        step
+    }
 }
 
 pub struct Store {
@@ -130,6 +146,10 @@ impl Store {
             segments,
         });
         let committer = Committer::start(store.clone(), journal, unix_time)?;
+        if !is_new {
+            let epoch = Epoch(store.mark().sequence);
+            store.tables.lock().recovery = Recovery::suspect(epoch);
+        }
         Ok((store.clone(), committer, Reclaimer::new(store, unix_time)))
     }
 
@@ -174,10 +194,17 @@ impl Store {
 
     /// Answers a request that changes nothing, without waiting for the committer.
     pub fn poll(&self, id: LogId, request: Request, now: Instant) -> Result<Option<Reply>> {
-        let Draft { mut acceptor, surroundings, .. } = self.draft(id, now)?;
-        let step = acceptor.handle(request, &surroundings);
+        let mut draft = self.draft(id, now)?;
+        let step = draft.handle(request, &{ draft.surroundings });
         assert!(step.records.is_empty(), "a poll changes nothing");
-        Ok(step.reply.map(|reply| stamped(reply, self.mark())))
+        Ok(step.reply.map(|reply| self.stamped(reply, self.mark())))
+    }
+
+    /// Completes a reply that is about to leave.
+    fn stamped(&self, mut reply: Reply, mark: Mark) -> Reply {
+        let status = &mut reply.status;
+        status.standing.epochs = self.tables.lock().recovery.epochs_in(&status.membership);
+        Reply { sequence: mark.sequence, proof: mark.proof, ..reply }
     }
 
     /// A timeline's durable membership, if it has been heard of.
@@ -220,7 +247,7 @@ impl Store {
 
     fn draft(&self, id: LogId, now: Instant) -> Result<Draft> {
         let (space, mut tables) = (self.space(), self.tables.lock());
-        let tenant = tables.usage_of(id.tenant);
+        let (tenant, doubt) = (tables.usage_of(id.tenant), tables.recovery.doubt(id));
         let resident = tables.resident(id, now)?;
         let own = resident.timeline.usage();
         Ok(Draft {
@@ -228,6 +255,7 @@ impl Store {
             surroundings: self.surroundings(resident, space, tenant.held, now),
             takes_uncommitted: space.takes_uncommitted(own.uncommitted, tenant.uncommitted),
             heard_writer: false,
+            doubt,
         })
     }
 
@@ -251,8 +279,4 @@ fn create(disk: &Arc<dyn Disk>, node: NodeName, limit: u64) -> Result<()> {
     let summary =
         Summary { layout, identity, position: Default::default(), witnessed: Default::default() };
     Index::create(disk, &summary)
-}
-
-fn stamped(reply: Reply, mark: Mark) -> Reply {
-    Reply { sequence: mark.sequence, proof: mark.proof, ..reply }
 }

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use silt_base::{Result, TenantId};
-use silt_consensus::{Mark, Record, WRITER_SILENCE};
+use silt_consensus::{Acceptor, Mark, Record, Recovery, WRITER_SILENCE};
 use tokio::sync::watch;
 
 use super::LogId;
+use super::boot_witness::BootWitness;
 use super::entry::Entry;
 use super::extents::Extent;
 use super::index::{Index, Summary};
@@ -43,6 +44,9 @@ pub struct Tables {
     pub summary: Summary,
     /// The timelines that differ from the index.
     pub changed: BTreeSet<LogId>,
+    /// Under the same lock as the timelines, since it says how far they can be trusted.
+    pub recovery: Recovery<LogId>,
+    pub boot_witness: Option<BootWitness>,
     residents: HashMap<LogId, Box<Resident>>,
     usage: HashMap<TenantId, Usage>,
     index: Arc<Index>,
@@ -55,7 +59,8 @@ impl Tables {
             usage.entry(id.tenant).or_default().replace(Usage::default(), timeline.usage());
             residents.insert(id, Resident::new(timeline, now));
         }
-        Ok(Self { summary, changed: BTreeSet::new(), residents, usage, index })
+        let (changed, recovery, boot_witness) = Default::default();
+        Ok(Self { summary, changed, recovery, boot_witness, residents, usage, index })
     }
 
     pub fn residents(&self) -> impl Iterator<Item = (&LogId, &Resident)> {
@@ -76,6 +81,14 @@ impl Tables {
         };
         resident.used = now;
         Ok(resident)
+    }
+
+    /// A timeline's state, without bringing it into memory.
+    pub fn acceptor(&self, id: LogId) -> Result<Acceptor> {
+        match self.residents.get(&id) {
+            Some(resident) => Ok(resident.timeline.acceptor.clone()),
+            None => Ok(self.index.get(id)?.unwrap_or_default().acceptor),
+        }
     }
 
     /// Takes in one entry, which lies at `span` in the journal.

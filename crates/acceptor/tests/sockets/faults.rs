@@ -1,23 +1,14 @@
 //! Acceptors that are down, or come back with an empty, old or damaged disk.
 
 use std::fs;
-use std::path::Path;
 use std::time::Duration;
 
 use silt_base::ErrorKind;
 use silt_consensus::{Action, Mark, Outcome};
 
-use crate::group::{Group, NOWHERE, START, Timeline, until};
+use crate::group::{Group, NOWHERE, START, until};
 
 const LIMIT: u64 = 256 << 20;
-
-fn copy_directory(from: &Path, to: &Path) {
-    fs::remove_dir_all(to).ok();
-    fs::create_dir(to).unwrap();
-    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
-        fs::copy(entry.path(), to.join(entry.file_name())).unwrap();
-    }
-}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_waiting_reader_gets_each_commit_and_runs_of_any_size_survive_a_restart() {
@@ -36,7 +27,7 @@ async fn a_waiting_reader_gets_each_commit_and_runs_of_any_size_survive_a_restar
     for index in 0..3 {
         group.stop_node(index).await;
     }
-    // Two that restart together vouch for each other, and carry on without the third.
+    // Two whose processes restart together carry on without the third.
     (0..2).for_each(|index| group.start_node(index));
     timeline.write(3, 10).await;
     group.check(&timeline).await;
@@ -76,26 +67,9 @@ async fn an_empty_disk_answers_for_no_old_member() {
     group.check(&timeline).await;
 }
 
-/// Nodes 0 and 1 have saved writes that node 2 missed, and node 0's disk has then gone back to
-/// before them. Only node 1 is running.
-async fn group_with_an_old_disk_and_a_laggard() -> (Group, Timeline) {
-    let mut group = Group::start(LIMIT).await;
-    let mut timeline = group.timeline();
-    timeline.write(5, 1000).await;
-    group.stop_node(2).await;
-    group.stop_node(0).await;
-    let (journal, copy) = (group.journal_of(0), group.objects_dir().with_file_name("copy"));
-    copy_directory(&journal, &copy);
-    group.start_node(0);
-    timeline.write(5, 1000).await;
-    group.stop_node(0).await;
-    copy_directory(&copy, &journal);
-    (group, timeline)
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn an_old_disk_is_exposed_by_a_peer_before_it_answers() {
-    let (mut group, timeline) = group_with_an_old_disk_and_a_laggard().await;
+    let (mut group, timeline) = Group::with_an_old_disk_and_a_laggard(LIMIT).await;
     group.start_node(0);
     assert_ne!(group.member(0).await, group.members[0]);
     assert_eq!(group.poll(0, &timeline).await.unwrap().outcome, Outcome::Stranger);
@@ -105,7 +79,7 @@ async fn an_old_disk_is_exposed_by_a_peer_before_it_answers() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_old_disk_is_exposed_by_a_peer_that_starts_after_it() {
-    let (mut group, timeline) = group_with_an_old_disk_and_a_laggard().await;
+    let (mut group, timeline) = Group::with_an_old_disk_and_a_laggard(LIMIT).await;
     group.stop_node(1).await;
     // The old disk cannot ask, so the witness has to speak up.
     group.cut(0, 1);
@@ -120,7 +94,7 @@ async fn an_old_disk_is_exposed_by_a_peer_that_starts_after_it() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_old_disk_is_exposed_by_a_peer_that_was_out_of_reach_at_its_start() {
-    let (mut group, timeline) = group_with_an_old_disk_and_a_laggard().await;
+    let (mut group, timeline) = Group::with_an_old_disk_and_a_laggard(LIMIT).await;
     group.cut(0, 1);
     group.cut(1, 0);
     group.start_node(0);
@@ -137,14 +111,13 @@ async fn an_old_disk_that_no_peer_knows_of_is_exposed_by_a_client() {
     let mut group = Group::start(LIMIT).await;
     let (timeline, me) = (group.timeline(), group.members[0]);
     group.stop_node(0).await;
-    let (journal, copy) = (group.journal_of(0), group.objects_dir().with_file_name("copy"));
-    copy_directory(&journal, &copy);
+    group.copy_disk(0);
     group.start_node(0);
     group.member(0).await;
     let reply =
         group.calls(0).step(timeline.envelope(me, Action::Configure)).await.unwrap().unwrap();
     group.stop_node(0).await;
-    copy_directory(&copy, &journal);
+    group.restore_disk(0);
     group.start_node(0);
     assert_eq!(group.member(0).await, me);
 
@@ -162,7 +135,7 @@ async fn an_old_disk_that_no_peer_knows_of_is_exposed_by_a_client() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_old_disk_and_a_laggard_decide_nothing_before_the_catalog_is_heard() {
-    let (mut group, timeline) = group_with_an_old_disk_and_a_laggard().await;
+    let (mut group, timeline) = Group::with_an_old_disk_and_a_laggard(LIMIT).await;
     group.stop_node(1).await;
 
     // The laggard saw nothing of what was lost, so it vouches for the old disk.

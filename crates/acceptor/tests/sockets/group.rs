@@ -1,6 +1,7 @@
 //! Three acceptors in this process, each with its own port and directory.
 
-use std::path::PathBuf;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -59,6 +60,20 @@ pub async fn until(what: &str, mut holds: impl AsyncFnMut() -> bool) {
     }
 }
 
+fn copy_directory(from: &Path, to: &Path) {
+    fs::remove_dir_all(to).ok();
+    fs::create_dir(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), to.join(entry.file_name())).unwrap();
+    }
+}
+
+impl Drop for Group {
+    fn drop(&mut self) {
+        (0..3).for_each(|index| self.forget_boot(index));
+    }
+}
+
 impl Group {
     pub async fn start(log_disk_limit: u64) -> Self {
         let (root, secrets) =
@@ -85,6 +100,45 @@ impl Group {
             group.members.push(member);
         }
         group
+    }
+
+    /// Nodes 0 and 1 have saved writes that node 2 missed, and node 0's disk has then gone back to
+    /// before them. Only node 1 is running.
+    pub async fn with_an_old_disk_and_a_laggard(log_disk_limit: u64) -> (Self, Timeline) {
+        let mut group = Self::start(log_disk_limit).await;
+        let mut timeline = group.timeline();
+        timeline.write(5, 1000).await;
+        group.stop_node(2).await;
+        group.stop_node(0).await;
+        group.copy_disk(0);
+        group.start_node(0);
+        timeline.write(5, 1000).await;
+        group.stop_node(0).await;
+        group.restore_disk(0);
+        (group, timeline)
+    }
+
+    pub fn copy_disk(&self, index: usize) {
+        copy_directory(&self.journal_of(index), &self.root.path().join("copy"));
+    }
+
+    pub fn restore_disk(&self, index: usize) {
+        copy_directory(&self.root.path().join("copy"), &self.journal_of(index));
+    }
+
+    /// Removes a node's boot witness, as a restart of its machine does.
+    pub fn forget_boot(&self, index: usize) {
+        let place = format!("{}/{}", self.root.path().file_name().unwrap().display(), name(index));
+        let place = place.replace(|it: char| !it.is_ascii_alphanumeric(), "-");
+        let files = fs::read_dir("/dev/shm").into_iter().flatten().flatten();
+        for file in files.filter(|file| file.file_name().to_string_lossy().contains(&place)) {
+            fs::remove_file(file.path()).ok();
+        }
+    }
+
+    pub async fn switch_off(&mut self, index: usize) {
+        self.stop_node(index).await;
+        self.forget_boot(index);
     }
 
     pub fn journal_of(&self, index: usize) -> PathBuf {
@@ -192,6 +246,16 @@ impl Group {
     pub async fn status(&self, index: usize, timeline: &Timeline) -> Option<Status> {
         let reply = self.poll(index, timeline).await?;
         (reply.outcome == Outcome::Done).then_some(reply.status)
+    }
+
+    pub async fn status_once_up(&self, index: usize, timeline: &Timeline) -> Status {
+        let mut status = None;
+        until("the acceptor answers", async || {
+            status = self.status(index, timeline).await;
+            status.is_some()
+        })
+        .await;
+        status.unwrap()
     }
 
     /// Whether one acceptor alone serves exactly what was acknowledged.

@@ -6,4 +6,5 @@ mod faults;
 mod group;
 mod hostile;
 mod minority;
+mod recovery;
 mod space;

@@ -40,6 +40,11 @@ impl Client {
         self.call(Method::POST, &["nodes", node, "resume"], nothing).await
     }
 
+    /// Says that an acceptor's disk is no old copy, so that it counts without hearing its peers.
+    pub async fn vouch_for_node(&self, node: &str) -> Result<Node> {
+        self.call(Method::POST, &["nodes", node, "vouch"], nothing).await
+    }
+
     /// Forgets a node that is switched off and holds nothing.
     pub async fn remove_node(&self, node: &str) -> Result<()> {
         self.delete(&["nodes", node]).await

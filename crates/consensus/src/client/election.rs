@@ -6,7 +6,7 @@ use silt_base::{Member, Term};
 
 use super::peers::Peers;
 use crate::quorum::{self, Mandate, Statuses};
-use crate::{Action, Intent, Outcome, Reply, RequestId};
+use crate::{Action, Intent, Outcome, Reply, RequestId, Trust};
 
 /// Must be dropped when the membership changes.
 #[derive(Debug)]
@@ -38,10 +38,10 @@ impl Election {
         self.term
     }
 
-    /// Asks those that have not voted.
+    /// Asks those that have not voted, or whose vote may not count.
     pub fn canvass(&self, peers: &mut Peers) {
         for member in peers.everyone() {
-            if !self.votes.contains_key(&member) {
+            if quorum::trust(&self.votes, &member) < Trust::Current {
                 peers.send(member, Action::Vote { term: self.term, intent: self.intent });
             }
         }
@@ -64,6 +64,6 @@ impl Election {
     pub fn is_lost(&self, peers: &Peers) -> bool {
         let answered =
             |member: &Member| self.votes.contains_key(member) || self.taken.contains(member);
-        peers.membership().is_quorum(answered)
+        quorum::is_reached(peers.membership(), peers.statuses(), answered)
     }
 }

@@ -342,7 +342,7 @@ impl Errand {
             Goal::Head => self.is_head_proven(),
             Goal::HandOver => at_rest && self.is_handed_over(now),
             Goal::CatchUp => at_rest && self.election.is_none() && !self.wants_campaign(now),
-            Goal::Delete => membership.is_quorum(|member| {
+            Goal::Delete => quorum::is_reached(membership, statuses, |member| {
                 statuses.get(member).is_some_and(|status| status.fate == Fate::Deleted)
             }),
         };
@@ -356,8 +356,9 @@ impl Errand {
             _ => format!("the last position known to be saved is {}", self.saved.position),
         };
         if !self.peers.has_heard_quorum() {
+            let suspects = quorum::explain_suspects(self.membership(), self.peers.statuses());
             Error::unavailable(format_args!(
-                "no majority of acceptors ({heard} of {all} answer); {known}"
+                "no majority of acceptors ({heard} of {all} answer); {known}{suspects}"
             ))
         } else if self.awaits_room() {
             Error::busy(format_args!("the acceptors' disks are full; {known}"))

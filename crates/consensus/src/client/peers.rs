@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use silt_base::{Lsn, Member, Membership, Term};
 
-use crate::quorum::Statuses;
+use crate::quorum::{self, Statuses};
 use crate::{Action, Fate, Mark, Marks, Outcome, Reply, Request, RequestId};
 
 /// Invariant: `statuses` answer requests made under `membership`, and name no newer one. Counting
@@ -69,7 +69,7 @@ impl Peers {
     }
 
     pub fn has_heard_quorum(&self) -> bool {
-        self.membership.is_quorum(|member| self.statuses.contains_key(member))
+        quorum::is_reached(&self.membership, &self.statuses, |_| true)
     }
 
     pub fn has_heard_everyone(&self) -> bool {

@@ -9,6 +9,7 @@ use serde::Deserialize;
 use silt_api::{Done, Node, NodeRole, NodeState, Nodes};
 use silt_base::{Error, NodeName, Result};
 use silt_wire::Role;
+use silt_wire::protocol::log;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
@@ -25,6 +26,7 @@ pub fn routes() -> Routes {
         .routes(routes!(list_nodes))
         .routes(routes!(drain_node))
         .routes(routes!(resume_node))
+        .routes(routes!(vouch_for_node))
         .routes(routes!(remove_node))
 }
 
@@ -65,6 +67,26 @@ async fn resume_node(
     Path(named): Path<Named>,
 ) -> Reply<Node> {
     set_draining(&controller, &call, named.node.parse()?, false).await
+}
+
+/// Says that an acceptor's disk is no old copy, so that it counts without hearing its peers.
+///
+/// If that is untrue, commits that only it and a lost peer had are lost, and pages may be wrong.
+#[utoipa::path(post, path = "/v1/nodes/{node}/vouch", tag = "nodes", params(Named),
+    responses((status = OK, body = Node)))]
+async fn vouch_for_node(
+    State(controller): State<Shared>,
+    Operator(call): Operator,
+    Path(named): Path<Named>,
+) -> Reply<Node> {
+    let name = named.node.parse()?;
+    let node = controller.nodes.roster().get(name).cloned();
+    let Some((member, node)) = node.and_then(|node| Some((node.row.member()?, node))) else {
+        return Err(Error::not_found(format_args!("there is no acceptor {name}")).into());
+    };
+    audit(&controller, &call, "node.vouch", name).await?;
+    log::Client::new(controller.node.dialer(), name).vouch(member).await?;
+    Ok(Json(show(&controller, node).await?))
 }
 
 /// Forgets a node that is switched off and holds nothing.

@@ -30,6 +30,12 @@ pub enum Command {
     },
     /// Let a drained node take work again
     Resume { name: NodeName },
+    /// Say that an acceptor's disk is no old copy, when a peer that it waits for will not return
+    ///
+    /// After its machine restarts, an acceptor counts only once it has caught up with the other
+    /// acceptors of a branch. Vouch for it only if its disk was not restored from a snapshot or a
+    /// backup. If it was, commits are lost and pages may be wrong: stop it and use `silt rescue`
+    Vouch { name: NodeName },
     /// Forget a node that is switched off and holds nothing
     Remove { name: NodeName },
 }
@@ -51,6 +57,10 @@ impl Command {
             Self::Resume { name } => {
                 let node = context.client()?.resume_node(name.as_str()).await?;
                 context.output.show(&node, format_args!("{name} is {}.", node.state))
+            }
+            Self::Vouch { name } => {
+                let node = context.client()?.vouch_for_node(name.as_str()).await?;
+                context.output.show(&node, format_args!("{name} counts again, on your word."))
             }
             Self::Remove { name } => remove(context, name).await,
         }

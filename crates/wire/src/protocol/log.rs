@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use silt_base::{Lsn, Member, Membership, TenantId, TimelineId};
-use silt_consensus::Mark;
+use silt_consensus::{Epoch, Mark, Testimony};
 
 use crate::{Protocol, Role};
 
@@ -36,6 +36,23 @@ pub struct Excerpt {
     pub membership: Arc<Membership>,
 }
 
+/// An acceptor's answer to a peer, whose epoch it has taken.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Greeting {
+    pub member: Member,
+    pub own_epoch: Epoch,
+    /// The latest that it knows the peer to have begun.
+    pub your_epoch: Epoch,
+}
+
+/// What an acceptor has of some timelines, for a peer whose disk may be an old copy.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Testimonies {
+    pub testimonies: Vec<(TenantId, TimelineId, Testimony)>,
+    /// Where to go on, if there are more.
+    pub next: Option<(TenantId, TimelineId)>,
+}
+
 crate::service! {
     Protocol { role: Role::Acceptor, number: 0 };
 
@@ -58,4 +75,18 @@ crate::service! {
 
     /// From a starting acceptor: the highest mark of this one that clients have shown to it.
     fn show_mark(mark: Mark) -> ();
+
+    /// From each acceptor to each other, again and again. See [`silt_consensus::Recovery`].
+    fn greet(peer: Member, epoch: Epoch) -> Greeting;
+
+    /// From a `suspect` acceptor that has greeted `member`: timelines in order, from the one named.
+    fn testify(
+        member: Member,
+        suspect: Member,
+        tenant: TenantId,
+        timeline: TimelineId,
+    ) -> Testimonies;
+
+    /// An operator's word that `member`'s disk is no old copy.
+    fn vouch(member: Member) -> ();
 }

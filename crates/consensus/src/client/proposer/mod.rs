@@ -115,7 +115,7 @@ impl Proposer {
     /// The room that a quorum of acceptors has, or plenty until a quorum has answered.
     pub fn room(&self) -> Room {
         let room = |member: &Member| Some(self.peers.statuses().get(member)?.room);
-        quorum_value(self.membership(), room).unwrap_or(Room::Plenty)
+        quorum_value(self.membership(), self.peers.statuses(), room).unwrap_or(Room::Plenty)
     }
 
     /// Whether an acceptor has just shown that it needs a [`Goal::CatchUp`](crate::Goal) before it
@@ -224,7 +224,7 @@ impl Proposer {
     }
 
     fn advance_confirmed(&mut self) {
-        let confirmed = quorum_value(self.membership(), |member| {
+        let confirmed = quorum_value(self.membership(), self.peers.statuses(), |member| {
             let follows = self.peers.statuses().get(member)?.follows(self.term());
             self.peers.answered(member).filter(|_| follows)
         });
@@ -254,6 +254,13 @@ impl Proposer {
         }
     }
 
+    /// A member that has not answered the round of heartbeats that is overdue counts as silent.
+    fn suspects(&self) -> String {
+        let mut statuses = self.peers.statuses().clone();
+        statuses.retain(|member, _| self.peers.answered(member) >= self.round.map(|round| round.0));
+        quorum::explain_suspects(self.membership(), &statuses)
+    }
+
     fn exhaustion(&self, now: Duration) -> Option<Error> {
         let stalled = self.saved() < self.end() && now >= self.progress_at + self.patience;
         let unconfirmed = now >= self.lease_from + self.patience;
@@ -269,7 +276,8 @@ impl Proposer {
         (stalled || unconfirmed).then(|| {
             Error::unavailable(format_args!(
                 "no majority of acceptors for {patience:?}; \
-                 the last position known to be saved is {saved}"
+                 the last position known to be saved is {saved}{}",
+                self.suspects()
             ))
         })
     }

@@ -29,6 +29,9 @@ pub struct Configuration {
     memberships: Vec<Arc<Membership>>,
     /// Whether the first acceptor may lose power, and its disk.
     has_disk_faults: bool,
+    /// If not zero, it may start on a copy of its disk of any age, which nothing exposes. This many
+    /// acceptors restart at that moment, and are suspect.
+    suspects: usize,
     bug: &'static str,
 }
 
@@ -76,13 +79,13 @@ fn membership(generation: u64, members: &[usize], successors: Option<&[usize]>) 
 
 fn three_acceptors(terms: usize, runs: usize, has_disk_faults: bool) -> Configuration {
     let memberships = vec![membership(1, &[0, 1, 2], None)];
-    Configuration { terms, runs, memberships, has_disk_faults, bug: "" }
+    Configuration { terms, runs, memberships, has_disk_faults, suspects: 0, bug: "" }
 }
 
 fn change(from: &[usize], to: &[usize], terms: usize, runs: usize) -> Configuration {
     let memberships =
         vec![membership(1, from, None), membership(2, from, Some(to)), membership(3, to, None)];
-    Configuration { terms, runs, memberships, has_disk_faults: false, bug: "" }
+    Configuration { terms, runs, memberships, has_disk_faults: false, suspects: 0, bug: "" }
 }
 
 fn explore(configuration: Configuration) -> impl Checker<Configuration> {
@@ -105,6 +108,23 @@ fn a_membership_change_keeps_commits() {
     explore(change(&[0, 1], &[1, 2], 2, 1)).assert_properties();
     if is_thorough() {
         explore(change(&[0, 1, 2], &[1, 2, 3], 2, 1)).assert_properties();
+    }
+}
+
+fn with_an_old_disk(terms: usize, runs: usize, suspects: usize) -> Configuration {
+    Configuration { suspects, ..three_acceptors(terms, runs, false) }
+}
+
+#[test]
+fn an_old_disk_that_nobody_notices_loses_no_commit() {
+    for configuration in [with_an_old_disk(2, 1, 1), with_an_old_disk(1, 2, 3)] {
+        explore(configuration.clone()).assert_properties();
+        let planted = Configuration { bug: "old-disk-counts", ..configuration };
+        explore(planted).assert_any_discovery(SAFETY);
+    }
+    if is_thorough() {
+        explore(with_an_old_disk(2, 2, 1)).assert_properties();
+        explore(with_an_old_disk(2, 1, 3)).assert_properties();
     }
 }
 

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use silt_base::{Incarnation, Lsn, Member, Membership, Term};
 use silt_consensus::quorum::{self, Mandate, Statuses};
 use silt_consensus::{
-    Action, Intent, Outcome, Record, Reply, Request, Room, Surroundings, TermHistory,
+    Action, Epoch, Intent, Outcome, Record, Recovery, Reply, Request, Room, Surroundings,
+    TermHistory, Testimony,
 };
 
 use super::Configuration;
@@ -38,6 +39,9 @@ struct Node {
     live: Replica,
     /// What a power cut would leave, if that differs in more than hints.
     durable: Option<Replica>,
+    /// An old copy of its disk.
+    copy: Option<Replica>,
+    recovery: Recovery<()>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -75,6 +79,15 @@ pub enum Event {
     StoreNextMembership,
     PowerCut,
     LoseDisk,
+    CopyDisk,
+    /// The first node starts on the copy, and this many nodes are suspect.
+    RestoreDisk {
+        suspects: usize,
+    },
+    Hear {
+        node: usize,
+        peer: usize,
+    },
 }
 
 fn term_of(writer: usize) -> Term {
@@ -83,7 +96,8 @@ fn term_of(writer: usize) -> Term {
 
 impl Node {
     fn empty(me: Member) -> Arc<Self> {
-        Arc::new(Self { me, live: Replica::default(), durable: None })
+        let (live, recovery) = Default::default();
+        Arc::new(Self { me, live, durable: None, copy: None, recovery })
     }
 
     fn handle(&mut self, to: Member, membership: &Arc<Membership>, action: Action) -> Reply {
@@ -99,7 +113,10 @@ impl Node {
         } else if self.live.log != before.log {
             self.durable.get_or_insert(before);
         }
-        step.reply.unwrap()
+        let mut reply = step.reply.unwrap();
+        self.recovery.doubt(()).qualify(&mut reply.status, self.me, &self.live.state, membership);
+        self.recovery.discharge(self.me, (), &self.live.state);
+        reply
     }
 }
 
@@ -138,7 +155,7 @@ impl State {
             events.extend((elected.knows < self.catalog).then_some(Event::Learn { writer }));
         }
         if self.catalog >= JOINT {
-            events.extend(nodes.map(|node| Event::Configure { node }));
+            events.extend(nodes.clone().map(|node| Event::Configure { node }));
         }
         if self.catalog + 1 < configuration.memberships.len()
             && (self.catalog < JOINT || self.is_handed_over)
@@ -147,6 +164,19 @@ impl State {
         }
         if configuration.has_disk_faults && self.nodes[0].me == member(0) {
             events.extend([Event::PowerCut, Event::LoseDisk]);
+        }
+        let suspects = configuration.suspects;
+        if suspects == 0 {
+            return;
+        }
+        match (&self.nodes[0].copy, self.nodes[0].recovery.epoch()) {
+            (None, Epoch(0)) => events.push(Event::CopyDisk),
+            (Some(_), _) => events.push(Event::RestoreDisk { suspects }),
+            (None, _) => {
+                let pairs = (0..suspects).flat_map(|node| nodes.clone().map(move |it| (node, it)));
+                let others = pairs.filter(|(node, peer)| node != peer);
+                events.extend(others.map(|(node, peer)| Event::Hear { node, peer }));
+            }
         }
     }
 
@@ -175,9 +205,33 @@ impl State {
             Event::LoseDisk => {
                 self.nodes[0] = Node::empty(Member { incarnation: Incarnation(1), ..member(0) })
             }
+            Event::CopyDisk => {
+                let node = Arc::make_mut(&mut self.nodes[0]);
+                node.copy = Some(node.live.clone());
+            }
+            Event::RestoreDisk { suspects } => {
+                let node = Arc::make_mut(&mut self.nodes[0]);
+                node.live = node.copy.take()?;
+                for node in self.nodes.iter_mut().take(suspects) {
+                    Arc::make_mut(node).recovery = Recovery::suspect(Epoch(1));
+                }
+            }
+            Event::Hear { node, peer } => self.hear(node, peer),
         }
         self.draw_conclusions(memberships);
         Some(())
+    }
+
+    /// No reply is ever on its way here, so epochs play no part.
+    fn hear(&mut self, index: usize, peer: usize) {
+        let (me, testifier) = (member(index), member(peer));
+        if let Some(testimony) = Testimony::of(&self.nodes[peer].live.state, me) {
+            let Node { recovery, live, .. } = Arc::make_mut(&mut self.nodes[index]);
+            if let Some(action) = recovery.weigh((me, testifier), (), &live.state, &testimony) {
+                self.ask(index, &testimony.membership, action);
+            }
+        }
+        Arc::make_mut(&mut self.nodes[index]).recovery.note_heard(testifier);
     }
 
     fn writer(&mut self, index: usize) -> &mut Writer {

@@ -1,5 +1,6 @@
 //! Seeded runs of the whole protocol: a [`storm`] of faults, then a [`calm`]. In the storm,
-//! memberships change at random; in the runs of [`healing`], the controller decides.
+//! memberships change at random; in the runs of [`healing`], the controller decides. In those of
+//! [`old_disks`], disks go back in time unnoticed.
 //!
 //! `SILT_SEEDS=1000000` runs more than the default. `SILT_SEED=17` traces one.
 
@@ -7,6 +8,7 @@ mod calm;
 mod controller;
 mod disks;
 mod healing;
+mod old_disks;
 mod storm;
 
 use std::ops::Range;
@@ -16,6 +18,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use silt_base::planted;
 
 use self::healing::Healing;
+use self::old_disks::OldDisks;
 use self::storm::Storm;
 use crate::{PLANTED_BUGS, THREADS_MAX};
 
@@ -47,6 +50,19 @@ fn stormy_healing(seed: u64) -> Healing {
 
 fn whole_healing(seed: u64) -> u64 {
     let mut run = stormy_healing(seed);
+    run.demand_progress();
+    run.storm.world.digest()
+}
+
+fn stormy_old_disks(seed: u64) -> OldDisks {
+    let mut run = OldDisks::new(seed);
+    run.storm.world.is_tracing = setting("SILT_SEED").is_some();
+    run.rage();
+    run
+}
+
+fn whole_old_disks(seed: u64) -> u64 {
+    let mut run = stormy_old_disks(seed);
     run.demand_progress();
     run.storm.world.digest()
 }
@@ -90,11 +106,17 @@ fn the_controller_heals_every_seed_and_loses_nothing() {
 }
 
 #[test]
+fn old_disks_that_nobody_notices_lose_nothing() {
+    check_every_seed(whole_old_disks);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..50 {
         assert_eq!(whole_run(seed), whole_run(seed));
         assert_ne!(whole_run(seed), whole_run(seed + 1));
         assert_eq!(whole_healing(seed), whole_healing(seed));
+        assert_eq!(whole_old_disks(seed), whole_old_disks(seed));
     }
 }
 
@@ -111,6 +133,15 @@ fn each_planted_bug_is_caught() {
 fn each_planted_bug_of_a_membership_change_is_caught() {
     for bug in ["trust-vanished-disks", "former-member-drops-wal"] {
         let run = |seed| planted::with(bug, || drop(stormy_healing(seed)));
+        let seed = first_failure(0..SEEDS, run);
+        println!("{bug} is caught by seed {}", seed.unwrap_or_else(|| panic!("{bug} was missed")));
+    }
+}
+
+#[test]
+fn each_planted_bug_of_an_old_disk_is_caught() {
+    for bug in ["old-disk-counts", "answer-outlives-its-disk"] {
+        let run = |seed| planted::with(bug, || drop(stormy_old_disks(seed)));
         let seed = first_failure(0..SEEDS, run);
         println!("{bug} is caught by seed {}", seed.unwrap_or_else(|| panic!("{bug} was missed")));
     }

@@ -175,7 +175,7 @@ impl Storm {
     }
 
     /// A candidate loses touch with one acceptor after another during its first round trips.
-    fn campaign_briefly(&mut self) {
+    pub fn campaign_briefly(&mut self) {
         let (candidate, before) = (self.begin(Goal::Lead), self.world.lost_requests.clone());
         let Weather { latency, sync, .. } = self.world.weather.clone();
         for _ in 0..2 {
@@ -190,7 +190,7 @@ impl Storm {
         }
     }
 
-    fn confirm(&mut self) {
+    pub fn confirm(&mut self) {
         if let Some(writer) = self.client(true) {
             self.world.probe(writer);
         }
@@ -249,7 +249,7 @@ impl Storm {
         assert_eq!(self.world.servers[index].me(), before, "an intact disk was given up");
     }
 
-    fn stop_or_start(&mut self) {
+    pub fn stop_or_start(&mut self) {
         match self.world.servers.iter().position(|server| !server.is_up) {
             Some(index) if self.world.dice.random_bool(0.7) => self.restart(index),
             _ => {
@@ -279,7 +279,7 @@ impl Storm {
     }
 
     /// Puts back an old copy of a disk, if a peer that is up or the catalog has seen a later one.
-    /// That is the rollback that Silt promises to catch.
+    /// Such a disk is given up. [`super::old_disks`] has those that nobody notices.
     fn restore_disk(&mut self) {
         let Some((index, backup)) = self.backups.pop_first() else { return };
         let peers =
@@ -301,7 +301,7 @@ impl Storm {
         *room = if *room == Room::Full { Room::Plenty } else { Room::Full };
     }
 
-    fn trim(&mut self) {
+    pub fn trim(&mut self) {
         let World { oracle, dice, .. } = &mut self.world;
         let ends = oracle.log().iter().enumerate().filter(|&(_, &byte)| byte == RUN_END);
         let uploaded: Lsn = ends.choose(dice).map_or(START, |(last, _)| START + (last as u64 + 1));
@@ -312,7 +312,7 @@ impl Storm {
     }
 
     /// Takes whichever step is next, as a controller that may have rivals and may die.
-    fn change_membership(&mut self) {
+    pub fn change_membership(&mut self) {
         let Membership { generation, members, successors } = (*self.world.membership()).clone();
         let World { servers, dice, .. } = &mut self.world;
         if successors.is_none() {
@@ -329,7 +329,7 @@ impl Storm {
     }
 
     /// Leaves no time for writers and candidates to notice the steps between.
-    fn change_membership_at_once(&mut self) {
+    pub fn change_membership_at_once(&mut self) {
         if self.world.membership().successors.is_none() {
             self.change_membership();
         }
@@ -341,7 +341,7 @@ impl Storm {
         self.finish_hand_overs();
     }
 
-    fn finish_hand_overs(&mut self) {
+    pub fn finish_hand_overs(&mut self) {
         let world = &mut self.world;
         let is_over = |&mut (id, _): &mut (ClientId, _)| !world.actors[id].is_running();
         for (id, generation) in self.hand_overs.extract_if(.., is_over).collect::<Vec<_>>() {

@@ -4,6 +4,7 @@
 
 mod actor;
 mod oracle;
+mod recovery;
 pub mod server;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +22,7 @@ use silt_consensus::{Action, Errand, Goal, Reply, Request};
 use self::actor::{Actor, PATIENCE};
 use self::oracle::Oracle;
 pub use self::oracle::is_being_deleted;
+use self::recovery::Hearing;
 use self::server::Server;
 use crate::{START, index_of, member};
 
@@ -63,6 +65,7 @@ enum Event {
     Reply(ClientId, Reply),
     Timer(ClientId),
     Sync(usize),
+    Hearing(Hearing),
 }
 
 #[derive(Clone, Copy, Default)]
@@ -89,6 +92,8 @@ pub struct World {
     pub lost_requests: BTreeSet<(usize, usize)>,
     pub lost_replies: BTreeSet<(usize, usize)>,
     pub oracle: Oracle,
+    /// Whether marks expose old disks. If not, nothing does.
+    pub has_witnesses: bool,
     pub is_tracing: bool,
     events: BTreeMap<(Duration, u64), Box<Event>>,
     scheduled: u64,
@@ -113,6 +118,7 @@ impl World {
             lost_requests: BTreeSet::new(),
             lost_replies: BTreeSet::new(),
             oracle: Oracle::default(),
+            has_witnesses: true,
             is_tracing: false,
             events: BTreeMap::new(),
             scheduled: 0,
@@ -164,13 +170,14 @@ impl World {
         self.transmit(Event::Request(NOBODY, request));
     }
 
-    /// Starts a server again. If a peer or `catalog_mark` shows its disk to be old, it gives it up.
+    /// Restarts a process. If a peer or `catalog_mark` shows its disk to be old, it gives it up.
     pub fn restart(&mut self, index: usize, catalog_mark: Option<silt_consensus::Mark>) {
-        let server = Server::boot(self.servers[index].disk.clone(), self.now);
+        let mut server = Server::boot(self.servers[index].disk.clone(), self.now);
+        server.recovery = self.servers[index].recovery.clone();
         let peers = self.servers.iter().filter(|peer| peer.is_up);
         let mut marks =
             peers.filter_map(|peer| peer.disk.marks.of(server.me())).chain(catalog_mark);
-        if marks.any(|mark| server.is_exposed_by(mark)) {
+        if self.has_witnesses && marks.any(|mark| server.is_exposed_by(mark)) {
             return self.wipe(index);
         }
         self.servers[index] = server;
@@ -228,6 +235,7 @@ impl World {
             Event::Request(_, ref request) => self.hindrances[index_of(request.to)].paused_until,
             Event::Reply(id, _) | Event::Timer(id) => self.actors[id].paused_until,
             Event::Sync(index) => self.hindrances[index].disk_stalled_until,
+            Event::Hearing(ref hearing) => self.hindrances[hearing.place()].paused_until,
         }
     }
 
@@ -250,8 +258,10 @@ impl World {
     fn deliver(&mut self, event: Event) {
         let now = self.now;
         match event {
-            Event::Request(from, request) => {
+            Event::Hearing(hearing) => self.hear(hearing),
+            Event::Request(from, mut request) => {
                 let index = index_of(request.to);
+                request.marks.retain(|_| self.has_witnesses);
                 if self.servers[index].is_up {
                     self.servers[index].handle(from, request, self.weather.runs_per_fetch, now);
                     self.oracle.inspect(&self.servers[index]);

@@ -102,20 +102,19 @@ impl Oracle {
     /// Concludes what a client could that asked every disk now. Then checks that no quorum could
     /// elect, after a power cut, a writer that lacks committed log.
     pub fn audit_disks(&mut self, membership: &Membership, servers: &[Server]) {
-        let disk = |member: &Member| {
-            servers.iter().map(|server| &server.disk).find(|disk| disk.owner == *member)
-        };
-        let status = |member| Some((member, disk(&member)?.replica.status()));
+        let server = |member: &Member| servers.iter().find(|server| server.me() == *member);
+        let status = |member| Some((member, server(&member)?.durable_status(membership)));
         let statuses: Statuses = membership.everyone().filter_map(status).collect();
         if let Some(saved) = quorum::saved(membership, &statuses) {
             self.claim_position(saved.position, servers);
         }
         let reach = |member: &Member| statuses.get(member).map(Status::reach);
         for member in membership.everyone().filter(|_| !is_being_deleted(servers)) {
-            if disk(&member).is_some_and(|disk| !self.is_held_by(&disk.replica)) {
+            if server(&member).is_some_and(|server| !self.is_held_by(&server.disk.replica)) {
                 let would_follow =
                     |voter: &Member| reach(voter).is_some_and(|own| Some(own) <= reach(&member));
-                assert!(!membership.is_quorum(would_follow), "an election could lose a commit");
+                let would_win = quorum::is_reached(membership, &statuses, would_follow);
+                assert!(!would_win, "an election could lose a commit");
             }
         }
     }

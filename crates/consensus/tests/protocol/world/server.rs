@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use silt_base::{Generation, Lsn, Member};
+use silt_base::{Generation, Lsn, Member, Membership};
 use silt_consensus::{
-    Acceptor, Action, Boot, Head, Mark, Marks, Outcome, Record, Reply, Request, Room, Status,
-    Surroundings,
+    Acceptor, Action, Boot, Head, Mark, Marks, Outcome, Record, Recovery, Reply, Request, Room,
+    Status, Surroundings,
 };
 
 use super::ClientId;
@@ -71,6 +71,7 @@ pub struct Server {
     pub live: Replica,
     pub is_up: bool,
     pub room: Room,
+    pub recovery: Recovery<()>,
     boot: Boot,
     next_sequence: u64,
     unsynced: Vec<(Record, Bytes)>,
@@ -94,6 +95,7 @@ impl Server {
             disk,
             is_up: true,
             room: Room::Plenty,
+            recovery: Recovery::default(),
             boot,
             next_sequence: boot.first_sequence(),
             unsynced: Vec::new(),
@@ -131,10 +133,11 @@ impl Server {
             assert!(!self.is_exposed_by(mark), "an intact disk was taken for an old copy");
             self.disk.marks.note(mark);
         }
-        let surroundings = self.surroundings(now);
+        let (surroundings, asked) = (self.surroundings(now), request.membership.clone());
         // A poll is answered from the disk, so it overtakes replies that wait for a sync.
         if request.action == Action::Poll && self.needs_sync() {
             let reply = self.disk.replica.state.handle(request, &surroundings).reply;
+            let reply = reply.map(|reply| self.qualified(reply, &self.disk.replica, &asked));
             return self.ready.extend(reply.map(|reply| (from, reply)));
         }
         let end = self.live.state.held().end;
@@ -152,7 +155,20 @@ impl Server {
             let bytes = runs.take(runs_per_fetch).flatten().copied().collect();
             reply.outcome = Outcome::Fetched { start: range.start, bytes };
         }
-        self.waiting.push((from, reply));
+        self.waiting.push((from, self.qualified(reply, &self.live, &asked)));
+    }
+
+    fn qualified(&self, mut reply: Reply, shown: &Replica, asked: &Membership) -> Reply {
+        self.recovery.doubt(()).qualify(&mut reply.status, self.me(), &shown.state, asked);
+        reply
+    }
+
+    /// What its disk would tell a client that knows `membership`.
+    pub fn durable_status(&self, membership: &Membership) -> Status {
+        let Replica { state, .. } = &self.disk.replica;
+        let mut status = self.disk.replica.status();
+        self.recovery.doubt(()).qualify(&mut status, self.me(), state, membership);
+        status
     }
 
     /// `end` is where the log ended before the step that made `record`.
@@ -202,7 +218,10 @@ impl Server {
             self.ready.append(&mut self.waiting);
         }
         let mut ready = std::mem::take(&mut self.ready);
-        ready.iter_mut().for_each(|(_, reply)| reply.sequence = self.disk.sequence);
+        for (_, reply) in &mut ready {
+            reply.sequence = self.disk.sequence;
+            reply.status.standing.epochs = self.recovery.epochs_in(&reply.status.membership);
+        }
         ready
     }
 

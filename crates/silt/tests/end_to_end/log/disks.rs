@@ -14,15 +14,18 @@ async fn copy_directory(from: &Path, to: &Path) {
     run(Command::new("cp").arg("-a").args([from, to])).await.success();
 }
 
-/// Acceptor 1 has lost commits that only acceptor 2 still holds. With acceptors 1 and 3 up, the
-/// branch must give no answer; once acceptor 2 is back, it must heal well enough to do without it.
-async fn refuses_until_the_witness_returns(cluster: &Cluster, ledger: &mut Ledger) {
+async fn gives_no_answer(cluster: &Cluster) {
     let url = cluster.url("shop/main").await;
     let (head, session) =
         tokio::join!(cluster.try_silt("lsn shop/main"), Session::try_connect(&url));
     head.failure();
     assert!(session.is_err(), "served from a majority that lacks commits");
+}
 
+/// Acceptor 1 has lost commits that only acceptor 2 still holds. With acceptors 1 and 3 up, the
+/// branch must give no answer; once acceptor 2 is back, it must heal well enough to do without it.
+async fn refuses_until_the_witness_returns(cluster: &Cluster, ledger: &mut Ledger) {
+    gives_no_answer(cluster).await;
     cluster.start_node("acceptor-2").await;
     ledger.check(cluster).await;
     takes_its_seat_again(cluster, ledger).await;
@@ -127,6 +130,82 @@ async fn an_old_disk_that_starts_before_the_controller_loses_no_commit() {
         cluster.start_node(node).await;
     }
     refuses_until_the_witness_returns(&cluster, &mut ledger).await;
+}
+
+/// Fails with `SILT_PLANTED_BUG=old-disk-counts`.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_disk_that_no_witness_exposes_loses_no_commit() {
+    let cluster = Cluster::start_embedded().await;
+    let mut ledger = Ledger::create(&cluster, "shop").await;
+    let (disk, copy) = (cluster.dir_of("acceptor-1"), cluster.dir().join("copy"));
+    let load = ledger.begin_load(&cluster).await;
+    cluster.kill_node("acceptor-3").await;
+    cluster.kill_node("controller-1").await;
+    cluster.pause_node("acceptor-1");
+    copy_directory(&disk, &copy).await;
+    cluster.resume_node("acceptor-1");
+    ledger.end_load(load).await;
+    cluster.kill_node("compute-1").await;
+    cluster.kill_node("acceptor-2").await;
+    cluster.switch_off("acceptor-1").await;
+
+    copy_directory(&copy, &disk).await;
+    for node in ["controller-1", "compute-1", "acceptor-3", "acceptor-1"] {
+        cluster.start_node(node).await;
+    }
+    gives_no_answer(&cluster).await;
+    cluster.start_node("acceptor-2").await;
+    ledger.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_power_cut_and_a_lost_disk_the_error_names_the_way_out() {
+    let cluster = Cluster::start().await;
+    let mut ledger = Ledger::create(&cluster, "shop").await;
+    ledger.write(&cluster).await;
+    ledger.stop_compute(&cluster).await;
+    for node in ["acceptor-1", "acceptor-2", "acceptor-3"] {
+        cluster.switch_off(node).await;
+    }
+    fs::remove_dir_all(cluster.dir_of("acceptor-3")).unwrap();
+    for node in ["acceptor-1", "acceptor-2", "acceptor-3"] {
+        cluster.start_node(node).await;
+    }
+    let advice = "acceptor-1 and acceptor-2 may have started on an old copy of a disk, and must \
+                  first catch up with acceptor-3; if that cannot be, see `silt node vouch`";
+    until("the error says why", async || {
+        cluster.try_silt("lsn shop/main").await.failure().contains(advice)
+    })
+    .await;
+
+    cluster.silt("node vouch acceptor-1").await;
+    cluster.silt("node vouch acceptor-2").await;
+    ledger.write(&cluster).await;
+    until("the change is over", async || {
+        cluster.try_figure("acceptor-3", "timelines_on_other_disks").await == Some(0)
+    })
+    .await;
+    cluster.kill_node("acceptor-1").await;
+    ledger.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn machines_restart_one_after_another_under_load_and_no_commit_fails() {
+    let cluster = Cluster::builder().setting("SILT_QUORUM_PATIENCE", "2m").start().await;
+    let mut ledger = Ledger::create(&cluster, "shop").await;
+    let load = ledger.begin_load(&cluster).await;
+    for node in ["acceptor-1", "acceptor-2", "acceptor-3"] {
+        cluster.switch_off(node).await;
+        load.make_progress().await;
+        cluster.start_node(node).await;
+        // As the runbook says.
+        until("it has heard its peers", async || {
+            cluster.try_figure(node, "peers_unheard").await == Some(0)
+        })
+        .await;
+    }
+    ledger.end_load(load).await;
+    ledger.check(&cluster).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,0 +1,88 @@
+//! A file in the machine's memory that sees the disk's sequence before any reply does.
+//!
+//! It outlives the process and not the boot, and no copy of the disk includes it. So a process that
+//! finds one can tell for certain whether its disk is old, and need not be suspect if it is not.
+//!
+//! Invariant: the file is up to date, or it does not exist.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use rustix::fs::OFlags;
+use silt_base::{Context, Member, Result};
+use silt_consensus::Recovery;
+
+use super::LogId;
+use super::index::{decode, encode};
+
+const MEMORY: &str = "/dev/shm";
+const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+/// Of the node's directory, as part of the file's name.
+const PATH_CHARS_MAX: usize = 160;
+/// The file holds the sequence, and then this number and the [`Recovery`] under a checksum.
+const FORMAT: u32 = 1;
+
+pub struct BootWitness {
+    path: PathBuf,
+    /// `None` until it has been stored, and if that has failed.
+    file: Option<File>,
+}
+
+impl BootWitness {
+    /// `None` if the machine has no place for one.
+    pub fn of(node_directory: &Path, member: Member) -> Option<Self> {
+        rustix::fs::statfs(MEMORY).ok().filter(|found| found.f_type == TMPFS_MAGIC)?;
+        let directory = node_directory.canonicalize().ok()?;
+        let legible = |it: char| if it.is_ascii_alphanumeric() { it } else { '-' };
+        let place: String = directory.to_string_lossy().chars().map(legible).collect();
+        let place = &place[place.len().saturating_sub(PATH_CHARS_MAX)..];
+        let path = Path::new(MEMORY).join(format!("silt{place}.{}", member.incarnation));
+        Some(Self { path, file: None })
+    }
+
+    /// The sequence and the doubts that the last process left.
+    pub fn load(&self) -> Option<(u64, Recovery<LogId>)> {
+        let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits().cast_signed();
+        let mut file = File::options().read(true).custom_flags(flags).open(&self.path).ok()?;
+        file.metadata().ok().filter(is_ours)?;
+        let mut bytes = Vec::new();
+        file.read_to_end(&mut bytes).ok()?;
+        let (sequence, rest) = bytes.split_first_chunk()?;
+        let (format, recovery): (u32, _) = decode(rest).ok()?;
+        (format == FORMAT).then_some((u64::from_le_bytes(*sequence), recovery))
+    }
+
+    /// Replaces it in one step. Without room for that it is removed, and the next start is suspect.
+    pub fn store(&mut self, sequence: u64, recovery: &Recovery<LogId>) -> Result<()> {
+        let unfinished = self.path.with_added_extension("unfinished");
+        let replace = || {
+            fs::remove_file(&unfinished).ok();
+            let mut file =
+                File::options().write(true).create_new(true).mode(0o600).open(&unfinished)?;
+            file.write_all(&[&sequence.to_le_bytes()[..], &encode(&(FORMAT, recovery))].concat())?;
+            fs::rename(&unfinished, &self.path).map(|()| file)
+        };
+        let warn = |error: &io::Error| {
+            tracing::warn!(%error, path = %self.path.display(), "a restart will wait for peers");
+        };
+        self.file = replace().inspect_err(warn).ok();
+        if self.file.is_none() && fs::symlink_metadata(&self.path).is_ok_and(|it| is_ours(&it)) {
+            fs::remove_file(&self.path).context(self.path.display())?;
+        }
+        Ok(())
+    }
+
+    /// Must come before any reply shows what `sequence` has made durable.
+    pub fn advance(&self, sequence: u64) -> Result<()> {
+        let Some(file) = &self.file else { return Ok(()) };
+        let written = file.write_all_at(&sequence.to_le_bytes(), 0);
+        written.inspect_err(|_| drop(fs::remove_file(&self.path))).context(self.path.display())
+    }
+}
+
+/// Anyone may make files there.
+fn is_ours(file: &fs::Metadata) -> bool {
+    file.uid() == rustix::process::geteuid().as_raw()
+}

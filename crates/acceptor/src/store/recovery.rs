@@ -1,0 +1,134 @@
+//! The store's part in [`Recovery`]: testifying to peers, and keeping its own doubts.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use silt_base::{Member, NodeName, Result};
+use silt_consensus::{Epoch, Recovery, Request, Testimony};
+
+use super::boot_witness::BootWitness;
+use super::tables::Tables;
+use super::{LogId, Store, Task};
+
+/// Rows of the index that are read for one answer. Commits wait meanwhile.
+const ROWS_AT_ONCE: usize = if cfg!(test) { 4 } else { 512 };
+
+impl Store {
+    /// Carries on from the last process, if it ran since the machine's boot and has left this very
+    /// disk. Must come before the first request. Returns whether the disk may still be an old copy.
+    pub fn consult_boot_witness(&self, node_directory: &Path) -> Result<bool> {
+        let mut tables = self.tables.lock();
+        tables.boot_witness = BootWitness::of(node_directory, self.me);
+        let left = tables.boot_witness.as_ref().and_then(BootWitness::load);
+        let current = left.filter(|&(sequence, _)| tables.summary.identity.started_with(sequence));
+        let may_be_old = !self.is_new && current.is_none();
+        if let Some((_, recovery)) = current {
+            tables.recovery = recovery;
+        }
+        tables.save_recovery()?;
+        Ok(may_be_old)
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.tables.lock().recovery.epoch()
+    }
+
+    /// Takes a peer's epoch, and returns the latest that it is known to have begun.
+    pub fn note_epoch(&self, peer: Member, epoch: Epoch) -> Result<Epoch> {
+        let mut tables = self.tables.lock();
+        if tables.recovery.note_epoch(peer, epoch) {
+            tables.save_recovery()?;
+        }
+        Ok(tables.recovery.epoch_of(peer))
+    }
+
+    /// See [`Recovery::note_own_epoch`].
+    pub fn note_own_epoch(&self, known: Epoch) -> Result<bool> {
+        self.change_recovery(|recovery| recovery.note_own_epoch(known))
+    }
+
+    pub fn has_heard(&self, peer: Member) -> bool {
+        self.tables.lock().recovery.has_heard(peer)
+    }
+
+    pub fn has_heard_node(&self, node: NodeName) -> bool {
+        self.tables.lock().recovery.has_heard_node(node)
+    }
+
+    /// Does nothing if another epoch has begun since the peer took `epoch`.
+    pub fn note_heard(&self, peer: Member, epoch: Epoch) -> Result<bool> {
+        self.change_recovery(|recovery| {
+            (recovery.epoch() == epoch).then(|| recovery.note_heard(peer)).is_some()
+        })
+    }
+
+    /// See [`Recovery::vouch`].
+    pub fn vouch(&self) -> Result<()> {
+        let mut tables = self.tables.lock();
+        tables.recovery.vouch();
+        tables.save_recovery()
+    }
+
+    /// What `suspect` must know of some timelines, beginning with `from`, and where to go on.
+    pub fn testify(&self, suspect: Member, from: LogId) -> Result<Page> {
+        // Under the lock no timeline leaves memory, so one that is not there is right in the index.
+        let tables = self.tables.lock();
+        let mut stored = self.index.timelines_from(from, ROWS_AT_ONCE + 1)?;
+        let next = stored.split_off(ROWS_AT_ONCE.min(stored.len())).pop().map(|(id, _)| id);
+        let mut timelines = BTreeMap::from_iter(stored.iter().map(|(id, stored)| (*id, stored)));
+        let is_in_page = |id: LogId| from <= id && next.is_none_or(|next| id < next);
+        let residents = tables.residents().filter(|&(&id, _)| is_in_page(id));
+        timelines.extend(residents.map(|(&id, resident)| (id, &resident.timeline)));
+        let testimonies = timelines
+            .into_iter()
+            .filter_map(|(id, timeline)| Some((id, Testimony::of(&timeline.acceptor, suspect)?)));
+        Ok(Page { testimonies: testimonies.collect(), next })
+    }
+
+    /// See [`Recovery::weigh`].
+    pub fn weigh(&self, peer: Member, id: LogId, testimony: &Testimony) -> Result<Option<Task>> {
+        let mut tables = self.tables.lock();
+        let state = tables.acceptor(id)?;
+        let action = tables.recovery.weigh((self.me, peer), id, &state, testimony);
+        let Testimony { start, membership, .. } = testimony;
+        Ok(action.map(|it| Task::Request(Request::lone(self.me, *start, membership.clone(), it))))
+    }
+
+    /// The timelines on which a peer was ahead, and still is.
+    pub fn debts(&self) -> Result<Vec<(LogId, Testimony)>> {
+        let owed = Vec::from_iter(self.tables.lock().recovery.debts().map(|(id, _)| id));
+        let mut is_changed = false;
+        for id in owed {
+            let mut tables = self.tables.lock();
+            let state = tables.acceptor(id)?;
+            is_changed |= tables.recovery.discharge(self.me, id, &state);
+        }
+        let mut tables = self.tables.lock();
+        if is_changed {
+            tables.save_recovery()?;
+        }
+        Ok(tables.recovery.debts().map(|(id, testimony)| (id, testimony.clone())).collect())
+    }
+
+    /// `change` says whether it has changed anything.
+    fn change_recovery(&self, change: impl FnOnce(&mut Recovery<LogId>) -> bool) -> Result<bool> {
+        let mut tables = self.tables.lock();
+        let is_changed = change(&mut tables.recovery);
+        if is_changed {
+            tables.save_recovery()?;
+        }
+        Ok(is_changed)
+    }
+}
+
+pub struct Page {
+    pub testimonies: Vec<(LogId, Testimony)>,
+    pub next: Option<LogId>,
+}
+
+impl Tables {
+    fn save_recovery(&mut self) -> Result<()> {
+        let Some(witness) = &mut self.boot_witness else { return Ok(()) };
+        witness.store(self.summary.identity.sequence(), &self.recovery)
+    }
+}

@@ -1,0 +1,123 @@
+//! Acceptors whose machines restart, on their own disks or on old copies that no witness exposes.
+
+use std::time::Duration;
+
+use silt_base::ErrorKind;
+use silt_consensus::Trust;
+use silt_consensus::quorum::{Statuses, committed_in};
+use silt_log_client::WriterOptions;
+
+use crate::group::{Group, Timeline, until};
+
+const LIMIT: u64 = 256 << 20;
+/// Ample for an answer that should not come.
+const TEMPTATION: Duration = Duration::from_secs(2);
+
+async fn until_trust_is(group: &Group, index: usize, timeline: &Timeline, trust: Trust) {
+    until("it is trusted that far", async || {
+        group.status(index, timeline).await.is_some_and(|it| it.standing.trust == trust)
+    })
+    .await;
+}
+
+/// Fails with `SILT_PLANTED_BUG=old-disk-counts`.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_disk_and_a_laggard_decide_nothing_without_the_third() {
+    // Whether or not only its process has restarted.
+    for is_rebooted in [true, false] {
+        let (mut group, timeline) = Group::with_an_old_disk_and_a_laggard(LIMIT).await;
+        group.stop_node(1).await;
+        if is_rebooted {
+            group.forget_boot(0);
+        }
+        group.start_node(0);
+        group.start_node(2);
+        assert_eq!(group.member(0).await, group.members[0], "only the laggard was asked");
+        group.member(2).await;
+
+        let log = timeline.log.clone().with_patience(TEMPTATION);
+        let options = WriterOptions { patience: TEMPTATION, ..Default::default() };
+        let (head, elected, sealed) = tokio::join!(log.head(), log.elect(options), log.seal());
+        assert_eq!((head.ok(), elected.ok().map(|(_, end)| end), sealed.ok()), (None, None, None));
+        let refusal = timeline.log.outage(TEMPTATION).await;
+        assert_eq!(refusal.kind(), ErrorKind::Unavailable);
+        group.start_node(1);
+        group.check(&timeline).await;
+    }
+}
+
+/// Fails with `SILT_PLANTED_BUG=old-disk-counts`.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_from_before_an_election_does_not_revive_the_deposed_writer() {
+    let mut group = Group::start(LIMIT).await;
+    let mut timeline = group.timeline();
+    timeline.write(1, 100).await;
+    for index in 0..3 {
+        until("it has it all", async || group.serves_all(index, &timeline).await).await;
+    }
+    group.stop_node(2).await;
+    group.stop_node(0).await;
+    group.copy_disk(0);
+    group.start_node(0);
+    let deposed = group.status_once_up(0, &timeline).await.promised;
+    timeline.log.depose().await.unwrap();
+    group.stop_node(0).await;
+    group.stop_node(1).await;
+    group.restore_disk(0);
+    group.forget_boot(0);
+    group.start_node(0);
+    group.start_node(2);
+
+    // Both would take its next commit, so they must not be a quorum.
+    let mut statuses = Statuses::new();
+    for index in [0, 2] {
+        statuses.insert(group.members[index], group.status_once_up(index, &timeline).await);
+    }
+    assert!(statuses.values().all(|status| status.follows(deposed)));
+    let membership = timeline.log.membership().unwrap();
+    assert_eq!(committed_in(&membership, deposed, &statuses), None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_power_cut_all_three_count_again_even_where_one_lagged() {
+    let mut group = Group::start(LIMIT).await;
+    let (mut known, mut unknown) = (group.timeline(), group.timeline());
+    known.write(5, 1000).await;
+    group.switch_off(2).await;
+    known.write(5, 1000).await;
+    unknown.write(5, 1000).await;
+    group.switch_off(0).await;
+    group.switch_off(1).await;
+    (0..3).for_each(|index| group.start_node(index));
+    for timeline in [&known, &unknown] {
+        for index in 0..3 {
+            until_trust_is(&group, index, timeline, Trust::Current).await;
+        }
+    }
+    group.stop_node(0).await;
+    for timeline in [&mut known, &mut unknown] {
+        timeline.write(1, 100).await;
+        group.check(timeline).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn doubts_outlive_the_process_until_an_operator_vouches() {
+    let mut group = Group::start(LIMIT).await;
+    let mut timeline = group.timeline();
+    timeline.write(5, 1000).await;
+    group.stop_node(2).await;
+    group.switch_off(0).await;
+    for _ in 0..2 {
+        group.start_node(0);
+        assert_eq!(group.status_once_up(0, &timeline).await.standing.trust, Trust::Suspect);
+        group.stop_node(0).await;
+    }
+    group.start_node(0);
+    until("the operator is heard", async || group.calls(0).vouch(group.members[0]).await.is_ok())
+        .await;
+    timeline.write(5, 1000).await;
+    group.stop_node(0).await;
+    group.start_node(0);
+    group.check(&timeline).await;
+}

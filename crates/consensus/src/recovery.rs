@@ -1,0 +1,243 @@
+//! What an acceptor must learn before it counts again, after a start on a disk that may be old.
+//!
+//! From inside, a disk that has lost its last commit looks like one that never got it. So unless a
+//! witness saw every reply leave, the acceptor is *suspect*: it takes requests as ever, but says in
+//! each status that it must not be counted. Whatever it once helped to decide, another member of
+//! that quorum still has. So it counts for a timeline once it has heard every other member, and has
+//! caught up with the highest promise and the longest log among them.
+//!
+//! A reply from before the start may still be on its way, and complete a quorum *after* the peers
+//! have been heard. So each such start begins a new [`Epoch`], which the peers take before they
+//! testify and then repeat in their statuses. No status counts beside one that knows a later epoch.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use silt_base::{Generation, Lsn, Member, Membership, NodeName, Term, planted};
+
+use crate::{Acceptor, Action, Fate, Reach, Status};
+
+/// Numbers an acceptor's suspect starts. It is zero until the first.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Epoch(pub u64);
+
+/// How far a status can be relied on to show all that its acceptor ever acknowledged.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub enum Trust {
+    /// It has not heard every other member. It counts as silent.
+    Suspect,
+    /// It has heard them, and one was ahead. It counts only if all of them answer too.
+    Behind,
+    #[default]
+    Current,
+}
+
+/// What a status says about the disk that it comes from.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Standing {
+    pub trust: Trust,
+    pub epoch: Epoch,
+    /// The other members' epochs that are not zero. The server sets them as the reply leaves.
+    pub epochs: Vec<(Member, Epoch)>,
+}
+
+/// What an acceptor has durably of one timeline, as it tells a suspect peer.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Testimony {
+    pub start: Lsn,
+    pub membership: Arc<Membership>,
+    is_deleted: bool,
+    promised: Term,
+    reach: Reach,
+}
+
+impl Testimony {
+    /// `None` if `suspect` was never a member. That is known only of a first membership.
+    pub fn of(acceptor: &Acceptor, suspect: Member) -> Option<Self> {
+        let membership = acceptor.membership().clone();
+        (membership.includes(suspect) || membership.generation > Generation(1)).then(|| Self {
+            start: acceptor.start(),
+            membership,
+            is_deleted: acceptor.fate() == Fate::Deleted,
+            promised: acceptor.promised(),
+            reach: acceptor.history().once_reached(acceptor.held().end),
+        })
+    }
+
+    /// Whether `me`, in `state` and under `membership`, lacks nothing that `peer` has testified to.
+    ///
+    /// To have promised as much is not enough: meanwhile we may have taken log from a writer whom
+    /// the forgotten promise had deposed. Adopting a history of that term or later cuts it off.
+    fn is_met(&self, me: Member, peer: Member, state: &Acceptor, membership: &Membership) -> bool {
+        let are_fellows = membership.includes(me) && membership.includes(peer);
+        let is_level = state.history().term() >= self.promised
+            && (self.reach.term == Term(0)
+                || state.history().reach(state.held().end) >= self.reach);
+        state.fate() == Fate::Deleted
+            || membership.generation >= self.membership.generation && (is_level || !are_fellows)
+    }
+}
+
+/// One acceptor's doubts about its disk, for timelines named by `K`. The default has none.
+///
+/// It is never journalled: an old copy of the disk would bring an old copy of it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Recovery<K: Ord> {
+    epoch: Epoch,
+    /// The peers that know `epoch` and have testified in full since. `None` if none needs to.
+    heard: Option<Arc<BTreeSet<Member>>>,
+    /// The testimonies that this acceptor has yet to catch up with.
+    debts: BTreeMap<K, BTreeMap<Member, Testimony>>,
+    /// The latest epoch of each peer. Each only grows.
+    epochs: BTreeMap<Member, Epoch>,
+}
+
+impl<K: Ord> Default for Recovery<K> {
+    fn default() -> Self {
+        Self { epoch: Epoch(0), heard: None, debts: BTreeMap::new(), epochs: BTreeMap::new() }
+    }
+}
+
+impl<K: Ord + Copy> Recovery<K> {
+    /// For a start on a disk that may be old. `epoch` should come from a clock.
+    pub fn suspect(epoch: Epoch) -> Self {
+        let heard = (!planted::is_on("old-disk-counts")).then(Arc::default);
+        Self { epoch, heard, ..Self::default() }
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// The latest epoch that `peer` is known to have begun.
+    pub fn epoch_of(&self, peer: Member) -> Epoch {
+        self.epochs.get(&peer).copied().unwrap_or_default()
+    }
+
+    /// For [`Standing::epochs`].
+    pub fn epochs_in(&self, membership: &Membership) -> Vec<(Member, Epoch)> {
+        membership.everyone().filter_map(|peer| Some((peer, *self.epochs.get(&peer)?))).collect()
+    }
+
+    /// Takes a peer's epoch. Must come before testifying to it, and before [`Self::note_heard`].
+    /// Returns whether it was news.
+    pub fn note_epoch(&mut self, peer: Member, epoch: Epoch) -> bool {
+        let is_news = epoch > self.epoch_of(peer);
+        self.epochs.extend(is_news.then_some((peer, epoch)));
+        is_news
+    }
+
+    /// Takes what a peer knows of our own epoch. A later one means that the clock has gone back, or
+    /// that a copy of this disk has run elsewhere. Then all begins again, and it returns true.
+    pub fn note_own_epoch(&mut self, known: Epoch) -> bool {
+        let is_outrun = known > self.epoch;
+        if is_outrun {
+            let epochs = std::mem::take(&mut self.epochs);
+            *self = Self { epochs, ..Self::suspect(Epoch(known.0.saturating_add(1))) };
+        }
+        is_outrun
+    }
+
+    pub fn has_heard(&self, peer: Member) -> bool {
+        self.heard.as_ref().is_none_or(|heard| heard.contains(&peer))
+    }
+
+    /// Whether some disk of `node` has been heard. Only for showing to people.
+    pub fn has_heard_node(&self, node: NodeName) -> bool {
+        self.heard.as_ref().is_none_or(|heard| heard.iter().any(|peer| peer.node == node))
+    }
+
+    /// Takes one of `peer`'s testimonies, given our own `state` of that timeline.
+    ///
+    /// What needs no log is returned, as an action for ourselves under the testimony's membership.
+    /// It must be durable before [`Self::note_heard`].
+    pub fn weigh(
+        &mut self,
+        (me, peer): (Member, Member),
+        timeline: K,
+        state: &Acceptor,
+        testimony: &Testimony,
+    ) -> Option<Action> {
+        let Testimony { membership, is_deleted, .. } = testimony;
+        if self.has_heard(peer) || state.fate() == Fate::Deleted {
+            None
+        } else if *is_deleted {
+            Some(Action::Delete)
+        } else if !membership.includes(me) || !membership.includes(peer) {
+            (membership.generation > state.membership().generation).then_some(Action::Configure)
+        } else {
+            if !testimony.is_met(me, peer, state, state.membership()) {
+                self.debts.entry(timeline).or_default().insert(peer, testimony.clone());
+            }
+            None
+        }
+    }
+
+    /// `peer` has testified about all its timelines, after taking our present epoch.
+    pub fn note_heard(&mut self, peer: Member) {
+        if let Some(heard) = &mut self.heard {
+            Arc::make_mut(heard).insert(peer);
+        }
+    }
+
+    /// The timelines on which this acceptor is behind, each with its newest testimony.
+    pub fn debts(&self) -> impl Iterator<Item = (K, &Testimony)> {
+        self.debts.iter().filter_map(|(&timeline, testimonies)| {
+            Some((timeline, testimonies.values().max_by_key(|it| it.membership.generation)?))
+        })
+    }
+
+    /// Forgets the testimonies that a timeline's durable `state` has caught up with. Returns whether
+    /// there were any.
+    pub fn discharge(&mut self, me: Member, timeline: K, state: &Acceptor) -> bool {
+        let Some(testimonies) = self.debts.get_mut(&timeline) else { return false };
+        let before = testimonies.len();
+        testimonies.retain(|&peer, it| !it.is_met(me, peer, state, state.membership()));
+        let after = testimonies.len();
+        if after == 0 {
+            self.debts.remove(&timeline);
+        }
+        after < before
+    }
+
+    /// An operator knows that the disk is no old copy.
+    pub fn vouch(&mut self) {
+        (self.heard, self.debts) = (None, BTreeMap::new());
+    }
+
+    /// The doubts about one timeline as they are now, for judging a state that is read now.
+    pub fn doubt(&self, timeline: K) -> Doubt {
+        let debts = self.debts.get(&timeline).cloned().unwrap_or_default();
+        Doubt { epoch: self.epoch, heard: self.heard.clone(), debts }
+    }
+}
+
+/// The part of a [`Recovery`] that concerns one timeline.
+#[derive(Clone, Debug, Default)]
+pub struct Doubt {
+    epoch: Epoch,
+    heard: Option<Arc<BTreeSet<Member>>>,
+    debts: BTreeMap<Member, Testimony>,
+}
+
+impl Doubt {
+    /// Sets the standing in `status`, which shows `state` to a client that knows `asked`.
+    pub fn qualify(&self, status: &mut Status, me: Member, state: &Acceptor, asked: &Membership) {
+        let own = &**state.membership();
+        let membership = if asked.generation > own.generation { asked } else { own };
+        let is_heard = |peer| peer == me || self.heard.as_ref().is_none_or(|it| it.contains(&peer));
+        let trust = if !membership.everyone().all(is_heard) {
+            Trust::Suspect
+        } else if !self.debts.iter().all(|(&peer, it)| it.is_met(me, peer, state, membership)) {
+            Trust::Behind
+        } else {
+            Trust::Current
+        };
+        status.standing = Standing { trust, epoch: self.epoch, epochs: Vec::new() };
+    }
+}

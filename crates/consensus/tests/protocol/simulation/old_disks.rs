@@ -1,0 +1,115 @@
+//! Runs in which machines restart, some on an old copy of their disk, and nothing exposes the copy.
+//!
+//! A copy may be of any age, down to the empty disk that its server began with. Old disks are a
+//! minority: none is put back until the last has caught up. Intact ones are suspect at any time.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use silt_consensus::Goal;
+
+use super::calm;
+use super::storm::{SERVERS, Storm};
+use crate::world::server::Disk;
+
+const STEPS: usize = 150;
+/// A few of a suspect server's rounds.
+const RECOVERY: Duration = Duration::from_secs(1);
+
+type Move = fn(&mut OldDisks);
+
+/// Each move with its greatest weight.
+const MOVES: [(Move, u32); 20] = [
+    (|run| run.storm.append(), 60),
+    (|run| _ = run.storm.begin(Goal::Lead), 20),
+    (|run| _ = run.storm.begin(Goal::Head), 15),
+    (|run| _ = run.storm.begin(Goal::CatchUp), 10),
+    (|run| run.storm.falter(), 10),
+    (|run| run.storm.campaign_briefly(), 15),
+    (|run| run.storm.confirm(), 5),
+    (|run| run.storm.kill_client(), 8),
+    (|run| run.storm.pause(), 8),
+    (|run| run.storm.partition(), 25),
+    (|run| run.storm.heal(), 8),
+    (|run| run.storm.stop_or_start(), 6),
+    (|run| run.storm.trim(), 4),
+    (|run| run.storm.change_membership(), 6),
+    (|run| run.storm.change_membership_at_once(), 4),
+    (|run| run.storm.idle(), 3),
+    (|run| run.storm.end_timeline(), 1),
+    (OldDisks::reboot, 8),
+    (OldDisks::copy_disk, 20),
+    (OldDisks::restore_disk, 20),
+];
+
+pub struct OldDisks {
+    pub storm: Storm,
+    /// For each server.
+    copies: Vec<Vec<Disk>>,
+    /// The last server that was given an old disk.
+    restored: usize,
+}
+
+impl OldDisks {
+    pub fn new(seed: u64) -> Self {
+        let mut storm = Storm::new(seed);
+        storm.world.has_witnesses = false;
+        let copies = storm.world.servers.iter().map(|server| vec![server.disk.clone()]).collect();
+        Self { storm, copies, restored: 0 }
+    }
+
+    /// Only safety is demanded here.
+    pub fn rage(&mut self) {
+        let dice = &mut self.storm.world.dice;
+        let mut moves = MOVES.map(|(action, most)| {
+            (action, if dice.random_bool(0.75) { dice.random_range(0..=most) } else { 0 })
+        });
+        moves[..2].iter_mut().for_each(|(_, weight)| *weight += 5);
+        let pace = *[3_000, 20_000, 100_000].choose(dice).unwrap();
+        for _ in 0..STEPS {
+            let dice = &mut self.storm.world.dice;
+            moves.choose_weighted(dice, |(_, weight)| *weight).unwrap().0(self);
+            let pause = self.storm.microseconds(pace);
+            self.storm.world.run_for(pause);
+            self.storm.finish_hand_overs();
+        }
+    }
+
+    /// One machine, or after a power cut all.
+    fn reboot(&mut self) {
+        let (one, is_blackout) = (self.storm.server(), self.storm.world.dice.random_bool(0.2));
+        for index in (0..SERVERS).filter(|&index| index == one || is_blackout) {
+            self.storm.crash(index);
+            self.storm.world.reboot(index);
+        }
+    }
+
+    fn copy_disk(&mut self) {
+        let index = self.storm.server();
+        self.copies[index].push(self.storm.world.servers[index].disk.clone());
+    }
+
+    fn restore_disk(&mut self) {
+        let index = self.storm.server();
+        if index == self.restored || self.storm.world.has_recovered(self.restored) {
+            self.storm.crash(index);
+            let (world, copies) = (&mut self.storm.world, &self.copies[index]);
+            let oldest = if world.dice.random() { copies.len() - 1 } else { 0 };
+            world.servers[index].disk = copies[oldest..].choose(&mut world.dice).unwrap().clone();
+            world.reboot(index);
+            self.restored = index;
+        }
+    }
+
+    /// With every machine back, no operator is needed.
+    pub fn demand_progress(&mut self) {
+        calm::demand_progress(&mut self.storm);
+        let world = &mut self.storm.world;
+        world.run_for(RECOVERY);
+        if !crate::world::is_being_deleted(&world.servers) {
+            let mut members = world.membership().members.clone().into_iter().map(crate::index_of);
+            assert!(members.all(|index| world.has_recovered(index)), "a member stays suspect");
+        }
+    }
+}
