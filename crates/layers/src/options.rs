@@ -1,6 +1,6 @@
 //! A store's limits, and the sizes that shape its layers.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
@@ -11,7 +11,10 @@ const GIB: u64 = 1 << 30;
 pub struct Options {
     /// Holds the disk cache and spilled layers. Only the cache outlives a restart. It may vanish.
     pub directory: PathBuf,
+    /// Says how much is free on the directory's disk, if that is known. Tests pretend a small one.
+    pub free_bytes: fn(&Path) -> Option<u64>,
     pub memory_cache_bytes: u64,
+    /// The cache takes less if the disk would otherwise lack room for spilled layers.
     pub disk_cache_bytes: u64,
     /// The limit on all memtables together.
     pub unflushed_bytes: u64,
@@ -26,6 +29,7 @@ impl Options {
     pub fn new(directory: impl Into<PathBuf>) -> Self {
         Self {
             directory: directory.into(),
+            free_bytes,
             memory_cache_bytes: GIB,
             disk_cache_bytes: 8 * GIB,
             unflushed_bytes: GIB / 2,
@@ -34,6 +38,12 @@ impl Options {
             tuning: Tuning::default(),
         }
     }
+}
+
+fn free_bytes(directory: &Path) -> Option<u64> {
+    // Some file systems give no size at all.
+    let space = rustix::fs::statvfs(directory).ok().filter(|space| space.f_blocks > 0)?;
+    Some(space.f_bavail.saturating_mul(space.f_frsize))
 }
 
 /// Sizes that change what a read costs, never what it returns.

@@ -48,10 +48,11 @@ impl Store {
             return Err(Error::invalid(format_args!("no store can work with {tuning:?}")));
         }
         tuning.memtable_bytes = tuning.memtable_bytes.min(options.unflushed_bytes as usize / 4);
+        let cache = Cache::new(objects.clone(), &options)?;
         Ok(Self(Arc::new(Shared {
-            cache: Cache::new(objects.clone(), &options)?,
             cached_merge_bytes: options.disk_cache_bytes / 4,
-            spill: Spill::new(options.directory.join("spill"), options.spill_bytes)?,
+            spill: Spill::new(&options, cache.chunks.clone())?,
+            cache,
             unflushed: Budget::new(options.unflushed_bytes, &METRICS.unflushed_bytes),
             writers: Writers::default(),
             tenures: Arc::default(),
@@ -96,14 +97,16 @@ impl Store {
         Timeline::open(self.0.clone(), name, origin).await
     }
 
-    /// The size of the disk cache's file, which never shrinks, and of the spilled layers.
+    /// The size of the disk cache's file and of the spilled layers.
     pub fn disk_bytes(&self) -> u64 {
         self.0.cache.disk_bytes() + self.0.spill.budget.used()
     }
 
-    /// Frees the memory in which closed timelines and images are still cached. If there are any it
-    /// visits every cached item, so call it every few seconds, and where blocking is allowed.
+    /// Frees the memory in which closed timelines and images are still cached, and fits the disk
+    /// cache to what others have left of the disk. It may visit every cached item, so call it every
+    /// few seconds, and where blocking is allowed.
     pub fn shed(&self) {
+        self.0.spill.fit_cache(0);
         self.0.cache.shed();
     }
 

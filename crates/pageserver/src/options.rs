@@ -18,7 +18,7 @@ pub struct Options {
     /// which is this, plus --unflushed-memory, plus 512 MiB
     #[arg(long, env = "SILT_MEMORY_CACHE", default_value = "1GiB", value_parser = parse_size)]
     pub memory_cache: u64,
-    /// Local disk for blocks of layers
+    /// Local disk for blocks of layers. Less is used if the disk lacks room for --spill-disk too
     #[arg(long, env = "SILT_DISK_CACHE", default_value = "10GiB", value_parser = parse_size)]
     pub disk_cache: u64,
     /// Memory for what has been ingested but is in no layer yet, over all timelines

@@ -38,13 +38,11 @@ struct Fetched {
 /// The chunks of all stored layers.
 pub struct Chunks {
     objects: Objects,
-    disk: DiskCache,
+    pub(super) disk: DiskCache,
     /// Lets all who want a chunk share one request. No request is dropped under this lock.
     in_flight: Mutex<InFlight>,
     hedge: Hedge,
     chunk_bytes: u64,
-    /// The size that the disk cache may reach.
-    pub capacity_bytes: u64,
 }
 
 /// Takes a request's chunks out of `in_flight` when it ends.
@@ -56,10 +54,15 @@ struct Registration {
 impl Chunks {
     pub fn new(objects: Objects, options: &Options) -> Result<Arc<Self>> {
         let chunk_bytes = options.tuning.chunk_bytes as u64;
-        let (path, capacity_bytes) = (options.directory.join("cache"), options.disk_cache_bytes);
-        let disk = DiskCache::new(&path, capacity_bytes, chunk_bytes)?;
+        let path = options.directory.join("cache");
+        let disk = DiskCache::new(&path, options.disk_cache_bytes, chunk_bytes)?;
         let (in_flight, hedge) = Default::default();
-        Ok(Arc::new(Self { objects, disk, in_flight, hedge, chunk_bytes, capacity_bytes }))
+        Ok(Arc::new(Self { objects, disk, in_flight, hedge, chunk_bytes }))
+    }
+
+    /// The size that the disk cache may reach now.
+    pub fn capacity_bytes(&self) -> u64 {
+        self.disk.capacity_bytes()
     }
 
     pub fn disk_bytes(&self) -> u64 {

@@ -7,23 +7,30 @@
 use std::collections::HashSet;
 use std::fs::File;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use silt_base::{Context, Result};
 
 use super::files;
 use super::labels::{ChunkName, Labels};
 use crate::format::LayerId;
 
+/// The unit of `st_blocks`.
+const STAT_BLOCK_BYTES: u64 = 512;
+
 pub struct DiskCache {
     file: Arc<File>,
     labels: Labels,
     chunk_bytes: u64,
+    /// Held throughout a resize, and taken first.
+    resizing: Mutex<()>,
+    /// Shared by all who have a slot to themselves, so that a resize drops none under them.
+    slots_in_use: RwLock<()>,
     table: Mutex<Table>,
 }
 
@@ -60,7 +67,32 @@ impl DiskCache {
             }
         }
         file.set_len(length.min(table.slots.len() as u64 * chunk_bytes)).context(path.display())?;
-        Ok(Self { file, labels, chunk_bytes, table: Mutex::new(table) })
+        let (resizing, slots_in_use) = Default::default();
+        Ok(Self { file, labels, chunk_bytes, resizing, slots_in_use, table: Mutex::new(table) })
+    }
+
+    /// Sets the limit, and gives what lies beyond it back to the disk. Blocks its thread.
+    pub fn resize(&self, limit: u64) -> Result<()> {
+        let (_resizing, capacity) = (self.resizing.lock(), (limit / self.chunk_bytes) as usize);
+        let has_shrunk = {
+            let _unused = self.slots_in_use.write();
+            self.table.lock().resize(capacity)
+        };
+        if has_shrunk {
+            self.labels.truncate(capacity)?;
+            let length = capacity as u64 * self.chunk_bytes;
+            self.file.set_len(length).context("shorten the disk cache")?;
+        }
+        Ok(())
+    }
+
+    pub fn capacity_bytes(&self) -> u64 {
+        self.table.lock().capacity as u64 * self.chunk_bytes
+    }
+
+    /// What the file takes of the disk. A layer's last chunk leaves a hole in its slot.
+    pub fn allocated_bytes(&self) -> u64 {
+        self.file.metadata().map_or(0, |file| file.blocks() * STAT_BLOCK_BYTES)
     }
 
     pub fn bytes(&self) -> u64 {
@@ -86,6 +118,7 @@ impl DiskCache {
 
     /// Blocks its thread. Returns whether the chunk was written; a failure costs only the copy.
     pub fn insert(&self, name: ChunkName, chunk: &[u8]) -> bool {
+        let _in_use = self.slots_in_use.read();
         let Some(slot) = self.table.lock().vacate() else { return false };
         self.labels.set(slot, None);
         let written = self.file.write_all_at(chunk, slot as u64 * self.chunk_bytes);
@@ -108,6 +141,7 @@ impl DiskCache {
     }
 
     pub fn remove(&self, name: ChunkName) {
+        let _in_use = self.slots_in_use.read();
         let Some(slot) = self.table.lock().take(name) else { return };
         self.labels.set(slot, None);
         self.table.lock().free.push(slot);
@@ -115,6 +149,19 @@ impl DiskCache {
 }
 
 impl Table {
+    /// Returns whether slots were dropped.
+    fn resize(&mut self, capacity: usize) -> bool {
+        self.capacity = capacity;
+        if self.slots.len() <= capacity {
+            return false;
+        }
+        for name in self.slots.drain(capacity..).filter_map(|slot| slot.holds) {
+            self.index.remove(&name);
+        }
+        self.free.retain(|slot| *slot < capacity);
+        true
+    }
+
     fn find(&mut self, name: ChunkName) -> Option<usize> {
         let slot = *self.index.get(&name)?;
         self.slots[slot].was_read = true;

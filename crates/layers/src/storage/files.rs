@@ -11,16 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use silt_base::{Context, Error, Result};
 
-use super::{Home, Layer};
-use crate::background::{Budget, Charge};
-use crate::format::NewLayer;
-use crate::metrics::METRICS;
-
-/// Keeps the layers that are flushed but not uploaded.
-pub struct Spill {
-    directory: PathBuf,
-    pub budget: Arc<Budget>,
-}
+use crate::background::Charge;
 
 pub struct SpillFile {
     file: Arc<File>,
@@ -28,29 +19,13 @@ pub struct SpillFile {
     _charge: Charge,
 }
 
-impl Spill {
-    pub fn new(directory: PathBuf, limit: u64) -> Result<Self> {
-        match fs::remove_dir_all(&directory) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => {
-                Err(error).context(format_args!("empty {}", directory.display()))
-            }
-            _ => Ok(Self { directory, budget: Budget::new(limit, &METRICS.spilled_bytes) }),
-        }
-    }
-
-    /// Blocks its thread.
-    pub fn write(&self, home: Home, layer: &NewLayer) -> Result<Arc<Layer>> {
-        let charge = self.budget.try_charge(layer.record.bytes()).ok_or_else(|| {
-            Error::busy("the local disk's share for layers that await upload is used up")
-        })?;
-        let path = self.directory.join(layer.record.id.to_string());
-        let spill = SpillFile { file: Arc::new(create(&path)?), path, _charge: charge };
-        (&*spill.file).write_all(&layer.bytes).context(spill.path.display())?;
-        Ok(Arc::new(Layer { record: layer.record.clone(), home, spill: Some(spill) }))
-    }
-}
-
 impl SpillFile {
+    /// Blocks its thread.
+    pub fn write(path: PathBuf, bytes: &[u8], charge: Charge) -> io::Result<Self> {
+        let spill = Self { file: Arc::new(open_with(&path, true)?), path, _charge: charge };
+        (&*spill.file).write_all(bytes).map(|()| spill)
+    }
+
     /// Fills `buffer`, if that needs no wait.
     pub fn read_at_once(&self, buffer: &mut [u8], offset: u64) -> bool {
         read_without_waiting(&self.file, buffer, offset)
@@ -69,20 +44,15 @@ impl Drop for SpillFile {
     }
 }
 
-/// Makes an empty file, and its directory if that is gone.
-fn create(path: &Path) -> Result<File> {
-    open_with(path, true)
-}
-
 /// Opens a file as it is, or else makes it and its directory.
 pub fn open(path: &Path) -> Result<File> {
-    open_with(path, false)
+    open_with(path, false).context(format_args!("open {}", path.display()))
 }
 
-fn open_with(path: &Path, truncate: bool) -> Result<File> {
+fn open_with(path: &Path, truncate: bool) -> io::Result<File> {
     let open = || File::options().read(true).write(true).create(true).truncate(truncate).open(path);
     let parent = path.parent().map_or(Ok(()), fs::create_dir_all);
-    parent.and_then(|()| open()).context(format_args!("open {}", path.display()))
+    parent.and_then(|()| open())
 }
 
 /// Reads on this thread if the kernel has the bytes in memory, and on another if not.

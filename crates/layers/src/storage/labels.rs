@@ -37,9 +37,13 @@ impl Labels {
         let (mut reader, mut label) = (BufReader::new(&self.file), Label::default());
         let read = || reader.read_exact(&mut label).ok().map(|()| self.decode(&label));
         let names = Vec::from_iter(std::iter::from_fn(read).take(slots));
-        let length = (names.len() * LABEL_BYTES) as u64;
-        self.file.set_len(length).context("shorten the disk cache's labels")?;
+        self.truncate(names.len())?;
         Ok(names)
+    }
+
+    /// Drops all labels after the first `slots`.
+    pub fn truncate(&self, slots: usize) -> Result<()> {
+        self.file.set_len((slots * LABEL_BYTES) as u64).context("shorten the disk cache's labels")
     }
 
     /// A write that fails costs the next process one request.

@@ -7,8 +7,9 @@ mod files;
 mod home;
 mod labels;
 mod layer;
+mod spill;
 
 pub use cache::{Cache, Item, Part, Reuse, VersionName};
-pub use files::Spill;
 pub use home::{Home, ManifestName, TimelineName, delete_all, layers_of};
 pub use layer::Layer;
+pub use spill::Spill;

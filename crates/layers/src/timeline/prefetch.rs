@@ -80,7 +80,7 @@ impl Core {
     /// they are small, and otherwise its directories.
     pub(super) fn begin_prefetch(self: &Arc<Self>) {
         let chunks = &self.shared.cache.chunks;
-        let mut budget = OPENING_BYTES_MAX.min(chunks.capacity_bytes / 8);
+        let mut budget = OPENING_BYTES_MAX.min(chunks.capacity_bytes() / 8);
         let mut next = Some(self);
         while let Some(core) = next.filter(|core| core.prefetch.tenant.set(self.tenant()).is_ok()) {
             let is_small = core.stored_bytes() <= budget;
@@ -109,7 +109,7 @@ impl Core {
         let Some(missed) = numbers.find(|&number| !chunks.has(layer, number)) else { return };
         let all_of = |layer: &Layer| chunks.numbers(0..layer.record.bytes());
         let (next, end) = (chunks.numbers(extent.range()).end, all_of(layer).end);
-        let fits = self.stored_bytes() <= WHOLE_BYTES_MAX.min(chunks.capacity_bytes / 2);
+        let fits = self.stored_bytes() <= WHOLE_BYTES_MAX.min(chunks.capacity_bytes() / 2);
         let is_block = extent.offset != layer.record.directory.offset;
         self.enqueue(|state| {
             if state.last_miss.replace(Instant::now()).is_some_and(|last| last.elapsed() >= QUIET) {

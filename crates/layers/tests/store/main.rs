@@ -8,4 +8,5 @@ mod limits;
 mod model;
 mod ownership;
 mod reads;
+mod small_disk;
 mod support;
