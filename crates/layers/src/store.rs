@@ -34,6 +34,7 @@ pub struct Shared {
     pub threads: Threads,
     /// For flushes and merges of spilled runs, which must go on while object storage is down.
     pub local_turns: Turns,
+    pub draft_turns: Turns,
     pub upload_turns: Turns,
     pub merge_turns: Turns,
     pub prefetch_turns: Turns,
@@ -58,6 +59,7 @@ impl Store {
             tenures: Arc::default(),
             threads: Threads::new(options.background_threads)?,
             local_turns: Turns::new(options.background_threads),
+            draft_turns: Turns::new(2 * options.background_threads),
             upload_turns: Turns::new(2 * options.background_threads),
             merge_turns: Turns::new(options.background_threads / 2),
             prefetch_turns: Turns::new(PREFETCHES_AT_ONCE),

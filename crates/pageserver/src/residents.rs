@@ -36,6 +36,15 @@ pub(crate) struct Resident {
     _stop_ingest: DropGuard,
 }
 
+impl Resident {
+    /// Counts as a use, unless it was told to leave.
+    pub fn stay(&self) {
+        if let Some(used) = &mut *self.last_used.lock() {
+            *used = Instant::now();
+        }
+    }
+}
+
 /// Empty while the timeline is being opened, and after that has failed.
 type Slot = Arc<OnceCell<Arc<Resident>>>;
 

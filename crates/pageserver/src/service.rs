@@ -131,7 +131,9 @@ impl Service for PageServer {
             // Claim first: a server that is not the owner should not start to ingest.
             resident.ownership.ensure().await?;
             loop {
-                resident.feed.catch_up_within(through, UPLOAD_INGEST_WAIT).await?;
+                let caught_up = resident.feed.catch_up_within(through, UPLOAD_INGEST_WAIT).await;
+                // One record may take longer than this wait, and is lost if the timeline leaves.
+                caught_up.inspect_err(|_| resident.stay())?;
                 // Taking ownership anew can set ingest back to the newest manifest.
                 let uploaded = resident.ownership.upload().await?;
                 if uploaded >= through {

@@ -11,7 +11,6 @@ use super::plan;
 use super::rewrite::{Claimed, Destination, Output};
 use crate::metrics::METRICS;
 use crate::run::Run;
-use crate::storage::Layer;
 use crate::timeline::Core;
 use crate::{Owner, Tuning};
 
@@ -24,7 +23,8 @@ impl Core {
     pub async fn merge_spilled(self: &Arc<Self>) -> Result<()> {
         let _publishing = self.publishing.lock().await;
         while let Some(input) = claim_due(&self.snapshot().spilled.clone(), self.shared.tuning) {
-            let layers = self.merge_locally(input.runs.clone()).await?;
+            let mut layers = Vec::new();
+            self.merge(&input.runs, Destination::Spill(&mut layers)).await?;
             let (after, upto) = input.span();
             let run = Run::new(after, upto, layers);
             self.update(|snapshot| input.replace(&mut snapshot.spilled, Some(run)));
@@ -32,13 +32,7 @@ impl Core {
         Ok(())
     }
 
-    pub async fn merge_locally(self: &Arc<Self>, runs: Vec<Arc<Run>>) -> Result<Vec<Arc<Layer>>> {
-        let mut layers = Vec::new();
-        self.merge(&runs, Destination::Spill(&mut layers)).await?;
-        Ok(layers)
-    }
-
-    async fn merge(self: &Arc<Self>, runs: &[Arc<Run>], to: Destination<'_, '_>) -> Result<()> {
+    async fn merge(self: &Arc<Self>, runs: &[Arc<Run>], to: Destination<'_>) -> Result<()> {
         let erasures = erasures_of(self, runs).await?;
         let mut output = Output::new(self, runs, erasures, to).await;
         let mut merged = Merged::open(self, runs).await?;

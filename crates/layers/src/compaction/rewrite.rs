@@ -36,26 +36,26 @@ impl Claimed {
     }
 }
 
-pub enum Destination<'a, 'owner> {
+pub enum Destination<'a> {
     Spill(&'a mut Vec<Arc<Layer>>),
-    Objects(&'a mut Uploads<'owner>),
+    Objects(&'a mut Uploads),
 }
 
-pub struct Output<'a, 'owner> {
+pub struct Output<'a> {
     core: &'a Arc<Core>,
-    destination: Destination<'a, 'owner>,
+    destination: Destination<'a>,
     writer: RunWriter,
     /// Whether the new layers are few enough to be put in the caches.
     is_hot: bool,
     turn: Option<Turn>,
 }
 
-impl<'a, 'owner> Output<'a, 'owner> {
+impl<'a> Output<'a> {
     pub async fn new(
         core: &'a Arc<Core>,
         input: &[Arc<Run>],
         erasures: Vec<Erasure>,
-        destination: Destination<'a, 'owner>,
+        destination: Destination<'a>,
     ) -> Self {
         let bytes: u64 = input.iter().map(|run| run.bytes).sum();
         Self {
@@ -90,7 +90,7 @@ impl<'a, 'owner> Output<'a, 'owner> {
     }
 }
 
-impl Destination<'_, '_> {
+impl Destination<'_> {
     async fn take_turn(&self, core: &Core) -> Turn {
         match self {
             Self::Spill(_) => core.shared.local_turns.take(core.tenant()).await,

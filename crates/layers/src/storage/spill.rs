@@ -85,6 +85,14 @@ impl Spill {
         }
     }
 
+    /// How much one record may spill, if it has `held` bytes so far. It leaves half of the budget
+    /// and half of the disk to others, unless it is small.
+    pub fn room_for_draft(&self, held: u64) -> u64 {
+        let (limit, of_others) = (self.budget.limit, self.budget.used().saturating_sub(held));
+        let of_budget = (limit / 2).saturating_sub(of_others).max(limit / 16);
+        self.available_bytes().map_or(of_budget, |it| of_budget.min(it.saturating_add(held) / 2))
+    }
+
     /// What would be free without the cache.
     fn available_bytes(&self) -> Option<u64> {
         let free = (self.free_bytes)(&self.directory)?;

@@ -56,7 +56,7 @@ impl Core {
     }
 
     /// Blocks its thread.
-    pub(super) fn write_run(&self, memtable: &Memtable) -> Result<Arc<Run>> {
+    fn write_run(&self, memtable: &Memtable) -> Result<Arc<Run>> {
         let contents = memtable.contents.read();
         let mut writer =
             RunWriter::new(self.shared.tuning, self.shard(), contents.erasures.iter().collect());

@@ -1,8 +1,8 @@
 //! One shard of one timeline: its handle, and the ways in which its contents change.
 //!
-//! Locks are taken in this order: a stored run's claim, a merge turn, `appending` or `flushing`,
-//! `publishing`, a local or upload turn, and last the snapshot's, which is never held across a
-//! wait. A read may take `publishing`, to reload.
+//! Locks are taken in this order: a draft turn, a stored run's claim, a merge turn, `appending` or
+//! `flushing`, `publishing`, a local or upload turn, and last the snapshot's, which is never held
+//! across a wait. A read may take `publishing`, to reload.
 
 mod append;
 mod draft;
@@ -19,11 +19,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use silt_base::{Error, Generation, Key, KeyRange, KeySet, Lsn, Result, Shard, TenantId};
+use silt_base::{Change, Error, Generation, Key, KeyRange, KeySet, Lsn, Result, Shard, TenantId};
 use silt_objects::Objects;
 use tokio::sync::{Mutex, watch};
 
 pub use self::draft::Draft;
+use self::draft::Oversized;
 pub use self::owner::{Confirm, Owner, Ownership, Uploads};
 use self::prefetch::Prefetch;
 pub use self::pressure::{Backlog, Writers};
@@ -65,6 +66,8 @@ pub struct Core {
     flushing: Mutex<()>,
     /// Held to upload or merge spilled runs, and to write or adopt a manifest.
     pub publishing: Mutex<()>,
+    /// The last record that did not fit on the local disk while this was a reader.
+    oversized: parking_lot::Mutex<Option<Oversized>>,
     freeze_chore: Chore,
     flush_chore: Chore,
     upkeep_chore: Chore,
@@ -121,9 +124,9 @@ impl Timeline {
     }
 
     /// Starts the record at `position`, if it is too large for a batch. It must come right after
-    /// `after`, which must be ingested by the time of the commit.
-    pub fn draft(&self, after: Lsn, position: Lsn) -> Draft {
-        Draft::new(self.core.clone(), after, position)
+    /// `after`, which is ingested. `first` has its erasures, and any few writes in any order.
+    pub async fn draft(&self, after: Lsn, position: Lsn, first: &[Change]) -> Result<Draft> {
+        Draft::begin(self.core.clone(), after, position, first).await
     }
 
     /// Reads a key, without suspending if all that it needs is in memory.
@@ -228,6 +231,7 @@ impl Core {
             appending: Mutex::default(),
             flushing: Mutex::default(),
             publishing: Mutex::default(),
+            oversized: parking_lot::Mutex::default(),
             freeze_chore: Chore::default(),
             flush_chore: Chore::default(),
             upkeep_chore: Chore::default(),

@@ -53,8 +53,8 @@ struct Ledger {
 }
 
 /// The layers that one job uploads. Drop it only once they are in the snapshot, or abandoned.
-pub struct Uploads<'a> {
-    owner: &'a Owner,
+pub struct Uploads {
+    owner: Owner,
     layers: Vec<Arc<Layer>>,
 }
 
@@ -172,13 +172,19 @@ impl Owner {
         Err(Error::superseded(format_args!("generation {generation} no longer owns {home}")))
     }
 
-    pub(crate) fn uploads(&self) -> Uploads<'_> {
-        Uploads { owner: self, layers: Vec::new() }
+    pub(crate) fn uploads(&self) -> Uploads {
+        Uploads { owner: self.clone(), layers: Vec::new() }
     }
 
     /// Has the next manifest look for orphans again.
     pub(crate) fn request_sweep(&self) {
         self.ownership.ledger.lock().is_swept = false;
+    }
+
+    /// Turns the spilled runs into stored ones, which the next manifest will list.
+    pub(super) async fn store_spilled(&self) -> Result<()> {
+        let _publishing = self.core.publishing.lock().await;
+        self.upload_spilled().await
     }
 
     async fn upload_spilled(&self) -> Result<()> {
@@ -276,10 +282,14 @@ impl Owner {
     }
 }
 
-impl Uploads<'_> {
+impl Uploads {
+    pub fn owner(&self) -> &Owner {
+        &self.owner
+    }
+
     /// Uploads the next layer, and copies it to the disk cache if `is_hot`.
     pub async fn put(&mut self, record: LayerRecord, bytes: Bytes, is_hot: bool) -> Result<()> {
-        let Owner { core, ownership } = self.owner;
+        let Owner { core, ownership } = &self.owner;
         self.owner.snapshot()?;
         let record = LayerRecord { tenure: ownership.tenure(), ..record };
         let layer = Layer::stored(core.home, record);
@@ -297,7 +307,7 @@ impl Uploads<'_> {
     }
 }
 
-impl Drop for Uploads<'_> {
+impl Drop for Uploads {
     fn drop(&mut self) {
         self.owner.ownership.enter(self.layers.drain(..));
     }

@@ -25,7 +25,7 @@ pub struct Backlog {
     /// Local layers, which only an upload or a newer manifest can free.
     pub spilled_bytes: u64,
     pub runs: usize,
-    /// Whether an append would have to wait.
+    /// Whether ingest has to wait.
     pub is_behind: bool,
 }
 
@@ -69,7 +69,7 @@ impl Core {
             unflushed_bytes: snapshot.memtables().map(|memtable| memtable.weight()).sum(),
             spilled_bytes: spilled_bytes(&snapshot),
             runs: snapshot.runs().count(),
-            is_behind: self.shortage(&snapshot).is_some(),
+            is_behind: self.shortage(&snapshot).is_some() || self.awaits_owner(&snapshot).is_some(),
         }
     }
 

@@ -123,18 +123,19 @@ async fn a_record_larger_than_memory_appears_whole_or_not_at_all() {
     let node = World::new().await.node_with(0, |options| options.unflushed_bytes = 100_000);
     let timeline = node.root(name(1)).await;
     let before = write_pages(&timeline, 0..10, 0).await;
-    let mut draft = timeline.draft(before, before + 10);
-    for block in (5..4000).rev() {
-        draft.add(&[Change::Write(key(block), page(u64::from(block) + 1))]).await.unwrap();
+    let write = |block| Change::Write(key(block), page(u64::from(block) + 1));
+    let first = [write(3999), write(2000), write(5), Change::Erase(key(0)..=key(9999))];
+    let mut draft = timeline.draft(before, before + 10, &first).await.unwrap();
+    for block in (6..2000).chain(2001..3999) {
+        draft.add(&[write(block)]).await.unwrap();
     }
-    draft.add(&[Change::Erase(key(0)..=key(9999))]).await.unwrap();
     assert_eq!(node.own(&timeline).await.upload().await, Ok(before));
 
     draft.commit().await.unwrap();
     assert_pages(&timeline, 0..10, 0, before).await;
     assert_pages(&timeline, 5..4000, 1, before + 10).await;
     assert_eq!(timeline.get(key(0), before + 10).await.unwrap().value, None);
-    let repeated = timeline.draft(before, before + 10).commit().await;
+    let repeated = timeline.draft(before, before + 10, &[]).await.unwrap().commit().await;
     assert_eq!(repeated.unwrap_err().kind(), ErrorKind::Conflict);
 }
 

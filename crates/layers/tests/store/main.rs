@@ -4,6 +4,7 @@ mod cold;
 mod damage;
 mod erasures;
 mod history;
+mod large_records;
 mod limits;
 mod model;
 mod ownership;

@@ -90,13 +90,13 @@ impl<'a> Decoder<'a> {
     /// Takes a record whose changes come in many steps, such as the copy of a database.
     async fn ingest_large_record(&mut self, end: Lsn, changes: &mut Vec<Change>) -> Result<()> {
         self.pending.append().await?;
-        let mut draft = self.pending.layers.draft(self.ingest.position(), end);
+        let first = std::mem::take(changes);
+        let mut draft = self.pending.layers.draft(self.ingest.position(), end, &first).await?;
         while self.ingest.position() < end {
-            draft.add(&std::mem::take(changes)).await?;
             let step = self.ingest.next(&self.pending, changes).await?;
             step.ok_or_else(|| Error::internal("a record ended before its last change"))?;
+            draft.add(&std::mem::take(changes)).await?;
         }
-        draft.add(&std::mem::take(changes)).await?;
         draft.commit().await?;
         *self.pending.batch.get_mut() = Batch::new(end);
         Ok(())

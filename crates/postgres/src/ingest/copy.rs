@@ -11,17 +11,19 @@ const KEYS_PER_STEP: usize = 256;
 
 pub struct DatabaseCopy {
     to: Database,
-    /// The source's keys that are still to be copied.
+    /// The source's keys that are still to be copied. The lowest range is last.
     left: Vec<KeyRange>,
 }
 
 impl DatabaseCopy {
     pub fn new(from: Database, to: Database) -> Self {
         let kinds = key::RELATION_KINDS.into_iter().chain([key::DATABASE]);
-        Self { to, left: kinds.map(|kind| from.range(kind)).collect() }
+        let left = Vec::from_iter(kinds.rev().map(|kind| from.range(kind)));
+        debug_assert!(left.is_sorted_by(|one, next| one.start() > next.end()));
+        Self { to, left }
     }
 
-    /// Copies some keys, and returns whether any may be left.
+    /// Copies the next keys in ascending order, and returns whether any may be left.
     pub async fn advance(
         &mut self,
         before: &Before<'_, impl Store>,

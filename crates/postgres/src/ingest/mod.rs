@@ -31,6 +31,7 @@ pub struct Step {
     /// The record's end.
     pub position: Lsn,
     /// False while more changes follow at this position, which must not be read until then.
+    /// Those are all writes, and their keys ascend.
     pub ends_record: bool,
 }
 
@@ -114,12 +115,12 @@ impl Ingest {
                 self.framer.forget();
                 return Ok(None);
             };
+            self.output.item(&LastRecord::from(boundary));
             boundary
         };
 
         let ends_record = self.copy.is_none();
         if ends_record {
-            self.output.item(&LastRecord::from(boundary));
             self.log.advance(boundary.end.since(self.position) as usize);
             self.position = boundary.end;
         }

@@ -91,8 +91,10 @@ impl Cluster {
             let next = branch.log.partition_point(|(position, _)| *position <= batch.end());
             if self.random.random_bool(0.03) {
                 let (position, changes) = &branch.log[next];
-                let mut draft = timeline.draft(batch.end(), *position);
-                for part in changes.chunks(1) {
+                // Writes ascend, and only the last change may be an erasure.
+                let (rest, first) = changes.split_at(changes.len().saturating_sub(2));
+                let mut draft = timeline.draft(batch.end(), *position, first).await?;
+                for part in rest.chunks(1) {
                     draft.add(part).await?;
                 }
                 draft.commit().await?;

@@ -1,5 +1,6 @@
 //! Page servers on a running cluster: what they serve, what they keep, and how they fail.
 
+mod copies;
 mod damage;
 mod failover;
 mod history;

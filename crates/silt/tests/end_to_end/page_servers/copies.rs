@@ -1,0 +1,41 @@
+//! `CREATE DATABASE ... STRATEGY FILE_COPY`: a record of a few bytes that stores a whole database.
+
+use silt_testkit::{Cluster, Session, eventually};
+
+use super::support::*;
+
+const MIB: u64 = 1 << 20;
+
+async fn try_connect(cluster: &Cluster, branch: &str, database: &str) -> Result<Session, String> {
+    let url = cluster.url(branch).await;
+    let separator = if url.contains('?') { '&' } else { '?' };
+    Session::try_connect(&format!("{url}{separator}dbname={database}")).await
+}
+
+/// Makes a database called `original` with a table of `rows`.
+async fn create_original(cluster: &Cluster, branch: &str, rows: u32) -> Session {
+    let session = cluster.connect(branch).await;
+    session.execute("create database original").await;
+    create_table(&try_connect(cluster, branch, "original").await.unwrap(), rows).await;
+    session
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_larger_than_the_spill_disk_is_ingested_by_a_server_that_has_claimed_nothing() {
+    let builder = without_host_cache().setting("SILT_LOG_UPLOAD_AGE", "1h");
+    let builder = builder.setting("SILT_UNFLUSHED_MEMORY", 4 * MIB);
+    let cluster = builder.setting("SILT_SPILL_DISK", 8 * MIB).start().await;
+    cluster.silt("tenant create shop").await;
+    let session = create_original(&cluster, "shop/main", 40_000).await;
+    cluster.api().await.upload("shop", "main").await.unwrap();
+    for server in SERVERS {
+        cluster.kill_node(server).await;
+        cluster.start_node(server).await;
+    }
+    session.execute("create database copy template original strategy file_copy").await;
+    cluster.silt("compute stop shop/main --kill").await;
+
+    let connect = async || try_connect(&cluster, "shop/main", "copy").await.ok();
+    assert_eq!(try_version(&eventually("the branch starts", connect).await).await, Ok(0));
+    cluster.silt("scrub").await;
+}
