@@ -138,6 +138,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Any tenant could write its roles through a view](bug-roles-written-through-a-view.md)
 - [`silt diff` connected wherever a fork told it to](bug-diff-followed-a-name.md)
 - [Clients that stopped reading kept their places in the gateway](bug-unread-sessions-kept-places.md)
+- [Copies of a database evaded the storage limit](bug-copies-evaded-the-storage-limit.md)
 
 ### Crashes, hangs and other broken promises
 

@@ -9,7 +9,7 @@ use silt_base::{
 };
 use silt_wire::protocol::control::{
     ComputeAdvice, Heartbeat, HeartbeatReply, LogAdvice, LogReport, Login, Lookup, Password,
-    Placement, Service,
+    Placement, Service, Upload,
 };
 use silt_wire::protocol::pages::Routes;
 use silt_wire::{Principal, Role};
@@ -95,11 +95,13 @@ impl Service for Controller {
         shard: Shard,
         generation: Generation,
         timeline: TimelineId,
-        uploaded: Lsn,
+        upload: Upload,
     ) -> Result<Lsn> {
         caller.require(&[Role::PageServer])?;
         let timeline = TimelineRef { tenant, id: timeline };
-        self.uploader.confirm(timeline, shard, generation, uploaded).await
+        let furthest = self.uploader.confirm(timeline, shard, generation, upload.reaches).await?;
+        self.uploader.note_growth(timeline, upload.new_bytes).await?;
+        Ok(furthest)
     }
 
     async fn report_computes(

@@ -49,7 +49,7 @@ async fn main() -> Result<()> {
     let image = Origin::Image(store.image(write_image(&objects).await?).await?);
     let timeline = store.timeline(name(), image.clone()).await?;
     let owner =
-        timeline.own(Generation(1), Lsn::ZERO, Arc::new(|_| Box::pin(async { Ok(()) }))).await?;
+        timeline.own(Generation(1), Lsn::ZERO, Arc::new(|_, _| Box::pin(async { Ok(()) }))).await?;
 
     ingest(&timeline).await?;
     owner.upload().await?;

@@ -12,6 +12,7 @@ use silt_base::{ErrorKind, Generation, Lsn, Result, Retention, Shard};
 use silt_layers::{Confirm, Owner, Timeline, TimelineName};
 use silt_wire::Node;
 use silt_wire::health::Check;
+use silt_wire::protocol::control::Upload;
 use tokio::sync::Mutex;
 
 use crate::metrics::METRICS;
@@ -82,9 +83,10 @@ impl Ownership {
 
     async fn own(&self, generation: Generation) -> Result<Owner> {
         let (node, name) = (self.node.clone(), self.layers.name());
-        let uploaded = confirm(node.clone(), name, generation, Lsn::ZERO).await?;
-        let still_stands: Confirm = Arc::new(move |generation| {
-            confirm(node.clone(), name, generation, Lsn::ZERO).map_ok(drop).boxed()
+        let uploaded = confirm(node.clone(), name, generation, Upload::default()).await?;
+        let still_stands: Confirm = Arc::new(move |generation, new_bytes| {
+            let upload = Upload { reaches: Lsn::ZERO, new_bytes };
+            confirm(node.clone(), name, generation, upload).map_ok(drop).boxed()
         });
         self.layers.own(generation, uploaded, still_stands).await
     }
@@ -96,7 +98,8 @@ impl Ownership {
     pub async fn upload(&self) -> Result<Lsn> {
         self.as_owner(|owner| async move {
             let uploaded = owner.upload().await?;
-            confirm(self.node.clone(), self.layers.name(), owner.generation(), uploaded).await?;
+            let upload = Upload { reaches: uploaded, new_bytes: 0 };
+            confirm(self.node.clone(), self.layers.name(), owner.generation(), upload).await?;
             Ok(uploaded)
         })
         .await
@@ -143,6 +146,11 @@ fn is_superseded<T>(outcome: &Result<T>) -> bool {
     outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::Superseded)
 }
 
-async fn confirm(node: Node, name: TimelineName, generation: Generation, to: Lsn) -> Result<Lsn> {
-    node.control().confirm_upload(name.tenant, name.shard, generation, name.timeline, to).await
+async fn confirm(
+    node: Node,
+    name: TimelineName,
+    generation: Generation,
+    upload: Upload,
+) -> Result<Lsn> {
+    node.control().confirm_upload(name.tenant, name.shard, generation, name.timeline, upload).await
 }

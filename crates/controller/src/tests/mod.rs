@@ -24,7 +24,7 @@ use silt_base::{
 };
 use silt_log_client::archive;
 use silt_objects::{Objects, timeline_prefix};
-use silt_wire::protocol::control::{Login, Password, Service};
+use silt_wire::protocol::control::{Login, Password, Service, Upload};
 use silt_wire::{Access, Principal, Role};
 
 use self::fixture::{Fixture, START, heartbeat, kind, name};
@@ -315,8 +315,9 @@ async fn users_computes_and_other_roles_cannot_make_a_role_s_calls() {
     ];
     for caller in strangers.iter().chain(&Role::ALL.map(Principal::Node)) {
         let beat = heartbeat(Role::Acceptor, "other");
+        let upload = Upload { reaches: START, new_bytes: 0 };
         let confirm =
-            controller.confirm_upload(caller, tenant, shard, Generation(9), main.id, START);
+            controller.confirm_upload(caller, tenant, shard, Generation(9), main.id, upload);
         let wake = controller.wake(caller, node, login.clone(), Password(String::new()));
         let outcomes = [
             (Role::Acceptor, kind(controller.heartbeat(caller, beat, None).await)),

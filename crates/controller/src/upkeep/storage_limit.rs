@@ -14,11 +14,9 @@ use silt_objects::{Objects, classify, tenant_prefix};
 use super::Pace;
 use crate::computes::Computes;
 use crate::history::History;
-use crate::rows::{
-    AuditEntry, Branch, Overuse, Rows, Tenant, TenantFacts, Timeline, Transaction, Work,
-};
+use crate::rows::{AuditEntry, Branch, Overuse, Rows, Tenant, TenantFacts, Timeline, Work};
 
-/// A tenant is measured about this often while it uploads as much WAL as its limit.
+/// A tenant is measured about this often while it uploads as much as its limit.
 const CHECKS_PER_LIMIT: f64 = 64.0;
 const STOPS_AT_ONCE: usize = 16;
 
@@ -30,13 +28,11 @@ pub struct StorageLimits {
     pub pace: Pace,
 }
 
-/// Queues a check, with a chance in proportion to the WAL that was just uploaded. That needs no
-/// count that all of a tenant's uploads would have to share.
-pub fn note_upload(transaction: &Transaction, tenant: &Tenant, wal_bytes: u64) {
-    let chance = wal_bytes as f64 * CHECKS_PER_LIMIT / tenant.policy().storage_bytes_max as f64;
-    if rand::random::<f64>() < chance {
-        transaction.put(&Work::CheckStorage(tenant.facts.clone()).now());
-    }
+/// True with a chance in proportion to the `bytes` that were just stored. That needs no count that
+/// all of a tenant's uploads would have to share. WAL is no measure: one record can copy a database.
+pub fn is_check_due(tenant: &Tenant, bytes: u64) -> bool {
+    let chance = bytes as f64 * CHECKS_PER_LIMIT / tenant.policy().storage_bytes_max as f64;
+    rand::random::<f64>() < chance
 }
 
 impl StorageLimits {

@@ -12,7 +12,7 @@ use silt_log_client::archive;
 use silt_objects::Objects;
 use silt_wire::protocol::control::{LogAdvice, LogReport};
 
-use super::storage_limit::note_upload;
+use super::storage_limit::is_check_due;
 use super::{LONG_CALL, Pace, Running, within};
 use crate::cluster::Shards;
 use crate::history::{History, window};
@@ -162,9 +162,6 @@ impl Uploader {
             uploads.aged = uploads.aged.or(Some(uploads.latest()));
             let furthest = &mut uploads.shards[usize::from(shard.number)];
             if uploaded > *furthest {
-                if let Some(tenant) = self.rows.get(&Tenant::at(&timeline.tenant.name)).await? {
-                    note_upload(&transaction, &tenant, uploaded.since(*furthest));
-                }
                 *furthest = uploaded;
                 uploads.advanced_at = Timestamp::now();
                 transaction.put(&uploads);
@@ -174,6 +171,19 @@ impl Uploader {
             Ok(Ok(uploads.shards[usize::from(shard.number)]))
         });
         confirm.await?
+    }
+
+    /// Has the tenant measured now and then, as its timelines store `bytes` more.
+    pub async fn note_growth(&self, reference: TimelineRef, bytes: u64) -> Result<()> {
+        if bytes > 0
+            && let Some(timeline) = self.rows.get(&Timeline::at(reference)).await?
+            && let Some(tenant) = self.rows.get(&Tenant::at(&timeline.tenant.name)).await?
+            && is_check_due(&tenant, bytes)
+        {
+            let check = Work::CheckStorage(tenant.facts).now();
+            self.rows.write(|transaction| transaction.put(&check)).await?;
+        }
+        Ok(())
     }
 }
 

@@ -211,8 +211,8 @@ impl Layers {
             Some(uploads) => uploads.owner().update(|snapshot| {
                 let is_next = self.is_next_in(snapshot) && snapshot.stored_upto == *after;
                 if is_next {
-                    snapshot.stored.extend(uploads.run(*after, *position));
-                    (snapshot.stored_upto, snapshot.open) = (*position, open);
+                    uploads.append_to(snapshot, *after, *position);
+                    snapshot.open = open;
                 }
                 is_next
             })?,

@@ -24,7 +24,9 @@ use crate::storage::{Layer, ManifestName, delete_all};
 
 /// Asks the catalog whether a generation is still the shard's newest, and fails with `Superseded`
 /// if not. The answer must be read after the call, never remembered.
-pub type Confirm = Arc<dyn Fn(Generation) -> BoxFuture<'static, Result<()>> + Send + Sync>;
+///
+/// It also passes on how many bytes ingest has stored since the last call that succeeded.
+pub type Confirm = Arc<dyn Fn(Generation, u64) -> BoxFuture<'static, Result<()>> + Send + Sync>;
 
 /// The right to upload and delete one shard's objects, for one generation.
 #[derive(Clone)]
@@ -50,6 +52,8 @@ struct Ledger {
     is_current: bool,
     /// Whether earlier tenures' orphans were collected.
     is_swept: bool,
+    /// What ingest has stored and the catalog has not been told of. Merges add nothing.
+    unreported_bytes: u64,
 }
 
 /// The layers that one job uploads. Drop it only once they are in the snapshot, or abandoned.
@@ -80,7 +84,7 @@ impl Core {
         let mut snapshot = Snapshot::new(&self.shared, self.home, self.start, newest)?;
         if snapshot.stored_upto < uploaded {
             // Since `uploaded` was learnt, the timeline may have been reclaimed or taken over.
-            confirm(generation).await?;
+            confirm(generation, 0).await?;
             return Err(Error::damaged(format_args!(
                 "the manifest of {} that reaches {uploaded} is missing",
                 self.home
@@ -89,6 +93,9 @@ impl Core {
         let ownership = Arc::new(Ownership { held, confirm, ledger: Mutex::default() });
         let inherited = snapshot.stored.iter().flat_map(|run| &run.layers);
         ownership.enter(inherited.filter(|layer| layer.record.shard == self.shard()).cloned());
+        // The last owner may have ended before it could report these.
+        let unconfirmed = snapshot.stored.iter().filter(|run| run.upto > uploaded);
+        ownership.ledger.lock().unreported_bytes = unconfirmed.map(|run| run.bytes).sum();
         snapshot.ownership = Some(ownership.clone());
         self.adopt(snapshot);
         Ok(Owner { core: self.clone(), ownership })
@@ -201,8 +208,7 @@ impl Owner {
             self.update(|snapshot| {
                 if snapshot.spilled.first().is_some_and(|first| Arc::ptr_eq(first, &run)) {
                     snapshot.spilled.remove(0);
-                    snapshot.stored.extend(uploads.run(run.after, run.upto));
-                    snapshot.stored_upto = run.upto;
+                    uploads.append_to(snapshot, run.after, run.upto);
                 }
             })?;
         }
@@ -236,8 +242,13 @@ impl Owner {
         Ok(snapshot)
     }
 
+    /// The caller holds `publishing`.
     async fn confirm(&self) -> Result<()> {
-        let answer = (self.ownership.confirm)(self.generation()).await;
+        let bytes = self.ownership.ledger.lock().unreported_bytes;
+        let answer = (self.ownership.confirm)(self.generation(), bytes).await;
+        if answer.is_ok() {
+            self.ownership.ledger.lock().unreported_bytes -= bytes;
+        }
         if planted::is_on("trust-own-generation") {
             return Ok(());
         }
@@ -299,6 +310,15 @@ impl Uploads {
             core.shared.cache.keep_layer(layer.record.id, bytes).await;
         }
         Ok(())
+    }
+
+    /// Makes the layers the newest stored run. Call it within [`Owner::update`].
+    pub(super) fn append_to(&self, snapshot: &mut Snapshot, after: Lsn, upto: Lsn) {
+        if let Some(run) = self.run(after, upto) {
+            self.owner.ownership.ledger.lock().unreported_bytes += run.bytes;
+            snapshot.stored.push(run);
+        }
+        snapshot.stored_upto = upto;
     }
 
     /// The layers as a run, if there are any. Every `put` must have succeeded.

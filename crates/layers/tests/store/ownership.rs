@@ -146,7 +146,7 @@ async fn a_missing_manifest_is_damage_unless_the_timeline_was_reclaimed_meanwhil
 
     let reclaimed = Err(Error::not_found("the timeline was deleted"));
     for (word, expected) in [(Ok(()), ErrorKind::Damaged), (reclaimed, ErrorKind::NotFound)] {
-        let confirm: Confirm = Arc::new(move |_| ready(word.clone()).boxed());
+        let confirm: Confirm = Arc::new(move |_, _| ready(word.clone()).boxed());
         let late = world.node().root(name(1)).await;
         let failure = late.own(Generation(2), uploaded, confirm).await.err();
         assert_eq!(failure.map(|error| error.kind()), Some(expected));

@@ -187,6 +187,15 @@ pub struct Lookup {
     pub placement: Option<Placement>,
 }
 
+/// What a shard's owner has put in object storage for one timeline.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Upload {
+    /// How far its manifest goes, if log is to be trimmed on it, or else zero.
+    pub reaches: Lsn,
+    /// What ingest has stored since the last report.
+    pub new_bytes: u64,
+}
+
 crate::service! {
     Protocol { role: Role::Controller, number: 0 };
 
@@ -207,7 +216,7 @@ crate::service! {
     /// From a page server: a new generation, or `Superseded` if the shard is another's.
     fn claim_shard(node: NodeName, tenant: TenantId, shard: Shard) -> Generation;
 
-    /// From a page server that has uploaded a manifest reaching `uploaded`. Fails with `Superseded`
+    /// From a page server that has uploaded a manifest. Fails with `Superseded`
     /// unless `generation` is still the newest, and with `NotFound` if the timeline is gone.
     /// Returns the furthest upload that was ever confirmed, so zero only asks.
     fn confirm_upload(
@@ -215,7 +224,7 @@ crate::service! {
         shard: Shard,
         generation: Generation,
         timeline: TimelineId,
-        uploaded: Lsn,
+        upload: Upload,
     ) -> Lsn;
 
     /// From a compute host: all that it runs, and those that ended since its last report. Returns

@@ -222,7 +222,7 @@ impl Node {
         let (name, link) = (timeline.name(), self.link.clone());
         let generations = self.world.generations.clone();
         let claimed = *self.claims.lock().get(&name).ok_or(Error::superseded("never claimed"))?;
-        let confirm: Confirm = Arc::new(move |generation| {
+        let confirm: Confirm = Arc::new(move |generation, _| {
             let (link, generations) = (link.clone(), generations.clone());
             async move {
                 let newest = link.request(async { generations.lock()[&name] }).await;

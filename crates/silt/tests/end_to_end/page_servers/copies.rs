@@ -39,3 +39,23 @@ async fn a_copy_larger_than_the_spill_disk_is_ingested_by_a_server_that_has_clai
     assert_eq!(try_version(&eventually("the branch starts", connect).await).await, Ok(0));
     cluster.silt("scrub").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copies_count_towards_the_storage_limit() {
+    let cluster = Cluster::start().await;
+    cluster.silt("tenant create shop").await;
+    cluster.silt("tenant update shop --storage-max 40MiB").await;
+    cluster.silt("branch create shop/pr --from main").await;
+    let (url, api) = (cluster.url("shop/pr").await, cluster.api().await);
+    let session = create_original(&cluster, "shop/pr", 40_000).await;
+    api.upload("shop", "pr").await.unwrap();
+    for number in 0..4 {
+        let copy = format!("create database copy{number} template original strategy file_copy");
+        // It may be stopped before the last.
+        let _ = session.try_rows(&copy).await;
+        api.upload("shop", "pr").await.unwrap();
+    }
+    eventually("its session ends", async || session.try_rows("select").await.err()).await;
+    let refusal = Session::try_connect(&url).await.err().unwrap();
+    assert!(refusal.contains("storage limit of 40 MiB"), "{refusal}");
+}
