@@ -139,6 +139,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [`silt diff` connected wherever a fork told it to](bug-diff-followed-a-name.md)
 - [Clients that stopped reading kept their places in the gateway](bug-unread-sessions-kept-places.md)
 - [Copies of a database evaded the storage limit](bug-copies-evaded-the-storage-limit.md)
+- [Forks kept `main` from waking](bug-forks-held-all-ingest-turns.md)
 
 ### Crashes, hangs and other broken promises
 

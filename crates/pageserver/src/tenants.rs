@@ -23,7 +23,7 @@ const FORGET_ONE_IN: u64 = 8;
 /// However many branches it has, a tenant gets only this much.
 pub(crate) struct Tenant {
     /// Threads that may ingest at the same time: half of all.
-    pub ingest_turns: Semaphore,
+    pub ingest_turns: Arc<Semaphore>,
     /// Memory for log that waits to be ingested.
     pub log_room: Share,
     /// A quarter of the server's, so that one tenant's slow reads cannot block all others.
@@ -52,7 +52,7 @@ impl Tenants {
         let mut known = self.known.lock();
         known.get(&id).and_then(Weak::upgrade).unwrap_or_else(|| {
             let tenant = Arc::new(Tenant {
-                ingest_turns: Semaphore::new(self.ingest_threads.div_ceil(2)),
+                ingest_turns: Semaphore::new(self.ingest_threads.div_ceil(2)).into(),
                 log_room: self.log_room.share(),
                 keys_in_flight: Semaphore::new(KEYS_IN_FLIGHT_MAX / 4),
                 waiters: Semaphore::new(WAITERS_MAX),

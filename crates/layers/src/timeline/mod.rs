@@ -123,6 +123,11 @@ impl Timeline {
         self.core.append(batch).await
     }
 
+    /// Waits as [`Self::append`] would for memory and disk, and fails as it would with `Busy`.
+    pub async fn wait_for_room(&self) -> Result<()> {
+        self.core.wait_for_room().await
+    }
+
     /// Starts the record at `position`, if it is too large for a batch. It must come right after
     /// `after`, which is ingested. `first` has its erasures, and any few writes in any order.
     pub async fn draft(&self, after: Lsn, position: Lsn, first: &[Change]) -> Result<Draft> {

@@ -2,6 +2,9 @@
 //!
 //! The two halves cost about the same. So while there is a backlog, one thread appends a batch as
 //! another decodes the next.
+//!
+//! A tenant's turns are held for one batch, or one step of a large record. So a timeline waits for
+//! little of its siblings' work, however much they have.
 
 use std::sync::Arc;
 use std::task::Poll;
@@ -12,7 +15,7 @@ use futures::future::{BoxFuture, Shared, ready};
 use silt_base::{Change, Error, Key, KeyRange, Lsn, Result};
 use silt_layers::{Batch, Timeline};
 use silt_postgres::Ingest;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::metrics::METRICS;
@@ -24,6 +27,13 @@ const RECORDS_PER_BATCH: u64 = 8192;
 pub(super) struct Decoder<'a> {
     ingest: Ingest,
     pending: Pending<'a>,
+    turns: &'a Arc<Semaphore>,
+}
+
+/// A record whose changes come in many steps, such as the copy of a database.
+pub(super) struct LargeRecord {
+    end: Lsn,
+    first_changes: Vec<Change>,
 }
 
 /// The layers, with the records that are decoded but not appended yet. The rare record that reads
@@ -38,11 +48,11 @@ struct Pending<'a> {
 }
 
 impl<'a> Decoder<'a> {
-    pub fn new(layers: &'a Timeline, position: Lsn) -> Self {
+    pub fn new(layers: &'a Timeline, position: Lsn, turns: &'a Arc<Semaphore>) -> Self {
         let batch = Mutex::new(Batch::new(position));
         let earlier = ready(Ok(())).boxed().shared();
         let pending = Pending { layers, batch, earlier, earlier_batch: None };
-        Self { ingest: Ingest::new(layers.name().shard, position), pending }
+        Self { ingest: Ingest::new(layers.name().shard, position), pending, turns }
     }
 
     pub fn position(&self) -> Lsn {
@@ -50,55 +60,69 @@ impl<'a> Decoder<'a> {
     }
 
     /// Ingests the next bytes of the log. The records before a bad one are kept.
-    pub async fn ingest(&mut self, log: Bytes, has_second_thread: bool) -> Result<()> {
+    ///
+    /// It stops at a large record, and drops the log after it rather than hold that for so long.
+    pub async fn ingest(&mut self, log: Bytes) -> Result<Option<LargeRecord>> {
         METRICS.ingested_bytes.inc_by(log.len() as u64);
         self.ingest.push(log);
         loop {
+            self.pending.layers.wait_for_room().await?;
+            let turn = self.turns.acquire().await.map_err(Error::internal)?;
             let decoded = self.decode_batch().await;
             // Dropped only after stepping aside, so that the append need not wait for that.
             let _spent = self.pending.earlier_batch.take();
-            let is_full = decoded == Ok(RECORDS_PER_BATCH);
-            if is_full && has_second_thread {
-                self.pending.begin_append().await?;
-            } else {
-                self.pending.append().await?;
+            let is_full = matches!(decoded, Ok((RECORDS_PER_BATCH, None)));
+            // The batch before may still have the second turn.
+            self.pending.earlier.clone().await?;
+            // No turn is free while a sibling waits for one.
+            match Arc::clone(self.turns).try_acquire_owned().ok().filter(|_| is_full) {
+                Some(second_turn) => self.pending.begin_append(second_turn),
+                None => self.pending.append().await?,
             }
-            METRICS.ingested_records.inc_by(decoded?);
+            drop(turn);
+            let (records, large) = decoded?;
+            METRICS.ingested_records.inc_by(records);
             if !is_full {
-                return Ok(());
+                return Ok(large);
             }
             step_aside().await;
         }
     }
 
-    async fn decode_batch(&mut self) -> Result<u64> {
+    /// Returns how many records it added to the batch, and the large one that ended it, if any.
+    async fn decode_batch(&mut self) -> Result<(u64, Option<LargeRecord>)> {
         let mut changes = Vec::new();
         let mut records = 0;
         while records < RECORDS_PER_BATCH
             && let Some(step) = self.ingest.next(&self.pending, &mut changes).await?
         {
-            if step.ends_record {
-                self.pending.batch.get_mut().extend(step.position, changes.drain(..));
-            } else {
-                self.ingest_large_record(step.position, &mut changes).await?;
+            if !step.ends_record {
+                self.ingest.discard_log();
+                let large = LargeRecord { end: step.position, first_changes: changes };
+                return Ok((records, Some(large)));
             }
+            self.pending.batch.get_mut().extend(step.position, changes.drain(..));
             records += 1;
         }
-        Ok(records)
+        Ok((records, None))
     }
 
-    /// Takes a record whose changes come in many steps, such as the copy of a database.
-    async fn ingest_large_record(&mut self, end: Lsn, changes: &mut Vec<Change>) -> Result<()> {
-        self.pending.append().await?;
-        let first = std::mem::take(changes);
-        let mut draft = self.pending.layers.draft(self.ingest.position(), end, &first).await?;
+    /// Ingests the record at which [`Self::ingest`] stopped. The log is then needed from its end.
+    pub async fn ingest_large_record(&mut self, record: LargeRecord) -> Result<()> {
+        let LargeRecord { end, first_changes: mut changes } = record;
+        let mut draft = self.pending.layers.draft(self.ingest.position(), end, &changes).await?;
         while self.ingest.position() < end {
-            let step = self.ingest.next(&self.pending, changes).await?;
+            changes.clear();
+            let turn = self.turns.acquire().await.map_err(Error::internal)?;
+            let step = self.ingest.next(&self.pending, &mut changes).await?;
             step.ok_or_else(|| Error::internal("a record ended before its last change"))?;
-            draft.add(&std::mem::take(changes)).await?;
+            drop(turn);
+            draft.add(&changes).await?;
+            step_aside().await;
         }
         draft.commit().await?;
         *self.pending.batch.get_mut() = Batch::new(end);
+        METRICS.ingested_records.inc();
         Ok(())
     }
 }
@@ -112,15 +136,17 @@ impl Pending<'_> {
         Ok(())
     }
 
-    async fn begin_append(&mut self) -> Result<()> {
-        self.earlier.clone().await?;
+    /// The append before must have succeeded.
+    fn begin_append(&mut self, turn: OwnedSemaphorePermit) {
         let (layers, next) = (self.layers.clone(), self.batch.get_mut().successor());
         let batch = Arc::new(std::mem::replace(self.batch.get_mut(), next));
         self.earlier_batch = Some(batch.clone());
-        let append = tokio::spawn(async move { layers.append(&batch).await });
+        let append = tokio::spawn(async move {
+            let _turn = turn;
+            layers.append(&batch).await
+        });
         let append = AbortOnDropHandle::new(append).map(|ended| ended.map_err(Error::internal)?);
         self.earlier = append.boxed().shared();
-        Ok(())
     }
 }
 

@@ -50,7 +50,7 @@ impl<'a> Follower<'a> {
             (self.feed.membership.subscribe(), layers.watch_ingested());
         let start = *ingested.borrow();
         let mut reader = self.reader(membership.borrow_and_update().clone(), start)?;
-        let mut decoder = Decoder::new(layers, start);
+        let mut decoder = Decoder::new(layers, start, &tenant.ingest_turns);
         let mut ahead = None;
         loop {
             let position = decoder.position();
@@ -65,15 +65,20 @@ impl<'a> Follower<'a> {
             };
             let log = std::mem::take(&mut fetched.log);
             self.feed.known_commit.fetch_max(reader.known_commit().0, Relaxed);
+            let mut large_record = None;
             if log.is_empty() && self.feed.wanted() != Lsn::ZERO {
                 self.inquire();
             } else if !log.is_empty() {
-                let _turn = tenant.ingest_turns.acquire().await.map_err(Error::internal)?;
-                let second_turn = tenant.ingest_turns.try_acquire();
-                let ingest = decoder.ingest(log, second_turn.is_ok());
-                ahead = read_during(&tenant.log_room, &mut reader, ingest).await?;
+                let ingest = decoder.ingest(log);
+                (large_record, ahead) = read_during(&tenant.log_room, &mut reader, ingest).await?;
             }
             drop(fetched);
+            if let Some(record) = large_record {
+                // It may take hours, and siblings need the tenant's room for log meanwhile.
+                ahead = None;
+                decoder.ingest_large_record(record).await?;
+                reader = self.reader(membership.borrow_and_update().clone(), decoder.position())?;
+            }
             self.pause = PAUSE_MIN;
             *self.feed.obstacle.lock() = None;
             if decoder.position() >= reader.known_commit() && self.feed.wanted() == Lsn::ZERO {
@@ -148,15 +153,15 @@ impl<'a> Follower<'a> {
 
 /// Runs `ingest`, and returns the next of a backlog if that has arrived meanwhile. A read that
 /// fails or is slow is left for the caller to repeat.
-async fn read_during<'a>(
+async fn read_during<'a, T>(
     room: &'a Share,
     reader: &mut Reader,
-    ingest: impl Future<Output = Result<()>>,
-) -> Result<Option<Fetched<'a>>> {
+    ingest: impl Future<Output = Result<T>>,
+) -> Result<(T, Option<Fetched<'a>>)> {
     let (mut ingest, is_behind) = (pin!(ingest), reader.position() < reader.known_commit());
     tokio::select! {
         biased;
-        Ok(next) = room.fetch(reader, Lsn::ZERO), if is_behind => ingest.await.map(|()| Some(next)),
-        ingested = &mut ingest => ingested.map(|()| None),
+        Ok(next) = room.fetch(reader, Lsn::ZERO), if is_behind => ingest.await.map(|done| (done, Some(next))),
+        ingested = &mut ingest => ingested.map(|done| (done, None)),
     }
 }

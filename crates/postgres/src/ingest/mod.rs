@@ -39,7 +39,7 @@ pub struct Step {
 pub struct Ingest {
     /// The end of the last record whose changes have all been handed out.
     position: Lsn,
-    /// The log from `position` on.
+    /// The log from `position` on, or from the end of the record that `copy` is the rest of.
     log: Bytes,
     framer: Framer,
     translator: Translator,
@@ -89,6 +89,12 @@ impl Ingest {
         }
     }
 
+    /// Frees the log that no step has come from yet. The next push continues from the last step.
+    pub fn discard_log(&mut self) {
+        self.log = Bytes::new();
+        self.framer.forget();
+    }
+
     /// Appends the changes of the next record to `changes`, or returns `None` for want of log.
     ///
     /// Now and then this reads `store` at [`Ingest::position`], so the store must see all earlier
@@ -116,12 +122,12 @@ impl Ingest {
                 return Ok(None);
             };
             self.output.item(&LastRecord::from(boundary));
+            self.log.advance(boundary.end.since(self.position) as usize);
             boundary
         };
 
         let ends_record = self.copy.is_none();
         if ends_record {
-            self.log.advance(boundary.end.since(self.position) as usize);
             self.position = boundary.end;
         }
         self.output.hand_over(changes);

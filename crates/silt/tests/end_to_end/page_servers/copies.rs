@@ -1,6 +1,8 @@
 //! `CREATE DATABASE ... STRATEGY FILE_COPY`: a record of a few bytes that stores a whole database.
 
-use silt_testkit::{Cluster, Session, eventually};
+use std::time::Duration;
+
+use silt_testkit::{Cluster, Session, eventually, until};
 
 use super::support::*;
 
@@ -58,4 +60,46 @@ async fn copies_count_towards_the_storage_limit() {
     eventually("its session ends", async || session.try_rows("select").await.err()).await;
     let refusal = Session::try_connect(&url).await.err().unwrap();
     assert!(refusal.contains("storage limit of 40 MiB"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_forks_copy_that_takes_for_ever_does_not_keep_main_from_waking() {
+    let builder = without_host_cache().embedded().arguments("--pageservers 1");
+    let builder = builder.setting("SILT_LOG_UPLOAD_AGE", "1h");
+    let cluster = builder.setting("SILT_INGEST_THREADS", 4).start().await;
+    let main = cluster.create_tenant("shop").await;
+    create_table(&main, 10).await;
+    cluster.silt("branch create shop/pr --from main").await;
+    let session = create_original(&cluster, "shop/pr", 20_000).await;
+    let api = cluster.api().await;
+    api.upload("shop", "pr").await.unwrap();
+    // Ingest will hang on these layers, in or before the copy.
+    let fork = api.branch("shop", "pr").await.unwrap().timeline.to_string();
+    let mut layers = cluster.tenant_objects();
+    layers.retain(|path| path.parent().unwrap().ends_with("layers"));
+    layers.retain(|path| path.iter().any(|part| *part == *fork));
+    session.execute("create database copy template original strategy file_copy").await;
+    cluster.silt("compute stop shop/pr --kill").await;
+    let mend = hang_layers(&cluster, layers[0].parent().unwrap()).await;
+
+    let wake_main = async {
+        until("the fork's WAL is being ingested", async || {
+            cluster.try_figure(SERVERS[0], "ingest_lag_bytes").await > Some(0)
+        })
+        .await;
+        set_version(&main, 1).await;
+        cluster.silt("compute stop shop/main --kill").await;
+        let connect = async || Session::try_connect(&cluster.url("shop/main").await).await.ok();
+        assert_eq!(try_version(&eventually("main starts", connect).await).await, Ok(1));
+    };
+    let upload_fork = async {
+        while api.upload("shop", "pr").await.is_err() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        () = wake_main => cluster.kill_node(SERVERS[0]).await,
+        () = upload_fork => panic!("the copy was ingested without the layers"),
+    }
+    mend();
 }
