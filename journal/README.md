@@ -157,6 +157,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [An interrupted `silt up` left nodes running](bug-interrupted-up-left-nodes.md)
 - [Open: node-postgres cannot read a URL with two gateways](bug-two-gateways-and-one-host-drivers.md)
 - [A page server's cache filled its own disk for good](bug-disk-cache-filled-the-disk.md)
+- [Writes stopped while no controller answered](bug-merges-waited-for-the-catalog.md)
 
 ### Faults of the checks
 

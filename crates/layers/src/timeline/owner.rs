@@ -143,7 +143,8 @@ impl Owner {
         // Taken before the snapshot, so it has no layer that enters the snapshot afterwards.
         let mut unlisted = self.ownership.ledger.lock().layers.clone();
         let snapshot = self.write_manifest().await?;
-        self.confirm().await?;
+        // Ingest waits for merges, so they must not wait for the catalog. They delete nothing.
+        self.confirm().await.inspect_err(|_| self.start_merge())?;
         for layer in snapshot.stored.iter().flat_map(|run| &run.layers) {
             unlisted.remove(&layer.record.id);
         }

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::FutureExt;
 use futures::future::ready;
@@ -182,4 +183,33 @@ async fn a_timeline_deleted_under_its_cleanup_is_not_reported_as_damaged() {
     owner.upload().await.unwrap();
     delete_timeline(&world.objects, name(1)).await.unwrap();
     assert_eq!(owner.clean(&only(head)).await.unwrap_err().kind(), ErrorKind::Unavailable);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_merges_but_deletes_nothing_while_the_catalog_is_silent() {
+    let world = World::new().await;
+    let node = world.node();
+    let (timeline, is_silent) = (node.root(name(1)).await, Arc::new(AtomicBool::new(true)));
+    let silence = is_silent.clone();
+    let confirm: Confirm = Arc::new(move |_, _| {
+        let word = if silence.load(Relaxed) { Err(Error::unavailable("silence")) } else { Ok(()) };
+        ready(word).boxed()
+    });
+    let owner = timeline.own(Generation(1), START, confirm).await.unwrap();
+    let mut objects = Vec::new();
+    // Ingest would wait at 64 runs.
+    for seed in 0..100 {
+        write_pages(&timeline, 0..10, seed).await;
+        assert_eq!(owner.upload().await.unwrap_err().kind(), ErrorKind::Unavailable);
+        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        let before = std::mem::replace(&mut objects, world.list("tenants").await);
+        assert!(before.iter().all(|object| objects.contains(object)));
+    }
+    assert!(timeline.backlog().runs < 20);
+
+    is_silent.store(false, Relaxed);
+    quiesce().await;
+    assert_eq!(owner.upload().await, Ok(timeline.ingested()));
+    assert!(world.list("tenants").await.len() < 20);
+    assert_pages(&world.node().root(name(1)).await, 0..10, 99, timeline.ingested()).await;
 }
