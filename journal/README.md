@@ -158,6 +158,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Open: node-postgres cannot read a URL with two gateways](bug-two-gateways-and-one-host-drivers.md)
 - [A page server's cache filled its own disk for good](bug-disk-cache-filled-the-disk.md)
 - [Writes stopped while no controller answered](bug-merges-waited-for-the-catalog.md)
+- [A page server with an empty disk needed a controller](bug-empty-page-server-needed-a-controller.md)
 
 ### Faults of the checks
 

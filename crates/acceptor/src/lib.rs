@@ -24,10 +24,11 @@ mod store;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 pub use options::Options;
 use silt_base::{Context, Error, ErrorKind, Result};
+use silt_objects::{Objects, addresses};
 use silt_wire::Node;
 
 use crate::disk::Directory;
@@ -43,11 +44,13 @@ const GIVEN_UP_DIRECTORY: &str = "given-up";
 /// Earlier ones are kept too, as `given-up-1` and so on, since each may hold the last copy of a
 /// commit. A disk that needs more than this is broken, and its node stops.
 const EARLIER_GIVEN_UP_MAX: u32 = 16;
+const PUBLISH_RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// Runs until the node is asked to stop, or its disk fails.
 pub async fn run(node: Node, options: Options) -> Result<()> {
-    // The store is opened only when it is needed, but a missing option should show now.
-    node.object_store()?;
+    let objects = silt_objects::open_for_cluster(node.object_store()?, node.cluster_id())?;
+    let publishing = publish_address(node.clone(), objects);
+    tokio::spawn(node.stopping().clone().run_until_cancelled_owned(publishing));
     let server = Arc::new(Server::new(&node));
     let lives = async {
         loop {
@@ -62,6 +65,14 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     tokio::try_join!(lives, listening)?;
     server.until_connections_end().await;
     Ok(())
+}
+
+/// Lets a page server find this acceptor while no controller answers.
+async fn publish_address(node: Node, objects: Objects) {
+    while let Err(error) = addresses::publish(&objects, node.name(), node.address()).await {
+        tracing::debug!(%error, "cannot publish this acceptor's address yet");
+        tokio::time::sleep(PUBLISH_RETRY_PAUSE).await;
+    }
 }
 
 /// One life of the disk: serves from what is on it now.

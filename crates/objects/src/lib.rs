@@ -13,10 +13,12 @@
 //! | Prefix | Holds | Written by |
 //! |---|---|---|
 //! | `cluster`, `catalog-edition/` | which catalog the store belongs to | controllers |
+//! | `acceptors/<name>` | its address | that acceptor |
 //! | `images/<image>/` | a snapshot that tenants fork from | controllers |
 //! | `tenants/<tenant>/<timeline>/<shard>/` | layers and manifests | the shard's owner |
 //! | `tenants/<tenant>/<timeline>/log/` | log that page servers have not uploaded yet | acceptors |
 
+pub mod addresses;
 mod bucket;
 mod directory;
 mod hedge;

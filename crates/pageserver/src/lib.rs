@@ -26,12 +26,14 @@ mod service;
 mod tenants;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use silt_base::Result;
 use silt_layers::Store;
+use silt_objects::{Objects, addresses};
 use silt_postgres::Replayer;
 use silt_wire::protocol::pages;
-use silt_wire::{Incoming, Node};
+use silt_wire::{Incoming, Node, NodeEntry, Role};
 
 use crate::connections::Connections;
 use crate::ingest::Workshop;
@@ -40,10 +42,14 @@ use crate::reads::Reads;
 use crate::residents::Residents;
 use crate::service::PageServer;
 
+const FIND_RETRY_PAUSE: Duration = Duration::from_secs(1);
+
 /// Serves until the node is asked to stop.
 pub async fn run(node: Node, options: Options) -> Result<()> {
     let objects = silt_objects::open_for_cluster(node.object_store()?, node.cluster_id())?;
     let store = Store::new(objects.clone(), Arc::new(Replayer), options.for_layers(node.dir()))?;
+    let finding = find_acceptors(node.clone(), objects.clone());
+    tokio::spawn(node.stopping().clone().run_until_cancelled_owned(finding));
     let (workshop, _threads) = Workshop::start(&node, objects, options.ingest_threads())?;
     let residents = Arc::new(Residents::new(&node, store.clone(), workshop, &options));
     let reads = Reads::new(Arc::clone(&residents), options.ingest_wait);
@@ -59,5 +65,17 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
         never = housekeeping::run(&node, &residents, &options) => match never {},
         never = memory::keep_below(options.memory_limit(), store.clone()) => match never {},
         never = housekeeping::shed(store) => match never {},
+    }
+}
+
+/// Learns where the acceptors are, in case the disk is empty and no controller answers.
+async fn find_acceptors(node: Node, objects: Objects) {
+    let entry = |(name, address)| (name, NodeEntry { role: Role::Acceptor, address });
+    loop {
+        match addresses::all(&objects).await {
+            Ok(all) => return node.dialer().directory().learn_missing(all.into_iter().map(entry)),
+            Err(error) => tracing::debug!(%error, "cannot read the acceptors' addresses yet"),
+        }
+        tokio::time::sleep(FIND_RETRY_PAUSE).await;
     }
 }

@@ -99,14 +99,33 @@ impl Directory {
         entries.iter().filter(|(_, entry)| entry.role == role).map(|(name, _)| *name).collect()
     }
 
+    /// Adds the entries of nodes that are not known. They may be older than what controllers say.
+    pub fn learn_missing(&self, hints: impl IntoIterator<Item = (NodeName, NodeEntry)>) {
+        self.change(|entries| {
+            let known = entries.len();
+            for (name, entry) in hints {
+                entries.entry(name).or_insert(entry);
+            }
+            entries.len() > known
+        });
+    }
+
     /// Adds or updates entries, keeping the rest.
     pub fn learn(&self, news: impl IntoIterator<Item = (NodeName, NodeEntry)>) {
+        self.change(|entries| {
+            let mut changed = false;
+            for (name, entry) in news {
+                changed |= entries.insert(name, entry.clone()) != Some(entry);
+            }
+            changed
+        });
+    }
+
+    /// `change` returns whether it changed anything.
+    fn change(&self, change: impl FnOnce(&mut BTreeMap<NodeName, NodeEntry>) -> bool) {
         let file = self.file.lock();
         let mut entries = self.entries.write();
-        let mut changed = false;
-        for (name, entry) in news {
-            changed |= entries.insert(name, entry.clone()) != Some(entry);
-        }
+        let changed = change(&mut entries);
         if let (true, Some(file), Ok(text)) = (changed, &*file, toml::to_string(&*entries)) {
             drop(entries);
             let draft = file.with_extension("new");

@@ -86,6 +86,24 @@ async fn a_running_compute_outlives_every_page_server_without_a_controller(build
     assert_eq!(tokio::join!(try_version(&sessions[2]), restart).0, Ok(3));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn page_servers_with_empty_disks_find_the_acceptors_without_a_controller() {
+    let builder = without_host_cache().embedded().setting("SILT_READ_TIMEOUT", "60s");
+    let cluster = builder.setting("SILT_LOG_UPLOAD_AGE", "1h").start().await;
+    create_table(&cluster.create_tenant("shop").await, 20_000).await;
+    cluster.silt("compute stop shop/main").await;
+    let session = cluster.connect("shop/main").await;
+    let published = |number| cluster.dir().join(format!("objects/acceptors/acceptor-{number}"));
+    until("the acceptors are published", async || (1..=3).all(|it| published(it).exists())).await;
+    cluster.kill_node("controller-1").await;
+    for server in SERVERS {
+        cluster.kill_node(server).await;
+        fs::remove_dir_all(cluster.dir_of(server)).unwrap();
+        cluster.start_node(server).await;
+    }
+    assert_eq!(try_version(&session).await, Ok(0));
+}
+
 async fn after_a_restart_a_child_waits_for_ancestors_that_were_never_uploaded(builder: Builder) {
     let cluster = builder.start().await;
     create_table(&cluster.create_tenant("shop").await, 2000).await;
