@@ -233,7 +233,8 @@ impl Compute {
     }
 
     /// Saves the commits that `synchronous_commit=off` has left in Postgres's memory. Then shuts
-    /// Postgres down, only to get its statistics. The sessions must be closing.
+    /// Postgres down, to get its statistics. That flushes its WAL too, if the host could not log
+    /// in. The sessions must be closing.
     pub async fn wind_down(&self, shelf: Arc<Statistics>) {
         if self.wal.writer().is_none() {
             return;
@@ -247,7 +248,9 @@ impl Compute {
         let saved = saved.and_then(|saved| saved.map_err(Error::unavailable)?);
         if let Err(error) = saved {
             tracing::warn!(compute = self.label, %error, "asynchronous commits may be unsaved");
-            return;
+            if self.termination().check().is_err() {
+                return;
+            }
         }
         self.postmaster.shut_down();
         if timeout(SHUTDOWN_TIMEOUT, self.termination().ended()).await.is_ok()

@@ -16,7 +16,7 @@ use crate::session::{Session, over};
 /// A backend's process id, and then its secret.
 type CancelKey = u64;
 
-/// Answers the gateway, and returns when the session is over.
+/// Answers the gateway, and starts the session. That outlives this call, which a stopping host drops.
 pub async fn attach(
     entry: &Entry,
     request: SessionRequest,
@@ -43,8 +43,8 @@ pub async fn attach(
     let report_key = move |key: Vec<u8>| {
         drop(key.first_chunk().map(|key| keys.send(&CancelKey::from_be_bytes(*key))));
     };
-    let abandoned = async { drop(silence.receive().await) };
-    session.run(client, request.packet, report_key, abandoned).await;
+    let abandoned = async move { drop(silence.receive().await) };
+    session.start(client, request.packet, report_key, abandoned);
     Ok(())
 }
 

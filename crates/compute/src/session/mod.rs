@@ -118,13 +118,26 @@ impl Session {
     /// Starts a backend on one end of a new pair of sockets, and returns the other.
     pub fn connect(self) -> Result<UnixStream> {
         let (ours, theirs) = requests::channel()?;
-        tokio::spawn(self.run(theirs, Vec::new(), drop, std::future::pending()));
+        self.start(theirs, Vec::new(), drop, std::future::pending());
         Ok(ours)
     }
 
-    /// Starts a backend on `client`, from which `startup_packet` has been read. Returns when the
-    /// backend has gone, when the compute ends, or when `abandoned` does.
-    pub async fn run(
+    /// Starts a backend on `client`, from which `startup_packet` has been read. The client is cut
+    /// off when the backend has gone, when the compute closes, or when `abandoned` returns.
+    ///
+    /// It has a task of its own, which nobody can drop: a backend whose channel closes exits, and
+    /// Postgres takes that for a crash.
+    pub fn start(
+        self,
+        client: OwnedFd,
+        startup_packet: Vec<u8>,
+        on_cancel_key: impl Fn(Vec<u8>) + Send + Sync + 'static,
+        abandoned: impl Future<Output = ()> + Send + 'static,
+    ) {
+        tokio::spawn(self.run(client, startup_packet, on_cancel_key, abandoned));
+    }
+
+    async fn run(
         self,
         client: OwnedFd,
         startup_packet: Vec<u8>,

@@ -5,6 +5,7 @@ mod admission;
 mod copies;
 mod extensions;
 mod host;
+mod interruptions;
 mod library;
 mod page_cache;
 mod patches;
