@@ -123,6 +123,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 ### Wrong answers
 
 - [A purge and an undelete both succeeded, and the data lived](bug-purge-races-undelete.md)
+- [A deposed compute went on answering a running request](bug-running-query-outlived-the-lease.md)
 
 ### Security
 

@@ -23,7 +23,7 @@ pub struct ControlBlock(NonNull<Fields>);
 #[repr(C)]
 pub struct Fields {
     /// From the host: until this [`monotonic_nanos`], a quorum's last confirmation that the compute
-    /// is still the writer holds. No client's request reaches Postgres after it.
+    /// is still the writer holds. After it, no request reaches Postgres and no answer leaves.
     pub lease_until: AtomicU64,
     /// From the host: nonzero once Postgres accepts connections.
     pub is_ready: AtomicU32,

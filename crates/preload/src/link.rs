@@ -3,7 +3,7 @@
 use std::io::IoSliceMut;
 use std::ops::RangeInclusive;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, MutexGuard, PoisonError, TryLockError};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -50,6 +50,11 @@ impl Link {
         };
         self.set_channel(Some(received.pop().ok_or(Errno::MFILE)?));
         Ok(())
+    }
+
+    /// Only a signal handler can find that a request is under way.
+    pub fn is_in_use(&self) -> bool {
+        matches!(self.channel.try_lock(), Err(TryLockError::WouldBlock))
     }
 
     /// Sends a request. If it has a reply, the caller must take that from the result.

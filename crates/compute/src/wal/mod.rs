@@ -24,7 +24,7 @@ pub use self::role::{Role, until_room};
 pub use self::throttle::Throttle;
 use crate::termination::Termination;
 
-/// No request reaches Postgres unless a quorum has confirmed the term this recently. So this is
+/// Postgres hears and says nothing unless a quorum has confirmed the term this recently. So this is
 /// how long a deposed compute can go on answering reads, even if it was paused meanwhile.
 const LEASE: Duration = Duration::from_secs(1);
 
