@@ -18,6 +18,9 @@ pub const PAGE_BYTES: usize = 8192;
 /// Set in the postmaster's environment. Without it the library stays out of the way.
 pub const ENABLING_VARIABLE: &str = "SILT_PRELOAD";
 
+/// The library prints this among Postgres's own output, once Postgres accepts connections.
+pub const READY_LINE: &str = "SILT:  Postgres is ready";
+
 /// The descriptors that a postmaster inherits, by number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Inherited {

@@ -13,6 +13,7 @@ use crate::descriptors::{self, Descriptor, Target};
 use crate::files::Files;
 use crate::link::Link;
 use crate::path::{self, Directory, PagedPath, WAL_DIRECTORY, WAL_SEGMENT_BYTES};
+use crate::readiness::Readiness;
 use crate::scratch::Scratch;
 use crate::session::Sessions;
 use crate::shared_buffers;
@@ -25,6 +26,7 @@ pub struct Compute {
     pub files: Files<Link>,
     pub sessions: Sessions,
     wal: Wal,
+    readiness: Readiness,
     control: &'static ControlBlock,
     data_directory: String,
     /// Every stand-in descriptor is a copy of this one.
@@ -48,6 +50,7 @@ impl Compute {
             files: Files { scratch, host },
             sessions: Sessions::new(inherit(Inherited::Sessions)?, control),
             wal: Wal(inherit(Inherited::Wal)?),
+            readiness: Readiness::new(),
             control,
             data_directory: std::env::current_dir()?.to_string_lossy().into(),
             stand_in: rustix::fs::open("/dev/null", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?,
@@ -162,6 +165,13 @@ impl Compute {
         match &mut descriptor.target {
             Target::Paged(file) if descriptor.is_writable => file.truncate(&self.files, length),
             _ => Err(Errno::INVAL),
+        }
+    }
+
+    /// Postgres has finished writing some file other than its WAL.
+    pub fn note_sync(&self) {
+        if self.control.is_ready.load(Acquire) == 0 {
+            self.readiness.report_if_ready();
         }
     }
 

@@ -12,6 +12,7 @@
 //! | `scratch` | written pages and the tables of files, which all of Postgres's processes share |
 //! | `wal` | writes and flushes of the WAL |
 //! | `session` | a client's socket, which comes from the host instead of a listener |
+//! | `readiness` | tells the host when Postgres accepts connections |
 //! | `shared_buffers` | huge pages for Postgres's shared memory |
 //! | `link` | this process's requests to the host |
 //!
@@ -32,6 +33,7 @@ mod files;
 mod host;
 mod link;
 mod path;
+mod readiness;
 mod scratch;
 mod session;
 #[allow(unsafe_code)]

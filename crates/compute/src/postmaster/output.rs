@@ -1,11 +1,10 @@
 //! Reads what Postgres prints.
 
 use silt_base::planted;
+use silt_preload_protocol::READY_LINE;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader};
 use tokio_util::sync::CancellationToken;
 
-/// Begins "connections" and "read-only connections" alike.
-const READY: &str = "LOG:  database system is ready to accept ";
 const LINE_BYTES_MAX: u64 = 2048;
 
 /// Follows `output` to its end, and returns the best account that it gave of a failure.
@@ -21,7 +20,7 @@ pub async fn follow(output: impl AsyncRead + Unpin, ready: CancellationToken) ->
         let line = String::from_utf8_lossy(&bytes);
         let line = line.trim_end();
         tracing::debug!(target: "postgres", "{line}");
-        if line.starts_with(READY) {
+        if line == READY_LINE {
             ready.cancel();
         } else if cause.is_none() && explains_an_end(line, ready.is_cancelled()) {
             cause = Some(line.to_owned());

@@ -104,7 +104,11 @@ interpose! { compute;
 
     /// `wal_sync_method` is pinned. If Postgres flushed its WAL this way, it must not succeed.
     fn [fsync](file: c_int) -> c_int {
-        Some(if is_wal(file) { Err(Errno::INVAL) } else { Ok(0) })
+        if is_wal(file) {
+            return Some(Err(Errno::INVAL));
+        }
+        compute.note_sync();
+        Some(Ok(0))
     }
 
     fn [syncfs](file: c_int) -> c_int {

@@ -287,3 +287,15 @@ async fn a_host_that_is_told_to_stop_ends_by_itself_and_leaves_no_files() {
     assert_eq!(fs::read_dir(cluster.dir_of("compute-1").join("computes")).unwrap().count(), 0);
     assert!(!cluster.log_of("compute-1").contains("WARN"), "{}", cluster.log_of("compute-1"));
 }
+
+#[tokio::test]
+async fn computes_start_whatever_postgres_is_told_to_log() {
+    let settings = "log_error_verbosity=verbose;log_min_messages=panic";
+    let cluster = Cluster::builder().setting("SILT_POSTGRES_SETTINGS", settings).start().await;
+    let writer = cluster.create_tenant("shop").await;
+    let reader =
+        cluster.connect(&format!("shop/main --at {}", cluster.lsn("shop/main").await)).await;
+    for session in [writer, reader] {
+        assert_eq!(session.value("show log_error_verbosity").await, "verbose");
+    }
+}
