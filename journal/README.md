@@ -109,6 +109,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [An old copy of a disk voted without catching up](bug-old-disk-voted.md)
 - [A large `FILE_COPY` left a branch that never started again](bug-file-copy-never-ingested.md)
 - [An orderly stop of a host lost asynchronous commits](bug-host-stop-crashed-postgres.md)
+- [A forgotten prepared transaction ended its branch](bug-subtrans-outgrew-the-sandbox.md)
 
 ### Wrong answers
 
@@ -162,6 +163,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Writes stopped while no controller answered](bug-merges-waited-for-the-catalog.md)
 - [A page server with an empty disk needed a controller](bug-empty-page-server-needed-a-controller.md)
 - [Settings for the log stopped every start](bug-readiness-read-from-the-log.md)
+- [A full queue of notifications ended the compute](bug-notifications-filled-the-sandbox.md)
 
 ### Faults of the checks
 

@@ -12,12 +12,14 @@ use silt_preload_protocol::{ControlBlock, Inherited, Request};
 use crate::descriptors::{self, Descriptor, Target};
 use crate::files::Files;
 use crate::link::Link;
-use crate::path::{self, Directory, PagedPath, WAL_DIRECTORY, WAL_SEGMENT_BYTES};
+use crate::path::{
+    self, Directory, Kind, NOTIFICATIONS, PagedPath, WAL_DIRECTORY, WAL_SEGMENT_BYTES,
+};
 use crate::readiness::Readiness;
 use crate::scratch::Scratch;
 use crate::session::Sessions;
-use crate::shared_buffers;
 use crate::wal::Wal;
+use crate::{postgres, shared_buffers};
 
 /// A spare that gets its branch sooner is one of a burst, which has no processor time to spare.
 const ALLOCATED_AFTER: Duration = Duration::from_millis(300);
@@ -86,7 +88,16 @@ impl Compute {
             Name::WalSegment(start) => Target::Wal(*start),
             Name::Paged(path) => {
                 let has_directory = || rustix::fs::access(path.directory, Access::EXISTS);
-                Target::Paged(self.files.open(path, flags, has_directory)?)
+                // Whoever adds notifications is refused as early as for temporary data. The rest of
+                // the room is for the pages that Postgres must write before it can empty the queue.
+                let is_queueing =
+                    path.directory == NOTIFICATIONS && postgres::is_queueing_notifications();
+                let kind = if is_queueing { Kind::Temporary } else { path.kind };
+                Target::Paged(self.files.open(
+                    &PagedPath { kind, ..*path },
+                    flags,
+                    has_directory,
+                )?)
             }
         };
         let is_writable = flags.intersects(OFlags::WRONLY | OFlags::RDWR);
@@ -121,7 +132,7 @@ impl Compute {
         }
         match Directory::of(directory) {
             None => return Ok(Vec::new()),
-            Some(Directory::Temporary) => {}
+            Some(Directory::Temporary | Directory::LocalSlru) => {}
             Some(Directory::Database | Directory::Slru) => self.files.load_directory(directory)?,
         }
         Ok(self.files.list(directory))

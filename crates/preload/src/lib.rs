@@ -1,7 +1,6 @@
 //! The library that is preloaded into an unmodified Postgres, and through which it reaches storage.
 //!
-//! It stands in for libc's file and socket functions, and knows no symbol or structure of
-//! Postgres's, so one build serves every major version.
+//! It stands in for libc's file and socket functions, and knows no structure of Postgres's.
 //!
 //! | Module | Job |
 //! |---|---|
@@ -12,6 +11,7 @@
 //! | `scratch` | written pages and the tables of files, which all of Postgres's processes share |
 //! | `wal` | writes and flushes of the WAL |
 //! | `session` | a client's socket, which comes from the host instead of a listener |
+//! | `postgres` | the few symbols of Postgres's that the library uses |
 //! | `readiness` | tells the host when Postgres accepts connections |
 //! | `shared_buffers` | huge pages for Postgres's shared memory |
 //! | `link` | this process's requests to the host |
@@ -33,6 +33,8 @@ mod files;
 mod host;
 mod link;
 mod path;
+#[allow(unsafe_code)]
+mod postgres;
 mod readiness;
 mod scratch;
 mod session;

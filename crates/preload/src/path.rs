@@ -1,16 +1,19 @@
 //! Which paths of a data directory the library answers for.
 //!
-//! Those are the *paged files* (relations, the SLRUs that storage keeps, and temporary files) and
+//! Those are the *paged files* (relations, SLRUs and temporary files) and
 //! the WAL's segments. Directories and the few small files, such as `pg_filenode.map`, are real.
 
 use std::ops::RangeInclusive;
 
 pub const WAL_DIRECTORY: &str = "pg_wal";
 pub const WAL_SEGMENT_BYTES: u64 = 16 << 20;
+pub const NOTIFICATIONS: &str = "pg_notify";
 pub const TABLESPACES: &str = "pg_tblspc";
 
 const SLRU_DIRECTORIES: [&str; 4] =
     ["pg_xact", "pg_multixact/offsets", "pg_multixact/members", "pg_commit_ts"];
+/// The SLRUs that every start begins anew. Each can outgrow the sandbox's own directory.
+const LOCAL_SLRU_DIRECTORIES: [&str; 3] = ["pg_subtrans", "pg_serial", NOTIFICATIONS];
 const TEMPORARY_DIRECTORY: &str = "pgsql_tmp";
 /// Ends the name of a directory of temporary files that parallel workers share.
 const FILESET_SUFFIX: &str = ".fileset";
@@ -28,6 +31,8 @@ const USER_NUMBERS_PER_BATCH: u32 = 1024;
 pub enum Directory {
     Database,
     Slru,
+    /// An SLRU of which storage has nothing.
+    LocalSlru,
     Temporary,
 }
 
@@ -58,6 +63,9 @@ impl Directory {
         if SLRU_DIRECTORIES.contains(&path) {
             return Some(Self::Slru);
         }
+        if LOCAL_SLRU_DIRECTORIES.contains(&path) {
+            return Some(Self::LocalSlru);
+        }
         let mut names = path.split('/');
         match names.next()? {
             "global" => return names.next().is_none().then_some(Self::Database),
@@ -84,6 +92,9 @@ impl<'a> PagedPath<'a> {
             Directory::Temporary if name.ends_with(FILESET_SUFFIX) => return None,
             Directory::Temporary => (Kind::Temporary, None),
             Directory::Slru => (Kind::Auxiliary, Some(u32::from_str_radix(name, 16).ok()?)),
+            Directory::LocalSlru => {
+                u32::from_str_radix(name, 16).ok().map(|_| (Kind::Auxiliary, None))?
+            }
             Directory::Database => relation(name)?,
         };
         Some(Self { whole, directory, kind, number })
@@ -155,7 +166,9 @@ mod tests {
             ("base/5", None),
             ("base/5/pg_internal.init.12", None),
             ("global/pg_control", None),
-            ("pg_subtrans/0000", None),
+            ("pg_subtrans/0000", Some((Auxiliary, None))),
+            ("pg_notify/00FF", Some((Auxiliary, None))),
+            ("pg_serial/..", None),
             ("pg_tblspc/7/PG_15_202209061/5", None),
         ] {
             assert_eq!(PagedPath::parse(path).map(|it| (it.kind, it.number)), expected, "{path}");

@@ -7,6 +7,7 @@ mod extensions;
 mod host;
 mod interruptions;
 mod library;
+mod local_state;
 mod page_cache;
 mod patches;
 mod postgres_state;
