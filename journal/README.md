@@ -110,6 +110,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A large `FILE_COPY` left a branch that never started again](bug-file-copy-never-ingested.md)
 - [An orderly stop of a host lost asynchronous commits](bug-host-stop-crashed-postgres.md)
 - [A forgotten prepared transaction ended its branch](bug-subtrans-outgrew-the-sandbox.md)
+- [With 80 MiB of prepared state a branch never started](bug-prepared-state-fitted-no-message.md)
 
 ### Wrong answers
 
@@ -164,6 +165,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A page server with an empty disk needed a controller](bug-empty-page-server-needed-a-controller.md)
 - [Settings for the log stopped every start](bug-readiness-read-from-the-log.md)
 - [A full queue of notifications ended the compute](bug-notifications-filled-the-sandbox.md)
+- [`COMMIT PREPARED` failed a checkpoint](bug-prepare-record-forgotten-early.md)
 
 ### Faults of the checks
 

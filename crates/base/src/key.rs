@@ -26,6 +26,16 @@ impl Key {
     pub const MIN: Self = Self { kind: 0, space: 0, object: 0, part: 0, block: 0 };
     pub const MAX: Self =
         Self { kind: u8::MAX, space: u64::MAX, object: u32::MAX, part: u8::MAX, block: u32::MAX };
+
+    /// The next key in order, unless this is the last.
+    pub fn successor(self) -> Option<Self> {
+        let Self { kind, space, object, part, block } = self;
+        (block.checked_add(1).map(|block| Self { block, ..self }))
+            .or_else(|| Some(Self { part: part.checked_add(1)?, block: 0, ..self }))
+            .or_else(|| Some(Self { kind, space, object: object.checked_add(1)?, ..Self::MIN }))
+            .or_else(|| Some(Self { kind, space: space.checked_add(1)?, ..Self::MIN }))
+            .or_else(|| Some(Self { kind: kind.checked_add(1)?, ..Self::MIN }))
+    }
 }
 
 impl fmt::Display for Key {

@@ -156,7 +156,7 @@ impl Group {
 impl Gathered {
     pub fn add(&mut self, part: Erasure) {
         let before = self.last_at.get(&part.position).map(|index| &mut self.erasures[*index]);
-        let reach = |before: &Erasure| before.first..=successor(before.last).unwrap_or(Key::MAX);
+        let reach = |before: &Erasure| before.first..=before.last.successor().unwrap_or(Key::MAX);
         match before.filter(|before| reach(before).contains(&part.first)) {
             Some(before) => before.last = before.last.max(part.last),
             None => {
@@ -192,15 +192,6 @@ fn high_bits(key: Key, height: u32) -> Key {
     }
 }
 
-/// The next key in order, unless `key` is the last.
-pub fn successor(key: Key) -> Option<Key> {
-    let (high, low) = pack(key);
-    match low == pack(Key::MAX).1 {
-        false => Some(unpack(high, low + 1)),
-        true => (key != Key::MAX).then(|| unpack(high + 1, 0)),
-    }
-}
-
 pub fn predecessor(key: Key) -> Option<Key> {
     let (high, low) = pack(key);
     match low.checked_sub(1) {
@@ -229,7 +220,7 @@ mod tests {
     #[test]
     fn neighbours_carry_across_every_field() {
         let mut key = Key::MIN;
-        assert_eq!((predecessor(key), successor(Key::MAX)), (None, None));
+        assert_eq!((predecessor(key), Key::MAX.successor()), (None, None));
         type Fill = fn(&mut Key);
         let steps: [(Fill, Key); 4] = [
             (|key| key.block = u32::MAX, Key { part: 1, ..Key::MIN }),
@@ -239,7 +230,7 @@ mod tests {
         ];
         for (fill, next) in steps {
             fill(&mut key);
-            assert_eq!((successor(key), predecessor(next)), (Some(next), Some(key)));
+            assert_eq!((key.successor(), predecessor(next)), (Some(next), Some(key)));
         }
     }
 

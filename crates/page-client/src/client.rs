@@ -171,18 +171,14 @@ impl PageClient {
         limit: usize,
     ) -> Result<Vec<(Key, Bytes)>> {
         let mut found: Vec<(Key, Bytes)> = Vec::new();
-        while found.len() < limit {
-            // Each part begins with the last key of the part before.
-            let first = found.pop().map_or(*range.start(), |(key, _)| key);
+        let mut next = Some(*range.start());
+        while let Some(first) = next.filter(|first| first <= range.end() && found.len() < limit) {
             let asked = (limit - found.len()).min(KEYS_PER_SCAN_MAX);
             let range = first..=*range.end();
             let scan = Scan { timeline: self.lineage.timeline.id, at, range, limit: asked as u32 };
-            let pages = shard.call(scan, self.deadline).await?;
-            let is_last = pages.len() < asked;
+            let (pages, is_last) = shard.call(scan, self.deadline).await?;
+            next = pages.last().filter(|_| !is_last).and_then(|page| page.key.successor());
             found.extend(pages.into_iter().filter_map(|page| Some((page.key, page.value?))));
-            if is_last {
-                break;
-            }
         }
         Ok(found)
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use silt_base::{Error, Key, KeyRange, KeySet, Lsn, Result, TimelineId};
-use silt_wire::protocol::pages::{Client, Moment, Page, Pages, Subject};
+use silt_wire::protocol::pages::{Client, Moment, Page, Pages, Scanned, Subject};
 
 use crate::servers::Line;
 
@@ -69,18 +69,21 @@ pub(crate) struct Scan {
 }
 
 impl Request for Scan {
-    type Reply = Vec<Page>;
+    /// With whether the range has no further key.
+    type Reply = (Vec<Page>, bool);
 
     fn needs(&self) -> Lsn {
         self.at
     }
 
-    async fn send(&self, to: &Client, about: Subject) -> Result<Vec<Page>> {
-        let reply = to.scan(about, self.at, self.range.clone(), self.limit).await?;
-        let has_the_keys = reply.pages.len() <= self.limit as usize
+    async fn send(&self, to: &Client, about: Subject) -> Result<Self::Reply> {
+        let Scanned { found: reply, is_last } =
+            to.scan(about, self.at, self.range.clone(), self.limit).await?;
+        let has_the_keys = (usize::from(!is_last)..=self.limit as usize)
+            .contains(&reply.pages.len())
             && reply.pages.is_sorted_by(|before, after| before.key < after.key)
             && reply.pages.iter().all(|page| self.range.contains(&page.key));
-        accept(reply, self.timeline, self.at, has_the_keys)
+        Ok((accept(reply, self.timeline, self.at, has_the_keys)?, is_last))
     }
 }
 

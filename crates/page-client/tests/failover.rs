@@ -76,10 +76,17 @@ impl pages::Service for Scripted {
         at: Lsn,
         range: KeyRange,
         limit: u32,
-    ) -> Result<Pages> {
+    ) -> Result<pages::Scanned> {
+        // As if no more fitted in a reply.
+        const KEYS_MAX: usize = 700;
         let shard = Shard { number: of.shard, count: self.shard_count };
-        let keys = (0..BLOCKS).map(block).filter(|key| range.contains(key) && shard.holds(*key));
-        self.answer(of, at, keys.take(limit as usize).collect()).await
+        let mut keys =
+            (0..BLOCKS).map(block).filter(|key| range.contains(key) && shard.holds(*key));
+        let first = keys.by_ref().take(KEYS_MAX.min(limit as usize)).collect();
+        Ok(pages::Scanned {
+            found: self.answer(of, at, first).await?,
+            is_last: keys.next().is_none(),
+        })
     }
 
     /// The first block that the shard holds has changed.

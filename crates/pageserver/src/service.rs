@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use silt_base::{Error, Key, KeyRange, Lsn, Result, Retention, TenantId, TimelineId};
 use silt_wire::protocol::pages::{
-    Changes, KEYS_PER_READ_MAX, KEYS_PER_SCAN_MAX, Moment, Page, Pages, ScrubReport, Service,
-    Subject,
+    BYTES_PER_SCAN_MAX, Changes, KEYS_PER_READ_MAX, KEYS_PER_SCAN_MAX, Moment, Page, Pages,
+    Scanned, ScrubReport, Service, Subject,
 };
 use silt_wire::{Principal, Role};
 
@@ -80,10 +80,17 @@ impl Service for PageServer {
         at: Lsn,
         range: KeyRange,
         limit: u32,
-    ) -> Result<Pages> {
+    ) -> Result<Scanned> {
         let target = Target::to_read(caller, subject, at)?;
         check_count(limit as usize, KEYS_PER_SCAN_MAX)?;
-        let found = self.reads.scan(&target, &range, at, limit as usize).await?;
+        let mut found = self.reads.scan(&target, &range, at, limit as usize).await?;
+        let totals = found.iter().scan(0, |total, (_, value)| {
+            *total += value.len();
+            Some(*total)
+        });
+        let fitting = totals.take_while(|total| *total <= BYTES_PER_SCAN_MAX).count().max(1);
+        let is_last = found.len() < limit as usize && found.len() <= fitting;
+        found.truncate(fitting);
         let pages = found.into_iter().map(|(key, value)| Page {
             key,
             value: Some(value),
@@ -91,7 +98,8 @@ impl Service for PageServer {
             records_replayed: 0,
             layers_visited: 0,
         });
-        Ok(Pages { timeline: target.lineage().timeline.id, at, pages: pages.collect() })
+        let found = Pages { timeline: target.lineage().timeline.id, at, pages: pages.collect() };
+        Ok(Scanned { found, is_last })
     }
 
     async fn changes(

@@ -57,7 +57,7 @@ impl Wal {
         let wal = Self {
             role,
             throttle: Throttle::default(),
-            intake: Mutex::new(Intake::new(boot.boundary)),
+            intake: Mutex::new(Intake::after_boot(boot)),
             appended: boot.boundary.end.0.into(),
             first_pieces: pieces.collect(),
             control,

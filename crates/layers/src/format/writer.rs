@@ -7,7 +7,7 @@ use super::block::BlockBuilder;
 use super::directory::{BlockStart, Directory, Links};
 use super::{Extent, LayerId, LayerRecord, Tenure};
 use crate::Tuning;
-use crate::erasures::{Erasure, predecessor, successor};
+use crate::erasures::{Erasure, predecessor};
 use crate::version::{Entry, Tag};
 
 /// These keep a directory, which is loaded whole, to a few hundred kilobytes.
@@ -76,7 +76,7 @@ impl RunWriter {
                 self.layer.resumes_at = next.position;
                 full
             }
-            Some(last) => self.take_layer(last, successor(last)),
+            Some(last) => self.take_layer(last, last.successor()),
             None => self.begin_erasures(next.key),
         }
     }

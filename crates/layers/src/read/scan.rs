@@ -8,7 +8,6 @@ use silt_base::{Key, KeyRange, Lsn, Result, Shard};
 
 use super::KEYS_AT_ONCE;
 use super::parts::{Parts, Stop};
-use crate::erasures::successor;
 use crate::storage::Reuse;
 use crate::timeline::Core;
 
@@ -40,7 +39,7 @@ impl Core {
             let reads = self.get_many(&keys, at, Reuse::Likely).await?;
             found
                 .extend(keys.iter().zip(reads).filter_map(|(key, read)| Some((*key, read.value?))));
-            next = keys.get(count - 1).copied().and_then(successor);
+            next = keys.get(count - 1).copied().and_then(Key::successor);
             count = KEYS_AT_ONCE;
             tokio::task::consume_budget().await;
         }

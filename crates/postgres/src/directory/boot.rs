@@ -51,6 +51,8 @@ pub struct Boot {
     /// Relative paths, each after its parent.
     pub directories: Vec<String>,
     pub files: Vec<SmallFile>,
+    /// Each open prepared transaction, with the bytes of its state.
+    pub prepared: Vec<(u32, usize)>,
     pub blueprint: Blueprint,
     /// A `backup_label` that leads a Postgres which began from the blueprint to `run`.
     pub label: String,
@@ -147,6 +149,7 @@ impl Snapshot {
             run,
             directories: self.directories(),
             files,
+            prepared: self.keys(key::PREPARED).map(|(key, it)| (key.object, it.len())).collect(),
             blueprint: Blueprint {
                 settings: pinned.into_iter().chain(self.implied_settings()).collect(),
                 control_file: control::encode(&control, &Checkpoint::placeholder()),

@@ -12,6 +12,7 @@ use super::layout::{self, Boundary, LOG_PAGE_BYTES, SEGMENT_BYTES};
 use super::prepares::Prepares;
 use super::record::Record;
 use super::waiting;
+use crate::directory::Boot;
 use crate::redo::Translator;
 
 /// A stretch of log, of at most 64 MiB, that begins and ends at a record's end.
@@ -43,6 +44,13 @@ impl Intake {
     pub fn new(after: Boundary) -> Self {
         let (framer, translator, prepares) = Default::default();
         Self { accepted: after, tail: BytesMut::new(), framer, translator, prepares }
+    }
+
+    /// For the Postgres that starts from `boot`.
+    pub fn after_boot(boot: &Boot) -> Self {
+        let mut intake = Self::new(boot.boundary);
+        boot.prepared.iter().for_each(|&(xid, bytes)| intake.prepares.inherit(xid, bytes));
+        intake
     }
 
     /// The end of the last run.
@@ -77,6 +85,9 @@ impl Intake {
                 }
                 Effect::Transactions(TransactionEffect::End(ending)) if ending.was_prepared => {
                     self.prepares.end(ending.xid);
+                }
+                Effect::Transactions(TransactionEffect::Checkpoint { body, .. }) => {
+                    self.prepares.note_checkpoint(body.redo);
                 }
                 _ => {}
             }

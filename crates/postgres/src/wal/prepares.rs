@@ -7,47 +7,78 @@ use silt_base::{Error, Lsn, Result};
 
 use super::layout::{self, LOG_PAGE_BYTES};
 
-const KEPT_BYTES_MAX: usize = 256 << 20;
-/// A checkpoint can still ask for a record in the moment after its transaction has ended.
-const ENDED_BYTES_MAX: usize = 1 << 20;
+/// For the state of all open transactions, so that every start can load it. It bounds the kept
+/// records too.
+const STATE_BYTES_MAX: usize = 256 << 20;
 
 #[derive(Default)]
 pub struct Prepares {
-    /// Stretches of log, by position. They do not overlap.
+    /// Stretches of log, by position. They do not overlap, and each is in `open` or in `ended`.
     kept: BTreeMap<Lsn, Vec<u8>>,
-    kept_bytes: usize,
-    /// Each kept stretch is in one of these two.
-    open: HashMap<u32, Lsn>,
+    open: HashMap<u32, Open>,
+    /// A checkpoint reads a record until Postgres has marked its transaction as ended. That is
+    /// only after the commit is saved, and the WAL does not show it. In the order of their ends.
     ended: VecDeque<Lsn>,
+    open_bytes: usize,
     ended_bytes: usize,
 }
 
+struct Open {
+    /// `None` if an earlier compute prepared it, so that Postgres has it in a file.
+    position: Option<Lsn>,
+    bytes: usize,
+}
+
 impl Prepares {
+    /// Counts a transaction that was open at the start.
+    pub fn inherit(&mut self, xid: u32, bytes: usize) {
+        self.begin(xid, Open { position: None, bytes });
+    }
+
     pub fn keep(&mut self, xid: u32, position: Lsn, log: &[u8]) -> Result<()> {
-        if self.kept_bytes + log.len() > KEPT_BYTES_MAX {
+        if self.open_bytes + log.len() > STATE_BYTES_MAX {
             return Err(Error::invalid(format_args!(
                 "prepared transactions hold more than {} MiB of state",
-                KEPT_BYTES_MAX >> 20
+                STATE_BYTES_MAX >> 20
             )));
         }
-        self.end(xid);
+        self.begin(xid, Open { position: Some(position), bytes: log.len() });
         self.kept.insert(position, log.to_vec());
-        self.kept_bytes += log.len();
-        self.open.insert(xid, position);
+        while self.open_bytes + self.ended_bytes > STATE_BYTES_MAX
+            && let Some(oldest) = self.ended.pop_front()
+        {
+            self.ended_bytes -= self.kept.remove(&oldest).map_or(0, |log| log.len());
+        }
         Ok(())
     }
 
     pub fn end(&mut self, xid: u32) {
-        let Some(position) = self.open.remove(&xid) else { return };
-        while self.ended_bytes > ENDED_BYTES_MAX
-            && let Some(oldest) = self.ended.pop_front()
-        {
-            let length = self.kept.remove(&oldest).map_or(0, |log| log.len());
-            self.ended_bytes -= length;
-            self.kept_bytes -= length;
+        let Some(Open { position, bytes }) = self.open.remove(&xid) else { return };
+        self.open_bytes -= bytes;
+        if let Some(position) = position {
+            self.ended.push_back(position);
+            self.ended_bytes += bytes;
         }
-        self.ended_bytes += self.kept[&position].len();
-        self.ended.push_back(position);
+    }
+
+    /// A checkpoint has dealt with each transaction that was prepared by its `redo` point, as
+    /// `CheckPointTwoPhase` does, so no later one reads those.
+    pub fn note_checkpoint(&mut self, redo: Lsn) {
+        self.ended.retain(|position| {
+            let bytes = self.kept[position].len();
+            let is_needed = *position + bytes as u64 > redo;
+            if !is_needed {
+                self.kept.remove(position);
+                self.ended_bytes -= bytes;
+            }
+            is_needed
+        });
+    }
+
+    fn begin(&mut self, xid: u32, open: Open) {
+        self.end(xid);
+        self.open_bytes += open.bytes;
+        self.open.insert(xid, open);
     }
 
     /// Fills `buffer` with the log at `position`: page headers, kept records, and zeros.
@@ -70,5 +101,54 @@ impl Prepares {
         {
             overlay(*start, log);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    /// Each transaction's record lies in a stretch of 64 MiB of its own.
+    fn position(xid: u32) -> Lsn {
+        Lsn((u64::from(xid) << 26) + 100)
+    }
+
+    fn prepare(prepares: &mut Prepares, xid: u32, bytes: usize) -> Result<()> {
+        prepares.keep(xid, position(xid), &vec![7; bytes])
+    }
+
+    fn is_readable(prepares: &Prepares, xid: u32) -> bool {
+        let mut byte = [0];
+        prepares.read(position(xid), &mut byte);
+        byte == [7]
+    }
+
+    #[test]
+    fn an_ended_transaction_is_read_back_until_a_checkpoint_has_passed_it() {
+        let mut prepares = Prepares::default();
+        (1..=6).for_each(|xid| prepare(&mut prepares, xid, MIB).unwrap());
+        (2..=6).for_each(|xid| prepares.end(xid));
+        assert!((1..=6).all(|xid| is_readable(&prepares, xid)));
+        prepares.note_checkpoint(position(3) + MIB as u64);
+        assert_eq!(
+            Vec::from_iter((1..=6).filter(|&xid| is_readable(&prepares, xid))),
+            [1, 4, 5, 6]
+        );
+    }
+
+    #[test]
+    fn inherited_state_counts_towards_the_limit_and_ended_state_gives_way() {
+        let mut prepares = Prepares::default();
+        prepares.inherit(1, STATE_BYTES_MAX - 2 * MIB);
+        assert!(prepare(&mut prepares, 2, 3 * MIB).is_err());
+        for xid in 2..=4 {
+            prepare(&mut prepares, xid, MIB).unwrap();
+            prepares.end(xid);
+        }
+        assert_eq!([2, 3, 4].map(|xid| is_readable(&prepares, xid)), [false, true, true]);
+        prepares.end(1);
+        prepare(&mut prepares, 5, 3 * MIB).unwrap();
     }
 }

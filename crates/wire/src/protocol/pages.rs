@@ -12,6 +12,8 @@ use crate::{Protocol, Role};
 /// The most keys that one call may ask for.
 pub const KEYS_PER_READ_MAX: usize = 256;
 pub const KEYS_PER_SCAN_MAX: usize = 1024;
+/// The most bytes of values in the reply to a scan. Its first value may be longer.
+pub const BYTES_PER_SCAN_MAX: usize = 48 << 20;
 /// The most ranges in one shard's [`Changes`].
 pub const CHANGED_RANGES_MAX: usize = 1 << 17;
 /// How many connections a client keeps to one server.
@@ -45,6 +47,14 @@ pub struct Pages {
     pub timeline: TimelineId,
     pub at: Lsn,
     pub pages: Vec<Page>,
+}
+
+/// The reply to a scan.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scanned {
+    pub found: Pages,
+    /// Whether the range has no further key. A reply can be short without that, but not empty.
+    pub is_last: bool,
 }
 
 /// The keys that changed between two LSNs. Like [`Pages`], it names the request that it answers.
@@ -93,8 +103,9 @@ crate::service! {
     /// With `caller_caches` the server spends none of its own cache on the values.
     fn read(subject: Subject, at: Lsn, keys: Vec<Key>, caller_caches: bool) -> Pages;
 
-    /// The first `limit` keys of `range` that this shard holds and that exist at `at`.
-    fn scan(subject: Subject, at: Lsn, range: KeyRange, limit: u32) -> Pages;
+    /// The first `limit` keys of `range` that this shard holds and that exist at `at`, or as many
+    /// of them as fit in [`BYTES_PER_SCAN_MAX`].
+    fn scan(subject: Subject, at: Lsn, range: KeyRange, limit: u32) -> Scanned;
 
     /// Ingests towards `wanted` for at most `patience`, and says how far ingest has come.
     /// That is a position of an ancestor while one of them is behind.

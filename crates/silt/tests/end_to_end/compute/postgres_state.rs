@@ -84,3 +84,24 @@ async fn commit_times_survive_a_restart() {
     assert!(!time.is_empty());
     assert_eq!(restarted(&cluster, "shop/main").await.value(query).await, time);
 }
+
+/// No message between nodes holds that much.
+#[tokio::test]
+async fn a_branch_starts_with_more_than_eighty_mebibytes_of_prepared_state() {
+    let cluster = Cluster::start().await;
+    let session = cluster.create_tenant("shop").await;
+    let tables = Vec::from_iter((0..500).map(|number| format!("t{number}")));
+    session
+        .execute(&String::from_iter(tables.iter().map(|it| format!("CREATE TABLE {it} ();"))))
+        .await;
+    for name in ["a", "b", "c"] {
+        session.execute(&format!("CREATE PUBLICATION {name} FOR TABLE {}", tables.join(","))).await;
+        // Each change adds an invalidation for each table, which makes 28 MiB.
+        let change = format!("ALTER PUBLICATION {name} SET (publish = 'insert')");
+        let changes = format!("DO $$ BEGIN FOR i IN 1..3700 LOOP {change}; END LOOP; END $$");
+        session.execute(&format!("BEGIN; {changes}; PREPARE TRANSACTION '{name}'")).await;
+    }
+    let session = restarted(&cluster, "shop/main").await;
+    assert_eq!(session.rows("SELECT gid FROM pg_prepared_xacts ORDER BY 1").await, ["a", "b", "c"]);
+    session.execute("ROLLBACK PREPARED 'b'").await;
+}

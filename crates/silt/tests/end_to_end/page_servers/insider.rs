@@ -39,7 +39,7 @@ async fn a_compute_reaches_no_other_tenant_and_no_position_that_is_not_saved() {
         assert_eq!(refusal.map(|error| error.kind()), Some(kind), "call {number}");
     }
     let backwards = server.scan(OWN, head, Key::MAX..=Key::MIN, 10).await;
-    assert_eq!(backwards.unwrap().pages, []);
+    assert_eq!(backwards.unwrap().found.pages, []);
 }
 
 #[tokio::test(flavor = "multi_thread")]
