@@ -166,6 +166,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Settings for the log stopped every start](bug-readiness-read-from-the-log.md)
 - [A full queue of notifications ended the compute](bug-notifications-filled-the-sandbox.md)
 - [`COMMIT PREPARED` failed a checkpoint](bug-prepare-record-forgotten-early.md)
+- [Ended prepared transactions slowed every start](bug-ended-prepared-transactions-slowed-starts.md)
 
 ### Faults of the checks
 

@@ -3,12 +3,13 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use silt_base::{Key, Lsn, Result};
 
 use super::path::{self, FILE_BLOCKS, RelationPath};
 use crate::key::{self, Database};
 use crate::page::PAGE_BYTES;
-use crate::state::{self, Control, Counters, NextXid};
+use crate::state::{self, Control, Counters, NextXid, Running};
 use crate::status::{Area, SEGMENT_PAGES};
 use crate::store::scan_all;
 use crate::wal::Boundary;
@@ -21,7 +22,7 @@ pub struct Snapshot {
     pub(super) control: Control,
     pub(super) counters: Counters,
     pub(super) next_xid: NextXid,
-    /// The present keys of [`key::SKELETON`].
+    /// Every tablespace, database and prepared transaction, ascending.
     pub(super) skeleton: Vec<(Key, Bytes)>,
 }
 
@@ -43,15 +44,17 @@ impl PagedFile {
 }
 
 impl Snapshot {
-    /// Takes one round trip, whatever the number of tables and transactions.
+    /// Takes two round trips, whatever the number of tables and transactions.
     pub async fn read(store: &impl Store, at: Lsn) -> Result<Self> {
-        let (control, last_record, counters, next_xid, skeleton) = futures::try_join!(
+        let (control, last_record, counters, next_xid, running, mut skeleton) = futures::try_join!(
             state::read(store, at),
             history::last_record(store, at),
             state::read(store, at),
             state::read(store, at),
-            scan_all(store, key::SKELETON, at)
+            state::read_if_present(store, at),
+            scan_all(store, key::DIRECTORIES, at)
         )?;
+        skeleton.extend(prepared_transactions(store, at, running, next_xid).await?);
         Ok(Self { last_record, control, counters, next_xid, skeleton })
     }
 
@@ -79,6 +82,26 @@ impl Snapshot {
         let segments = present.into_iter().flat_map(|present| present.iter());
         Ok(segments.filter(|it| numbers.contains(it)).map(|it| status_file(area, it)).collect())
     }
+}
+
+/// A scan passes over every key that was erased in the history that is kept, so it is confined to
+/// the transactions that may not have ended.
+async fn prepared_transactions(
+    store: &impl Store,
+    at: Lsn,
+    running: Option<Running>,
+    next_xid: NextXid,
+) -> Result<Vec<(Key, Bytes)>> {
+    const SCANS_AT_ONCE: usize = 128;
+    let candidates = running.map_or_else(|| vec![0..=u32::MAX], |it| it.candidates(next_xid));
+    let scan = |xids: &RangeInclusive<u32>| {
+        scan_all(store, key::prepared(*xids.start())..=key::prepared(*xids.end()), at)
+    };
+    let mut found = Vec::new();
+    for some in candidates.chunks(SCANS_AT_ONCE) {
+        found.extend(try_join_all(Vec::from_iter(some.iter().map(scan))).await?.concat());
+    }
+    Ok(found)
 }
 
 fn status_file(area: Area, segment: u32) -> PagedFile {

@@ -4,8 +4,8 @@ use silt_base::{Lsn, Result, Value, checksum};
 
 use super::{Before, Output};
 use crate::state::{
-    self, CommitTime, CommitTimeSpan, Control, Counters, LatestCommit, NextXid, Parameters,
-    Setbacks, follows,
+    self, CommitTime, CommitTimeSpan, Control, Counters, Item, LatestCommit, NextXid, Parameters,
+    Running, Setbacks, follows,
 };
 use crate::status::{Area, Outcome, Patches};
 use crate::wal::checkpoint::Checkpoint;
@@ -98,6 +98,11 @@ impl Transactions {
             }
             TransactionEffect::Checkpoint { ref body, is_shutdown } => {
                 self.checkpoint(body, is_shutdown);
+            }
+            TransactionEffect::Running { xids, next } => {
+                let xids = xids.iter().copied().map(u32::from_le_bytes);
+                let running = Running::new(xids, next, self.next_xid);
+                output.write(Running::KEY, Value::Image(running.encode()));
             }
             TransactionEffect::NextOid(oid) => self.counters.next_oid = oid,
             TransactionEffect::Parameters(parameters) => self.set_parameters(parameters, output),

@@ -7,7 +7,7 @@
 //! | free space | database | relation | fork | block | a page of a free-space map |
 //! | size | database | relation | fork | | the fork's length in blocks |
 //! | status | | area | | page | a page of transaction status |
-//! | state | | item | | | counters, settings, the last record, commit times |
+//! | state | | item | | | counters, settings, the last record, commit times, running transactions |
 //! | tablespace | | tablespace | | | nothing |
 //! | database | database | | | | the relation map, if the directory has one |
 //! | prepared | | transaction | | | its two-phase file |
@@ -32,9 +32,9 @@ pub(crate) const PREPARED: u8 = 7;
 
 /// The kinds that hold a relation.
 pub(crate) const RELATION_KINDS: [u8; 3] = [Key::STRIPED, FREE_SPACE, SIZE];
-/// Every tablespace, database and prepared transaction.
-pub(crate) const SKELETON: KeyRange =
-    Key { kind: TABLESPACE, ..Key::MIN }..=Key { kind: PREPARED, ..Key::MAX };
+/// Every tablespace and database.
+pub(crate) const DIRECTORIES: KeyRange =
+    Key { kind: TABLESPACE, ..Key::MIN }..=Key { kind: DATABASE, ..Key::MAX };
 
 /// One database's directory in one tablespace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

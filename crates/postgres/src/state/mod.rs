@@ -4,6 +4,7 @@
 //! the log. They are split by how often they change.
 
 mod counters;
+mod running;
 mod setbacks;
 
 use std::time::{Duration, SystemTime};
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use silt_base::{Error, Key, Lsn, Result};
 
 pub use self::counters::{CommitTimeSpan, Counters, NextXid, follows};
+pub use self::running::Running;
 pub use self::setbacks::{DISORDER_MAX, Setback, Setbacks};
 use crate::wal::Boundary;
 use crate::{Store, key};
@@ -21,7 +23,8 @@ use crate::{Store, key};
 /// The version of all that this crate stores: keys, values and deltas.
 const FORMAT: u8 = 3;
 
-/// A value with a key of its own, which every timeline has at every position.
+/// A value with a key of its own, which every timeline has at every position. Only [`Running`]
+/// can be absent.
 pub trait Item: Serialize + DeserializeOwned {
     const KEY: Key;
 
@@ -31,12 +34,17 @@ pub trait Item: Serialize + DeserializeOwned {
 }
 
 pub async fn read<T: Item>(store: &impl Store, at: Lsn) -> Result<T> {
+    let missing = || Error::damaged(format_args!("{} is missing at {at}", T::KEY));
+    read_if_present(store, at).await?.ok_or_else(missing)
+}
+
+pub async fn read_if_present<T: Item>(store: &impl Store, at: Lsn) -> Result<Option<T>> {
     let damaged = |how: &str| Error::damaged(format_args!("{} {how} at {at}", T::KEY));
-    let bytes = store.get(T::KEY, at).await?.ok_or_else(|| damaged("is missing"))?;
+    let Some(bytes) = store.get(T::KEY, at).await? else { return Ok(None) };
     if T::KEY == Control::KEY && bytes.first() != Some(&FORMAT) {
         return Err(damaged("is in a format that this version of Silt does not know"));
     }
-    postcard::from_bytes(&bytes).map_err(|_| damaged("is malformed"))
+    postcard::from_bytes(&bytes).map(Some).map_err(|_| damaged("is malformed"))
 }
 
 macro_rules! items {
@@ -53,7 +61,8 @@ items!(
     2 => NextXid,
     3 => LatestCommit,
     4 => LastRecord,
-    5 => Setbacks
+    5 => Setbacks,
+    16 => Running
 );
 
 /// What `pg_control` says of the cluster, apart from its last checkpoint.

@@ -63,6 +63,7 @@ pub mod relation_map {
 
 pub mod standby {
     pub const LOCK: u8 = 0x00;
+    pub const RUNNING_TRANSACTIONS: u8 = 0x10;
 }
 
 pub mod heap {

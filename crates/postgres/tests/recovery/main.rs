@@ -5,6 +5,7 @@ mod free_space;
 mod intake;
 mod memory;
 mod oracle;
+mod prepared;
 mod start;
 mod times;
 mod upgraded;

@@ -107,6 +107,10 @@ impl Memory {
         if records.is_empty() { base } else { Some(Replayer.replay(key, base, &records).unwrap()) }
     }
 
+    pub fn keys_ever_written(&self, range: KeyRange) -> usize {
+        self.keys.range(range).count()
+    }
+
     fn present(&self, range: KeyRange, at: Lsn) -> impl Iterator<Item = (Key, Bytes)> {
         self.keys.range(range).filter_map(move |(key, _)| Some((*key, self.read(*key, at)?)))
     }

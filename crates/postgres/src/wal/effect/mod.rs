@@ -30,8 +30,11 @@ impl<'a> Effect<'a> {
                 return Ok(Vacancy::decode(record)?.map_or(Self::None, Self::FreeSpace));
             }
             Hash | Gin | Gist | SpGist | Brin | Sequence | Generic => Self::None,
-            // These serve standbys and logical replication, whose state Silt does not keep.
-            Standby | ReplicationOrigin | LogicalMessage => Self::None,
+            Standby => {
+                TransactionEffect::decode_standby(record).map_or(Self::None, Self::Transactions)
+            }
+            // These serve logical replication, whose state Silt does not keep.
+            ReplicationOrigin | LogicalMessage => Self::None,
             Storage | Database | Tablespace | RelationMap => {
                 Self::Files(FileEffect::decode(record)?)
             }

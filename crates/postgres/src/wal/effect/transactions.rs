@@ -9,7 +9,7 @@ use crate::state::Parameters;
 use crate::status::{Area, Outcome};
 use crate::wal::checkpoint::Checkpoint;
 use crate::wal::layout::POSTGRES_TIMELINE;
-use crate::wal::operation::{multi, status, transaction, xlog};
+use crate::wal::operation::{multi, standby, status, transaction, xlog};
 use crate::wal::record::{Manager, Record};
 
 /// The optional parts of a commit or an abort.
@@ -65,6 +65,11 @@ pub enum TransactionEffect<'a> {
         body: Checkpoint,
         is_shutdown: bool,
     },
+    /// Each transaction before `next` that had not ended, prepared ones included.
+    Running {
+        xids: &'a [[u8; 4]],
+        next: u32,
+    },
     NextOid(u32),
     Parameters(Parameters),
 }
@@ -116,6 +121,21 @@ impl<'a> TransactionEffect<'a> {
             },
             _ => return Err(unknown(record)),
         }))
+    }
+
+    /// `xl_running_xacts`. It only saves work, so one that is odd or very long is passed over.
+    pub fn decode_standby(record: &Record<'a>) -> Option<Self> {
+        const RUNNING_MAX: usize = 4096;
+        if record.operation != standby::RUNNING_TRANSACTIONS || !record.blocks.is_empty() {
+            return None;
+        }
+        let main = &mut Reader::new(record.main);
+        let count = Some(main.u32().ok()? as usize).filter(|&count| count <= RUNNING_MAX)?;
+        // Of subtransactions, their number and whether it overflowed.
+        let next = main.skip(8).ok()?.u32().ok()?;
+        // The oldest running transaction, and the latest completed one.
+        let xids = main.skip(8).ok()?.take(4 * count).ok()?.as_chunks().0;
+        Some(Self::Running { xids, next })
     }
 
     /// Records that only follow a recovery are refused: a compute never recovers.
