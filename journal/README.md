@@ -93,6 +93,7 @@ newest code: [the list below](#the-patches) names the commit for each.
 - [One node's word](one-node-s-word.md): refusals that were taken as final, and why no test met one.
 - [Small faults of 0.1](small-faults.md): ports, a planted bug in a release build, and what our tests had in common.
 - [A review of history](review-of-history.md): two ways to lose a branch, and several leaks.
+- [Work that is in the history and not in the tree](unreleased-work.md): what it holds, and what it measured.
 
 ## Bugs
 
@@ -167,6 +168,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A full queue of notifications ended the compute](bug-notifications-filled-the-sandbox.md)
 - [`COMMIT PREPARED` failed a checkpoint](bug-prepare-record-forgotten-early.md)
 - [Ended prepared transactions slowed every start](bug-ended-prepared-transactions-slowed-starts.md)
+- [A session kept its locks for 15 minutes after its gateway's machine vanished](bug-session-outlives-its-gateway.md)
+- [Losing a zone left some tenants with no page server to ask](bug-route-in-one-zone.md)
 
 ### Faults of the checks
 

@@ -4,7 +4,7 @@ use silt_base::{Error, Result};
 use silt_wire::protocol::compute::SessionRequest;
 use silt_wire::transport::handover::Inbox;
 use silt_wire::transport::lanes::{self, Lanes};
-use silt_wire::transport::write_message;
+use silt_wire::transport::{until_peer_vanishes, write_message};
 use silt_wire::{Stream, channel};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
@@ -98,7 +98,38 @@ async fn check_role(compute: &Compute, role: Option<&str>) -> Result<()> {
 async fn relay(mut gateway: Stream, backend: std::os::unix::net::UnixStream) -> Result<()> {
     lanes::adopt(&mut gateway)?;
     let socket = backend.try_clone()?.into();
-    let relayed = lanes::relay(&mut gateway, UnixStream::from_std(backend)?, socket).await;
+    let vanished = until_peer_vanishes(&gateway)?;
+    let relayed = tokio::select! {
+        relayed = lanes::relay(&mut gateway, UnixStream::from_std(backend)?, socket) => relayed,
+        () = vanished => return Err(Error::unavailable("its gateway's machine is silent")),
+    };
     lanes::part_from(gateway).await?;
     Ok(relayed?)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use socket2::{SockFilter, SockRef};
+    use tokio::io::AsyncReadExt;
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_backend_loses_its_client_when_the_gateways_machine_vanishes() {
+        /// `BPF_RET | BPF_K`. With 0 as its constant, it drops every packet.
+        const RETURN: u16 = 6;
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let gateway = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (host, _) = listener.accept().await.unwrap();
+        SockRef::from(&gateway).attach_filter(&[SockFilter::new(RETURN, 0, 0, 0)]).unwrap();
+        let (mut backend, relayed) = UnixStream::pair().unwrap();
+        tokio::spawn(relay(Stream::Left(host), relayed.into_std().unwrap()));
+
+        backend.write_all(b"ready for query").await.unwrap();
+        let end = tokio::time::timeout(Duration::from_secs(100), backend.read(&mut [0])).await;
+        assert_eq!(end.expect("the session outlives its gateway").unwrap(), 0);
+    }
 }

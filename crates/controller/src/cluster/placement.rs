@@ -112,12 +112,23 @@ pub fn reliever(roster: &Roster, current: Owner, siblings: &[NodeName]) -> Optio
 
 /// The owner, then those to ask while it is silent. Every controller picks the same ones, so that
 /// few caches fill, and different ones for different tenants, so that a failure is spread.
+/// They are in other zones where they can be, or losing one zone would leave a reader nobody to ask.
 pub fn route(roster: &Roster, tenant: TenantId, owner: NodeName) -> Vec<NodeName> {
-    let mut others =
-        Vec::from_iter(roster.of(Role::PageServer).filter(|node| node.row.name != owner));
-    others.sort_by_cached_key(|node| (!node.takes_work(), node.rank_for(tenant.0)));
-    let others = others.into_iter().map(|node| node.row.name);
-    std::iter::once(owner).chain(others).take(ROUTE_LENGTH).collect()
+    let mut route = vec![owner];
+    let zone_of = |name| roster.get(name).and_then(|node| node.row.zone.as_ref());
+    let mut zones = Vec::from_iter(zone_of(owner));
+    while route.len() < ROUTE_LENGTH {
+        let others = roster.of(Role::PageServer).filter(|node| !route.contains(&node.row.name));
+        let Some(next) = others.min_by_key(|node| {
+            let is_zone_taken = node.row.zone.as_ref().is_some_and(|zone| zones.contains(&zone));
+            (!node.takes_work(), is_zone_taken, node.rank_for(tenant.0))
+        }) else {
+            break;
+        };
+        route.push(next.row.name);
+        zones.extend(&next.row.zone);
+    }
+    route
 }
 
 /// Fails if too few other nodes could take over from `name`.

@@ -20,13 +20,14 @@ use tokio_util::either::Either;
 
 use super::calls::Caller;
 use super::frame::read_within;
+use super::lanes::socket_of;
 use super::spares::{self, Destination, Spares};
 use super::{connection_failed, lanes, read_message, write_message};
 use crate::security::Stranger;
 use crate::{Directory, Principal, Role, Secrets, Token};
 
 /// Raised with every change to a message that an older node would misread.
-const VERSION: u32 = 5;
+const VERSION: u32 = 6;
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most that a client may send before it has shown a token.
@@ -35,7 +36,7 @@ const STRANGER_BYTES_MAX: usize = 8 << 10;
 const GREETING_TOKEN_BYTES_MAX: usize = STRANGER_BYTES_MAX / 2;
 /// A connection whose peer acknowledges nothing for this long is closed, so that a healed
 /// partition is not followed by minutes of retransmission back-off.
-const SILENCE_MAX: Duration = Duration::from_secs(10);
+pub(super) const SILENCE_MAX: Duration = Duration::from_secs(10);
 /// A spare is replaced after this long, when whoever took it no longer needs the processor most.
 const REPLACEMENT_PAUSE: Duration = Duration::from_millis(50);
 const PEERS_REMEMBERED_MAX: usize = 4096;
@@ -47,13 +48,6 @@ static SPARES_MISSED: LazyLock<Counter> = LazyLock::new(|| {
 });
 
 pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
-
-fn socket_of(stream: &Stream) -> &TcpStream {
-    match stream {
-        Either::Left(plain) => plain,
-        Either::Right(encrypted) => encrypted.get_ref().0,
-    }
-}
 
 /// Whether the other end seems to be on this machine.
 pub(crate) fn is_local(stream: &Stream) -> bool {

@@ -11,11 +11,13 @@ mod handshake;
 pub mod lanes;
 mod messages;
 mod spares;
+mod vanished;
 
 pub use frame::{read_message, write_message};
 pub use handshake::{Dialer, Incoming, Protocol, Stream, keep_alive};
 pub(crate) use handshake::{Greeter, Peer, is_local};
 pub use messages::{Receiver, Sender, channel};
+pub use vanished::until_peer_vanishes;
 
 fn connection_failed(error: impl std::fmt::Display) -> silt_base::Error {
     silt_base::Error::unavailable(format_args!("connection failed: {error}"))

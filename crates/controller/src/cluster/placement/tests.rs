@@ -100,6 +100,18 @@ fn the_readers_of_a_silent_server_are_spread() {
 }
 
 #[test]
+fn a_route_spans_three_zones() {
+    let servers = [("a1", 0), ("a2", 0), ("a3", 0), ("b1", 0), ("b2", 7), ("c1", 8), ("c2", 9)];
+    let roster = roster_of(Role::PageServer, &servers);
+    for tenant in (0..100).map(TenantId) {
+        let route = route(&roster, tenant, name("a1"));
+        let mut zones = Vec::from_iter(route.iter().map(|server| &server.as_str()[..1]));
+        zones.sort_unstable();
+        assert_eq!(zones, ["a", "b", "c"]);
+    }
+}
+
+#[test]
 fn a_server_that_was_drained_or_silent_takes_load_again() {
     let absences: [fn(&mut Known); 2] =
         [|node| node.row.is_draining = true, |node| node.health = Health::Down];
