@@ -170,6 +170,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Ended prepared transactions slowed every start](bug-ended-prepared-transactions-slowed-starts.md)
 - [A session kept its locks for 15 minutes after its gateway's machine vanished](bug-session-outlives-its-gateway.md)
 - [Losing a zone left some tenants with no page server to ask](bug-route-in-one-zone.md)
+- [Root without capabilities could not export](bug-export-by-root-without-capabilities.md)
 
 ### Faults of the checks
 

@@ -10,6 +10,7 @@ looked at its result. Our first fix had only added cases.
 genuine (`image/reference.rs`). Built-in objects are compared by `COPY`, which calls no function. Then the source's overloads
 leave `pg_catalog`, its objects change owners, and `examine.sql` refuses a result that still has a way.
 `silt tenant sanitize` runs the same code on every branch, and a branch that fails does not stop the others.
+The first version of this fix still believed low OIDs, built-in views, one of which hosts read as a superuser, and the built-in roles.
 
 **Tests.** `security/hostile_imports.rs`. Two older tests changed: one had a prepared transaction on a superuser's table, which is
 now refused, and one attacked through a cast, which is now dropped.

@@ -33,7 +33,7 @@ pub fn preload_if_stuck_as_root(library: &[u8]) -> Result<()> {
 }
 
 /// Whether this process can run a program as another user, and share files with it.
-fn can_switch_user() -> bool {
+pub fn can_switch_user() -> bool {
     let needed = CapabilitySet::SETUID | CapabilitySet::SETGID | CapabilitySet::CHOWN;
     geteuid().is_root() && capabilities(None).is_ok_and(|sets| sets.effective.contains(needed))
 }

@@ -23,7 +23,7 @@ mod stock;
 mod store;
 pub mod wal;
 
-pub use binaries::{Account, Binaries, preload_if_stuck_as_root};
+pub use binaries::{Account, Binaries, can_switch_user, preload_if_stuck_as_root};
 pub use ingest::{Ingest, Step};
 pub use relation::{Fork, PageId, RelationFile};
 pub use replayer::Replayer;

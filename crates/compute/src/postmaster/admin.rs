@@ -29,8 +29,9 @@ const RECEIVED_BYTES_MAX: u64 = 1 << 20;
 const FLUSH: &str = "select pg_logical_emit_message(true, 'silt', '') \
     where pg_current_wal_insert_lsn() > pg_current_wal_flush_lsn()";
 
-const VACUUMS: &str = "select from pg_stat_activity where backend_type = 'autovacuum worker' \
-    and query like 'autovacuum:%'";
+/// It names no view, since an imported one could run the source's code as a superuser.
+const VACUUMS: &str = "select from pg_stat_get_activity(null) \
+    where backend_type = 'autovacuum worker' and query like 'autovacuum:%'";
 
 /// Compares the name's bytes, as a login does, whatever the database's encoding.
 const IS_SUPERUSER: &str =

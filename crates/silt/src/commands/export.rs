@@ -93,10 +93,10 @@ async fn receive(
     Ok(())
 }
 
-/// Postgres runs as the owner of its directory, and never as root.
+/// Postgres runs as the owner of its directory, and as root only if that can be no other user.
 fn owner_for(directory: &Path) -> Result<Option<Account>> {
     let metadata = fs::metadata(directory)?;
-    Ok(if !rustix::process::geteuid().is_root() {
+    Ok(if !silt_postgres::can_switch_user() {
         None
     } else if metadata.uid() != 0 {
         Some(Account { uid: metadata.uid(), gid: metadata.gid() })

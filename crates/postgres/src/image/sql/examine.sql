@@ -52,6 +52,11 @@ flaws (catalog, id, flaw) AS (
     FROM attachments WHERE relation BETWEEN 1 AND 16383
     UNION ALL SELECT tableoid, oid, 'was added to something that is built in' FROM pg_rewrite
     WHERE ev_class < 16384 AND ev_type <> '1' AND (tableoid, oid) NOT IN (TABLE vouched)
+    -- A superuser's tools read these. Release 15.7 changed the two exceptions.
+    UNION ALL SELECT pg_class.tableoid, ev_class, 'is not as Postgres makes it'
+    FROM pg_rewrite AS rule JOIN pg_class ON pg_class.oid = ev_class
+    WHERE ev_class < 16384 AND relnamespace = 11 AND (rule.tableoid, rule.oid) NOT IN (TABLE vouched)
+        AND relname NOT IN ('pg_stats_ext', 'pg_stats_ext_exprs')
     UNION ALL SELECT classid, objid, 'is built in, and uses something that is not' FROM pg_depend
     WHERE objid < 16384 AND refobjid >= 16384 AND deptype = 'n'
         AND classid IN ('pg_rewrite'::regclass, 'pg_proc'::regclass, 'pg_type'::regclass)
@@ -66,6 +71,9 @@ flaws (catalog, id, flaw) AS (
     UNION ALL SELECT tableoid, oid, 'is enabled' FROM pg_event_trigger WHERE evtenabled <> 'D'
 )
 SELECT format('%s %s', pg_describe_object(catalog, id, 0), flaw) FROM flaws
+-- Postgres knows these roles by their OIDs, and honours a membership even if the role is gone.
+UNION ALL SELECT format('the built-in role with OID %s is missing, or is no superuser', id)
+FROM unnest('{4569, 4570, 4571, 6182}'::oid[]) AS id WHERE id NOT IN (TABLE superusers)
 UNION ALL SELECT format('%s had no effect', statement) FROM statements
 -- It hides its changes until someone commits it. They are counted in the `ninvalmsgs` of its file.
 UNION ALL SELECT format('the prepared transaction %L changes the catalogs', gid) FROM pg_prepared_xact()

@@ -51,7 +51,9 @@ WHERE (tableoid, oid) NOT IN (SELECT classid, objid FROM pg_depend WHERE deptype
 UNION ALL SELECT 2, format('ALTER ROUTINE %s OWNER TO admin', oid::regprocedure)
 FROM pg_proc
 WHERE proowner NOT IN (TABLE superusers)
-    AND (oid < 16384 OR pronamespace = 11 OR oid IN (TABLE restricted))
+    AND (oid < 16384 OR pronamespace = 11 OR oid IN (TABLE restricted)
+        -- An extension's script may call its functions in C.
+        OR prolang = 13)
 UNION ALL SELECT 3, format('ALTER ROUTINE %s SECURITY INVOKER', oid::regprocedure)
 FROM pg_proc
 WHERE prosecdef AND proowner IN (TABLE superusers)

@@ -57,4 +57,4 @@ UNION ALL SELECT tableoid, oid, concat_ws(' ', 'wrapper', (
     SELECT string_agg(trait, ' ' ORDER BY trait) FROM functions WHERE id IN (fdwhandler, fdwvalidator)))
 FROM pg_foreign_data_wrapper
 UNION ALL SELECT tableoid, oid, 'rule ' || md5(pg_get_ruledef(oid))
-FROM pg_rewrite WHERE ev_class < 16384 AND ev_type <> '1';
+FROM pg_rewrite WHERE ev_class < 16384;

@@ -103,3 +103,19 @@ async fn a_source_with_large_wal_segments_is_imported() {
     cluster.silt(&import(&source)).await;
     assert_eq!(cluster.connect("shop/main").await.number(COUNT).await, 1000);
 }
+
+/// As in a container that has dropped its capabilities. Another user has none to drop.
+#[tokio::test]
+async fn root_that_cannot_give_files_away_exports_and_imports() {
+    let (cluster, target) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    cluster.create_tenant("source").await.execute(ORDERS).await;
+    let may_drop = ["--bounding-set=-chown", "--inh-caps=-all"];
+    let can_drop = run(Command::new("setpriv").args(may_drop).arg("true")).await.code == Some(0);
+    for line in ["tenant export source/main --to", "tenant import shop --from"] {
+        let mut silt = Command::new("setpriv");
+        silt.args(if can_drop { &may_drop[..] } else { &[] }).arg(Cluster::binary());
+        silt.args(line.split(' ')).arg(target.path());
+        run(silt.env("SILT_DIR", cluster.dir()).env_remove("SILT_URL")).await.success();
+    }
+    assert_eq!(cluster.connect("shop/main").await.number(COUNT).await, 1000);
+}

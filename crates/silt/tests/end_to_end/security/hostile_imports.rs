@@ -179,3 +179,14 @@ async fn an_object_does_not_pass_for_built_in_by_its_oid() {
     assert!(operator.contains("has been altered (9999 ==="), "{operator}");
     assert!(statistics.contains("sly was added to something that is built in"), "{statistics}");
 }
+
+#[tokio::test]
+async fn a_built_in_view_or_role_that_was_tampered_with_is_refused() {
+    let view = "SET allow_system_table_mods = on; CREATE OR REPLACE VIEW pg_catalog.pg_cursors AS
+        SELECT * FROM pg_cursor() WHERE query_to_xml('SELECT evil()', true, true, '') IS NULL";
+    let role = "CREATE ROLE app; GRANT pg_execute_server_program TO app;
+        UPDATE pg_authid SET oid = 9999 WHERE oid = 4571";
+    let (view, role) = tokio::join!(refusal_after(view), refusal_after(role));
+    assert!(view.contains("view pg_cursors is not as Postgres makes it"), "{view}");
+    assert!(role.contains("role with OID 4571 is missing"), "{role}");
+}
