@@ -112,6 +112,10 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [An orderly stop of a host lost asynchronous commits](bug-host-stop-crashed-postgres.md)
 - [A forgotten prepared transaction ended its branch](bug-subtrans-outgrew-the-sandbox.md)
 - [With 80 MiB of prepared state a branch never started](bug-prepared-state-fitted-no-message.md)
+- [After an old catalog was accepted, a written fork opened empty](bug-old-catalog-empties-a-fork.md)
+- [An old catalog gave a generation to other acceptors](bug-old-catalog-reuses-generations.md)
+- [An old copy of the catalog could pass for current](bug-old-catalog-passes-for-current.md)
+- [The embedded catalog could start on pages that its disk lacked](bug-catalog-opened-from-the-cache.md)
 
 ### Wrong answers
 
@@ -171,6 +175,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A session kept its locks for 15 minutes after its gateway's machine vanished](bug-session-outlives-its-gateway.md)
 - [Losing a zone left some tenants with no page server to ask](bug-route-in-one-zone.md)
 - [Root without capabilities could not export](bug-export-by-root-without-capabilities.md)
+- [A branch that a lost catalog had deleted could not be deleted again](bug-tombstone-is-a-fence.md)
 
 ### Faults of the checks
 

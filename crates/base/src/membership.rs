@@ -37,6 +37,11 @@ impl Membership {
         self.everyone().any(|listed| listed == member)
     }
 
+    /// Whether whoever has `known` lacks this one: it is later, or gives the generation other members.
+    pub fn is_news_to(&self, known: &Self) -> bool {
+        self.generation >= known.generation && self != known
+    }
+
     /// Whether the members for which `agrees` holds form a quorum.
     pub fn is_quorum(&self, agrees: impl Fn(&Member) -> bool) -> bool {
         let majority = |list: &Vec<Member>| {

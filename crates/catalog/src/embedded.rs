@@ -85,6 +85,10 @@ pub struct Embedded {
 
 impl Embedded {
     pub fn open(path: &Path) -> Result<Self> {
+        // The last process to use the file may have ended with a failed flush.
+        if path.try_exists()? {
+            discard_unsynced(path)?;
+        }
         let database = open_database(path)?;
         // Creates the tables, so that no read has to allow for their absence.
         write_group(&database, &[]).map_err(failed)?;

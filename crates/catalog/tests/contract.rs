@@ -197,3 +197,25 @@ async fn a_damaged_row_is_never_served_and_the_next_member_is_asked() {
     open(&[&damaged]).await.get("row").await.unwrap_err();
     assert_eq!(open(&[&damaged, &intact]).await.get("row").await.unwrap().unwrap().value, b"right");
 }
+
+/// After a failed flush the cache has commits that the disk lacks, also for the next process.
+#[test]
+fn the_embedded_catalog_is_opened_from_the_disk_and_not_from_the_kernels_cache() {
+    let read_from_disk = || {
+        let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap_or_default();
+        counts.lines().find(|line| line.starts_with("read_bytes")).map(str::to_owned)
+    };
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("catalog");
+    // The second time, the code that opens a catalog is in memory too.
+    (0..2).for_each(|_| drop(Catalog::embedded(&path).unwrap()));
+
+    // A file system in memory has no disk to read from.
+    let (file, before) = (std::fs::File::open(&path).unwrap(), read_from_disk());
+    file.sync_all().unwrap();
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    std::fs::read(&path).unwrap();
+    let cached = read_from_disk();
+    drop(Catalog::embedded(&path).unwrap());
+    assert!(read_from_disk() != cached || cached == before, "it was read from the cache");
+}

@@ -309,7 +309,11 @@ impl Turn<'_> {
                 self.record(Record::Leave);
             }
         }
-        included && membership.generation == self.state.membership.generation
+        // An old copy of the catalog may give a generation to other members than we know it by.
+        let is_same = *membership == self.state.membership
+            || planted::is_on("old-catalog-reuses-generations")
+                && membership.generation == self.state.membership.generation;
+        included && is_same
     }
 
     fn delete(&mut self) -> Outcome {

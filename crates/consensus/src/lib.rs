@@ -8,6 +8,7 @@ mod acceptor;
 mod client;
 mod history;
 mod message;
+pub mod old_catalog;
 pub mod quorum;
 pub mod reconfiguration;
 mod recovery;

@@ -9,6 +9,8 @@
 
 use silt_base::{Generation, Member, Membership, NodeName, planted};
 
+use crate::old_catalog::is_recovered;
+
 /// What heartbeats say of a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Liveness {
@@ -102,6 +104,11 @@ pub fn next_step(fleet: &impl Fleet, now: &Membership, last: Option<HandOver>) -
     }
     // If the old majority has gone since the hand-over, only the successors can carry on.
     let should_finish = has_running_majority(fleet, heirs) && !(lost_a_joiner && members_run);
+    // The lost catalog may have finished the change, so the old members alone may lack commits.
+    if is_recovered(now) && succeeded != Some(true) && !planted::is_on("abandon-recovered-change") {
+        let may_try = succeeded.is_none() && members_run && has_running_majority(fleet, heirs);
+        return if may_try { Step::HandOver } else { Step::Wait };
+    }
     match succeeded {
         Some(true) if should_finish => Step::Finish(next(heirs, None)),
         _ if lost_a_joiner || !members_run => Step::Abandon(next(members, None)),

@@ -11,7 +11,7 @@ use crate::Options;
 use crate::admission::Admission;
 use crate::audit_log::AuditLog;
 use crate::branches::{Branches, Logins, Waker};
-use crate::cluster::{Marks, Memberships, Nodes, Shards};
+use crate::cluster::{Marks, Memberships, Nodes, Shards, WalSearch};
 use crate::computes::Computes;
 use crate::foundation::{Foundation, Witness};
 use crate::history::History;
@@ -79,8 +79,7 @@ impl Controller {
         litter: Litter,
         options: &Options,
     ) -> Self {
-        let witness =
-            Witness::new(node.name(), &rows, objects.clone(), options.lost_catalog_edition);
+        let witness = Witness::new(&rows, objects.clone(), options.lost_catalog_edition);
         let foundation =
             Arc::new(Foundation::new(node.clone(), rows.clone(), objects.clone(), witness));
         let shared = Shared::new(&node, rows, objects, options);
@@ -125,9 +124,20 @@ impl Shared {
         let (acceptors, servers) = (Acceptors::new(&dialer), Servers::new(dialer.clone()));
         let nodes = Arc::new(Nodes::new(node, rows.clone(), options));
         let shards = Arc::new(Shards::new(rows.clone(), nodes.clone(), dialer.clone()));
-        let memberships =
-            Arc::new(Memberships::new(rows.clone(), nodes.clone(), acceptors.clone()));
-        let history = Arc::new(History::new(rows.clone(), shards.clone(), acceptors, servers));
+        let search = Arc::new(WalSearch {
+            rows: rows.clone(),
+            nodes: nodes.clone(),
+            acceptors: acceptors.clone(),
+            objects: objects.clone(),
+        });
+        let memberships = Arc::new(Memberships::new(
+            rows.clone(),
+            nodes.clone(),
+            acceptors.clone(),
+            search.clone(),
+        ));
+        let history =
+            Arc::new(History::new(rows.clone(), shards.clone(), acceptors, servers, search));
         let computes = Arc::new(Computes::new(rows.clone(), nodes.clone(), shards.clone(), dialer));
         let branches =
             Arc::new(Branches::new(rows.clone(), nodes.clone(), history.clone(), computes.clone()));

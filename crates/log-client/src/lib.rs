@@ -3,6 +3,7 @@
 //! The decisions are all in `silt-consensus`. This crate adds sockets, timers and object storage.
 
 pub mod archive;
+mod census;
 mod log;
 mod reader;
 mod writer;
@@ -10,6 +11,7 @@ mod writer;
 use std::sync::LazyLock;
 use std::time::Duration;
 
+pub use census::Census;
 pub use log::{Acceptors, Log};
 pub use reader::Reader;
 use tokio::time::Instant;

@@ -24,7 +24,7 @@ use crate::{PATIENCE, Reader, Writer, WriterOptions, instant, now};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a silent acceptor is awaited when nothing depends on its answer.
-const COURTESY_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const COURTESY_TIMEOUT: Duration = Duration::from_secs(1);
 const OUTAGE_PAUSE: Duration = Duration::from_millis(250);
 const QUEUED_REPLIES_MAX: usize = 16;
 
@@ -61,7 +61,7 @@ pub struct Log {
     pub(crate) dialer: Dialer,
     pub(crate) tenant: TenantId,
     pub(crate) timeline: TimelineId,
-    start: Lsn,
+    pub(crate) start: Lsn,
     membership: Arc<Mutex<Option<Arc<Membership>>>>,
     patience: Duration,
     pub(crate) lanes: Option<Arc<Lanes>>,
@@ -237,19 +237,6 @@ impl Log {
                 .is_quorum(|it| replies.iter().any(|reply| reply.from == *it && is_blank(reply)))
     }
 
-    /// The newest membership that any of `acceptors` has for this log, or `None` if all say that they
-    /// have never heard of it. It changes nothing on them.
-    pub async fn find_membership(&self, acceptors: Vec<Member>) -> Result<Option<Membership>> {
-        let replies = self.ask_each(acceptors, &Arc::new(Membership::UNKNOWN), Action::Poll);
-        let replies: Vec<_> = replies.collect().await;
-        let known = replies.iter().flatten().map(|reply| &reply.status.membership);
-        match known.filter(|it| !it.members.is_empty()).max_by_key(|it| it.generation) {
-            Some(newest) => Ok(Some(Membership::clone(newest))),
-            None if replies.iter().all(Option::is_some) => Ok(None),
-            None => Err(Error::unavailable("an acceptor that may have the log is silent")),
-        }
-    }
-
     /// Deposes any writer and becomes the next. Returns the log's end, which is committed.
     pub async fn elect(&self, options: WriterOptions) -> Result<(Writer, Lsn)> {
         Writer::elect(self, options).await.context("elect a writer")
@@ -268,7 +255,7 @@ impl Log {
         Envelope { tenant: self.tenant, timeline: self.timeline, request }
     }
 
-    fn poll_everyone(
+    pub(crate) fn poll_everyone(
         &self,
         membership: &Arc<Membership>,
     ) -> FuturesUnordered<impl Future<Output = Option<Reply>> + use<>> {

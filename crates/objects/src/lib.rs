@@ -12,7 +12,8 @@
 //!
 //! | Prefix | Holds | Written by |
 //! |---|---|---|
-//! | `cluster`, `catalog-edition/` | which catalog the store belongs to | controllers |
+//! | `cluster`, `catalog-editions/` | which catalog the store belongs to | controllers |
+//! | `first-members/<tenant>/<timeline>` | the acceptors of a timeline's first writer | controllers |
 //! | `acceptors/<name>` | its address | that acceptor |
 //! | `images/<image>/` | a snapshot that tenants fork from | controllers |
 //! | `tenants/<tenant>/<timeline>/<shard>/` | layers and manifests | the shard's owner |
@@ -153,4 +154,12 @@ pub fn tenant_prefix(tenant: TenantId) -> Path {
 
 pub fn timeline_prefix(tenant: TenantId, timeline: TimelineId) -> Path {
     Path::from(format!("tenants/{tenant}/{timeline}"))
+}
+
+pub fn first_members_prefix(tenant: TenantId) -> Path {
+    Path::from(format!("first-members/{tenant}"))
+}
+
+pub fn first_members_path(tenant: TenantId, timeline: TimelineId) -> Path {
+    first_members_prefix(tenant).join(timeline.to_string())
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use silt_base::{Lsn, Member, Membership, Term};
+use silt_base::{Lsn, Member, Membership, Term, planted};
 
 use crate::quorum::{self, Statuses};
 use crate::{Action, Fate, Mark, Marks, Outcome, Reply, Request, RequestId};
@@ -119,7 +119,11 @@ impl Peers {
             self.answered.clear();
             return News::Membership;
         }
-        if reply.id < self.first_id {
+        let theirs = &reply.status.membership;
+        let is_rival = theirs.generation == self.membership.generation
+            && *theirs != self.membership
+            && !planted::is_on("old-catalog-reuses-generations");
+        if reply.id < self.first_id || is_rival {
             return News::Nothing;
         }
         if self.answered(&reply.from) < Some(reply.id) {

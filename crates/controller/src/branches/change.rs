@@ -14,7 +14,7 @@
 use std::time::Duration;
 
 use silt_api::{BRANCH_NAME_LENGTH_MAX, RestoreBranch, Timestamp, check_branch_name};
-use silt_base::{Context, Error, Lsn, Result, TenantId, TimelineId, planted};
+use silt_base::{Context, Error, ErrorKind, Lsn, Result, TenantId, TimelineId, planted};
 
 use super::protection::check_unprotected;
 use super::{BranchPath, Branches, delete_branch, put_branch, taken};
@@ -162,7 +162,17 @@ impl Branches {
         if self.is_quorum_displaced(timeline) {
             log = log.with_patience(HOPELESS_PATIENCE);
         }
-        self.history.or_written_off(timeline, log.seal().await).await
+        let sealed = match log.seal().await {
+            // A lost catalog has deleted the timeline. Tombstones on a quorum fence as well.
+            Err(error)
+                if error.kind() == ErrorKind::NotFound
+                    && !planted::is_on("tombstone-is-no-fence") =>
+            {
+                log.delete().await.and(Ok(self.history.uploads(timeline).await?.everywhere()))
+            }
+            sealed => sealed,
+        };
+        self.history.or_written_off(timeline, sealed).await
     }
 
     /// Performs a [`Work::Seal`].

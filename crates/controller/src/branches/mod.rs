@@ -197,6 +197,10 @@ impl Branches {
         let tenant = path.tenant.check_alive(transaction);
         let (_, branch) = tokio::try_join!(tenant, self.settled(transaction, path))?;
         let timeline = history::row_of(transaction, branch.timeline_ref()).await?;
+        // Success changes the row, so the transaction runs again. The past can be read without.
+        if timeline.is_in_doubt() {
+            Box::pin(self.history.search.settle(timeline.reference())).await.ok();
+        }
         Ok((branch, timeline))
     }
 

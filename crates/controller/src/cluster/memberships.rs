@@ -10,7 +10,7 @@ use silt_base::{Error, Member, Membership, Result};
 use silt_consensus::reconfiguration::{HandOver, Step, next_step};
 use silt_log_client::{Acceptors, Log};
 
-use super::Nodes;
+use super::{Nodes, WalSearch};
 use crate::metrics::METRICS;
 use crate::rows::{Row, Rows, Seat, Timeline, TimelineRef, Transaction, Work, WriteOff};
 
@@ -21,17 +21,23 @@ pub struct Memberships {
     rows: Rows,
     nodes: Arc<Nodes>,
     acceptors: Acceptors,
+    search: Arc<WalSearch>,
 }
 
 impl Memberships {
-    pub fn new(rows: Rows, nodes: Arc<Nodes>, acceptors: Acceptors) -> Self {
-        Self { rows, nodes, acceptors }
+    pub fn new(
+        rows: Rows,
+        nodes: Arc<Nodes>,
+        acceptors: Acceptors,
+        search: Arc<WalSearch>,
+    ) -> Self {
+        Self { rows, nodes, acceptors, search }
     }
 
     /// Replaces the timeline's retired members where there are others to take their seats. Fails at
     /// once if too few of its members are running for that.
     pub async fn repair(&self, timeline: TimelineRef) -> Result<()> {
-        self.find_if_unknown(timeline).await?;
+        self.verify(timeline).await?;
         let (mut last, mut failure) = (None, None);
         while let Some((step, before, row)) = self.take_step(timeline, last).await? {
             let log = self.acceptors.log(timeline.tenant, &row.spec());
@@ -71,30 +77,17 @@ impl Memberships {
         Ok(first.iter().filter(|seat| seat.member < current).count() + later.len())
     }
 
-    /// Replaces [`Membership::UNKNOWN`] by what the acceptors say.
-    async fn find_if_unknown(&self, timeline: TimelineRef) -> Result<()> {
-        let is_unknown = |row: &Timeline| row.membership == Some(Membership::UNKNOWN);
-        let row = self.rows.get(&Timeline::at(timeline)).await?;
-        let Some(row) = row.filter(is_unknown) else { return Ok(()) };
-        if self.rows.get(&WriteOff::at(timeline.id)).await?.is_some() {
-            return Ok(());
-        }
-        let everyone = self.nodes.every_acceptor().await?;
-        let log = self.acceptors.log(timeline.tenant, &row.spec());
-        let found = &log.find_membership(everyone).await?;
-        let store = self.rows.transact(|transaction| async move {
-            let row = transaction.get(&Timeline::at(timeline)).await?;
-            let Some(mut row) = row.filter(is_unknown) else { return Ok(()) };
-            if transaction.get(&WriteOff::at(timeline.id)).await?.is_some() {
+    /// Makes sure that the catalog's membership is the newest, if a step would start from it.
+    async fn verify(&self, timeline: TimelineRef) -> Result<()> {
+        let Some(row) = self.rows.get(&Timeline::at(timeline)).await? else { return Ok(()) };
+        let is_due = |now| next_step(&*self.nodes.roster(), now, None) != Step::Rest;
+        if !row.is_in_doubt() {
+            if !row.membership.as_ref().is_some_and(is_due) {
                 return Ok(());
             }
-            match found {
-                Some(found) => set_membership(&transaction, &mut row, found.clone()),
-                None => transaction.put(&Timeline { membership: None, ..row }),
-            }
-            Ok(())
-        });
-        store.await
+            self.search.check_current(&row).await?;
+        }
+        self.search.settle(timeline).await
     }
 
     /// Decides the next step, and stores its membership if it has one. Returns the step, the
@@ -113,6 +106,7 @@ impl Memberships {
             if transaction.get(&WriteOff::at(timeline.id)).await?.is_some() {
                 return Ok(None);
             }
+            row.check_undoubted()?;
             let mut roster = self.nodes.roster();
             let step = next_step(&*roster, &before, last);
             if let Step::Begin(joint) = &step {

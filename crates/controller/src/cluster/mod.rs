@@ -13,8 +13,10 @@ mod nodes;
 pub mod placement;
 pub mod roster;
 mod shards;
+mod wal_search;
 
 pub use marks::Marks;
 pub use memberships::{Memberships, set_membership};
 pub use nodes::Nodes;
 pub use shards::{Shards, set_owners};
+pub use wal_search::WalSearch;

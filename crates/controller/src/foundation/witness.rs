@@ -8,23 +8,25 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use silt_base::{Error, ErrorKind, Generation, Membership, NodeName, Result};
+use silt_base::{Error, ErrorKind, Membership, Result};
+use silt_consensus::old_catalog::{generation_floor, skip_past};
 use silt_objects::{Objects, classify};
 use tokio::sync::Mutex;
 
 use crate::rows::{Edition, Key, Owners, Row, Rows, Timeline, Work};
 
-/// Holds one object for each controller, so that none overwrites a higher count with a lower.
-const PREFIX: &str = "catalog-edition";
+/// Holds an empty object for each edition, named after it, so a put that lands late lowers nothing.
+const PREFIX: &str = "catalog-editions";
+/// Where earlier releases kept one object for each controller, with the edition in it.
+const FORMER_PREFIX: &str = "catalog-edition";
 const INTERVAL: Duration = Duration::from_millis(500);
-/// More than any shard can have been claimed since a backup was taken.
-const GENERATIONS_SKIPPED: u64 = 1 << 20;
+/// Older copies are deleted once there may be this many.
+const COPIES_MAX: u64 = 16;
 const TENANTS_AT_ONCE: usize = 32;
 
 pub struct Witness {
     rows: Rows,
     objects: Objects,
-    path: Path,
     /// The edition that the operator has given up for lost.
     lost: Option<u64>,
     seen: Mutex<Seen>,
@@ -33,14 +35,15 @@ pub struct Witness {
 #[derive(Default)]
 struct Seen {
     edition: u64,
+    /// The last edition that this controller has put in object storage.
+    copied: u64,
     /// How many of this controller's commits its copy of the count covers.
     commits: u64,
 }
 
 impl Witness {
-    pub fn new(me: NodeName, rows: &Rows, objects: Objects, lost: Option<u64>) -> Self {
-        let path = Path::from(format!("{PREFIX}/{me}"));
-        Self { rows: rows.unguarded(), objects, path, lost, seen: Mutex::default() }
+    pub fn new(rows: &Rows, objects: Objects, lost: Option<u64>) -> Self {
+        Self { rows: rows.unguarded(), objects, lost, seen: Mutex::default() }
     }
 
     /// Fails with `Damaged` if object storage has seen a later catalog than this one.
@@ -62,12 +65,19 @@ impl Witness {
 
     /// Records commits in the background, and returns only if the catalog has gone back.
     pub async fn watch(&self) -> Error {
+        let mut tidied = 0;
         loop {
             tokio::time::sleep(INTERVAL).await;
             let look = async {
                 let seen = self.seen.lock().await.edition;
                 check(self.edition().await?, seen)?;
-                self.record().await
+                self.record().await?;
+                let copied = self.seen.lock().await.copied;
+                if copied >= tidied + COPIES_MAX {
+                    self.delete_copies_before(copied).await?;
+                    tidied = copied;
+                }
+                Ok::<_, Error>(())
             };
             match look.await {
                 Err(error) if error.kind() == ErrorKind::Damaged => return error,
@@ -90,8 +100,29 @@ impl Witness {
             Ok(edition + 1)
         });
         seen.edition = raise.await?;
-        self.objects.put(&self.path, seen.edition.to_string().into()).await.map_err(classify)?;
-        seen.commits = commits;
+        let path = Path::from(format!("{PREFIX}/{}", seen.edition));
+        self.objects.put(&path, "".into()).await.map_err(classify)?;
+        (seen.commits, seen.copied) = (commits, seen.edition);
+        Ok(())
+    }
+
+    async fn copies(&self) -> Result<Vec<(u64, Path)>> {
+        let numbered = |path: Path| Some((path.filename()?.parse().ok()?, path));
+        let listing = self.objects.list(Some(&PREFIX.into())).map_err(classify);
+        listing
+            .try_filter_map(|it| std::future::ready(Ok(numbered(it.location))))
+            .try_collect()
+            .await
+    }
+
+    /// `copied` is known to be in object storage, which a listing would not prove.
+    async fn delete_copies_before(&self, copied: u64) -> Result<()> {
+        for (_, path) in self.copies().await?.into_iter().filter(|(edition, _)| *edition < copied) {
+            match self.objects.delete(&path).await.map_err(classify) {
+                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+                _ => {}
+            }
+        }
         Ok(())
     }
 
@@ -104,21 +135,24 @@ impl Witness {
             })?;
             Ok(latest.max(edition))
         };
-        self.objects.list(Some(&PREFIX.into())).map_err(classify).try_fold(0, later).await
+        let latest = self.copies().await?.into_iter().map(|(edition, _)| edition).max();
+        let former = self.objects.list(Some(&FORMER_PREFIX.into())).map_err(classify);
+        former.try_fold(latest.unwrap_or(0), later).await
     }
 
     /// Makes an old catalog the true one. Generations that the lost one gave out are passed over.
     ///
-    /// A timeline that has had no writer may have had one since. On other acceptors it would lose
-    /// those commits and use their LSNs again, so it waits until its acceptors have been looked for.
+    /// Any timeline may have had a first writer or other acceptors since, so each is doubted until
+    /// [`crate::cluster::WalSearch`] has found its WAL.
     async fn start_over_from(&self, edition: u64) -> Result<()> {
         tracing::warn!(edition, "going on with an old catalog, as told");
+        let floor = generation_floor(edition);
         let skip = |stale: Owners| async move {
             let key = &stale.key();
             let skip = self.rows.transact(|transaction| async move {
                 let Some(mut owners) = transaction.get(key).await? else { return Ok(()) };
                 for owner in &mut owners.shards {
-                    owner.generation = Generation(owner.generation.0 + GENERATIONS_SKIPPED);
+                    owner.generation = skip_past(owner.generation, floor);
                 }
                 transaction.put(&owners);
                 Ok(())
@@ -127,16 +161,15 @@ impl Witness {
         };
         self.rows.scan(Key::all()).try_for_each_concurrent(TENANTS_AT_ONCE, skip).await?;
         let doubt = |stale: Timeline| async move {
-            if stale.membership.is_some() || stale.is_ended {
-                return Ok(());
-            }
             let key = &stale.key();
             let doubt = self.rows.transact(|transaction| async move {
-                if let Some(row) = transaction.get(key).await?.filter(|it| it.membership.is_none())
-                {
-                    transaction.put(&Work::FinishMove(row.reference()).now());
-                    transaction.put(&Timeline { membership: Some(Membership::UNKNOWN), ..row });
-                }
+                let Some(row) = transaction.get(key).await? else { return Ok(()) };
+                let membership = match &row.membership {
+                    None if row.is_ended => return Ok(()),
+                    known => known.clone().or(Some(Membership::UNKNOWN)),
+                };
+                transaction.put(&Work::FinishMove(row.reference()).now());
+                transaction.put(&Timeline { membership, doubt: Some(floor), ..row });
                 Ok(())
             });
             doubt.await

@@ -22,7 +22,7 @@ use silt_page_client::{PageClient, Servers};
 use silt_wire::protocol::pages::Moment;
 pub use times::{Overhang, window};
 
-use crate::cluster::Shards;
+use crate::cluster::{Shards, WalSearch};
 use crate::rows::{Holder, Pin, Row, Rows, Timeline, TimelineRef, Transaction, Uploads, WriteOff};
 
 /// How long to wait for a majority of acceptors. Longer than settling a log takes.
@@ -64,13 +64,20 @@ pub struct History {
     shards: Arc<Shards>,
     acceptors: Acceptors,
     servers: Servers,
+    pub search: Arc<WalSearch>,
     /// The start and the parent of timelines, which never change.
     forks: Cache<TimelineId, (Lsn, Option<TimelineRef>)>,
 }
 
 impl History {
-    pub fn new(rows: Rows, shards: Arc<Shards>, acceptors: Acceptors, servers: Servers) -> Self {
-        Self { rows, shards, acceptors, servers, forks: Cache::new(FORKS_REMEMBERED) }
+    pub fn new(
+        rows: Rows,
+        shards: Arc<Shards>,
+        acceptors: Acceptors,
+        servers: Servers,
+        search: Arc<WalSearch>,
+    ) -> Self {
+        Self { rows, shards, acceptors, servers, search, forks: Cache::new(FORKS_REMEMBERED) }
     }
 
     pub fn log(&self, timeline: &Timeline) -> Log {
@@ -155,6 +162,9 @@ impl History {
         timeline: &Timeline,
         at: Option<At>,
     ) -> Result<Point> {
+        if !matches!(at, Some(At::Position(_))) {
+            self.search.check_known(timeline).await?;
+        }
         let position = match at {
             None => self.log(timeline).head().await?,
             Some(At::Position(position)) => {

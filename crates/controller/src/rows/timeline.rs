@@ -4,7 +4,10 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use silt_api::Timestamp;
-use silt_base::{Lsn, Member, Membership, NodeName, TenantId, TimelineId, TimelineSpec};
+use silt_base::{
+    Error, Generation, Lsn, Member, Membership, NodeName, Result, TenantId, TimelineId,
+    TimelineSpec,
+};
 
 use super::{Key, Row, TenantFacts};
 
@@ -41,6 +44,9 @@ pub struct Timeline {
     /// The WAL through `start` was saved by then. `None` if Silt 0.1 made the timeline.
     #[serde(deserialize_with = "silt_base::appended_field")]
     pub created_at: Option<Timestamp>,
+    /// Set while a lost catalog may have changed `membership`. That used only lower generations.
+    #[serde(deserialize_with = "silt_base::appended_field")]
+    pub doubt: Option<Generation>,
 }
 
 impl Timeline {
@@ -56,7 +62,24 @@ impl Timeline {
             horizon: start,
             is_ended: false,
             created_at: Some(Timestamp::now()),
+            doubt: None,
         }
+    }
+
+    /// Whether its acceptors must be looked for. Until then it has no head, no new writer and no
+    /// change of members.
+    pub fn is_in_doubt(&self) -> bool {
+        self.doubt.is_some() || self.membership == Some(Membership::UNKNOWN)
+    }
+
+    pub fn check_undoubted(&self) -> Result<()> {
+        if self.is_in_doubt() {
+            return Err(Error::unavailable(
+                "the catalog was restored, and the branch's WAL has not been found yet; start \
+                 every acceptor on its disk, or see `silt rescue`",
+            ));
+        }
+        Ok(())
     }
 
     pub fn child(&self, start: Lsn) -> Self {

@@ -5,6 +5,7 @@ mod damaged_member;
 mod fixture;
 mod interruptions;
 mod object_storage;
+mod old_catalog;
 mod old_restores;
 mod round_trips;
 mod safeguards;

@@ -6,11 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
+use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use silt_api::Timestamp;
 use silt_base::{Error, ErrorKind, Result, Shard};
 use silt_layers::TimelineName;
-use silt_objects::{Litter, Objects, classify, tenant_prefix, timeline_prefix};
+use silt_objects::{
+    Litter, Objects, classify, first_members_path, first_members_prefix, tenant_prefix,
+    timeline_prefix,
+};
 
 use super::Pace;
 use crate::cluster::{Shards, set_owners};
@@ -60,7 +64,11 @@ impl Reclaimer {
         self.shards.forget(reference.tenant, Some(timeline.id)).await.ok();
         self.delete_uploads(&timeline).await?;
         self.sweep(reference).await?;
-        self.remove_rows(reference).await
+        let first_members = first_members_path(reference.tenant, reference.id);
+        match self.objects.delete(&first_members).await.map_err(classify) {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+            _ => self.remove_rows(reference).await,
+        }
     }
 
     pub async fn sweep(&self, timeline: TimelineRef) -> Result<()> {
@@ -74,6 +82,7 @@ impl Reclaimer {
         }
         self.shards.forget(id, None).await.ok();
         self.delete_objects(&tenant_prefix(id)).await?;
+        self.delete_objects(&first_members_prefix(id)).await?;
         if tenant.owns_image {
             silt_layers::delete_image(&self.objects, tenant.facts.image).await?;
         }

@@ -15,7 +15,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use silt_api::{Rescue, Stranded};
-use silt_base::{Error, Lsn, Membership, NodeName, Result, Shard, TimelineId};
+use silt_base::{Error, Lsn, NodeName, Result, Shard, TimelineId};
 use silt_consensus::reconfiguration::is_running;
 use silt_log_client::archive;
 use silt_objects::Objects;
@@ -186,12 +186,19 @@ impl Rescuer {
     /// `None` if the membership has changed meanwhile, so that all must be looked at again.
     async fn write_off(&self, timeline: &Timeline, agreed: &Rescue) -> Result<Option<Lsn>> {
         let log = self.history.log(timeline).with_patience(LAST_CALL);
-        if timeline.membership == Some(Membership::UNKNOWN)
-            && log.find_membership(self.nodes.every_acceptor().await?).await.is_ok()
-        {
-            return Err(Error::conflict(
-                "its acceptors are still being looked for; try in a minute",
-            ));
+        if timeline.is_in_doubt() {
+            self.nodes.every_acceptor().await?;
+            if self.history.search.settle(timeline.reference()).await.is_ok() {
+                return Ok(None);
+            }
+            // The old catalog may not know of every manifest. An owner finds and confirms the newest.
+            let ancestry = &self.history.ancestry(timeline).await?;
+            let confirm = Shard::all(timeline.tenant.shard_count).map(|shard| {
+                self.shards.ask_owner(timeline.tenant.id, shard, move |owner| async move {
+                    owner.with_timeout(LONG_CALL).upload(ancestry.subject(shard), Lsn::ZERO).await
+                })
+            });
+            try_join_all(confirm).await?;
         }
         if !self.is_stranded(timeline) || log.head().await.is_ok() {
             return Err(Error::conflict("a majority of its acceptors is running; nothing is lost"));

@@ -7,6 +7,7 @@
 //! A client hears several acceptors at one instant. Events at different acceptors commute, so this
 //! stands for hearing them at different times, and it leaves far fewer states.
 
+mod old_catalog;
 mod state;
 
 use std::sync::Arc;

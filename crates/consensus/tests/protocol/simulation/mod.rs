@@ -8,6 +8,7 @@ mod calm;
 mod controller;
 mod disks;
 mod healing;
+mod old_catalog;
 mod old_disks;
 mod storm;
 
@@ -18,6 +19,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use silt_base::planted;
 
 use self::healing::Healing;
+use self::old_catalog::OldCatalog;
 use self::old_disks::OldDisks;
 use self::storm::Storm;
 use crate::{PLANTED_BUGS, THREADS_MAX};
@@ -145,4 +147,28 @@ fn each_planted_bug_of_an_old_disk_is_caught() {
         let seed = first_failure(0..SEEDS, run);
         println!("{bug} is caught by seed {}", seed.unwrap_or_else(|| panic!("{bug} was missed")));
     }
+}
+
+fn stormy_old_catalog(seed: u64) -> OldCatalog {
+    let mut run = OldCatalog::new(seed);
+    run.storm.world.is_tracing = setting("SILT_SEED").is_some();
+    run.rage();
+    run
+}
+
+#[test]
+fn a_catalog_that_goes_back_loses_no_commit() {
+    check_every_seed(|seed| {
+        let mut run = stormy_old_catalog(seed);
+        run.demand_progress();
+        run.storm.world.digest()
+    });
+}
+
+#[test]
+fn an_old_catalog_that_reuses_generations_is_caught() {
+    let bug = "old-catalog-reuses-generations";
+    let seed =
+        first_failure(0..SEEDS, |seed| planted::with(bug, || drop(stormy_old_catalog(seed))));
+    println!("{bug} is caught by seed {}", seed.unwrap_or_else(|| panic!("{bug} was missed")));
 }

@@ -138,7 +138,12 @@ impl World {
     /// Stores the next membership in the catalog.
     pub fn store(&mut self, members: Vec<Member>, successors: Option<Vec<Member>>) {
         let generation = self.membership().generation.next();
-        self.catalog.push(Arc::new(Membership { generation, members, successors }));
+        self.replace_membership(Arc::new(Membership { generation, members, successors }));
+    }
+
+    /// Puts any membership in the catalog, as a restore from a backup does.
+    pub fn replace_membership(&mut self, membership: Arc<Membership>) {
+        self.catalog.push(membership);
         self.committed_before.push(self.oracle.committed());
     }
 

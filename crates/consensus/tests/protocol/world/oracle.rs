@@ -104,7 +104,9 @@ impl Oracle {
     pub fn audit_disks(&mut self, membership: &Membership, servers: &[Server]) {
         let server = |member: &Member| servers.iter().find(|server| server.me() == *member);
         let status = |member| Some((member, server(&member)?.durable_status(membership)));
-        let statuses: Statuses = membership.everyone().filter_map(status).collect();
+        let mut statuses: Statuses = membership.everyone().filter_map(status).collect();
+        // These would redirect the client. There are none unless the catalog has gone back.
+        statuses.retain(|_, status| status.membership.generation <= membership.generation);
         if let Some(saved) = quorum::saved(membership, &statuses) {
             self.claim_position(saved.position, servers);
         }

@@ -248,6 +248,7 @@ impl Waker {
             }
             former => slot.deposed.extend(former),
         }
+        self.history.search.check_known(&timeline).await?;
         self.record_writer(transaction, timeline, slot, wishes)
     }
 
@@ -259,11 +260,6 @@ impl Waker {
         slot: Slot,
         wishes: Wishes<'_>,
     ) -> Result<Reserved> {
-        if timeline.membership == Some(Membership::UNKNOWN) {
-            return Err(Error::unavailable(
-                "the catalog was restored, and not all acceptors answer yet",
-            ));
-        }
         let compute = self.place(&timeline, wishes)?;
         let is_first_writer = timeline.membership.is_none();
         if is_first_writer {

@@ -17,6 +17,7 @@ const PAUSE: Duration = Duration::from_millis(50);
 /// What a host must be told of a timeline. It is read while the compute's rows are committed.
 pub(super) struct Preparation {
     reads: AbortOnDropHandle<Result<(Arc<Lineage>, Routes)>>,
+    timeline: Timeline,
     is_first_writer: bool,
 }
 
@@ -40,12 +41,13 @@ pub(super) enum Attempt {
 impl Waker {
     pub(super) fn prepare(&self, timeline: Timeline, is_first_writer: bool) -> Preparation {
         let (history, shards) = (self.history.clone(), self.shards.clone());
+        let row = timeline.clone();
         let reads = tokio::spawn(async move {
             let routes = shards.routes(timeline.tenant.id);
             let (ancestry, routes) = tokio::try_join!(history.ancestry(&timeline), routes)?;
             Ok((ancestry.lineage(), routes))
         });
-        Preparation { reads: AbortOnDropHandle::new(reads), is_first_writer }
+        Preparation { reads: AbortOnDropHandle::new(reads), timeline: row, is_first_writer }
     }
 
     pub(super) async fn reach(
@@ -94,6 +96,11 @@ impl Waker {
         compute: &Compute,
         preparation: Preparation,
     ) -> Result<Attempt> {
+        if compute.pin.is_none() {
+            let Preparation { timeline, is_first_writer, .. } = &preparation;
+            let announced = self.history.search.announce_writer(timeline, *is_first_writer).await;
+            announced.map_err(|error| error.context(format_args!("start {}", branch.path)))?;
+        }
         let spec = self.spec(branch, compute, preparation).await?;
         let host = self.computes.host(compute);
         let error = match self.nodes.unless_down(compute.host, host.start(spec)).await {
@@ -118,7 +125,7 @@ impl Waker {
         &self,
         branch: Woken<'_>,
         compute: &Compute,
-        Preparation { reads, is_first_writer }: Preparation,
+        Preparation { reads, is_first_writer, .. }: Preparation,
     ) -> Result<ComputeSpec> {
         let (id, (lineage, routes)) = (compute.id, reads.await.map_err(Error::internal)??);
         let access = compute.read_only_at().map_or(Access::Write, Access::ReadAt);

@@ -11,6 +11,7 @@ mod healing;
 mod late_requests;
 mod minority;
 mod names;
+mod old_catalog;
 mod quotas;
 mod replicas;
 mod retention;

@@ -1,0 +1,185 @@
+//! Finds out where a timeline's WAL is, after an old catalog has taken the place of a lost one.
+//!
+//! A timeline that has no members in the old catalog may have been written since. To take it for
+//! empty would drop those commits and use their LSNs again. So its first membership is put in
+//! object storage before any writer starts, as a format byte and a postcard record. From there, as
+//! from the old catalog's, [`silt_consensus::old_catalog`] finds the present one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use object_store::{ObjectStoreExt, PutMode};
+use silt_base::{Error, ErrorKind, Generation, Membership, Result, planted};
+use silt_consensus::old_catalog::{Finding, recover};
+use silt_log_client::{Acceptors, Census, Log};
+use silt_objects::{Objects, classify, first_members_path, timeline_prefix};
+
+use super::{Nodes, set_membership};
+use crate::rows::{Row, Rows, Timeline, TimelineRef, Uploads, Work, WriteOff};
+
+const FORMAT_VERSION: u8 = 1;
+/// How long a wake or a fork waits for object storage.
+const OBJECT_PATIENCE: Duration = Duration::from_secs(10);
+
+pub struct WalSearch {
+    pub rows: Rows,
+    pub nodes: Arc<Nodes>,
+    pub acceptors: Acceptors,
+    pub objects: Objects,
+}
+
+impl WalSearch {
+    /// Returns once object storage shows that the timeline may be written.
+    pub async fn announce_writer(&self, timeline: &Timeline, is_first: bool) -> Result<()> {
+        let Some(members) = &timeline.membership else { return Ok(()) };
+        // Whoever recorded the first writer may have died before this step.
+        let has_commits = async {
+            let saved = self.log(timeline).last_known_saved(timeline.start + 1).await;
+            saved.is_ok_and(|saved| saved > timeline.start)
+        };
+        if !is_first && has_commits.await || planted::is_on("unannounced-first-writer") {
+            return Ok(());
+        }
+        let path = first_members_path(timeline.tenant.id, timeline.id);
+        let object = postcard::to_extend(members, vec![FORMAT_VERSION]).expect("plain data");
+        match promptly(self.objects.put_opts(&path, object.into(), PutMode::Create.into())).await {
+            Err(error) if error.kind() == ErrorKind::Conflict => Ok(()),
+            put => put.map(drop),
+        }
+    }
+
+    /// Fails unless the row may be believed about where the timeline's WAL is, or that it has none.
+    /// If an old copy of the catalog has passed for current, it puts the row in doubt.
+    pub async fn check_known(&self, timeline: &Timeline) -> Result<()> {
+        if timeline.membership.is_none()
+            && let Some(first) = self.first_members(timeline.reference()).await?
+        {
+            self.store(timeline, Some(first), Some(Generation(0))).await?;
+            return Err(Error::unavailable("the branch has had a writer meanwhile"));
+        }
+        timeline.check_undoubted()
+    }
+
+    /// Comes before a change of members, which would be unsafe from an old copy of the catalog that
+    /// has passed for current. Puts the row in doubt if an acceptor knows better.
+    pub async fn check_current(&self, timeline: &Timeline) -> Result<()> {
+        let Some(ours) = &timeline.membership else { return Ok(()) };
+        if self.log(timeline).is_membership_current().await {
+            return Ok(());
+        }
+        let shown = self.census(timeline).await?.statuses;
+        if shown.values().any(|theirs| theirs.membership.is_news_to(ours)) {
+            // This changes nothing if the news came from this catalog meanwhile.
+            self.store(timeline, Some(ours.clone()), Some(Generation(0))).await?;
+        }
+        Ok(())
+    }
+
+    /// Ends any doubt about the timeline's members, or says why that cannot be done yet.
+    pub async fn settle(&self, timeline: TimelineRef) -> Result<()> {
+        let row = self.rows.get(&Timeline::at(timeline)).await?;
+        let Some(row) = &row.filter(Timeline::is_in_doubt) else { return Ok(()) };
+        if self.rows.get(&WriteOff::at(timeline.id)).await?.is_some() {
+            return Ok(());
+        }
+        let mut known = row.membership.clone().unwrap_or(Membership::UNKNOWN);
+        if known == Membership::UNKNOWN {
+            known = self.first_members(timeline).await?.unwrap_or(known);
+        }
+        let census =
+            self.census(&Timeline { membership: Some(known.clone()), ..row.clone() }).await?;
+        let floor = row.doubt.unwrap_or(Generation(0));
+        let is_forgotten = census.statuses.values().all(|it| it.membership.members.is_empty());
+        let obstacle = match recover(&known, &census.statuses, floor) {
+            Finding::Unproven(newest) => {
+                if row.membership.as_ref() != Some(&newest) {
+                    self.store(row, Some(newest), Some(floor)).await?;
+                }
+                "most of its acceptors are down, on other disks or catching up"
+            }
+            // It is on other disks, or was deleted so long ago that its tombstones have expired.
+            _ if is_forgotten && self.was_uploaded(row).await? => {
+                "it has been written, but no acceptor knows of it"
+            }
+            Finding::Found(found) => return self.store(row, Some(found), None).await,
+            // Earlier releases did not announce writers.
+            Finding::Unheard if census.silent.len() + census.displaced.len() > 0 => {
+                "an acceptor that may have it is silent"
+            }
+            Finding::Unheard => return self.store(row, None, None).await,
+        };
+        Err(Error::unavailable(format_args!(
+            "the WAL of timeline {timeline} is not found: {obstacle}; start every acceptor on its \
+             disk, or see `silt rescue`"
+        )))
+    }
+
+    /// Asks the members, and every acceptor's present disk.
+    pub async fn census(&self, timeline: &Timeline) -> Result<Census> {
+        Ok(self.log(timeline).census(self.nodes.every_acceptor().await?).await)
+    }
+
+    fn log(&self, timeline: &Timeline) -> Log {
+        self.acceptors.log(timeline.tenant.id, &timeline.spec())
+    }
+
+    /// Whether the catalog or object storage knows of layers or archived WAL.
+    async fn was_uploaded(&self, timeline: &Timeline) -> Result<bool> {
+        let uploads = self.rows.get(&Uploads::at(timeline.id)).await?;
+        if uploads.is_some_and(|it| it.shards.iter().any(|lsn| *lsn > timeline.start)) {
+            return Ok(true);
+        }
+        let mut objects =
+            self.objects.list(Some(&timeline_prefix(timeline.tenant.id, timeline.id)));
+        Ok(promptly(objects.try_next()).await?.is_some()
+            && !planted::is_on("uploads-are-not-sought"))
+    }
+
+    async fn first_members(&self, timeline: TimelineRef) -> Result<Option<Membership>> {
+        let path = first_members_path(timeline.tenant, timeline.id);
+        let object = match promptly(async { self.objects.get(&path).await?.bytes().await }).await {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            object => object?,
+        };
+        let decoded = object.strip_prefix(&[FORMAT_VERSION]).map(postcard::from_bytes);
+        let damaged = || Error::damaged(format_args!("{path} is damaged, or of an unknown format"));
+        decoded.and_then(Result::ok).map(Some).ok_or_else(damaged)
+    }
+
+    /// Does nothing unless the row is still as `before`, and is not written off.
+    async fn store(
+        &self,
+        before: &Timeline,
+        found: Option<Membership>,
+        doubt: Option<Generation>,
+    ) -> Result<()> {
+        let found = &found;
+        let store = self.rows.transact(|transaction| async move {
+            let (key, write_off) = (before.key(), WriteOff::at(before.id));
+            let rows = tokio::try_join!(transaction.get(&key), transaction.get(&write_off))?;
+            let (Some(row), None) = rows else { return Ok(false) };
+            if (&row.membership, row.doubt) != (&before.membership, before.doubt) {
+                return Ok(false);
+            }
+            let mut row = Timeline { doubt, ..row };
+            if !before.is_in_doubt() {
+                transaction.put(&Work::FinishMove(row.reference()).now());
+            }
+            match found {
+                Some(found) => set_membership(&transaction, &mut row, found.clone()),
+                None => transaction.put(&Timeline { membership: None, ..row }),
+            }
+            Ok(true)
+        });
+        if store.await? && !before.is_in_doubt() {
+            tracing::error!(timeline = %before.id, "the catalog is an old copy: it lacks a membership");
+        }
+        Ok(())
+    }
+}
+
+async fn promptly<T>(request: impl Future<Output = object_store::Result<T>>) -> Result<T> {
+    let answer = tokio::time::timeout(OBJECT_PATIENCE, request).await;
+    answer.map_err(|_| Error::unavailable("object storage does not answer"))?.map_err(classify)
+}

@@ -1,0 +1,51 @@
+//! What a controller concludes on an old catalog while it reaches no acceptor.
+
+use futures::TryStreamExt;
+use silt_api::Rescue;
+use silt_base::Membership;
+
+use super::*;
+use crate::rows::{Edition, Key, WriteOff};
+
+#[tokio::test]
+async fn a_put_that_lands_late_does_not_let_an_old_catalog_pass() {
+    let objects: Objects = Arc::new(InMemory::new());
+    let fixture = Fixture::with_objects(objects.clone()).await;
+    let Controller { rows, foundation, .. } = &fixture.controller;
+    let backup = rows.get(&Key::<Edition>::all()).await.unwrap().unwrap();
+    let mut late = Vec::new();
+    for object in objects.list(None).try_collect::<Vec<_>>().await.unwrap() {
+        let bytes = objects.get(&object.location).await.unwrap().bytes().await.unwrap();
+        late.push((object.location, bytes));
+    }
+    foundation.witness.record().await.unwrap();
+    for (path, bytes) in late {
+        objects.put(&path, bytes.into()).await.unwrap();
+    }
+    fixture.put(&backup).await;
+    assert_eq!(kind(foundation.check_catalog().await), Some(ErrorKind::Damaged));
+}
+
+async fn with_unknown_acceptors() -> Fixture {
+    let fixture = Fixture::new().await;
+    fixture.put(&Timeline { membership: Some(Membership::UNKNOWN), ..fixture.main.clone() }).await;
+    fixture
+}
+
+#[tokio::test]
+async fn a_controller_that_knows_no_acceptor_neither_finds_a_wal_empty_nor_gives_it_up() {
+    let Fixture { controller, main, .. } = &with_unknown_acceptors().await;
+    let error = controller.healer.memberships.repair(main.reference()).await.unwrap_err();
+    assert!(error.to_string().contains("no acceptor has joined"), "{error}");
+    let agreed = Rescue { branch: Some(FIRST_BRANCH.into()), accept_loss_after: START };
+    let error = controller.rescuer.rescue(main.reference(), &agreed).await.unwrap_err();
+    assert!(error.to_string().contains("no acceptor has joined"), "{error}");
+    assert!(controller.rows.get(&main.key()).await.unwrap().unwrap().is_in_doubt());
+}
+
+#[tokio::test]
+async fn the_search_for_a_wal_ends_once_it_is_written_off() {
+    let fixture = with_unknown_acceptors().await;
+    fixture.put(&WriteOff { timeline: fixture.main.id, end: START }).await;
+    fixture.controller.healer.memberships.repair(fixture.main.reference()).await.unwrap();
+}

@@ -1,0 +1,170 @@
+//! An old catalog finds the WAL that has been written, or has moved, since it was copied.
+
+use std::fs;
+use std::time::Duration;
+
+use silt_api::CreateTenant;
+use silt_base::ErrorKind::Unavailable;
+use silt_testkit::{Cluster, until};
+
+use super::{Shop, assert_fails};
+
+const CONTROLLER: &str = "controller-1";
+const FIRST: [&str; 3] = ["acceptor-1", "acceptor-2", "acceptor-3"];
+const LATER: [&str; 3] = ["acceptor-4", "acceptor-5", "acceptor-6"];
+
+impl Shop {
+    /// The backup has step 1 on `main`, and a branch `fork` that has had no writer.
+    async fn with_backup() -> Self {
+        let builder = Cluster::builder().embedded().setting("SILT_LOG_UPLOAD_AGE", "1h");
+        let shop = Self::start_with(builder, CreateTenant::named("shop")).await;
+        shop.write("main", 1).await;
+        shop.api.upload("shop", "main").await.unwrap();
+        shop.fork("fork", "main", None).await.unwrap();
+        shop.back_up().await;
+        shop
+    }
+
+    async fn back_up(&self) {
+        let dir = self.cluster.dir_of(CONTROLLER);
+        self.cluster.kill_node(CONTROLLER).await;
+        fs::copy(dir.join("catalog.redb"), self.cluster.dir().join("backup")).unwrap();
+        self.cluster.start_node(CONTROLLER).await;
+    }
+
+    /// Follows the runbook, and leaves the acceptors to the caller. If the copy is to pass for
+    /// current, object storage forgets the editions, as if it had been down.
+    async fn restore_catalog(&self, is_noticed: bool, acceptors: &[&str]) {
+        let (cluster, catalog) =
+            (&self.cluster, self.cluster.dir_of(CONTROLLER).join("catalog.redb"));
+        cluster.silt("down").await;
+        fs::copy(cluster.dir().join("backup"), catalog).unwrap();
+        let mut start = cluster.command("node start controller-1");
+        if is_noticed {
+            let refusal = cluster.try_silt("node start controller-1").await.stderr;
+            start.env("SILT_LOST_CATALOG_EDITION", refusal.split_whitespace().last().unwrap());
+        } else {
+            fs::remove_dir_all(cluster.dir().join("objects/catalog-editions")).unwrap();
+        }
+        silt_testkit::run(&mut start).await.success();
+        for node in
+            acceptors.iter().chain(&["pageserver-1", "pageserver-2", "compute-1", "gateway-1"])
+        {
+            cluster.start_node(node).await;
+        }
+    }
+
+    async fn empty_disk_of(&self, acceptor: &str) {
+        self.cluster.kill_node(acceptor).await;
+        fs::remove_dir_all(self.cluster.dir_of(acceptor)).unwrap();
+    }
+
+    async fn replace_disk_of(&self, acceptor: &str) {
+        self.empty_disk_of(acceptor).await;
+        self.cluster.start_node(acceptor).await;
+        self.until_healed(acceptor).await;
+    }
+
+    async fn until_healed(&self, acceptor: &str) {
+        until("no timeline needs its old disk", async || {
+            self.cluster.try_figure(acceptor, "timelines_on_other_disks").await == Some(0)
+        })
+        .await;
+    }
+
+    async fn assert_that_the_fork_has_no_head(&self) {
+        let impatient = self.api.clone().retrying_for(Duration::ZERO);
+        assert_fails(impatient.lsn("shop", "fork").await, Unavailable, "");
+        assert_fails(
+            impatient.start_compute("shop", "fork", Default::default()).await,
+            Unavailable,
+            "",
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_fork_waits_for_acceptors_that_the_old_catalog_has_never_heard_of() {
+    for is_noticed in [true, false] {
+        let shop = Shop::with_backup().await;
+        shop.cluster.silt("up --detach --acceptors 6").await;
+        for acceptor in FIRST {
+            shop.cluster.silt(&format!("node drain {acceptor}")).await;
+        }
+        shop.write("fork", 2).await;
+        shop.restore_catalog(is_noticed, &FIRST).await;
+        shop.assert_that_the_fork_has_no_head().await;
+
+        for acceptor in LATER {
+            shop.cluster.start_node(acceptor).await;
+        }
+        shop.api.lsn("shop", "fork").await.unwrap();
+        shop.write("fork", 3).await;
+        shop.cool(&["fork"]).await;
+        assert_eq!(shop.steps("fork").await, "1,2,3");
+    }
+}
+
+#[tokio::test]
+async fn a_fork_whose_acceptors_are_all_lost_is_rescued_with_what_it_had_uploaded() {
+    for is_announced in [true, false] {
+        let shop = Shop::with_backup().await;
+        shop.write("fork", 2).await;
+        shop.api.upload("shop", "fork").await.unwrap();
+        // As if an earlier release had written it, whose acceptors joined after the backup.
+        if !is_announced {
+            fs::remove_dir_all(shop.cluster.dir().join("objects/first-members")).unwrap();
+        }
+        for acceptor in FIRST {
+            shop.empty_disk_of(acceptor).await;
+        }
+        shop.restore_catalog(true, &FIRST).await;
+        until("the controller has noticed", async || {
+            let listed = shop.cluster.silt("rescue shop/main").await;
+            FIRST.iter().all(|node| listed.contains(&format!("{node} is on another disk")))
+        })
+        .await;
+        shop.assert_that_the_fork_has_no_head().await;
+
+        shop.cluster.silt("rescue shop/fork --accept-loss").await;
+        shop.write("fork", 3).await;
+        shop.cool(&["fork"]).await;
+        assert_eq!(shop.steps("fork").await, "1,2,3");
+    }
+}
+
+#[tokio::test]
+async fn an_old_catalog_finds_the_disks_that_have_replaced_all_of_its_own() {
+    for is_noticed in [true, false] {
+        let shop = Shop::with_backup().await;
+        for acceptor in FIRST {
+            shop.replace_disk_of(acceptor).await;
+        }
+        shop.write("main", 2).await;
+        shop.restore_catalog(is_noticed, &FIRST).await;
+        for acceptor in FIRST {
+            shop.until_healed(acceptor).await;
+        }
+        shop.replace_disk_of(FIRST[0]).await;
+        shop.cluster.kill_node(FIRST[1]).await;
+        shop.write("main", 3).await;
+        assert_eq!(shop.steps("main").await, "1,2,3");
+    }
+}
+
+#[tokio::test]
+async fn a_branch_that_the_lost_catalog_had_deleted_can_be_deleted_again() {
+    let shop = Shop::with_backup().await;
+    shop.write("fork", 2).await;
+    shop.back_up().await;
+    let announced = || silt_testkit::files_under(&shop.cluster.dir().join("objects/first-members"));
+    assert_eq!(announced().len(), 2);
+    shop.api.remove_branch("shop", "fork", true).await.unwrap();
+    until("it is reclaimed", async || announced().len() == 1).await;
+    shop.restore_catalog(true, &FIRST).await;
+
+    shop.api.branch("shop", "fork").await.unwrap();
+    shop.api.remove_branch("shop", "fork", true).await.unwrap();
+    shop.cluster.silt("up --detach --acceptors 4").await;
+    shop.cluster.silt("node drain acceptor-1").await;
+}
