@@ -126,6 +126,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [The repeat of a purge destroyed the name's next tenant](bug-repeated-purge.md)
 - [A delayed delete destroyed the name's next branch](bug-late-delete.md)
 - [`silt diff` called different schemas the same](bug-diff-missed-differences.md)
+- [An upgrade made a page of a fork's BRIN index unreadable](bug-upgrade-and-copied-brin-map.md)
 
 ### Wrong answers
 

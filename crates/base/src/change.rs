@@ -30,4 +30,10 @@ pub trait Replay: Send + Sync + 'static {
     /// Applies `records`, oldest first, to `base`. There is no base if the first record is a
     /// [`Value::Seed`], or if the key was absent before it.
     fn replay(&self, key: Key, base: Option<Bytes>, records: &[(Lsn, Bytes)]) -> Result<Bytes>;
+
+    /// If `value` may come of versions that an earlier release did not make of the same log: the
+    /// position and the value of that release's last version. A stored delta may follow that one.
+    fn as_of_earlier_release(&self, _key: Key, _value: &[u8]) -> Option<(Lsn, Bytes)> {
+        None
+    }
 }

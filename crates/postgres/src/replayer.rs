@@ -20,4 +20,8 @@ impl Replay for Replayer {
         };
         value.map_err(|error| error.context(format_args!("replaying {}", key::describe(key))))
     }
+
+    fn as_of_earlier_release(&self, key: Key, value: &[u8]) -> Option<(Lsn, Bytes)> {
+        redo::brin::map_as_copied(value).filter(|_| key.kind == Key::STRIPED)
+    }
 }

@@ -28,6 +28,9 @@ pub struct Chain {
     pub erased_at: Option<Lsn>,
     /// What the next version must be, according to the delta that was taken last.
     pub expects: Option<Tag>,
+    /// How many records came before one that is not as expected, and what was expected. That is
+    /// damage, unless [`silt_base::Replay::as_of_earlier_release`] gives the expected version.
+    mismatch: Option<(usize, Tag)>,
     pub layers_visited: u32,
     /// The position of the newest version, which is the one that is read, and its tag.
     version: Lsn,
@@ -48,6 +51,7 @@ impl Chain {
             is_complete: false,
             erased_at: None,
             expects: None,
+            mismatch: None,
             layers_visited: 0,
             version: Lsn::ZERO,
             newest: None,
@@ -106,13 +110,14 @@ impl Chain {
     /// Checks that `older`, or the absence of any, is what the last delta was written after.
     pub fn link(&mut self, older: Option<Tag>) -> Result<()> {
         self.newest = self.newest.or(older);
-        match self.expects.take() {
-            Some(expected) if older != Some(expected) => Err(Error::damaged(format_args!(
-                "a record for key {} does not follow the version stored before it",
-                self.key
-            ))),
-            _ => Ok(()),
+        let Some(expected) = self.expects.take().filter(|it| older != Some(*it)) else {
+            return Ok(());
+        };
+        if older.is_none() || self.purpose == Purpose::Measure || self.mismatch.is_some() {
+            return Err(broken_link(self.key));
         }
+        self.mismatch = Some((self.records.len(), expected));
+        Ok(())
     }
 
     fn find_replayed(&mut self, cache: &Cache, writer: Home) -> bool {
@@ -130,14 +135,26 @@ impl Chain {
     }
 
     pub fn replay(self, shared: &Shared) -> Result<Read> {
-        let Self { key, version, layers_visited, mut records, base, name, .. } = self;
+        let Self { key, version, layers_visited, mut records, base, name, mismatch, .. } = self;
         let records_replayed = records.len() as u32;
-        let mut value = base;
-        if !records.is_empty() {
+        let replay = |base, mut records: Vec<_>| {
             records.reverse();
-            let replayed = shared.replay.replay(key, value, &records).map_err(|error| {
+            shared.replay.replay(key, base, &records).map_err(|error| {
                 Error::damaged(format_args!("replay key {key} up to {version}: {error}"))
-            })?;
+            })
+        };
+        let mut value = base;
+        if let Some((newer, expected)) = mismatch {
+            let older = match records.split_off(newer) {
+                older if older.is_empty() => value,
+                older => Some(replay(value, older)?),
+            };
+            let earlier = older.and_then(|it| shared.replay.as_of_earlier_release(key, &it));
+            let followed = earlier.filter(|(position, _)| Tag::of(*position) == expected);
+            value = Some(followed.ok_or_else(|| broken_link(key))?.1);
+        }
+        if !records.is_empty() {
+            let replayed = replay(value, records)?;
             if let Some(name) = name {
                 shared.cache.keep_value(name, replayed.clone());
             }
@@ -145,4 +162,10 @@ impl Chain {
         }
         Ok(Read { value, version, records_replayed, layers_visited })
     }
+}
+
+fn broken_link(key: Key) -> Error {
+    Error::damaged(format_args!(
+        "a record for key {key} does not follow the version stored before it"
+    ))
 }

@@ -3,8 +3,9 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use silt_base::{Error, Result, Value};
+use silt_base::{Error, Lsn, Result, Value};
 
 use super::delta::Delta;
 use super::edit::Edit;
@@ -150,6 +151,15 @@ pub fn copied_page(image: &Image) -> Result<Option<CopiedPage>> {
     let summary = |slot| Some((slot, SUMMARY_HEAP_BLOCK.read(page.item(slot).ok()?).ok()?));
     let summaries: Vec<_> = (1..=page.slot_count().unwrap_or(0)).filter_map(summary).collect();
     Ok((!summaries.is_empty()).then_some(CopiedPage::Summaries(summaries)))
+}
+
+/// A page of a copied map as Silt 0.1 had it, which is blank, and the LSN of its image. The deltas
+/// of [`MapShape::link`] leave that LSN in the page. `None` for any other kind of page.
+pub fn map_as_copied(page: &[u8]) -> Option<(Lsn, Bytes)> {
+    let mut page = Page::from_bytes(page).ok().filter(|page| page.get(PAGE_KIND) == MAP_PAGE)?;
+    let is_brin = usize::from(page.get(header::SPECIAL)) == PAGE_BYTES - usize::from(SPECIAL_BYTES);
+    page.zero_free_space().ok().filter(|()| is_brin)?;
+    Some((page.get(header::LSN), Bytes::copy_from_slice(page.bytes())))
 }
 
 impl MapShape {

@@ -9,3 +9,4 @@ mod limits;
 mod mounts;
 mod neighbours;
 mod support;
+mod upgrades;
