@@ -177,6 +177,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Losing a zone left some tenants with no page server to ask](bug-route-in-one-zone.md)
 - [Root without capabilities could not export](bug-export-by-root-without-capabilities.md)
 - [A branch that a lost catalog had deleted could not be deleted again](bug-tombstone-is-a-fence.md)
+- [A truncation of transaction status filled the host's cache with zeros](bug-truncated-status-fills-the-cache.md)
 
 ### Faults of the checks
 

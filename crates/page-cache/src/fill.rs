@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use silt_base::{Error, Key, KeyRange, KeySet, Lsn, Result};
 use silt_page_client::PageClient;
-use silt_postgres::directory::{StoredFork, is_index, is_page};
+use silt_postgres::directory::{StoredFork, is_index, written_blocks};
 use tokio::sync::Semaphore;
 use tokio::task::AbortHandle;
 
@@ -259,13 +259,8 @@ impl Pass {
     }
 }
 
-/// The pages among `keys`. An erasure reaches to the end of a fork, and leaves nothing to fetch.
 fn written_runs(keys: &KeySet) -> Vec<Run> {
-    let run = |range: &KeyRange| {
-        let (key, last) = (*range.start(), *range.end());
-        let blocks = key.block..last.block.checked_add(1)?;
-        (is_page(key) && Key { block: last.block, ..key } == last).then_some(Run { key, blocks })
-    };
+    let run = |range: &KeyRange| Some(Run { key: *range.start(), blocks: written_blocks(range)? });
     keys.ranges().iter().filter_map(run).collect()
 }
 

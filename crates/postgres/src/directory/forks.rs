@@ -1,9 +1,12 @@
 //! The relation forks that storage has, for whoever wants to fetch pages before Postgres asks.
 
+use std::ops::Range;
+
 use silt_base::{Key, KeyRange};
 
 use crate::key::{self, Database};
 use crate::page::{PAGE_BYTES, header};
+use crate::status::SEGMENT_PAGES;
 use crate::{Fork, PageId, state};
 
 /// Postgres's `FirstNormalObjectId`.
@@ -43,15 +46,44 @@ impl StoredFork {
     }
 }
 
-/// Whether the value of `key` is a page of a relation or of an SLRU.
-pub fn is_page(key: Key) -> bool {
-    match key.kind {
-        Key::STRIPED => usize::from(key.part) < Fork::ALL.len(),
-        kind => kind == key::FREE_SPACE || kind == key::STATUS,
-    }
+/// The blocks of a range of changed keys, if those are pages of one relation fork or SLRU, and the
+/// range is sure to hold no erasure. An erasure covers up to four billion pages that do not exist.
+pub fn written_blocks(changed: &KeyRange) -> Option<Range<u32>> {
+    let (first, last) = (*changed.start(), *changed.end());
+    // In a relation, an erasure reaches to the end of a fork. In an SLRU it takes whole segments.
+    let blocks = first.block..last.block.checked_add(1)?;
+    let are_written_pages = match first.kind {
+        Key::STRIPED => usize::from(first.part) < Fork::ALL.len(),
+        key::FREE_SPACE => true,
+        key::STATUS => blocks.len() < SEGMENT_PAGES as usize,
+        _ => false,
+    };
+    (are_written_pages && Key { block: last.block, ..first } == last).then_some(blocks)
 }
 
 /// Whether a relation with this first page is an index, which has a special space in each.
 pub fn is_index(first_page: &[u8]) -> bool {
     header::SPECIAL.read(first_page).is_ok_and(|special| (1..PAGE_BYTES).contains(&special.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use silt_base::Change;
+
+    use super::*;
+    use crate::status::Area;
+
+    #[test]
+    fn no_truncation_of_an_slru_is_taken_for_written_pages() {
+        for area in Area::ALL {
+            let segment = area.entries_per_segment();
+            for (oldest, newest) in [(0, 0), (segment, segment), (9 * segment, 7 * segment)] {
+                for change in area.segments(oldest, newest).erase_rest() {
+                    let Change::Erase(range) = change else { unreachable!() };
+                    assert_eq!(written_blocks(&range), None, "{area:?}");
+                }
+            }
+            assert_eq!(written_blocks(&(area.key(5)..=area.key(6))), Some(5..7));
+        }
+    }
 }

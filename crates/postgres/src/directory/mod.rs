@@ -10,6 +10,6 @@ mod snapshot;
 
 pub use self::boot::{Access, Blueprint, Boot, SmallFile, fixed_directories, lay_pieces};
 pub use self::export::Export;
-pub use self::forks::{StoredFork, is_index, is_page};
+pub use self::forks::{StoredFork, is_index, written_blocks};
 pub use self::path::{CONTROL_FILE, RelationPath, VERSION_FILE};
 pub use self::snapshot::{PagedFile, Snapshot};
