@@ -127,6 +127,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A delayed delete destroyed the name's next branch](bug-late-delete.md)
 - [`silt diff` called different schemas the same](bug-diff-missed-differences.md)
 - [An upgrade made a page of a fork's BRIN index unreadable](bug-upgrade-and-copied-brin-map.md)
+- [A late page from a dropped LSN stayed in the host's cache](bug-late-page-from-a-dropped-lsn.md)
 
 ### Wrong answers
 

@@ -7,8 +7,7 @@ cache then served the page at 130.
 **Cause.** Garbage collection drops the page together with its erasure, so the list for 100 to 130 lacks it. That is
 harmless to a cache that is still at 100, but `advance` applied it to one at 110.
 
-**Fix.** `advance` adds to the list all keys by which K has risen since the list was asked for, from the cache's own
-history, or every key if that no longer reaches back. A page that exists at K and not at the start is among them. Asking
-again would do too, at a round trip for each lost race.
+**Fix.** At first, `advance` added the keys by which K had risen meanwhile. That left [another order of the same
+events](bug-late-page-from-a-dropped-lsn.md), whose fix replaced it: a list now never lacks a key.
 
 **Test.** `a_late_list_of_changes_closes_an_erased_page_even_after_a_cleanup`, in `page-cache`, against real layers.

@@ -42,10 +42,9 @@ impl Core {
         let layers = runs.flat_map(|run| run.layers.iter().map(move |layer| (run, layer)));
         let mut layers = Vec::from_iter(layers);
         layers.retain(|(_, it)| it.record.newest > after || it.record.has_erasures);
-        // Garbage collection drops an erasure together with the last version that it hides, so a
-        // key that had a value at an LSN that is no longer kept may be gone without a trace. After
-        // the start, that can be only a key which is absent there and at every LSN that is kept.
-        let is_kept = after == self.start || snapshot.kept.keeps(after);
+        // Before the first LSN that is kept, garbage collection drops an erasure together with the
+        // versions that it hides. After it, every key that changed leaves a trace.
+        let is_kept = snapshot.kept.keeps(after);
         if !is_kept && !planted::is_on("changes-since-a-dropped-lsn") || layers.len() > LAYERS_MAX {
             return Ok(KeySet::all());
         }

@@ -129,10 +129,6 @@ impl Versions {
         if upto <= known_through {
             return 0;
         }
-        // The list may lack a key that was both made and erased after `after`. If K has risen while
-        // the list was on its way, that key may have an entry, and then the history has the key.
-        let meanwhile = self.history.changed_after(after, Key::MIN..=Key::MAX);
-        let changed = changed.union(meanwhile.ranges().iter().cloned());
         let mut outdated = self.table.entries_of(&changed);
         outdated.retain(|(_, entry)| entry.is_open && entry.until < upto.0);
         let last = if planted::is_on("changed-page-is-closed-late") { upto } else { known_through };
