@@ -151,6 +151,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Clients that stopped reading kept their places in the gateway](bug-unread-sessions-kept-places.md)
 - [Copies of a database evaded the storage limit](bug-copies-evaded-the-storage-limit.md)
 - [Forks kept `main` from waking](bug-forks-held-all-ingest-turns.md)
+- [A fork could make its host list billions of files](bug-endless-listing.md)
 
 ### Crashes, hangs and other broken promises
 

@@ -39,7 +39,7 @@ pub struct Requests {
     wal: Arc<Wal>,
     snapshot: Snapshot,
     large: Semaphore,
-    /// A listing is as long as the tenant's directory, so there is one at a time.
+    /// A listing can take 30 MiB, so there is one at a time.
     listing: Mutex<()>,
     has_started: AtomicBool,
     termination: Termination,

@@ -34,7 +34,7 @@ impl PageKey {
 /// body. A request whose description names no reply gets none.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
-    /// Gets the [`StoredFile`]s of a directory whose names begin with one of `numbers`.
+    /// Gets [`StoredFiles`] of a directory, whose names begin with one of `numbers`.
     ListFiles { directory: String, numbers: RangeInclusive<u32> },
     /// Gets consecutive pages that this compute has not changed.
     ReadPages { first: PageKey, count: u32 },
@@ -61,6 +61,14 @@ impl ReplyHeader {
     pub const BYTES: usize = 4;
     /// Storage gave no answer. The statement fails, and the compute goes on.
     pub const FAILED: Self = Self(u32::MAX);
+}
+
+/// As many of the files that were asked for as the host will hold at once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredFiles {
+    pub files: Vec<StoredFile>,
+    /// The number from which to ask again, unless these are the last.
+    pub next_number: Option<u32>,
 }
 
 /// A file that the branch had when the compute started.

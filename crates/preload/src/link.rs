@@ -11,7 +11,7 @@ use rustix::io::{Errno, Result, readv, retry_on_intr};
 use rustix::net::{RecvFlags, SendFlags};
 use silt_preload_protocol::{
     Candidate, MESSAGE_BYTES_MAX, Outcome, PAGE_BYTES, PageKey, Patch, ReplyHeader, Request,
-    StoredFile, decode, descriptors, encode,
+    StoredFile, StoredFiles, decode, descriptors, encode,
 };
 
 use crate::host::{Host, Page};
@@ -99,8 +99,17 @@ impl AsFd for Channel<'_> {
 
 impl Host for Link {
     fn list_files(&self, directory: &str, numbers: RangeInclusive<u32>) -> Result<Vec<StoredFile>> {
-        let request = Request::ListFiles { directory: directory.into(), numbers };
-        decode(&self.send(&request)?.receive()?).ok_or(Errno::IO)
+        let (mut all, mut next) = (Vec::new(), Some(*numbers.start()));
+        while let Some(first) = next {
+            let (directory, numbers) = (directory.into(), first..=*numbers.end());
+            let reply = self.send(&Request::ListFiles { directory, numbers })?.receive()?;
+            let StoredFiles { files, next_number } = decode(&reply).ok_or(Errno::IO)?;
+            // Postgres's memory is limited, and running out of it must fail only the statement.
+            all.try_reserve(files.len()).map_err(|_| Errno::NOMEM)?;
+            all.extend(files);
+            next = next_number;
+        }
+        Ok(all)
     }
 
     fn read_pages(&self, first: PageKey, pages: &mut [Page]) -> Result<()> {

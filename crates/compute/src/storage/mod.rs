@@ -21,7 +21,7 @@ use silt_postgres::directory::Snapshot;
 use silt_postgres::page::{PAGE_BYTES, Page};
 use silt_postgres::redo::restore_hints;
 use silt_postgres::{Sequences, Store, patch};
-use silt_preload_protocol::{PageKey, Patch, StoredFile};
+use silt_preload_protocol::{PageKey, Patch, StoredFiles};
 use tokio::sync::watch;
 
 pub use self::eviction::judge_evictions;
@@ -70,19 +70,20 @@ impl Storage {
         self.inherited.pages_fetched.load(Ordering::Relaxed)
     }
 
-    /// The stored files of `directory` that have one of these numbers.
+    /// The first stored files of `directory` that have one of these numbers.
     pub async fn list_files(
         &self,
         snapshot: &Snapshot,
         directory: &str,
         numbers: RangeInclusive<u32>,
-    ) -> Result<Vec<StoredFile>> {
+    ) -> Result<StoredFiles> {
         let list = |floor| snapshot.list(self, floor, directory, numbers.clone());
-        let files = match self.inherited.sizes().await {
+        let listing = match self.inherited.sizes().await {
             Some(sizes) => snapshot.list(sizes, self.started_at, directory, numbers.clone()).await,
             None => self.at_floor(list).await,
-        };
-        Ok(files?.into_iter().map(keys::stored_file).collect())
+        }?;
+        let files = listing.files.into_iter().map(keys::stored_file).collect();
+        Ok(StoredFiles { files, next_number: listing.next_number })
     }
 
     /// Consecutive pages that the compute has not changed, as Postgres is to see them.

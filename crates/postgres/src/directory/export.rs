@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use bytes::{Bytes, BytesMut};
 use silt_base::{Error, Lsn, Result};
 
-use super::{Access, PagedFile, SmallFile, Snapshot};
+use super::{Access, Listing, PagedFile, SmallFile, Snapshot};
 use crate::page::PAGE_BYTES;
 use crate::{Sequences, Store};
 
@@ -15,12 +15,17 @@ const TAR_BLOCK_BYTES: u64 = 512;
 const TAR_END_BYTES: u64 = 2 * TAR_BLOCK_BYTES;
 /// The pages of one chunk are all asked for at once.
 const CHUNK_BYTES: u64 = 256 * PAGE_BYTES as u64;
+/// A few bytes of WAL can make a relation 32 TiB long, and all its files must be counted.
+const ARCHIVE_BYTES_MAX: u64 = 1 << 50;
 /// What `initdb` allows by default: anyone on the same machine.
 const HOST_RULES: &str = "local all all trust\nhost all all localhost trust\n";
 
-/// An archive that is being read out. It holds the names of all files, and one chunk of data.
+/// An archive that is being read out. It holds one listing of files, and one chunk of data.
 pub struct Export {
+    snapshot: Snapshot,
     position: Lsn,
+    /// When every file was last modified, in seconds.
+    time: u64,
     length: u64,
     sequences: Sequences,
     /// `pg_control` is last, so that Postgres does not start from half an archive.
@@ -32,6 +37,8 @@ enum Part {
     Zeros(u64),
     /// A file's pages from an offset on.
     Pages(PagedFile, u64),
+    /// The paged files of a directory, from a number on.
+    Files(String, u32),
 }
 
 impl Export {
@@ -46,20 +53,13 @@ impl Export {
         let boot = snapshot.boot(Access::Write, now);
         let time = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
         let sequences = Sequences::new(image_lsn);
-        let mut export = Self { position: at, length: 0, sequences, parts: VecDeque::new() };
+        let (settings, parts) = (snapshot.implied_settings().into_iter(), VecDeque::new());
+        let mut export = Self { snapshot, position: at, time, length: 0, sequences, parts };
 
         for directory in &boot.directories {
             export.push(header(directory, None, time)?);
-            for file in snapshot.list(store, at, directory, 0..=u32::MAX).await? {
-                export.push(header(
-                    &format!("{directory}/{}", file.name),
-                    Some(file.length),
-                    time,
-                )?);
-                export.push(Part::Pages(file, 0));
-            }
+            export.push_files(store, directory).await?;
         }
-        let settings = snapshot.implied_settings().into_iter();
         let settings: String =
             settings.map(|(name, value)| format!("{name} = {value}\n")).collect();
         let configuration = [
@@ -81,22 +81,71 @@ impl Export {
 
     /// The next bytes of the archive, or `None` at its end. An error ends the export.
     pub async fn next(&mut self, store: &impl Store) -> Result<Option<Bytes>> {
-        let Some(part) = self.parts.pop_front() else { return Ok(None) };
-        let (chunk, rest) = match part {
-            Part::Bytes(bytes) => (bytes, None),
-            Part::Zeros(length) => {
-                let taken = length.min(CHUNK_BYTES);
-                (vec![0; taken as usize].into(), Some(Part::Zeros(length - taken)))
-            }
-            Part::Pages(file, start) => {
-                let end = file.length.min(start + CHUNK_BYTES);
-                (self.read_pages(store, &file, start, end).await?, Some(Part::Pages(file, end)))
-            }
+        let (chunk, rest) = loop {
+            break match self.parts.pop_front() {
+                None => return Ok(None),
+                Some(Part::Bytes(bytes)) => (bytes, None),
+                Some(Part::Zeros(length)) => {
+                    let taken = length.min(CHUNK_BYTES);
+                    (vec![0; taken as usize].into(), Some(Part::Zeros(length - taken)))
+                }
+                Some(Part::Pages(file, start)) => {
+                    let end = file.length.min(start + CHUNK_BYTES);
+                    (self.read_pages(store, &file, start, end).await?, Some(Part::Pages(file, end)))
+                }
+                Some(Part::Files(directory, first)) => {
+                    self.expand_files(store, &directory, first).await?;
+                    continue;
+                }
+            };
         };
         if let Some(rest) = rest.filter(|rest| rest.length() > 0) {
             self.parts.push_front(rest);
         }
         Ok(Some(chunk))
+    }
+
+    /// Counts the paged files of `directory`. They are listed again when their turn comes.
+    async fn push_files(&mut self, store: &impl Store, directory: &str) -> Result<()> {
+        let (length_before, mut next) = (self.length, Some(0));
+        while let Some(first) = next {
+            let Listing { files, next_number } = self.list(store, directory, first).await?;
+            self.length += files.iter().map(|file| TAR_BLOCK_BYTES + file.length).sum::<u64>();
+            if self.length > ARCHIVE_BYTES_MAX {
+                return Err(Error::invalid("the branch's files are longer than 1 PiB"));
+            }
+            next = next_number;
+        }
+        if self.length > length_before {
+            self.parts.push_back(Part::Files(directory.into(), 0));
+        }
+        Ok(())
+    }
+
+    /// Puts one listing at the front of the parts.
+    async fn expand_files(
+        &mut self,
+        store: &impl Store,
+        directory: &str,
+        first: u32,
+    ) -> Result<()> {
+        let Listing { files, next_number } = self.list(store, directory, first).await?;
+        if let Some(next) = next_number {
+            self.parts.push_front(Part::Files(directory.into(), next));
+        }
+        for file in files.into_iter().rev() {
+            let path = format!("{directory}/{}", file.name);
+            let header = header(&path, Some(file.length), self.time)?;
+            if file.length > 0 {
+                self.parts.push_front(Part::Pages(file, 0));
+            }
+            self.parts.push_front(header);
+        }
+        Ok(())
+    }
+
+    async fn list(&self, store: &impl Store, directory: &str, first: u32) -> Result<Listing> {
+        self.snapshot.list(store, self.position, directory, first..=u32::MAX).await
     }
 
     async fn read_pages(
@@ -148,6 +197,7 @@ impl Part {
             Self::Bytes(bytes) => bytes.len() as u64,
             Self::Zeros(length) => *length,
             Self::Pages(file, start) => file.length - start,
+            Self::Files(..) => unreachable!("files are counted as they are listed"),
         }
     }
 }

@@ -15,6 +15,9 @@ use crate::store::scan_all;
 use crate::wal::Boundary;
 use crate::{Fork, PageId, Store, history};
 
+/// A [`Listing`] ends with the relation that takes it to this many files.
+const LISTED_FILES: usize = 4096;
+
 /// All of a timeline at one position that is not a page or a relation's size.
 #[derive(Clone, Debug)]
 pub struct Snapshot {
@@ -33,6 +36,15 @@ pub struct PagedFile {
     pub name: String,
     pub length: u64,
     pub first: Key,
+}
+
+/// A part of a directory. It has at most 165,000 files, whatever the WAL says: an SLRU has fewer,
+/// and one relation at most 32,768 for each fork.
+#[derive(Debug, Default)]
+pub struct Listing {
+    pub files: Vec<PagedFile>,
+    /// The number from which the files are not listed yet.
+    pub next_number: Option<u32>,
 }
 
 impl PagedFile {
@@ -63,24 +75,25 @@ impl Snapshot {
         self.last_record.end
     }
 
-    /// The paged files of `directory` that have one of these numbers: all forks and segments of
-    /// such relations, or such segments of an SLRU. Only relations take a read, at `at`.
+    /// The first paged files of `directory` that have one of these numbers: all forks and segments
+    /// of such relations, or such segments of an SLRU. Only relations take a read, at `at`.
     pub async fn list(
         &self,
         store: &impl Store,
         at: Lsn,
         directory: &str,
         numbers: RangeInclusive<u32>,
-    ) -> Result<Vec<PagedFile>> {
+    ) -> Result<Listing> {
         if let Some(database) = Database::of_path(directory).filter(|_| !numbers.is_empty()) {
             let sizes = |number: &u32| database.relation(*number).range(key::SIZE);
             let sizes = *sizes(numbers.start()).start()..=*sizes(numbers.end()).end();
-            return relation_files(&scan_all(store, sizes, at).await?);
+            return relation_files(&store.scan(sizes, at, LISTED_FILES).await?);
         }
-        let Some(area) = Area::of_directory(directory) else { return Ok(Vec::new()) };
+        let Some(area) = Area::of_directory(directory) else { return Ok(Listing::default()) };
         let present = self.counters.segments(area, self.next_xid);
         let segments = present.into_iter().flat_map(|present| present.iter());
-        Ok(segments.filter(|it| numbers.contains(it)).map(|it| status_file(area, it)).collect())
+        let files = segments.filter(|it| numbers.contains(it)).map(|it| status_file(area, it));
+        Ok(Listing { files: files.collect(), next_number: None })
     }
 }
 
@@ -112,10 +125,15 @@ fn status_file(area: Area, segment: u32) -> PagedFile {
     }
 }
 
-/// The files of the forks whose sizes are given.
-fn relation_files(sizes: &[(Key, Bytes)]) -> Result<Vec<PagedFile>> {
+/// The first files of the forks whose sizes a scan for [`LISTED_FILES`] keys has found.
+fn relation_files(sizes: &[(Key, Bytes)]) -> Result<Listing> {
+    let may_lack_forks = sizes.get(LISTED_FILES - 1).map(|(last, _)| last.object);
     let mut files = Vec::new();
     for forks in sizes.chunk_by(|(one, _), (other, _)| one.object == other.object) {
+        let number = forks[0].0.object;
+        if files.len() >= LISTED_FILES || Some(number) == may_lack_forks {
+            return Ok(Listing { files, next_number: Some(number) });
+        }
         // Every start resets an unlogged relation, as a crash would. Its init fork sorts last.
         let init = forks.last().filter(|(key, _)| key.part == Fork::Init as u8);
         for (key, size) in init.map_or(forks, std::slice::from_ref) {
@@ -126,7 +144,7 @@ fn relation_files(sizes: &[(Key, Bytes)]) -> Result<Vec<PagedFile>> {
             }
         }
     }
-    Ok(files)
+    Ok(Listing { files, next_number: None })
 }
 
 /// The files that show the fork of page `stored` under the name of `fork`.

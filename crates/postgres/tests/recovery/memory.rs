@@ -33,6 +33,11 @@ impl Memory {
         Self { start, positions: Vec::new(), keys: entries.into_iter().map(version).collect() }
     }
 
+    /// Adds a key to the image.
+    pub fn put(&mut self, key: Key, value: Bytes) {
+        self.keys.insert(key, vec![(self.start, Some(Value::Image(value)))]);
+    }
+
     pub fn end(&self) -> Lsn {
         self.positions.last().copied().unwrap_or(self.start)
     }

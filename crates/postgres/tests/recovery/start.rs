@@ -4,7 +4,7 @@ use std::time::SystemTime;
 
 use futures::executor::block_on;
 use silt_base::Lsn;
-use silt_postgres::directory::{Access, Snapshot};
+use silt_postgres::directory::{Access, Export, Snapshot};
 use silt_postgres::image::DirectoryImage;
 use silt_postgres::wal::SEGMENT_BYTES;
 
@@ -72,13 +72,46 @@ fn a_relation_past_a_gigabyte_has_a_second_file() {
     let snapshot = block_on(Snapshot::read(&memory, memory.end())).unwrap();
     let (directory, number) = path.rsplit_once('/').unwrap();
     let numbers = number.parse().unwrap()..=number.parse().unwrap();
-    let files = block_on(snapshot.list(&memory, memory.end(), directory, numbers)).unwrap();
+    let files = block_on(snapshot.list(&memory, memory.end(), directory, numbers)).unwrap().files;
     let [first, second] = &files[..] else { panic!("{files:?}") };
     assert_eq!((first.length, second.length), (1 << 30, 8192));
     assert_eq!(second.name, format!("{}.1", first.name));
     let is_stored = |key| memory.read(key, memory.end()).is_some();
     assert!(!is_stored(first.key_at(0)) && is_stored(first.key_at((1 << 30) - 1)));
     assert!(is_stored(second.key_at(0)));
+}
+
+/// A fresh cluster, with relations from number 100,000 on in `base/5`. Each has three forks of `blocks`.
+fn with_relations(count: u32, blocks: u32) -> Memory {
+    let mut memory = Memory::new(DirectoryImage::initdb().unwrap());
+    for number in 100_000..100_000 + count {
+        for fork in ["main", "fsm", "vm"] {
+            let key = silt_postgres::key::parse(&format!("1663/5/{number}/{fork}/size")).unwrap();
+            memory.put(key, blocks.to_le_bytes().to_vec().into());
+        }
+    }
+    memory
+}
+
+#[test]
+fn endless_relations_are_listed_one_at_a_time_and_not_exported() {
+    let memory = with_relations(12, u32::MAX);
+    let snapshot = block_on(Snapshot::read(&memory, memory.start)).unwrap();
+    let list = snapshot.list(&memory, memory.start, "base/5", 100_000..=u32::MAX);
+    let listing = block_on(list).unwrap();
+    assert_eq!((listing.files.len(), listing.next_number), (3 << 15, Some(100_001)));
+    let export = block_on(Export::begin(&memory, memory.start, memory.start, SystemTime::now()));
+    assert!(export.is_err_and(|error| error.to_string().contains("1 PiB")));
+}
+
+#[test]
+fn an_export_has_every_file_of_a_directory_that_takes_several_listings() {
+    let (memory, directory) = (with_relations(3000, 0), tempfile::tempdir().unwrap());
+    memory.export(memory.start, directory.path());
+    let names = std::fs::read_dir(directory.path().join("base/5")).unwrap();
+    let names = names.map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    let is_added = |name: &String| name.get(..6).is_some_and(|it| it.parse::<u32>().is_ok());
+    assert_eq!(names.filter(is_added).count(), 9000);
 }
 
 #[test]

@@ -105,3 +105,20 @@ async fn a_branch_starts_with_more_than_eighty_mebibytes_of_prepared_state() {
     assert_eq!(session.rows("SELECT gid FROM pg_prepared_xacts ORDER BY 1").await, ["a", "b", "c"]);
     session.execute("ROLLBACK PREPARED 'b'").await;
 }
+
+#[tokio::test]
+async fn a_directory_that_takes_several_listings_has_all_its_files() {
+    const FILES: &str = "SELECT count(*) FROM pg_database, pg_ls_dir('base/' || oid) AS name
+        WHERE datname = current_database() AND name ~ '^[0-9]+$'";
+    let cluster = Cluster::start().await;
+    cluster.silt("tenant create shop").await;
+    let admin = cluster.connect("shop/main --admin").await;
+    let create = "DO $$ BEGIN FOR n IN 1..4200 LOOP
+        EXECUTE format('CREATE TABLE t%s ()', n); IF n % 500 = 0 THEN COMMIT; END IF;
+        END LOOP; END $$";
+    admin.execute(create).await;
+    let files = admin.number(FILES).await;
+    assert!(files > 4200);
+    cluster.silt("branch create shop/fork").await;
+    assert_eq!(cluster.connect("shop/fork --admin").await.number(FILES).await, files);
+}
