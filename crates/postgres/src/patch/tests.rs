@@ -64,6 +64,22 @@ fn a_statements_rows_and_a_loops_rows_take_a_few_bytes() {
 }
 
 #[test]
+fn a_full_page_has_a_patch_whatever_its_command_ids() {
+    let page = |cid: fn(u32) -> u32| heap((0..226).map(|row| (RUNNING, cid(row), 0)));
+    type OfRow = fn(u32) -> u32;
+    let cases: [(OfRow, usize); 4] = [
+        (|row| 700_000 + 2 * row, 16),
+        (|row| 700_000 - 5 * row, 16),
+        (|row| 700_000 + 9 * row + row * row % 7, 200),
+        (|row| (row * row).wrapping_mul(0x9E37_79B9), PATCH_BYTES_MAX),
+    ];
+    for (cid, bytes_max) in cases {
+        let (bytes, patched) = round_trip(&page(cid), &page(|_| 0));
+        assert!(bytes <= bytes_max && patched == page(cid), "{bytes} bytes");
+    }
+}
+
+#[test]
 fn a_frozen_row_is_no_hint() {
     let written = heap([(COMMITTED, 0, FROZEN)]);
     for infomask in [0, XMIN_COMMITTED] {
@@ -117,6 +133,14 @@ proptest! {
             let expected = &written.item_mut(slot).unwrap()[from..];
             prop_assert_eq!(&page.item_mut(slot).unwrap()[from..], expected);
         }
+    }
+
+    #[test]
+    fn command_ids_of_any_size_come_back_with_their_flags(
+        rows in prop::collection::vec(any::<(u32, bool)>(), 1..=226),
+    ) {
+        let written = heap(rows.iter().map(|row| (RUNNING, row.0, u16::from(row.1) << 5)));
+        prop_assert!(round_trip(&written, &heap(rows.iter().map(|_| (RUNNING, 0, 0)))).1 == written);
     }
 
     #[test]
