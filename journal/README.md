@@ -181,6 +181,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A branch that a lost catalog had deleted could not be deleted again](bug-tombstone-is-a-fence.md)
 - [A truncation of transaction status filled the host's cache with zeros](bug-truncated-status-fills-the-cache.md)
 - [A loop over two tables pinned the scratch](bug-command-ids-pin-the-scratch.md)
+- [A commit after millions of changes to catalogs discarded the compute](bug-long-commit-record.md)
 
 ### Faults of the checks
 

@@ -9,6 +9,7 @@ use silt_base::{Context, Error, Lsn, Result};
 use super::effect::{Effect, TransactionEffect};
 use super::frame::Framer;
 use super::layout::{self, Boundary, LOG_PAGE_BYTES, SEGMENT_BYTES};
+use super::long_commit::{self, Attempt};
 use super::prepares::Prepares;
 use super::record::Record;
 use super::waiting;
@@ -38,12 +39,20 @@ pub struct Intake {
     framer: Framer,
     translator: Translator,
     prepares: Prepares,
+    /// The last commit that was shortened, and so begins later than Postgres thinks.
+    moved: Option<Moved>,
+}
+
+#[derive(Clone, Copy)]
+struct Moved {
+    from: Lsn,
+    to: Lsn,
 }
 
 impl Intake {
     pub fn new(after: Boundary) -> Self {
         let (framer, translator, prepares) = Default::default();
-        Self { accepted: after, tail: BytesMut::new(), framer, translator, prepares }
+        Self { accepted: after, tail: BytesMut::new(), framer, translator, prepares, moved: None }
     }
 
     /// For the Postgres that starts from `boot`.
@@ -68,10 +77,22 @@ impl Intake {
 
         let (start, mut boundary, mut must_wait) = (self.accepted.end, self.accepted, false);
         loop {
-            let log = &self.tail[boundary.end.since(start) as usize..];
-            let frame = match self.framer.frame(log, boundary.end, Some(boundary.last_start)) {
+            let log = &mut self.tail[boundary.end.since(start) as usize..];
+            let named = Moved::original(self.moved, boundary.last_start);
+            let frame = match self.framer.frame(log, boundary.end, Some(named)) {
                 Ok(Some(frame)) => frame,
-                Err(flaw) if flaw.reach <= settled => return Err(flaw.error),
+                Err(flaw) if flaw.reach <= settled => {
+                    match long_commit::shorten(log, boundary, named, settled) {
+                        Attempt::Moved(to) => {
+                            let from = layout::skip_header(boundary.end);
+                            self.moved =
+                                Some(Moved { from: Moved::original(self.moved, from), to });
+                            continue;
+                        }
+                        Attempt::TooEarly => break,
+                        Attempt::Impossible => return Err(flaw.error),
+                    }
+                }
                 Ok(None) | Err(_) => break,
             };
             let Boundary { last_start, end } = frame.boundary;
@@ -91,7 +112,10 @@ impl Intake {
                 }
                 _ => {}
             }
-            boundary = frame.boundary;
+            if named != boundary.last_start {
+                long_commit::relink(&mut self.tail[boundary.end.since(start) as usize..], boundary);
+            }
+            boundary = Boundary { last_start, end };
         }
 
         self.accepted = boundary;
@@ -125,6 +149,13 @@ impl Intake {
         self.tail[offset..][..again.len()].copy_from_slice(again);
         self.tail.extend_from_slice(more);
         Ok(())
+    }
+}
+
+impl Moved {
+    /// Where Postgres thinks that the record at `start` begins.
+    fn original(moved: Option<Self>, start: Lsn) -> Lsn {
+        moved.filter(|moved| moved.to == start).map_or(start, |moved| moved.from)
     }
 }
 

@@ -15,7 +15,7 @@ pub const POSTGRES_TIMELINE: u32 = 1;
 const MAGIC: u16 = 0xD110;
 const CONTINUES_RECORD: u16 = 1;
 const STARTS_SEGMENT: u16 = 2;
-const PAGE_HEADER_BYTES: u64 = 24;
+pub const PAGE_HEADER_BYTES: u64 = 24;
 const SEGMENT_HEADER_BYTES: u64 = 40;
 /// A segment's name has its number in two parts, split where a position's text is.
 const SEGMENTS_PER_PREFIX: u64 = (1 << 32) / SEGMENT_BYTES;

@@ -5,6 +5,7 @@ pub(crate) mod effect;
 pub(crate) mod frame;
 mod intake;
 pub(crate) mod layout;
+mod long_commit;
 pub(crate) mod operation;
 mod prepares;
 pub mod record;

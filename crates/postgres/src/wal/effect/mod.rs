@@ -10,7 +10,7 @@ mod vacancy;
 use silt_base::{Error, Result};
 
 pub use self::files::{FileEffect, Truncation};
-pub use self::transactions::{Ending, TransactionEffect};
+pub use self::transactions::{Ending, INVALIDATION_BYTES, TransactionEffect};
 pub use self::vacancy::Vacancy;
 use super::record::{Manager, Record};
 

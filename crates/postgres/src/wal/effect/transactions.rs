@@ -25,7 +25,7 @@ const HAS_DROPPED_STATISTICS: u32 = 1 << 8;
 /// The sizes of the entries of those parts that are skipped.
 const DATABASE_BYTES: usize = 8;
 const DROPPED_STATISTIC_BYTES: usize = 12;
-const INVALIDATION_BYTES: usize = 16;
+pub const INVALIDATION_BYTES: usize = 16;
 const ORIGIN_POSITION_BYTES: usize = 8;
 
 const PREPARE_MAGIC: u32 = 0x57F9_4534;
@@ -188,6 +188,23 @@ fn read_parameters(main: &mut Reader) -> Result<Parameters> {
     Ok(parameters)
 }
 
+/// The subtransactions and the dropped relations.
+type Lists<'a> = (&'a [[u8; 4]], &'a [[u8; 12]]);
+
+/// Reads all that lies between the flags of an ending and its invalidation messages.
+fn read_lists<'a>(main: &mut Reader<'a>, flags: u32) -> Result<Lists<'a>> {
+    let has = |part| flags & part != 0;
+    if has(HAS_DATABASE) {
+        main.skip(DATABASE_BYTES)?;
+    }
+    let subtransactions = if has(HAS_SUBTRANSACTIONS) { main.counted()? } else { &[] };
+    let dropped = if has(HAS_DROPPED_RELATIONS) { main.counted()? } else { &[] };
+    if has(HAS_DROPPED_STATISTICS) {
+        main.counted::<DROPPED_STATISTIC_BYTES>()?;
+    }
+    Ok((subtransactions, dropped))
+}
+
 impl<'a> Ending<'a> {
     fn decode(record: &Record<'a>) -> Result<Self> {
         let (outcome, was_prepared) = match record.operation & transaction::MASK {
@@ -202,14 +219,7 @@ impl<'a> Ending<'a> {
         let flags = if record.operation & transaction::HAS_FLAGS != 0 { main.u32()? } else { 0 };
         let has = |part| flags & part != 0;
 
-        if has(HAS_DATABASE) {
-            main.skip(DATABASE_BYTES)?;
-        }
-        let subtransactions = if has(HAS_SUBTRANSACTIONS) { main.counted()? } else { &[] };
-        let dropped = if has(HAS_DROPPED_RELATIONS) { main.counted()? } else { &[] };
-        if has(HAS_DROPPED_STATISTICS) {
-            main.counted::<DROPPED_STATISTIC_BYTES>()?;
-        }
+        let (subtransactions, dropped) = read_lists(main, flags)?;
         if has(HAS_INVALIDATIONS) {
             main.counted::<INVALIDATION_BYTES>()?;
         }
@@ -221,6 +231,13 @@ impl<'a> Ending<'a> {
             if has(HAS_ORIGIN) { main.skip(ORIGIN_POSITION_BYTES)?.u64()? as i64 } else { time };
         let origin = record.origin;
         Ok(Self { xid, outcome, was_prepared, time, origin_time, origin, subtransactions, dropped })
+    }
+
+    /// Reads the main data of a commit that has flags, up to the count of its invalidation messages.
+    /// Says whether it has any.
+    pub fn skip_to_invalidations(main: &mut Reader) -> Result<bool> {
+        let flags = main.skip(size_of::<i64>())?.u32()?;
+        read_lists(main, flags).map(|_| flags & HAS_INVALIDATIONS != 0)
     }
 
     /// The transaction, and the subtransactions that share its outcome.

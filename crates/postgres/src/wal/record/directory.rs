@@ -9,8 +9,8 @@ use crate::reader::Reader;
 use crate::{Fork, PageId};
 
 const TAG_TOP_XID: u8 = 252;
-const TAG_ORIGIN: u8 = 253;
-const TAG_MAIN_LONG: u8 = 254;
+pub const TAG_ORIGIN: u8 = 253;
+pub const TAG_MAIN_LONG: u8 = 254;
 const TAG_MAIN_SHORT: u8 = 255;
 
 const FORK_MASK: u8 = 0x0F;

@@ -10,8 +10,10 @@ mod pglz;
 #[cfg(test)]
 mod tests;
 
+use bytes::BufMut;
 use silt_base::{Error, Lsn, Result};
 
+pub(super) use self::directory::{TAG_MAIN_LONG, TAG_ORIGIN};
 pub use self::image::{Compression, Image};
 pub use self::manager::Manager;
 use crate::PageId;
@@ -22,7 +24,7 @@ pub const HEADER_BYTES: usize = 24;
 /// Block ids are below this.
 const BLOCKS_MAX: usize = 33;
 /// The checksum is the header's last field.
-const CHECKSUM_AT: usize = 20;
+pub(super) const CHECKSUM_AT: usize = 20;
 /// The rest of the header's `info` holds flags that replay has no use for.
 const OPERATION_MASK: u8 = 0xF0;
 
@@ -51,6 +53,17 @@ impl Header {
             manager: reader.u8()?,
             checksum: reader.skip(2)?.u32()?,
         })
+    }
+
+    pub fn encode(&self) -> [u8; HEADER_BYTES] {
+        let mut bytes = [0; HEADER_BYTES];
+        let mut rest = &mut bytes[..];
+        rest.put_u32_le(self.length);
+        rest.put_u32_le(self.xid);
+        rest.put_u64_le(self.previous.0);
+        rest.put_slice(&[self.info, self.manager, 0, 0]);
+        rest.put_u32_le(self.checksum);
+        bytes
     }
 }
 
