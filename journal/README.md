@@ -187,6 +187,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 
 - [The model of the layers called a missing layer an orphan](bug-model-calls-a-missing-layer-an-orphan.md)
 - [The check of the promises said "all kept" while Postgres was crashing](bug-check-overlooked-crashes.md)
+- [The check of the promises steered round known bugs](bug-check-steered-round-bugs.md)
 - [The check's final examination nearly ran out of time](bug-examination-near-its-limit.md)
 - [The fuzzer took two internal errors for agreement](bug-fuzzer-agreed-on-failures.md)
 - [Tests that passed without running, or could not fail](bug-tests-that-could-not-fail.md)

@@ -13,7 +13,7 @@ use clap::Parser;
 use silt_base::Result;
 
 use self::nemesis::{Cluster, Layout};
-use self::record::FaultKind;
+use self::record::{FAULTS_FILE, FaultKind, Recorder};
 use self::workload::{Bulk, Target, Workload};
 
 /// Set for the copy of this program that runs in namespaces of its own.
@@ -33,6 +33,9 @@ enum Arguments {
         /// The kinds of fault to cause [default: all]
         #[arg(long, value_delimiter = ',')]
         faults: Vec<FaultKind>,
+        /// Afterwards lose the catalog, and then two acceptors' disks, and follow the runbook
+        #[arg(long)]
+        disasters: bool,
     },
     /// Load a cluster that runs elsewhere. Faults must end before the load does
     Workload {
@@ -60,7 +63,9 @@ struct Run {
 #[tokio::main]
 async fn main() -> ExitCode {
     let outcome = match Arguments::parse() {
-        Arguments::Local { run, layout, faults } => local(&run, layout, &faults).await,
+        Arguments::Local { run, layout, faults, disasters } => {
+            local(&run, layout, &faults, disasters).await
+        }
         Arguments::Workload { run, target } => remote(&run, &target).await,
         Arguments::Check { record } => checker::check(&record),
     };
@@ -74,7 +79,12 @@ async fn main() -> ExitCode {
     }
 }
 
-async fn local(run: &Run, layout: Layout, faults: &[FaultKind]) -> Result<bool> {
+async fn local(
+    run: &Run,
+    layout: Layout,
+    faults: &[FaultKind],
+    has_disasters: bool,
+) -> Result<bool> {
     let (program, is_isolated) = (std::env::current_exe()?, std::env::var_os(ISOLATED).is_some());
     if !is_isolated && can_isolate() {
         let mut again = unshare("\"$0\" \"$@\"; exit $?");
@@ -87,10 +97,19 @@ async fn local(run: &Run, layout: Layout, faults: &[FaultKind]) -> Result<bool> 
     begin(run)?;
     let programs = program.parent().unwrap_or(Path::new("."));
     let cluster = Cluster::start(programs, &run.record, layout, is_isolated).await?;
-    let workload = Workload::start(&cluster.target, run.seed, Bulk::local(), &run.record).await?;
+    let mut workload =
+        Workload::start(&cluster.target, run.seed, Bulk::local(), &run.record).await?;
+    let recorder = Recorder::create(&run.record.join(FAULTS_FILE))?;
     let rage_and_examine = async {
-        let raged = nemesis::rage(&cluster, faults, run.seed, run.length, &run.record).await;
+        let mut raged = nemesis::rage(&cluster, faults, run.seed, run.length, &recorder).await;
         workload.finish().await;
+        for kind in nemesis::DISASTERS {
+            if has_disasters && raged.is_ok() {
+                workload.resume_writing();
+                raged = nemesis::befall(&cluster, kind).await.map(|fault| recorder.append(&fault));
+                workload.finish().await;
+            }
+        }
         raged
     };
     let raged = nemesis::watch(&cluster, &run.record, rage_and_examine).await.flatten();
@@ -101,7 +120,7 @@ async fn local(run: &Run, layout: Layout, faults: &[FaultKind]) -> Result<bool> 
 
 async fn remote(run: &Run, target: &Target) -> Result<bool> {
     begin(run)?;
-    let workload = Workload::start(target, run.seed, Bulk::FULL, &run.record).await?;
+    let mut workload = Workload::start(target, run.seed, Bulk::FULL, &run.record).await?;
     tokio::time::sleep(run.length).await;
     workload.finish().await;
     Ok(true)

@@ -118,6 +118,18 @@ pub enum Operation {
     Takeover {
         branch: BranchId,
     },
+    /// A client asked to stop or replace the branch's compute, whatever came of that.
+    Disturbance {
+        branch: BranchId,
+    },
+    /// A request that had been answered was sent again under its key, and answered again.
+    Repeat {
+        branch: BranchId,
+    },
+    /// Thousands of files were dropped on the branch.
+    Truncations {
+        branch: BranchId,
+    },
     /// A client tried what it has no right to do, and it succeeded or was refused for that reason.
     Trespass {
         branch: BranchId,
@@ -287,6 +299,14 @@ pub enum FaultKind {
     PacketLoss,
     EmptyDisk,
     OldDisk,
+    /// An acceptor returns with an old disk, while every node that knows better is down.
+    UnwitnessedOldDisk,
+    /// One member of etcd serves from an old disk, and is then replaced.
+    OldCatalogMember,
+    /// The directory that is object storage becomes an empty mount point, and then returns.
+    LostMount,
+    /// A controller and the compute hosts cannot reach each other. All else is well.
+    CutFromHosts,
     FullDisk,
     FlippedBits,
     DamagedObjects,
@@ -305,6 +325,12 @@ pub enum FaultKind {
     NoMajority,
     /// Every acceptor went down at once, with the object store or other nodes or alone.
     Blackout,
+    /// The catalog is lost, and an earlier backup is accepted.
+    #[value(skip)]
+    OldCatalog,
+    /// Two acceptors lose their disks for good, and their timelines are rescued.
+    #[value(skip)]
+    LostDisks,
     /// Postgres and a page server crash, and no fault is recorded, so the check must fail. It is
     /// caused only when it is asked for.
     UnrecordedCrash,

@@ -60,6 +60,8 @@ pub fn kind_of(operation: &Operation) -> Option<&'static str> {
         Operation::Delete { .. } => "deletions and rewinds",
         Operation::Head { .. } => "heads",
         Operation::Takeover { .. } => "takeovers",
+        Operation::Repeat { .. } => "repeated requests",
+        Operation::Truncations { .. } => "series of truncations",
         Operation::Lookup { .. } => "lookups",
         Operation::Trespass { way: Trespass::ReadOnlyUrl, .. } => "writes to the past",
         Operation::Trespass { .. } => "uses of an old password",

@@ -2,7 +2,7 @@
 
 use super::refusals::is_near;
 use super::{Promise, Verdict};
-use crate::record::FaultKind::{FlippedBits, FullDisk};
+use crate::record::FaultKind::{FlippedBits, FullDisk, LostMount, OldCatalog};
 use crate::record::*;
 
 /// How a host says that Postgres died. No fault excuses that: a flipped bit must be noticed, and a
@@ -15,13 +15,15 @@ const CRASH_SIGNS: [&str; 5] = [
     "malformed request",
 ];
 const DAMAGED_SCRATCH: &str = "its scratch fails its checksum";
+/// A node that finds this at its start must refuse to run.
+const WRONG_STORE: &str = "is not this cluster's object storage";
 /// It is not ours, and by design ends on an old or full disk, or when it is removed.
 const ETCD: &str = "etcd-";
 
 pub fn judge(endings: &[Ending], faults: &[Fault], verdict: &mut Verdict) {
     for ending @ Ending { time, node, what, last_words } in endings {
         let span = Span { start: *time, end: *time };
-        let near: Vec<_> = faults.iter().filter(|fault| is_near(span, fault)).collect();
+        let near: Vec<_> = faults.iter().filter(|fault| is_near(span, fault.span)).collect();
         let complaint = format_args!("{node}: {what:?} ended: {last_words}");
         let is_node = matches!(what, Ended::Node { .. });
         let promise = if is_node { Promise::NodesLast } else { Promise::ComputesLast };
@@ -34,7 +36,10 @@ fn is_explained(Ending { node, what, last_words, .. }: &Ending, faults: &[&Fault
     match what {
         Ended::Node { .. } if node.starts_with(ETCD) => true,
         Ended::Node { code: None | Some(0) } => false,
-        Ended::Node { .. } => own.any(|kind| matches!(kind, FlippedBits | FullDisk)),
+        Ended::Node { .. } if last_words.contains(WRONG_STORE) => {
+            faults.iter().any(|fault| fault.kind == LostMount)
+        }
+        Ended::Node { .. } => own.any(|kind| matches!(kind, FlippedBits | FullDisk | OldCatalog)),
         _ if CRASH_SIGNS.iter().any(|sign| last_words.contains(sign)) => false,
         _ if last_words.contains(DAMAGED_SCRATCH) => own.any(|kind| kind == FlippedBits),
         Ended::Compute => !faults.is_empty(),

@@ -1,12 +1,20 @@
 //! Checks what happened while there was no majority, and that service returned.
 
+use std::collections::HashSet;
+
+use super::refusals::is_near;
 use super::{Promise, Verdict};
 use crate::record::*;
+
+/// The compute that ran at first, and one that replaces it because of the fault before.
+const COMPUTES_UNASKED_MAX: usize = 2;
 
 pub fn judge(events: &[Event], faults: &[Fault], verdict: &mut Verdict) {
     for fault in faults {
         if matches!(fault.kind, FaultKind::NoMajority | FaultKind::Blackout) {
             judge_outage(events, fault, verdict);
+        } else if fault.kind == FaultKind::CutFromHosts {
+            judge_cut(events, fault, verdict);
         }
     }
     let mut was_examined = false;
@@ -19,6 +27,30 @@ pub fn judge(events: &[Event], faults: &[Fault], verdict: &mut Verdict) {
     }
     let end = events.last().map_or(Span { start: 0, end: 0 }, |event| event.span);
     verdict.expect(Promise::ServiceReturns, was_examined, end, "the record ends early");
+}
+
+/// A controller that cannot reach hosts replaces no compute that serves its clients.
+fn judge_cut(events: &[Event], cut: &Fault, verdict: &mut Verdict) {
+    for event in events {
+        let Operation::Tenant { main, .. } = event.operation else { continue };
+        let (mut computes, mut allowed) = (HashSet::new(), COMPUTES_UNASKED_MAX);
+        for Event { span, operation } in events {
+            match *operation {
+                Operation::Read { branch, source: Source::Writer(compute), .. }
+                    if branch == main && cut.span.contains(*span) =>
+                {
+                    computes.insert(compute);
+                }
+                Operation::Disturbance { branch } if branch == main && is_near(cut.span, *span) => {
+                    allowed += 1
+                }
+                _ => {}
+            }
+        }
+        let (count, nodes) = (computes.len(), &cut.nodes);
+        let complaint = format_args!("branch {main} had {count} computes while {nodes:?} was cut");
+        verdict.expect(Promise::ComputesLast, count <= allowed, cut.span, complaint);
+    }
 }
 
 fn judge_outage(events: &[Event], outage: &Fault, verdict: &mut Verdict) {

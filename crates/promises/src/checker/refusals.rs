@@ -84,9 +84,10 @@ fn judge_age(
 
 /// Whether a fault of one of these kinds was in force during `span`, or shortly before.
 fn is_touched(span: Span, kinds: &[FaultKind], faults: &[Fault]) -> bool {
-    faults.iter().any(|fault| kinds.contains(&fault.kind) && is_near(span, fault))
+    faults.iter().any(|fault| kinds.contains(&fault.kind) && is_near(span, fault.span))
 }
 
-pub fn is_near(span: Span, fault: &Fault) -> bool {
-    fault.span.start < span.end && span.start < fault.span.end + micros(FAULT_LINGERS)
+/// Whether `cause` came during `span`, or shortly before.
+pub fn is_near(span: Span, cause: Span) -> bool {
+    cause.start < span.end && span.start < cause.end + micros(FAULT_LINGERS)
 }

@@ -327,3 +327,11 @@ fn an_ending_needs_a_fault_that_explains_it() {
         assert!(!is_excused(what, "PANIC:  could not write to file", flips));
     }
 }
+
+#[test]
+fn a_controller_that_is_cut_from_hosts_must_leave_their_computes_alone() {
+    let cut = [always(FaultKind::CutFromHosts)];
+    let third = |story: Story| story.read(MAIN, ON_NEW, 2).read(MAIN, Source::Writer(NEW + 1), 2);
+    third(Story::new()).breaks_under(&cut, &[ComputesLast]);
+    third(Story::new().then(Operation::Disturbance { branch: MAIN })).breaks_under(&cut, &[]);
+}

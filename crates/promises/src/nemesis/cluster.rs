@@ -10,7 +10,7 @@ use silt_base::{Error, Result};
 use tempfile::TempDir;
 
 use super::node::{Kind, Node};
-use super::{disk, network, run};
+use super::{disk, etcd, network, run};
 use crate::workload::Target;
 
 /// The acceptors of one timeline.
@@ -32,6 +32,9 @@ pub struct Layout {
     /// Do without TLS, so that the gateway hands its clients' sockets to compute hosts
     #[arg(long)]
     plaintext: bool,
+    /// Use a directory as object storage instead of S3, which can then lose its mount
+    #[arg(long)]
+    pub object_directory: bool,
 }
 
 impl Layout {
@@ -51,6 +54,7 @@ impl Layout {
 pub struct Cluster {
     pub nodes: Vec<Node>,
     pub target: Target,
+    pub layout: Layout,
     /// Whether it has a network and mounts of its own, which some faults need.
     pub is_isolated: bool,
     _root: TempDir,
@@ -79,7 +83,7 @@ impl Cluster {
         let init =
             format!("secrets init {}{}", target.secrets.display(), hosts.collect::<String>());
         run(programs.join("silt"), &init).await?;
-        configure(&mut nodes, &target);
+        configure(&mut nodes, &target, layout);
         if is_isolated {
             network::prepare(&nodes).await?;
         }
@@ -87,7 +91,7 @@ impl Cluster {
             disk::prepare(node, is_isolated)?;
             node.start()?;
         }
-        let cluster = Self { nodes, target, is_isolated, _root: root };
+        let cluster = Self { nodes, target, layout, is_isolated, _root: root };
         cluster.until_up().await?;
         Ok(cluster)
     }
@@ -96,18 +100,23 @@ impl Cluster {
         self.nodes.iter().filter(move |node| node.kind == kind)
     }
 
+    /// The nodes that are Silt's.
+    pub fn ours(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(|node| !matches!(node.kind, Kind::Objects | Kind::Etcd))
+    }
+
     pub async fn stop(self) {
         for node in &self.nodes {
             node.kill().await;
+            node.forget_the_boot();
             let _ = disk::until_unmounted(node).await;
             disk::release(node);
         }
     }
 
-    async fn until_up(&self) -> Result<()> {
+    pub async fn until_up(&self) -> Result<()> {
         let api = self.target.api()?;
-        let wanted = self.nodes.iter().filter(|it| !matches!(it.kind, Kind::Objects | Kind::Etcd));
-        let wanted = wanted.count();
+        let wanted = self.ours().count();
         for _ in 0..START_POLLS {
             let nodes = api.nodes().await.unwrap_or_default();
             if nodes.iter().filter(|node| node.state == silt_api::NodeState::Up).count() == wanted {
@@ -152,11 +161,12 @@ fn lay_out(
     nodes.collect()
 }
 
-fn configure(nodes: &mut [Node], target: &Target) {
+fn configure(nodes: &mut [Node], target: &Target, layout: Layout) {
+    let directory = join(nodes, Kind::Objects, |it| it.dir().display().to_string());
+    let object_store = if layout.object_directory { &directory } else { "s3://silt" };
     let store = join(nodes, Kind::Objects, |it| format!("http://{}:{PUBLIC_PORT}", it.address));
     let etcd = join(nodes, Kind::Etcd, |it| format!("http://{}:{PUBLIC_PORT}", it.address));
-    let peers =
-        join(nodes, Kind::Etcd, |it| format!("{}=http://{}:{PEER_PORT}", it.name, it.address));
+    let peers = etcd::peers(nodes);
     let controllers = join(nodes, Kind::Controller, |it| format!("{}:{PEER_PORT}", it.address));
     let plaintext = (!target.has_tls()).to_string();
     for node in nodes {
@@ -173,7 +183,7 @@ fn configure(nodes: &mut [Node], target: &Target) {
             ),
             role => format!(
                 "serve {} --name {name} --dir {dir} --listen {peer} --controllers {controllers} \
-                 --secrets {} --object-store s3://silt",
+                 --secrets {} --object-store {object_store}",
                 format!("{role:?}").to_lowercase(),
                 target.secrets.display()
             ),

@@ -65,6 +65,16 @@ pub fn release(node: &Node) {
     let _ = unmount(&node.disk, UnmountFlags::DETACH);
 }
 
+/// Puts an empty directory in the place of the node's, as if its volume had been unmounted.
+pub fn cover(node: &Node) -> Result<()> {
+    mount("tmpfs", node.dir(), "tmpfs", MountFlags::empty(), c"mode=755").map_err(Error::internal)
+}
+
+/// Whatever was written to the empty directory is gone.
+pub fn uncover(node: &Node) -> Result<()> {
+    unmount(node.dir(), UnmountFlags::DETACH).map_err(Error::internal)
+}
+
 /// Shrinks the disk to what is in use, which fails if the node has just written more.
 pub fn fill(node: &Node) -> Result<()> {
     let shrink = || {

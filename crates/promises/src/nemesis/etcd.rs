@@ -1,5 +1,6 @@
-//! Replaces a member of etcd, as its manual has an operator do.
+//! Replaces a member of etcd, and backs up and restores them all, as its manual has an operator do.
 
+use std::path::Path;
 use std::time::Duration;
 
 use silt_base::{Error, Result};
@@ -11,6 +12,34 @@ use super::run;
 
 const ATTEMPTS: u32 = 120;
 const PAUSE: Duration = Duration::from_millis(500);
+
+/// The value of `--initial-cluster`.
+pub fn peers(nodes: &[Node]) -> String {
+    join(nodes, Kind::Etcd, |it| format!("{}=http://{}:{PEER_PORT}", it.name, it.address))
+}
+
+/// Saves what the last member has, which has never lost its disk.
+pub async fn back_up(cluster: &Cluster, file: &Path) -> Result<()> {
+    let address = cluster.of(Kind::Etcd).last().expect("there are three").address;
+    let line = format!("--endpoints {address}:{PUBLIC_PORT} snapshot save {}", file.display());
+    run("etcdctl", &line).await.map(drop)
+}
+
+/// No member may be running.
+pub async fn restore(cluster: &Cluster, file: &Path) -> Result<()> {
+    for node @ Node { name, address, .. } in cluster.of(Kind::Etcd) {
+        node.wipe().await?;
+        let line = format!(
+            "snapshot restore {} --name {name} --data-dir {} --initial-cluster {} \
+             --initial-advertise-peer-urls http://{address}:{PEER_PORT}",
+            file.display(),
+            node.dir().display(),
+            peers(&cluster.nodes)
+        );
+        run("etcdctl", &line).await?;
+    }
+    Ok(())
+}
 
 /// Gives `node` an empty disk and a new identity. The other members may be struck just now.
 pub async fn replace(cluster: &Cluster, node: &Node) -> Result<()> {

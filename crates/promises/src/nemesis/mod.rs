@@ -1,6 +1,7 @@
 //! Runs a cluster on this machine, strikes it in rounds of overlapping faults, and records them.
 
 mod cluster;
+mod disasters;
 mod disk;
 mod drain;
 mod endings;
@@ -10,7 +11,6 @@ mod node;
 mod strike;
 
 use std::ffi::OsStr;
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -22,24 +22,27 @@ use tokio::time::sleep;
 
 use self::cluster::MEMBERS;
 pub use self::cluster::{Cluster, Layout};
+pub use self::disasters::{DISASTERS, befall};
 pub use self::endings::watch;
 use self::node::{Kind, Node};
 use self::strike::Strike;
 use crate::record::FaultKind::{self, *};
-use crate::record::{FAULTS_FILE, Recorder};
+use crate::record::Recorder;
 
-/// Dealt like cards, so that a short run meets most kinds.
+/// Dealt like cards, so that a short run meets most kinds. Others come only when they are asked for.
 #[rustfmt::skip]
-const DECK: [FaultKind; 27] = [
+const DECK: [FaultKind; 32] = [
     Kill, Kill, Kill, Kill, Pause, Pause, Pause, Slow, Partition, Partition, OneWayPartition,
     OneWayPartition, PacketLoss, EmptyDisk, EmptyDisk, OldDisk, FullDisk, FullDisk, FlippedBits,
     FlippedBits, DamagedObjects, SkewedClock, NoMajority, Blackout, Retirement, Retirement,
-    DamagedCatalog,
+    DamagedCatalog, OldDisk, UnwitnessedOldDisk, OldCatalogMember, LostMount, LostMount,
 ];
-const NEEDS_ISOLATION: [FaultKind; 4] = [Partition, OneWayPartition, PacketLoss, FullDisk];
-/// These have a round to themselves. An old disk with no witness in reach is a documented limit,
-/// and etcd would copy a damaged member to one that lags.
-const SOLITARY: [FaultKind; 4] = [NoMajority, Blackout, OldDisk, DamagedCatalog];
+const NEEDS_ISOLATION: [FaultKind; 6] =
+    [Partition, OneWayPartition, PacketLoss, CutFromHosts, FullDisk, LostMount];
+/// These have a round to themselves. Some strike many nodes, or are judged by what goes on despite
+/// them. And etcd would copy a damaged or old member to one that lags.
+const SOLITARY: [FaultKind; 6] =
+    [NoMajority, Blackout, UnwitnessedOldDisk, CutFromHosts, DamagedCatalog, OldCatalogMember];
 const OVERLAP_MAX: usize = 3;
 const CALM_MS_MAX: u64 = 4000;
 
@@ -49,15 +52,15 @@ pub async fn rage(
     wanted: &[FaultKind],
     seed: u64,
     length: Duration,
-    out: &Path,
+    recorder: &Recorder,
 ) -> Result<()> {
-    let recorder = Recorder::create(&out.join(FAULTS_FILE))?;
     let mut cards = DECK.to_vec();
     cards.retain(|kind| wanted.is_empty() || wanted.contains(kind));
-    cards.extend(wanted.iter().filter(|&&kind| kind == UnrecordedCrash));
+    cards.extend(wanted.iter().filter(|kind| !DECK.contains(kind)));
     cards.retain(|kind| cluster.is_isolated || !NEEDS_ISOLATION.contains(kind));
+    cards.retain(|&kind| cluster.layout.object_directory || kind != LostMount);
     if cards.is_empty() {
-        return Err(Error::invalid("these faults need root and nftables"));
+        return Err(Error::invalid("these faults need root and nftables, or another layout"));
     }
     let mut dealer =
         Dealer { cluster, cards, random: ChaCha8Rng::seed_from_u64(!seed), deck: Vec::new() };
@@ -122,21 +125,26 @@ impl<'a> Dealer<'a> {
         let disposable = || cluster.of(Kind::Pageserver).chain(cluster.of(Kind::Compute));
         let weighted = frail(Kind::Acceptor).chain(frail(Kind::Acceptor)).chain(disposable());
         match kind {
-            EmptyDisk | OldDisk => weighted.chain(frail(Kind::Etcd)).collect(),
-            DamagedCatalog => frail(Kind::Etcd).collect(),
+            EmptyDisk => weighted.chain(frail(Kind::Etcd)).collect(),
+            OldDisk => weighted.collect(),
+            UnwitnessedOldDisk => frail(Kind::Acceptor).collect(),
+            CutFromHosts => cluster.of(Kind::Controller).collect(),
+            DamagedCatalog | OldCatalogMember => frail(Kind::Etcd).collect(),
             Retirement => {
                 let has_spare = cluster.of(Kind::Acceptor).count() > MEMBERS.into();
                 cluster.of(Kind::Acceptor).filter(|_| has_spare).chain(disposable()).collect()
             }
             FlippedBits => weighted.chain(cluster.of(Kind::Compute)).collect(),
             UnrecordedCrash => disposable().collect(),
-            DamagedObjects => cluster.of(Kind::Objects).collect(),
+            DamagedObjects | LostMount => cluster.of(Kind::Objects).collect(),
             NoMajority => cluster.of(Kind::Acceptor).skip(1).collect(),
-            SkewedClock => {
-                let is_ours = |node: &&Node| !matches!(node.kind, Kind::Objects | Kind::Etcd);
-                cluster.nodes.iter().filter(is_ours).collect()
+            SkewedClock => cluster.ours().collect(),
+            _ => {
+                // A directory has a disk, and no server that anybody uses.
+                let is_served = !cluster.layout.object_directory || kind == FullDisk;
+                let nodes = cluster.nodes.iter().filter(|it| is_served || it.kind != Kind::Objects);
+                nodes.chain(cluster.of(Kind::Acceptor)).collect()
             }
-            _ => cluster.nodes.iter().chain(cluster.of(Kind::Acceptor)).collect(),
         }
     }
 }

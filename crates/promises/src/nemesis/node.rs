@@ -10,6 +10,10 @@ use rustix::process::{Pid, Signal, kill_process};
 use silt_base::{Context, Result};
 use tokio::process::{Child, Command};
 
+/// Where an acceptor keeps a file that outlives its process and not its machine.
+const MEMORY: &str = "/dev/shm";
+const COPY: &str = "copy";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     Objects,
@@ -103,6 +107,29 @@ impl Node {
         if let Some(mut child) = process {
             let _ = child.kill().await;
         }
+    }
+
+    /// Removes what a restart of its machine would. It must not be running.
+    pub fn forget_the_boot(&self) {
+        let place =
+            self.dir().to_string_lossy().replace(|it: char| !it.is_ascii_alphanumeric(), "-");
+        let files = fs::read_dir(MEMORY).into_iter().flatten().flatten();
+        for file in files.filter(|it| it.file_name().to_string_lossy().contains(&place)) {
+            let _ = fs::remove_file(file.path());
+        }
+    }
+
+    /// It must not be running, or be paused.
+    pub async fn keep_a_copy(&self) -> Result<()> {
+        super::disk::until_unmounted(self).await?;
+        fs::create_dir_all(self.dir())?;
+        super::disk::copy(&self.dir(), &self.disk.join(COPY)).await
+    }
+
+    /// It must not be running.
+    pub async fn go_back_to_the_copy(&self) -> Result<()> {
+        self.wipe().await?;
+        Ok(fs::rename(self.disk.join(COPY), self.dir())?)
     }
 
     /// It must not be running.

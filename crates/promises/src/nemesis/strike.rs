@@ -21,6 +21,8 @@ const HOLD_MS: std::ops::Range<u64> = 300..7000;
 const LONG_HOLD: Duration = Duration::from_secs(25);
 const LONG_HOLD_ONE_IN: u32 = 30;
 const NO_MAJORITY_HOLD: Duration = Duration::from_secs(8);
+/// Long enough for each side to give up on the other, and for clients to log in after that.
+const CUT_FROM_HOSTS_HOLD: Duration = Duration::from_secs(12);
 /// Long enough for a node to start, or to find that it cannot.
 const SETTLE: Duration = Duration::from_secs(3);
 const SIGNAL_DELIVERY: Duration = Duration::from_millis(200);
@@ -57,7 +59,12 @@ impl<'a> Strike<'a> {
             }
             FaultKind::PacketLoss => self.cut(&[Cut::Percent(5), Cut::Percent(30)]).await?,
             FaultKind::EmptyDisk => Some(self.empty_the_disk().await?),
-            FaultKind::OldDisk => Some(self.roll_the_disk_back().await?),
+            FaultKind::OldDisk | FaultKind::OldCatalogMember => {
+                Some(self.roll_the_disk_back().await?)
+            }
+            FaultKind::UnwitnessedOldDisk => Some(self.roll_back_unwitnessed().await?),
+            FaultKind::LostMount => Some(self.lose_the_mount().await?),
+            FaultKind::CutFromHosts => self.cut_from_hosts().await?,
             FaultKind::FullDisk => Some(self.fill_the_disk().await?),
             FaultKind::FlippedBits => self.flip_bits().await?,
             FaultKind::DamagedCatalog => Some(self.damage_the_catalog().await?),
@@ -65,7 +72,9 @@ impl<'a> Strike<'a> {
             FaultKind::DamagedObjects => Some(self.damage_objects().await?),
             FaultKind::SkewedClock => Some(self.skew_the_clock().await?),
             FaultKind::UnrecordedCrash => self.crash().await,
-            FaultKind::PowerLoss => return Err(Error::invalid("a process has no power to cut")),
+            FaultKind::PowerLoss | FaultKind::OldCatalog | FaultKind::LostDisks => {
+                return Err(Error::invalid("that fault is not dealt"));
+            }
         };
         let nodes = nodes.iter().map(|node| node.name.clone()).collect();
         Ok(span.map(|span| Fault { span, kind: self.kind, nodes }))
@@ -97,8 +106,18 @@ impl<'a> Strike<'a> {
         Span::since(start)
     }
 
-    async fn kill(&mut self, nodes: &[&Node], length: Option<Duration>) -> Result<Span> {
+    /// Kills them. The frail acceptor's machine may restart too. If another's did while that one's
+    /// disk is lost, an operator would have to vouch for it.
+    async fn end(&mut self, nodes: &[&Node]) {
         join_all(nodes.iter().map(|node| node.kill())).await;
+        let frail = self.cluster.of(Kind::Acceptor).next().expect("there are three");
+        if nodes.iter().any(|node| node.name == frail.name) && self.random.random() {
+            frail.forget_the_boot();
+        }
+    }
+
+    async fn kill(&mut self, nodes: &[&Node], length: Option<Duration>) -> Result<Span> {
+        self.end(nodes).await;
         let span = self.hold(length).await;
         nodes.iter().try_for_each(|node| node.start())?;
         Ok(span)
@@ -155,6 +174,23 @@ impl<'a> Strike<'a> {
         Ok(barrier.lift().await?.then_some(span))
     }
 
+    async fn cut_from_hosts(&mut self) -> Result<Option<Span>> {
+        sleep(SETTLE).await;
+        let hosts: Vec<_> = self.cluster.of(Kind::Compute).collect();
+        let cut =
+            *[Cut::Everything, Cut::CallsOut].choose(&mut self.random).expect("there are two");
+        let barrier = Barrier::raise(self.node, &hosts, cut).await?;
+        let span = self.hold(Some(CUT_FROM_HOSTS_HOLD)).await;
+        Ok(barrier.lift().await?.then_some(span))
+    }
+
+    async fn lose_the_mount(&mut self) -> Result<Span> {
+        disk::cover(self.node)?;
+        let span = self.hold(None).await;
+        disk::uncover(self.node)?;
+        Ok(span)
+    }
+
     async fn empty_the_disk(&mut self) -> Result<Span> {
         self.node.kill().await;
         self.node.wipe().await?;
@@ -168,23 +204,42 @@ impl<'a> Strike<'a> {
 
     /// The span is the time that the disk forgets.
     async fn roll_the_disk_back(&mut self) -> Result<Span> {
-        let (dir, copy) = (self.node.dir(), self.node.disk.join("copy"));
         self.node.kill().await;
-        disk::until_unmounted(self.node).await?;
-        std::fs::create_dir_all(&dir)?;
-        disk::copy(&dir, &copy).await?;
+        self.node.keep_a_copy().await?;
         self.node.start()?;
         let length = SETTLE + self.any_length();
         let span = self.hold(Some(length)).await;
-        self.node.kill().await;
-        self.node.wipe().await?;
-        std::fs::rename(copy, dir)?;
+        self.end(&[self.node]).await;
+        self.node.go_back_to_the_copy().await?;
         self.node.start()?;
         sleep(SETTLE).await;
         if self.node.kind == Kind::Etcd {
             etcd::replace(self.cluster, self.node).await?;
         }
         Ok(span)
+    }
+
+    /// With the controllers and the second acceptor down, commits reach only this acceptor and the
+    /// later ones. Then all of Silt goes down, and returns without those, and with this one's old disk.
+    async fn roll_back_unwitnessed(&mut self) -> Result<Span> {
+        let (cluster, start) = (self.cluster, now());
+        sleep(SETTLE).await;
+        let unaware =
+            cluster.of(Kind::Acceptor).skip(1).take(1).chain(cluster.of(Kind::Controller));
+        join_all(unaware.map(Node::kill)).await;
+        self.node.signal(Signal::STOP);
+        sleep(SIGNAL_DELIVERY).await;
+        self.node.keep_a_copy().await?;
+        self.node.signal(Signal::CONT);
+        sleep(SETTLE).await;
+        join_all(cluster.ours().map(Node::kill)).await;
+        self.node.forget_the_boot();
+        self.node.go_back_to_the_copy().await?;
+        let witnesses: Vec<_> = cluster.of(Kind::Acceptor).skip(2).map(|it| &it.name).collect();
+        cluster.ours().filter(|it| !witnesses.contains(&&it.name)).try_for_each(Node::start)?;
+        self.hold(Some(NO_MAJORITY_HOLD)).await;
+        cluster.ours().try_for_each(Node::start)?;
+        Ok(Span::since(start))
     }
 
     async fn fill_the_disk(&mut self) -> Result<Span> {

@@ -16,7 +16,7 @@ const REVISIT_PAUSE_MS: u64 = 1500;
 const FORKS_MAX: usize = 16;
 const COMMITS_PER_VISIT_MAX: u32 = 30;
 /// Removes the forks whose creation had an unknown outcome. No run keeps one for this long.
-const TIME_TO_LIVE_SECONDS: u64 = 1800;
+pub const TIME_TO_LIVE_SECONDS: u64 = 1800;
 
 impl Client {
     pub async fn fork_and_delete(mut self) {
@@ -89,7 +89,7 @@ impl Client {
     }
 
     /// Any other client that misses a branch must assume that it has just been deleted.
-    async fn look_for(&self, branch: &Branch) {
+    pub async fn look_for(&self, branch: &Branch) {
         let (start, look) = (now(), self.world.api.branch(&self.tenant().name, &branch.name));
         let is_found = match self.world.attempt("look for a branch", look).await {
             Ok(_) => true,

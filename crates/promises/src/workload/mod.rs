@@ -7,9 +7,11 @@ mod log;
 mod migrations;
 mod passwords;
 mod recovery;
+mod repeats;
 mod rewinds;
 mod runs;
 mod session;
+mod truncations;
 mod world;
 mod writers;
 
@@ -34,6 +36,7 @@ const TENANTS: [Shape; 3] = [
     Shape { slots: 256, shards: 1, history_seconds: 400, pause_ms: 20 },
     Shape { slots: 16, shards: 4, history_seconds: 20, pause_ms: 150 },
 ];
+const SMALLEST_TENANT: usize = 2;
 
 const RETRY_FOR: Duration = Duration::from_secs(1);
 
@@ -53,10 +56,18 @@ impl Target {
         self.url.starts_with("https:")
     }
 
+    fn token(&self) -> Result<String> {
+        Ok(std::fs::read_to_string(self.secrets.join("operator.token"))?)
+    }
+
+    fn authority(&self) -> PathBuf {
+        self.secrets.join("authority.pem")
+    }
+
     pub fn api(&self) -> Result<silt_api::Client> {
         let mut options = silt_api::ClientOptions::new(&self.url);
-        options.token = Some(std::fs::read_to_string(self.secrets.join("operator.token"))?);
-        options.ca_file = Some(self.secrets.join("authority.pem"));
+        options.token = Some(self.token()?);
+        options.ca_file = Some(self.authority());
         options.retry_for = RETRY_FOR;
         silt_api::Client::new(options)
     }
@@ -66,6 +77,7 @@ pub struct Workload {
     world: Arc<World>,
     clients: TaskTracker,
     stop: CancellationToken,
+    seeds: ChaCha8Rng,
 }
 
 impl Workload {
@@ -73,38 +85,50 @@ impl Workload {
     pub async fn start(target: &Target, seed: u64, bulk: Bulk, out: &Path) -> Result<Self> {
         let world = Arc::new(World::create(target, seed, bulk, out, &TENANTS).await?);
         world.record(now(), Operation::Begin { seed });
-        let workload = Self { world, clients: TaskTracker::new(), stop: CancellationToken::new() };
-        let mut seeds = ChaCha8Rng::seed_from_u64(seed);
+        let (stop, seeds) = (CancellationToken::new(), ChaCha8Rng::seed_from_u64(seed));
+        let mut workload = Self { world, clients: TaskTracker::new(), stop, seeds };
+        workload.resume_writing();
         for tenant in 0..TENANTS.len() {
-            let mut client = || Client {
-                world: workload.world.clone(),
-                tenant,
-                random: ChaCha8Rng::from_rng(&mut seeds),
-                stop: workload.stop.clone(),
-            };
-            for lane in (0..LANES).filter(|&lane| lane != MIGRATING_LANE) {
-                workload.clients.spawn(client().write_to_main(lane));
-            }
-            workload.clients.spawn(client().rival_main(MIGRATING_LANE));
-            workload.clients.spawn(client().maintain_main());
-            workload.clients.spawn(client().fork_and_delete());
-            workload.clients.spawn(client().run_pull_requests());
-            workload.clients.spawn(client().revisit_forks());
-            workload.clients.spawn(client().query_the_past());
-            workload.clients.spawn(client().read_pages());
-            workload.clients.spawn(client().ask_for_heads());
-            workload.clients.spawn(client().contend_for_logs());
-            workload.clients.spawn(client().reset_and_restore());
-            workload.clients.spawn(client().rotate_passwords());
+            workload.spawn(tenant, |client| client.rival_main(MIGRATING_LANE));
+            workload.spawn(tenant, Client::maintain_main);
+            workload.spawn(tenant, Client::fork_and_delete);
+            workload.spawn(tenant, Client::run_pull_requests);
+            workload.spawn(tenant, Client::query_the_past);
+            workload.spawn(tenant, Client::read_pages);
+            workload.spawn(tenant, Client::ask_for_heads);
+            workload.spawn(tenant, Client::contend_for_logs);
+            workload.spawn(tenant, Client::reset_and_restore);
+            workload.spawn(tenant, Client::rotate_passwords);
         }
+        workload.spawn(SMALLEST_TENANT, Client::repeat_requests);
+        workload.spawn(SMALLEST_TENANT, Client::truncate_often);
         Ok(workload)
     }
 
+    /// Starts the clients that write to the branches that exist. An old catalog undoes none of that.
+    pub fn resume_writing(&mut self) {
+        for tenant in 0..TENANTS.len() {
+            for lane in (0..LANES).filter(|&lane| lane != MIGRATING_LANE) {
+                self.spawn(tenant, |client| client.write_to_main(lane));
+            }
+            self.spawn(tenant, Client::revisit_forks);
+        }
+    }
+
+    fn spawn<Work>(&mut self, tenant: usize, work: impl FnOnce(Client) -> Work)
+    where
+        Work: Future<Output = ()> + Send + 'static,
+    {
+        let (world, random) = (self.world.clone(), ChaCha8Rng::from_rng(&mut self.seeds));
+        self.clients.spawn(work(Client { world, tenant, random, stop: self.stop.clone() }));
+    }
+
     /// Stops the clients and examines every branch. All faults must have ended.
-    pub async fn finish(self) {
-        self.stop.cancel();
-        self.clients.close();
-        self.clients.wait().await;
+    pub async fn finish(&mut self) {
+        std::mem::take(&mut self.stop).cancel();
+        let clients = std::mem::take(&mut self.clients);
+        clients.close();
+        clients.wait().await;
         let tenants = self.world.tenants.iter();
         join_all(tenants.map(|tenant| recovery::examine(&self.world, tenant))).await;
     }

@@ -72,7 +72,7 @@ impl Client {
         ])
     }
 
-    fn successor(
+    pub fn successor(
         &self,
         start: Time,
         made: silt_api::Branch,

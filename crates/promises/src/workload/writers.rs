@@ -51,6 +51,7 @@ impl Client {
     async fn replace_compute(&mut self, lane: usize) -> Result<()> {
         let (world, start) = (self.world.clone(), now());
         let (tenant, main) = (&world.tenants[self.tenant].name, self.tenant().main.clone());
+        world.record(start, Operation::Disturbance { branch: main.id });
         if self.random.random_ratio(2, 3) {
             let request = StartCompute { takeover: true };
             world
