@@ -182,6 +182,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A truncation of transaction status filled the host's cache with zeros](bug-truncated-status-fills-the-cache.md)
 - [A loop over two tables pinned the scratch](bug-command-ids-pin-the-scratch.md)
 - [A commit after millions of changes to catalogs discarded the compute](bug-long-commit-record.md)
+- [One damaged layer stopped a branch's garbage collection for good](bug-damage-stopped-garbage-collection.md)
 
 ### Faults of the checks
 

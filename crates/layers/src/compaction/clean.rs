@@ -2,17 +2,20 @@
 //!
 //! It takes three steps, each dearer than the last, and stops at the first that shows too little
 //! to gain: an estimate from metadata, a survey that reads the history, and the rewrite.
+//!
+//! A damaged run stays as it is. The runs on either side of it are thinned apart from each other.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
-use silt_base::{Error, Lsn, Result, Retention, planted};
+use silt_base::{Error, ErrorKind, Lsn, Result, Retention, planted};
 
 use super::cursor::{Merged, erasures_of};
 use super::gain::possible_gain;
 use super::rewrite::{Claimed, Destination, Output};
 use super::thin::{Readers, Thinned, size, thin_erasures};
 use crate::Owner;
-use crate::erasures::Erasures;
+use crate::erasures::{Erasure, Erasures};
 use crate::format::Survey;
 use crate::run::Run;
 
@@ -29,7 +32,8 @@ pub struct Cleaned {
 impl Owner {
     /// Uploads, drops what `retention` does not keep, and collects orphans.
     ///
-    /// A position that an earlier cleanup gave up stays given up, whatever `retention` says.
+    /// A position that an earlier cleanup gave up stays given up, whatever `retention` says. If a
+    /// layer is `Damaged`, this says so after it has freed what it can.
     pub async fn clean(&self, retention: &Retention) -> Result<Cleaned> {
         if !retention.points.is_sorted() {
             return Err(Error::invalid("the points of a retention are out of order"));
@@ -40,9 +44,10 @@ impl Owner {
             owner.flush_and_publish().await?;
             let stored_bytes_before = owner.stored_bytes()?;
             owner.narrow(&retention)?;
-            owner.thin_history(skips_a_point).await?;
+            let damage = owner.thin_history(skips_a_point).await?;
             owner.request_sweep();
             owner.publish().await?;
+            damage.map_or(Ok(()), Err)?;
             Ok(Cleaned { stored_bytes_before, stored_bytes_after: owner.stored_bytes()? })
         };
         self.core.shared.threads.run(work).await
@@ -65,8 +70,31 @@ impl Owner {
         })
     }
 
-    async fn thin_history(&self, skips_a_point: bool) -> Result<()> {
-        let Some(input) = self.claim_history().await? else { return Ok(()) };
+    /// Returns the first damage that it had to go round.
+    async fn thin_history(&self, skips_a_point: bool) -> Result<Option<Error>> {
+        let Some(history) = self.claim_history().await? else { return Ok(None) };
+        // All of it is tried first, since the damage may have been mended, or lie in garbage.
+        let damage = match self.thin(&history, true, skips_a_point).await {
+            Err(error) if error.kind() == ErrorKind::Damaged => error,
+            outcome => return outcome.map(|()| None),
+        };
+        self.update(|snapshot| snapshot.survey = Arc::default())?;
+        let mut failed = vec![history.runs.as_slice()];
+        while let Some(runs) = failed.pop() {
+            let sound = runs.split(|run| run.is_damaged.load(Relaxed));
+            for part in Vec::from_iter(sound.filter(|part| (1..runs.len()).contains(&part.len()))) {
+                let input = Claimed { runs: part.to_vec(), _claims: Vec::new() };
+                match self.thin(&input, false, skips_a_point).await {
+                    Err(error) if error.kind() == ErrorKind::Damaged => failed.push(part),
+                    outcome => outcome?,
+                }
+            }
+        }
+        Ok(Some(damage))
+    }
+
+    /// Rewrites `input` if that pays. `is_whole` if it is all the history, and not just a part.
+    async fn thin(&self, input: &Claimed, is_whole: bool, skips_a_point: bool) -> Result<()> {
         let (kept, last) = self.snapshot().map(|it| (it.kept.clone(), it.survey.clone()))?;
         let mut readers = Readers::new(&kept, input.span().1);
         if skips_a_point && readers.points.len() > 1 {
@@ -74,15 +102,20 @@ impl Owner {
         }
         let total: u64 = input.runs.iter().map(|run| run.raw_bytes()).sum();
         let is_worthwhile = |gain: u64| gain * GAIN_DIVISOR >= total;
-        if !is_worthwhile(possible_gain(&self.core, &input, &readers, &last).await?) {
+        if !is_worthwhile(possible_gain(&self.core, input, &readers, &last).await?) {
             return Ok(());
         }
         let erasures = Erasures::from(erasures_of(&self.core, &input.runs).await?);
-        let survey = self.survey(&input, &readers, &erasures, total).await?;
-        if !is_worthwhile(survey.garbage) {
-            return self.update(|snapshot| snapshot.survey = Arc::new(survey));
+        let mut survey = self.survey(input, &readers, &erasures, total).await?;
+        if is_worthwhile(survey.garbage) {
+            let needed = thin_erasures(&self.core, &erasures, &readers, is_whole).await;
+            self.rewrite(input, &readers, &erasures, needed).await?;
+            survey.garbage = 0;
         }
-        self.rewrite(&input, &readers, &erasures, Survey { garbage: 0, ..survey }).await
+        match is_whole {
+            true => self.update(|snapshot| snapshot.survey = Arc::new(survey)),
+            false => Ok(()),
+        }
     }
 
     /// Claims every run that begins below the horizon, waiting for merges under way.
@@ -140,11 +173,10 @@ impl Owner {
         input: &Claimed,
         readers: &Readers,
         erasures: &Erasures,
-        survey: Survey,
+        needed: Vec<Erasure>,
     ) -> Result<()> {
         let core = &self.core;
         let mut uploads = self.uploads();
-        let needed = thin_erasures(core, erasures, readers).await;
         let mut output =
             Output::new(core, &input.runs, needed, Destination::Objects(&mut uploads)).await;
         let is_garbage = |run: &Run, key| readers.all_miss(run, key, erasures);
@@ -158,10 +190,7 @@ impl Owner {
         }
         output.finish().await?;
         let (after, upto) = input.span();
-        self.update(|snapshot| {
-            if input.replace(&mut snapshot.stored, uploads.run(after, upto)) {
-                snapshot.survey = Arc::new(survey);
-            }
-        })
+        self.update(|snapshot| input.replace(&mut snapshot.stored, uploads.run(after, upto)))
+            .map(drop)
     }
 }

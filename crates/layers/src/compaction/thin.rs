@@ -166,8 +166,14 @@ pub fn size(entries: &[Entry]) -> u64 {
 }
 
 /// The erasures that may still hide something: a range's last in each span, except in the first
-/// span, where all that they hid is dropped with them unless an ancestor has it.
-pub async fn thin_erasures(core: &Core, erasures: &Erasures, readers: &Readers) -> Vec<Erasure> {
+/// span, where all that they hid is dropped with them unless an ancestor has it. That holds only if
+/// the runs are the whole history: otherwise an older one may have it too.
+pub async fn thin_erasures(
+    core: &Core,
+    erasures: &Erasures,
+    readers: &Readers,
+    is_whole: bool,
+) -> Vec<Erasure> {
     let place = |erasure: &Erasure| (erasure.range(), readers.span_of(erasure.position));
     let (mut erasures, mut kept) = (erasures.sorted().into_iter().peekable(), Vec::new());
     while let Some(erasure) = erasures.next() {
@@ -175,7 +181,7 @@ pub async fn thin_erasures(core: &Core, erasures: &Erasures, readers: &Readers) 
         let is_needed = match readers.points.get(span) {
             None => readers.has_horizon,
             Some(_) if erasures.peek().map(place) == Some(place(&erasure)) => false,
-            Some(_) => span > 0 || may_inherit(core, erasure.range()).await,
+            Some(_) => span > 0 || !is_whole || may_inherit(core, erasure.range()).await,
         };
         kept.extend(is_needed.then_some(erasure));
     }

@@ -137,6 +137,59 @@ async fn damage_in_what_was_erased_does_not_stop_cleanup() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn cleanup_goes_round_damaged_layers_and_takes_them_in_once_they_are_mended() {
+    let world = World::new().await;
+    let node = world.node_with(0, |options| options.tuning.merge_width = 100);
+    let timeline = node.root(name(1)).await;
+    let (owner, mut lost) = (node.own(&timeline).await, Vec::new());
+    for round in 0..30 {
+        let before = world.layers(name(1)).await;
+        let is_doomed = round % 10 == 9;
+        let first = if is_doomed { 100 * round } else { 0 };
+        write_pages(&timeline, first..first + 50, round.into()).await;
+        owner.upload().await.unwrap();
+        let mut new = world.layers(name(1)).await;
+        new.retain(|layer| is_doomed && !before.contains(layer));
+        for path in new.into_iter().map(|layer| layer.location) {
+            lost.push((world.objects.get(&path).await.unwrap().bytes().await.unwrap(), path));
+        }
+    }
+    for (_, path) in &lost {
+        world.objects.delete(path).await.unwrap();
+    }
+    // These hide versions in a damaged run, and in the runs before it.
+    append(&timeline, [Change::Erase(key(40)..=key(909))]).await;
+    write_pages(&timeline, 0..40, 76).await;
+    let head = write_pages(&timeline, 0..40, 77).await;
+    owner.upload().await.unwrap();
+
+    let (before, retention) =
+        (world.stored_bytes(name(1)).await, Retention { horizon: head, points: vec![] });
+    assert_eq!(owner.clean(&retention).await.unwrap_err().kind(), ErrorKind::Damaged);
+    let after = world.stored_bytes(name(1)).await;
+    assert!(after < before / 4, "{after} of {before} bytes are left");
+    let assert_right = async |mended: &[u32]| {
+        let reader = world.node().root(name(1)).await;
+        assert_pages(&reader, 0..40, 77, head).await;
+        for block in [40, 49, 909] {
+            assert_eq!(reader.get(key(block), head).await.unwrap().value, None);
+        }
+        for &round in mended {
+            assert_pages(&reader, 100 * round + 10..100 * round + 50, round.into(), head).await;
+        }
+    };
+    assert_right(&[]).await;
+
+    for (bytes, path) in lost {
+        world.objects.put(&path, bytes.into()).await.unwrap();
+    }
+    assert_right(&[9, 19, 29]).await;
+    let cleaned = owner.clean(&retention).await.unwrap();
+    assert!(cleaned.stored_bytes_after < cleaned.stored_bytes_before, "{cleaned:?}");
+    assert_right(&[9, 19, 29]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_record_that_cannot_be_replayed_harms_only_its_key() {
     let node = World::new().await.node();
     let timeline = node.root(name(1)).await;
