@@ -14,4 +14,4 @@ than five minutes is not begun again. A branch that was stuck opens, since its W
 **Tests.** `a_copy_larger_than_the_spill_disk_is_ingested_by_a_server_that_has_claimed_nothing`, and
 `layers/tests/store/large_records.rs`. Two older tests gave a draft its keys in any order, and now keep to its contract.
 
-**Cost.** Such a copy needs the owner and object storage, and begins again if either fails.
+**Cost.** Such a copy needs object storage, and begins again if that fails or the owner changes.

@@ -63,15 +63,19 @@ fn bytes(backlog: &Backlog) -> u64 {
     backlog.unflushed_bytes + backlog.spilled_bytes
 }
 
-/// The owner uploads. Any other server lets go of what the owner has uploaded.
+/// The owner uploads. Any other server lets go of what the owner has uploaded. One that cannot
+/// learn which it is spills to object storage meanwhile, so that ingest needs no controller.
 async fn relieve(resident: Arc<Resident>) {
     let timeline = resident.layers.name().timeline;
+    let mut lacks_only_the_catalog = false;
     if let Err(error) = resident.ownership.upload().await {
         tracing::debug!(%timeline, %error, "cannot upload a backlog");
-        if let Err(error) = resident.layers.refresh().await {
-            tracing::warn!(%timeline, %error, "cannot reload a manifest");
+        match resident.layers.refresh().await {
+            Ok(_) => lacks_only_the_catalog = error.is_retryable(),
+            Err(error) => tracing::warn!(%timeline, %error, "cannot reload a manifest"),
         }
     }
+    resident.layers.allow_overflow(lacks_only_the_catalog);
     drop(resident);
     tokio::time::sleep(RELIEF_PAUSE).await;
 }

@@ -12,7 +12,7 @@ use silt_objects::{Objects, classify};
 
 use super::Home;
 use super::files::SpillFile;
-use crate::format::{Directory, Extent, LayerRecord};
+use crate::format::{Directory, Extent, LayerRecord, Tenure};
 use crate::metrics::METRICS;
 
 pub struct Layer {
@@ -20,11 +20,19 @@ pub struct Layer {
     pub home: Home,
     /// The only copy, until the layer is uploaded.
     pub(super) spill: Option<SpillFile>,
+    /// Spilled to object storage, under no tenure. No manifest lists it, and any owner may delete
+    /// it as an orphan, so it is no safer than a local file.
+    pub is_overflow: bool,
 }
 
 impl Layer {
     pub fn stored(home: Home, record: LayerRecord) -> Arc<Self> {
-        Arc::new(Self { record, home, spill: None })
+        Arc::new(Self { record, home, spill: None, is_overflow: false })
+    }
+
+    pub fn overflow(home: Home, record: LayerRecord) -> Arc<Self> {
+        assert_eq!(record.tenure, Tenure::default(), "every owner must rank above it");
+        Arc::new(Self { record, home, spill: None, is_overflow: true })
     }
 
     pub fn is_spilled(&self) -> bool {

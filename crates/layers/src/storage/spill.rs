@@ -67,7 +67,8 @@ impl Spill {
                 }
                 written => {
                     let spill = Some(written.context(path.display())?);
-                    return Ok(Arc::new(Layer { record: layer.record.clone(), home, spill }));
+                    let record = layer.record.clone();
+                    return Ok(Arc::new(Layer { record, home, spill, is_overflow: false }));
                 }
             }
         }

@@ -1,8 +1,8 @@
 //! Ingests one record whose changes do not fit in memory, such as the copy of a database.
 //!
 //! Nor need they fit on the disk. They come in the order of their keys, so each layer is final when
-//! it is made, and an owner uploads it at once if the disk is short. A reader cannot, and gets the
-//! record with the owner's next manifest.
+//! it is made, and an owner uploads it at once if the disk is short. A reader gets the
+//! record with the owner's next manifest, unless it may overflow.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -58,6 +58,7 @@ impl Draft {
     ) -> Result<Self> {
         // A reader does not make the same layers again only to run out of room again.
         let oversized = core.awaits_owner(&core.snapshot());
+        let oversized = oversized.filter(|_| !core.may_overflow(&core.snapshot()));
         if oversized.is_some_and(|known| known.bytes > core.shared.spill.room_for_draft(0)) {
             return Err(core.only_for_owner(position));
         }
@@ -152,7 +153,12 @@ impl Layers {
             None => {
                 let held: u64 = self.spilled.iter().map(|layer| layer.record.bytes()).sum();
                 let needed = held + record.bytes();
-                if needed <= core.shared.spill.room_for_draft(held) && self.spill(layer).await {
+                let has_room = needed <= core.shared.spill.room_for_draft(held);
+                if !has_room && core.may_overflow(&core.snapshot()) {
+                    self.spilled.push(core.overflow(&layer).await?);
+                    return Ok(());
+                }
+                if has_room && self.spill(layer).await {
                     return Ok(());
                 }
                 let uploads = self.upload_spilled(needed).await.map_err(as_conflict)?;
@@ -182,7 +188,7 @@ impl Layers {
         core.request_upkeep();
         let mut uploads = owner.uploads();
         for layer in std::mem::take(&mut self.spilled) {
-            // A local layer that is damaged can be made again.
+            // A spilled layer that is lost can be made again.
             let read = layer.read_whole(&self.core.shared.objects).await;
             uploads.put(layer.record.clone(), read.map_err(Error::busy)?.0, false).await?;
         }

@@ -1,10 +1,15 @@
-//! Turns memtables into runs on the local disk. It never needs object storage or an owner.
+//! Turns memtables into runs on the local disk. It never needs an owner.
+//!
+//! It needs object storage only to *overflow*: a server that cannot reach the catalog can have no
+//! owner, and spills there what its disk has no room for.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use silt_base::Result;
+use tokio::runtime::Handle;
 
-use super::Core;
+use super::{Core, Snapshot};
 use crate::background::blocking;
 use crate::format::{NewLayer, RunWriter};
 use crate::memtable::Memtable;
@@ -75,8 +80,31 @@ impl Core {
 
     /// Blocks its thread.
     pub fn spill(&self, layer: NewLayer) -> Result<Arc<Layer>> {
-        let spilled = self.shared.spill.write(self.home, &layer)?;
+        let snapshot = self.snapshot();
+        let (may_overflow, is_crowding) =
+            (self.may_overflow(&snapshot), self.crowds_disk(&snapshot));
+        drop(snapshot);
+        let overflow = || Handle::current().block_on(self.overflow(&layer));
+        let spilled = match may_overflow && is_crowding {
+            true => overflow()?,
+            false => match self.shared.spill.write(self.home, &layer) {
+                Err(_) if may_overflow => overflow()?,
+                written => written?,
+            },
+        };
         self.shared.cache.keep_directory(self.home, layer.record.id, layer.directory);
         Ok(spilled)
+    }
+
+    pub(super) fn may_overflow(&self, snapshot: &Snapshot) -> bool {
+        snapshot.ownership.is_none() && self.allows_overflow.load(Relaxed)
+    }
+
+    /// Only an owner's next search for orphans deletes the object.
+    pub(super) async fn overflow(&self, new: &NewLayer) -> Result<Arc<Layer>> {
+        let layer = Layer::overflow(self.home, new.record.clone());
+        layer.put(&self.shared.objects, new.bytes.clone()).await?;
+        self.shared.cache.keep_layer(layer.record.id, new.bytes.clone()).await;
+        Ok(layer)
     }
 }

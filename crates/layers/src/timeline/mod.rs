@@ -16,6 +16,7 @@ mod tenure;
 mod upkeep;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
@@ -68,6 +69,7 @@ pub struct Core {
     pub publishing: Mutex<()>,
     /// The last record that did not fit on the local disk while this was a reader.
     oversized: parking_lot::Mutex<Option<Oversized>>,
+    allows_overflow: AtomicBool,
     freeze_chore: Chore,
     flush_chore: Chore,
     upkeep_chore: Chore,
@@ -184,6 +186,12 @@ impl Timeline {
         Ok(self.ingested())
     }
 
+    /// Says whether a reader may spill to object storage when its disk is short, rather than wait
+    /// for an owner. That is for as long as the catalog is silent.
+    pub fn allow_overflow(&self, is_allowed: bool) {
+        self.core.allows_overflow.store(is_allowed, Relaxed);
+    }
+
     pub fn backlog(&self) -> Backlog {
         self.core.backlog()
     }
@@ -237,6 +245,7 @@ impl Core {
             flushing: Mutex::default(),
             publishing: Mutex::default(),
             oversized: parking_lot::Mutex::default(),
+            allows_overflow: AtomicBool::new(false),
             freeze_chore: Chore::default(),
             flush_chore: Chore::default(),
             upkeep_chore: Chore::default(),

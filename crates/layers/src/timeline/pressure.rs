@@ -22,7 +22,7 @@ const WAIT_STEPS_MAX: usize = 400;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Backlog {
     pub unflushed_bytes: u64,
-    /// Local layers, which only an upload or a newer manifest can free.
+    /// Spilled layers, which only an upload or a newer manifest can free.
     pub spilled_bytes: u64,
     pub runs: usize,
     /// Whether ingest has to wait.
@@ -91,20 +91,26 @@ impl Core {
     }
 
     fn shortage(&self, snapshot: &Snapshot) -> Option<&'static str> {
-        let (memory, disk) = (&self.shared.unflushed, &self.shared.spill.budget);
+        let memory = &self.shared.unflushed;
         let merged_here = match snapshot.ownership {
             Some(_) => snapshot.runs().count(),
             None => snapshot.spilled.len(),
         };
         if memory.used() >= memory.limit || snapshot.frozen.len() >= FROZEN_MAX {
             Some("flushing is behind")
-        } else if disk.used() > disk.limit / 2 && self.spills_much(snapshot) {
+        } else if self.crowds_disk(snapshot) && !self.may_overflow(snapshot) {
             Some("too much of it is not uploaded")
         } else if merged_here > RUNS_MAX {
             Some("merging is behind")
         } else {
             None
         }
+    }
+
+    /// Whether it must leave the rest of the disk's share to lighter writers.
+    pub(super) fn crowds_disk(&self, snapshot: &Snapshot) -> bool {
+        let disk = &self.shared.spill.budget;
+        disk.used() > disk.limit / 2 && self.spills_much(snapshot)
     }
 
     /// Whether this is one of the few timelines that can be blamed for a full disk.

@@ -44,7 +44,9 @@ impl Core {
     /// Reacts to a layer that could not be read. Returns `Ok` if the timeline no longer needs it.
     pub async fn recover(&self, layer: &Layer, error: Error) -> Result<()> {
         match (error.kind(), self.home) {
-            (ErrorKind::Damaged, _) if layer.is_spilled() => {
+            (ErrorKind::Damaged | ErrorKind::NotFound, _)
+                if layer.is_spilled() || layer.is_overflow =>
+            {
                 if self.needs(layer) {
                     self.discard_local(&error);
                 }

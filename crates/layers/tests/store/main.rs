@@ -7,6 +7,7 @@ mod history;
 mod large_records;
 mod limits;
 mod model;
+mod overflow;
 mod ownership;
 mod reads;
 mod small_disk;

@@ -1,9 +1,10 @@
 //! Page servers that freeze, die, restart or come back after being replaced.
 
 use std::fs;
+use std::time::Duration;
 
 use silt_base::{ErrorKind, Retention};
-use silt_testkit::{Builder, Credentials, until};
+use silt_testkit::{Builder, Credentials, eventually, until};
 use silt_wire::protocol::pages::Subject;
 
 use super::support::*;
@@ -84,6 +85,35 @@ async fn a_running_compute_outlives_every_page_server_without_a_controller(build
         cluster.start_node(other).await;
     };
     assert_eq!(tokio::join!(try_version(&sessions[2]), restart).0, Ok(3));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_has_claimed_nothing_ingests_beyond_its_disk_without_a_controller() {
+    let builder = without_host_cache().embedded().arguments("--pageservers 1");
+    let builder = builder.setting("SILT_UNFLUSHED_MEMORY", "4MiB");
+    let cluster = builder.setting("SILT_SPILL_DISK", "8MiB").start().await;
+    let session = cluster.create_tenant("shop").await;
+    create_table(&session, 10).await;
+    let credentials = Credentials::of_controller(&cluster, "shop").await;
+    cluster.kill_node("controller-1").await;
+    cluster.kill_node(SERVERS[0]).await;
+    cluster.start_node(SERVERS[0]).await;
+
+    session.execute("drop table notes").await;
+    create_table(&session, 80_000).await;
+    let end = session.value("select pg_current_wal_flush_lsn()").await.parse().unwrap();
+    until("all is ingested", async || {
+        let subject = Subject { lineage: Some(credentials.lineage.clone()), shard: 0 };
+        let server = credentials.server(SERVERS[0]);
+        server.ingest(subject, end, Duration::from_secs(1)).await.is_ok_and(|it| it >= end)
+    })
+    .await;
+
+    cluster.start_node("controller-1").await;
+    let api = cluster.api().await;
+    eventually("it is uploaded", async || api.upload("shop", "main").await.ok()).await;
+    assert_eq!(stored_version(&cluster, "shop/main").await, 0);
+    cluster.silt("scrub").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
