@@ -58,9 +58,8 @@ struct Origin {
 }
 
 impl Origin {
-    async fn claim(spec: &ComputeSpec, host: &Facilities) -> Result<Self> {
-        let dialer = host.dialer.with_token(spec.token.clone()).with_spares();
-        let client = page_client(spec, host, &dialer);
+    async fn claim(spec: &ComputeSpec, host: &Facilities, dialer: &Dialer) -> Result<Self> {
+        let client = page_client(spec, host, dialer);
         let open = async |lsn| {
             let storage =
                 Arc::new(Storage::new(&host.page_caches, client.clone(), lsn, spec.is_fork));
@@ -71,7 +70,7 @@ impl Origin {
         let fork = spec.lineage.timeline.start;
         let early =
             async { Ok(OptionFuture::from(spec.is_first_writer.then(|| open(fork))).await) };
-        let election = Role::claim(spec, &dialer, &host.options, &host.wal_lanes);
+        let election = Role::claim(spec, dialer, &host.options, &host.wal_lanes);
         let ((role, lsn), early) = tokio::try_join!(election, early)?;
         let (storage, snapshot) = match early.filter(|_| lsn == fork) {
             Some(opened) => opened?,
@@ -99,13 +98,15 @@ pub struct Compute {
 
 impl Compute {
     /// Replays and copies nothing: Postgres finds WAL that ends in a shutdown checkpoint.
+    /// `dialer` bears the compute's credentials.
     pub async fn start(
         spec: &ComputeSpec,
         host: &Facilities,
+        dialer: &Dialer,
         closing: Termination,
         elected: &SetOnce<Writer>,
     ) -> Result<Arc<Self>> {
-        let Origin { role, storage, snapshot, boot } = Origin::claim(spec, host).await?;
+        let Origin { role, storage, snapshot, boot } = Origin::claim(spec, host, dialer).await?;
         role.writer().map(|writer| elected.set(writer.clone()));
         let (postmaster, endpoints) = host.spares.take(&boot.blueprint).await?;
         let (postmaster, tenant) = (Arc::new(postmaster), spec.lineage.tenant);

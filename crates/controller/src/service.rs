@@ -1,6 +1,7 @@
 //! Answers other nodes: checks who is asking, and passes each call to the part that it concerns.
 
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use futures::future::try_join_all;
 use silt_base::{
@@ -12,7 +13,7 @@ use silt_wire::protocol::control::{
     Placement, Service, Upload,
 };
 use silt_wire::protocol::pages::Routes;
-use silt_wire::{Principal, Role};
+use silt_wire::{Principal, Role, Token};
 
 use crate::Controller;
 use crate::branches::{BranchPath, Occasion};
@@ -73,6 +74,18 @@ impl Service for Controller {
         caller.require(&[Role::Acceptor, Role::PageServer, Role::Compute, Role::Controller])?;
         let row = self.rows.get(&Timeline::at(TimelineRef { tenant, id: timeline })).await?;
         Ok(row.ok_or_else(|| Error::not_found("the timeline was deleted"))?.membership)
+    }
+
+    async fn renew_credentials(&self, caller: &Principal, old: Token) -> Result<Token> {
+        caller.require(&[Role::Compute])?;
+        let secrets = &self.tokens.secrets;
+        let Principal::Compute { id, lineage, access, .. } = secrets.verify(&old)? else {
+            return Err(Error::denied("only a compute's credentials are renewed"));
+        };
+        // Dated before the read that shows the timeline alive.
+        let issued_at = SystemTime::now();
+        self.membership(caller, lineage.tenant, lineage.timeline.id).await?;
+        secrets.sign(&Principal::Compute { id, lineage, access, issued_at })
     }
 
     async fn claim_shard(

@@ -2,6 +2,7 @@
 
 mod admission;
 mod attach;
+mod credentials;
 mod displacement;
 mod line;
 mod report;
@@ -116,13 +117,20 @@ impl Host {
     /// Runs one compute from its start to its end. Nothing else starts or ends one.
     async fn tend(self: Arc<Self>, spec: ComputeSpec, entry: Arc<Entry>) {
         let began = Instant::now();
+        let dialer = self.facilities.dialer.with_token(spec.token.clone()).with_spares();
         let start = async {
             let place =
                 self.admission.admit(spec.lineage.tenant, || self.roster.lock().running()).await?;
             Ok((
                 place,
-                Compute::start(&spec, &self.facilities, entry.closing.clone(), &entry.elected)
-                    .await?,
+                Compute::start(
+                    &spec,
+                    &self.facilities,
+                    &dialer,
+                    entry.closing.clone(),
+                    &entry.elected,
+                )
+                .await?,
             ))
         };
         // A compute that has started is kept alive by its own chores, until it is ended.
@@ -133,6 +141,10 @@ impl Host {
                 tracing::info!(compute = spec.label, took = ?began.elapsed(), "started");
                 entry.announce(Ok(compute.clone()));
                 place.note_started();
+                if entry.writes.is_some() {
+                    let renewal = credentials::renew_forever(self.node.clone(), dialer, spec.token);
+                    compute.termination().spawn(renewal);
+                }
                 live(&compute, &entry, &self.facilities).await
             }
             Err(error) => {

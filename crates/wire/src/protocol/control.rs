@@ -14,7 +14,7 @@ use silt_base::{
 
 use super::pages::Routes;
 use crate::health::Symptom;
-use crate::{NodeEntry, Protocol, Role};
+use crate::{NodeEntry, Protocol, Role, Token};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
@@ -235,6 +235,10 @@ crate::service! {
         running: Vec<ComputeId>,
         ended: Vec<ComputeId>,
     ) -> Vec<ComputeAdvice>;
+
+    /// From a compute host: a compute's credentials, issued anew. Fails with `NotFound` if its
+    /// timeline was deleted.
+    fn renew_credentials(old: Token) -> Token;
 
     /// From a gateway: the admin password for the admin role, and the branch's own for any other.
     /// A read-only login has those of its position.

@@ -114,7 +114,7 @@ pub struct Dialer {
 pub(super) struct Identity {
     directory: Directory,
     tls: Option<Arc<Connectors>>,
-    token: Token,
+    token: Arc<Mutex<Token>>,
     node_token: Token,
     spares: Arc<Spares>,
     first_dials: Option<Arc<FirstDials>>,
@@ -151,15 +151,21 @@ impl Dialer {
     pub fn new(directory: Directory, secrets: &Secrets, use_tls: bool) -> Result<Self> {
         let tls = use_tls.then(|| secrets.tls_client()).transpose()?;
         let tls = tls.map(|config| Arc::new(Connectors { config, by_address: Mutex::default() }));
-        let token = secrets.token().clone();
-        let (node_token, spares) = (token.clone(), Arc::default());
+        let node_token = secrets.token().clone();
+        let (token, spares) = (Arc::new(node_token.clone().into()), Arc::default());
         let identity = Identity { directory, tls, token, node_token, spares, first_dials: None };
         Ok(Self { identity, callers: Arc::default() })
     }
 
     /// A dialer with other credentials, and so with connections of its own.
     pub fn with_token(&self, token: Token) -> Self {
+        let token = Arc::new(token.into());
         Self { identity: Identity { token, ..self.identity.clone() }, callers: Arc::default() }
+    }
+
+    /// Later connections bear `token`, also those of every dialer that shares these credentials.
+    pub fn renew_token(&self, token: Token) {
+        *self.identity.token.lock() = token;
     }
 
     /// A dialer whose first connection to each peer, for each protocol, is one of the node's spares
@@ -203,14 +209,19 @@ impl Dialer {
 }
 
 impl Identity {
+    fn token(&self) -> Token {
+        self.token.lock().clone()
+    }
+
     pub async fn dial(&self, peer: &Peer, protocol: Protocol) -> Result<Stream> {
         let (address, expected) = match peer {
             Peer::Named(name) => (self.directory.address_of(*name)?, Some(*name)),
             Peer::At(address) => (address.clone(), None),
         };
         let greeting = |sequel| {
-            let token = if sequel == Sequel::Nothing { &self.token } else { &self.node_token };
-            Greeting { version: VERSION, protocol, expected, token: token.clone(), sequel }
+            let token =
+                if sequel == Sequel::Nothing { self.token() } else { self.node_token.clone() };
+            Greeting { version: VERSION, protocol, expected, token, sequel }
         };
         if let Some(first_dials) = &self.first_dials
             && first_dials.made.lock().insert((peer.clone(), protocol))
@@ -226,7 +237,7 @@ impl Identity {
             }
             SPARES_MISSED.inc();
         }
-        let is_long = self.token.reveal().len() > GREETING_TOKEN_BYTES_MAX;
+        let is_long = self.token().reveal().len() > GREETING_TOKEN_BYTES_MAX;
         let greeting = greeting(if is_long { Sequel::Token } else { Sequel::Nothing });
         let opened = timeout(DIAL_TIMEOUT, self.open(&address, greeting)).await;
         opened.unwrap_or_else(|_| Err(connection_failed("no answer"))).context(peer)
@@ -254,7 +265,7 @@ impl Identity {
         };
         write_message(&mut stream, &greeting).await?;
         if greeting.sequel == Sequel::Token {
-            write_message(&mut stream, &self.token).await?;
+            write_message(&mut stream, &self.token()).await?;
         }
         match read_message::<Result<()>>(&mut stream).await? {
             Ok(()) => Ok(stream),

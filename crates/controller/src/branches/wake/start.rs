@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use silt_base::{Error, ErrorKind, Lineage, Result};
+use silt_base::{Error, ErrorKind, Lineage, Result, planted};
 use silt_wire::protocol::compute::{ComputeInfo, ComputeSpec};
 use silt_wire::protocol::pages::Routes;
 use silt_wire::{Access, Principal};
@@ -129,7 +129,8 @@ impl Waker {
     ) -> Result<ComputeSpec> {
         let (id, (lineage, routes)) = (compute.id, reads.await.map_err(Error::internal)??);
         let access = compute.read_only_at().map_or(Access::Write, Access::ReadAt);
-        let issued_at = SystemTime::now();
+        let hours_old = if planted::is_on("hours-pass-at-once") { 13 } else { 0 };
+        let issued_at = SystemTime::now() - Duration::from_hours(hours_old);
         let bearer = Principal::Compute { id, lineage: lineage.clone(), access, issued_at };
         let token = self.secrets.sign(&bearer)?;
         let (label, is_fork) = (branch.path.to_string(), branch.is_fork);
