@@ -72,6 +72,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
             probe,
             nodes.keep_time(&node),
             nodes.keep_in_sync(),
+            controller.rows.keep_counting_time(),
             healer.run(),
             worker.run(),
             figures

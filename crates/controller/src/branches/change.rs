@@ -21,8 +21,8 @@ use super::{BranchPath, Branches, delete_branch, put_branch, taken};
 use crate::cluster::placement;
 use crate::history::{self, Overhang};
 use crate::rows::{
-    Branch, BranchId, Change, DeletedBranch, DeletedTenant, Era, Eras, Receipt, RequestId, Row,
-    Safeguards, Tenant, TenantFacts, Timeline, TimelineRef, Transaction, Work,
+    Branch, BranchId, Change, Clock, DeletedBranch, DeletedTenant, Era, Eras, Receipt, RequestId,
+    Row, Safeguards, Tenant, TenantFacts, Timeline, TimelineRef, Transaction, Work,
 };
 
 /// How long a seal is tried that is expected to fail.
@@ -103,7 +103,7 @@ impl Branches {
                 self.fork_point(&transaction, &branch, &timeline, Some(wanted.at)).await?;
             let child = history::add_fork(&transaction, &point);
             eras.inherit(&transaction, &child, None);
-            record_restore(&transaction, branch, &child, kept.name);
+            record_restore(&transaction, self.rows.clock(), branch, &child, kept.name);
             transaction.put(&Receipt { made: Some(kept.name.into()), ..Receipt::new(request) });
             let detail = format_args!("to {}, keeping {}", point.position, kept.name);
             path.audit(request, "branch.restore").with_detail(detail).record(&transaction);
@@ -379,9 +379,15 @@ pub async fn record_rescue(
     Ok(())
 }
 
-fn record_restore(transaction: &Transaction, branch: Branch, child: &Timeline, keep_as: &str) {
+fn record_restore(
+    transaction: &Transaction,
+    clock: &Clock,
+    branch: Branch,
+    child: &Timeline,
+    keep_as: &str,
+) {
     // Or a restore would be a way to put production's latest writes where they can be purged.
-    let is_long_lived = branch.is_worth_keeping();
+    let is_long_lived = branch.is_worth_keeping(clock);
     let safeguards = Safeguards { is_protected: false, is_long_lived, ..branch.safeguards() };
     transaction.put(&Branch {
         stored_safeguards: Some(safeguards),

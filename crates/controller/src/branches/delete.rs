@@ -43,7 +43,7 @@ impl Branches {
                 request.caller.require_right_to_purge(&branch)?;
             }
             let timeline = history::row_of(&transaction, branch.timeline_ref()).await?;
-            let is_kept = !purge && branch.is_worth_keeping();
+            let is_kept = !purge && branch.is_worth_keeping(self.rows.clock());
             let purge_at = tenant.purge_time_from_now().filter(|_| is_kept);
             if purge_at.is_some() {
                 check_room_to_keep(path, &timeline)?;
@@ -82,26 +82,30 @@ impl Branches {
 
     async fn delete_unasked(&self, tenant: TenantId, name: &str, reason: Reason) -> Result<()> {
         let is_doomed = |branch: &Branch| match reason {
-            Reason::Expiry => branch.expires_at.is_some_and(|due| due <= Timestamp::now()),
-            Reason::TenantPurge => true,
+            Reason::Expiry => branch.has_expired(self.rows.clock()),
+            Reason::TenantPurge => Ok(true),
         };
         loop {
             self.finish_change(tenant, name).await?;
             let begin = self.rows.transact(|transaction| async move {
-                let branch = transaction.get(&Branch::at(tenant, name)).await?.filter(is_doomed);
-                let is_needed = branch.is_some();
+                let branch = transaction.get(&Branch::at(tenant, name)).await?;
+                if !branch.as_ref().map_or(Ok(false), is_doomed)? {
+                    return Ok(false);
+                }
                 match (branch.filter(|branch| branch.change.is_none()), reason) {
                     (Some(branch), Reason::Expiry) => {
                         let facts =
                             history::row_of(&transaction, branch.timeline_ref()).await?.tenant;
-                        let purge_at = self.purge_time(&facts, branch.is_worth_keeping()).await?;
+                        let purge_at = self
+                            .purge_time(&facts, branch.is_worth_keeping(self.rows.clock()))
+                            .await?;
                         let entry = AuditEntry::new(None, "branch.expire", name).of(&facts);
                         record_deletion(&transaction, branch, purge_at, entry);
                     }
                     (Some(branch), _) => drop(record(&transaction, branch, Change::Delete)),
                     (None, _) => {}
                 }
-                Ok(is_needed)
+                Ok(true)
             });
             if !begin.await? {
                 return Ok(());

@@ -161,6 +161,7 @@ impl Branches {
                 moment: moment.unwrap_or(created_at).max(tenant.created_at),
                 parent: Some((parent.id, parent.name)),
                 expires_at: wanted.ttl_seconds.map(|ttl| created_at + Duration::from_secs(ttl)),
+                time_to_live: wanted.ttl_seconds.map(Duration::from_secs),
                 ..new_branch(&wanted.name, &child, created_at)
             };
             branch.safeguards_mut().is_by_forks_only = request.caller.is_forks_only;
@@ -229,6 +230,7 @@ pub fn new_branch(name: &str, timeline: &Timeline, created_at: Timestamp) -> Bra
         moment: created_at,
         created_at,
         expires_at: None,
+        time_to_live: None,
         change: None,
         stored_safeguards: Some(Safeguards::default()),
         label: None,

@@ -40,12 +40,13 @@ impl Branches {
             if time_to_live.is_some() {
                 check_unprotected(path, branch, "given a time to live")?;
             }
-            if time_to_live.is_some() && branch.is_worth_keeping() {
+            if time_to_live.is_some() && branch.is_worth_keeping(self.rows.clock()) {
                 check_room_to_keep(path, &timeline)?;
             }
             // Or a time to live of a second would be a way to delete it beyond recall.
-            branch.safeguards_mut().is_long_lived = branch.is_worth_keeping();
+            branch.safeguards_mut().is_long_lived = branch.is_worth_keeping(self.rows.clock());
             branch.expires_at = time_to_live.map(|ttl| Timestamp::now() + ttl);
+            branch.time_to_live = time_to_live;
             Ok(branch.expires_at.map_or("never expires".into(), |due| format!("expires at {due}")))
         };
         self.update(path, request, "branch.set-ttl", change).await

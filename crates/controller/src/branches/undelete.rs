@@ -1,7 +1,7 @@
 //! Bringing back a deleted branch, or purging it. Whichever transaction removes its row decides.
 
 use futures::TryStreamExt;
-use silt_api::{Timestamp, UndeleteBranch, check_branch_name};
+use silt_api::{UndeleteBranch, check_branch_name};
 use silt_base::{Error, Lsn, Result, TenantId};
 
 use super::{BranchPath, Branches, put_branch, taken};
@@ -98,8 +98,18 @@ impl Branches {
 
     /// Purges a deleted branch whose time is up. It may since have come back and gone again.
     pub async fn purge_if_due(&self, tenant: TenantId, name: &str, id: BranchId) -> Result<()> {
-        let is_due = |deleted: &DeletedBranch| deleted.purge_at <= Timestamp::now();
-        self.purge_if(&DeletedBranch::at(tenant, name, id), is_due).await
+        let key = DeletedBranch::at(tenant, name, id);
+        let Some(seen) = self.rows.get(&key).await? else { return Ok(()) };
+        let Some(timeline) = self.rows.get(&Timeline::at(seen.branch.timeline_ref())).await? else {
+            return Ok(());
+        };
+        let owner = self.rows.tenant_until_purged(&timeline.tenant).await?;
+        let window = owner.map(|it| it.policy().undelete_window).unwrap_or_default();
+        let life = window.max(seen.purge_at.since(seen.deleted_at));
+        if !self.rows.clock().has_come(seen.purge_at, life)? {
+            return Ok(());
+        }
+        self.purge_if(&key, |deleted| deleted.purge_at == seen.purge_at).await
     }
 
     /// For a tenant that is being purged, and has no other branch left.
@@ -115,7 +125,7 @@ impl Branches {
     async fn purge_if(
         &self,
         key: &Key<DeletedBranch>,
-        is_doomed: fn(&DeletedBranch) -> bool,
+        is_doomed: impl Fn(&DeletedBranch) -> bool + Copy,
     ) -> Result<()> {
         let purge = self.rows.transact(|transaction| async move {
             match transaction.get(key).await?.filter(is_doomed) {

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use silt_api::{FIRST_BRANCH, Timestamp};
-use silt_base::{Lsn, TenantId, TimelineId};
+use silt_base::{Lsn, Result, TenantId, TimelineId};
 
-use super::{Key, Row, TimelineRef};
+use super::{Clock, Key, Row, TimelineRef};
 
 /// A branch that lives this long with no time to live is not a pull request's run.
 const LONG_LIFE: Duration = Duration::from_secs(3600);
@@ -52,6 +52,9 @@ pub struct Branch {
     /// Set by an undelete. Read it with [`Branch::origin_of`].
     #[serde(deserialize_with = "silt_base::appended_field")]
     pub continues: Option<Continuation>,
+    /// How far ahead `expires_at` was when it was set. Earlier versions did not record that.
+    #[serde(deserialize_with = "silt_base::appended_field")]
+    pub time_to_live: Option<Duration>,
 }
 
 /// Says that `timeline` goes on from the very end of `origin`, so every LSN of that means the same.
@@ -143,15 +146,21 @@ impl Branch {
     }
 
     /// Whether a deletion keeps it for a while.
-    pub fn is_worth_keeping(&self) -> bool {
+    pub fn is_worth_keeping(&self, clock: &Clock) -> bool {
         let Safeguards { was_protected, is_long_lived, .. } = self.safeguards();
-        let is_old = Timestamp::now().since(self.created_at) > LONG_LIFE;
+        let is_old = clock.may_be_older(self.created_at, LONG_LIFE);
         was_protected || is_long_lived || is_old && self.expires_at.is_none()
     }
 
     /// What `timeline` was called before the branch was first deleted and undeleted on it.
     pub fn origin_of(&self, timeline: TimelineId) -> TimelineId {
         self.continues.filter(|it| it.timeline == timeline).map_or(timeline, |it| it.origin)
+    }
+
+    /// Fails as [`Clock::has_come`] does.
+    pub fn has_expired(&self, clock: &Clock) -> Result<bool> {
+        let Some(due) = self.expires_at else { return Ok(false) };
+        clock.has_come(due, self.time_to_live.unwrap_or(due.since(self.created_at)))
     }
 
     pub fn timeline_ref(&self) -> TimelineRef {

@@ -5,6 +5,7 @@
 mod access;
 mod audit;
 mod branch;
+mod clock;
 mod cluster;
 mod compute;
 mod deleted;
@@ -22,6 +23,7 @@ use std::marker::PhantomData;
 pub use access::*;
 pub use audit::*;
 pub use branch::*;
+pub use clock::Clock;
 pub use cluster::*;
 pub use compute::*;
 pub use deleted::*;

@@ -10,7 +10,7 @@ use silt_base::{Error, Result};
 use silt_catalog::Catalog;
 use tokio::sync::watch;
 
-use super::{Key, Row, decode, encode};
+use super::{Clock, Key, Row, decode, encode};
 use crate::metrics::METRICS;
 
 const SCAN_PAGE: usize = 1000;
@@ -26,6 +26,7 @@ const TRUST_PATIENCE: Duration = Duration::from_secs(3);
 pub struct Rows {
     catalog: Catalog,
     trust: Arc<Trust>,
+    clock: Arc<Clock>,
     is_guarded: bool,
     is_guessing: bool,
 }
@@ -47,7 +48,7 @@ impl Rows {
     pub fn new(catalog: Catalog) -> Self {
         let verdict = watch::Sender::new(Err(Error::unavailable("it has not been checked yet")));
         let trust = Arc::new(Trust { verdict, commits: AtomicU64::new(0) });
-        Self { catalog, trust, is_guarded: true, is_guessing: false }
+        Self { catalog, trust, clock: Arc::default(), is_guarded: true, is_guessing: false }
     }
 
     /// For those who decide whether to trust the catalog.
@@ -79,6 +80,15 @@ impl Rows {
 
     pub fn commits(&self) -> u64 {
         self.trust.commits.load(Ordering::SeqCst)
+    }
+
+    /// Whatever is destroyed because time has passed must ask this.
+    pub fn clock(&self) -> &Clock {
+        &self.clock
+    }
+
+    pub(super) async fn until_trusted(&self) -> Result<()> {
+        self.catalog().await.map(drop)
     }
 
     async fn catalog(&self) -> Result<&Catalog> {
@@ -190,6 +200,10 @@ impl Rows {
     }
 
     async fn commit(&self, transaction: &silt_catalog::Transaction) -> Result<bool> {
+        // Any row may bear a time, and one from a slow clock would otherwise pass for old.
+        if self.is_guarded && !self.clock.is_on_record() {
+            self.record_clock().await?;
+        }
         let began = Instant::now();
         let outcome = transaction.commit().await;
         METRICS.catalog_commit_seconds.observe(began.elapsed().as_secs_f64());

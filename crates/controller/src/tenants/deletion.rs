@@ -183,8 +183,9 @@ impl Tenants {
         let key = &DeletedTenant::at(facts);
         let begin = self.rows.transact(|transaction| async move {
             let Some(deleted) = transaction.get(key).await? else { return Ok(false) };
-            let is_due = deleted.purge_at <= Timestamp::now();
-            if deleted.is_being_purged || !is_due {
+            let DeletedTenant { deleted_at, purge_at, .. } = deleted;
+            let life = purge_at.since(deleted_at).max(deleted.tenant.policy().undelete_window);
+            if deleted.is_being_purged || !self.rows.clock().has_come(purge_at, life)? {
                 return Ok(deleted.is_being_purged);
             }
             mark(&transaction, deleted, None);

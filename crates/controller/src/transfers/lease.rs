@@ -51,7 +51,7 @@ impl Leases {
 
     /// Fails as busy while the transfer is still being renewed.
     pub async fn expire(&self, id: TransferId) -> Result<()> {
-        self.end_if(id, |renewed| renewed + EXPIRES_AFTER <= Timestamp::now()).await
+        self.end_if(id, |renewed| renewed <= self.rows.clock().ago(EXPIRES_AFTER)).await
     }
 
     /// Marks the row first, so that no tenant can be made of an image that is being deleted.

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use silt_api::Timestamp;
-use silt_base::{ErrorKind, Lsn, Result, Retention, Shard, TenantId, TimelineId};
+use silt_base::{Lsn, Result, Retention, Shard, TenantId, TimelineId};
 use silt_log_client::archive;
 use silt_objects::Objects;
 use silt_wire::protocol::pages::Moment;
@@ -94,7 +94,7 @@ impl Cleaner {
             let head = self.history.log(timeline).head().await;
             uploaded >= self.history.or_written_off(timeline, head).await?
         };
-        let edge = Timestamp::now() - window(&self.rows, timeline).await?;
+        let edge = self.rows.clock().ago(window(&self.rows, timeline).await?);
         let horizon = self.horizon_for(timeline, uploads, edge).await?;
         let at = edge.min(uploads.advanced_at);
         let aged = (horizon > timeline.horizon).then_some(Milestone { uploaded: horizon, at });
@@ -109,9 +109,9 @@ impl Cleaner {
         })
     }
 
-    /// Keeps every position that was the head within the window. Records between two commits have
-    /// no time of their own, so they stay until the later commit, or an upload of them, is too old.
-    /// The window began at `edge`.
+    /// Keeps every position that was the head within the window. The window began at `edge`.
+    ///
+    /// Only the time of an upload proves WAL old. Those of commits come from a host's clock.
     async fn horizon_for(
         &self,
         timeline: &Timeline,
@@ -123,14 +123,9 @@ impl Cleaner {
             return Ok(timeline.horizon);
         }
         if uploads.advanced_at > edge {
-            let moment = Moment::LastCommitBy(edge.into());
-            let last_commit = match self.history.locate(timeline, moment, wanted).await {
-                Err(error) if error.kind() == ErrorKind::NotKept => timeline.horizon,
-                found => found?,
-            };
             let milestones = self.rows.get(&Milestones::at(timeline.id)).await?;
             let expired = milestones.and_then(|milestones| milestones.uploaded_by(edge));
-            wanted = last_commit.max(expired.unwrap_or_default().min(wanted));
+            wanted = expired.unwrap_or_default().min(wanted).max(timeline.horizon);
         }
         match self.computes.lowest_floor(timeline.id).await? {
             floor if floor >= wanted => Ok(wanted),

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use silt_api::Timestamp;
 use silt_base::{Error, ErrorKind, Result};
 
 use super::Running;
 use crate::metrics::METRICS;
-use crate::rows::{Lane, Row, Rows, Task};
+use crate::rows::{Key, Lane, Row, Rows, Task};
 
 const TASKS_PER_PAGE: usize = 128;
 pub const RETRY_PAUSE_MIN: Duration = Duration::from_secs(1);
@@ -52,6 +53,21 @@ pub async fn attempt<Work: Future<Output = Result<()>>>(
         Ok(failure.is_none())
     });
     METRICS.tasks_done.inc_by(attempt.await?.into());
+    Ok(())
+}
+
+/// Brings forward the tasks that were put off by a clock that was ahead.
+pub async fn recall_retries(rows: &Rows) -> Result<()> {
+    let mut tasks = rows.scan(Key::<Task>::all());
+    while let Some(task) = tasks.try_next().await? {
+        if task.failures > 0 && task.due > Timestamp::now() + 2 * RETRY_PAUSE_MAX {
+            let recall = rows.write(|transaction| {
+                transaction.delete(task.key());
+                transaction.put(&task.work.clone().now());
+            });
+            recall.await?;
+        }
+    }
     Ok(())
 }
 

@@ -114,6 +114,9 @@ impl Worker {
             if !self.nodes.is_leader() {
                 continue;
             }
+            if let Err(error) = queue::recall_retries(&self.rows).await {
+                tracing::warn!(%error, "cannot look through the tasks");
+            }
             if let Err(error) = self.delete_old_receipts().await {
                 tracing::warn!(%error, "cannot delete old receipts");
             }
@@ -126,7 +129,7 @@ impl Worker {
     }
 
     async fn delete_old_receipts(&self) -> Result<()> {
-        let edge = Timestamp::now() - RECEIPTS_KEPT_FOR;
+        let edge = self.rows.clock().ago(RECEIPTS_KEPT_FOR);
         let receipts = self.rows.scan(Key::<Receipt>::all());
         let old = receipts.try_filter(|receipt| std::future::ready(receipt.written_at < edge));
         let mut batches =

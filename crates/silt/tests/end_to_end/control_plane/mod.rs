@@ -2,6 +2,7 @@
 
 mod api;
 mod backups;
+mod clocks;
 mod crashes;
 mod fork_tokens;
 mod fuzz;

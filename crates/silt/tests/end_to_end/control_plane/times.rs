@@ -4,7 +4,7 @@ use silt_api::{At, CreateBranch, CreateTenant, RestoreBranch, Timestamp, UpdateT
 use silt_base::ErrorKind::{NotKept, Unavailable};
 use silt_base::Result;
 use silt_catalog::Catalog;
-use silt_testkit::{Cluster, Session, run};
+use silt_testkit::{Cluster, Session};
 
 use super::{Shop, assert_fails, steps};
 
@@ -52,11 +52,7 @@ impl Shop {
     async fn with_controller_ahead_by(seconds: i32) -> Self {
         let shop =
             Self::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
-        shop.cluster.kill_node(CONTROLLER).await;
-        let mut start = shop.cluster.command(&format!("node start {CONTROLLER}"));
-        start.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1");
-        start.env("FAKETIME", format!("{seconds:+}")).env("FAKETIME_DONT_FAKE_MONOTONIC", "1");
-        run(&mut start).await.success();
+        shop.set_clock(CONTROLLER, seconds.into()).await;
         shop
     }
 

@@ -1,0 +1,85 @@
+//! No wrong clock makes anything go early.
+
+use silt_api::{CreateBranch, CreateTenant};
+use silt_testkit::{Cluster, run, until};
+
+use super::Shop;
+
+const CONTROLLER: &str = "controller-1";
+const DAY: i64 = 86_400;
+
+impl Shop {
+    /// Restarts a node with a clock that is `seconds` ahead.
+    pub(super) async fn set_clock(&self, node: &str, seconds: i64) {
+        self.restart_with(node, &[("FAKETIME", &format!("{seconds:+}"))]).await;
+    }
+
+    /// Restarts a node under libfaketime.
+    async fn restart_with(&self, node: &str, environment: &[(&str, &str)]) {
+        self.cluster.kill_node(node).await;
+        let mut start = self.cluster.command(&format!("node start {node}"));
+        start.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1");
+        start.env("FAKETIME_DONT_FAKE_MONOTONIC", "1").envs(environment.iter().copied());
+        run(&mut start).await.success();
+    }
+
+    async fn fork_for(&self, name: &str, seconds: i64) {
+        let ttl_seconds = Some(seconds as u64);
+        let wanted = CreateBranch { ttl_seconds, ..CreateBranch::fork(name, "main") };
+        self.api.create_branch("shop", &wanted).await.unwrap();
+    }
+}
+
+/// Sets every kind of deadline by a clock that is `before` ahead, and then has one that is `after`
+/// ahead run the queue.
+async fn nothing_goes_early(before: i64, after: i64) {
+    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    let early = shop.write("main", 1).await;
+    shop.write("main", 2).await;
+    shop.set_clock(CONTROLLER, before).await;
+    shop.cool(&["main"]).await;
+    shop.api.upload("shop", "main").await.unwrap();
+    shop.fork_for("review", 3 * DAY).await;
+    shop.fork("slip", "main", None).await.unwrap();
+    for is_protected in [true, false] {
+        shop.api.set_protected("shop", "slip", is_protected).await.unwrap();
+    }
+    shop.api.delete_branch("shop", "slip").await.unwrap();
+    shop.api.create_tenant(&CreateTenant::named("gone")).await.unwrap();
+    shop.api.remove_tenant("gone", false).await.unwrap();
+
+    shop.set_clock(CONTROLLER, after).await;
+    // Its task is the last in the queue.
+    shop.fork_for("brief", 2).await;
+    until("a short life ends", async || shop.api.branch("shop", "brief").await.is_err()).await;
+    shop.api.cleanup("shop", "main").await.unwrap();
+    assert_eq!(shop.steps_at("main", early).await, "1");
+    assert_eq!(shop.steps("review").await, "1,2");
+    shop.api.undelete_branch("shop", "slip", &Default::default()).await.unwrap();
+    shop.api.undelete_tenant("gone", &Default::default()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_controller_whose_clock_is_ahead_destroys_nothing() {
+    nothing_goes_early(0, 8 * DAY).await;
+}
+
+#[tokio::test]
+async fn nor_does_one_whose_clock_was_behind() {
+    nothing_goes_early(-8 * DAY, 0).await;
+}
+
+#[tokio::test]
+async fn commits_that_bear_old_times_keep_their_window() {
+    let tenant = CreateTenant { history_seconds: Some(3600), ..CreateTenant::named("shop") };
+    let shop = Shop::start_with(Cluster::builder().embedded(), tenant).await;
+    // Or the count, which is younger than the window, would keep all history by itself.
+    let is_believed = ("SILT_PLANTED_BUG", "deadlines-trust-one-clock");
+    shop.restart_with(CONTROLLER, &[("FAKETIME", "+2h"), is_believed]).await;
+    let early = shop.write("main", 1).await;
+    shop.write("main", 2).await;
+    shop.cool(&["main"]).await;
+    shop.api.upload("shop", "main").await.unwrap();
+    assert!(shop.api.cleanup("shop", "main").await.unwrap().horizon < early);
+    assert_eq!(shop.steps_at("main", early).await, "1");
+}
