@@ -186,6 +186,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A commit after millions of changes to catalogs discarded the compute](bug-long-commit-record.md)
 - [One damaged layer stopped a branch's garbage collection for good](bug-damage-stopped-garbage-collection.md)
 - [A page server that had claimed nothing needed a controller to go on](bug-ingest-waited-for-a-claim.md)
+- [A half-working controller killed healthy computes](bug-half-working-controller.md)
 
 ### Faults of the checks
 

@@ -1,4 +1,7 @@
 //! Computes as the catalog knows them: stopping them, and ending their leases.
+//!
+//! Unless a compute is meant to stop, its lease ends only on its host's word, or when nobody
+//! reaches that host. Ending it kills the compute.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -6,7 +9,9 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use silt_api::Timestamp;
-use silt_base::{BootId, ComputeId, Error, ErrorKind, Lsn, NodeName, Result, TenantId, TimelineId};
+use silt_base::{
+    BootId, ComputeId, Error, ErrorKind, Lsn, NodeName, Result, TenantId, TimelineId, planted,
+};
 use silt_wire::protocol::compute::{self, ComputeInfo};
 use silt_wire::protocol::control::ComputeAdvice;
 use silt_wire::{Dialer, Role};
@@ -42,13 +47,16 @@ impl Computes {
         self.nodes.unless_down(compute.host, host.inspect(compute.id)).await
     }
 
-    /// Whether the process that the compute was given to is down, or has been followed by another.
     pub fn has_lost_host(&self, compute: &Compute) -> bool {
         let roster = self.nodes.roster();
-        roster.get(compute.host).is_none_or(|host| {
-            let has_restarted =
-                host.row.boot != compute.host_boot && host.row.booted_at > compute.created_at;
-            host.is_down() || has_restarted
+        roster.get(compute.host).is_none_or(|host| roster.is_lost(host))
+    }
+
+    /// Whether the process that the compute was given to has been followed by another. An old
+    /// heartbeat or a wrong clock can make it seem so.
+    pub fn seems_restarted(&self, compute: &Compute) -> bool {
+        self.nodes.roster().get(compute.host).is_some_and(|host| {
+            host.row.boot != compute.host_boot && host.row.booted_at > compute.created_at
         })
     }
 
@@ -71,6 +79,10 @@ impl Computes {
         let host = self.host(compute);
         match self.nodes.unless_down(compute.host, host.stop(compute.id, kill)).await {
             Err(error) if !self.nodes.roster().is_down(compute.host) => Err(error),
+            // That one can stop it cleanly.
+            Err(error) if !kill && self.nodes.is_reached_by_another_controller(compute.host) => {
+                Err(error)
+            }
             _ => self.record_gone(compute).await,
         }
     }
@@ -178,7 +190,11 @@ impl Computes {
         let recorded = self.rows.all(Compute::on(host)).await?;
         let (gone, leased): (Vec<_>, Vec<_>) =
             recorded.into_iter().partition(|compute| report.shows_gone(compute));
-        try_join_all(gone.iter().map(|compute| self.record_gone(compute))).await?;
+        let end_lease = async |compute: &Compute| {
+            let is_sure = report.ended.contains(&compute.id) || self.confirm_absent(compute).await;
+            if is_sure { self.record_gone(compute).await } else { Ok(()) }
+        };
+        try_join_all(gone.iter().map(end_lease)).await?;
 
         let tenants: HashMap<ComputeId, TenantId> =
             leased.iter().map(|compute| (compute.id, compute.timeline.tenant)).collect();
@@ -186,6 +202,16 @@ impl Computes {
         let advise =
             |id| tenants.get(id).map_or(ComputeAdvice::Stop, |tenant| advice[tenant].clone());
         Ok(running.iter().map(advise).collect())
+    }
+
+    /// A report may have waited for any time, so what it leaves out proves nothing. This asks the
+    /// host now, and has it bar a start that is still on its way.
+    async fn confirm_absent(&self, compute: &Compute) -> bool {
+        let host = self.host(compute).with_timeout(PROMPT_ANSWER);
+        let is_unknown = |error: Error| error.kind() == ErrorKind::NotFound;
+        planted::is_on("controller-trusts-its-own-view")
+            || host.inspect(compute.id).await.is_err_and(is_unknown)
+                && host.stop(compute.id, false).await.is_ok()
     }
 
     /// Asking for routes is what moves an awake tenant's shards, off a dead server or to a new one.

@@ -114,7 +114,7 @@ impl Controller {
     /// Whether clients should prefer this controller to one that is not fit.
     pub fn is_fit(&self) -> bool {
         let is_stopping = self.node.stopping().is_cancelled();
-        !is_stopping && self.node.health().is_sound() && self.nodes.roster().hears_its_share()
+        !is_stopping && self.node.health().is_sound() && self.nodes.is_well_connected()
     }
 }
 

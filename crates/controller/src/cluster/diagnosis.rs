@@ -118,7 +118,8 @@ fn own_finding(role: Role, symptom: &Symptom) -> Option<Verdict> {
 /// The nodes that most of their observers cannot reach, with the severity that most agree on.
 fn unreachable_for_most(nodes: &Nodes) -> BTreeMap<NodeName, Severity> {
     let mut complaints = BTreeMap::<NodeName, Vec<Severity>>::new();
-    for observer in nodes.values().filter(|node| node.is_prompt()) {
+    // No client's work passes over a controller's link to a host.
+    for observer in nodes.values().filter(|it| it.is_prompt() && it.row.role != Role::Controller) {
         for symptom in &observer.status.symptoms {
             if let Check::Peer(peer) = symptom.check {
                 complaints.entry(peer).or_default().push(symptom.severity());

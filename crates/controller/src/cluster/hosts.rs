@@ -32,6 +32,8 @@ const CROWDED_PERCENT: u8 = 70;
 pub struct Wishes<'a> {
     /// The one that the first client has reached.
     pub gateway: Option<NodeName>,
+    /// The one that must call the host.
+    pub controller: Option<NodeName>,
     /// Unless it is the tenant's first timeline, whose pages no other compute has read.
     pub fork_of: Option<TenantId>,
     pub avoid: &'a [NodeName],
@@ -42,9 +44,10 @@ pub struct Wishes<'a> {
 pub fn host<'a>(roster: &'a Roster, wishes: Wishes) -> Result<&'a Known> {
     let mut hosts = fittest(roster, wishes.avoid)?;
     let gateway = wishes.gateway.and_then(|gateway| roster.get(gateway));
-    let is_in_reach = |host: &&Known| gateway.is_none_or(|gateway| !gateway.misses(host));
-    if hosts.iter().any(is_in_reach) {
-        hosts.retain(is_in_reach);
+    for caller in gateway.into_iter().chain(wishes.controller.and_then(|it| roster.get(it))) {
+        if hosts.iter().any(|host| !caller.misses(host)) {
+            hosts.retain(|host| !caller.misses(host));
+        }
     }
     let is_crowded = |node: &Known| {
         node.status.busy_percent >= CROWDED_PERCENT && node.is_overworked_among(&hosts)
@@ -182,7 +185,8 @@ mod tests {
             });
         }
         let tenant = TenantId::generate();
-        let wishes = Wishes { fork_of: Some(tenant), gateway: Some(name("gate-a")), avoid: &[] };
+        let wishes =
+            Wishes { fork_of: Some(tenant), gateway: Some(name("gate-a")), ..Wishes::default() };
         let mut placed = Vec::from_iter((0..20).map(|_| {
             let chosen = chosen(&roster, wishes);
             roster.count_placed(chosen);

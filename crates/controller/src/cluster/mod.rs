@@ -1,6 +1,6 @@
 //! The nodes, and what is placed on them.
 //!
-//! [`roster`], `diagnosis`, [`placement`], [`hosts`] and `balance` decide and do no I/O. The rest
+//! [`roster`], `diagnosis`, `reach`, [`placement`], [`hosts`] and `balance` decide and do no I/O. The rest
 //! act on what they decide.
 
 mod balance;
@@ -11,6 +11,7 @@ mod marks;
 mod memberships;
 mod nodes;
 pub mod placement;
+mod reach;
 pub mod roster;
 mod shards;
 mod wal_search;

@@ -46,6 +46,21 @@ impl Nodes {
         self.roster.lock()
     }
 
+    pub fn me(&self) -> NodeName {
+        self.me
+    }
+
+    /// Whether this controller hears and reaches its share of the nodes.
+    pub fn is_well_connected(&self) -> bool {
+        let roster = self.roster();
+        roster.hears_its_share()
+            && !roster.get(self.me).is_some_and(|me| roster.reaches_fewer_hosts(me))
+    }
+
+    pub fn is_reached_by_another_controller(&self, host: NodeName) -> bool {
+        self.roster().is_reached_by_another_controller(self.me, host)
+    }
+
     pub fn is_leader(&self) -> bool {
         self.roster().is_leader(self.me)
     }

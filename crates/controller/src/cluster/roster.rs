@@ -164,14 +164,16 @@ impl Roster {
 
     /// Whether `me` should do the background work. Two may think so for a while, which is safe.
     pub fn is_leader(&self, me: NodeName) -> bool {
-        let most_heard = self.most_heard_by_a_controller();
-        let fit = |node: &&Known| {
-            node.health == Health::Up
-                && !node.row.is_draining
-                && 2 * nodes_heard(node) >= most_heard
-        };
-        let is_taken_out = self.get(me).is_some_and(|node| node.verdict().is_some());
+        let fit = |node: &&Known| self.may_lead(node) && !self.reaches_fewer_hosts(node);
+        let is_taken_out =
+            self.get(me).is_some_and(|it| it.verdict().is_some() || self.reaches_fewer_hosts(it));
         !is_taken_out && self.of(Role::Controller).filter(fit).all(|node| node.row.name >= me)
+    }
+
+    pub(super) fn may_lead(&self, controller: &Known) -> bool {
+        controller.health == Health::Up
+            && !controller.row.is_draining
+            && 2 * nodes_heard(controller) >= self.most_heard_by_a_controller()
     }
 
     /// How many nodes send this controller heartbeats.

@@ -3,6 +3,7 @@
 
 mod damaged_member;
 mod fixture;
+mod half_working;
 mod interruptions;
 mod object_storage;
 mod old_catalog;

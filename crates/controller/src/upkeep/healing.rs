@@ -81,15 +81,16 @@ impl Healer {
     }
 
     /// Returns whether the node may still hold something that should leave it.
-    async fn heal(&self, node: &Known) -> Result<bool> {
+    pub(crate) async fn heal(&self, node: &Known) -> Result<bool> {
         let (name, is_draining) = (node.row.name, node.row.is_draining);
         let is_surely_down = node.is_down() && !self.nodes.roster().may_be_cut_off();
+        let is_gone = node.health == Health::Gone && self.nodes.roster().is_lost(node);
         match node.row.role {
             Role::Acceptor => return self.replace_members(node).await,
             Role::PageServer if is_draining || is_surely_down => self.move_shards(name).await?,
             // Its sessions would hang until it recovers. Ended, they come back on another host.
             Role::Compute if node.is_broken() => self.stop_computes(name, true).await?,
-            Role::Compute if node.health == Health::Gone => self.stop_computes(name, false).await?,
+            Role::Compute if is_gone => self.stop_computes(name, false).await?,
             Role::Compute if is_draining => self.drain_host(name).await?,
             _ => return Ok(node.is_down()),
         }

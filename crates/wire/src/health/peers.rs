@@ -29,6 +29,7 @@ pub(crate) async fn answer(incoming: Incoming) {
 }
 
 /// Keeps a ping going to each node that controllers list, of the roles that this one depends on.
+/// A controller pings compute hosts, to show whether it can start and stop computes.
 pub(crate) struct Pings {
     role: Role,
     health: Health,
@@ -44,7 +45,10 @@ impl Pings {
     }
 
     pub fn learn(&mut self, controller: usize, nodes: impl Iterator<Item = (NodeName, Role)>) {
-        let needed = nodes.filter(|(_, role)| self.role.depends_on().contains(role));
+        let needed = nodes.filter(|(_, role)| {
+            self.role.depends_on().contains(role)
+                || (self.role, *role) == (Role::Controller, Role::Compute)
+        });
         self.listed.insert(controller, needed.collect());
         let wanted = BTreeSet::from_iter(self.listed.values().flatten().copied());
         self.running.retain(|peer, _| wanted.contains(peer));

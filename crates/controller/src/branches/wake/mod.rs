@@ -114,6 +114,7 @@ impl Waker {
             let compute = slot.and_then(|slot| slot.current).filter(|compute| {
                 tenant.check_room_to_write(branch.is_production()).is_ok()
                     && !self.computes.has_lost_host(compute)
+                    && !self.computes.seems_restarted(compute)
             });
             Ok(Lookup {
                 password: self.logins.password(&branch, &login.role, login.at)?,
@@ -135,7 +136,7 @@ impl Waker {
             Occasion::Start(_) | Occasion::Takeover(_) => None,
         };
         loop {
-            let wishes = Wishes { gateway, fork_of: None, avoid: &avoid };
+            let wishes = Wishes { gateway, avoid: &avoid, ..Wishes::default() };
             let (Reserved { compute, fresh }, is_fork) =
                 self.reserve(path, occasion, wishes).await?;
             let is_fresh = fresh.is_some();
@@ -301,7 +302,8 @@ impl Waker {
     fn place(&self, timeline: &Timeline, wishes: Wishes<'_>) -> Result<Compute> {
         let mut roster = self.nodes.roster();
         let fork_of = timeline.parent.map(|_| timeline.tenant.id);
-        let host = &hosts::host(&roster, Wishes { fork_of, ..wishes })?.row;
+        let controller = Some(self.nodes.me());
+        let host = &hosts::host(&roster, Wishes { fork_of, controller, ..wishes })?.row;
         let compute = Compute {
             id: ComputeId::generate(),
             host: host.name,

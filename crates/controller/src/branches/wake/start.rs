@@ -63,10 +63,16 @@ impl Waker {
             Ok(info) => return Ok(Attempt::Running(info)),
             Err(error) => error,
         };
-        // A host that misses one call may be serving clients, so it is given until it is down.
-        if self.computes.has_lost_host(compute) {
+        if self.nodes.roster().get(compute.host).is_none() {
+            self.nodes.sync().await?;
+        }
+        // A host that misses one call may be serving clients, so it is given until it is lost.
+        let is_unknown = error.kind() == ErrorKind::NotFound;
+        if self.computes.has_lost_host(compute)
+            || is_unknown && self.computes.seems_restarted(compute)
+        {
             self.computes.record_gone(compute).await?;
-        } else if error.kind() == ErrorKind::NotFound {
+        } else if is_unknown {
             return self.join(branch, compute).await;
         } else {
             tokio::time::sleep(PAUSE).await;
@@ -108,7 +114,10 @@ impl Waker {
             Err(error) => error,
         };
         let host_answers = self.computes.kill(compute).await.is_ok();
-        self.computes.record_gone(compute).await?;
+        // Another controller may have joined this start, and succeeded.
+        if host_answers || !self.nodes.is_reached_by_another_controller(compute.host) {
+            self.computes.record_gone(compute).await?;
+        }
         Ok(match error.kind() {
             _ if !host_answers => Attempt::Elsewhere(error),
             ErrorKind::Busy => Attempt::Elsewhere(error),
