@@ -130,6 +130,9 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [`silt diff` called different schemas the same](bug-diff-missed-differences.md)
 - [An upgrade made a page of a fork's BRIN index unreadable](bug-upgrade-and-copied-brin-map.md)
 - [A late page from a dropped LSN stayed in the host's cache](bug-late-page-from-a-dropped-lsn.md)
+- [A time showed commits that a wrong clock had dated before it](bug-time-came-twice.md)
+- [A slow controller made a time show old data](bug-era-ended-early.md)
+- [Times that 0.1's restores left behind were served](bug-old-restores-forgotten.md)
 
 ### Wrong answers
 

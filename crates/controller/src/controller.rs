@@ -11,7 +11,7 @@ use crate::Options;
 use crate::admission::Admission;
 use crate::audit_log::AuditLog;
 use crate::branches::{Branches, Logins, Waker};
-use crate::cluster::{Marks, Memberships, Nodes, Shards, WalSearch};
+use crate::cluster::{Clocks, Marks, Memberships, Nodes, Shards, WalSearch};
 use crate::computes::Computes;
 use crate::foundation::{Foundation, Witness};
 use crate::history::History;
@@ -136,9 +136,17 @@ impl Shared {
             acceptors.clone(),
             search.clone(),
         ));
-        let history =
-            Arc::new(History::new(rows.clone(), shards.clone(), acceptors, servers, search));
-        let computes = Arc::new(Computes::new(rows.clone(), nodes.clone(), shards.clone(), dialer));
+        let clocks = Arc::new(Clocks::new(rows.clone(), nodes.clone(), dialer.clone()));
+        let history = Arc::new(History::new(
+            rows.clone(),
+            shards.clone(),
+            clocks.clone(),
+            acceptors,
+            servers,
+            search,
+        ));
+        let computes =
+            Arc::new(Computes::new(rows.clone(), nodes.clone(), shards.clone(), clocks, dialer));
         let branches =
             Arc::new(Branches::new(rows.clone(), nodes.clone(), history.clone(), computes.clone()));
         Self {

@@ -73,6 +73,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
             nodes.keep_time(&node),
             nodes.keep_in_sync(),
             controller.rows.keep_counting_time(),
+            controller.history.clocks.keep_comparing(),
             healer.run(),
             worker.run(),
             figures

@@ -243,10 +243,11 @@ impl Branches {
                 let mut branch = Branch { timeline, forked_at, change: None, ..branch };
                 let new = history::row_of(transaction, branch.timeline_ref()).await?;
                 // The old WAL is sealed by now, so the era covers all of its commits.
+                let now = Box::pin(self.history.clocks.not_before_now()).await?;
                 let ended = match keep_as {
                     Some(name) => {
                         let keeper = self.keep_old_state(transaction, &old, &name, end).await?;
-                        Era::kept_by(&keeper, &old, new.start)
+                        Era::kept_by(&keeper, &old, new.start, now)
                     }
                     None => {
                         let is_kept = branch.safeguards().was_protected;
@@ -254,9 +255,9 @@ impl Branches {
                         let former =
                             Branch { id: BranchId::generate(), salt: rand::random(), ..former };
                         self.keep_or_drop(transaction, former, &mut old, end, purge_at).await?;
-                        branch.moment = Timestamp::now();
+                        branch.moment = now;
                         let began = overhang.since.unwrap_or(branch.created_at);
-                        Eras::of(transaction, old.id).await?.dropped_by_reset(began)
+                        Eras::of(transaction, old.id).await?.dropped_by_reset(began, now)
                     }
                 };
                 let overhang = ended.overhang(overhang.until);
@@ -269,7 +270,8 @@ impl Branches {
                 let point = self.history.kept_point(transaction, &old, end).await?;
                 let new = history::add_fork(transaction, &point);
                 let eras = Eras::of(transaction, old.id).await?;
-                eras.inherit(transaction, &new, Some(Era::lost_after(end)));
+                let now = Box::pin(self.history.clocks.not_before_now()).await?;
+                eras.inherit(transaction, &new, Some(Era::lost_after(end, now)));
                 put_branch(transaction, &Branch { timeline: new.id, change: None, ..branch });
             }
             change => {

@@ -151,16 +151,24 @@ impl Branches {
             let (point, eras) =
                 Box::pin(self.fork_point(&transaction, &parent, &timeline, wanted.at)).await?;
             let moment = self.history.moment(&point, wanted.at).await;
-            let created_at = Timestamp::now();
+            let (clocks, now) = (&self.history.clocks, Timestamp::now());
+            // A reset drops the times from here on, so this must not be too late.
+            let created_at = now.min(clocks.correction().unwrap_or(now));
             // A fork of the past leaves out what its parent has done since.
-            let left_out = wanted.at.map(|_| Era::kept_by(&parent, &timeline, point.position));
+            let left_out = match wanted.at {
+                Some(_) => {
+                    let until = Box::pin(clocks.not_before_now()).await?;
+                    Some(Era::kept_by(&parent, &timeline, point.position, until))
+                }
+                None => None,
+            };
             let child = history::add_fork(&transaction, &point);
             eras.inherit(&transaction, &child, left_out);
             let mut branch = Branch {
                 label: wanted.label.clone(),
                 moment: moment.unwrap_or(created_at).max(tenant.created_at),
                 parent: Some((parent.id, parent.name)),
-                expires_at: wanted.ttl_seconds.map(|ttl| created_at + Duration::from_secs(ttl)),
+                expires_at: wanted.ttl_seconds.map(|ttl| now + Duration::from_secs(ttl)),
                 time_to_live: wanted.ttl_seconds.map(Duration::from_secs),
                 ..new_branch(&wanted.name, &child, created_at)
             };

@@ -1,9 +1,10 @@
 //! The nodes, and what is placed on them.
 //!
-//! [`roster`], `diagnosis`, `reach`, [`placement`], [`hosts`] and `balance` decide and do no I/O. The rest
-//! act on what they decide.
+//! [`roster`], `diagnosis`, `reach`, [`placement`], [`hosts`], `balance` and `skew` decide and do no
+//! I/O. The rest act on what they decide.
 
 mod balance;
+mod clocks;
 mod diagnosis;
 pub mod hosts;
 mod known;
@@ -14,8 +15,10 @@ pub mod placement;
 mod reach;
 pub mod roster;
 mod shards;
+mod skew;
 mod wal_search;
 
+pub use clocks::Clocks;
 pub use marks::Marks;
 pub use memberships::{Memberships, set_membership};
 pub use nodes::Nodes;

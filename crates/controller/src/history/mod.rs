@@ -22,7 +22,7 @@ use silt_page_client::{PageClient, Servers};
 use silt_wire::protocol::pages::Moment;
 pub use times::{Overhang, window};
 
-use crate::cluster::{Shards, WalSearch};
+use crate::cluster::{Clocks, Shards, WalSearch};
 use crate::rows::{Holder, Pin, Row, Rows, Timeline, TimelineRef, Transaction, Uploads, WriteOff};
 
 /// How long to wait for a majority of acceptors. Longer than settling a log takes.
@@ -62,6 +62,7 @@ impl Point {
 pub struct History {
     rows: Rows,
     shards: Arc<Shards>,
+    pub clocks: Arc<Clocks>,
     acceptors: Acceptors,
     servers: Servers,
     pub search: Arc<WalSearch>,
@@ -73,11 +74,20 @@ impl History {
     pub fn new(
         rows: Rows,
         shards: Arc<Shards>,
+        clocks: Arc<Clocks>,
         acceptors: Acceptors,
         servers: Servers,
         search: Arc<WalSearch>,
     ) -> Self {
-        Self { rows, shards, acceptors, servers, search, forks: Cache::new(FORKS_REMEMBERED) }
+        Self {
+            rows,
+            shards,
+            clocks,
+            acceptors,
+            servers,
+            search,
+            forks: Cache::new(FORKS_REMEMBERED),
+        }
     }
 
     pub fn log(&self, timeline: &Timeline) -> Log {

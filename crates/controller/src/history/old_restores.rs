@@ -25,10 +25,10 @@ impl History {
         time: Timestamp,
         found: &Point,
     ) -> Result<()> {
-        // A commit after the last of 0.1's fork points shows that `time` is after that fork.
+        // A commit on a later timeline shows that `time` is after all that 0.1 did. The lineage need
+        // not have the timeline that 0.1 restored to: a fork passes over one with no WAL of its own.
         let ancestry = self.ancestry_down_to(timeline, found.position).await?;
-        let forks = ancestry.timelines().split_last().map_or(&[][..], |(_, forks)| forks);
-        if forks.iter().all(|fork| fork.created_at.is_some()) {
+        if ancestry.timelines().iter().all(|timeline| timeline.created_at.is_some()) {
             return Ok(());
         }
         let refuse = |whereabouts: &str| {
@@ -78,7 +78,7 @@ impl History {
     }
 
     /// Whether a restore of `branch` whose keeper has gone may have come after `time`. It came
-    /// after the last commit that it left, and before the next one in the present history.
+    /// after the last commit that it left, and before both the upgrade and the present history's next.
     async fn was_left_unkept(
         &self,
         branch: &Branch,
@@ -106,7 +106,9 @@ impl History {
                 continue;
             }
             let head = self.log(timeline).head().await?;
-            if time <= last || self.has_commit_after(timeline, time, head).await? {
+            if time <= last.max(self.rows.clock().first_reading())
+                || self.has_commit_after(timeline, time, head).await?
+            {
                 return Ok(true);
             }
         }
@@ -124,19 +126,13 @@ fn line_at<'a>(branch: &'a Branch, all: &'a [Branch], time: Timestamp) -> Vec<&'
     std::iter::successors(Some(branch), parent).take(all.len().max(1)).collect()
 }
 
-/// The branches that restores after `time` may have left with the history of `branch`. If it is
-/// such a keeper itself, later restores took nothing from it.
+/// The branches that restores after `time` may have left with the history of `branch`.
 fn keepers<'a>(
     branch: &'a Branch,
     all: &'a [Branch],
     time: Timestamp,
 ) -> impl Iterator<Item = &'a Branch> {
-    let is_keeper = all.iter().any(|it| is_copy(it, branch) && it.created_at < branch.created_at);
-    let until =
-        if is_keeper && time < branch.created_at { branch.created_at } else { Timestamp::MAX };
-    all.iter().filter(move |it| {
-        it.id != branch.id && is_copy(it, branch) && time < it.created_at && it.created_at < until
-    })
+    all.iter().filter(move |it| it.id != branch.id && is_copy(it, branch) && time < it.created_at)
 }
 
 fn is_copy(one: &Branch, other: &Branch) -> bool {

@@ -28,16 +28,45 @@ pub struct Overhang {
 }
 
 impl History {
-    /// Like [`History::resolve`], for a time.
+    /// Like [`History::resolve`], for a time. If clocks disagreed about it, it must mean the same
+    /// point by all of them.
     pub(super) async fn point_at(
         &self,
         transaction: &Transaction,
         timeline: &Timeline,
         time: Timestamp,
     ) -> Result<Point> {
-        if time > Timestamp::now() + CLOCK_SLACK {
+        if time > self.clocks.not_before_now().await? + CLOCK_SLACK {
             return Err(Error::invalid(format_args!("{time} is in the future")));
         }
+        let dated = |time| Box::pin(self.point_dated(transaction, timeline, time));
+        let point = dated(time).await?;
+        // Only now, so that the clocks are compared after every commit that was searched.
+        for bound in Box::pin(self.clocks.bounds(timeline.tenant.id, time)).await? {
+            match dated(bound).await {
+                Ok(other) if other.position == point.position => {}
+                Err(error) if !matches!(error.kind(), ErrorKind::NotKept | ErrorKind::Invalid) => {
+                    return Err(error);
+                }
+                _ => {
+                    return Err(Error::invalid(format_args!(
+                        "{time} is ambiguous, since a clock was wrong and it may stand for {bound}; \
+                         give an LSN, such as {}, where the commits' own times put it",
+                        point.position
+                    )));
+                }
+            }
+        }
+        Ok(point)
+    }
+
+    /// The point that `time` means if commits and eras are dated rightly.
+    async fn point_dated(
+        &self,
+        transaction: &Transaction,
+        timeline: &Timeline,
+        time: Timestamp,
+    ) -> Result<Point> {
         let commit = match Eras::of(transaction, timeline.id).await?.around(time) {
             None => self.commit_by(timeline, time).await?,
             Some(era) => match self.shared_commit_by(timeline, era, time).await? {

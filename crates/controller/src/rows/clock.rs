@@ -130,6 +130,12 @@ impl Clock {
         })
     }
 
+    /// When the count began. Silt 0.1 kept none.
+    pub fn first_reading(&self) -> Timestamp {
+        let first = self.latest.lock().as_ref().and_then(|latest| latest.record.earliest_since(0));
+        first.map_or(Timestamp::MAX, |first| Timestamp(first.max(0) as u64))
+    }
+
     /// Whatever was stamped at or before the result is at least `age` old, whichever clock is wrong.
     pub fn ago(&self, age: Duration) -> Timestamp {
         if age.is_zero() {

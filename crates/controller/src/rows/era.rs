@@ -25,6 +25,7 @@ pub struct Eras {
 pub struct Era {
     /// `None` if it began when the era before it ended.
     pub since: Option<Timestamp>,
+    /// Not before it really ended, even if the controller's clock was behind.
     pub until: Timestamp,
     /// How far the lineage has that timeline's WAL. Never beyond the lineage's own start.
     pub shared_through: Option<Lsn>,
@@ -40,20 +41,25 @@ pub struct Keeper {
 }
 
 impl Era {
-    /// Ends now. `branch` keeps what `timeline` has after `shared_through`.
-    pub fn kept_by(branch: &Branch, timeline: &Timeline, shared_through: Lsn) -> Self {
+    /// `branch` keeps what `timeline` has after `shared_through`.
+    pub fn kept_by(
+        branch: &Branch,
+        timeline: &Timeline,
+        shared_through: Lsn,
+        until: Timestamp,
+    ) -> Self {
         let (id, name) = (branch.id, branch.name.clone());
         Self {
             since: None,
-            until: Timestamp::now(),
+            until,
             shared_through: Some(shared_through),
             keeper: Some(Keeper { timeline: timeline.reference(), id, name }),
         }
     }
 
-    /// Ends now, with a rescue. Nobody knows what was committed after `end`.
-    pub fn lost_after(end: Lsn) -> Self {
-        Self { since: None, until: Timestamp::now(), shared_through: Some(end), keeper: None }
+    /// Ends with a rescue. Nobody knows what was committed after `end`.
+    pub fn lost_after(end: Lsn, until: Timestamp) -> Self {
+        Self { since: None, until, shared_through: Some(end), keeper: None }
     }
 
     /// The era that follows this one if its commits bear times up to `until`. None of it is shared.
@@ -84,9 +90,8 @@ impl Eras {
 
     /// What a reset drops of a branch made at `began`: all since then, and whatever its earlier
     /// resets and restores refused around that stretch.
-    pub fn dropped_by_reset(&self, began: Timestamp) -> Era {
-        let mut dropped =
-            Era { since: Some(began), until: Timestamp::now(), shared_through: None, keeper: None };
+    pub fn dropped_by_reset(&self, began: Timestamp, until: Timestamp) -> Era {
+        let mut dropped = Era { since: Some(began), until, shared_through: None, keeper: None };
         for era in self.eras.iter().filter(|era| era.until > began) {
             dropped.since = era.since.into_iter().chain(dropped.since).min();
             dropped.until = dropped.until.max(era.until);

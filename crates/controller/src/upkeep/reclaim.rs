@@ -21,7 +21,7 @@ use crate::cluster::{Shards, set_owners};
 use crate::computes::Computes;
 use crate::history::{self, History};
 use crate::rows::{
-    Eras, Owners, PurgedTenant, Row, Rows, Timeline, TimelineRef, Uploads, Work, WriteOff,
+    Doubts, Eras, Owners, PurgedTenant, Row, Rows, Timeline, TimelineRef, Uploads, Work, WriteOff,
 };
 
 /// A merge or a cleanup under way may upload a layer after the sweep, before it finds its input gone.
@@ -88,6 +88,7 @@ impl Reclaimer {
         }
         let remove = self.rows.transact(|transaction| async move {
             set_owners(&transaction, transaction.get(&Owners::at(id)).await?.as_ref(), None);
+            transaction.delete(Doubts::at(Some(id)));
             Ok(())
         });
         remove.await

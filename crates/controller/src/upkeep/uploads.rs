@@ -163,7 +163,8 @@ impl Uploader {
             let furthest = &mut uploads.shards[usize::from(shard.number)];
             if uploaded > *furthest {
                 *furthest = uploaded;
-                uploads.advanced_at = Timestamp::now();
+                uploads.advanced_at =
+                    Timestamp::now().max(self.history.clocks.correction().unwrap_or_default());
                 transaction.put(&uploads);
                 let window = window(&self.rows, &timeline).await?;
                 self.pace.plan(&transaction, reference, &uploads, timeline.start, window).await?;

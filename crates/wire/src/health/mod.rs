@@ -18,6 +18,7 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 pub use self::disk::probe_disk;
+pub use self::peers::read_clock;
 use self::tracker::Tracker;
 pub use self::tracker::{Check, Severity, Symptom};
 

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
-use silt_base::NodeName;
+use silt_base::{NodeName, Result};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Check, Health};
@@ -25,7 +25,22 @@ pub(crate) fn is_ping(incoming: &Incoming) -> bool {
 }
 
 pub(crate) async fn answer(incoming: Incoming) {
-    calls::serve(incoming.stream, |(), reply| reply.with(async { Ok(()) })).await;
+    let clock = || SystemTime::now().max(UNIX_EPOCH);
+    calls::serve(incoming.stream, |(), reply| reply.with(async move { Ok(clock()) })).await;
+}
+
+/// What a node's wall clock read at some moment during this call.
+pub async fn read_clock(
+    dialer: &Dialer,
+    node: NodeName,
+    role: Role,
+    timeout: Duration,
+) -> Result<SystemTime> {
+    dialer
+        .caller(node, Protocol { role, number: PROTOCOL_NUMBER })
+        .with_timeout(timeout)
+        .call(&())
+        .await
 }
 
 /// Keeps a ping going to each node that controllers list, of the roles that this one depends on.
@@ -67,7 +82,7 @@ impl Pings {
             let kept = proven.lock().take().filter(|(_, pings)| *pings < PINGS_PER_CONNECTION);
             let ((caller, pings), proven) = (kept.unwrap_or_else(connect), proven.clone());
             async move {
-                caller.with_timeout(PING_TIMEOUT).call::<()>(&()).await?;
+                caller.with_timeout(PING_TIMEOUT).call::<SystemTime>(&()).await?;
                 *proven.lock() = Some((caller, pings + 1));
                 Ok(())
             }

@@ -1,10 +1,12 @@
 //! What a time shows, and which moments a branch no longer has.
 
+use std::time::Duration;
+
 use silt_api::{At, CreateBranch, CreateTenant, RestoreBranch, Timestamp, UpdateTenant, UrlQuery};
-use silt_base::ErrorKind::{NotKept, Unavailable};
+use silt_base::ErrorKind::{Invalid, NotKept, Unavailable};
 use silt_base::Result;
 use silt_catalog::Catalog;
-use silt_testkit::{Cluster, Session};
+use silt_testkit::{Cluster, Session, until};
 
 use super::{Shop, assert_fails, steps};
 
@@ -58,6 +60,10 @@ impl Shop {
 
     /// Leaves of the catalog what Silt 0.1 would have written about restores.
     async fn forget_eras(&self) {
+        self.forget_tables(&["eras/"]).await;
+    }
+
+    async fn forget_tables(&self, tables: &[&str]) {
         /// An `Option`'s tag, and this century's microseconds as a varint.
         const CREATED_AT_BYTES: usize = 9;
         self.cluster.kill_node(CONTROLLER).await;
@@ -65,8 +71,10 @@ impl Shop {
             let file = self.cluster.dir_of(CONTROLLER).join("catalog.redb");
             let catalog = Catalog::embedded(&file).unwrap();
             let edit = catalog.begin();
-            for row in catalog.range("eras/", "", 100).await.unwrap() {
-                edit.delete(row.key);
+            for table in tables {
+                for row in catalog.range(table, "", 100).await.unwrap() {
+                    edit.delete(row.key);
+                }
             }
             for row in catalog.range("timeline/", "", 100).await.unwrap() {
                 edit.put(row.key, row.value[..row.value.len() - CREATED_AT_BYTES].to_vec());
@@ -203,7 +211,7 @@ async fn what_a_page_server_holds_is_read_with_no_acceptor_even_while_a_restore_
     assert_eq!(steps(&reader).await, "1,2,3");
     assert_eq!(shop.shown("main", time).await.unwrap(), "1");
 
-    let once = shop.api.clone().retrying_for(std::time::Duration::ZERO);
+    let once = shop.api.clone().retrying_for(Duration::ZERO);
     let wanted = RestoreBranch { at: At::Position(second), keep_as: None };
     assert_fails(once.restore_branch("shop", "main", &wanted).await, Unavailable, "fenced");
     assert_eq!(steps(&reader).await, "1,2,3");
@@ -299,4 +307,76 @@ async fn a_time_that_a_restore_by_the_first_release_left_behind_is_refused() {
         assert_fails(shop.shown("main", at).await, NotKept, "deleted");
     }
     assert_eq!(shop.shown("main", first).await.unwrap(), "1");
+}
+
+#[tokio::test]
+async fn what_the_first_release_left_behind_stays_refused_after_more_restores() {
+    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    let first = At::Position(shop.write("main", 1).await);
+    let second = shop.timed_write("main", 2).await;
+    shop.restore("main", first, "old").await.unwrap();
+    shop.restore("old", first, "older").await.unwrap();
+    shop.forget_eras().await;
+    shop.fork("child", "main", None).await.unwrap();
+    shop.restore("main", first, "newer").await.unwrap();
+    for branch in ["main", "child", "old"] {
+        assert_fails(shop.shown(branch, second).await, NotKept, "shop/older has it");
+    }
+    assert_eq!(shop.shown("older", second).await.unwrap(), "1,2");
+}
+
+#[tokio::test]
+async fn a_controller_that_is_an_hour_behind_dates_what_it_leaves_by_the_clusters_time() {
+    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    let first = shop.write("main", 1).await;
+    let second = shop.timed_write("main", 2).await;
+    shop.set_clock(CONTROLLER, -3600).await;
+    shop.fork("early", "main", Some(first)).await.unwrap();
+    shop.restore("main", At::Position(first), "old").await.unwrap();
+    shop.set_clock(CONTROLLER, 0).await;
+    for branch in ["early", "main"] {
+        assert_fails(shop.shown(branch, second).await, NotKept, "shop/old has it");
+    }
+    assert_eq!(shop.shown("early", now()).await.unwrap(), "1");
+}
+
+#[tokio::test]
+async fn a_time_shows_no_later_commit_that_a_slow_host_dated_before_it() {
+    const HOUR: Duration = Duration::from_secs(3600);
+    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    shop.api.create_tenant(&CreateTenant::named("asleep")).await.unwrap();
+    shop.write("main", 1).await;
+    // Only the difference counts, and a sandboxed Postgres cannot be given a clock.
+    for node in ["acceptor-1", "acceptor-2", "acceptor-3", CONTROLLER] {
+        shop.set_clock(node, HOUR.as_secs() as i64).await;
+    }
+    let noted = At::Time(Timestamp::now() + HOUR);
+    shop.write("main", 2).await;
+    assert_fails(shop.shown("main", noted).await, Invalid, "a clock was wrong");
+    shop.api.resolve("asleep", "main", Some(noted)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_restore_by_the_first_release_may_have_come_at_any_time_before_the_upgrade() {
+    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    let first = At::Position(shop.write("main", 1).await);
+    let second = shop.timed_write("main", 2).await;
+    shop.restore("main", first, "old").await.unwrap();
+    shop.api.remove_branch("shop", "old", true).await.unwrap();
+    shop.forget_tables(&["eras/", "clock/"]).await;
+    assert_fails(shop.shown("main", second).await, NotKept, "deleted");
+    until("the present works", async || shop.shown("main", now()).await.is_ok()).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "shows the restore point")]
+async fn two_restores_by_the_first_release_leave_no_trace_once_the_keeper_is_gone() {
+    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    let first = At::Position(shop.write("main", 1).await);
+    shop.restore("main", first, "older").await.unwrap();
+    let second = shop.timed_write("main", 2).await;
+    shop.restore("main", first, "old").await.unwrap();
+    shop.api.remove_branch("shop", "old", true).await.unwrap();
+    shop.forget_tables(&["eras/", "clock/"]).await;
+    assert!(shop.shown("main", second).await.is_err(), "shows the restore point");
 }

@@ -1,0 +1,18 @@
+# Times that 0.1's restores left behind were served
+
+**Seen.** Such a time showed the restore point, once the branch had been restored again, or 0.1 had restored its keeper too.
+
+**Cause.** 0.1's traces were read only if the lineage had a fork that 0.1 made, but a new fork passes over a timeline with no
+WAL. And a keeper was assumed to keep its history for good.
+
+**Fix.** The traces are read whenever the answer lies on a timeline of 0.1's, and every later keeper is asked. Where the keeper was
+deleted and nothing was committed since, all times up to the upgrade are refused.
+
+**Tests.** `what_the_first_release_left_behind_stays_refused_after_more_restores`, and
+`a_restore_by_the_first_release_may_have_come_at_any_time_before_the_upgrade`.
+
+**Cost.** Such a lookup scans the tenant's branches, also on a first branch that 0.1 made and never restored.
+
+**Still open.** If 0.1 restored twice to one commit or to before the branch's fork, and the keeper was deleted, nothing is left that
+tells those times from idle ones. Only refusing every time of 0.1's at every fork point would be safe, which would include
+each keeper's own last state. `two_restores_by_the_first_release_leave_no_trace_once_the_keeper_is_gone` is expected to fail.
