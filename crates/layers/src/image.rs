@@ -113,6 +113,7 @@ async fn resolve_conflict(objects: &Objects, id: ImageId, ours: &Manifest) -> Re
     if image_manifest(objects, id).await?.encode() == ours.encode() {
         return Ok(());
     }
+    // Layers have random ids, so another writer's manifest lists none of these.
     let layers = ours.runs.iter().flat_map(|run| &run.layers);
     delete_all(objects, layers.map(|layer| Home::Image(id).layer_path(layer)).collect()).await?;
     Err(Error::conflict(format_args!("image {id} already exists")))

@@ -82,6 +82,8 @@ impl Core {
             )));
         }
         let mut snapshot = Snapshot::new(&self.shared, self.home, self.start, newest)?;
+        // A confirmed manifest is deleted only after a later one is confirmed, which takes a claim
+        // after ours. So the listing cannot have missed it, unless it is lost or we are deposed.
         if snapshot.stored_upto < uploaded {
             // Since `uploaded` was learnt, the timeline may have been reclaimed or taken over.
             confirm(generation, 0).await?;
@@ -220,6 +222,9 @@ impl Owner {
     ///
     /// Even an owner that changed nothing writes one. Otherwise a predecessor could still add a
     /// manifest that ranks above the one on which this owner let the log be trimmed.
+    ///
+    /// The manifest counts as current from before its put. Nobody acts on that early: the caller
+    /// holds `publishing`, and is a task that nothing cancels.
     async fn write_manifest(&self) -> Result<Arc<Snapshot>> {
         let (snapshot, name) = {
             let snapshot = self.core.snapshot.read();
@@ -262,6 +267,10 @@ impl Owner {
     }
 
     /// Deletes `unlisted`, older manifests and orphans. The manifest of `confirmed` needs none.
+    ///
+    /// The proof: that manifest was put before the catalog confirmed this tenure, so every successor
+    /// starts from it or a later one, and those add only layers that are uploaded afterwards or by
+    /// jobs still under way. The listing of orphans may miss objects, but names none of this tenure.
     async fn collect(
         &self,
         confirmed: &Snapshot,

@@ -82,7 +82,8 @@ impl Core {
         self.snapshot().runs().any(|run| run.layers.iter().any(is_it))
     }
 
-    /// Falls back to what is in object storage. The log still holds the rest.
+    /// Falls back to what is in object storage. The log still holds the rest, or else a newer
+    /// manifest does: log is trimmed only up to one that was confirmed.
     fn discard_local(&self, cause: &Error) {
         METRICS.damaged_copies.inc();
         tracing::warn!(%cause, "{} drops what is not uploaded, to ingest it again", self.home);
