@@ -208,10 +208,15 @@ impl Compute {
         self.postmaster.memory_bytes()
     }
 
+    /// What the scratch file takes of the disk.
+    pub fn disk_bytes(&self) -> u64 {
+        const BLOCK_BYTES: u64 = 512;
+        self.postmaster.scratch.metadata().map_or(0, |it| it.blocks() * BLOCK_BYTES)
+    }
+
     /// Tells the host's disk what the scratch file takes, and the library what it may take.
     pub fn share_disk(&self) {
-        const BLOCK_BYTES: u64 = 512;
-        let taken = self.postmaster.scratch.metadata().map_or(0, |it| it.blocks() * BLOCK_BYTES);
+        let taken = self.disk_bytes();
         let Ok(bounds) = self.allotment.lock().resize(taken) else { return };
         let pages = |bytes| u32::try_from(bytes / PAGE_BYTES as u64).unwrap_or(u32::MAX);
         self.postmaster.control.scratch_limit.store(pages(bounds.limit), Relaxed);

@@ -41,8 +41,6 @@ pub struct Disk {
 struct Ledger {
     budget: u64,
     held: u64,
-    /// Held by scratches that have given way.
-    leaving: u64,
     accounts: HashMap<u64, Account>,
     last_id: u64,
 }
@@ -76,10 +74,12 @@ impl Disk {
     }
 
     /// Takes note of how much the file system has left, which other programs change too.
-    pub fn note_available(&self, bytes: u64) {
-        let mut ledger = self.ledger.lock();
-        let reachable = ledger.held + ledger.leaving + bytes;
-        ledger.budget = self.budget_max.min(reachable / 100 * FILE_SYSTEM_PERCENT);
+    ///
+    /// `taken` is what all scratches hold, measured after `available`. The ledger's own figures are
+    /// older, so what was written since would be in neither, and would lower the budget.
+    pub fn note_available(&self, available: u64, taken: u64) {
+        let reachable = available + taken;
+        self.ledger.lock().budget = self.budget_max.min(reachable / 100 * FILE_SYSTEM_PERCENT);
     }
 
     /// The bytes that scratches hold, and that they may hold.
@@ -109,9 +109,8 @@ impl Allotment {
 impl Drop for Allotment {
     fn drop(&mut self) {
         let mut ledger = self.disk.ledger.lock();
-        match ledger.accounts.remove(&self.id) {
-            Some(_) => ledger.held -= self.bytes,
-            None => ledger.leaving -= self.bytes,
+        if ledger.accounts.remove(&self.id).is_some() {
+            ledger.held -= self.bytes;
         }
     }
 }
@@ -134,7 +133,7 @@ impl Ledger {
         let weight = |account: &Account| (tenants[&account.tenant], account.bytes);
         let (&id, _) = self.accounts.iter().max_by_key(|(_, account)| weight(account))?;
         let Account { bytes, termination, .. } = self.accounts.remove(&id)?;
-        (self.held, self.leaving) = (self.held - bytes, self.leaving + bytes);
+        self.held -= bytes;
         termination.end(gave_way());
         Some(id)
     }
@@ -206,8 +205,7 @@ mod tests {
         assert_eq!(other.resize(50 * MIB).unwrap().limit, 59 * MIB);
         assert!(other.resize(60 * MIB).is_err() && termination.check().is_err());
         drop((forks, other));
-        let ledger = disk.ledger.lock();
-        assert_eq!((ledger.held, ledger.leaving), (0, 0));
+        assert_eq!(disk.ledger.lock().held, 0);
     }
 
     #[test]
@@ -215,7 +213,17 @@ mod tests {
         let disk = Disk::new(AMPLE, u64::MAX);
         let (mut allotment, _) = holding(&disk, 1, 10);
         assert_eq!(allotment.resize(10 * MIB), Ok(AMPLE));
-        disk.note_available(40 * MIB);
+        disk.note_available(40 * MIB, 10 * MIB);
         assert_eq!(allotment.resize(10 * MIB), Ok(Bounds { limit: 40 * MIB, target: 5 * MIB }));
+    }
+
+    #[test]
+    fn a_scratch_that_grows_between_two_measurements_keeps_its_budget() {
+        let disk = Disk::new(AMPLE, u64::MAX);
+        let (mut allotment, _) = holding(&disk, 1, 10);
+        disk.note_available(90 * MIB, 10 * MIB);
+        assert_eq!(allotment.resize(10 * MIB).unwrap().limit, 80 * MIB);
+        disk.note_available(30 * MIB, 70 * MIB);
+        assert_eq!(allotment.resize(70 * MIB).unwrap().limit, 80 * MIB);
     }
 }

@@ -18,11 +18,14 @@ impl Host {
 
     fn share_disk(&self) {
         let disk = &self.facilities.scratch_disk;
+        let running = self.roster.lock().running();
         match rustix::fs::statvfs(self.node.dir()) {
-            Ok(found) => disk.note_available(found.f_bavail * found.f_frsize),
+            Ok(found) => {
+                let taken = running.iter().map(|compute| compute.disk_bytes()).sum();
+                disk.note_available(found.f_bavail * found.f_frsize, taken);
+            }
             Err(error) => tracing::warn!(%error, "cannot tell how full the disk is"),
         }
-        let running = self.roster.lock().running();
         running.iter().for_each(|compute| compute.share_disk());
     }
 }
