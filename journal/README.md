@@ -191,6 +191,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A page server that had claimed nothing needed a controller to go on](bug-ingest-waited-for-a-claim.md)
 - [A half-working controller killed healthy computes](bug-half-working-controller.md)
 - [A compute that wrote fast lowered its own budget](bug-disk-budget-from-a-stale-sum.md)
+- [A full scratch locked everybody out](bug-no-room-for-dirty-buffers.md)
 
 ### Faults of the checks
 

@@ -40,7 +40,7 @@ pub struct Options {
     /// How long a new connection waits while no majority of acceptors answers at all
     #[arg(long, env = "SILT_CONNECT_PATIENCE", default_value = "3s", value_parser = parse_duration)]
     pub connect_patience: Duration,
-    /// Postgres's shared buffers; at most a quarter of the scratch limit is used
+    /// Postgres's shared buffers; at most a quarter of the scratch's limit or disk is used
     #[arg(long, env = "SILT_SHARED_BUFFERS", default_value = "128MiB", value_parser = parse_size)]
     pub shared_buffers: u64,
     /// The most local disk that one compute uses for written pages and temporary data, if its share
@@ -92,6 +92,7 @@ impl Options {
 
     /// A checkpoint writes all shared buffers at once, and the scratch must have room for them.
     pub(crate) fn effective_shared_buffers(&self) -> u64 {
-        self.shared_buffers.min(self.scratch_limit / 4)
+        let room = self.scratch_limit.min(self.scratch_disk.unwrap_or(u64::MAX));
+        self.shared_buffers.min(room / 4)
     }
 }

@@ -30,6 +30,7 @@ struct ModelHost {
     /// For this many calls, it answers only offers of pages that it keeps.
     ingest_lag: Cell<u32>,
     keeps: fn(&Candidate) -> bool,
+    control: &'static ControlBlock,
 }
 
 fn inherited(block: u32) -> Page {
@@ -123,6 +124,7 @@ fn files(keeps: fn(&Candidate) -> bool) -> Files<ModelHost> {
             verdicts,
             ingest_lag,
             keeps,
+            control,
         },
     }
 }
@@ -232,6 +234,32 @@ fn pages_that_cannot_be_evicted_fill_the_scratch_and_leave_room_for_commits() {
     assert_eq!(["base/5/t1_9", "base/5/9", "pg_xact/0000"].map(fill), [56, 6, 1]);
     files.remove(&PagedPath::parse("base/5/t1_9").unwrap()).unwrap();
     assert_eq!(fill("base/5/10"), 55);
+}
+
+#[test]
+fn a_compute_whose_limit_leaves_no_room_for_a_dirty_buffer_is_ended() {
+    let files = files(is_unlogged);
+    let mut file = open(&files, "base/5/9");
+    let mut write = |block, byte| file.write(&files, block * PAGE, &[byte; PAGE_BYTES]);
+    let set_limit = |limit| files.host.control.scratch_limit.store(limit, Relaxed);
+    let past_patience = || std::thread::sleep(Duration::from_millis(3100));
+    files.host.control.shared_buffers.store(8, Relaxed);
+    (0..50).for_each(|block| write(block, 0).unwrap());
+    (0..40).for_each(|block| write(block, 1).unwrap());
+
+    // A shortage that passes does not count towards the next, and nor does a refused extension.
+    set_limit(40);
+    assert_eq!(write(40, 1), Err(Errno::NOSPC));
+    past_patience();
+    assert_eq!(write(50, 0), Err(Errno::NOSPC));
+    set_limit(LIMIT);
+    write(40, 1).unwrap();
+
+    set_limit(40);
+    assert_eq!(write(41, 1), Err(Errno::NOSPC));
+    past_patience();
+    let ended = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| write(41, 1)));
+    assert!(ended.unwrap_err().downcast::<String>().unwrap().contains("dirty buffers"));
 }
 
 fn is_unlogged(candidate: &Candidate) -> bool {

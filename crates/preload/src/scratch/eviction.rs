@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use rustix::io::{Errno, Result};
-use silt_preload_protocol::{CANDIDATES_MAX, Candidate, Outcome, Patch, Verdict};
+use silt_preload_protocol::{CANDIDATES_MAX, Candidate, Outcome, Patch, Verdict, monotonic_nanos};
 
 use super::page_table::{Entry, PatchPlace};
 use super::slots::List;
@@ -22,6 +22,8 @@ const OFFERED_MAX: u32 = 8 * CANDIDATES_MAX as u32;
 const SECOND_LOOKS: usize = CANDIDATES_MAX / 8;
 /// Another process may take the answer that this one waits for.
 const ANSWER_PATIENCE: Duration = Duration::from_millis(5);
+/// Long enough for a statement that has failed to give back its room.
+const STUCK_PATIENCE: Duration = Duration::from_secs(3);
 
 impl Scratch {
     /// Does what eviction needs done now, without waiting.
@@ -56,6 +58,9 @@ impl Scratch {
     /// Calls `take` under the lock, with the number of slots that may be in use after a write of
     /// this page, until it succeeds. Meanwhile it evicts. It fails if the pages that cannot be
     /// evicted are too many by themselves, or if page servers stay silent.
+    ///
+    /// A relation's growth leaves room for dirty buffers, but the limit can fall afterwards. Postgres
+    /// can then neither read nor drop anything, so the compute is ended.
     pub(super) fn wait_for_room<T>(
         &self,
         host: &impl Host,
@@ -66,15 +71,28 @@ impl Scratch {
         let mut wait = None;
         loop {
             let locked = self.lock();
-            let limit = locked.limit_for(file, kind, block)?;
+            let whole = self.control.scratch_limit.load(Relaxed);
+            let limit = locked.limit_for(whole, file, kind, block)?;
             if let Some(taken) = take(&locked, limit) {
+                if limit <= limit_for_buffers(whole) {
+                    self.state.stuck_since.set(0);
+                }
                 return Ok(taken);
             }
             let wait = wait.get_or_insert_with(|| Wait::begin(&locked));
-            if wait.is_hopeless(&locked, limit) {
+            if wait.staying(self) >= limit {
+                let is_stuck =
+                    limit >= limit_for_buffers(whole) && locked.note_stuck() > STUCK_PATIENCE;
+                drop(locked);
+                if is_stuck {
+                    host.fail("its share of the disk has no room for its dirty buffers");
+                }
                 return Err(Errno::NOSPC);
             }
             drop(locked);
+            if wait.is_out_of_patience(self) {
+                return Err(Errno::NOSPC);
+            }
             while self.offer(host, wait.second_looks_left(self).min(CANDIDATES_MAX / 2)) {}
             if let Some(outcomes) = host.outcomes(ANSWER_PATIENCE) {
                 self.apply(outcomes);
@@ -126,6 +144,12 @@ impl Scratch {
     }
 }
 
+/// How many slots may be in use after the write of a relation's dirty buffer. Whatever makes a
+/// relation or temporary data longer gets fewer.
+fn limit_for_buffers(limit: u32) -> u32 {
+    limit - limit / 32
+}
+
 /// One write's wait for room.
 struct Wait {
     /// The count of second looks at which each page that was kept before the wait has had one.
@@ -147,17 +171,20 @@ impl Wait {
         self.all_looked_at.saturating_sub(scratch.state.second_looks.get()) as usize
     }
 
-    /// Evictions alone are no reason to go on: other processes may keep writing pages that can go.
-    fn is_hopeless(&mut self, &Locked { scratch, .. }: &Locked, limit: u32) -> bool {
+    /// How many pages cannot go. Evictions alone are no reason to go on waiting: other processes may
+    /// keep writing pages that can.
+    fn staying(&self, scratch: &Scratch) -> u32 {
+        let is_kept_for_good = self.second_looks_left(scratch) == 0;
+        let kept = if is_kept_for_good { scratch.slots.length(List::Kept) } else { 0 };
+        scratch.slots.length(List::Resident) + kept
+    }
+
+    fn is_out_of_patience(&mut self, scratch: &Scratch) -> bool {
         if scratch.state.evicted.get() != self.evicted.0 {
             self.evicted = (scratch.state.evicted.get(), Instant::now());
         }
         let patience = Duration::from_secs(scratch.control.scratch_patience.load(Relaxed).into());
-        let mut staying = scratch.slots.length(List::Resident);
-        if self.second_looks_left(scratch) == 0 {
-            staying += scratch.slots.length(List::Kept);
-        }
-        staying >= limit || self.evicted.1.elapsed() > patience
+        self.evicted.1.elapsed() > patience
     }
 }
 
@@ -167,9 +194,8 @@ impl Locked<'_> {
     /// Postgres cannot read a page while it cannot write a dirty buffer, so whatever makes a file
     /// longer must leave room for all of those. Beyond that, temporary data cannot take the room
     /// that relations need to go on, and only commits and the rewriting of a page can take the last.
-    fn limit_for(&self, file: FileId, kind: Kind, block: u32) -> Result<u32> {
+    fn limit_for(&self, limit: u32, file: FileId, kind: Kind, block: u32) -> Result<u32> {
         let control = self.scratch.control;
-        let limit = control.scratch_limit.load(Relaxed);
         // A quarter more lets logged pages pass through beside buffers that must all stay.
         let for_buffers = (control.shared_buffers.load(Relaxed) / 4 * 5).min(limit / 3);
         let is_rewritten = matches!(self.locate(file, block)?, Location::InScratch { .. });
@@ -177,10 +203,17 @@ impl Locked<'_> {
             _ if is_rewritten => 0,
             Kind::Auxiliary => limit / 64,
             Kind::Logged if self.scratch.is_beyond_end(file, block) => limit / 32 + for_buffers,
-            Kind::Logged => limit / 32,
+            Kind::Logged => return Ok(limit_for_buffers(limit)),
             Kind::Temporary => limit / 8 + for_buffers,
         };
         Ok(limit - reserve)
+    }
+
+    /// A dirty buffer has found no room. Returns for how long there has been none.
+    fn note_stuck(&self) -> Duration {
+        let now = monotonic_nanos();
+        let since = self.scratch.state.stuck_since.update(|it| if it == 0 { now } else { it });
+        Duration::from_nanos(now.saturating_sub(since))
     }
 
     fn next_candidate(&self, list: List) -> Option<Candidate> {

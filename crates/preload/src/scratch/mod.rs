@@ -47,6 +47,8 @@ shared_struct! {
         /// How many pages were evicted, and how many kept ones were offered again.
         evicted: U64,
         second_looks: U64,
+        /// When a dirty buffer first found no room, as `monotonic_nanos`. Zero once there is room.
+        stuck_since: U64,
         /// Each counts the writes to the pages that hash to it.
         write_counters: [U32; WRITE_COUNTERS],
     }

@@ -153,6 +153,27 @@ async fn an_unlogged_table_that_fills_the_scratch_fails_only_its_own_statement()
 }
 
 #[tokio::test]
+async fn a_small_disk_for_all_scratches_has_room_for_the_shared_buffers_too() {
+    let cluster = Cluster::builder().setting("SILT_SCRATCH_DISK", LIMIT).start().await;
+    let session = cluster.create_tenant("shop").await;
+    let table = "create table rows (n int primary key, line char(800)) with (fillfactor = 10)";
+    session
+        .execute(&format!("{table}; insert into rows select generate_series(1, 4000), ''"))
+        .await;
+    cluster.silt("compute stop shop/main").await;
+
+    let session = cluster.connect("shop/main").await;
+    session.execute("create unlogged table hoard (line text)").await;
+    let fill = "insert into hoard select repeat('x', 1000) from generate_series(1, 300000)";
+    let error = session.try_rows(fill).await.unwrap_err();
+    assert!(error.contains("No space left on device"), "{error}");
+    // Unlike a sequential scan, this takes a new buffer for each page.
+    session.execute("set enable_seqscan = off; set enable_bitmapscan = off; set jit = off").await;
+    assert_eq!(session.number("select count(line) from rows where n > 0").await, 4000);
+    session.execute("drop table hoard").await;
+}
+
+#[tokio::test]
 async fn a_damaged_scratch_ends_its_compute_and_gives_no_wrong_answer() {
     let (cluster, session) = small_cluster().await;
     session
