@@ -15,7 +15,7 @@ use silt_preload_protocol::{
     MESSAGE_BYTES_MAX, PAGES_PER_READ_MAX, PREFETCHED_PAGES_MAX, ReplyHeader, Request, decode,
     encode,
 };
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
 use tokio::sync::{Mutex, Semaphore};
 
@@ -33,6 +33,8 @@ const SHORT_REQUEST_BYTES: usize = 512;
 /// The host remembers why each of thousands of computes ended.
 const REASON_CHARACTERS_MAX: usize = 512;
 const WAL_READ_BYTES_MAX: u32 = 64 << 10;
+
+type Channel = BufReader<UnixStream>;
 
 pub struct Requests {
     storage: Arc<Storage>,
@@ -102,7 +104,7 @@ impl Requests {
     /// An error ends the compute.
     async fn answer(
         &self,
-        channel: &mut BufReader<UnixStream>,
+        channel: &mut Channel,
         length: usize,
         on_cancel_key: &impl Fn(Vec<u8>),
     ) -> Result<()> {
@@ -116,32 +118,39 @@ impl Requests {
         if channel.read_exact(&mut bytes).await.is_err() {
             return Ok(());
         }
-        let (request, channel) = (decode(&bytes).ok_or_else(malformed)?, channel.get_mut());
+        let request = decode(&bytes).ok_or_else(malformed)?;
         let is_read = matches!(
             request,
             Request::ReadPages { .. } | Request::ReadEvicted { .. } | Request::ReadWal { .. }
         );
         let _place = match place {
-            None if is_read => Some(self.large.acquire().await),
+            None if is_read => match unless_abandoned(channel, self.large.acquire()).await {
+                None => return Ok(()),
+                place => place,
+            },
             place => place,
         };
         match request {
             Request::ListFiles { directory, numbers } => {
-                let _alone = self.listing.lock().await;
-                match self.storage.list_files(&self.snapshot, &directory, numbers).await {
-                    Ok(files) => reply(channel, &[&encode(&files)]).await,
-                    Err(error) => self.refuse(channel, error).await?,
+                let list = async {
+                    let alone = self.listing.lock().await;
+                    (self.storage.list_files(&self.snapshot, &directory, numbers).await, alone)
+                };
+                match unless_abandoned(channel, list).await {
+                    Some((Ok(files), _alone)) => reply(channel, &[&encode(&files)]).await,
+                    Some((Err(error), _)) => self.refuse(channel, error).await?,
+                    None => {}
                 }
             }
             Request::ReadPages { first, count } if count <= PAGES_PER_READ_MAX => {
-                self.send_pages(channel, self.storage.read_inherited(first, count).await).await?;
+                self.send_pages(channel, self.storage.read_inherited(first, count)).await?;
             }
             Request::ReadEvicted { path, blocks }
                 if blocks.len() <= PAGES_PER_READ_MAX as usize =>
             {
-                let pages = self.storage.read_evicted(&path, &blocks).await;
-                self.send_pages(channel, pages).await?;
+                self.send_pages(channel, self.storage.read_evicted(&path, &blocks)).await?;
             }
+            Request::Abandon => {}
             Request::Prefetch { first, count } => {
                 self.storage.prefetch(first, count.min(PREFETCHED_PAGES_MAX))
             }
@@ -163,21 +172,24 @@ impl Requests {
         Ok(())
     }
 
-    async fn send_pages(
+    async fn send_pages<Page: AsRef<[u8]>>(
         &self,
-        channel: &mut UnixStream,
-        pages: Result<Vec<impl AsRef<[u8]>>>,
+        channel: &mut Channel,
+        read: impl Future<Output = Result<Vec<Page>>>,
     ) -> Result<()> {
-        match pages {
-            Ok(pages) => reply(channel, &Vec::from_iter(pages.iter().map(AsRef::as_ref))).await,
-            Err(error) => self.refuse(channel, error).await?,
+        match unless_abandoned(channel, read).await {
+            Some(Ok(pages)) => {
+                reply(channel, &Vec::from_iter(pages.iter().map(AsRef::as_ref))).await
+            }
+            Some(Err(error)) => self.refuse(channel, error).await?,
+            None => {}
         }
         Ok(())
     }
 
     /// A read that storage cannot answer fails its statement, and harms nothing else. During the
     /// start it fails the start, with storage's reason rather than Postgres's.
-    async fn refuse(&self, channel: &mut UnixStream, error: Error) -> Result<()> {
+    async fn refuse(&self, channel: &mut Channel, error: Error) -> Result<()> {
         tracing::warn!(%error, "a compute cannot read from storage");
         if !self.has_started.load(Relaxed) {
             return Err(error);
@@ -191,8 +203,20 @@ fn failure(reason: &str) -> Error {
     Error::damaged(String::from_iter(reason.escape_default().take(REASON_CHARACTERS_MAX)))
 }
 
+/// Does the work for a request, or else replies that it has failed. A process that waits for a
+/// reply sends nothing but [`Request::Abandon`].
+async fn unless_abandoned<T>(channel: &mut Channel, work: impl Future<Output = T>) -> Option<T> {
+    tokio::select! {
+        biased;
+        done = work => return Some(done),
+        _ = channel.fill_buf() => {}
+    }
+    let _ = channel.write_u32_le(ReplyHeader::FAILED.0).await;
+    None
+}
+
 /// A process that has gone is noticed at the next read.
-async fn reply(channel: &mut UnixStream, body: &[&[u8]]) {
+async fn reply(channel: &mut Channel, body: &[&[u8]]) {
     let header = (body.iter().map(|part| part.len()).sum::<usize>() as u32).to_le_bytes();
     let parts = std::iter::once(&header[..]).chain(body.iter().copied());
     let mut parts = Vec::from_iter(parts.map(IoSlice::new));

@@ -41,6 +41,9 @@ pub enum Request {
     /// Gets blocks of one file that this compute has evicted: at least the first, and the others up
     /// to one that Postgres has changed again.
     ReadEvicted { path: String, blocks: Vec<(u32, Patch)> },
+    /// Has the request that is under way, one of the three above, answered at once. That answer
+    /// is [`ReplyHeader::FAILED`], unless it was already on its way.
+    Abandon,
     /// Says that these pages will be read soon.
     Prefetch { first: PageKey, count: u32 },
     /// Gets WAL that Postgres reads back: its first checkpoint, or a prepared transaction.

@@ -4,10 +4,11 @@ use std::io::IoSliceMut;
 use std::ops::RangeInclusive;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::{Mutex, MutexGuard, PoisonError, TryLockError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, Result, readv, retry_on_intr};
+use rustix::net::sockopt::{Timeout, set_socket_timeout};
 use rustix::net::{RecvFlags, SendFlags};
 use silt_preload_protocol::{
     Candidate, MESSAGE_BYTES_MAX, Outcome, PAGE_BYTES, PageKey, Patch, ReplyHeader, Request,
@@ -15,6 +16,10 @@ use silt_preload_protocol::{
 };
 
 use crate::host::{Host, Page};
+use crate::postgres;
+
+/// A read of a channel returns this often while it waits.
+const CANCEL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Link {
     channels: OwnedFd,
@@ -26,7 +31,10 @@ pub struct Link {
 }
 
 /// A process's channel, between a request and its reply.
-pub struct Channel<'a>(MutexGuard<'a, Option<OwnedFd>>);
+pub struct Channel<'a> {
+    socket: MutexGuard<'a, Option<OwnedFd>>,
+    waits_for_storage: bool,
+}
 
 impl Link {
     pub fn new(channels: OwnedFd, evictions: OwnedFd) -> Self {
@@ -35,6 +43,9 @@ impl Link {
 
     /// For a process that has just been forked, which must not use its parent's channel.
     pub fn set_channel(&self, channel: Option<OwnedFd>) {
+        if let Some(channel) = &channel {
+            let _ = set_socket_timeout(channel, Timeout::Recv, Some(CANCEL_CHECK_INTERVAL));
+        }
         *lock(&self.channel) = channel;
     }
 
@@ -62,9 +73,12 @@ impl Link {
         if lock(&self.channel).is_none() {
             self.open_channel(|_| {})?;
         }
-        let channel = Channel(lock(&self.channel));
-        let body = encode(request);
-        send_all(channel.as_fd(), &[&(body.len() as u32).to_le_bytes()[..], &body].concat());
+        let waits_for_storage = matches!(
+            request,
+            Request::ListFiles { .. } | Request::ReadPages { .. } | Request::ReadEvicted { .. }
+        );
+        let channel = Channel { socket: lock(&self.channel), waits_for_storage };
+        channel.write(request);
         Ok(channel)
     }
 }
@@ -72,28 +86,51 @@ impl Link {
 impl Channel<'_> {
     /// Receives a reply that fits `buffer`, and returns its length.
     pub fn receive_into(self, buffer: &mut [u8]) -> Result<usize> {
-        let mut header = [0; ReplyHeader::BYTES];
-        let mut read =
-            || readv(&self, &mut [IoSliceMut::new(&mut header), IoSliceMut::new(buffer)]);
-        let received = retry_on_intr(&mut read).unwrap_or(0);
-        receive_all(self.as_fd(), header.get_mut(received..).unwrap_or_default());
-        let length = body_length(header)?;
-        receive_all(self.as_fd(), &mut buffer[received.saturating_sub(header.len())..length]);
+        let (length, received) = self.await_reply(buffer)?;
+        receive_all(self.as_fd(), &mut buffer[received..length]);
         Ok(length)
     }
 
     pub fn receive(self) -> Result<Vec<u8>> {
-        let mut header = [0; ReplyHeader::BYTES];
-        receive_all(self.as_fd(), &mut header);
-        let mut body = vec![0; body_length(header)?];
+        let (length, _) = self.await_reply(&mut [])?;
+        let mut body = vec![0; length];
         receive_all(self.as_fd(), &mut body);
         Ok(body)
+    }
+
+    /// Returns the length of the reply's body, and how much of it came into `buffer` already.
+    ///
+    /// Even a request that is abandoned has its one reply, so the channel stays in step.
+    fn await_reply(&self, buffer: &mut [u8]) -> Result<(usize, usize)> {
+        let (mut header, began, mut is_abandoned) =
+            ([0; ReplyHeader::BYTES], Instant::now(), false);
+        let received = loop {
+            match readv(self, &mut [IoSliceMut::new(&mut header), IoSliceMut::new(buffer)]) {
+                Ok(received @ 1..) => break received,
+                Err(Errno::INTR | Errno::AGAIN) => {}
+                _ => exit(),
+            }
+            if self.waits_for_storage && !is_abandoned && postgres::is_cancelled(began) {
+                self.write(&Request::Abandon);
+                is_abandoned = true;
+            }
+        };
+        receive_all(self.as_fd(), header.get_mut(received..).unwrap_or_default());
+        match ReplyHeader(u32::from_le_bytes(header)) {
+            ReplyHeader::FAILED => Err(if is_abandoned { Errno::CANCELED } else { Errno::IO }),
+            ReplyHeader(length) => Ok((length as usize, received.saturating_sub(header.len()))),
+        }
+    }
+
+    fn write(&self, request: &Request) {
+        let body = encode(request);
+        send_all(self.as_fd(), &[&(body.len() as u32).to_le_bytes()[..], &body].concat());
     }
 }
 
 impl AsFd for Channel<'_> {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.0.as_ref().expect("a request has opened it").as_fd()
+        self.socket.as_ref().expect("a request has opened it").as_fd()
     }
 }
 
@@ -166,8 +203,9 @@ pub fn send_all(socket: BorrowedFd, mut bytes: &[u8]) {
 
 pub fn receive_all(socket: BorrowedFd, mut buffer: &mut [u8]) {
     while !buffer.is_empty() {
-        match retry_on_intr(|| rustix::io::read(socket, &mut *buffer)) {
+        match rustix::io::read(socket, &mut *buffer) {
             Ok(length @ 1..) => buffer = &mut buffer[length..],
+            Err(Errno::INTR | Errno::AGAIN) => {}
             _ => exit(),
         }
     }
@@ -184,13 +222,6 @@ pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 pub fn exit() -> ! {
     // SAFETY: it ends the process without running any of its code.
     unsafe { libc::_exit(2) }
-}
-
-fn body_length(header: [u8; ReplyHeader::BYTES]) -> Result<usize> {
-    match ReplyHeader(u32::from_le_bytes(header)) {
-        ReplyHeader::FAILED => Err(Errno::IO),
-        ReplyHeader(length) => Ok(length as usize),
-    }
 }
 
 fn is_readable(socket: BorrowedFd, patience: Duration) -> bool {

@@ -1,9 +1,12 @@
 //! The little that the library asks of Postgres itself, through the symbols that extensions use.
 //!
-//! It only decides whether a call fails. So a symbol that is missing counts as "no".
+//! It only decides whether a call fails, and how. So a symbol that is missing counts as "no".
 
-use std::ffi::{CStr, c_void};
+use std::ffi::{CStr, c_int, c_void};
+use std::time::{Duration, Instant};
 
+/// A shorter wait for storage is an ordinary one, after which Postgres sees to its own interrupts.
+const UNINTERRUPTED_FOR: Duration = Duration::from_secs(1);
 /// Its place in `MainLWLockArray`, from `lwlocknames.txt`.
 const NOTIFY_QUEUE_LOCK: usize = 27;
 /// `LWLOCK_PADDED_SIZE`.
@@ -19,6 +22,31 @@ pub fn is_queueing_notifications() -> bool {
     unsafe {
         let is_held: extern "C" fn(*const u8) -> bool = std::mem::transmute(is_held);
         is_held(locks.cast::<*const u8>().read().wrapping_add(NOTIFY_QUEUE_LOCK * LOCK_BYTES))
+    }
+}
+
+/// Whether a wait that began then is to fail with `ECANCELED`, because the statement is cancelled
+/// or the session terminated. After `EINTR` Postgres would only try again.
+pub fn is_cancelled(waiting_since: Instant) -> bool {
+    // SAFETY: all of these are integers of this size in `miscadmin.h`.
+    let value = |name| symbol(name).map(|it| unsafe { it.cast::<c_int>().read_volatile() });
+    let is_set = |name| value(name).is_some_and(|it| it != 0);
+    // In a critical section, any error is a PANIC.
+    waiting_since.elapsed() >= UNINTERRUPTED_FOR
+        && value(c"CritSectionCount") == Some(0)
+        && (is_set(c"ProcDiePending")
+            || is_set(c"QueryCancelPending") && !is_set(c"QueryCancelHoldoffCount"))
+}
+
+/// Has Postgres raise its own error for a cancelled call. This returns if it is holding off
+/// interrupts, as under a buffer's lock, and it then reports the call's failure instead.
+///
+/// # Safety
+/// Postgres leaves by `longjmp`, so no frame of the library's may have anything to drop.
+pub unsafe fn process_interrupts() {
+    if let Some(function) = symbol(c"ProcessInterrupts") {
+        // SAFETY: this is its type in `miscadmin.h`.
+        unsafe { std::mem::transmute::<*mut c_void, extern "C" fn()>(function)() };
     }
 }
 

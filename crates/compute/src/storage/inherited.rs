@@ -17,7 +17,7 @@ use silt_base::{Error, ErrorKind, Key, Lsn, Result};
 use silt_page_cache::{Fetched, PageCaches, Sizes, View};
 use silt_page_client::{Page, PageClient};
 use silt_preload_protocol::PREFETCHED_PAGES_MAX;
-use tokio::sync::{Semaphore, SemaphorePermit, SetOnce};
+use tokio::sync::{Semaphore, SetOnce};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
@@ -49,6 +49,8 @@ pub struct Inherited {
     view_due: Instant,
     /// The batch that brings each page, and the page's place in it, until it is in the cache.
     in_flight: Mutex<HashMap<Key, (Batch, usize)>>,
+    /// Bounds the pages on their way for reads, which go on when their request is abandoned.
+    read_room: Arc<Semaphore>,
     /// Pages read from page servers for Postgres.
     pub pages_fetched: AtomicU64,
     /// Cancelling it ends the background work.
@@ -69,6 +71,7 @@ impl Inherited {
             sizes: SetOnce::new(),
             view_due: Instant::now() + VIEW_PATIENCE,
             in_flight: Mutex::default(),
+            read_room: Arc::new(Semaphore::new(IN_FLIGHT_MAX)),
             pages_fetched: AtomicU64::new(0),
             ended: CancellationToken::new(),
         });
@@ -105,10 +108,11 @@ impl Inherited {
         }
         let lacking = keys.iter().zip(&cached).filter(|(_, page)| page.is_none());
         let lacking = Vec::from_iter(lacking.map(|(key, _)| *key));
+        let room = self.read_room.clone().acquire_many_owned(lacking.len() as u32).await;
         let places = {
             let mut in_flight = self.in_flight.lock();
             let new = lacking.iter().copied().filter(|key| !in_flight.contains_key(key)).collect();
-            self.begin_fetch(&mut in_flight, new, floor, None);
+            self.begin_fetch(&mut in_flight, new, floor, false, room);
             Vec::from_iter(lacking.iter().map(|key| in_flight[key].clone()))
         };
         for (page, (batch, place)) in cached.iter_mut().filter(|it| it.is_none()).zip(places) {
@@ -136,7 +140,7 @@ impl Inherited {
         for keys in new.chunks(PAGES_PER_PREFETCH) {
             match HOST_PREFETCHES.try_acquire_many(keys.len() as u32) {
                 Ok(room) if in_flight.len() < IN_FLIGHT_MAX => {
-                    self.begin_fetch(&mut in_flight, keys.to_vec(), floor, Some(room));
+                    self.begin_fetch(&mut in_flight, keys.to_vec(), floor, true, room);
                 }
                 _ => return,
             }
@@ -165,20 +169,20 @@ impl Inherited {
         }
     }
 
-    /// A prefetch has `room`, which it gives back once the pages are cached.
+    /// `room` is given back once the pages are cached.
     fn begin_fetch(
         self: &Arc<Self>,
         in_flight: &mut HashMap<Key, (Batch, usize)>,
         keys: Vec<Key>,
         floor: Lsn,
-        room: Option<SemaphorePermit<'static>>,
+        is_prefetch: bool,
+        room: impl Send + 'static,
     ) {
         if keys.is_empty() {
             return;
         }
         let (waiters, batch) = oneshot::channel();
-        let (this, batch) =
-            (self.clone(), Batch { floor, is_prefetch: room.is_some(), pages: batch.shared() });
+        let (this, batch) = (self.clone(), Batch { floor, is_prefetch, pages: batch.shared() });
         in_flight
             .extend(keys.iter().enumerate().map(|(place, key)| (*key, (batch.clone(), place))));
         self.spawn(async move {

@@ -48,7 +48,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::Relaxed;
 
-use rustix::io::Result;
+use rustix::io::{Errno, Result};
 
 use crate::compute::{Compute, Name};
 
@@ -78,6 +78,10 @@ impl<T> Failure for *mut T {
 
 fn to_c<T: Failure>(outcome: Result<T>) -> T {
     outcome.unwrap_or_else(|error| {
+        // The call's body has returned, and with it all that held a lock or memory.
+        if error == Errno::CANCELED {
+            unsafe { crate::postgres::process_interrupts() };
+        }
         unsafe { *libc::__errno_location() = error.raw_os_error() };
         T::FAILURE
     })

@@ -15,6 +15,7 @@ use super::slots::List;
 use super::{FileId, Location, Locked, Scratch};
 use crate::host::Host;
 use crate::path::Kind;
+use crate::postgres;
 
 /// Enough to keep page servers busy across a round trip.
 const OFFERED_MAX: u32 = 8 * CANDIDATES_MAX as u32;
@@ -57,7 +58,7 @@ impl Scratch {
 
     /// Calls `take` under the lock, with the number of slots that may be in use after a write of
     /// this page, until it succeeds. Meanwhile it evicts. It fails if the pages that cannot be
-    /// evicted are too many by themselves, or if page servers stay silent.
+    /// evicted are too many by themselves, if page servers stay silent, or if it is cancelled.
     ///
     /// A relation's growth leaves room for dirty buffers, but the limit can fall afterwards. Postgres
     /// can then neither read nor drop anything, so the compute is ended.
@@ -92,6 +93,10 @@ impl Scratch {
             drop(locked);
             if wait.is_out_of_patience(self) {
                 return Err(Errno::NOSPC);
+            }
+            // Postgres can write an SLRU after it has committed, where an error is a PANIC.
+            if kind != Kind::Auxiliary && postgres::is_cancelled(wait.began) {
+                return Err(Errno::CANCELED);
             }
             while self.offer(host, wait.second_looks_left(self).min(CANDIDATES_MAX / 2)) {}
             if let Some(outcomes) = host.outcomes(ANSWER_PATIENCE) {
@@ -152,6 +157,7 @@ fn limit_for_buffers(limit: u32) -> u32 {
 
 /// One write's wait for room.
 struct Wait {
+    began: Instant,
     /// The count of second looks at which each page that was kept before the wait has had one.
     all_looked_at: u64,
     /// The count of evicted pages, and when it last rose.
@@ -162,6 +168,7 @@ impl Wait {
     fn begin(&Locked { scratch, .. }: &Locked) -> Self {
         let kept = u64::from(scratch.slots.length(List::Kept));
         Self {
+            began: Instant::now(),
             all_looked_at: scratch.state.second_looks.get() + kept,
             evicted: (scratch.state.evicted.get(), Instant::now()),
         }

@@ -1,9 +1,10 @@
-//! Stops and pauses that find a backend in the middle of a request.
+//! Stops, pauses and cancels that find a backend in the middle of a request.
 
 use std::time::{Duration, SystemTime};
 
 use futures::StreamExt;
-use silt_testkit::{Cluster, Session, Signal, send_signal, until};
+use silt_testkit::{Cluster, PATIENCE, Session, Signal, send_signal, until};
+use tokio::time::timeout;
 
 use super::{STATE, status_field};
 
@@ -73,4 +74,55 @@ async fn a_running_query_sends_nothing_that_it_read_a_second_after_its_host_was_
         let read_at: f64 = row.split('\t').next().unwrap().parse().unwrap();
         assert!(read_at < lease_end, "a row was read {} s too late", read_at - lease_end);
     }
+}
+
+#[tokio::test]
+async fn a_read_that_waits_for_page_servers_can_be_timed_out_and_terminated() {
+    let builder = Cluster::builder().setting("SILT_PAGE_CACHE", 0);
+    let cluster = builder.setting("SILT_READ_TIMEOUT", "1h").start().await;
+    let reader = reader_of_a_cold_table(&cluster).await;
+    let (victim, watcher) =
+        (cluster.connect("shop/main").await, cluster.connect("shop/main").await);
+    let pid = victim.number("select pg_backend_pid()").await;
+    victim.execute(&format!("explain {SCAN}")).await;
+    let is_reading = format!("{READING} and pid = {pid}");
+    watcher.execute(&format!("{is_reading}; select pg_terminate_backend(0)")).await;
+
+    PAGE_SERVERS.into_iter().for_each(|node| cluster.pause_node(node));
+    let limited = format!("set local statement_timeout = 100; {SCAN}");
+    let timed_out = timeout(PATIENCE, reader.try_rows(&limited)).await;
+    let error = timed_out.expect("the timeout was ignored").unwrap_err();
+    assert!(error.contains("statement timeout"), "{error}");
+    let terminate = async {
+        until("the read waits", async || watcher.number(&is_reading).await > 0).await;
+        watcher.execute(&format!("select pg_terminate_backend({pid})")).await;
+    };
+    let (terminated, ()) = tokio::join!(timeout(PATIENCE, victim.try_rows(SCAN)), terminate);
+    PAGE_SERVERS.into_iter().for_each(|node| cluster.resume_node(node));
+
+    let error = terminated.expect("the termination was ignored").unwrap_err();
+    assert!(error.contains("administrator command"), "{error}");
+    // The reply that was abandoned is not taken for that of a later request.
+    assert_eq!(reader.number("select sum(n) from cold").await, 5_000_050_000);
+}
+
+#[tokio::test]
+async fn a_write_that_waits_for_room_in_the_scratch_can_be_timed_out() {
+    let builder = Cluster::builder().setting("SILT_SCRATCH_LIMIT", "16MiB");
+    let cluster = builder.setting("SILT_READ_TIMEOUT", "1h").start().await;
+    let session = cluster.create_tenant("shop").await;
+    let load =
+        |rows| format!("insert into rows select repeat('x', 500) from generate_series(1, {rows})");
+    session.execute("create table rows (line text) with (autovacuum_enabled = off)").await;
+    session.execute(&load(100)).await;
+
+    PAGE_SERVERS.into_iter().for_each(|node| cluster.pause_node(node));
+    let limited = format!("set local statement_timeout = '3s'; {}", load(100_000));
+    let timed_out = timeout(PATIENCE, session.try_rows(&limited)).await;
+    PAGE_SERVERS.into_iter().for_each(|node| cluster.resume_node(node));
+
+    // The latter if Postgres held a buffer's lock.
+    let error = timed_out.expect("the timeout was ignored").unwrap_err();
+    assert!(error.contains("statement timeout") || error.contains("Operation canceled"), "{error}");
+    assert_eq!(session.number("select count(*) from rows").await, 100);
 }
