@@ -11,6 +11,10 @@ by the lock that it holds.
 A first attempt refused every write to the queue at that point. The queue could then never be emptied, because Postgres
 writes its dirty pages before it truncates.
 
-**Tests.** `a_full_queue_of_notifications_fails_only_the_statement_that_adds_to_it`.
+Parallel queries and exported snapshots can fill the tmpfs too. So the library also drops the checkpoint's file, which no
+compute ever reads.
+
+**Tests.** `a_full_queue_of_notifications_fails_only_the_statement_that_adds_to_it`,
+`a_checkpoint_needs_no_room_in_the_sandbox`.
 
 **Cost.** Each truncation of the queue walks the names of all files that the compute knows.

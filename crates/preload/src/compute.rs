@@ -40,6 +40,8 @@ pub enum Name<'a> {
     Paged(PagedPath<'a>),
     /// Every segment exists when asked for, which spares Postgres creating it.
     WalSegment(u64),
+    /// What is written to it is dropped, so that a full directory cannot fail a checkpoint.
+    Discarded,
 }
 
 impl Compute {
@@ -84,7 +86,10 @@ impl Compute {
         if flags.intersects(OFlags::DSYNC | OFlags::APPEND | OFlags::DIRECTORY) {
             return Err(Errno::INVAL);
         }
+        let is_writable = flags.intersects(OFlags::WRONLY | OFlags::RDWR);
         let target = match name {
+            Name::Discarded if is_writable => Target::Discarded,
+            Name::Discarded => return Err(Errno::NOENT),
             Name::WalSegment(start) => Target::Wal(*start),
             Name::Paged(path) => {
                 let has_directory = || rustix::fs::access(path.directory, Access::EXISTS);
@@ -100,7 +105,6 @@ impl Compute {
                 )?)
             }
         };
-        let is_writable = flags.intersects(OFlags::WRONLY | OFlags::RDWR);
         descriptors::insert(stand_in, Descriptor { target, position: 0, is_writable })
     }
 
@@ -108,13 +112,14 @@ impl Compute {
         match name {
             Name::Paged(path) => Ok(self.files.scratch.length(self.files.find(path)?)),
             Name::WalSegment(_) => Ok(WAL_SEGMENT_BYTES),
+            Name::Discarded => Err(Errno::NOENT),
         }
     }
 
     pub fn remove(&self, name: &Name) -> Result<()> {
         match name {
             Name::Paged(path) => self.files.remove(path),
-            Name::WalSegment(_) => Ok(()),
+            Name::WalSegment(_) | Name::Discarded => Ok(()),
         }
     }
 
@@ -142,6 +147,7 @@ impl Compute {
         match &descriptor.target {
             Target::Paged(file) => self.files.scratch.length(file.id),
             Target::Wal(_) => WAL_SEGMENT_BYTES,
+            Target::Discarded => 0,
         }
     }
 
@@ -154,6 +160,7 @@ impl Compute {
         const WAL_BYTES_MAX: u64 = 64 << 10;
         match &mut descriptor.target {
             Target::Paged(file) => file.read(&self.files, offset, buffer),
+            Target::Discarded => Ok(0),
             Target::Wal(start) => {
                 let left = WAL_SEGMENT_BYTES.saturating_sub(offset);
                 let length = left.min(buffer.len() as u64).min(WAL_BYTES_MAX) as u32;
@@ -168,6 +175,7 @@ impl Compute {
             _ if !descriptor.is_writable => return Err(Errno::BADF),
             Target::Paged(file) => file.write(&self.files, offset, bytes)?,
             Target::Wal(start) => self.wal.write(start.saturating_add(offset), bytes),
+            Target::Discarded => {}
         }
         Ok(bytes.len())
     }
@@ -195,6 +203,7 @@ impl Compute {
 impl<'a> Name<'a> {
     pub fn parse(path: &'a str) -> Option<Self> {
         let segment = || path::wal_segment_start(path).map(Self::WalSegment);
-        PagedPath::parse(path).map(Self::Paged).or_else(segment)
+        let discarded = || path::ORIGINS_FILES.contains(&path).then_some(Self::Discarded);
+        PagedPath::parse(path).map(Self::Paged).or_else(segment).or_else(discarded)
     }
 }

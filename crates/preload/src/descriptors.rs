@@ -30,6 +30,7 @@ pub enum Target {
     Paged(OpenFile),
     /// The segment that begins at this LSN.
     Wal(u64),
+    Discarded,
 }
 
 pub fn is_stand_in(descriptor: RawFd) -> bool {

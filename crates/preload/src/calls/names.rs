@@ -39,9 +39,13 @@ interpose! { compute;
         }))
     }
 
-    /// Postgres renames and links only small files, which are real.
+    /// Postgres renames and links only small files, which are real or discarded.
     fn [rename, link](from: *const c_char, to: *const c_char) -> c_int {
-        name(compute, from).or(name(compute, to)).map(|_| Err(Errno::PERM))
+        match (name(compute, from), name(compute, to)) {
+            (None, None) => None,
+            (Some(Name::Discarded), Some(Name::Discarded)) => Some(Ok(0)),
+            _ => Some(Err(Errno::PERM)),
+        }
     }
 
     /// The sandbox has this do nothing, but Postgres also learns from it that a path is missing.

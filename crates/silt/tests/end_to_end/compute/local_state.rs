@@ -68,3 +68,16 @@ async fn a_full_queue_of_notifications_fails_only_the_statement_that_adds_to_it(
     .await;
     assert_eq!(session.rows("table rows").await, ["1"]);
 }
+
+/// Parallel queries and exported snapshots can still fill the directory.
+#[tokio::test]
+async fn a_checkpoint_needs_no_room_in_the_sandbox() {
+    let cluster = Cluster::start().await;
+    let bystander = cluster.create_tenant("shop").await;
+    let admin = cluster.connect("shop/main --admin").await;
+    // This fails the checkpoint's new file as a full directory would, and takes no memory.
+    let obstruct = "mkdir pg_logical/replorigin_checkpoint.tmp";
+    admin.execute(&format!("copy (select where false) to program '{obstruct}'")).await;
+    admin.execute("checkpoint").await;
+    bystander.execute("select").await;
+}
