@@ -118,6 +118,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [The embedded catalog could start on pages that its disk lacked](bug-catalog-opened-from-the-cache.md)
 - [One wrong clock on a controller destroyed data](bug-controller-clock-destroys-data.md)
 - [A slow clock on a compute host shortened history](bug-slow-host-shortens-history.md)
+- [A branch's first acceptors were empty mount points](bug-first-write-on-stand-ins.md)
 
 ### Wrong answers
 

@@ -172,7 +172,7 @@ impl Shared {
     fn waker(&self, node: &Node, logins: Arc<Logins>) -> Waker {
         let secrets = node.secrets().clone();
         from_shared!(self, Waker {
-            nodes, shards, computes, branches, history;
+            nodes, memberships, shards, computes, branches, history;
             rows: self.rows.guessing(), logins, secrets
         })
     }

@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use silt_api::Timestamp;
-use silt_base::checksum;
+use silt_base::{BootId, Member, checksum};
 use silt_wire::health::{Check, Severity};
 use silt_wire::protocol::control::NodeStatus;
 
@@ -57,6 +57,8 @@ pub struct Known {
     pub status: NodeStatus,
     /// When this controller last saw it down or draining.
     pub(super) absent_at: Timestamp,
+    /// The disk that was last found to be no stand-in, and in which run of the node.
+    pub(super) own_disk: Option<(Member, BootId)>,
     /// What this controller has placed on it since its last heartbeat.
     pub(super) placed: u64,
     /// What its last heartbeat said. `None` if there has been none, or it has been down since.
@@ -82,6 +84,7 @@ impl Known {
             health: Health::Unheard,
             status: NodeStatus::default(),
             absent_at: Timestamp::default(),
+            own_disk: None,
             placed: 0,
             is_serving: None,
             silence: Duration::ZERO,
@@ -113,6 +116,12 @@ impl Known {
     /// Why it has been taken out, although it sends heartbeats.
     pub fn verdict(&self) -> Option<&Verdict> {
         self.verdict.as_ref()
+    }
+
+    /// An acceptor's present disk, if that may be a directory which stands in for a volume that is
+    /// not mounted yet. See [`super::Memberships::check_disks`].
+    pub fn doubtful_disk(&self) -> Option<Member> {
+        self.row.member().filter(|&disk| self.own_disk != Some((disk, self.row.boot)))
     }
 
     pub fn is_broken(&self) -> bool {

@@ -6,13 +6,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use silt_base::{Error, Member, Membership, Result};
 use silt_consensus::reconfiguration::{HandOver, Step, next_step};
 use silt_log_client::{Acceptors, Log};
 
+use super::roster::Known;
 use super::{Nodes, WalSearch};
 use crate::metrics::METRICS;
-use crate::rows::{Row, Rows, Seat, Timeline, TimelineRef, Transaction, Work, WriteOff};
+use crate::rows::{
+    AcceptedDisk, Row, Rows, Seat, Timeline, TimelineRef, Transaction, Work, WriteOff,
+};
 
 const RECONSIDER_INTERVAL: Duration = Duration::from_millis(100);
 const COUNTED_MAX: usize = 100;
@@ -65,6 +69,24 @@ impl Memberships {
             }
         }
         Ok(())
+    }
+
+    /// Finds out which acceptors' disks are no stand-ins, for choosing a timeline's first members.
+    ///
+    /// A disk may be one for as long as timelines count on another disk of its node, unless a rescue
+    /// has accepted it. Each is read until it passes, and again after its node has restarted.
+    pub async fn check_disks(&self) -> Result<()> {
+        let doubt = |node: &Known| Some((node.doubtful_disk()?, node.row.boot));
+        let doubtful = Vec::from_iter(self.nodes.roster().all().filter_map(doubt));
+        let check = async |(disk, boot)| {
+            if self.count_on_other_disks(disk).await? == 0
+                || self.rows.get(&AcceptedDisk::at(disk)).await?.is_some()
+            {
+                self.nodes.roster().note_own_disk(disk, boot);
+            }
+            Ok(())
+        };
+        try_join_all(doubtful.into_iter().map(check)).await.map(drop)
     }
 
     /// How many timelines still count on another disk of `current`'s node. Stops at 100 or so.

@@ -3,7 +3,7 @@
 #[cfg(test)]
 mod tests;
 
-use silt_base::{Error, Member, Membership, NodeName, Result, TenantId};
+use silt_base::{Error, Member, Membership, NodeName, Result, TenantId, planted};
 use silt_consensus::reconfiguration::{self, Fleet, Liveness, NodeView};
 use silt_wire::Role;
 
@@ -18,14 +18,16 @@ const ROUTE_LENGTH: usize = 3;
 const IMBALANCE_MIN: u64 = 8;
 
 /// The first acceptors of a timeline. One that is down is taken if there is no other, since the
-/// other two are a majority.
+/// other two are a majority. So is one doubtful disk, whose vanishing would lose nothing.
 pub fn members(roster: &Roster) -> Result<Vec<Member>> {
-    let mut chosen = Vec::new();
+    let (mut chosen, mut has_doubtful) = (Vec::new(), false);
     while chosen.len() < MEMBERS {
-        let next = best_acceptor(roster, &chosen).and_then(|node| node.row.member());
-        chosen.push(next.ok_or_else(|| {
-            Error::unavailable(format_args!("fewer than {MEMBERS} acceptors have joined"))
-        })?);
+        let is_allowed = |node: &Known| {
+            !has_doubtful || node.doubtful_disk().is_none() || planted::is_on("seat-stand-ins")
+        };
+        let next = best_acceptor(roster, &chosen, is_allowed).ok_or_else(|| too_few(roster))?;
+        has_doubtful |= next.doubtful_disk().is_some();
+        chosen.extend(next.row.member());
     }
     if 2 * chosen.iter().filter(|member| !roster.is_down(member.node)).count() < MEMBERS {
         return Err(Error::unavailable("no majority of acceptors is up"));
@@ -33,10 +35,27 @@ pub fn members(roster: &Roster) -> Result<Vec<Member>> {
     Ok(chosen)
 }
 
-fn best_acceptor<'a>(roster: &'a Roster, beside: &[Member]) -> Option<&'a Known> {
+fn too_few(roster: &Roster) -> Error {
+    let joined = roster.of(Role::Acceptor).filter(|node| node.row.member().is_some());
+    if joined.count() < MEMBERS {
+        return Error::unavailable(format_args!("fewer than {MEMBERS} acceptors have joined"));
+    }
+    let doubtful = roster.of(Role::Acceptor).filter_map(Known::doubtful_disk);
+    Error::unavailable(format_args!(
+        "{} are on new disks while their earlier ones still hold WAL; check that their volumes are \
+         mounted, or see `silt rescue`",
+        Vec::from_iter(doubtful.map(|disk| disk.node.to_string())).join(" and ")
+    ))
+}
+
+fn best_acceptor<'a>(
+    roster: &'a Roster,
+    beside: &[Member],
+    is_allowed: impl Fn(&Known) -> bool,
+) -> Option<&'a Known> {
     let taken = Vec::from_iter(beside.iter().map(|member| member.node));
     let free = |node: &&Known| node.row.incarnation.is_some() && !taken.contains(&node.row.name);
-    roster.of(Role::Acceptor).filter(free).min_by_key(|node| {
+    roster.of(Role::Acceptor).filter(free).filter(|node| is_allowed(node)).min_by_key(|node| {
         let crowd = same_zone(roster, node, &taken);
         (node.health > Health::Unheard, node.row.is_draining, crowd, node.health, node.load())
     })
@@ -55,7 +74,7 @@ impl Fleet for Roster {
     }
 
     fn best_beside(&self, others: &[Member]) -> Option<NodeName> {
-        best_acceptor(self, others).map(|node| node.row.name)
+        best_acceptor(self, others, |_| true).map(|node| node.row.name)
     }
 }
 

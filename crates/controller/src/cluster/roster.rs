@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use silt_api::Timestamp;
-use silt_base::NodeName;
+use silt_base::{BootId, Member, NodeName};
 use silt_wire::Role;
 use silt_wire::protocol::control::Heartbeat;
 
@@ -75,7 +75,8 @@ impl Roster {
     pub fn hear(&mut self, row: Node, heartbeat: &Heartbeat) {
         let known = self.nodes.entry(heartbeat.name).or_insert_with(|| Known::unheard(row.clone()));
         if known.row.boot != row.boot || known.is_serving != Some(heartbeat.is_serving) {
-            *known = Known { absent_at: known.absent_at, ..Known::unheard(row.clone()) };
+            let Known { absent_at, own_disk, .. } = *known;
+            *known = Known { absent_at, own_disk, ..Known::unheard(row.clone()) };
         }
         (known.row, known.status) = (row, heartbeat.status.clone());
         (known.is_serving, known.silence) = (Some(heartbeat.is_serving), Duration::ZERO);
@@ -157,6 +158,11 @@ impl Roster {
         absent.for_each(|node| node.absent_at = now);
     }
 
+    /// Records that `disk` was no stand-in during that run of its node.
+    pub fn note_own_disk(&mut self, disk: Member, boot: BootId) {
+        self.nodes.entry(disk.node).and_modify(|node| node.own_disk = Some((disk, boot)));
+    }
+
     /// Counts work against a node until its next heartbeat does, so that a burst is spread.
     pub fn count_placed(&mut self, name: NodeName) {
         self.nodes.entry(name).and_modify(|node| node.placed += 1);
@@ -209,7 +215,7 @@ impl Roster {
 
 #[cfg(test)]
 pub mod tests {
-    use silt_base::{BootId, Incarnation};
+    use silt_base::Incarnation;
     use silt_wire::protocol::control::NodeStatus;
 
     use super::*;
@@ -233,6 +239,8 @@ pub mod tests {
             status: NodeStatus { incarnation: Some(Incarnation(1)), ..NodeStatus::default() },
         };
         roster.hear(Node::heard(None, &heartbeat, Timestamp(100)), &heartbeat);
+        let disk = Member { node: heartbeat.name, incarnation: Incarnation(1) };
+        roster.note_own_disk(disk, heartbeat.boot);
         change(roster.nodes.get_mut(&heartbeat.name).unwrap());
     }
 

@@ -89,3 +89,23 @@ impl Row for Mark {
         Self::at(self.member)
     }
 }
+
+/// An acceptor's disk that replaces a lost one for good, as an operator's rescue has shown.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AcceptedDisk {
+    pub member: Member,
+}
+
+impl AcceptedDisk {
+    pub fn at(member: Member) -> Key<Self> {
+        Key::new(format_args!("{}/{}", member.node, member.incarnation))
+    }
+}
+
+impl Row for AcceptedDisk {
+    const TABLE: &str = "accepted-disk";
+
+    fn key(&self) -> Key<Self> {
+        Self::at(self.member)
+    }
+}

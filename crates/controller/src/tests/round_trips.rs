@@ -36,6 +36,9 @@ async fn a_fork_with_its_start_and_a_login_each_wait_for_etcd_once() {
             controller.nodes.hear(&acceptor).unwrap();
         }
     };
+    // Once for each start of an acceptor.
+    hear_nodes();
+    controller.waker.memberships.check_disks().await.unwrap();
     let mut last = controller.rows.waits();
     let mut waits = || {
         let now = controller.rows.waits();

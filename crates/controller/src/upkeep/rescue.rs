@@ -15,7 +15,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use silt_api::{Rescue, Stranded};
-use silt_base::{Error, Lsn, NodeName, Result, Shard, TimelineId};
+use silt_base::{Error, Lsn, Member, NodeName, Result, Shard, TimelineId};
 use silt_consensus::reconfiguration::is_running;
 use silt_log_client::archive;
 use silt_objects::Objects;
@@ -24,7 +24,7 @@ use super::{LONG_CALL, Uploader};
 use crate::branches::{Branches, record_rescue};
 use crate::cluster::{Nodes, Shards};
 use crate::history::{self, History};
-use crate::rows::{Branch, Pin, Row, Rows, Timeline, TimelineRef, WriteOff};
+use crate::rows::{AcceptedDisk, Branch, Pin, Row, Rows, Timeline, TimelineRef, WriteOff};
 
 const TIMELINES_AT_ONCE: usize = 128;
 /// How long to wait for a time that is only shown to people.
@@ -120,6 +120,14 @@ impl Rescuer {
             format!("{} {why}", member.node)
         });
         missing.collect()
+    }
+
+    /// The disks that its members' nodes run on instead. To give up the members is to accept those.
+    fn new_disks(&self, timeline: &Timeline) -> Vec<AcceptedDisk> {
+        let roster = self.nodes.roster();
+        let members = timeline.membership.iter().flat_map(|membership| membership.everyone());
+        let new = |old: Member| roster.get(old.node)?.row.member().filter(|disk| *disk != old);
+        members.filter_map(new).map(|member| AcceptedDisk { member }).collect()
     }
 
     async fn recoverable(&self, timeline: &Timeline) -> Result<Recoverable> {
@@ -224,6 +232,7 @@ impl Rescuer {
             }
             // Its WAL will never move, so it must not keep a survivor from being drained.
             row.seats().for_each(|seat| transaction.delete(seat.key()));
+            self.new_disks(&row).into_iter().for_each(|disk| transaction.put(&disk));
             transaction.put(&WriteOff { timeline: row.id, end });
             Ok(Some(end))
         });

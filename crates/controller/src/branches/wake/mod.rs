@@ -15,7 +15,7 @@ use self::start::{Attempt, Preparation, Woken};
 use super::{BranchPath, Branches, Logins};
 use crate::admission::Admitted;
 use crate::cluster::hosts::{self, Wishes};
-use crate::cluster::{Nodes, Shards, placement, set_membership};
+use crate::cluster::{Memberships, Nodes, Shards, placement, set_membership};
 use crate::computes::Computes;
 use crate::history::History;
 use crate::metrics::METRICS;
@@ -56,6 +56,7 @@ struct Reserved {
 pub struct Waker {
     pub rows: Rows,
     pub nodes: Arc<Nodes>,
+    pub memberships: Arc<Memberships>,
     pub shards: Arc<Shards>,
     pub computes: Arc<Computes>,
     pub branches: Arc<Branches>,
@@ -75,6 +76,9 @@ impl Waker {
         request: RequestId,
         place: Option<Admitted>,
     ) -> Result<(Branch, Option<NodeName>)> {
+        if place.is_some() {
+            self.memberships.check_disks().await?;
+        }
         let reserve = |transaction: &Transaction, timeline: Timeline| {
             place.as_ref()?;
             transaction.expect_absent(Slot::at(timeline.id, None));
@@ -250,6 +254,9 @@ impl Waker {
             former => slot.deposed.extend(former),
         }
         self.history.search.check_known(&timeline).await?;
+        if timeline.membership.is_none() {
+            self.memberships.check_disks().await?;
+        }
         self.record_writer(transaction, timeline, slot, wishes)
     }
 

@@ -34,6 +34,17 @@ fn a_new_log_may_have_one_member_that_is_down_but_not_two() {
 }
 
 #[test]
+fn a_new_log_may_have_one_doubtful_disk_but_not_two() {
+    let mut roster = roster_of(Role::Acceptor, &[("a", 0), ("b", 0), ("c", 0)]);
+    hear(&mut roster, Role::Acceptor, "a", |node| node.row.incarnation = Some(Incarnation(2)));
+    assert_eq!(names(&members(&roster).unwrap()), ["a", "b", "c"]);
+    hear(&mut roster, Role::Acceptor, "b", |node| node.row.incarnation = Some(Incarnation(2)));
+    assert!(members(&roster).unwrap_err().to_string().contains("a and b are on new disks"));
+    hear(&mut roster, Role::Acceptor, "d", |node| node.status.load = 9);
+    assert_eq!(names(&members(&roster).unwrap()), ["a", "c", "d"]);
+}
+
+#[test]
 fn an_emptied_acceptor_succeeds_itself() {
     let mut roster = roster_of(Role::Acceptor, &[("a", 0), ("b", 0), ("c", 0)]);
     let before = members(&roster).unwrap();

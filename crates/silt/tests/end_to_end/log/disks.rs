@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use silt_testkit::{Cluster, Session, run, until};
+use silt_testkit::{Cluster, Session, eventually, run, until};
 use tokio::process::Command;
 
 use super::ledger::Ledger;
@@ -86,6 +86,43 @@ async fn acceptors_that_boot_before_their_volumes_are_mounted_lose_nothing() {
     }
     ledger.write(&cluster).await;
     ledger.check(&cluster).await;
+}
+
+/// Fails with `SILT_PLANTED_BUG=seat-stand-ins`.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fork_takes_no_first_write_on_directories_that_stand_in_for_volumes() {
+    let cluster = Cluster::start().await;
+    let mut ledger = Ledger::create(&cluster, "shop").await;
+    ledger.write(&cluster).await;
+    ledger.stop_compute(&cluster).await;
+    cluster.silt("branch upload shop/main").await;
+    cluster.silt("branch create shop/fork").await;
+    let nodes = ["acceptor-2", "acceptor-3"];
+    let volume = |node| cluster.dir().join(format!("{node}.volume"));
+    for node in nodes {
+        cluster.kill_node(node).await;
+    }
+    for node in nodes {
+        fs::rename(cluster.dir_of(node), volume(node)).unwrap();
+        cluster.start_node(node).await;
+    }
+    let url = cluster.url("shop/fork").await;
+    until("the error says why", async || {
+        let refusal = Session::try_connect(&url).await.err().expect("it woke on the stand-ins");
+        format!("{refusal:?}").contains("check that their volumes are mounted")
+    })
+    .await;
+
+    for node in nodes {
+        cluster.kill_node(node).await;
+    }
+    for node in nodes {
+        fs::remove_dir_all(cluster.dir_of(node)).unwrap();
+        fs::rename(volume(node), cluster.dir_of(node)).unwrap();
+        cluster.start_node(node).await;
+    }
+    let fork = eventually("it wakes", async || Session::try_connect(&url).await.ok()).await;
+    ledger.check_on(&fork).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -203,7 +203,8 @@ async fn a_stuck_restore_blocks_no_fork_and_no_deletion_and_a_rescue_frees_the_s
 
     cluster.try_silt(&format!("branch restore shop/main --at {at}")).await.failure();
     cluster.silt(&format!("branch create shop/copy --at {at}")).await;
-    assert_eq!(cluster.connect("shop/copy").await.rows("table notes").await, ["kept"]);
+    let copy = cluster.connect(&format!("shop/copy --at {at}")).await;
+    assert_eq!(copy.rows("table notes").await, ["kept"]);
     let export = cluster.dir().join("export");
     cluster.silt(&format!("tenant export shop/main --at {at} --to {}", export.display())).await;
 
