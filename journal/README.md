@@ -194,6 +194,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A compute that wrote fast lowered its own budget](bug-disk-budget-from-a-stale-sum.md)
 - [A full scratch locked everybody out](bug-no-room-for-dirty-buffers.md)
 - [A wait for storage ignored cancels](bug-wait-for-storage-ignored-cancel.md)
+- [Votes used up a full acceptor's last room](bug-votes-fill-a-full-disk.md)
 
 ### Faults of the checks
 

@@ -238,16 +238,11 @@ impl Engine {
             tasks.push((id, task));
             waiting.push(done);
         }
-        match committer.commit(tasks, now) {
-            Ok(_) if self.halted.is_cancelled() => return Ok(()),
-            Ok(answers) => {
-                waiting.into_iter().zip(answers).for_each(|(done, answer)| done(Ok(answer)))
-            }
-            Err(error) if error.kind() == ErrorKind::Busy => {
-                waiting.into_iter().for_each(|done| done(Err(error.clone())));
-            }
-            Err(error) => return Err(error),
+        let answers = committer.commit(tasks, now)?;
+        if self.halted.is_cancelled() {
+            return Ok(());
         }
+        waiting.into_iter().zip(answers).for_each(|(done, answer)| done(answer));
         self.progress.notify_one();
         if self.queue.lock().is_empty() {
             committer.rest()?;

@@ -7,6 +7,7 @@
 //! - Batches are numbered consecutively, and each is checksummed together with its place and the
 //!   journal's secret, so neither a recycled segment nor a tenant's data can pass for one.
 //! - Segments exist at full size before their first batch, so a commit changes no file's size.
+//! - The end of the last segment that there is, is kept for batches that free space.
 
 mod format;
 mod replay;
@@ -23,6 +24,17 @@ use serde::{Deserialize, Serialize};
 use silt_base::{Context, Result, planted};
 
 use crate::disk::File;
+
+/// One of this many shares of a segment is the reserve.
+const RESERVE_SHARES: u64 = 4;
+
+/// Whether a batch may use the reserve of a full disk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Priority {
+    Ordinary,
+    /// It frees space, or the process cannot start without it.
+    Vital,
+}
 
 /// What is fixed when a journal is made.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -83,8 +95,8 @@ impl Journal {
     ///
     /// `Busy` means that there was no room and nothing was written. After any other error the
     /// disk's state is unknown, and the journal must not be used again.
-    pub fn append(&mut self, batch: &mut Batch) -> Result<Address> {
-        self.make_room(batch.size())?;
+    pub fn append(&mut self, batch: &mut Batch, priority: Priority) -> Result<Address> {
+        self.make_room(batch.size(), priority)?;
         let start = self.end.address;
         let bytes = batch.finish(self.segments.layout().secret, self.end);
         self.head.write(start.offset.into(), bytes).context("write the journal")?;
@@ -108,7 +120,7 @@ impl Journal {
         Ok(())
     }
 
-    fn make_room(&mut self, batch_bytes: usize) -> Result<()> {
+    fn make_room(&mut self, batch_bytes: usize, priority: Priority) -> Result<()> {
         let needed = (batch_bytes + HEADER_BYTES) as u64;
         let segment_bytes = u64::from(self.segments.layout().segment_bytes);
         let Address { segment, offset } = self.end.address;
@@ -117,8 +129,14 @@ impl Journal {
             self.head = self.segments.enter(segment + 1)?;
             self.end.address = Address { segment: segment + 1, offset: 0 };
         }
+        let Address { segment, offset } = self.end.address;
+        let reaches_reserve =
+            u64::from(offset) + needed > segment_bytes - segment_bytes / RESERVE_SHARES;
+        if reaches_reserve && priority == Priority::Ordinary && !planted::is_on("no-reserve") {
+            self.segments.provide(segment + 1)?;
+        }
         if needed > segment_bytes {
-            self.segments.enlarge(self.end.address.segment, needed)?;
+            self.segments.enlarge(segment, needed)?;
         }
         Ok(())
     }

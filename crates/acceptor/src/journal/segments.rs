@@ -114,7 +114,8 @@ impl Segments {
     }
 
     /// Gives up a segment that nothing durable refers to any more.
-    pub fn release(&self, number: u64) -> Result<()> {
+    pub fn release(&self, number: u64, is_room_wanted: bool) -> Result<()> {
+        let spares_max = if is_room_wanted { SPARES_MIN } else { SPARES_MAX };
         let _adding = self.adding.lock();
         let (file, spares) = {
             let mut files = self.files.lock();
@@ -124,7 +125,7 @@ impl Segments {
         };
         match file {
             // One that is still being read is unlinked, which leaves the reader its bytes.
-            Some(file) if spares < SPARES_MAX && Arc::strong_count(&file) == 1 => {
+            Some(file) if spares < spares_max && Arc::strong_count(&file) == 1 => {
                 file.resize(self.layout.segment_bytes.into())?;
                 self.add(&name(number), file)
             }
@@ -139,8 +140,8 @@ impl Segments {
         Ok(bytes)
     }
 
-    /// Makes `number` the head, making the file too if the spares have run out.
-    pub(super) fn enter(&self, number: u64) -> Result<Arc<dyn File>> {
+    /// Makes the segment after the head, if the spares have run out.
+    pub(super) fn provide(&self, number: u64) -> Result<()> {
         let is_missing = || self.files.lock().next_number() == number;
         if is_missing() {
             self.wanted.store(true, Ordering::Relaxed);
@@ -150,6 +151,12 @@ impl Segments {
                 self.add_new(false)?;
             }
         }
+        Ok(())
+    }
+
+    /// Makes `number` the head.
+    pub(super) fn enter(&self, number: u64) -> Result<Arc<dyn File>> {
+        self.provide(number)?;
         let file = self.file(number)?;
         self.files.lock().head = number;
         Ok(file)

@@ -30,7 +30,7 @@ fn open(disk: &BreakableDisk, from: Position) -> Result<(Journal, Vec<Vec<u8>>)>
 fn append(journal: &mut Journal, entries: &[Vec<u8>]) -> Result<Address> {
     let mut batch = Batch::default();
     entries.iter().for_each(|entry| batch.push(entry));
-    journal.append(&mut batch)
+    journal.append(&mut batch, Priority::Ordinary)
 }
 
 fn random_entries(random: &mut ChaCha8Rng) -> Vec<Vec<u8>> {
@@ -56,7 +56,7 @@ fn work(journal: &mut Journal, model: &mut Model, random: &mut ChaCha8Rng) -> Re
             (model.checkpoint, model.synced) = (journal.end(), Vec::new());
             let numbers = journal.segments.numbers().into_iter();
             let mut dead = numbers.filter(|&number| number < model.checkpoint.address.segment);
-            dead.try_for_each(|number| journal.segments.release(number))
+            dead.try_for_each(|number| journal.segments.release(number, false))
         }
         _ => {
             model.in_doubt = random_entries(random);

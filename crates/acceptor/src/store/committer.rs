@@ -6,17 +6,20 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use silt_base::{Error, ErrorKind, Lsn, NodeName, Result, Term};
-use silt_consensus::{Action, BATCH_BYTES, Head, Mark, Outcome, Record, Reply, Request, Room};
+use silt_consensus::{
+    Acceptor, Action, BATCH_BYTES, Head, Mark, Outcome, Record, Reply, Request, Room,
+};
 
 use super::entry::Entry;
 use super::{Draft, LogId, Reading, Store};
-use crate::journal::{Address, Batch, Journal};
+use crate::journal::{Address, Batch, Journal, Priority};
 use crate::metrics::METRICS;
 
 /// Commit positions and peers' marks are only hints, so they wait this long to share a sync.
 const HINT_DELAY: Duration = Duration::from_millis(100);
 
 /// One change of a timeline.
+#[derive(Clone)]
 pub enum Task {
     Request(Request),
     /// Drops committed log that page servers have uploaded.
@@ -44,6 +47,18 @@ impl Task {
             Self::Request(Request { action: Action::Append { bytes, .. }, .. })
             | Self::Rewrite { bytes, .. } => bytes.len(),
             _ => 0,
+        }
+    }
+
+    fn may_free_space(&self) -> bool {
+        match self {
+            Self::Request(Request { action, .. }) => {
+                matches!(action, Action::Adopt { .. } | Action::Skip { .. } | Action::Delete)
+            }
+            Self::Trim(_) | Self::Leave { .. } | Self::Offload(_) | Self::ForgetOffloaded(_) => {
+                true
+            }
+            Self::Rewrite { .. } => false,
         }
     }
 }
@@ -89,7 +104,7 @@ impl Committer {
         let mut committer =
             Self { store, journal, batch, needs_sync: true, drafts, new_marks, unsaved };
         committer.batch.push(&Entry::Boot { first_sequence });
-        committer.write_and_publish(Instant::now())?;
+        committer.write_and_publish(Priority::Vital, Instant::now())?;
         Ok(committer)
     }
 
@@ -105,19 +120,61 @@ impl Committer {
 
     /// Carries out `tasks` and returns an answer for each, in order.
     ///
-    /// `Busy` means that none took effect. After any other error the store must not be used.
-    pub fn commit(&mut self, tasks: Vec<(LogId, Task)>, now: Instant) -> Result<Vec<Answer>> {
+    /// On a full disk, only those that free space are carried out. The others take no effect, and
+    /// their answer is `Busy`. After an error of the whole call, the store must not be used.
+    pub fn commit(
+        &mut self,
+        tasks: Vec<(LogId, Task)>,
+        now: Instant,
+    ) -> Result<Vec<Result<Answer>>> {
+        let spare = |(id, task): &(LogId, Task)| task.may_free_space().then(|| (*id, task.clone()));
+        let spared = Vec::from_iter(tasks.iter().map(spare));
+        let full = match self.commit_all(tasks, Priority::Ordinary, now) {
+            Err(error) if error.kind() == ErrorKind::Busy => error,
+            answers => return Ok(answers?.into_iter().map(Ok).collect()),
+        };
+        let frees = |(id, task): &(LogId, Task)| self.frees_space(*id, task, now);
+        let spared = Vec::from_iter(spared.into_iter().map(|it| it.filter(frees)));
+        let is_vital = Vec::from_iter(spared.iter().map(Option::is_some));
+        let vital = spared.into_iter().flatten().collect();
+        let mut answers = match self.commit_all(vital, Priority::Vital, now) {
+            Err(error) if error.kind() == ErrorKind::Busy => Vec::new().into_iter(),
+            answers => answers?.into_iter(),
+        };
+        let answer =
+            |is_vital: bool| is_vital.then(|| answers.next()).flatten().ok_or(full.clone());
+        Ok(is_vital.into_iter().map(answer).collect())
+    }
+
+    /// A request counts only if it drops WAL, so that no client can use up the reserve.
+    fn frees_space(&self, id: LogId, task: &Task, now: Instant) -> bool {
+        let Task::Request(request) = task else { return true };
+        self.store.draft(id, now).is_ok_and(|Draft { mut acceptor, surroundings, .. }| {
+            let held = |acceptor: &Acceptor| acceptor.held().end.since(acceptor.held().start);
+            let before = held(&acceptor);
+            acceptor.handle(request.clone(), &surroundings);
+            held(&acceptor) < before
+        })
+    }
+
+    /// `Busy` means that none took effect.
+    fn commit_all(
+        &mut self,
+        tasks: Vec<(LogId, Task)>,
+        priority: Priority,
+        now: Instant,
+    ) -> Result<Vec<Answer>> {
         self.batch.clear();
         self.drafts.clear();
         self.needs_sync = false;
-        if self.unsaved.due.is_some_and(|due| due <= now) {
+        if priority == Priority::Ordinary && self.unsaved.due.is_some_and(|due| due <= now) {
             self.stage_hints(now)?;
         }
         let mut staged = Vec::with_capacity(tasks.len());
         for (id, task) in tasks {
             staged.push((id, self.stage(id, task, now)?));
         }
-        self.write_and_publish(now)?;
+        self.write_and_publish(priority, now)?;
         let mark = self.store.mark();
         let answer = |(id, staged): (LogId, Option<Staged>)| match staged {
             Some(Staged { reply, fetch }) => {
@@ -136,6 +193,9 @@ impl Committer {
         };
         let mut staged = None;
         match task {
+            Task::Request(_) if draft.acceptor.is_blank() && !self.store.takes_new_timelines() => {
+                return Err(Error::busy("the disk has no room for another timeline"));
+            }
             Task::Request(request) => staged = self.stage_request(id, &mut draft, request),
             Task::Trim(position) => self.stage_trim(id, &mut draft, position),
             Task::Leave { uploaded, head } => {
@@ -215,11 +275,11 @@ impl Committer {
         self.batch.push(entry);
     }
 
-    fn write_and_publish(&mut self, now: Instant) -> Result<()> {
+    fn write_and_publish(&mut self, priority: Priority, now: Instant) -> Result<()> {
         let mut start = self.journal.end().address;
         if self.needs_sync {
             let began = Instant::now();
-            start = self.journal.append(&mut self.batch)?;
+            start = self.journal.append(&mut self.batch, priority)?;
             METRICS.sync_seconds.observe(began.elapsed().as_secs_f64());
             METRICS.journal_bytes.inc_by(self.batch.size() as u64);
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::RwLock;
@@ -24,6 +25,7 @@ const NAME: &str = "index";
 const UNFINISHED: &str = "unfinished-index";
 const BALLAST: &str = "ballast";
 const BALLAST_BYTES_MIN: u64 = 1 << 20;
+const BALLAST_STEP_MIN: u64 = 64 << 10;
 const CACHE_BYTES: usize = 4 << 20;
 /// A tombstone refuses clients that slept through the deletion. One that may have slept this long
 /// is checked against the catalog instead.
@@ -54,6 +56,7 @@ pub struct Index {
     file: Arc<dyn File>,
     /// Reserves room for a checkpoint on a full disk, since only a checkpoint frees segments.
     ballast: Arc<dyn File>,
+    has_ballast: AtomicBool,
     /// Empty only after a failure that stops the node.
     database: RwLock<Option<Database>>,
 }
@@ -76,7 +79,7 @@ impl Index {
         let file = disk.open(NAME)?;
         let ballast = disk.open(BALLAST).or_else(|_| disk.create(BALLAST))?;
         let database = Some(open_database(file.clone())?).into();
-        let index = Self { disk, file, ballast, database };
+        let index = Self { disk, file, ballast, has_ballast: false.into(), database };
         index.restore_ballast()?;
         let (version, summary) = index.read(|reading| {
             let version = reading.open_table(VERSION)?.get(())?.map(|found| found.value());
@@ -135,10 +138,16 @@ impl Index {
         };
         let mut stored = attempt();
         if is_busy(&stored) {
+            self.has_ballast.store(false, Ordering::Relaxed);
             self.ballast.resize(0)?;
             stored = attempt();
         }
-        stored.and_then(|()| self.restore_ballast())
+        stored.and(self.restore_ballast())
+    }
+
+    /// Whether there is room for it to grow once more.
+    pub fn has_ballast(&self) -> bool {
+        self.has_ballast.load(Ordering::Relaxed)
     }
 
     /// After any failed write, the database refuses all work until it is opened again.
@@ -149,14 +158,20 @@ impl Index {
         Ok(())
     }
 
-    /// The database grows by doubling.
-    fn restore_ballast(&self) -> Result<()> {
+    /// The database grows by doubling. If there is no room for all, this takes what there is, before
+    /// new segments do.
+    pub fn restore_ballast(&self) -> Result<()> {
         let wanted = 2 * self.file.size()?.max(BALLAST_BYTES_MIN);
-        if self.ballast.size()? >= wanted {
-            return Ok(());
+        let (mut size, mut step) = (self.ballast.size()?, wanted);
+        while size < wanted && step >= BALLAST_STEP_MIN {
+            let larger = wanted.min(size + step);
+            match self.ballast.resize(larger).map_err(space_error) {
+                Err(error) if error.kind() == ErrorKind::Busy => step /= 2,
+                resized => size = resized.map(|()| larger)?,
+            }
         }
-        let restored = self.ballast.resize(wanted).map_err(space_error);
-        if is_busy(&restored) { Ok(()) } else { restored }
+        self.has_ballast.store(size >= wanted, Ordering::Relaxed);
+        Ok(())
     }
 
     fn read<T>(&self, body: impl Fn(redb::ReadTransaction) -> Result<T, redb::Error>) -> Result<T> {

@@ -36,7 +36,7 @@ pub use room::Space;
 use serde::{Deserialize, Serialize};
 use silt_base::{
     Error, Incarnation, Lsn, Member, Membership, NodeName, Result, TenantId, TimelineId,
-    TimelineSpec,
+    TimelineSpec, planted,
 };
 use silt_consensus::{
     Acceptor, Doubt, Epoch, Mark, Recovery, Reply, Request, Status, Step, Surroundings,
@@ -186,6 +186,11 @@ impl Store {
     pub fn space(&self) -> Space {
         let (used, is_disk_full) = (self.segments.bytes_in_use(), self.segments.is_disk_full());
         Space { limit: self.limit, used, is_disk_full }
+    }
+
+    /// Only a checkpoint frees segments, so on a full disk the index must not outgrow its ballast.
+    fn takes_new_timelines(&self) -> bool {
+        self.index.has_ballast() || planted::is_on("index-outgrows-disk")
     }
 
     pub fn timelines_in_memory(&self) -> usize {

@@ -94,6 +94,9 @@ impl Reclaimer {
             self.evicted = now;
             self.store.tables.lock().evict(now);
         }
+        if !self.store.index.has_ballast() {
+            self.store.index.restore_ballast()?;
+        }
         self.store.segments.prepare_spares(!self.is_growing_fast)?;
         Ok(rewrites)
     }
@@ -122,7 +125,7 @@ impl Reclaimer {
         let live = self.live_bytes();
         for segment in self.store.segments.numbers() {
             if segment < summary.position.address.segment && !live.contains_key(&segment) {
-                self.store.segments.release(segment)?;
+                self.store.segments.release(segment, !self.store.index.has_ballast())?;
             }
         }
         Ok(())

@@ -93,7 +93,7 @@ fn work(
         (id, random_task(bench, in_doubt.entry(id).or_default(), random))
     };
     let tasks = (0..3).map(task).collect();
-    bench.committer.commit(tasks, bench.now)?;
+    bench.committer.commit(tasks, bench.now)?.into_iter().try_for_each(|it| it.map(drop))?;
     model.clone_from(in_doubt);
     Ok(())
 }

@@ -44,9 +44,13 @@ impl Bench {
     }
 
     fn open(disk: BreakableDisk, unix_time: Duration) -> Result<Self> {
+        Self::with_limit(LIMIT, disk, unix_time)
+    }
+
+    fn with_limit(limit: u64, disk: BreakableDisk, unix_time: Duration) -> Result<Self> {
         let node = "acceptor-1".parse().unwrap();
         let (store, committer, reclaimer) =
-            Store::open(Arc::new(disk.clone()), node, MarkKey::new([0; 32]), LIMIT, unix_time)?;
+            Store::open(Arc::new(disk.clone()), node, MarkKey::new([0; 32]), limit, unix_time)?;
         Ok(Self { disk, store, committer, reclaimer, now: Instant::now(), unix_time })
     }
 
@@ -78,7 +82,7 @@ impl Bench {
     }
 
     fn perform(&mut self, id: LogId, task: Task) -> Result<Answer> {
-        Ok(self.committer.commit(vec![(id, task)], self.now)?.remove(0))
+        self.committer.commit(vec![(id, task)], self.now)?.remove(0)
     }
 
     fn ask(&mut self, id: LogId, action: Action) -> Result<Reply> {

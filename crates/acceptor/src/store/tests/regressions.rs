@@ -20,6 +20,7 @@ fn a_vote_covers_the_log_that_arrived_just_before_it() {
     let tasks =
         [append.clone(), vote, append].map(|action| (ID, Task::Request(bench.request(action))));
     let answers = bench.committer.commit(tasks.into(), bench.now).unwrap();
+    let answers = Vec::from_iter(answers.into_iter().map(Result::unwrap));
     let voted = answers[1].reply.as_ref().unwrap();
     assert_eq!((&voted.outcome, voted.status.end), (&Outcome::Voted, START + 150));
     assert_eq!(answers[2].reply.as_ref().unwrap().outcome, Outcome::Refused);
@@ -111,6 +112,6 @@ fn a_fetch_never_returns_log_of_a_later_term() {
         },
     ];
     let tasks = actions.map(|action| (ID, Task::Request(bench.request(action))));
-    let fetch = bench.committer.commit(tasks.into(), bench.now).unwrap().remove(0);
+    let fetch = bench.committer.commit(tasks.into(), bench.now).unwrap().remove(0).unwrap();
     assert!(fetch.fetched.is_none() && fetch.reply.unwrap().outcome == Outcome::Refused);
 }

@@ -118,3 +118,72 @@ fn a_checkpoint_that_finds_no_room_is_made_later() {
     let bench = bench.lose_power();
     assert!((0..30_000).all(|number| bench.status(log_id(number)).follows(Term(1))));
 }
+
+/// A disk with no room left, on which `log_id(0)` holds four segments of WAL.
+fn full_of_wal(limit: u64) -> Bench {
+    let mut bench = Bench::with_limit(limit, BreakableDisk::new(0), Duration::ZERO).unwrap();
+    bench.elect(log_id(0), START).unwrap();
+    (0..16).for_each(|_| drop(bench.append(log_id(0), limit as usize / 256).unwrap()));
+    bench.wait(CHECKPOINT_WAIT).unwrap();
+    bench.disk.set_full(true);
+    bench
+}
+
+fn vote(bench: &Bench, term: u64) -> Task {
+    Task::Request(bench.request(Action::Vote { term: Term(term), intent: Intent::Write }))
+}
+
+fn full_of_votes() -> Bench {
+    let mut bench = full_of_wal(LIMIT);
+    let refusal = (1..).find_map(|term| bench.perform(log_id(1), vote(&bench, term)).err());
+    assert_eq!(refusal.unwrap().kind(), ErrorKind::Busy);
+    bench
+}
+
+/// Fails with `SILT_PLANTED_BUG=no-reserve`.
+#[test]
+fn a_disk_that_votes_have_filled_still_starts_and_trims() {
+    let mut bench = full_of_votes();
+    for _ in 0..10 {
+        bench = bench.restart();
+        bench.disk.set_full(true);
+    }
+    let (id, end) = (log_id(0), bench.status(log_id(0)).end);
+    let commit = Task::Request(bench.request(Action::Commit { term: Term(1), position: end }));
+    bench.perform(id, commit).unwrap();
+    let tasks = vec![(id, vote(&bench, 2)), (id, Task::Trim(end))];
+    let answers = bench.committer.commit(tasks, bench.now);
+    assert_eq!(Vec::from_iter(answers.unwrap().iter().map(Result::is_ok)), [false, true]);
+    assert_eq!(bench.status(id).promised, Term(1));
+    bench.wait(CHECKPOINT_WAIT).unwrap();
+    assert_eq!(bench.append(id, 3000).unwrap().outcome, Outcome::Done);
+}
+
+#[test]
+fn a_disk_that_votes_have_filled_deletes_only_what_holds_wal() {
+    let mut bench = full_of_votes();
+    assert_eq!(bench.ask(log_id(1), Action::Delete).unwrap_err().kind(), ErrorKind::Busy);
+    bench.ask(log_id(0), Action::Delete).unwrap();
+    bench.wait(CHECKPOINT_WAIT).unwrap();
+    bench.ask(log_id(1), Action::Delete).unwrap();
+}
+
+/// Fails with `SILT_PLANTED_BUG=index-outgrows-disk`.
+#[test]
+fn votes_for_new_timelines_leave_a_full_disk_room_for_a_checkpoint() {
+    const VOTES_AT_ONCE: usize = 1000;
+    let (mut bench, mut ids) = (full_of_wal(256 << 20), (1..).map(log_id));
+    loop {
+        let votes = ids.by_ref().take(VOTES_AT_ONCE).map(|id| (id, vote(&bench, 1))).collect();
+        if bench.committer.commit(votes, bench.now).unwrap()[0].is_err() {
+            break;
+        }
+        bench.wait(CHECKPOINT_WAIT).unwrap();
+    }
+    bench.trim_all(log_id(0));
+    bench.reclaimer.checkpoint(bench.now).unwrap();
+    assert_eq!(bench.append(log_id(0), 3000).unwrap().outcome, Outcome::Done);
+    bench.disk.set_full(false);
+    bench.wait(Duration::ZERO).unwrap();
+    bench.elect(ids.next().unwrap(), START).unwrap();
+}
