@@ -195,6 +195,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A full scratch locked everybody out](bug-no-room-for-dirty-buffers.md)
 - [A wait for storage ignored cancels](bug-wait-for-storage-ignored-cancel.md)
 - [Votes used up a full acceptor's last room](bug-votes-fill-a-full-disk.md)
+- [An acceptor that was away for a day revived deleted logs](bug-laggard-revives-deleted-logs.md)
 
 ### Faults of the checks
 

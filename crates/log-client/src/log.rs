@@ -223,6 +223,22 @@ impl Log {
         true
     }
 
+    /// Whether a member shows a tombstone, or a quorum has heard of the timeline. If neither is so,
+    /// it may have been deleted so long ago that its tombstones have expired.
+    pub async fn is_remembered(&self) -> bool {
+        let Some(membership) = self.membership() else { return false };
+        let (mut replies, mut knowing) = (self.poll_everyone(&membership), Vec::new());
+        while !membership.is_quorum(|member| knowing.contains(member)) {
+            let Some(reply) = replies.next().await else { return false };
+            let Some(Reply { from, status, .. }) = reply else { continue };
+            if status.fate == Fate::Deleted {
+                break;
+            }
+            knowing.extend((!status.membership.members.is_empty()).then_some(from));
+        }
+        true
+    }
+
     /// Whether a member shows a tombstone, or a quorum knows nothing of the timeline, as it does
     /// once its tombstones have expired. Neither can be so while the members hold a saved commit.
     pub async fn is_gone(&self) -> bool {

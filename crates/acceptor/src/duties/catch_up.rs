@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
-use silt_base::{Generation, Lsn, Result};
+use silt_base::{Error, Generation, Lsn, Result, planted};
 use silt_consensus::{Reach, WRITER_SILENCE};
 use silt_log_client::{Acceptors, Log};
 use tokio::time::sleep;
@@ -54,7 +54,15 @@ impl Duties {
     }
 
     /// Says whether every member is level afterwards.
+    ///
+    /// A member that has forgotten a deletion looks like a laggard. So unless most members remember
+    /// the timeline, the catalog must; this fails as `NotFound` if it does not.
     pub(super) async fn catch_up(&self, id: LogId, log: &Log) -> Result<bool> {
+        if !log.is_remembered().await && !planted::is_on("revive-deleted-logs") {
+            let control = self.node.control().with_timeout(PATIENCE);
+            let membership = control.membership(id.tenant, id.timeline).await?;
+            membership.ok_or_else(|| Error::not_found("the catalog has no such log"))?;
+        }
         let is_level = log.clone().with_patience(PATIENCE).catch_up().await;
         is_level.inspect_err(|error| tracing::debug!(%error, %id.timeline, "cannot catch up"))
     }

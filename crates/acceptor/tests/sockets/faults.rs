@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use silt_base::ErrorKind;
-use silt_consensus::{Action, Mark, Outcome};
+use silt_consensus::{Action, Mark, Outcome, WRITER_SILENCE};
 
 use crate::group::{Group, NOWHERE, START, until};
 
@@ -176,4 +176,25 @@ async fn a_damaged_index_is_set_aside_and_the_node_starts_afresh() {
     assert_ne!(group.member(0).await, group.members[0]);
     assert!(group.journal_of(0).with_file_name("given-up").join("index").exists());
     group.check(&timeline).await;
+}
+
+/// Fails with `SILT_PLANTED_BUG=revive-deleted-logs`.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_most_members_have_forgotten_is_not_copied_back_to_them() {
+    let mut group = Group::start(LIMIT).await;
+    let (forgotten, mut live) = (group.timeline(), group.timeline());
+    // As if the other two had deleted it while this one was away, and their tombstones had expired.
+    group.leave_tail(0, &forgotten, 1).await;
+    // It looks for laggards, and this one asks it what it has missed.
+    group.switch_off(2).await;
+    live.write(1, 100).await;
+    group.start_node(2);
+    until("the laggard has it all", async || group.serves_all(2, &live).await).await;
+    tokio::time::sleep(2 * WRITER_SILENCE).await;
+    until("it may be discarded", async || {
+        let statuses = [group.status(1, &forgotten).await, group.status(2, &forgotten).await];
+        assert!(statuses.iter().flatten().all(|status| status.end == START), "it was revived");
+        forgotten.log.is_gone().await
+    })
+    .await;
 }

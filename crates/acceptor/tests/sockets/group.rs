@@ -10,9 +10,9 @@ use rand::{RngCore, SeedableRng};
 use silt_acceptor::Options;
 use silt_base::{
     ComputeId, Generation, ImageId, Lineage, Lsn, Member, Membership, NodeName, Result, TenantId,
-    TimelineId, TimelineSpec,
+    Term, TimelineId, TimelineSpec,
 };
-use silt_consensus::{Action, Outcome, Reply, Request, Status};
+use silt_consensus::{Action, Outcome, Reply, Request, Status, TermHistory};
 use silt_log_client::{Acceptors, Log, Writer, WriterOptions};
 use silt_wire::protocol::log::{self, Envelope};
 use silt_wire::security::ClusterSecrets;
@@ -246,6 +246,28 @@ impl Group {
     pub async fn status(&self, index: usize, timeline: &Timeline) -> Option<Status> {
         let reply = self.poll(index, timeline).await?;
         (reply.outcome == Outcome::Done).then_some(reply.status)
+    }
+
+    /// Gives one acceptor alone the first term's WAL, uncommitted, in runs of 1 MiB. Stops after
+    /// `runs_max`, or when it is full.
+    pub async fn leave_tail(&self, index: usize, timeline: &Timeline, runs_max: usize) -> Lsn {
+        let (term, mut end) = (Term(1), START);
+        let step = async |action| {
+            let mut envelope = timeline.envelope(self.members[index], action);
+            envelope.request.from_writer = true;
+            self.calls(index).step(envelope).await.unwrap().unwrap()
+        };
+        let history = TermHistory::default().continued(term, START, START);
+        step(Action::Adopt { history, sealed: false }).await;
+        for _ in 0..runs_max {
+            let bytes = vec![7; 1 << 20].into();
+            let reply = step(Action::Append { term, start: end, bytes, commit: START }).await;
+            if reply.outcome == Outcome::Refused {
+                break;
+            }
+            end = reply.status.end;
+        }
+        end
     }
 
     pub async fn status_once_up(&self, index: usize, timeline: &Timeline) -> Status {
