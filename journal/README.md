@@ -196,6 +196,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A wait for storage ignored cancels](bug-wait-for-storage-ignored-cancel.md)
 - [Votes used up a full acceptor's last room](bug-votes-fill-a-full-disk.md)
 - [An acceptor that was away for a day revived deleted logs](bug-laggard-revives-deleted-logs.md)
+- [Acceptors full of different tails could not repair each other](bug-full-of-different-tails.md)
 
 ### Faults of the checks
 

@@ -228,7 +228,9 @@ impl Committer {
         self.new_marks.extend(request.marks.iter().filter(is_of_a_peer));
         let mut surroundings = draft.surroundings;
         // Repairs by other nodes go on, since they are what commits log that a writer has left.
-        if request.from_writer && !draft.takes_uncommitted {
+        if !request.from_writer {
+            surroundings.room = draft.room_for_repairs;
+        } else if !draft.takes_uncommitted {
             surroundings.room = Room::Full;
         }
         let step = draft.handle(request, &surroundings);

@@ -39,7 +39,7 @@ use silt_base::{
     TimelineSpec, planted,
 };
 use silt_consensus::{
-    Acceptor, Doubt, Epoch, Mark, Recovery, Reply, Request, Status, Step, Surroundings,
+    Acceptor, Doubt, Epoch, Mark, Recovery, Reply, Request, Room, Status, Step, Surroundings,
 };
 use tables::{Resident, Tables};
 use tokio::sync::watch;
@@ -84,6 +84,8 @@ struct Draft {
     surroundings: Surroundings,
     /// Whether its writer is still below the limits on log that is not committed.
     takes_uncommitted: bool,
+    /// The room for log that a node copies from another member.
+    room_for_repairs: Room,
     heard_writer: bool,
     doubt: Doubt,
 }
@@ -253,12 +255,19 @@ impl Store {
     fn draft(&self, id: LogId, now: Instant) -> Result<Draft> {
         let (space, mut tables) = (self.space(), self.tables.lock());
         let (tenant, doubt) = (tables.usage_of(id.tenant), tables.recovery.doubt(id));
+        let room_for_repairs = match space.room_for(tenant.held) {
+            Room::Full if !planted::is_on("tails-block-repairs") => {
+                space.without(tables.uncommitted_bytes()).room_for(tenant.held - tenant.uncommitted)
+            }
+            room => room,
+        };
         let resident = tables.resident(id, now)?;
         let own = resident.timeline.usage();
         Ok(Draft {
             acceptor: resident.timeline.acceptor.clone(),
             surroundings: self.surroundings(resident, space, tenant.held, now),
             takes_uncommitted: space.takes_uncommitted(own.uncommitted, tenant.uncommitted),
+            room_for_repairs,
             heard_writer: false,
             doubt,
         })

@@ -6,6 +6,7 @@
 //!
 //! Log that is not committed cannot move to object storage, and a hostile writer need never commit
 //! it. So it has a much lower limit, below the share at which others' log starts to move.
+//! It is not counted against repairs, since only a repair can commit it.
 
 use silt_consensus::{RUN_BYTES_MAX, Room};
 
@@ -42,6 +43,11 @@ impl Space {
     pub fn takes_uncommitted(self, own: u64, tenant: u64) -> bool {
         let share = (self.limit / UNCOMMITTED_SHARES).max(UNCOMMITTED_BYTES_MAX);
         own < UNCOMMITTED_BYTES_MAX && tenant < share
+    }
+
+    /// What is left if `bytes` are not counted.
+    pub fn without(self, bytes: u64) -> Self {
+        Self { used: self.used.saturating_sub(bytes), ..self }
     }
 
     /// The room for a tenant whose timelines hold `held` bytes of log.

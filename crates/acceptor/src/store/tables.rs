@@ -71,6 +71,10 @@ impl Tables {
         self.usage.get(&tenant).copied().unwrap_or_default()
     }
 
+    pub fn uncommitted_bytes(&self) -> u64 {
+        self.usage.values().map(|usage| usage.uncommitted).sum()
+    }
+
     /// A timeline, brought into memory if need be.
     pub fn resident(&mut self, id: LogId, now: Instant) -> Result<&mut Resident> {
         let resident = match self.residents.entry(id) {

@@ -218,6 +218,10 @@ impl Group {
     }
 
     pub fn timeline(&self) -> Timeline {
+        self.timeline_of(TenantId::generate())
+    }
+
+    pub fn timeline_of(&self, tenant: TenantId) -> Timeline {
         let membership = Membership {
             generation: Generation(1),
             members: self.members.clone(),
@@ -225,7 +229,6 @@ impl Group {
         };
         let spec =
             TimelineSpec { id: TimelineId::generate(), start: START, membership: Some(membership) };
-        let tenant = TenantId::generate();
         let log = Acceptors::new(self.client.dialer()).log(tenant, &spec).with_patience(PATIENCE);
         Timeline { tenant, spec, log, saved: Vec::new() }
     }

@@ -110,3 +110,28 @@ async fn no_log_is_moved_to_an_empty_mount_point() {
     .await;
     group.check(&timeline).await;
 }
+
+/// Fails with `SILT_PLANTED_BUG=tails-block-repairs`.
+#[tokio::test(flavor = "multi_thread")]
+async fn two_acceptors_that_are_full_of_different_tails_repair_each_other() {
+    let mut group = Group::start(LIMIT).await;
+    let first = group.timeline();
+    let second = group.timeline_of(first.tenant);
+    group.stop_node(2).await;
+    group.stop_node(1).await;
+    let first_end = group.leave_tail(0, &first, usize::MAX).await;
+    group.stop_node(0).await;
+    group.start_node(1);
+    // With no controller, an acceptor starts only beside a peer.
+    group.start_node(2);
+    group.member(1).await;
+    group.stop_node(2).await;
+    let second_end = group.leave_tail(1, &second, usize::MAX).await;
+    group.start_node(0);
+
+    // Either tail may be on the third too, and so committed.
+    for (timeline, end) in [(first, first_end), (second, second_end)] {
+        let log = timeline.log.with_patience(Duration::from_secs(1));
+        until("the tail is committed", async || log.head().await == Ok(end)).await;
+    }
+}

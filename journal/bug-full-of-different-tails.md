@@ -1,0 +1,13 @@
+# Acceptors full of different tails could not repair each other
+
+**Seen.** With the third down, two acceptors each reached their limit with the uncommitted tail of a different timeline. Neither
+timeline gave a head again.
+
+**Cause.** Only committed WAL can move to object storage, a tail is committed only by copying it, and a full acceptor took no copy.
+
+**Fix.** Uncommitted WAL does not count against a repair. Acceptors' own catch-up then commits the tails, and they move away.
+
+**Tests.** `two_acceptors_that_are_full_of_different_tails_repair_each_other`.
+
+**Cost.** A disk may pass `--log-disk-limit` by the uncommitted WAL that it holds. If the file systems themselves are full, the tails
+wait for room or for the third acceptor: either may be committed, so neither can be dropped.
