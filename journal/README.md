@@ -197,6 +197,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Votes used up a full acceptor's last room](bug-votes-fill-a-full-disk.md)
 - [An acceptor that was away for a day revived deleted logs](bug-laggard-revives-deleted-logs.md)
 - [Acceptors full of different tails could not repair each other](bug-full-of-different-tails.md)
+- [An acceptor whose journal thread was stuck counted as healthy](bug-stuck-journal-is-healthy.md)
 
 ### Faults of the checks
 

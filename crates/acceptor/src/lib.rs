@@ -115,6 +115,7 @@ async fn live(node: &Node, options: &Options, server: &Server) -> Result<()> {
     };
     tokio::select! {
         Err(error) = serving => engine.fail(error),
+        () = engine.watch_committer(node.health()) => {}
         () = engine.halted.cancelled() => {}
         () = node.stopping().cancelled() => {}
     }

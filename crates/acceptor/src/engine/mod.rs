@@ -13,11 +13,13 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::try_join_all;
 use parking_lot::{Condvar, Mutex};
 pub use queue::LIGHT_BYTES_MAX;
 use queue::{JOB_BYTES, Queue};
-use silt_base::{Error, ErrorKind, Result};
+use silt_base::{Error, ErrorKind, Result, TenantId, TimelineId};
+use silt_wire::health::{Check, Health};
 use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
@@ -134,6 +136,14 @@ impl Engine {
         try_join_all(tasks.into_iter().map(perform)).await.map(drop)
     }
 
+    /// Keeps a task that does nothing going through the queue, so that a stuck committer is a symptom.
+    pub async fn watch_committer(&self, health: &Health) {
+        let nobody = LogId { tenant: TenantId(0), timeline: TimelineId(0) };
+        // Any answer will do. A full disk has a check of its own.
+        let probe = || self.perform(vec![(nobody, Task::Probe)]).map(|_| Ok(()));
+        health.watch(Check::Journal, probe).await;
+    }
+
     /// Reads log without holding up the runtime. Damage is passed on as a reason to ask elsewhere.
     pub async fn read(&self, reading: Reading) -> Result<Bytes> {
         let result = if reading.is_quick() {
@@ -234,7 +244,9 @@ impl Engine {
         let now = Instant::now();
         let (mut tasks, mut waiting) = (Vec::new(), Vec::new());
         for (id, Job { task, queued, done }) in batch {
-            METRICS.queue_seconds.observe((now - queued).as_secs_f64());
+            if !matches!(task, Task::Probe) {
+                METRICS.queue_seconds.observe((now - queued).as_secs_f64());
+            }
             tasks.push((id, task));
             waiting.push(done);
         }

@@ -1,6 +1,8 @@
 //! The threads, on a disk that fails.
 
-use silt_base::{Lsn, TenantId, TimelineId};
+use silt_base::Lsn;
+use silt_wire::security::ClusterSecrets;
+use silt_wire::{Node, NodeOptions, Role};
 
 use super::*;
 use crate::disk::breakable::BreakableDisk;
@@ -50,4 +52,30 @@ async fn a_sync_that_fails_on_the_callers_thread_halts_the_engine_too() {
     assert!(!write_here().await);
     assert!(!write_here().await);
     assert_eq!(engine.stop().unwrap_err().kind(), ErrorKind::Internal);
+}
+
+#[tokio::test]
+async fn a_committer_that_is_stuck_on_a_working_disk_is_a_symptom() {
+    let (directory, (_, engine)) = (tempfile::tempdir().unwrap(), start());
+    let place = NodeOptions::on_loopback("acceptor-1".parse().unwrap(), directory.path().into());
+    let secrets = ClusterSecrets::generate(&[]).unwrap().of(Role::Acceptor);
+    let node = Node::start(Role::Acceptor, place, secrets).unwrap();
+    let until_symptom_is = async |wanted: bool| {
+        while node.health().symptoms().iter().any(|it| it.check == Check::Journal) != wanted {
+            tokio::time::sleep(RECLAIM_INTERVAL).await;
+        }
+    };
+    let story = async {
+        let (release, released) = std::sync::mpsc::channel::<()>();
+        let id = LogId { tenant: TenantId(1), timeline: TimelineId(1) };
+        engine.submit(id, Task::Offload(Lsn(1)), move |_| _ = released.recv());
+        until_symptom_is(true).await;
+        drop(release);
+        until_symptom_is(false).await;
+    };
+    tokio::select! {
+        () = engine.watch_committer(node.health()) => unreachable!("it watches for ever"),
+        ended = tokio::time::timeout(Duration::from_secs(120), story) => ended.unwrap(),
+    }
+    engine.stop().unwrap();
 }

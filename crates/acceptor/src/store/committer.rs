@@ -39,6 +39,8 @@ pub enum Task {
         start: Lsn,
         bytes: Bytes,
     },
+    /// Does nothing but wait its turn, whatever timeline it names.
+    Probe,
 }
 
 impl Task {
@@ -58,7 +60,7 @@ impl Task {
             Self::Trim(_) | Self::Leave { .. } | Self::Offload(_) | Self::ForgetOffloaded(_) => {
                 true
             }
-            Self::Rewrite { .. } => false,
+            Self::Rewrite { .. } | Self::Probe => false,
         }
     }
 }
@@ -187,6 +189,9 @@ impl Committer {
 
     /// Runs a task on its timeline's draft, and adds what it changes to the batch.
     fn stage(&mut self, id: LogId, task: Task, now: Instant) -> Result<Option<Staged>> {
+        if matches!(task, Task::Probe) {
+            return Ok(None);
+        }
         let mut draft = match self.drafts.remove(&id) {
             Some(draft) => draft,
             None => self.store.draft(id, now)?,
@@ -216,7 +221,7 @@ impl Committer {
             {
                 self.push(&Entry::Rewrite { id, start, bytes });
             }
-            Task::ForgetOffloaded(_) | Task::Rewrite { .. } => {}
+            Task::ForgetOffloaded(_) | Task::Rewrite { .. } | Task::Probe => {}
         }
         self.drafts.insert(id, draft);
         Ok(staged)

@@ -49,7 +49,7 @@ fn heartbeat_figures(node: &Node) -> String {
     let common = [
         ("serving", u64::from(node.is_serving())),
         ("load", status.load),
-        ("disk_failing", failing(|check| check == Check::Disk)),
+        ("disk_failing", failing(|check| matches!(check, Check::Disk | Check::Journal))),
         ("object_storage_failing", failing(|check| check == Check::ObjectStorage)),
         ("catalog_failing", failing(|check| check == Check::Catalog)),
         ("peers_unreachable", failing(|check| matches!(check, Check::Peer(_)))),

@@ -95,11 +95,11 @@ impl Health {
         self.tracker.lock().passing().any(|check| matches!(check, Check::Peer(_)))
     }
 
-    /// Whether its own disk and catalog work. Peers and object storage do not count, since their
+    /// Whether its own disk, journal and catalog work. Peers and object storage do not count, since their
     /// failure is seldom this node's.
     pub fn is_sound(&self) -> bool {
         !self.tracker.lock().symptoms().any(|symptom| {
-            matches!(symptom.check, Check::Disk | Check::Catalog)
+            matches!(symptom.check, Check::Disk | Check::Journal | Check::Catalog)
                 && symptom.severity() >= Severity::Degraded
         })
     }

@@ -18,6 +18,8 @@ pub enum Check {
     Catalog,
     /// Ping a node that this one depends on, with real credentials.
     Peer(NodeName),
+    /// Take a turn in the queue of an acceptor's journal.
+    Journal,
 }
 
 /// How bad a symptom is, the mildest first.
@@ -35,7 +37,7 @@ impl Check {
     /// The pause after a probe that passed.
     pub const fn interval(self) -> Duration {
         Duration::from_millis(match self {
-            Self::Disk => 1000,
+            Self::Disk | Self::Journal => 1000,
             Self::ObjectStorage => 5000,
             Self::Catalog | Self::Peer(_) => 500,
         })
@@ -47,7 +49,7 @@ impl Check {
     /// fault is everybody's, all are doubtful before any is degraded.
     const fn limits(self) -> [Duration; 3] {
         let [doubtful, degraded, broken] = match self {
-            Self::Disk => [2000, 4000, 8000],
+            Self::Disk | Self::Journal => [2000, 4000, 8000],
             Self::ObjectStorage => [7000, 15_000, 20_000],
             Self::Catalog => [1000, 2000, 8000],
             Self::Peer(_) => [900, 2000, 2000],
@@ -65,6 +67,7 @@ impl fmt::Display for Check {
         match self {
             Self::Disk => formatter.write_str("its disk"),
             Self::ObjectStorage => formatter.write_str("its object storage"),
+            Self::Journal => formatter.write_str("its journal"),
             Self::Catalog => formatter.write_str("the catalog"),
             Self::Peer(name) => write!(formatter, "the link to {name}"),
         }
