@@ -21,3 +21,5 @@ timeline that has moved or was deleted, even if it never was a member. Acceptors
 writes 8 bytes to memory, and statuses are a little longer. The disk's format is unchanged.
 
 **Left.** A machine that is resumed from a snapshot with its memory makes no start, so nothing on it can tell. Only marks expose it.
+It looks just like one that was paused, so only asking all three every time would help, and then none could be down.
+`a_machine_that_goes_back_together_with_its_memory_loses_no_commit` is expected to fail.

@@ -126,14 +126,16 @@ impl Group {
         copy_directory(&self.root.path().join("copy"), &self.journal_of(index));
     }
 
-    /// Removes a node's boot witness, as a restart of its machine does.
-    pub fn forget_boot(&self, index: usize) {
+    pub fn boot_witnesses(&self, index: usize) -> Vec<PathBuf> {
         let place = format!("{}/{}", self.root.path().file_name().unwrap().display(), name(index));
         let place = place.replace(|it: char| !it.is_ascii_alphanumeric(), "-");
-        let files = fs::read_dir("/dev/shm").into_iter().flatten().flatten();
-        for file in files.filter(|file| file.file_name().to_string_lossy().contains(&place)) {
-            fs::remove_file(file.path()).ok();
-        }
+        let files = fs::read_dir("/dev/shm").into_iter().flatten().flatten().map(|it| it.path());
+        files.filter(|file| file.to_string_lossy().contains(&place)).collect()
+    }
+
+    /// Removes a node's boot witness, as a restart of its machine does.
+    pub fn forget_boot(&self, index: usize) {
+        self.boot_witnesses(index).into_iter().for_each(|file| drop(fs::remove_file(file)));
     }
 
     pub async fn switch_off(&mut self, index: usize) {

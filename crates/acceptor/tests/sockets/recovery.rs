@@ -1,5 +1,6 @@
 //! Acceptors whose machines restart, on their own disks or on old copies that no witness exposes.
 
+use std::fs;
 use std::time::Duration;
 
 use silt_base::ErrorKind;
@@ -120,4 +121,28 @@ async fn doubts_outlive_the_process_until_an_operator_vouches() {
     group.stop_node(0).await;
     group.start_node(0);
     group.check(&timeline).await;
+}
+
+/// No fix is possible: both that answer are just as they would be had nothing been committed since,
+/// and then they must carry on without the third.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a commit is lost")]
+async fn a_machine_that_goes_back_together_with_its_memory_loses_no_commit() {
+    let mut group = Group::start(LIMIT).await;
+    let mut timeline = group.timeline();
+    group.stop_node(2).await;
+    group.stop_node(0).await;
+    group.copy_disk(0);
+    let witness = group.boot_witnesses(0).remove(0);
+    let memory = fs::read(&witness).unwrap();
+    group.start_node(0);
+    timeline.write(1, 100).await;
+    group.stop_node(0).await;
+    group.stop_node(1).await;
+
+    group.restore_disk(0);
+    fs::write(witness, memory).unwrap();
+    group.start_node(0);
+    group.start_node(2);
+    assert!(timeline.log.head().await.unwrap() >= timeline.end(), "a commit is lost");
 }
