@@ -122,3 +122,20 @@ async fn a_directory_that_takes_several_listings_has_all_its_files() {
     cluster.silt("branch create shop/fork").await;
     assert_eq!(cluster.connect("shop/fork --admin").await.number(FILES).await, files);
 }
+
+#[tokio::test]
+async fn a_commit_record_over_the_limit_is_saved_and_ends_no_session() {
+    let cluster = Cluster::start().await;
+    let session = cluster.create_tenant("shop").await;
+    let tables = Vec::from_iter((0..500).map(|number| format!("t{number}")));
+    let create = String::from_iter(tables.iter().map(|it| format!("CREATE TABLE {it} ();")));
+    session.execute(&format!("{create} CREATE PUBLICATION p FOR TABLE {}", tables.join(","))).await;
+    // Each change adds an invalidation for each table, which makes 53 MiB.
+    let changes = "DO $$ BEGIN FOR i IN 1..7000 LOOP
+        ALTER PUBLICATION p SET (publish = 'insert'); END LOOP; INSERT INTO t0 DEFAULT VALUES; END $$";
+    let before = cluster.lsn("shop/main").await;
+    session.execute(changes).await;
+    assert!(cluster.lsn("shop/main").await.since(before) > 53 << 20);
+    session.execute("INSERT INTO t0 DEFAULT VALUES").await;
+    assert_eq!(restarted(&cluster, "shop/main").await.number("SELECT count(*) FROM t0").await, 2);
+}
