@@ -15,5 +15,9 @@ possible, since nothing in it says which release wrote it.
 
 **Test.** `a_forks_changes_to_a_brin_map_that_0_1_left_blank_stay_readable`.
 
-**Cost.** None. An index that was copied under 0.1 still needs `REINDEX`: if a branch changed rows there but not the map, and
-the copy is ingested again, the rebuilt map leads to stale summaries at once, and not only when it grows.
+**Cost.** None.
+
+**Still open.** An index that was copied under 0.1 still needs `REINDEX`: if a branch changed rows there but not the map, and
+the copy is ingested again, the rebuilt map leads to stale summaries at once, and not only when it grows. Rebuilding only for WAL
+that carries a new mark would mend that, but would blank the maps of every build since 0.1, and make their forks' pages unreadable.
+`a_brin_index_that_0_1_copied_needs_no_rebuilding` is expected to fail.
