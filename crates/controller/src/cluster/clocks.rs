@@ -14,7 +14,7 @@ use silt_wire::{Dialer, Role};
 
 use super::Nodes;
 use super::roster::{Health, Known};
-use super::skew::{Offset, Skews};
+use super::skew::{Offset, Reading, Skews};
 use crate::rows::{Compute, Doubt, Doubts, Key, LastComparison, Rows};
 
 const COMPARE_INTERVAL: Duration = Duration::from_secs(1);
@@ -99,7 +99,9 @@ impl Clocks {
         }
         let began = self.instant();
         let (acceptors, hosts) = tokio::join!(self.read(Role::Acceptor), self.read(Role::Compute));
-        let answers = Vec::from_iter(acceptors.iter().filter_map(|(_, clock)| *clock));
+        let answers = Vec::from_iter(
+            acceptors.iter().filter_map(|(_, reading)| Some(reading.as_ref()?.offset)),
+        );
         // With fewer, one wrong clock could pass for the cluster's.
         if answers.len() < acceptors.len().clamp(1, 2) {
             *last_began = began;
@@ -122,7 +124,7 @@ impl Clocks {
         Ok(Some(cluster.time_at(began)))
     }
 
-    async fn read(&self, role: Role) -> Vec<(NodeName, Option<Offset>)> {
+    async fn read(&self, role: Role) -> Vec<(NodeName, Option<Reading>)> {
         let is_there = |node: &&Known| node.health != Health::Gone;
         let nodes = Vec::from_iter(
             self.nodes.roster().of(role).filter(is_there).map(|it| (it.row.name, it.is_silent())),
@@ -132,8 +134,8 @@ impl Clocks {
                 return (name, None);
             }
             let asked = self.instant();
-            let time = read_clock(&self.dialer, name, role, ANSWER_PATIENCE).await.ok();
-            (name, time.map(|time| Offset::of(time.into(), asked, self.instant())))
+            let answer = read_clock(&self.dialer, name, role, ANSWER_PATIENCE).await.ok();
+            (name, answer.map(|answer| Reading::of(answer, asked, self.instant())))
         };
         join_all(nodes.into_iter().map(read)).await
     }

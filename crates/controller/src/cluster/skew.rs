@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use silt_api::Timestamp;
 use silt_base::NodeName;
+use silt_wire::health::{CLOCK_TOLERANCE, ClockReading};
 
 use crate::rows::Doubt;
 
-/// Clocks that differ by no more than this count as the same.
-const TOLERANCE: i64 = 250_000;
+const TOLERANCE: i64 = CLOCK_TOLERANCE.as_micros() as i64;
 
 /// Bounds on a clock's reading less the instant. A slow answer only widens them, so that load
 /// makes no clock seem wrong.
@@ -59,6 +59,32 @@ fn timestamp(microseconds: i64) -> Timestamp {
     Timestamp(microseconds.max(0) as u64).min(Timestamp::MAX)
 }
 
+/// One node's answer.
+pub struct Reading {
+    pub offset: Offset,
+    /// The latest instant at which its clock may have taken each step back, and the step.
+    steps_back: Vec<(i64, i64)>,
+}
+
+impl Reading {
+    pub fn of(answer: ClockReading, asked: i64, answered: i64) -> Self {
+        let micros = |duration| (Timestamp(0) + duration).0 as i64;
+        let steps =
+            answer.steps_back.into_iter().map(|(ago, step)| (answered - micros(ago), micros(step)));
+        Self {
+            offset: Offset::of(answer.time.into(), asked, answered),
+            steps_back: steps.collect(),
+        }
+    }
+
+    /// What the clock may have read after the instant `since`, if it has gone back since then.
+    fn wandering(&self, since: i64) -> Option<Offset> {
+        let steps: i64 = self.steps_back.iter().filter(|it| it.0 >= since).map(|it| it.1).sum();
+        let Offset { least, most } = self.offset;
+        (steps > 0).then_some(Offset { least: least - steps, most: most + steps })
+    }
+}
+
 /// What the comparisons so far have shown.
 #[derive(Clone)]
 pub struct Skews {
@@ -94,20 +120,23 @@ impl Skews {
         &mut self,
         (began, now): (i64, i64),
         cluster: Offset,
-        hosts: &[(NodeName, Option<Offset>)],
+        hosts: &[(NodeName, Option<Reading>)],
     ) -> Vec<(Option<NodeName>, Doubt)> {
         let mut doubts = Vec::new();
         if cluster.is_behind(self.cluster) {
             doubts.push((None, cluster.doubt(self.cluster, self.compared_at, now)));
         }
         let known = std::mem::take(&mut self.hosts);
-        for &(name, clock) in hosts {
+        for &(name, ref reading) in hosts {
+            let clock = reading.as_ref().map(|reading| reading.offset);
             let new = Host { read_at: self.compared_at, skew: None };
             let before = known.get(&name).copied().unwrap_or(new);
             let is_wrong = |clock: &Offset| clock.is_behind(cluster) || cluster.is_behind(*clock);
             let skew = clock.filter(is_wrong).map(|clock| (clock, cluster));
             // Its clock may have changed at any moment between the two readings.
-            for (one, other) in before.skew.into_iter().chain(skew) {
+            let wandering =
+                reading.as_ref().and_then(|it| Some((it.wandering(before.read_at)?, cluster)));
+            for (one, other) in [before.skew, skew, wandering].into_iter().flatten() {
                 doubts.push((Some(name), one.doubt(other, before.read_at, now)));
             }
             self.hosts.insert(name, clock.map_or(before, |_| Host { read_at: began, skew }));
@@ -140,6 +169,7 @@ mod tests {
         cluster: i64,
         host: Option<Offset>,
     ) -> Vec<(bool, [u64; 3])> {
+        let host = host.map(|offset| Reading { offset, steps_back: Vec::new() });
         let (now, hosts) = (second * SECOND, [("host".parse().unwrap(), host)]);
         let doubts = skews.compare((now, now), clock(cluster), &hosts).into_iter();
         let seconds =

@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use silt_base::{NodeName, Result};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Check, Health};
+use super::{Check, ClockReading, Health};
 use crate::transport::{Peer, calls};
 use crate::{Dialer, Incoming, Protocol, Role};
 
@@ -24,9 +24,11 @@ pub(crate) fn is_ping(incoming: &Incoming) -> bool {
     incoming.protocol.number == PROTOCOL_NUMBER && incoming.principal.require(&Role::ALL).is_ok()
 }
 
-pub(crate) async fn answer(incoming: Incoming) {
-    let clock = || SystemTime::now().max(UNIX_EPOCH);
-    calls::serve(incoming.stream, |(), reply| reply.with(async move { Ok(clock()) })).await;
+pub(crate) async fn answer(incoming: Incoming, health: &Health) {
+    calls::serve(incoming.stream, |(), reply| {
+        reply.with(std::future::ready(Ok(health.clock.lock().read())))
+    })
+    .await;
 }
 
 /// What a node's wall clock read at some moment during this call.
@@ -35,7 +37,7 @@ pub async fn read_clock(
     node: NodeName,
     role: Role,
     timeout: Duration,
-) -> Result<SystemTime> {
+) -> Result<ClockReading> {
     dialer
         .caller(node, Protocol { role, number: PROTOCOL_NUMBER })
         .with_timeout(timeout)
@@ -82,7 +84,7 @@ impl Pings {
             let kept = proven.lock().take().filter(|(_, pings)| *pings < PINGS_PER_CONNECTION);
             let ((caller, pings), proven) = (kept.unwrap_or_else(connect), proven.clone());
             async move {
-                caller.with_timeout(PING_TIMEOUT).call::<SystemTime>(&()).await?;
+                caller.with_timeout(PING_TIMEOUT).call::<ClockReading>(&()).await?;
                 *proven.lock() = Some((caller, pings + 1));
                 Ok(())
             }

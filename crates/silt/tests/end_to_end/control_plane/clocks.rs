@@ -15,7 +15,7 @@ impl Shop {
     }
 
     /// Restarts a node under libfaketime.
-    async fn restart_with(&self, node: &str, environment: &[(&str, &str)]) {
+    pub(super) async fn restart_with(&self, node: &str, environment: &[(&str, &str)]) {
         self.cluster.kill_node(node).await;
         let mut start = self.cluster.command(&format!("node start {node}"));
         start.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1");

@@ -6,7 +6,7 @@ use silt_api::{At, CreateBranch, CreateTenant, RestoreBranch, Timestamp, UpdateT
 use silt_base::ErrorKind::{Invalid, NotKept, Unavailable};
 use silt_base::Result;
 use silt_catalog::Catalog;
-use silt_testkit::{Cluster, Session, until};
+use silt_testkit::{Cluster, Session, eventually, until};
 
 use super::{Shop, assert_fails, steps};
 
@@ -379,4 +379,33 @@ async fn two_restores_by_the_first_release_leave_no_trace_once_the_keeper_is_gon
     shop.api.remove_branch("shop", "old", true).await.unwrap();
     shop.forget_tables(&["eras/", "clock/"]).await;
     assert!(shop.shown("main", second).await.is_err(), "shows the restore point");
+}
+
+#[tokio::test]
+async fn a_hosts_clock_that_went_back_and_returned_while_no_controller_ran_leaves_a_doubt() {
+    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    let [clock, draft] = ["clock", "draft"].map(|name| shop.cluster.dir().join(name));
+    let set_clock = |offset: &str| {
+        std::fs::write(&draft, offset).unwrap();
+        std::fs::rename(&draft, &clock).unwrap();
+    };
+    set_clock("+0");
+    let follows_file =
+        [("FAKETIME_TIMESTAMP_FILE", clock.to_str().unwrap()), ("FAKETIME_NO_CACHE", "1")];
+    shop.restart_with("compute-1", &follows_file).await;
+    let noted = shop.timed_write("main", 1).await;
+    let session = shop.connect("main").await;
+    shop.cluster.kill_node(CONTROLLER).await;
+    set_clock("-1h");
+    until("the host notices", async || {
+        shop.cluster.log_of("compute-1").contains("clock went back")
+    })
+    .await;
+    session.execute("insert into steps values (2)").await;
+    set_clock("+0");
+    shop.cluster.start_node(CONTROLLER).await;
+    let refusal = eventually("the host has been asked", async || {
+        shop.shown("main", noted).await.err().filter(|error| !error.is_retryable())
+    });
+    assert_fails(Err::<(), _>(refusal.await), Invalid, "a clock was wrong");
 }
