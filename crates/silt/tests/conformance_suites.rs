@@ -18,10 +18,10 @@ const UNSOUND_VISIBILITY: &str = "
         or exists (select from pg_check_frozen(c.oid))
         or exists (select from pg_visibility(c.oid) where all_visible and not pd_all_visible))";
 
-/// A tenant's image keeps CREATEROLE from granting these three. The suite expects that it can.
+/// A tenant's image keeps CREATEROLE from granting these four. The suite expects that it can.
 const STOCK_ROLES: &str = "update pg_authid set rolsuper = false
-    where rolname in
-        ('pg_execute_server_program', 'pg_read_server_files', 'pg_write_server_files')";
+    where rolname in ('pg_execute_server_program', 'pg_read_server_files', 'pg_write_server_files',
+        'pg_write_all_data')";
 
 struct Suite {
     directory: &'static str,
