@@ -152,6 +152,10 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A compute could make its host keep megabytes of text](bug-unbounded-reason.md)
 - [A source could take the operator's files into its tenant](bug-import-read-the-operators-files.md)
 - [An import left ways to a superuser](bug-import-left-ways-to-a-superuser.md)
+- [An import still believed parts of its source](bug-import-believed-its-tools.md)
+- [A source could still reach the operator's files](bug-import-followed-the-wal-link.md)
+- [Sanitizing passed over sessions and new forks](bug-sanitizing-missed-sessions-and-forks.md)
+- [Open: a forged source, and a sanitized tenant's past](bug-forged-sources-and-the-past.md)
 - [Any tenant could write its roles through a view](bug-roles-written-through-a-view.md)
 - [`silt diff` connected wherever a fork told it to](bug-diff-followed-a-name.md)
 - [Clients that stopped reading kept their places in the gateway](bug-unread-sessions-kept-places.md)

@@ -43,11 +43,12 @@ pub fn copy_data(source: &Path, target: &Path, progress: Progress) -> Result<()>
         std::thread::sleep(FILE_TIME_RESOLUTION);
     }
     fs::create_dir(target)?;
-    for path in &listing.directories {
+    for path in listing.directories.iter().filter(|path| is_wanted(path)) {
         fs::create_dir(target.join(path))?;
     }
-    let (mut done, total) = (0, listing.files.values().map(|version| version.bytes).sum());
-    let copied = listing.files.keys().try_for_each(|path| {
+    let files = || listing.files.iter().filter(|(path, _)| is_wanted(path));
+    let (mut done, total) = (0, files().map(|(_, version)| version.bytes).sum());
+    let copied = files().try_for_each(|(path, _)| {
         done += listing.copy_file(path, target).context(path.display())?;
         progress(done, total);
         Ok(())
@@ -60,6 +61,15 @@ pub fn copy_data(source: &Path, target: &Path, progress: Progress) -> Result<()>
         ));
     }
     copied
+}
+
+/// Under `pg_wal`, only segments and timelines' histories are. That link may lead anywhere, and
+/// whoever unpacked the source owns it, so no check of owners keeps their own files out.
+fn is_wanted(path: &Path) -> bool {
+    let Ok(name) = path.strip_prefix(WAL) else { return true };
+    let name = name.to_string_lossy();
+    let digits = name.strip_suffix(".history").unwrap_or(&name);
+    [0, 8, 24].contains(&digits.len()) && digits.bytes().all(|it| it.is_ascii_hexdigit())
 }
 
 /// What is to be copied. Paths are relative to `source`.

@@ -9,29 +9,8 @@ use super::SuperuserAccess;
 use super::workshop::{TEMPLATE_DATABASE, Workshop};
 
 pub const TRAITS: &str = include_str!("sql/traits.sql");
+const FOUNDATIONS: &str = include_str!("sql/foundations.sql");
 
-/// Prints what a query is parsed and planned by, and calls no function or operator to do so.
-///
-/// Each catalog has another number of columns, so no row can pass for another catalog's. `COPY`
-/// refuses a view, and `tableoid` tells another table from `pg_class`, which then names the rest.
-const FOUNDATIONS: &str = "COPY pg_catalog.pg_class (oid) TO STDOUT;
-
-    COPY (SELECT oid, tableoid, relname, relnamespace, relkind, relhasrules, relhastriggers,
-        relhassubclass, relrowsecurity FROM ONLY pg_catalog.pg_class) TO STDOUT;
-
-    COPY pg_catalog.pg_extension (extname, extversion) TO STDOUT;
-
-    COPY pg_catalog.pg_attribute (attrelid, attnum, attname) TO STDOUT;
-
-    COPY pg_catalog.pg_cast (oid, castsource, casttarget, castfunc) TO STDOUT;
-
-    COPY pg_catalog.pg_type (oid, typname, typnamespace, typlen, typtype) TO STDOUT;
-
-    COPY pg_catalog.pg_operator (oid, oprname, oprnamespace, oprleft, oprright, oprresult) TO STDOUT;
-
-    COPY pg_catalog.pg_proc (oid, proname, pronamespace, prolang, proargtypes, prorettype, prosrc)
-        TO STDOUT;
-";
 /// `FirstUnpinnedObjectId`. Lower OIDs are the same in every cluster of a major version.
 const FIXED_OIDS: u32 = 12_000;
 
@@ -110,25 +89,45 @@ fn fixed_rows(printed: &str) -> BTreeSet<String> {
     printed
         .lines()
         .filter(|row| id(row).is_some_and(|id| id < FIXED_OIDS))
-        .map(str::to_owned)
+        .map(without_locations)
         .collect()
 }
 
-/// Falls back on the default version, since the oldest can no longer be created. If an extension
-/// cannot be created at all, nothing of it is genuine.
+/// A stored expression says where it stood in `initdb`'s script, which minor releases edit.
+fn without_locations(row: &str) -> String {
+    let mut words = row.split(' ');
+    let mut kept = Vec::new();
+    while let Some(word) = words.next() {
+        kept.push(word);
+        if [":location", ":stmt_location", ":stmt_len"].contains(&word) {
+            let is_of_number = |it: char| it == '-' || it.is_ascii_digit();
+            kept.extend(words.next().map(|next| next.trim_start_matches(is_of_number)));
+        }
+    }
+    kept.join(" ")
+}
+
+/// The oldest versions can no longer be created, so this falls back on the next that can, and then
+/// on the default. If an extension cannot be created at all, nothing of it is genuine.
 fn creation((name, version): (&String, &String)) -> String {
     let [name, version] = [name, version]
         .map(|text| format!("convert_from(decode('{}', 'hex'), 'UTF8')", hex::encode(text)));
     format!(
         "DO $$
         DECLARE
-            version text;
+            clause text;
+            next text := (
+                SELECT version FROM pg_available_extension_versions
+                WHERE name = {name} AND version ~ '^[0-9.]+$' AND version > {version}
+                ORDER BY length(version), version LIMIT 1);
         BEGIN
             SET LOCAL exit_on_error = off;
             SET LOCAL search_path = public;
-            FOREACH version IN ARRAY ARRAY[format('VERSION %L', {version}), ''] LOOP
+            FOREACH clause IN ARRAY
+                ARRAY[format('VERSION %L', {version}), format('VERSION %L', next), '']
+            LOOP
                 BEGIN
-                    EXECUTE format('CREATE EXTENSION IF NOT EXISTS %I %s CASCADE', {name}, version);
+                    EXECUTE format('CREATE EXTENSION IF NOT EXISTS %I %s CASCADE', {name}, clause);
                 EXCEPTION WHEN OTHERS THEN NULL;
                 END;
             END LOOP;

@@ -1,5 +1,6 @@
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, symlink};
+use std::os::unix::net::UnixListener;
 
 use silt_base::planted;
 
@@ -86,6 +87,35 @@ fn a_sources_postgres_cannot_reach_the_files_of_its_user() {
     }
     let trusted = cluster.trusted();
     attacks.iter().for_each(|attack| drop(trusted.execute("postgres", attack).unwrap()));
+}
+
+#[test]
+fn a_sources_postgres_cannot_reach_the_sockets_of_its_user() {
+    let (cluster, outside) = (new_cluster(), tempfile::tempdir().unwrap());
+    let listener = UnixListener::bind(outside.path().join(".s.PGSQL.5432")).unwrap();
+    listener.set_nonblocking(true).unwrap();
+    cluster.binaries.account().take(outside.path()).unwrap();
+    cluster.execute("postgres", "CREATE EXTENSION dblink;").unwrap();
+    let host = outside.path().display();
+    let attack = format!("SELECT dblink_connect('host={host} user=any connect_timeout=2');");
+    cluster.execute("postgres", &attack).unwrap_err();
+    listener.accept().expect_err("it has connected");
+    cluster.trusted().execute("postgres", &attack).unwrap_err();
+    listener.accept().unwrap();
+}
+
+#[test]
+fn a_link_for_the_wal_brings_none_of_the_callers_files() {
+    let source = new_cluster();
+    let (wal, home) = (source.data().join("pg_wal"), source.root().join("home"));
+    fs::rename(&wal, &home).unwrap();
+    symlink(&home, &wal).unwrap();
+    fs::write(home.join("operator.token"), "HUSH").unwrap();
+    source.binaries.account().take(&home).unwrap();
+    let copy = Workshop::new(&std::env::temp_dir()).unwrap();
+    Source::Directory(source.data()).copy(&copy, &mut |_, _| ()).unwrap();
+    let names = fs::read_dir(copy.data().join("pg_wal")).unwrap().map(|it| it.unwrap().file_name());
+    assert_eq!(Vec::from_iter(names), ["000000010000000000000001"]);
 }
 
 #[test]

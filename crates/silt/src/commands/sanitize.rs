@@ -1,11 +1,12 @@
 //! `silt tenant sanitize`: does for a running tenant what an import does for its copy.
 
+use std::collections::HashSet;
 use std::io::{Seek, Write};
 
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use serde_json::json;
-use silt_api::{UpdateTenant, UrlQuery};
-use silt_base::{Context as _, Error, Result};
+use silt_api::{Branch, UpdateTenant, UrlQuery};
+use silt_base::{Context as _, Error, ErrorKind, Result};
 use silt_postgres::image::{APP_ROLE, Sanitizer, SuperuserAccess};
 use tokio::task::spawn_blocking;
 
@@ -16,12 +17,17 @@ use crate::context::Context;
 /// A closed database can still be copied, or opened by its owner.
 const OPEN_DATABASES: &str =
     "UPDATE pg_catalog.pg_database SET datallowconn = true WHERE NOT datallowconn RETURNING oid";
+/// A session keeps a role that it has set, even once it may no longer set it.
+const END_SESSIONS: &str = "SET search_path = pg_catalog;
+    SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_get_activity(NULL)
+    WHERE backend_type = 'client backend' AND pg_get_userbyid(usesysid) <> session_user";
+const ROUNDS_MAX: usize = 4;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-It changes every database of every branch, and needs an operator's token, and PostgreSQL 15's
-programs with the tenant's extensions. The past stays as it was, so also change the passwords
-that the source held.")]
+It changes every database of every branch, and ends their sessions. It needs an operator's token,
+and PostgreSQL 15's programs with the tenant's extensions. The past stays as it was, so also change
+the passwords that the source held.")]
 pub struct Sanitize {
     tenant: String,
 }
@@ -32,17 +38,36 @@ impl Sanitize {
         let (mut removed, mut failures) = (Vec::new(), Vec::new());
         let sanitizer = spawn_blocking(|| Sanitizer::new(&std::env::temp_dir()));
         let mut sanitizer = sanitizer.await.map_err(Error::internal)??;
-        for branch in client.all_branches(tenant, "").await? {
-            let admin = UrlQuery { at: None, admin: true };
-            let url = client.url(tenant, &branch.name, admin).await?.url;
-            let path = format!("{tenant}/{}", branch.name);
-            let work = spawn_blocking(move || (sanitize_branch(&mut sanitizer, &url), sanitizer));
-            let changes;
-            (changes, sanitizer) = work.await.map_err(Error::internal)?;
-            match changes {
-                Ok(changes) => removed.extend(changes.iter().map(|it| format!("{path}, {it}"))),
-                // One fork must not keep the others from being mended.
-                Err(error) => failures.push(format!("{path}: {error}")),
+        // Meanwhile, branches are forked from those that have not had their turn, or put back.
+        let (mut listed, mut pending) = (HashSet::new(), Vec::new());
+        loop {
+            let just_done: Vec<String> = std::mem::take(&mut pending);
+            let branches = client.all_branches(tenant, "").await?;
+            let is_settled = |name: &String| {
+                let is_listed = |it: &Branch| it.name == *name && listed.contains(&it.timeline);
+                !just_done.contains(name) && branches.iter().any(is_listed)
+            };
+            let new = branches.iter().filter(|branch| !listed.contains(&branch.timeline));
+            let doubtful = new.filter(|branch| !branch.parent.as_ref().is_some_and(is_settled));
+            pending.extend(doubtful.map(|branch| branch.name.clone()));
+            if pending.is_empty() {
+                break;
+            }
+            listed.extend(branches.iter().map(|branch| branch.timeline));
+            for name in &pending {
+                let url = match client.url(tenant, name, UrlQuery { at: None, admin: true }).await {
+                    Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                    answer => answer?.url,
+                };
+                let work = move || (sanitize_branch(&mut sanitizer, &url), sanitizer);
+                let changes;
+                (changes, sanitizer) = spawn_blocking(work).await.map_err(Error::internal)?;
+                let path = format!("{tenant}/{name}");
+                match changes {
+                    Ok(changes) => removed.extend(changes.iter().map(|it| format!("{path}, {it}"))),
+                    // One fork must not keep the others from being mended.
+                    Err(error) => failures.push(format!("{path}: {error}")),
+                }
             }
         }
         let lines = removed.iter().map(|what| format!("Sanitized {what}\n")).collect::<String>();
@@ -62,11 +87,21 @@ impl Sanitize {
 }
 
 fn sanitize_branch(sanitizer: &mut Sanitizer, url: &str) -> Result<Vec<String>> {
-    let branch = Branch(BranchUrl::parse(url)?);
+    let branch = RunningBranch(BranchUrl::parse(url)?);
     let opened = psql(url, OPEN_DATABASES)?;
     let mut sanitize = || {
-        let cleared = sanitizer.clear_catalogs(&branch)?;
-        Ok([cleared, sanitizer.sanitize(&branch, APP_ROLE)?].concat())
+        let mut changes = Vec::new();
+        // A session that began before a change may have used what it removed.
+        for _ in 0..ROUNDS_MAX {
+            let mut round = sanitizer.clear_catalogs(&branch)?;
+            psql(url, END_SESSIONS)?;
+            round.extend(sanitizer.sanitize(&branch, APP_ROLE)?);
+            if round.is_empty() {
+                return Ok(changes);
+            }
+            changes.extend(round);
+        }
+        Err(Error::conflict("its sessions keep bringing back what is removed"))
     };
     let changes = sanitize();
     let close = |id: u32| {
@@ -79,9 +114,9 @@ fn sanitize_branch(sanitizer: &mut Sanitizer, url: &str) -> Result<Vec<String>> 
     changes
 }
 
-struct Branch<'a>(BranchUrl<'a>);
+struct RunningBranch<'a>(BranchUrl<'a>);
 
-impl SuperuserAccess for Branch<'_> {
+impl SuperuserAccess for RunningBranch<'_> {
     fn run_script(&self, database: &[u8], script: &str) -> Result<String> {
         let name = percent_encode(database, NON_ALPHANUMERIC).to_string();
         psql(&self.0.with_database(&name), script)

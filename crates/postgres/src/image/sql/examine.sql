@@ -21,6 +21,12 @@ attachments (catalog, id, relation) AS (
     UNION ALL SELECT tableoid, oid, greatest(conrelid, contypid) FROM pg_constraint
     WHERE oid >= 16384 OR conrelid <> 0 AND contype NOT IN ('p', 'u')
 ),
+catalog_types (id) AS (
+    SELECT unnest(ARRAY[oid, typelem, typbasetype]) FROM pg_type
+    WHERE oid < 16384 AND (typtype = 'p' OR oid IN (
+        SELECT atttypid FROM pg_attribute JOIN pg_class ON pg_class.oid = attrelid
+        WHERE attrelid < 16384 AND relkind = 'r' AND attnum > 0))
+),
 -- Postgres calls these functions without asking whether the user may.
 callers (catalog, id, called) AS (
     SELECT tableoid, oid, ARRAY[tgfoid] FROM pg_trigger
@@ -44,8 +50,17 @@ callers (catalog, id, called) AS (
 flaws (catalog, id, flaw) AS (
     -- Its triggers, its rules and the functions of its indexes run as its owner.
     SELECT tableoid, oid, 'belongs to a superuser' FROM pg_class
-    WHERE oid >= 16384 AND relowner IN (TABLE superusers) AND relpersistence <> 't'
-        AND relkind IN ('r', 'p', 'v', 'm', 'f')
+    WHERE oid >= 16384 AND relowner IN (TABLE superusers)
+        AND (relkind IN ('r', 'p', 'v', 'm', 'f') OR relhasrules OR relhasindex)
+        -- A temporary one outlives a crash, and any session can use a view of another's.
+        AND (relpersistence <> 't' OR relacl IS NOT NULL
+            OR oid IN (SELECT attrelid FROM pg_attribute WHERE attacl IS NOT NULL))
+        -- This session's own may have default grants. It began by dropping all that was listed here.
+        AND (tableoid, oid, pg_my_temp_schema()) NOT IN (
+            SELECT classid, objid, refobjid FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass)
+    -- A database's owner can have the catalogs analyzed and indexed, which their owner then does.
+    UNION ALL SELECT tableoid, oid, 'would compare values in the catalogs' FROM pg_opclass
+    WHERE oid >= 12000 AND opcdefault AND opcmethod IN (403, 405) AND opcintype IN (TABLE catalog_types)
     UNION ALL SELECT catalog, id, 'is built in, and belongs to an ordinary role'
     FROM built_in_owners WHERE owner NOT IN (TABLE superusers)
     UNION ALL SELECT catalog, id, 'was added to something that is built in'
@@ -74,6 +89,8 @@ SELECT format('%s %s', pg_describe_object(catalog, id, 0), flaw) FROM flaws
 -- Postgres knows these roles by their OIDs, and honours a membership even if the role is gone.
 UNION ALL SELECT format('the built-in role with OID %s is missing, or is no superuser', id)
 FROM unnest('{4569, 4570, 4571, 6182}'::oid[]) AS id WHERE id NOT IN (TABLE superusers)
+-- A database's owner is its member, by no row that could be deleted.
+UNION ALL SELECT 'the role pg_database_owner is a superuser' WHERE 6171::oid IN (TABLE superusers)
 UNION ALL SELECT format('%s had no effect', statement) FROM statements
 -- It hides its changes until someone commits it. They are counted in the `ninvalmsgs` of its file.
 UNION ALL SELECT format('the prepared transaction %L changes the catalogs', gid) FROM pg_prepared_xact()

@@ -85,12 +85,12 @@ BEGIN
     END LOOP;
 END $$;
 
--- Settings that load code, and the search path of a superuser.
+-- Settings that load code, and the search path of a superuser. Postgres reads `-` in a name as `_`.
 WITH kept AS (
     SELECT setdatabase, setrole, setconfig AS old, ARRAY(
         SELECT setting FROM unnest(setconfig) AS setting
-        WHERE setting !~* '^(\w+_preload_libraries|dynamic_library_path|extension_destdir|lo_compat_privileges|allow_system_table_mods)='
-            AND NOT (setting ~* '^search_path=' AND setrole IN (SELECT oid FROM pg_authid WHERE rolsuper))
+        WHERE translate(setting, '-', '_') !~* '^(\w+_preload_libraries|dynamic_library_path|extension_destdir|lo_compat_privileges|allow_system_table_mods)='
+            AND NOT (setting ~* '^search.path=' AND setrole IN (SELECT oid FROM pg_authid WHERE rolsuper))
     ) AS new
     FROM pg_db_role_setting
 ), changed AS (

@@ -1,7 +1,8 @@
 //! Whatever a source's superuser has prepared, the tenant's ordinary URL does not become one.
 
+use futures::future::join_all;
 use silt_postgres::Stock;
-use silt_testkit::{Cluster, Session, run};
+use silt_testkit::{Cluster, Session, postgres_program, run};
 use tokio::process::Command;
 
 use super::imports::stock;
@@ -18,13 +19,14 @@ const BY_TRIGGER: &str = "CREATE FUNCTION pg_temp.f() RETURNS trigger LANGUAGE p
 const HELPER: &str = "CREATE FUNCTION run(s text) RETURNS void SECURITY DEFINER LANGUAGE plpgsql
     AS 'BEGIN EXECUTE s; END';";
 const BY_HELPER: &str = "SELECT run('ALTER ROLE app SUPERUSER')";
-/// The last would take the place of the built-in `format` in a superuser's script.
 const MEMBERS: &str = "ALTER EXTENSION plpgsql ADD FUNCTION run;
     ALTER EXTENSION plpgsql ADD TABLE orders;
     CREATE FUNCTION slurp(text) RETURNS text LANGUAGE internal STRICT AS 'pg_read_file_all';
     GRANT EXECUTE ON FUNCTION slurp TO PUBLIC; ALTER EXTENSION plpgsql ADD FUNCTION slurp;
-    CREATE FUNCTION peek(int8) RETURNS text LANGUAGE internal STRICT AS 'int8up';
-    CREATE FUNCTION pg_catalog.format(text, name) RETURNS text RETURN 'SELECT';";
+    CREATE FUNCTION peek(int8) RETURNS text LANGUAGE internal STRICT AS 'int8up';";
+/// It would take the place of the built-in `format` in a superuser's script.
+const OVERLOAD: &str =
+    "CREATE FUNCTION pg_catalog.format(text, name) RETURNS text RETURN 'SELECT';";
 /// The view writes `pg_authid` with its owner's rights, so any role can get the OID that runs programs.
 const BY_VIEW: &str = "GRANT pg_write_all_data TO app; CREATE ROLE sly; GRANT sly TO app;
     UPDATE pg_group SET grosysid = 9999 WHERE grosysid = 4571;
@@ -33,7 +35,7 @@ const REPLACED_BUILT_IN: &str =
     "CREATE OR REPLACE FUNCTION pg_catalog.upper(text) RETURNS text RETURN 'anything'";
 
 /// `enter` connects to a database as a superuser.
-async fn lay_traps(enter: impl AsyncFn(&str) -> Session) {
+async fn lay_traps(enter: impl AsyncFn(&str) -> Session, more: &str) {
     let session = enter("postgres").await;
     for sql in [
         "CREATE DATABASE shop",
@@ -44,7 +46,7 @@ async fn lay_traps(enter: impl AsyncFn(&str) -> Session) {
     }
     enter("closed").await.execute(TABLES).await;
     enter("template0").await.execute(HELPER).await;
-    enter("shop").await.execute(&[TABLES, HELPER, MEMBERS].concat()).await;
+    enter("shop").await.execute(&[TABLES, HELPER, MEMBERS, more].concat()).await;
     session.execute("UPDATE pg_database SET datallowconn = false WHERE datname ~ 'closed|0'").await;
 }
 
@@ -84,8 +86,18 @@ fn import(source: &Stock) -> String {
 
 #[tokio::test]
 async fn closed_databases_and_members_of_extensions_are_not_passed_over() {
+    import_traps("").await;
+}
+
+#[tokio::test]
+async fn an_overload_in_pg_catalog_does_not_mislead_the_import() {
+    import_traps(OVERLOAD).await;
+}
+
+async fn import_traps(more: &str) {
     let (cluster, (mut source, _)) = tokio::join!(Cluster::start(), stock());
-    lay_traps(async |database| Session::connect(&url(&source, "postgres", database)).await).await;
+    lay_traps(async |database| Session::connect(&url(&source, "postgres", database)).await, more)
+        .await;
     source.stop().unwrap();
     cluster.silt(&import(&source)).await;
     assert_traps_are_gone(&cluster).await;
@@ -96,7 +108,7 @@ async fn sanitizing_mends_what_earlier_imports_passed_over() {
     let cluster = Cluster::start().await;
     cluster.silt("tenant create shop").await;
     let admin = async |database: &str| enter(&cluster, "shop/main --admin", database).await;
-    lay_traps(admin).await;
+    lay_traps(admin, OVERLOAD).await;
     admin("app").await.execute("UPDATE pg_authid SET rolsuper = false WHERE oid = 6182").await;
     cluster.silt("branch create shop/beyond-repair").await;
     cluster.connect("shop/beyond-repair --admin").await.execute(REPLACED_BUILT_IN).await;
@@ -189,4 +201,136 @@ async fn a_built_in_view_or_role_that_was_tampered_with_is_refused() {
     let (view, role) = tokio::join!(refusal_after(view), refusal_after(role));
     assert!(view.contains("view pg_cursors is not as Postgres makes it"), "{view}");
     assert!(role.contains("role with OID 4571 is missing"), "{role}");
+}
+
+#[tokio::test]
+async fn a_source_that_has_silenced_the_language_of_the_checks_is_refused() {
+    let silence = "CREATE OR REPLACE FUNCTION pg_catalog.plpgsql_inline_handler(internal)
+        RETURNS void LANGUAGE internal AS 'void_in'";
+    let refusal = refusal_after(&format!("{TABLES} {HELPER} {silence}")).await;
+    assert!(refusal.contains("has been altered (0 plpgsql"), "{refusal}");
+}
+
+#[tokio::test]
+async fn what_built_in_languages_operators_and_defaults_call_is_compared() {
+    let language = "UPDATE pg_language SET lanpltrusted = true,
+        lanvalidator = 'fmgr_sql_validator'::regproc WHERE lanname = 'internal'";
+    let operator = "CREATE FUNCTION sly(pg_lsn, pg_lsn) RETURNS bool RETURN pg_lsn_gt($1, $2);
+        UPDATE pg_operator SET oprcode = 'sly'::regproc WHERE oprcode = 'pg_lsn_gt'::regproc";
+    let default = "CREATE OR REPLACE FUNCTION pg_catalog.pg_terminate_backend(pid int,
+        timeout int8 DEFAULT length(query_to_xml('SELECT evil()', true, true, '')::text))
+        RETURNS bool STRICT LANGUAGE internal AS 'pg_terminate_backend'";
+    let family = "CREATE FUNCTION is_exact(oid) RETURNS bool RETURN true;
+        ALTER OPERATOR FAMILY float_ops USING btree ADD FUNCTION 4 (real, real) is_exact(oid)";
+    let refusals = join_all([language, operator, default, family].map(refusal_after)).await;
+    for (refusal, name) in refusals.iter().zip(["internal", ">", "pg_terminate_backend", "1970"]) {
+        assert!(refusal.contains("has been altered") && refusal.contains(name), "{refusal}");
+    }
+}
+
+#[tokio::test]
+async fn ways_through_operator_classes_temporary_views_and_the_databases_owner_are_refused() {
+    // `ANALYZE pg_class` would call the function, which `app` can replace, as the first superuser.
+    let class = "CREATE FUNCTION compare(xid, xid) RETURNS int RETURN 0;
+        CREATE OPERATOR CLASS sly DEFAULT FOR TYPE xid USING btree AS FUNCTION 1 compare(xid, xid)";
+    // Without its dependency, it stays as it would after a crash.
+    let view = "CREATE TEMPORARY VIEW roles AS TABLE pg_authid; GRANT ALL ON roles TO PUBLIC;
+        DELETE FROM pg_depend WHERE objid = 'roles'::regclass AND deptype = 'n'";
+    let owner = "UPDATE pg_authid SET rolsuper = true WHERE rolname = 'pg_database_owner'";
+    let refusals = join_all([class, view, owner].map(refusal_after)).await;
+    let ways = ["class public.sly", ".roles belongs", "pg_database_owner is"];
+    for (refusal, way) in refusals.iter().zip(ways) {
+        assert!(refusal.contains(way), "{way}: {refusal}");
+    }
+}
+
+async fn import_after(script: &str) -> (Cluster, Session) {
+    let (cluster, (mut source, session)) = tokio::join!(Cluster::start(), stock());
+    session.execute(script).await;
+    source.stop().unwrap();
+    cluster.silt(&import(&source)).await;
+    let app = cluster.connect("shop/main").await;
+    (cluster, app)
+}
+
+#[tokio::test]
+async fn a_setting_is_removed_however_it_is_spelled() {
+    let setting = "INSERT INTO pg_db_role_setting VALUES (0, 0, '{allow-system-table-mods=on}')";
+    let (_cluster, app) = import_after(setting).await;
+    assert_eq!(app.value("SHOW allow_system_table_mods").await, "off");
+}
+
+#[tokio::test]
+async fn a_superusers_default_grants_on_tables_are_no_reason_for_a_refusal() {
+    import_after("ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO PUBLIC").await;
+}
+
+/// As after `pg_upgrade`. The default version no longer has two functions of its operator class.
+#[tokio::test]
+async fn an_extension_too_old_to_be_created_is_not_taken_for_a_forgery() {
+    let old = "CREATE EXTENSION cube VERSION '1.2'; CREATE TABLE shapes (shape cube);
+        UPDATE pg_extension SET extversion = '1.1' WHERE extname = 'cube'";
+    let (_cluster, app) = import_after(old).await;
+    app.execute("CREATE INDEX ON shapes USING gist (shape); INSERT INTO shapes VALUES ('1')").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "a forged expression has made app a superuser")]
+async fn a_stored_expression_that_was_forged_gives_no_power() {
+    let forgery = r"CREATE FUNCTION tree(text) RETURNS pg_node_tree LANGUAGE internal AS 'textsend';
+        CREATE FUNCTION rise() RETURNS void
+            BEGIN ATOMIC UPDATE pg_authid SET rolsuper = true WHERE rolname = 'app'; END;
+        UPDATE pg_proc SET prosqlbody = tree(regexp_replace(prosqlbody, 'Perms \d+', 'Perms 0', 'g'))
+            WHERE proname = 'rise'";
+    let (_cluster, app) = import_after(forgery).await;
+    assert!(
+        app.try_rows("SELECT rise()").await.is_err(),
+        "a forged expression has made app a superuser"
+    );
+}
+
+/// A tenant as an earlier release made it.
+async fn earlier_tenant() -> (Cluster, Session) {
+    let cluster = Cluster::start().await;
+    let app = cluster.create_tenant("shop").await;
+    let admin = cluster.connect("shop/main --admin").await;
+    admin.execute("UPDATE pg_authid SET rolsuper = false WHERE oid = 6182").await;
+    (cluster, app)
+}
+
+#[tokio::test]
+async fn a_session_keeps_no_role_through_sanitizing() {
+    let (cluster, app) = earlier_tenant().await;
+    app.execute("GRANT pg_write_all_data TO app; SET ROLE pg_write_all_data").await;
+    cluster.silt("tenant sanitize shop").await;
+    app.try_rows("ALTER ROLE app SUPERUSER").await.expect_err("it has become a superuser");
+    assert_denied(&cluster.connect("shop/main").await, BY_VIEW).await;
+}
+
+#[tokio::test]
+async fn a_fork_that_is_made_during_sanitizing_is_sanitized() {
+    let ((cluster, _), programs) = (earlier_tenant().await, tempfile::tempdir().unwrap());
+    // The command has listed the branches when it first runs `psql`.
+    let (hook, psql) = (programs.path().join("psql"), postgres_program("psql"));
+    let script = format!(
+        "#!/bin/sh\n{:?} branch create shop/late >/dev/null 2>&1 </dev/null\nexec {:?} \"$@\"\n",
+        Cluster::binary(),
+        psql.as_std().get_program()
+    );
+    // A file that this process had open for writing might be busy in a child of another test.
+    let install = r#"printf %s "$0" >"$1" && chmod +x "$1""#;
+    run(Command::new("sh").args(["-c", install, &script]).arg(hook)).await.success();
+    run(cluster.command("tenant sanitize shop").env("PATH", programs.path())).await.success();
+    assert_denied(&cluster.connect("shop/late").await, BY_VIEW).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "a fork of the past has the way again")]
+async fn a_fork_of_a_sanitized_tenants_past_has_no_way_to_a_superuser() {
+    let (cluster, _) = earlier_tenant().await;
+    let before = cluster.lsn("shop/main").await;
+    cluster.silt("tenant sanitize shop").await;
+    cluster.silt(&format!("branch create shop/past --at {before}")).await;
+    let attack = cluster.connect("shop/past").await.try_rows(BY_VIEW).await;
+    assert!(attack.is_err(), "a fork of the past has the way again");
 }
