@@ -154,6 +154,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [An import left ways to a superuser](bug-import-left-ways-to-a-superuser.md)
 - [An import still believed parts of its source](bug-import-believed-its-tools.md)
 - [A source could still reach the operator's files](bug-import-followed-the-wal-link.md)
+- [A prepared transaction kept a source's passwords](bug-import-kept-passwords-in-dead-rows.md)
 - [Sanitizing passed over sessions and new forks](bug-sanitizing-missed-sessions-and-forks.md)
 - [Open: a forged source, and a sanitized tenant's past](bug-forged-sources-and-the-past.md)
 - [Any tenant could write its roles through a view](bug-roles-written-through-a-view.md)

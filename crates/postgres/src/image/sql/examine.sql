@@ -105,4 +105,15 @@ BEGIN
     IF found IS NOT NULL THEN
         RAISE 'an ordinary role could still become a superuser, so change this and try again: %', found;
     END IF;
+    -- `VACUUM FULL` keeps what a row replaced, if that was after a prepared transaction began.
+    IF EXISTS (
+        SELECT FROM pg_prepared_xact(), (
+            SELECT xmin FROM pg_subscription UNION ALL SELECT xmin FROM pg_user_mapping
+            UNION ALL SELECT xmin FROM pg_foreign_server UNION ALL SELECT xmin FROM pg_foreign_table
+            UNION ALL SELECT xmin FROM pg_foreign_data_wrapper) AS live (writer)
+        WHERE age(writer) BETWEEN 0 AND age(transaction))
+    THEN
+        RAISE 'a prepared transaction keeps the passwords of other servers in dead rows: '
+            'end it, and try again';
+    END IF;
 END $$;

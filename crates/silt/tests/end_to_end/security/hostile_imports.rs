@@ -155,6 +155,20 @@ async fn a_superusers_table_that_a_prepared_transaction_has_locked_is_refused() 
 }
 
 #[tokio::test]
+async fn a_password_that_a_prepared_transaction_keeps_in_a_dead_row_is_refused() {
+    let mapping =
+        "CREATE FOREIGN DATA WRAPPER plain; CREATE SERVER billing FOREIGN DATA WRAPPER plain;
+        CREATE USER MAPPING FOR PUBLIC SERVER billing OPTIONS (password 'HUSH')";
+    let feed =
+        "CREATE SUBSCRIPTION feed CONNECTION 'password=HUSH' PUBLICATION p WITH (connect = false)";
+    let scripts =
+        [mapping, feed].map(|it| format!("BEGIN; {it}; COMMIT; BEGIN; PREPARE TRANSACTION 'open'"));
+    for refusal in join_all(scripts.iter().map(|script| refusal_after(script))).await {
+        assert!(refusal.contains("in dead rows"), "{refusal}");
+    }
+}
+
+#[tokio::test]
 async fn each_way_that_is_left_is_named_in_a_refusal() {
     let refusal = refusal_after(&format!(
         "BEGIN; SET allow_system_table_mods = on; CREATE ROLE web; CREATE EXTENSION file_fdw;
