@@ -14,9 +14,17 @@ use super::branch_url::BranchUrl;
 use super::connect::postgres_client;
 use crate::context::Context;
 
-/// A closed database can still be copied, or opened by its owner.
-const OPEN_DATABASES: &str =
-    "UPDATE pg_catalog.pg_database SET datallowconn = true WHERE NOT datallowconn RETURNING oid";
+/// A closed database can still be copied, or opened by its owner. Each gets a label while it is
+/// open, by which the next run closes it if this one is cut short.
+const OPEN_DATABASES: &str = "WITH opened AS (
+        UPDATE pg_catalog.pg_database SET datallowconn = true WHERE NOT datallowconn
+        RETURNING oid, tableoid)
+    INSERT INTO pg_catalog.pg_shseclabel SELECT *, 'silt', 'closed' FROM opened;";
+const CLOSE_DATABASES: &str = "WITH labels AS (
+        DELETE FROM pg_catalog.pg_shseclabel
+        WHERE provider OPERATOR(pg_catalog.=) 'silt'::pg_catalog.text RETURNING objoid)
+    UPDATE pg_catalog.pg_database SET datallowconn = false
+    FROM labels WHERE oid OPERATOR(pg_catalog.=) objoid;";
 /// A session keeps a role that it has set, even once it may no longer set it.
 const END_SESSIONS: &str = "SET search_path = pg_catalog;
     SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_get_activity(NULL)
@@ -88,7 +96,7 @@ impl Sanitize {
 
 fn sanitize_branch(sanitizer: &mut Sanitizer, url: &str) -> Result<Vec<String>> {
     let branch = RunningBranch(BranchUrl::parse(url)?);
-    let opened = psql(url, OPEN_DATABASES)?;
+    psql(url, &[CLOSE_DATABASES, OPEN_DATABASES].concat())?;
     let mut sanitize = || {
         let mut changes = Vec::new();
         // A session that began before a change may have used what it removed.
@@ -104,13 +112,7 @@ fn sanitize_branch(sanitizer: &mut Sanitizer, url: &str) -> Result<Vec<String>> 
         Err(Error::conflict("its sessions keep bringing back what is removed"))
     };
     let changes = sanitize();
-    let close = |id: u32| {
-        format!(
-            "UPDATE pg_catalog.pg_database SET datallowconn = false
-             WHERE oid OPERATOR(pg_catalog.=) '{id}'::pg_catalog.oid;"
-        )
-    };
-    psql(url, &opened.lines().filter_map(|id| id.parse().ok()).map(close).collect::<String>())?;
+    psql(url, CLOSE_DATABASES)?;
     changes
 }
 

@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use silt_postgres::Stock;
-use silt_testkit::{Cluster, Session, postgres_program, run};
+use silt_testkit::{Cluster, Outcome, Session, postgres_program, run};
 use tokio::process::Command;
 
 use super::imports::stock;
@@ -321,21 +321,32 @@ async fn a_session_keeps_no_role_through_sanitizing() {
     assert_denied(&cluster.connect("shop/main").await, BY_VIEW).await;
 }
 
-#[tokio::test]
-async fn a_fork_that_is_made_during_sanitizing_is_sanitized() {
-    let ((cluster, _), programs) = (earlier_tenant().await, tempfile::tempdir().unwrap());
-    // The command has listed the branches when it first runs `psql`.
-    let (hook, psql) = (programs.path().join("psql"), postgres_program("psql"));
-    let script = format!(
-        "#!/bin/sh\n{:?} branch create shop/late >/dev/null 2>&1 </dev/null\nexec {:?} \"$@\"\n",
-        Cluster::binary(),
-        psql.as_std().get_program()
-    );
+/// Sanitizes `shop`, with `hook` run by a shell after each `psql`.
+async fn sanitize_with(cluster: &Cluster, hook: &str) -> Outcome {
+    let (programs, psql) = (tempfile::tempdir().unwrap(), postgres_program("psql"));
+    let script = format!("#!/bin/sh\n{:?} \"$@\" || exit\n{hook}\n", psql.as_std().get_program());
     // A file that this process had open for writing might be busy in a child of another test.
     let install = r#"printf %s "$0" >"$1" && chmod +x "$1""#;
-    run(Command::new("sh").args(["-c", install, &script]).arg(hook)).await.success();
-    run(cluster.command("tenant sanitize shop").env("PATH", programs.path())).await.success();
+    let path = programs.path().join("psql");
+    run(Command::new("sh").args(["-c", install, &script]).arg(path)).await.success();
+    run(cluster.command("tenant sanitize shop").env("PATH", programs.path())).await
+}
+
+#[tokio::test]
+async fn a_fork_that_is_made_during_sanitizing_is_sanitized() {
+    let (cluster, _) = earlier_tenant().await;
+    let fork = format!("{:?} branch create shop/late >/dev/null 2>&1 || true", Cluster::binary());
+    sanitize_with(&cluster, &fork).await.success();
     assert_denied(&cluster.connect("shop/late").await, BY_VIEW).await;
+}
+
+#[tokio::test]
+async fn sanitizing_closes_the_databases_that_an_interrupted_run_opened() {
+    let (cluster, _) = earlier_tenant().await;
+    sanitize_with(&cluster, "kill -KILL $PPID").await.failure();
+    cluster.silt("tenant sanitize shop").await;
+    let closed = "SELECT datname FROM pg_database WHERE NOT datallowconn";
+    assert_eq!(cluster.connect("shop/main").await.rows(closed).await, ["template0"]);
 }
 
 #[tokio::test]
