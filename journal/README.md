@@ -119,6 +119,11 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [One wrong clock on a controller destroyed data](bug-controller-clock-destroys-data.md)
 - [A slow clock on a compute host shortened history](bug-slow-host-shortens-history.md)
 - [A branch's first acceptors were empty mount points](bug-first-write-on-stand-ins.md)
+- [A rescue left the old writer committing](bug-rescue-fences-nobody.md)
+- [A rescue dropped the WAL of a survivor that stalled](bug-rescue-ignores-a-stall.md)
+- [A rescue dropped the survivor's last commits](bug-rescue-drops-the-tail.md)
+- [A rescue ignored former members](bug-rescue-ignores-former-members.md)
+- [A page server dropped the last copy on becoming the owner](bug-new-owner-drops-the-last-copy.md)
 
 ### Wrong answers
 

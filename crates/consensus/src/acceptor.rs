@@ -71,6 +71,8 @@ pub enum Record {
         position: Lsn,
     },
     Delete,
+    /// Seals the log as it is. The next term is promised too, so that the writer is refused.
+    Fence,
 }
 
 impl Record {
@@ -206,6 +208,7 @@ impl Acceptor {
                 (self.trimmed, self.commit, self.end) = (position, position, position);
             }
             Record::Trim { position } => self.trimmed = position,
+            Record::Fence => (self.fate, self.promised) = (Fate::Sealed, self.promised.next()),
             Record::Delete => {
                 self.fate = Fate::Deleted;
                 self.discard_log();
@@ -285,6 +288,7 @@ impl Turn<'_> {
         match request.action {
             _ if self.state.is_blank() => Outcome::Refused,
             Action::Delete => self.delete(),
+            Action::Fence => self.fence(),
             _ if !current || self.state.fate == Fate::Deleted => Outcome::Refused,
             Action::Poll | Action::Configure => Outcome::Done,
             Action::Vote { term, intent } => self.vote(term, intent),
@@ -319,6 +323,14 @@ impl Turn<'_> {
     fn delete(&mut self) -> Outcome {
         if self.state.fate != Fate::Deleted {
             self.record(Record::Delete);
+        }
+        Outcome::Done
+    }
+
+    /// It adopts no term: one that no quorum has elected would outrank the logs that have more.
+    fn fence(&mut self) -> Outcome {
+        if self.state.fate == Fate::Open && !planted::is_on("rescue-fences-nobody") {
+            self.record(Record::Fence);
         }
         Outcome::Done
     }

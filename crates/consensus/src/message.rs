@@ -71,6 +71,8 @@ pub enum Action {
     Skip { term: Term, to: Lsn },
     /// Discards the log and leaves a tombstone.
     Delete,
+    /// Seals this acceptor alone, and leaves its log as it is. For when there is no quorum to seal.
+    Fence,
 }
 
 /// Why a term is wanted, which decides who may be deposed for it.

@@ -126,8 +126,13 @@ impl Computes {
     }
 
     /// Succeeds only if no writer of `timeline` runs anywhere. Leases do not tell, since that of a
-    /// compute on a silent host may have been ended, so every host must answer.
-    pub async fn kill_writers_everywhere(&self, timeline: TimelineId) -> Result<()> {
+    /// compute on a silent host may have been ended, so every host must answer that is not
+    /// known to be `switched_off`.
+    pub async fn kill_writers_everywhere(
+        &self,
+        timeline: TimelineId,
+        switched_off: &[NodeName],
+    ) -> Result<()> {
         // By its id first, which also bars a start that is still on its way.
         let slot = self.rows.get(&Slot::at(timeline, None)).await?;
         let leased = Vec::from_iter(slot.iter().flat_map(Slot::computes));
@@ -145,6 +150,7 @@ impl Computes {
         };
         let nodes = self.rows.all(Key::<rows::Node>::all()).await?;
         let hosts = nodes.iter().filter(|node| node.role == Role::Compute);
+        let hosts = hosts.filter(|host| !switched_off.contains(&host.name));
         join_all(hosts.map(|host| kill(host.name))).await.into_iter().collect()
     }
 

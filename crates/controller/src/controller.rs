@@ -93,7 +93,7 @@ impl Controller {
             transfers: shared.transfers(),
             waker: shared.waker(&node, logins.clone()),
             uploader: uploader.clone(),
-            rescuer: from_shared!(shared, Rescuer { rows, nodes, shards, history, branches, objects; uploader }),
+            rescuer: from_shared!(shared, Rescuer { rows, nodes, memberships, shards, history, computes, branches, objects; uploader }),
             cleaner: shared.cleaner(),
             auditor: from_shared!(shared, Auditor { rows, shards, history, objects }),
             healer: from_shared!(shared, Healer { rows, nodes, shards, memberships, computes }),

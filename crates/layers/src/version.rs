@@ -15,6 +15,14 @@ pub enum Kind {
 }
 
 impl Kind {
+    pub fn join(self, bytes: Bytes) -> Value {
+        match self {
+            Self::Image => Value::Image(bytes),
+            Self::Delta => Value::Delta(bytes),
+            Self::Seed => Value::Seed(bytes),
+        }
+    }
+
     pub fn split(value: &Value) -> (Self, &[u8]) {
         match value {
             Value::Image(bytes) => (Self::Image, bytes),

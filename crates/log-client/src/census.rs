@@ -1,15 +1,18 @@
-//! Asks single acceptors what they hold of a timeline, when its quorum is in doubt or lost.
+//! Deals with single acceptors of a timeline, when its quorum is in doubt or lost.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join_all;
-use silt_base::{Member, Membership};
+use silt_base::{Error, Lsn, Member, Membership, Result};
 use silt_consensus::quorum::{self, Statuses};
-use silt_consensus::{Action, Outcome, Reply, Request};
+use silt_consensus::{Action, Outcome, Reply, Request, Status};
+use silt_objects::Objects;
 
-use crate::Log;
-use crate::log::COURTESY_TIMEOUT;
+use crate::log::{CALL_TIMEOUT, COURTESY_TIMEOUT};
+use crate::{Log, archive};
 
 /// What a set of acceptors said of one timeline. Each that was asked is in one field.
 #[derive(Debug, Default)]
@@ -66,5 +69,65 @@ impl Log {
             heard.insert(from, status);
         }
         true
+    }
+
+    /// Durably seals one acceptor, which has shown `status`, unless it has nothing to do with the log.
+    pub async fn fence(&self, acceptor: Member, status: &Status) -> Result<()> {
+        let known = self.membership().filter(|known| known.includes(acceptor));
+        let membership = known.unwrap_or_else(|| status.membership.clone());
+        if membership.members.is_empty() {
+            return Ok(());
+        }
+        match self.ask(Request::lone(acceptor, self.start, membership, Action::Fence)).await? {
+            Outcome::Done => Ok(()),
+            _ => Err(Error::unavailable(format_args!("{} has changed its disk", acceptor.node))),
+        }
+    }
+
+    /// The runs that one member has beyond those that it knows to be committed, as of `status`.
+    pub async fn fetch_tail(&self, member: Member, status: &Status) -> Result<Vec<Bytes>> {
+        let (term, mut from, mut runs) = (status.history.term(), status.commit, Vec::new());
+        while from < status.end {
+            let fetch = Action::Fetch { term, from };
+            match self
+                .ask(Request::lone(member, self.start, status.membership.clone(), fetch))
+                .await?
+            {
+                Outcome::Fetched { bytes, .. } if !bytes.is_empty() => {
+                    from += bytes.len() as u64;
+                    runs.push(bytes);
+                }
+                _ => return Err(Error::unavailable(format_args!("{}'s WAL changed", member.node))),
+            }
+        }
+        Ok(runs)
+    }
+
+    /// Copies what one acceptor has as committed from `from` on to the archive, where readers look
+    /// when no member has it.
+    pub async fn archive_from(
+        &self,
+        holder: Member,
+        mut from: Lsn,
+        objects: &Objects,
+    ) -> Result<()> {
+        let Self { tenant, timeline, .. } = *self;
+        let client = self.client(holder.node, CALL_TIMEOUT);
+        loop {
+            let excerpt = client.read(tenant, timeline, from, usize::MAX, Duration::ZERO).await?;
+            let next = excerpt.trimmed.max(from + excerpt.bytes.len() as u64);
+            if next == from {
+                return Ok(());
+            }
+            if !excerpt.bytes.is_empty() {
+                archive::put(objects, tenant, timeline, from, excerpt.bytes).await?;
+            }
+            from = next;
+        }
+    }
+
+    async fn ask(&self, request: Request) -> Result<Outcome> {
+        let reply = self.client(request.to.node, CALL_TIMEOUT).step(self.envelope(request)).await?;
+        Ok(reply.ok_or_else(|| Error::internal("an acceptor gave no reply"))?.outcome)
     }
 }

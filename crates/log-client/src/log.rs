@@ -22,7 +22,7 @@ use tokio::sync::mpsc;
 
 use crate::{PATIENCE, Reader, Writer, WriterOptions, instant, now};
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a silent acceptor is awaited when nothing depends on its answer.
 pub(crate) const COURTESY_TIMEOUT: Duration = Duration::from_secs(1);
 const OUTAGE_PAUSE: Duration = Duration::from_millis(250);

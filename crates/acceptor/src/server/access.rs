@@ -16,8 +16,10 @@ const COMPUTE_HISTORY_MAX: usize = TermHistory::TERMS_MAX / 2;
 
 pub fn check_step(caller: &Principal, envelope: &Envelope) -> Result<()> {
     let Envelope { tenant, timeline, request } = envelope;
-    let ends_the_log =
-        matches!(request.action, Action::Delete | Action::Vote { intent: Intent::Seal, .. });
+    let ends_the_log = matches!(
+        request.action,
+        Action::Delete | Action::Fence | Action::Vote { intent: Intent::Seal, .. }
+    );
     let is_allowed = match caller {
         Principal::Node(Role::Controller) => true,
         // They settle and repair logs.

@@ -3,7 +3,7 @@
 use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use silt_base::{Lsn, Result};
+use silt_base::{Lsn, NodeName, Result};
 
 use super::{Client, LONG_ATTEMPT_TIMEOUT};
 use crate::types::*;
@@ -271,8 +271,21 @@ impl Client {
 
     /// Agrees to the loss that `listed` describes.
     pub async fn rescue(&self, listed: &Stranded) -> Result<Rescued> {
+        self.rescue_without(listed, &[]).await
+    }
+
+    /// Like [`Self::rescue`], and vouches that some silent nodes are `switched_off`.
+    pub async fn rescue_without(
+        &self,
+        listed: &Stranded,
+        switched_off: &[NodeName],
+    ) -> Result<Rescued> {
         let (tenant, timeline) = (listed.tenant_id.to_string(), listed.timeline.to_string());
-        let body = Rescue { branch: listed.branch.clone(), accept_loss_after: listed.kept_through };
+        let body = Rescue {
+            branch: listed.branch.clone(),
+            accept_loss_after: listed.kept_through,
+            switched_off: switched_off.to_vec(),
+        };
         let path = ["stranded-timelines", &tenant, &timeline, "rescue"];
         self.call(Method::POST, &path, |request| patiently(request.json(&body))).await
     }

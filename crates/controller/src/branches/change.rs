@@ -22,7 +22,7 @@ use crate::cluster::placement;
 use crate::history::{self, Overhang};
 use crate::rows::{
     Branch, BranchId, Change, Clock, DeletedBranch, DeletedTenant, Era, Eras, Receipt, RequestId,
-    Row, Safeguards, Tenant, TenantFacts, Timeline, TimelineRef, Transaction, Work,
+    Row, Safeguards, Tenant, TenantFacts, Timeline, TimelineRef, Transaction, Work, WriteOff,
 };
 
 /// How long a seal is tried that is expected to fail.
@@ -192,7 +192,7 @@ impl Branches {
     ) -> Result<()> {
         match self.is_quorum_displaced(timeline) {
             true if planted::is_on("displaced-quorum-is-a-fence") => Ok(()),
-            true => self.computes.kill_writers_everywhere(timeline.id).await,
+            true => self.computes.kill_writers_everywhere(timeline.id, &[]).await,
             false => Err(error),
         }
     }
@@ -267,8 +267,7 @@ impl Branches {
             }
             // The old timeline keeps its history window, as after a restore.
             Some(Change::Rescue) => {
-                let point = self.history.kept_point(transaction, &old, end).await?;
-                let new = history::add_fork(transaction, &point);
+                let new = self.successor(transaction, &old, end).await?;
                 let eras = Eras::of(transaction, old.id).await?;
                 let now = Box::pin(self.history.clocks.not_before_now()).await?;
                 eras.inherit(transaction, &new, Some(Era::lost_after(end, now)));
@@ -282,6 +281,10 @@ impl Branches {
                 delete_branch(transaction, &branch);
                 self.keep_or_drop(transaction, branch, &mut old, end, purge_at).await?;
             }
+        }
+        if let Some(unused) = take_heir(transaction, &old, None).await? {
+            transaction.put(&Work::Reclaim(unused.reference()).now());
+            transaction.put(&Timeline { is_ended: true, horizon: Lsn::MAX, ..unused });
         }
         transaction.put(&Work::Reclaim(old.reference()).now());
         transaction.put(&Timeline { is_ended: true, ..old });
@@ -333,10 +336,25 @@ impl Branches {
         old: &Timeline,
         end: Lsn,
     ) -> Result<TimelineId> {
-        let point = self.history.kept_point(transaction, old, end).await?;
-        let child = history::add_fork(transaction, &point);
+        let child = self.successor(transaction, old, end).await?;
         Eras::of(transaction, old.id).await?.inherit(transaction, &child, None);
         Ok(child.id)
+    }
+
+    /// A new fork at `end`, or the one that a rescue has prepared.
+    async fn successor(
+        &self,
+        transaction: &Transaction,
+        old: &Timeline,
+        end: Lsn,
+    ) -> Result<Timeline> {
+        match take_heir(transaction, old, Some(end)).await? {
+            Some(heir) => Ok(heir),
+            None => {
+                let point = self.history.kept_point(transaction, old, end).await?;
+                Ok(history::add_fork(transaction, &point))
+            }
+        }
     }
 
     async fn open_parent(
@@ -379,6 +397,21 @@ pub async fn record_rescue(
         record(transaction, branch, Change::Rescue);
     }
     Ok(())
+}
+
+/// The heir of a timeline that is written off, once. If the acceptors came back at the last moment
+/// and gave another `end`, they know better.
+async fn take_heir(
+    transaction: &Transaction,
+    old: &Timeline,
+    end: Option<Lsn>,
+) -> Result<Option<Timeline>> {
+    transaction.expect_absent(WriteOff::at(old.id));
+    let write_off = transaction.get(&WriteOff::at(old.id)).await?;
+    let write_off = write_off.filter(|write_off| end.is_none_or(|end| end == write_off.end));
+    let Some(write_off @ WriteOff { heir: Some(id), .. }) = write_off else { return Ok(None) };
+    transaction.put(&WriteOff { heir: None, ..write_off });
+    history::row_of(transaction, TimelineRef { tenant: old.tenant.id, id }).await.map(Some)
 }
 
 fn record_restore(

@@ -279,6 +279,9 @@ pub struct WriteOff {
     pub timeline: TimelineId,
     /// Committed, and uploaded by every shard.
     pub end: Lsn,
+    /// A fork that has a survivor's tail as its own WAL, until a branch has been moved to it.
+    #[serde(deserialize_with = "silt_base::appended_field")]
+    pub heir: Option<TimelineId>,
 }
 
 impl WriteOff {

@@ -37,7 +37,11 @@ async fn a_controller_that_knows_no_acceptor_neither_finds_a_wal_empty_nor_gives
     let Fixture { controller, main, .. } = &with_unknown_acceptors().await;
     let error = controller.healer.memberships.repair(main.reference()).await.unwrap_err();
     assert!(error.to_string().contains("no acceptor has joined"), "{error}");
-    let agreed = Rescue { branch: Some(FIRST_BRANCH.into()), accept_loss_after: START };
+    let agreed = Rescue {
+        branch: Some(FIRST_BRANCH.into()),
+        accept_loss_after: START,
+        switched_off: vec![],
+    };
     let error = controller.rescuer.rescue(main.reference(), &agreed).await.unwrap_err();
     assert!(error.to_string().contains("no acceptor has joined"), "{error}");
     assert!(controller.rows.get(&main.key()).await.unwrap().unwrap().is_in_doubt());
@@ -46,6 +50,6 @@ async fn a_controller_that_knows_no_acceptor_neither_finds_a_wal_empty_nor_gives
 #[tokio::test]
 async fn the_search_for_a_wal_ends_once_it_is_written_off() {
     let fixture = with_unknown_acceptors().await;
-    fixture.put(&WriteOff { timeline: fixture.main.id, end: START }).await;
+    fixture.put(&WriteOff { timeline: fixture.main.id, end: START, heir: None }).await;
     fixture.controller.healer.memberships.repair(fixture.main.reference()).await.unwrap();
 }

@@ -11,3 +11,4 @@ mod rewrite;
 mod thin;
 
 pub use clean::Cleaned;
+pub use cursor::{Merged, erasures_of};

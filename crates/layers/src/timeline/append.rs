@@ -36,7 +36,7 @@ impl Core {
         Ok(())
     }
 
-    fn insert(self: &Arc<Self>, snapshot: &Snapshot, batch: &Batch) -> Result<()> {
+    pub(super) fn insert(self: &Arc<Self>, snapshot: &Snapshot, batch: &Batch) -> Result<()> {
         let chain_max = self.shared.tuning.chain_max;
         let was_weightless = snapshot.open.weight() == 0;
         let mut contents = snapshot.open.contents.write();

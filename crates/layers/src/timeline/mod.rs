@@ -5,6 +5,7 @@
 //! across a wait. A read may take `publishing`, to reload.
 
 mod append;
+mod carry_over;
 mod draft;
 mod flush;
 mod owner;
@@ -184,6 +185,11 @@ impl Timeline {
     pub async fn refresh(&self) -> Result<Lsn> {
         self.core.refresh().await?;
         Ok(self.ingested())
+    }
+
+    /// Like [`Self::refresh`], but only if that goes further, so it drops nothing that is ingested.
+    pub async fn skip_ahead(&self) -> Result<()> {
+        self.core.refresh_beyond(self.ingested()).await
     }
 
     /// Says whether a reader may spill to object storage when its disk is short, rather than wait

@@ -98,6 +98,7 @@ impl Core {
         // The last owner may have ended before it could report these.
         let unconfirmed = snapshot.stored.iter().filter(|run| run.upto > uploaded);
         ownership.ledger.lock().unreported_bytes = unconfirmed.map(|run| run.bytes).sum();
+        Box::pin(self.carry_over(&mut snapshot)).await;
         snapshot.ownership = Some(ownership.clone());
         self.adopt(snapshot);
         Ok(Owner { core: self.clone(), ownership })

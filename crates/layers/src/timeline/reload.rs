@@ -11,6 +11,11 @@ use crate::storage::{Home, Layer};
 
 impl Core {
     pub(super) async fn refresh(&self) -> Result<()> {
+        self.refresh_beyond(Lsn::ZERO).await
+    }
+
+    /// Leaves a manifest alone unless it goes further than `position`.
+    pub(super) async fn refresh_beyond(&self, position: Lsn) -> Result<()> {
         let _publishing = self.publishing.lock().await;
         let (known, tenure) = {
             let snapshot = self.snapshot();
@@ -19,7 +24,7 @@ impl Core {
         let newest = self.home.newest_manifest(&self.shared.objects, known).await?;
         // An owner is ahead of every manifest but a successor's.
         let news = newest.filter(|(name, _)| Some(*name) > known && Some(name.tenure) > tenure);
-        if news.is_some() {
+        if news.as_ref().is_some_and(|(_, manifest)| manifest.position > position) {
             self.adopt(Snapshot::new(&self.shared, self.home, self.start, news)?);
         }
         Ok(())

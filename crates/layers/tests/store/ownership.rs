@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::FutureExt;
 use futures::future::ready;
-use silt_base::{Error, ErrorKind, Generation, Lsn, Retention};
+use silt_base::{Change, Error, ErrorKind, Generation, Lsn, Retention};
 use silt_layers::{Confirm, delete_timeline};
 
 use crate::support::*;
@@ -212,4 +212,39 @@ async fn an_owner_merges_but_deletes_nothing_while_the_catalog_is_silent() {
     assert_eq!(owner.upload().await, Ok(timeline.ingested()));
     assert!(world.list("tenants").await.len() < 20);
     assert_pages(&world.node().root(name(1)).await, 0..10, 99, timeline.ingested()).await;
+}
+
+/// Its copy is the last one if the acceptors are lost.
+#[tokio::test(start_paused = true)]
+async fn a_reader_that_becomes_the_owner_keeps_all_that_it_has_ingested() {
+    for is_flushed in [false, true] {
+        let world = World::new().await;
+        let (first, second) = (world.node(), world.node());
+        let (former, reader) = (first.root(name(1)).await, second.root(name(1)).await);
+        let step = |seed| [Change::Write(key(0), delta(seed))];
+        for timeline in [&former, &reader] {
+            write_pages(timeline, 0..150, 1).await;
+            append(timeline, step(0)).await;
+        }
+        first.own(&former).await.upload().await.unwrap();
+        let mut expected = Vec::new();
+        for seed in 1..100 {
+            append(&reader, step(seed)).await;
+            append(&reader, [Change::Erase(key(seed as u32)..=key(seed as u32))]).await;
+            let at = write_pages(&reader, 100..150, seed).await;
+            for block in [0, seed as u32, 100] {
+                expected.push((key(block), at, reader.get(key(block), at).await.unwrap().value));
+            }
+            if is_flushed && seed % 40 == 0 {
+                reader.flush().await.unwrap();
+            }
+        }
+        let head = reader.ingested();
+        reader.skip_ahead().await.unwrap();
+        assert_eq!(second.own(&reader).await.upload().await, Ok(head));
+        let reopened = world.node().root(name(1)).await;
+        for (key, at, value) in expected {
+            assert_eq!(reopened.get(key, at).await.unwrap().value, value, "{key} at {at}");
+        }
+    }
 }

@@ -119,7 +119,7 @@ impl<'a> Follower<'a> {
                 self.inquire();
                 // The owner may have uploaded what no acceptor within reach can give.
                 if self.feed.wanted() != Lsn::ZERO && self.pause == PAUSE_MAX {
-                    layers.refresh().await.ok();
+                    layers.skip_ahead().await.ok();
                 }
                 error
             }

@@ -2,7 +2,7 @@
 
 use futures::{StreamExt, stream};
 use silt_api::Stranded;
-use silt_base::{Error, Result};
+use silt_base::{Error, NodeName, Result};
 
 use crate::context::Context;
 use crate::output::{cell, table};
@@ -24,6 +24,9 @@ pub struct Rescue {
     /// Give up the missing acceptors, and any commits that only they have
     #[arg(long)]
     accept_loss: bool,
+    /// Silent acceptors and compute hosts that you have made sure are off, and not only cut off
+    #[arg(long, value_name = "NODE,...", value_delimiter = ',', requires = "accept_loss")]
+    switched_off: Vec<NodeName>,
 }
 
 impl Rescue {
@@ -37,8 +40,9 @@ impl Rescue {
         if !self.accept_loss {
             return context.output.show(&stranded, format!("{}\n\n{WARNING}", listing(&stranded)));
         }
+        let switched_off = &self.switched_off;
         let rescues = stream::iter(stranded).map(|timeline| async move {
-            match client.rescue(&timeline).await {
+            match client.rescue_without(&timeline, switched_off).await {
                 Ok(done) => Ok(Stranded { kept_through: done.kept_through, ..timeline }),
                 Err(error) => Err(error.context(format_args!("rescue {}", name(&timeline)))),
             }
@@ -82,5 +86,7 @@ fn listing(stranded: &[Stranded]) -> String {
         ]
     };
     let headings = ["BRANCH", "KEPT THROUGH", "LAST COMMIT KEPT", "READERS BEYOND", "MISSING"];
-    table(headings, stranded.iter().map(row))
+    let tails =
+        stranded.iter().filter_map(|it| Some(format!("\n\n{}: {}.", name(it), it.tail.as_ref()?)));
+    table(headings, stranded.iter().map(row)) + &String::from_iter(tails)
 }

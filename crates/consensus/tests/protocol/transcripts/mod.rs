@@ -14,6 +14,7 @@
 //! | `trim ACCEPTOR POSITION`, `promise ACCEPTOR TERM` | |
 //! | `joint ACCEPTOR...`, `final` | stores the next membership in the catalog |
 //! | `tell ACCEPTOR` | delivers that membership |
+//! | `fence ACCEPTOR` | seals it alone, as a rescue does |
 //! | `wait TIME` | lets time pass, and prints what clients conclude |
 //! | `show` | prints each acceptor's state |
 
@@ -67,6 +68,7 @@ impl Story {
 
     fn perform(&mut self, words: &[&str]) {
         match *words {
+            ["fence", name] => self.world.inject(self.member(name), Action::Fence),
             ["lead", name, ref stale @ ..] => self.begin(Goal::Lead, name, stale),
             ["head", name, ref stale @ ..] => self.begin(Goal::Head, name, stale),
             ["seal", name] => self.begin(Goal::Seal, name, &[]),

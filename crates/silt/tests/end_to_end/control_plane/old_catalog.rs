@@ -60,8 +60,11 @@ impl Shop {
     }
 
     async fn replace_disk_of(&self, acceptor: &str) {
+        let moves = || self.cluster.log_of(CONTROLLER).matches("moved a log").count();
+        let before = moves();
         self.empty_disk_of(acceptor).await;
         self.cluster.start_node(acceptor).await;
+        until("the WAL has moved", async || moves() > before).await;
         self.until_healed(acceptor).await;
     }
 

@@ -8,3 +8,4 @@ mod members;
 mod neighbours;
 mod rescue;
 mod space;
+mod survivors;

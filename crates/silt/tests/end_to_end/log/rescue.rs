@@ -14,7 +14,7 @@ const SERVERS: [&str; 2] = ["pageserver-1", "pageserver-2"];
 const LOST: [&str; 2] = ["acceptor-1", "acceptor-2"];
 
 /// Starts the nodes on empty directories, and keeps their disks as `NODE.disk`.
-async fn lose_two_disks(cluster: &Cluster) {
+pub(super) async fn lose_two_disks(cluster: &Cluster) {
     for node in LOST {
         cluster.kill_node(node).await;
     }
@@ -102,15 +102,15 @@ async fn shop_with_laggard() -> (Cluster, &'static str, Lsn) {
     (cluster, owner, kept)
 }
 
-async fn notes(cluster: &Cluster, branch: &str) -> Vec<String> {
+pub(super) async fn notes(cluster: &Cluster, branch: &str) -> Vec<String> {
     cluster.connect(&format!("shop/{branch}")).await.rows("table notes").await
 }
 
-async fn stranded_main(cluster: &Cluster) -> Stranded {
+pub(super) async fn stranded_main(cluster: &Cluster) -> Stranded {
     stranded(cluster).await.into_iter().find(|it| it.branch.as_deref() == Some("main")).unwrap()
 }
 
-async fn until_state_is(cluster: &Cluster, server: &str, state: NodeState) {
+pub(super) async fn until_state_is(cluster: &Cluster, server: &str, state: NodeState) {
     let api = cluster.api().await;
     until("the controller has noticed", async || {
         api.nodes().await.unwrap().iter().any(|it| it.name.as_str() == server && it.state == state)

@@ -1,0 +1,198 @@
+//! What is left of a stranded timeline's WAL, and who has not said. It changes nothing.
+
+use std::collections::{BTreeSet, HashMap};
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use silt_api::Stranded;
+use silt_base::{Error, Lsn, Member, NodeName, Result, Shard, TimelineId, planted};
+use silt_consensus::Status;
+use silt_log_client::{Census, archive};
+use silt_postgres::history::{has_last_commit, last_commit_time};
+
+use super::Rescuer;
+use crate::rows::{Branch, Pin, Timeline, WriteOff};
+
+const TIMELINES_AT_ONCE: usize = 128;
+/// How long a listing waits for a page.
+const PAGE_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a page server has to say what it holds.
+const SERVER_PATIENCE: Duration = Duration::from_secs(5);
+
+pub(super) struct Survey {
+    /// How far every shard has committed WAL, or can get it.
+    pub end: Lsn,
+    /// For each shard, the page server that is ahead of the shard's uploads by most.
+    pub holders: Vec<(Shard, NodeName)>,
+    /// The page servers that did not say what they hold.
+    silent_servers: BTreeSet<NodeName>,
+    pub acceptors: Census,
+}
+
+impl Survey {
+    /// The acceptor that an election would follow, if it has WAL beyond `end`.
+    pub fn donor(&self) -> Option<(Member, &Status)> {
+        let statuses = self.acceptors.statuses.iter().map(|(member, status)| (*member, status));
+        let is_member = |(member, status): &(Member, &Status)| status.membership.includes(*member);
+        let best = statuses.max_by_key(|it| (it.1.reach(), is_member(it))).filter(is_member);
+        best.filter(|(_, status)| status.end > self.end && !planted::is_on("rescue-drops-the-tail"))
+    }
+}
+
+impl Rescuer {
+    /// What a rescue of each of these stranded timelines would keep. Skips those that had one.
+    pub async fn describe(&self, timelines: Vec<Timeline>) -> Result<Vec<Stranded>> {
+        let mut tenants = Vec::from_iter(timelines.iter().map(|timeline| timeline.tenant.id));
+        tenants.dedup();
+        let mut names = HashMap::new();
+        for tenant in tenants {
+            let branches = self.rows.all(Branch::of(tenant)).await?.into_iter();
+            let named = branches.filter(|branch| !branch.is_reserved());
+            names.extend(named.map(|branch| (branch.timeline, branch.name)));
+        }
+        let described = stream::iter(timelines).map(|it| self.describe_one(it, &names));
+        let described: Vec<_> = described.buffered(TIMELINES_AT_ONCE).try_collect().await?;
+        Ok(described.into_iter().flatten().collect())
+    }
+
+    async fn describe_one(
+        &self,
+        timeline: Timeline,
+        names: &HashMap<TimelineId, String>,
+    ) -> Result<Option<Stranded>> {
+        if self.rows.get(&WriteOff::at(timeline.id)).await?.is_some() {
+            return Ok(None);
+        }
+        let survey = self.survey(&timeline).await?;
+        let last_commit =
+            async { last_commit_time(&self.history.pages(&timeline).await?, survey.end).await };
+        let (last_commit, is_tail_sound) = tokio::join!(
+            tokio::time::timeout(PAGE_PATIENCE, last_commit),
+            tokio::time::timeout(PAGE_PATIENCE, self.is_tail_sound(&timeline, &survey)),
+        );
+        let (mut kept_through, mut tail) = (survey.end, None);
+        if let Some((Member { node, .. }, &Status { end, .. })) = survey.donor() {
+            let fate = match is_tail_sound {
+                Ok(Ok(true)) => {
+                    kept_through = end;
+                    "it is kept, and may include commits that were never acknowledged"
+                }
+                Ok(Ok(false)) => "it cannot be joined to the committed WAL, and is dropped",
+                _ => "it is kept if it proves to fit the committed WAL",
+            };
+            tail = Some(format!("only {node} has the WAL from {} to {end}; {fate}", survey.end));
+        }
+        let pins = self.rows.all(Pin::on(timeline.id)).await?;
+        Ok(Some(Stranded {
+            missing: self.missing(&timeline, &survey),
+            tenant: timeline.tenant.name,
+            tenant_id: timeline.tenant.id,
+            timeline: timeline.id,
+            branch: names.get(&timeline.id).cloned(),
+            kept_through,
+            tail,
+            last_commit_at: last_commit.ok().and_then(Result::ok).map(Into::into),
+            readers_beyond: pins.iter().filter(|pin| pin.position > survey.end).count() as u64,
+        }))
+    }
+
+    fn missing(&self, timeline: &Timeline, survey: &Survey) -> Vec<String> {
+        let (roster, Census { displaced, silent, .. }) = (self.nodes.roster(), &survey.acceptors);
+        let members = displaced.iter().chain(silent).filter(|it| is_member(timeline, **it));
+        let members = members.map(|&Member { node, .. }| match roster.get(node) {
+            _ if displaced.iter().any(|it| it.node == node) => format!("{node} is on another disk"),
+            None => format!("{node} is not in the cluster"),
+            Some(known) if known.is_down() => format!("{node} is down"),
+            Some(_) => format!("{node} does not answer"),
+        });
+        let others = silent.iter().filter(|it| !is_member(timeline, **it)).map(|it| &it.node);
+        let others = others.chain(&survey.silent_servers);
+        members.chain(others.map(|node| format!("{node} is silent and may hold more"))).collect()
+    }
+
+    /// A silence is accepted only from a node that is down. A member may well have the only copy, and
+    /// could still serve the writer, so the operator must also have said that it is `switched_off`.
+    pub(super) fn check_silences(
+        &self,
+        timeline: &Timeline,
+        survey: &Survey,
+        switched_off: &[NodeName],
+    ) -> Result<()> {
+        let (roster, silent) = (self.nodes.roster(), &survey.acceptors.silent);
+        if planted::is_on("rescue-ignores-silence") {
+            return Ok(());
+        }
+        let nodes = silent.iter().map(|member| &member.node).chain(&survey.silent_servers);
+        let is_up = |node: &&NodeName| roster.get(**node).is_some_and(|known| !known.is_down());
+        if let Some(node) = nodes.chain(switched_off).find(is_up) {
+            return Err(Error::conflict(format_args!(
+                "{node} was running a moment ago, and may hold more; wait until it answers or is down"
+            )));
+        }
+        let members = silent.iter().filter(|it| is_member(timeline, **it)).map(|it| it.node);
+        let unaccounted = members.filter(|node| !switched_off.contains(node));
+        let unaccounted = Vec::from_iter(unaccounted.map(|node| node.to_string())).join(",");
+        if !unaccounted.is_empty() {
+            return Err(Error::conflict(format_args!(
+                "cannot read or fence {unaccounted}. Start each on its disk, or on an empty one if that \
+                 is lost; or make sure that it is off, and add --switched-off {unaccounted}"
+            )));
+        }
+        Ok(())
+    }
+
+    pub(super) async fn survey(&self, timeline: &Timeline) -> Result<Survey> {
+        let (tenant, ancestry) = (timeline.tenant.id, &self.history.ancestry(timeline).await?);
+        let mut acceptors = self.history.search.census(timeline).await?;
+        if planted::is_on("rescue-ignores-former-members") {
+            acceptors.statuses.retain(|member, _| is_member(timeline, *member));
+        }
+        let shards = Shard::all(timeline.tenant.shard_count);
+        let answers = try_join_all(shards.map(|shard| {
+            self.shards.ask_all(tenant, shard, move |server| async move {
+                server.with_timeout(SERVER_PATIENCE).ingested(ancestry.subject(shard)).await
+            })
+        }));
+        let answers = answers.await?;
+        // Read after the answers, since a server may upload and then drop the timeline.
+        let mut reached = self.history.uploads(timeline).await?.shards;
+        let (mut holders, mut silent_servers) = (Vec::new(), BTreeSet::new());
+        for (shard, answers) in Shard::all(timeline.tenant.shard_count).zip(answers) {
+            let (reached, mut holder) = (&mut reached[usize::from(shard.number)], None);
+            for (node, answer) in answers {
+                match answer {
+                    Ok(Some(held)) if held > *reached => (*reached, holder) = (held, Some(node)),
+                    Ok(_) => {}
+                    Err(_) => drop(silent_servers.insert(node)),
+                }
+            }
+            holders.extend(holder.map(|node| (shard, node)));
+        }
+        let committed = acceptors.statuses.values().map(|status| status.commit).max();
+        let end = reached.into_iter().min().max(committed).unwrap_or(timeline.start);
+        // The lost acceptors may have moved WAL to object storage that the survivor never got.
+        let end = archive::reach(&self.objects, tenant, timeline.id, end).await?;
+        Ok(Survey { end, holders, silent_servers, acceptors })
+    }
+
+    /// Whether the branch may go on with the donor's WAL in place of all that follows the donor's
+    /// commit position. Not if that would drop a commit, as it does if the donor's writer was deposed.
+    pub(super) async fn is_tail_sound(&self, timeline: &Timeline, survey: &Survey) -> Result<bool> {
+        let Some((donor, status)) = survey.donor() else { return Ok(false) };
+        if timeline.is_ended || status.commit < timeline.horizon {
+            return Ok(false);
+        }
+        if status.commit == survey.end || planted::is_on("rescue-trusts-any-tail") {
+            return Ok(true);
+        }
+        let tail = self.history.log(timeline).fetch_tail(donor, status).await?.concat();
+        has_last_commit(&self.history.pages(timeline).await?, survey.end, status.commit, &tail)
+            .await
+    }
+}
+
+/// Any acceptor may be one if the catalog has forgotten them.
+fn is_member(timeline: &Timeline, acceptor: Member) -> bool {
+    timeline.membership.as_ref().is_some_and(|it| it.members.is_empty() || it.includes(acceptor))
+}

@@ -1,0 +1,252 @@
+//! A rescue hears every acceptor that is left, keeps all that those have, and fences the writer.
+
+use std::fs;
+use std::time::Duration;
+
+use silt_api::NodeState;
+use silt_base::{Lsn, Member, TimelineId};
+use silt_consensus::{Action, Fate, Outcome, Reply, Request};
+use silt_testkit::{Cluster, Credentials, eventually, until};
+use silt_wire::protocol::log::{Client, Envelope};
+
+use super::rescue::{lose_two_disks, notes, stranded_main, until_state_is};
+
+const ACCEPTORS: [&str; 3] = ["acceptor-1", "acceptor-2", "acceptor-3"];
+const SURVIVOR: &str = "acceptor-3";
+
+/// The note `old` is uploaded, and no more will be unless a test asks.
+async fn shop() -> Cluster {
+    let cluster = Cluster::builder().setting("SILT_LOG_UPLOAD_AGE", "1h").start().await;
+    cluster.create_tenant("shop").await.execute("create table notes as select 'old' as note").await;
+    cluster.silt("compute stop shop/main").await;
+    cluster.silt("branch upload shop/main").await;
+    cluster
+}
+
+/// Returns the branch's head.
+async fn write(cluster: &Cluster, branch: &str, note: &str) -> Lsn {
+    let (branch, insert) =
+        (format!("shop/{branch}"), format!("insert into notes values ('{note}')"));
+    cluster.connect(&branch).await.execute(&insert).await;
+    cluster.silt(&format!("compute stop {branch}")).await;
+    cluster.lsn(&branch).await
+}
+
+async fn restart_page_servers(cluster: &Cluster) {
+    for node in ["pageserver-1", "pageserver-2"] {
+        cluster.kill_node(node).await;
+        cluster.start_node(node).await;
+    }
+}
+
+/// Speaks to single acceptors about the timeline that `main` has now.
+struct Insider(Credentials);
+
+impl Insider {
+    async fn new(cluster: &Cluster) -> Self {
+        Self(Credentials::of_controller(cluster, "shop").await)
+    }
+
+    fn client(&self, node: &str) -> Client {
+        Client::new(&self.0.dialer, node.parse().unwrap())
+    }
+
+    async fn ask(&self, node: &str, action: Action) -> Reply {
+        let (tenant, spec) = (self.0.lineage.tenant, &self.0.lineage.timeline);
+        let membership = spec.membership.clone().unwrap();
+        let to: Member = membership.everyone().find(|it| it.node.as_str() == node).unwrap();
+        let request = Request::lone(to, spec.start, membership.into(), action);
+        let envelope = Envelope { tenant, timeline: spec.id, request };
+        eventually("it answers", async || self.client(node).step(envelope.clone()).await.ok()?)
+            .await
+    }
+
+    async fn until_committed_on(&self, node: &str, head: Lsn) {
+        until("it has caught up", async || {
+            self.ask(node, Action::Poll).await.status.commit == head
+        })
+        .await;
+    }
+
+    /// From `acceptor-1`.
+    async fn wal(&self, timeline: TimelineId, from: Lsn, to: Lsn) -> Vec<u8> {
+        let (client, mut wal) = (self.client(ACCEPTORS[0]), Vec::new());
+        while from + (wal.len() as u64) < to {
+            let (tenant, next) = (self.0.lineage.tenant, from + wal.len() as u64);
+            let excerpt = client
+                .read(tenant, timeline, next, usize::MAX, Duration::from_secs(1))
+                .await
+                .unwrap();
+            assert!(excerpt.trimmed <= next);
+            wal.extend_from_slice(&excerpt.bytes);
+        }
+        wal
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Tail {
+    /// It has the commits `first` and `last`, and nobody else has either.
+    Alone,
+    /// `first` is uploaded too.
+    Overlapping,
+    /// It has another commit in the place of `first`.
+    Deposed,
+}
+
+/// Leaves the survivor as a power cut does: with flushed WAL, and an older commit position.
+async fn rescue_with(tail: Tail) -> Vec<String> {
+    let cluster = shop().await;
+    let (insider, start) = (Insider::new(&cluster).await, cluster.lsn("shop/main").await);
+    insider.until_committed_on(SURVIVOR, start).await;
+    cluster.kill_node(SURVIVOR).await;
+    cluster.silt("branch create shop/rival").await;
+    let main = insider.0.lineage.timeline.id;
+    let first = write(&cluster, "main", "first").await;
+    let mut wal = insider.wal(main, start, first).await;
+    if tail != Tail::Alone {
+        cluster.silt("branch upload shop/main").await;
+    }
+    if tail == Tail::Deposed {
+        let mut end = start;
+        while end <= first {
+            end = write(&cluster, "rival", "never acknowledged").await;
+        }
+        let rival = cluster.api().await.branch("shop", "rival").await.unwrap().timeline;
+        wal = insider.wal(rival, start, end).await;
+    } else {
+        wal.extend(insider.wal(main, first, write(&cluster, "main", "last").await).await);
+    }
+    lose_two_disks(&cluster).await;
+    restart_page_servers(&cluster).await;
+    cluster.start_node(SURVIVOR).await;
+    let term = insider.ask(SURVIVOR, Action::Poll).await.status.history.term();
+    let append = Action::Append { term, start, bytes: wal.into(), commit: start };
+    assert_eq!(insider.ask(SURVIVOR, append).await.outcome, Outcome::Done);
+
+    until("the tail is shown", async || {
+        cluster.silt("rescue").await.contains("only acceptor-3 has the WAL from")
+    })
+    .await;
+    cluster.silt("rescue shop/main --accept-loss").await;
+    write(&cluster, "main", "new").await;
+    cluster.silt("branch upload shop/main").await;
+    restart_page_servers(&cluster).await;
+    cluster.silt("scrub shop").await;
+    notes(&cluster, "main").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rescue_keeps_the_commits_that_the_survivor_does_not_know_to_be_committed() {
+    for tail in [Tail::Alone, Tail::Overlapping] {
+        assert_eq!(rescue_with(tail).await, ["old", "first", "last", "new"]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rescue_prefers_a_saved_commit_to_the_tail_of_a_deposed_writer() {
+    assert_eq!(rescue_with(Tail::Deposed).await, ["old", "first", "new"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rescue_waits_for_a_survivor_that_stalls() {
+    let cluster = shop().await;
+    cluster.kill_node(ACCEPTORS[0]).await;
+    write(&cluster, "main", "late").await;
+    lose_two_disks(&cluster).await;
+    restart_page_servers(&cluster).await;
+    cluster.pause_node(SURVIVOR);
+    let refusal = cluster.try_silt("rescue shop/main --accept-loss").await;
+    assert!(refusal.code != Some(0) && refusal.stderr.contains(SURVIVOR), "{refusal:?}");
+    until_state_is(&cluster, SURVIVOR, NodeState::Down).await;
+    assert!(stranded_main(&cluster).await.missing.contains(&format!("{SURVIVOR} is down")));
+    cluster.resume_node(SURVIVOR);
+    until_state_is(&cluster, SURVIVOR, NodeState::Up).await;
+    cluster.silt("rescue shop/main --accept-loss").await;
+    assert_eq!(notes(&cluster, "main").await, ["old", "late"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rescue_fences_the_survivor_and_takes_no_silence_for_a_dead_writer() {
+    let cluster = shop().await;
+    // Its pin keeps the old timeline from being deleted.
+    cluster.silt("branch create shop/fork").await;
+    let insider = Insider::new(&cluster).await;
+    let fate = async || insider.ask(SURVIVOR, Action::Poll).await.status.fate;
+    let _writer = cluster.connect("shop/main").await;
+    cluster.lose_touch_with_host("compute-1").await;
+    lose_two_disks(&cluster).await;
+    let refusal = cluster.try_silt("rescue shop/main --accept-loss").await;
+    assert!(refusal.stderr.contains("compute-1 may still run a writer"), "{refusal:?}");
+    assert_eq!(fate().await, Fate::Open);
+
+    cluster.kill_node("compute-1").await;
+    cluster.silt("rescue shop/main --accept-loss --switched-off compute-1").await;
+    cluster.kill_node(SURVIVOR).await;
+    cluster.start_node(SURVIVOR).await;
+    assert_eq!(fate().await, Fate::Sealed);
+    cluster.start_node("compute-1").await;
+    assert_eq!(notes(&cluster, "main").await, ["old"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rescue_keeps_what_only_a_former_member_has() {
+    let cluster = shop().await;
+    let (insider, head) = (Insider::new(&cluster).await, write(&cluster, "main", "late").await);
+    insider.until_committed_on(SURVIVOR, head).await;
+    cluster.silt("up --detach --acceptors 4").await;
+    // Without page servers nothing is uploaded, so the former member keeps its WAL.
+    for node in ["pageserver-1", "pageserver-2"] {
+        cluster.kill_node(node).await;
+    }
+    cluster.silt(&format!("node drain {SURVIVOR}")).await;
+    cluster.silt(&format!("node stop {SURVIVOR}")).await;
+    cluster.kill_node("acceptor-4").await;
+    fs::remove_dir_all(cluster.dir_of("acceptor-4")).unwrap();
+    lose_two_disks(&cluster).await;
+    for node in ["acceptor-4", "pageserver-1", "pageserver-2", SURVIVOR] {
+        cluster.start_node(node).await;
+    }
+    cluster.silt("rescue shop/main --accept-loss").await;
+    assert_eq!(notes(&cluster, "main").await, ["old", "late"]);
+}
+
+/// The WAL has moved to directories that stood in for volumes, and all three volumes come back at once.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_runbook_s_way_back_from_mounting_all_volumes_too_fast_loses_nothing() {
+    let cluster = shop().await;
+    let swap = async |nodes: &[&str]| {
+        for node in nodes {
+            cluster.kill_node(node).await;
+        }
+        for node in nodes {
+            let [other, aside] =
+                ["other", "aside"].map(|it| cluster.dir().join(format!("{node}.{it}")));
+            fs::create_dir_all(&other).unwrap();
+            fs::rename(cluster.dir_of(node), &aside).unwrap();
+            fs::rename(&other, cluster.dir_of(node)).unwrap();
+            fs::rename(aside, other).unwrap();
+            cluster.start_node(node).await;
+        }
+    };
+    let swap_one_by_one = async || {
+        for node in ACCEPTORS {
+            let moves = || cluster.log_of("controller-1").matches("moved a log").count();
+            let before = moves();
+            swap(&[node]).await;
+            until("the WAL has moved", async || moves() > before).await;
+            let left = async || cluster.try_figure(node, "timelines_on_other_disks").await;
+            until("no timeline needs its other disk", async || left().await == Some(0)).await;
+        }
+    };
+    let is_listed = async || cluster.silt("rescue").await.contains("shop/main");
+    swap_one_by_one().await;
+    write(&cluster, "main", "late").await;
+    swap(&ACCEPTORS).await;
+    until("it is stranded", is_listed).await;
+
+    swap(&ACCEPTORS).await;
+    until("it is not", async || !is_listed().await).await;
+    swap_one_by_one().await;
+    assert_eq!(notes(&cluster, "main").await, ["old", "late"]);
+}
