@@ -17,7 +17,28 @@ possible, since nothing in it says which release wrote it.
 
 **Cost.** None.
 
-**Still open.** An index that was copied under 0.1 still needs `REINDEX`: if a branch changed rows there but not the map, and
-the copy is ingested again, the rebuilt map leads to stale summaries at once, and not only when it grows. Rebuilding only for WAL
-that carries a new mark would mend that, but would blank the maps of every build since 0.1, and make their forks' pages unreadable.
+**Still open.** An index that was copied under 0.1 still needs `REINDEX`. The Postgres that made the copy had the whole map. Every
+later one got it blank, so it changed rows without widening their summaries, and logged nothing for the index. Such a summary
+misses rows once the map leads to it: when the copy is ingested again, or when the map grows, which it may have done under 0.1.
 `a_brin_index_that_0_1_copied_needs_no_rebuilding` is expected to fail.
+
+**Attempts.** Two other rules were run on forks that release 0.1 itself had written. Each cell says whether a changed row was found.
+
+| | Rebuild the map, as now | Leave it blank, as 0.1 did | Serve a copy's summaries as placeholders |
+|---|---|---|---|
+| The copy was not uploaded | no | yes | yes |
+| It was, and the map then grows | no | no | yes |
+| The map grew under 0.1 | no | no | yes |
+| It was uploaded, and one compute summarizes again and grows the map several times | not run | not run | **no** |
+| Blocks that a sound copy's scan reads, of 30 | 1 | 30 | 30 |
+
+A placeholder matches every query, so that rule comes closest. But a growing map links the old placeholder in place of the range's
+new summary, which goes stale in Postgres's buffers and is linked again by a later growth. Storage is not asked in between. The
+rule would also make every copied BRIN index useless, for those who never ran 0.1 too. Neither was kept.
+
+**Why no read can single the index out.** The pages of a stale index and of a sound one were equal, their LSNs and checksums apart,
+and neither had any WAL since the copy. Only their tables differed. So a rule that goes by the index must distrust or refuse both.
+To tell them apart is to compute the summaries from the table, which is `REINDEX`.
+
+**Not tried.** The catalog could record where each timeline stood at the upgrade, and a host could refuse or rebuild every BRIN index
+that had been copied by then. A refused page would fail `VACUUM` and inserts too, and a read-only compute can rebuild nothing.
