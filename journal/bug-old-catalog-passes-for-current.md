@@ -15,6 +15,7 @@ has been asked for a newer membership. Either finding puts the timeline in doubt
 
 **Cost.** A GET before an unwritten branch is woken or forked, and a poll before each move.
 
-**Not mended.** Such a copy still passes, and silently undoes the catalog's own changes of that time. To refuse it, every
+**Not mended.** Such a copy still passes, and silently undoes the catalog's own changes of that time
+(`a_copy_that_lacks_only_the_last_change_is_refused` is expected to fail). To refuse it, every
 request would have to wait for object storage, and fail with it. Nor can the poll see a change that the lost catalog began
 and abandoned without reaching a majority.
