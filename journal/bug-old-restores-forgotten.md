@@ -13,6 +13,12 @@ deleted and nothing was committed since, all times up to the upgrade are refused
 
 **Cost.** Such a lookup scans the tenant's branches, also on a first branch that 0.1 made and never restored.
 
-**Still open.** If 0.1 restored twice to one commit or to before the branch's fork, and the keeper was deleted, nothing is left that
-tells those times from idle ones. Only refusing every time of 0.1's at every fork point would be safe, which would include
-each keeper's own last state. `two_restores_by_the_first_release_leave_no_trace_once_the_keeper_is_gone` is expected to fail.
+**With no trace.** If 0.1 restored twice to one commit or to before the branch's fork, and the keeper was deleted, nothing tells
+those times from idle ones. So a time before the upgrade is refused wherever the lineage leaves a timeline of 0.1's before its next
+commit, unless the branch that had that time is still on that timeline. That costs 0.1's forks the times before their first commit.
+Tests: `two_restores_by_the_first_release_leave_no_trace_once_the_keeper_is_gone` and
+`a_fork_of_the_first_release_is_in_doubt_until_its_first_commit`.
+
+**Still open.** A keeper is exempt for times before it was made, if it goes on from the very end of the timeline that it keeps: that
+is its own last state. Two restores to that very LSN, with both of their keepers deleted, leave the same rows and the same WAL. So no
+rule can refuse one and serve the other. `a_keeper_that_the_first_release_restored_to_its_own_start_looks_untouched` is expected to fail.

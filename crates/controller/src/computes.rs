@@ -182,7 +182,7 @@ impl Computes {
 
     /// Ends the lease. A compute that still runs is told to stop by the answer to its next report.
     pub async fn record_gone(&self, compute: &Compute) -> Result<()> {
-        self.clocks.note_end(compute);
+        Box::pin(self.clocks.note_end(compute)).await?;
         self.rows.transact(|transaction| async move { remove(&transaction, compute).await }).await
     }
 

@@ -103,7 +103,9 @@ impl Branches {
                 self.fork_point(&transaction, &branch, &timeline, Some(wanted.at)).await?;
             let child = history::add_fork(&transaction, &point);
             eras.inherit(&transaction, &child, None);
-            record_restore(&transaction, self.rows.clock(), branch, &child, kept.name);
+            // A reset of the keeper drops the times from here on, so this must not be too late.
+            let now = Box::pin(self.history.clocks.not_after_now()).await?;
+            record_restore(&transaction, self.rows.clock(), branch, &child, kept.name, now);
             transaction.put(&Receipt { made: Some(kept.name.into()), ..Receipt::new(request) });
             let detail = format_args!("to {}, keeping {}", point.position, kept.name);
             path.audit(request, "branch.restore").with_detail(detail).record(&transaction);
@@ -420,6 +422,7 @@ fn record_restore(
     branch: Branch,
     child: &Timeline,
     keep_as: &str,
+    created_at: Timestamp,
 ) {
     // Or a restore would be a way to put production's latest writes where they can be purged.
     let is_long_lived = branch.is_worth_keeping(clock);
@@ -430,7 +433,7 @@ fn record_restore(
         name: keep_as.to_owned(),
         id: BranchId::generate(),
         salt: rand::random(),
-        created_at: Timestamp::now(),
+        created_at,
         change: Some(Change::ReservedBy(branch.name.clone())),
         ..branch.clone()
     });

@@ -105,8 +105,7 @@ impl Branches {
         };
         let owner = self.rows.tenant_until_purged(&timeline.tenant).await?;
         let window = owner.map(|it| it.policy().undelete_window).unwrap_or_default();
-        let life = window.max(seen.purge_at.since(seen.deleted_at));
-        if !self.rows.clock().has_come(seen.purge_at, life)? {
+        if !self.rows.clock().is_purge_due(seen.deleted_at, seen.purge_at, window)? {
             return Ok(());
         }
         self.purge_if(&key, |deleted| deleted.purge_at == seen.purge_at).await

@@ -45,15 +45,26 @@ impl Clocks {
     /// The cluster's time, if this controller's clock is known to differ from it.
     pub fn correction(&self) -> Option<Timestamp> {
         let (cluster, own) = (self.skews.lock().as_ref()?.cluster, self.own());
-        (own.is_behind(cluster) || cluster.is_behind(own)).then(|| cluster.time_at(self.instant()))
+        own.differs_from(cluster).then(|| cluster.time_at(self.instant()))
     }
 
     /// A time that is not before the present, whichever one clock is wrong.
     pub async fn not_before_now(&self) -> Result<Timestamp> {
+        self.compare_unless_done().await?;
+        Ok(Timestamp::now().max(self.correction().unwrap_or_default()))
+    }
+
+    /// A time that is not after the present, whichever one clock is wrong.
+    pub async fn not_after_now(&self) -> Result<Timestamp> {
+        self.compare_unless_done().await?;
+        Ok(Timestamp::now().min(self.correction().unwrap_or(Timestamp::MAX)))
+    }
+
+    async fn compare_unless_done(&self) -> Result<()> {
         if self.skews.lock().is_none() {
             self.compare().await?;
         }
-        Ok(Timestamp::now().max(self.correction().unwrap_or_default()))
+        Ok(())
     }
 
     /// The earliest and the latest times that `time` may stand for among a tenant's commits. There
@@ -66,13 +77,27 @@ impl Clocks {
     }
 
     /// To be called before the lease is deleted, so that a comparison sees one or the other.
-    pub fn note_end(&self, compute: &Compute) {
-        self.ended.lock().insert((compute.host, compute.timeline.tenant), self.instant());
+    ///
+    /// Other controllers will see neither, so a doubt that a writer's host shows is stored now.
+    pub async fn note_end(&self, compute: &Compute) -> Result<()> {
+        let host = compute.host;
+        self.ended.lock().insert((host, compute.timeline.tenant), self.instant());
+        if compute.read_only_at().is_some() || self.nodes.roster().is_down(host) {
+            return Ok(());
+        }
+        let asked = self.instant();
+        let answer = read_clock(&self.dialer, host, Role::Compute, ANSWER_PATIENCE);
+        let Ok(answer) = self.nodes.unless_down(host, answer).await else { return Ok(()) };
+        let reading = Reading::of(answer, asked, self.instant());
+        if !self.skews.lock().as_ref().is_some_and(|skews| skews.is_right(host, &reading)) {
+            self.compare().await?;
+        }
+        Ok(())
     }
 
     pub async fn keep_comparing(&self) {
         let mut recorded_at = None::<Instant>;
-        loop {
+        while !planted::is_on("next-comparison-never-comes") {
             match self.compare().await {
                 Ok(Some(time)) if recorded_at.is_none_or(|at| at.elapsed() >= RECORD_INTERVAL) => {
                     // It raises no edition: an older value only makes a doubt begin earlier.
@@ -85,6 +110,7 @@ impl Clocks {
             }
             tokio::time::sleep(COMPARE_INTERVAL).await;
         }
+        std::future::pending().await
     }
 
     /// Returns the cluster's time, unless too few acceptors answer or another call has done the work.
@@ -97,6 +123,12 @@ impl Clocks {
         if self.nodes.roster().of(Role::Acceptor).next().is_none() {
             self.nodes.sync().await?;
         }
+        let known = self.skews.lock().clone();
+        // Before the clocks, or another controller's later comparison would look like a step back.
+        let last = match known {
+            Some(_) => None,
+            None => self.rows.get(&Key::<LastComparison>::all()).await?.map(|last| last.0),
+        };
         let began = self.instant();
         let (acceptors, hosts) = tokio::join!(self.read(Role::Acceptor), self.read(Role::Compute));
         let answers = Vec::from_iter(
@@ -108,14 +140,7 @@ impl Clocks {
             return Ok(None);
         }
         let (cluster, now) = (Offset::median(answers, self.own()), self.instant());
-        let known = self.skews.lock().clone();
-        let mut skews = match known {
-            Some(skews) => skews,
-            None => {
-                let last = self.rows.get(&Key::<LastComparison>::all()).await?;
-                Skews::resume(cluster, now, last.map(|last| last.0))
-            }
-        };
+        let mut skews = known.unwrap_or_else(|| Skews::resume(cluster, now, last));
         for (host, doubt) in skews.compare((began, now), cluster, &hosts) {
             self.record(host, doubt).await?;
         }

@@ -43,8 +43,12 @@ impl Offset {
         timestamp(self.least + instant)
     }
 
-    pub fn is_behind(self, other: Self) -> bool {
+    fn is_behind(self, other: Self) -> bool {
         self.most + TOLERANCE < other.least
+    }
+
+    pub fn differs_from(self, other: Self) -> bool {
+        self.is_behind(other) || other.is_behind(self)
     }
 
     /// All that either clock read between two instants.
@@ -131,8 +135,7 @@ impl Skews {
             let clock = reading.as_ref().map(|reading| reading.offset);
             let new = Host { read_at: self.compared_at, skew: None };
             let before = known.get(&name).copied().unwrap_or(new);
-            let is_wrong = |clock: &Offset| clock.is_behind(cluster) || cluster.is_behind(*clock);
-            let skew = clock.filter(is_wrong).map(|clock| (clock, cluster));
+            let skew = clock.filter(|it| it.differs_from(cluster)).map(|clock| (clock, cluster));
             // Its clock may have changed at any moment between the two readings.
             let wandering =
                 reading.as_ref().and_then(|it| Some((it.wandering(before.read_at)?, cluster)));
@@ -143,6 +146,12 @@ impl Skews {
         }
         (self.cluster, self.compared_at) = (cluster, began);
         doubts
+    }
+
+    /// Whether `reading` casts no doubt on what a host has dated since it was last compared.
+    pub fn is_right(&self, host: NodeName, reading: &Reading) -> bool {
+        let was_right = |it: &Host| it.skew.is_none() && reading.wandering(it.read_at).is_none();
+        self.hosts.get(&host).is_some_and(was_right) && !reading.offset.differs_from(self.cluster)
     }
 
     /// The instant up to which all doubts about a host's commits have been returned.

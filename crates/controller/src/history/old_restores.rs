@@ -8,6 +8,7 @@
 //! - If that branch was deleted since, the timeline that was left is still the new one's parent.
 //!
 //! Two forks of one time look like such a copy too, which can cost a refusal but no wrong answer.
+//! A timeline that was left and deleted leaves no trace, so a time where one may have been is refused.
 
 use silt_api::Timestamp;
 use silt_base::{Error, ErrorKind, Lsn, Result};
@@ -55,10 +56,38 @@ impl History {
             }
         }
         let holder = line.last().expect("it starts with the branch");
-        match self.was_left_unkept(holder, &all, &ancestry, time, found).await? {
-            true => refuse("the branch that kept the state before a restore was deleted"),
+        if self.was_left_unkept(holder, &all, &ancestry, time, found).await? {
+            return refuse("the branch that kept the state before a restore was deleted");
+        }
+        match Box::pin(self.may_have_been_elsewhere(holder, &ancestry, time)).await? {
+            true => refuse("a restore may have left it to a branch that was deleted since"),
             false => Ok(()),
         }
+    }
+
+    /// Whether `time` is of 0.1's day, and lies where the lineage goes from one timeline to the next.
+    /// `ancestry` ends with the one that has the last commit by then.
+    async fn may_have_been_elsewhere(
+        &self,
+        branch: &Branch,
+        ancestry: &Ancestry,
+        time: Timestamp,
+    ) -> Result<bool> {
+        let [.., fork, left] = ancestry.timelines() else { return Ok(false) };
+        if left.created_at.is_some()
+            || left.id == branch.timeline
+            || time > self.rows.clock().first_reading()?
+            || self.has_commit_after(&ancestry.timelines()[0], time, fork.start).await?
+        {
+            return Ok(false);
+        }
+        // A keeper goes on from the very end of the timeline that it keeps.
+        let is_keeper = fork.created_at.is_none()
+            && time < branch.created_at
+            && left.is_ended
+            && left.horizon < Lsn::MAX
+            && self.log(left).head().await? == fork.start;
+        Ok(!is_keeper)
     }
 
     /// Whether the lineage of `other` had gone on from `found` by `time`.
@@ -106,7 +135,7 @@ impl History {
                 continue;
             }
             let head = self.log(timeline).head().await?;
-            if time <= last.max(self.rows.clock().first_reading())
+            if time <= last.max(self.rows.clock().first_reading()?)
                 || self.has_commit_after(timeline, time, head).await?
             {
                 return Ok(true);

@@ -131,9 +131,11 @@ impl Clock {
     }
 
     /// When the count began. Silt 0.1 kept none.
-    pub fn first_reading(&self) -> Timestamp {
+    pub fn first_reading(&self) -> Result<Timestamp> {
         let first = self.latest.lock().as_ref().and_then(|latest| latest.record.earliest_since(0));
-        first.map_or(Timestamp::MAX, |first| Timestamp(first.max(0) as u64))
+        let first =
+            first.ok_or_else(|| Error::unavailable("the time has not been recorded yet"))?;
+        Ok(Timestamp(first.max(0) as u64))
     }
 
     /// Whatever was stamped at or before the result is at least `age` old, whichever clock is wrong.
@@ -162,6 +164,18 @@ impl Clock {
             }
             has_come => Ok(has_come),
         }
+    }
+
+    /// Like [`Clock::has_come`], for the end of an undelete window. Its life is not on record: another
+    /// clock may have stamped `deleted_at`, or the tenant's `window` may have changed. So both must agree.
+    pub fn is_purge_due(
+        &self,
+        deleted_at: Timestamp,
+        purge_at: Timestamp,
+        window: Duration,
+    ) -> Result<bool> {
+        Ok(self.has_come(purge_at, window)?
+            && self.has_come(purge_at, purge_at.since(deleted_at))?)
     }
 
     /// Whether `time` is more than `age` old by this controller's clock, or may be by the count.
@@ -251,6 +265,17 @@ mod tests {
         assert_eq!([1, 4].map(|hours| hours_back(&was_behind, hours)), [1, 203]);
         assert_eq!(hours_back(&after_hours(&[0, 200, 0]), 2), 2);
         assert_eq!(after_hours(&[0]).ago(2 * HOUR), Timestamp(0), "the count is too short to tell");
+    }
+
+    #[test]
+    fn a_longer_undelete_window_makes_no_slow_clocks_deletion_older() {
+        let deleted_at = Timestamp::now() - 201 * HOUR - HOUR / 2;
+        let purge_at = deleted_at + 4 * HOUR;
+        let clock = after_hours(&[0, 0, 0, 0, 0, 0, -200, 0]);
+        for window in [0, 4, 7] {
+            assert!(clock.is_purge_due(deleted_at, purge_at, window * HOUR).is_err(), "{window}");
+        }
+        assert!(after_hours(&[0; 8]).is_purge_due(deleted_at, purge_at, 7 * HOUR).unwrap());
     }
 
     #[test]

@@ -184,8 +184,8 @@ impl Tenants {
         let begin = self.rows.transact(|transaction| async move {
             let Some(deleted) = transaction.get(key).await? else { return Ok(false) };
             let DeletedTenant { deleted_at, purge_at, .. } = deleted;
-            let life = purge_at.since(deleted_at).max(deleted.tenant.policy().undelete_window);
-            if deleted.is_being_purged || !self.rows.clock().has_come(purge_at, life)? {
+            let (clock, window) = (self.rows.clock(), deleted.tenant.policy().undelete_window);
+            if deleted.is_being_purged || !clock.is_purge_due(deleted_at, purge_at, window)? {
                 return Ok(deleted.is_being_purged);
             }
             mark(&transaction, deleted, None);

@@ -24,6 +24,7 @@ pub struct Fixture {
     pub controller: Controller,
     pub tenant: Tenant,
     pub main: Timeline,
+    pub secrets: ClusterSecrets,
     _dir: TempDir,
 }
 
@@ -63,9 +64,9 @@ impl Fixture {
         let dir = TempDir::new().unwrap();
         let matches = Options::augment_args(clap::Command::new("test")).get_matches_from(["test"]);
         let options = Options { etcd, ..Options::from_arg_matches(&matches).unwrap() };
-        let secrets = ClusterSecrets::generate(&[]).unwrap().of(Role::Controller);
+        let secrets = ClusterSecrets::generate(&[]).unwrap();
         let place = NodeOptions::on_loopback(name("controller"), dir.path().into());
-        let node = Node::start(Role::Controller, place, secrets).unwrap();
+        let node = Node::start(Role::Controller, place, secrets.of(Role::Controller)).unwrap();
         let rows = Rows::new(options.open_catalog(node.options()).await.unwrap());
         let litter = silt_objects::Litter::of(&dir.path().join("objects").display().to_string());
         let controller = Controller::new(node, rows, objects, litter, &options);
@@ -77,7 +78,7 @@ impl Fixture {
         let tenant = controller.tenants.create(&wanted, origin, RequestId::new(1)).await.unwrap();
         let path = BranchPath { tenant: &tenant, name: FIRST_BRANCH };
         let main = controller.branches.timeline(path).await.unwrap();
-        Self { controller, tenant, main, _dir: dir }
+        Self { controller, tenant, main, secrets, _dir: dir }
     }
 
     pub async fn put(&self, row: &impl Row) {

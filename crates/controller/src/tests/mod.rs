@@ -1,6 +1,7 @@
 //! The races that the catalog's transactions order, each played out step by step on a controller
 //! that has no other node to talk to.
 
+mod clocks;
 mod damaged_member;
 mod fixture;
 mod half_working;

@@ -20,9 +20,9 @@ async fn a_main_of_the_first_release_is_protected() {
     let Fixture { controller, tenant, .. } = &fixture;
     let path = BranchPath { tenant, name: FIRST_BRANCH };
     let main = controller.branches.get(path).await.unwrap();
-    // That release's row ended before the last three fields.
+    // That release's row ended before the last four fields.
     let mut bytes = postcard::to_stdvec(&Branch { stored_safeguards: None, ..main }).unwrap();
-    bytes.truncate(bytes.len() - 3);
+    bytes.truncate(bytes.len() - 4);
     fixture.put(&postcard::from_bytes::<Branch>(&bytes).unwrap()).await;
     let deleted = controller.branches.delete(path, false, request()).await;
     assert_eq!(kind(deleted), Some(ErrorKind::Conflict));

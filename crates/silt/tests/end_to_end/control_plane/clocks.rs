@@ -1,11 +1,15 @@
-//! No wrong clock makes anything go early.
+//! No wrong clock makes anything go early, or goes unnoticed.
 
-use silt_api::{CreateBranch, CreateTenant};
+use std::time::Duration;
+
+use silt_api::{At, CreateBranch, CreateTenant, Timestamp};
+use silt_base::ErrorKind::Invalid;
 use silt_testkit::{Cluster, run, until};
 
-use super::Shop;
+use super::{Shop, assert_fails};
 
 const CONTROLLER: &str = "controller-1";
+const HOUR: Duration = Duration::from_secs(3600);
 const DAY: i64 = 86_400;
 
 impl Shop {
@@ -21,6 +25,22 @@ impl Shop {
         start.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1");
         start.env("FAKETIME_DONT_FAKE_MONOTONIC", "1").envs(environment.iter().copied());
         run(&mut start).await.success();
+    }
+
+    /// Leaves the host behind the cluster's time: a sandboxed Postgres cannot be given a clock.
+    /// Returns the cluster's time.
+    async fn put_acceptors_an_hour_ahead(&self) -> At {
+        for node in ["acceptor-1", "acceptor-2", "acceptor-3"] {
+            self.set_clock(node, 3600).await;
+        }
+        At::Time(Timestamp::now() + HOUR)
+    }
+
+    /// Restarts the host and the controller, with clocks that agree with those acceptors'.
+    async fn catch_up_with_acceptors(&self) {
+        self.cluster.kill_node("compute-1").await;
+        self.set_clock(CONTROLLER, 3600).await;
+        self.set_clock("compute-1", 3600).await;
     }
 
     async fn fork_for(&self, name: &str, seconds: i64) {
@@ -82,4 +102,31 @@ async fn commits_that_bear_old_times_keep_their_window() {
     shop.api.upload("shop", "main").await.unwrap();
     assert!(shop.api.cleanup("shop", "main").await.unwrap().horizon < early);
     assert_eq!(shop.steps_at("main", early).await, "1");
+}
+
+#[tokio::test]
+async fn a_wrong_clock_is_on_record_before_the_lease_of_its_writer_ends() {
+    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    shop.write("main", 1).await;
+    let is_late = ("SILT_PLANTED_BUG", "next-comparison-never-comes");
+    shop.restart_with(CONTROLLER, &[("FAKETIME", "+1h"), is_late]).await;
+    let noted = shop.put_acceptors_an_hour_ahead().await;
+    shop.write("main", 2).await;
+    shop.api.stop_compute("shop", "main", Default::default()).await.unwrap();
+    shop.catch_up_with_acceptors().await;
+    assert_fails(shop.api.resolve("shop", "main", Some(noted)).await, Invalid, "a clock was wrong");
+}
+
+#[tokio::test]
+#[should_panic(expected = "shows a later commit")]
+async fn a_host_that_dies_before_its_wrong_clock_is_read_leaves_a_doubt() {
+    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    let first = shop.write("main", 1).await;
+    let session = shop.connect("main").await;
+    shop.cluster.kill_node(CONTROLLER).await;
+    let noted = shop.put_acceptors_an_hour_ahead().await;
+    session.execute("insert into steps values (2)").await;
+    shop.catch_up_with_acceptors().await;
+    let found = shop.api.resolve("shop", "main", Some(noted)).await;
+    assert!(!found.is_ok_and(|found| found > first), "shows a later commit");
 }

@@ -369,7 +369,6 @@ async fn a_restore_by_the_first_release_may_have_come_at_any_time_before_the_upg
 }
 
 #[tokio::test]
-#[should_panic(expected = "shows the restore point")]
 async fn two_restores_by_the_first_release_leave_no_trace_once_the_keeper_is_gone() {
     let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
     let first = At::Position(shop.write("main", 1).await);
@@ -379,6 +378,56 @@ async fn two_restores_by_the_first_release_leave_no_trace_once_the_keeper_is_gon
     shop.api.remove_branch("shop", "old", true).await.unwrap();
     shop.forget_tables(&["eras/", "clock/"]).await;
     assert!(shop.shown("main", second).await.is_err(), "shows the restore point");
+}
+
+#[tokio::test]
+async fn a_fork_of_the_first_release_is_in_doubt_until_its_first_commit() {
+    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    let before_fork = shop.timed_write("main", 1).await;
+    let start = At::Position(shop.fork("work", "main", None).await.unwrap().forked_at);
+    let left = shop.timed_write("work", 2).await;
+    shop.restore("work", start, "gone").await.unwrap();
+    shop.api.remove_branch("shop", "gone", true).await.unwrap();
+    let last = shop.timed_write("work", 3).await;
+    shop.restore("work", start, "kept").await.unwrap();
+    shop.forget_tables(&["eras/", "clock/"]).await;
+    for branch in ["work", "kept"] {
+        assert_fails(shop.shown(branch, left).await, NotKept, "may have");
+        assert_eq!(shop.shown(branch, before_fork).await.unwrap(), "1");
+    }
+    assert_eq!(shop.shown("kept", last).await.unwrap(), "1,3");
+    assert_eq!(shop.shown("main", left).await.unwrap(), "1");
+}
+
+#[tokio::test]
+#[should_panic(expected = "shows the restore point")]
+async fn a_keeper_that_the_first_release_restored_to_its_own_start_looks_untouched() {
+    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    shop.write("main", 1).await;
+    shop.cool(&["main"]).await;
+    let end = At::Position(shop.api.resolve("shop", "main", None).await.unwrap());
+    shop.restore("main", end, "gone").await.unwrap();
+    let second = shop.timed_write("main", 2).await;
+    shop.restore("main", end, "kept").await.unwrap();
+    shop.restore("kept", end, "gone-too").await.unwrap();
+    for keeper in ["gone", "gone-too"] {
+        shop.api.remove_branch("shop", keeper, true).await.unwrap();
+    }
+    shop.forget_tables(&["eras/", "clock/"]).await;
+    assert!(shop.shown("kept", second).await.is_err(), "shows the restore point");
+}
+
+#[tokio::test]
+async fn a_reset_drops_the_times_of_a_keeper_that_a_fast_controller_made() {
+    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    shop.write("main", 1).await;
+    let start = At::Position(shop.fork("work", "main", None).await.unwrap().forked_at);
+    shop.set_clock(CONTROLLER, 3600).await;
+    shop.restore("work", start, "kept").await.unwrap();
+    shop.set_clock(CONTROLLER, 0).await;
+    let dropped = shop.timed_write("kept", 2).await;
+    shop.api.reset_branch("shop", "kept").await.unwrap();
+    assert_fails(shop.shown("kept", dropped).await, NotKept, "reset");
 }
 
 #[tokio::test]
