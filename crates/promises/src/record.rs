@@ -26,8 +26,6 @@ pub const MIGRATING_LANE: usize = 0;
 pub const FIRST_ITEMS: u64 = 2000;
 /// How many of its newest writes a lane keeps as rows.
 pub const ENTRIES_KEPT: u64 = 64;
-/// The furthest that a fault sets a clock off.
-pub const SKEW_MAX: Duration = Duration::from_secs(120);
 /// A deposed compute answers no request that arrives later than this.
 pub const DEPOSED_READS_MAX: Duration = Duration::from_secs(1);
 /// Begins the error for an answer that does not even have the rows and columns of a right one.

@@ -93,7 +93,7 @@ fn judge(events: &[Event], faults: &[Fault]) -> Verdict {
     writers.judge(events, &mut verdict);
     branches::judge(events, &chains, &writers, &mut verdict);
     pages::judge(events, &chains, &mut verdict);
-    times::judge(events, &chains, faults, &mut verdict);
+    times::judge(events, &chains, &mut verdict);
     log::judge(events, &mut verdict);
     outages::judge(events, faults, &mut verdict);
     refusals::judge(events, &chains, faults, &mut verdict);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::chains::{Chains, Write};
 use super::{Promise, Verdict};
-use crate::record::FaultKind::{DamagedCatalog, DamagedObjects, FlippedBits, SkewedClock};
+use crate::record::FaultKind::{DamagedCatalog, DamagedObjects, FlippedBits};
 use crate::record::*;
 
 /// How Silt, and Postgres's error codes, say that data is damaged.
@@ -14,10 +14,12 @@ const DAMAGE_SIGNS: [&str; 3] = ["Damaged:", "XX001", "XX002"];
 /// column or function.
 const WRONG_DATA_SIGNS: [&str; 6] =
     [MISSHAPEN, ": 23505 ", ": P0003 ", ": 42P01 ", ": 42703 ", ": 42883 "];
-/// How long a node may remember that it met damage, or keep a wrong clock.
+/// How long a node may remember that it met damage.
 const FAULT_LINGERS: Duration = Duration::from_secs(10);
 /// A commit takes its time before it takes its position, and machines' clocks differ a little.
 const STAMP_SLACK: Duration = Duration::from_secs(2);
+/// A fork's past goes with it, and a reader may race with that.
+const DELETION_SLACK: Duration = Duration::from_secs(240);
 
 pub fn judge(events: &[Event], chains: &Chains, faults: &[Fault], verdict: &mut Verdict) {
     let mut first_branches = HashSet::new();
@@ -30,7 +32,7 @@ pub fn judge(events: &[Event], chains: &Chains, faults: &[Fault], verdict: &mut 
             Operation::NotKept { write } => {
                 let Some(write) = chains.get(write) else { continue };
                 let is_lasting = first_branches.contains(&write.commit.branch);
-                judge_age(span, write, is_lasting, chains, faults, verdict);
+                judge_age(span, write, is_lasting, chains, verdict);
             }
             Operation::HeadNotKept { ref doing } => {
                 let complaint = format_args!("could not {doing}, since the head is not kept");
@@ -63,21 +65,17 @@ fn judge_error(span: Span, doing: &str, error: &str, faults: &[Fault], verdict: 
 }
 
 /// No position is refused within its history window. That is exact to a few seconds for a branch
-/// that `is_lasting`, so never deleted, while all clocks are right.
+/// that `is_lasting`, so never deleted, whatever the clocks say.
 fn judge_age(
     refusal: Span,
     write: &Write,
     is_lasting: bool,
     chains: &Chains,
-    faults: &[Fault],
     verdict: &mut Verdict,
 ) {
     let window = Duration::from_secs(chains.tenant(write.commit.branch).history_seconds);
-    let life = Span { start: write.span.start, end: refusal.end };
-    let age = Duration::from_micros(life.end - life.start);
-    // One clock may have stamped the commit early, and another judged it late.
-    let is_exact = is_lasting && !is_touched(life, &[SkewedClock], faults);
-    let slack = if is_exact { STAMP_SLACK } else { 2 * SKEW_MAX };
+    let age = Duration::from_micros(refusal.end - write.span.start);
+    let slack = if is_lasting { STAMP_SLACK } else { DELETION_SLACK };
     let complaint = format_args!("refused after {age:?}: {:?}", write.commit);
     verdict.expect(Promise::HistoryIsKept, age + slack >= window, refusal, complaint);
 }

@@ -188,7 +188,7 @@ fn a_time_between_two_commits_means_the_first() {
     resolved(210).breaks(&[ExactReads]);
     resolved(220).breaks(&[ExactReads]);
     let skew = [always(FaultKind::SkewedClock)];
-    resolved(220).breaks_under(&skew, &[]);
+    resolved(220).breaks_under(&skew, &[ExactReads]);
     resolved(110).breaks_under(&skew, &[ExactReads]);
 }
 
@@ -234,8 +234,8 @@ fn a_position_is_refused_only_after_its_window() {
     refused(3600).breaks(&[]);
     refused(3590).breaks(&[HistoryIsKept]);
     let skew = [always(FaultKind::SkewedClock)];
-    refused(3400).breaks_under(&skew, &[]);
-    refused(3300).breaks_under(&skew, &[HistoryIsKept]);
+    refused(3600).breaks_under(&skew, &[]);
+    refused(3590).breaks_under(&skew, &[HistoryIsKept]);
 }
 
 #[test]

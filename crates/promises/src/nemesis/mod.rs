@@ -1,5 +1,6 @@
 //! Runs a cluster on this machine, strikes it in rounds of overlapping faults, and records them.
 
+mod clock;
 mod cluster;
 mod disasters;
 mod disk;
@@ -31,11 +32,12 @@ use crate::record::Recorder;
 
 /// Dealt like cards, so that a short run meets most kinds. Others come only when they are asked for.
 #[rustfmt::skip]
-const DECK: [FaultKind; 32] = [
+const DECK: [FaultKind; 34] = [
     Kill, Kill, Kill, Kill, Pause, Pause, Pause, Slow, Partition, Partition, OneWayPartition,
     OneWayPartition, PacketLoss, EmptyDisk, EmptyDisk, OldDisk, FullDisk, FullDisk, FlippedBits,
     FlippedBits, DamagedObjects, SkewedClock, NoMajority, Blackout, Retirement, Retirement,
     DamagedCatalog, OldDisk, UnwitnessedOldDisk, OldCatalogMember, LostMount, LostMount,
+    SkewedClock, CutFromHosts,
 ];
 const NEEDS_ISOLATION: [FaultKind; 6] =
     [Partition, OneWayPartition, PacketLoss, CutFromHosts, FullDisk, LostMount];
@@ -138,7 +140,10 @@ impl<'a> Dealer<'a> {
             UnrecordedCrash => disposable().collect(),
             DamagedObjects | LostMount => cluster.of(Kind::Objects).collect(),
             NoMajority => cluster.of(Kind::Acceptor).skip(1).collect(),
-            SkewedClock => cluster.ours().collect(),
+            SkewedClock => {
+                let daters = cluster.of(Kind::Compute).chain(cluster.of(Kind::Controller));
+                cluster.ours().chain(daters).collect()
+            }
             _ => {
                 // A directory has a disk, and no server that anybody uses.
                 let is_served = !cluster.layout.object_directory || kind == FullDisk;

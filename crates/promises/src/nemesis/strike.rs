@@ -13,8 +13,8 @@ use tokio::time::sleep;
 use super::cluster::Cluster;
 use super::network::{Barrier, Cut};
 use super::node::{Kind, Node};
-use super::{disk, drain, etcd};
-use crate::record::{Fault, FaultKind, SKEW_MAX, Span, now};
+use super::{clock, disk, drain, etcd};
+use crate::record::{Fault, FaultKind, Span, now};
 
 const HOLD_MS: std::ops::Range<u64> = 300..7000;
 /// Now and then a fault outlasts every deadline in the settings, so that the node counts as gone.
@@ -28,14 +28,14 @@ const SETTLE: Duration = Duration::from_secs(3);
 const SIGNAL_DELIVERY: Duration = Duration::from_millis(200);
 const STUTTER_MS_MAX: u64 = 300;
 const BREATH: Duration = Duration::from_millis(20);
+/// The furthest that a clock is set off.
+const SKEW_MAX: Duration = Duration::from_secs(120);
 const FILES_DAMAGED: usize = 12;
 /// One bit may pass for a torn write. It takes many to hit something that a query looks at.
 const BITS_PER_FILE: [usize; 3] = [1, 64, 64];
 /// Most of etcd's file is old revisions.
 const CATALOG_BITS: usize = 256;
 const OBJECTS_DAMAGED: usize = 40;
-/// The dynamic linker expands `$LIB`.
-const FAKETIME_LIBRARY: &str = "/usr/$LIB/faketime/libfaketimeMT.so.1";
 
 pub struct Strike<'a> {
     pub cluster: &'a Cluster,
@@ -308,13 +308,7 @@ impl<'a> Strike<'a> {
     /// The node restarts with its clock off, and again with it right.
     async fn skew_the_clock(&mut self) -> Result<Span> {
         let most = SKEW_MAX.as_secs() as i64;
-        let offset = format!("{:+}", self.random.random_range(-most..=most));
-        self.node.kill().await;
-        self.node.start_with(&[
-            ("LD_PRELOAD", FAKETIME_LIBRARY),
-            ("FAKETIME", &offset),
-            ("FAKETIME_DONT_FAKE_MONOTONIC", "1"),
-        ])?;
+        clock::restart_with_offset(self.node, self.random.random_range(-most..=most)).await?;
         let length = SETTLE + self.any_length();
         let span = self.hold(Some(length)).await;
         self.kill(&[self.node], Some(Duration::ZERO)).await?;

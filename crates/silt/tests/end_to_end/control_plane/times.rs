@@ -341,6 +341,20 @@ async fn a_controller_that_is_an_hour_behind_dates_what_it_leaves_by_the_cluster
 }
 
 #[tokio::test]
+#[should_panic(expected = "is not in the branch's present history")]
+async fn a_controller_that_is_ahead_costs_a_fork_none_of_its_own_times() {
+    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    let first = shop.write("main", 1).await;
+    shop.write("main", 2).await;
+    shop.set_clock(CONTROLLER, 3600).await;
+    shop.fork("early", "main", Some(first)).await.unwrap();
+    shop.set_clock(CONTROLLER, 0).await;
+    let third = shop.timed_write("early", 3).await;
+    shop.write("early", 4).await;
+    assert_eq!(shop.shown("early", third).await.unwrap(), "1,3");
+}
+
+#[tokio::test]
 async fn a_time_shows_no_later_commit_that_a_slow_host_dated_before_it() {
     const HOUR: Duration = Duration::from_secs(3600);
     let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
