@@ -10,7 +10,8 @@ the parts into which layers have cut one. Directories have a new format, 2. The 
 read, so stored layers become cheap without being rewritten.
 
 **Tests.** `overlapping_erasures_take_room_in_proportion_to_their_number`, which took 97 MB before and now takes under 2, and
-`the_pieces_of_version_1_are_joined_again`.
+`the_pieces_of_version_1_are_joined_again`. Clipping, and erasures out of order, which the old structure's test covered, are in
+`erasures_in_any_order_are_clipped_to_their_layers_and_lose_no_key`.
 
 **Cost.** Earlier releases cannot read new layers. A repeated erasure of one range takes 64 bytes of memory, not 8. Garbage
 collection keeps an erasure that only a later one of another range makes needless. A merge still holds all erasures of its runs.

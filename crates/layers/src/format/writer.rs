@@ -171,3 +171,43 @@ impl LayerBuilder {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+    use crate::version::Kind;
+
+    #[test]
+    fn erasures_in_any_order_are_clipped_to_their_layers_and_lose_no_key() {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let key = |block| Key { block, ..Key::MIN };
+        let list = Vec::from_iter((0..60).map(|_| {
+            let [one, other] = [(); 2].map(|()| key(random.random_range(0..50)));
+            let position = Lsn(random.random_range(0..100));
+            Erasure { first: one.min(other), last: one.max(other), position }
+        }));
+        let tuning = Tuning { layer_bytes: 1, block_bytes: 1, ..Tuning::default() };
+        let (mut writer, mut layers) = (RunWriter::new(tuning, Shard::WHOLE, list.clone()), vec![]);
+        for key in (0..50).step_by(7).map(key) {
+            let (position, kind) = (Lsn(100), Kind::Image);
+            let entry = Entry { key, position, kind, bytes: [7], follows: None, depth: Some(0) };
+            layers.extend(std::iter::from_fn(|| writer.cut_before(&entry)));
+            writer.push(&entry);
+        }
+        layers.extend(writer.finish());
+        assert!(layers.len() > 3 && layers.is_sorted_by(|a, b| a.record.last < b.record.first));
+
+        for (key, at) in (0..52).flat_map(|block| (0..100).map(move |at| (key(block), Lsn(at)))) {
+            let covering = list.iter().filter(|it| it.range().contains(&key) && it.position <= at);
+            let latest = covering.map(|it| it.position).max();
+            for NewLayer { record, directory, .. } in &layers {
+                let inside = latest.filter(|_| (record.first..=record.last).contains(&key));
+                assert_eq!(directory.erasures.latest(key, at), inside);
+            }
+            let found = layers.iter().filter_map(|it| it.directory.erasures.latest(key, at));
+            assert_eq!(found.max(), latest);
+        }
+    }
+}
