@@ -33,7 +33,7 @@ pub struct Link {
 /// A process's channel, between a request and its reply.
 pub struct Channel<'a> {
     socket: MutexGuard<'a, Option<OwnedFd>>,
-    waits_for_storage: bool,
+    may_abandon: bool,
 }
 
 impl Link {
@@ -73,11 +73,12 @@ impl Link {
         if lock(&self.channel).is_none() {
             self.open_channel(|_| {})?;
         }
-        let waits_for_storage = matches!(
-            request,
-            Request::ListFiles { .. } | Request::ReadPages { .. } | Request::ReadEvicted { .. }
-        );
-        let channel = Channel { socket: lock(&self.channel), waits_for_storage };
+        let may_abandon = match request {
+            Request::ListFiles { .. } => may_listing_fail(),
+            Request::ReadPages { .. } | Request::ReadEvicted { .. } => true,
+            _ => false,
+        };
+        let channel = Channel { socket: lock(&self.channel), may_abandon };
         channel.write(request);
         Ok(channel)
     }
@@ -110,7 +111,7 @@ impl Channel<'_> {
                 Err(Errno::INTR | Errno::AGAIN) => {}
                 _ => exit(),
             }
-            if self.waits_for_storage && !is_abandoned && postgres::is_cancelled(began) {
+            if self.may_abandon && !is_abandoned && postgres::is_cancelled(began) {
                 self.write(&Request::Abandon);
                 is_abandoned = true;
             }
@@ -139,8 +140,11 @@ impl Host for Link {
         let (mut all, mut next) = (Vec::new(), Some(*numbers.start()));
         while let Some(first) = next {
             let (directory, numbers) = (directory.into(), first..=*numbers.end());
-            let reply = self.send(&Request::ListFiles { directory, numbers })?.receive()?;
-            let StoredFiles { files, next_number } = decode(&reply).ok_or(Errno::IO)?;
+            let reply = self.send(&Request::ListFiles { directory, numbers })?.receive();
+            if reply.is_err() && !may_listing_fail() {
+                self.fail("page servers did not list the files that a transaction has dropped");
+            }
+            let StoredFiles { files, next_number } = decode(&reply?).ok_or(Errno::IO)?;
             // Postgres's memory is limited, and running out of it must fail only the statement.
             all.try_reserve(files.len()).map_err(|_| Errno::NOMEM)?;
             all.extend(files);
@@ -192,6 +196,12 @@ impl Host for Link {
         drop(self.send(&Request::Fail(reason.into())).map(Channel::receive));
         exit()
     }
+}
+
+/// Postgres first looks for a dropped relation's files after the commit. An error there is a PANIC,
+/// or leaves a prepared transaction's locks with nobody to release them.
+fn may_listing_fail() -> bool {
+    !postgres::holds_off_interrupts()
 }
 
 pub fn send_all(socket: BorrowedFd, mut bytes: &[u8]) {

@@ -28,14 +28,16 @@ pub fn is_queueing_notifications() -> bool {
 /// Whether a wait that began then is to fail with `ECANCELED`, because the statement is cancelled
 /// or the session terminated. After `EINTR` Postgres would only try again.
 pub fn is_cancelled(waiting_since: Instant) -> bool {
-    // SAFETY: all of these are integers of this size in `miscadmin.h`.
-    let value = |name| symbol(name).map(|it| unsafe { it.cast::<c_int>().read_volatile() });
-    let is_set = |name| value(name).is_some_and(|it| it != 0);
     // In a critical section, any error is a PANIC.
     waiting_since.elapsed() >= UNINTERRUPTED_FOR
         && value(c"CritSectionCount") == Some(0)
         && (is_set(c"ProcDiePending")
             || is_set(c"QueryCancelPending") && !is_set(c"QueryCancelHoldoffCount"))
+}
+
+/// Postgres does so under any lightweight lock, and all through the end of a transaction.
+pub fn holds_off_interrupts() -> bool {
+    is_set(c"InterruptHoldoffCount")
 }
 
 /// Has Postgres raise its own error for a cancelled call. This returns if it is holding off
@@ -48,6 +50,15 @@ pub unsafe fn process_interrupts() {
         // SAFETY: this is its type in `miscadmin.h`.
         unsafe { std::mem::transmute::<*mut c_void, extern "C" fn()>(function)() };
     }
+}
+
+fn is_set(name: &CStr) -> bool {
+    value(name).is_some_and(|it| it != 0)
+}
+
+fn value(name: &CStr) -> Option<c_int> {
+    // SAFETY: all that are asked for are integers of this size in `miscadmin.h`.
+    symbol(name).map(|it| unsafe { it.cast::<c_int>().read_volatile() })
 }
 
 fn symbol(name: &CStr) -> Option<*mut c_void> {

@@ -11,6 +11,8 @@ use super::{STATE, status_field};
 const PAGE_SERVERS: [&str; 2] = ["pageserver-1", "pageserver-2"];
 const SCAN: &str = "select count(*) from cold";
 const READING: &str = "select count(*) from pg_stat_activity where wait_event = 'DataFileRead'";
+const EXCLUSIVE_LOCKS: &str =
+    "select count(*) from pg_locks where mode = 'AccessExclusiveLock' and pid is null";
 
 /// A session that has all that it needs for [`SCAN`] but the table's pages.
 async fn reader_of_a_cold_table(cluster: &Cluster) -> Session {
@@ -125,4 +127,74 @@ async fn a_write_that_waits_for_room_in_the_scratch_can_be_timed_out() {
     let error = timed_out.expect("the timeout was ignored").unwrap_err();
     assert!(error.contains("statement timeout") || error.contains("Operation canceled"), "{error}");
     assert_eq!(session.number("select count(*) from rows").await, 100);
+}
+
+/// The id of a transaction that has dropped `cold`, and a session in which `commit` ends it. Its
+/// compute knows nothing yet of the table's files, and must ask page servers.
+async fn drop_of_a_cold_table(cluster: &Cluster, commit: &str) -> (i64, Session) {
+    // These have more files than a host lists ahead of time.
+    const TABLES: &str = "do $$ begin for i in 1..2800 loop \
+        execute format('create table t%s (line text)', i); commit; end loop; end $$";
+    const DROP: &str = "begin; drop table cold; select txid_current()";
+    let session = cluster.create_tenant("shop").await;
+    session.execute("create table cold (); set synchronous_commit = off").await;
+    session.execute(TABLES).await;
+    let mut prepared = None;
+    if commit != "commit" {
+        prepared = Some(session.number(DROP).await);
+        session.execute("prepare transaction 'drop'").await;
+    }
+    cluster.silt("compute stop shop/main").await;
+    let session = cluster.connect("shop/main").await;
+    session.execute("create table warm (); table pg_prepared_xacts").await;
+    match prepared {
+        Some(xid) => (xid, session),
+        None => (session.number(DROP).await, session),
+    }
+}
+
+async fn cancel_while_dropped_files_are_removed(commit: &str) {
+    let cluster = Cluster::builder().setting("SILT_READ_TIMEOUT", "1h").start().await;
+    let (xid, dropper) = drop_of_a_cold_table(&cluster, commit).await;
+    let pid = dropper.number("select pg_backend_pid()").await;
+    let (watcher, status) = (cluster.connect("shop/main").await, format!("txid_status({xid})"));
+    let has_committed = async || watcher.value(&format!("select {status}")).await == "committed";
+    let cancel = async |pid| watcher.execute(&format!("select pg_cancel_backend({pid})")).await;
+    cancel(0).await;
+    assert!(!has_committed().await);
+
+    PAGE_SERVERS.into_iter().for_each(|node| cluster.pause_node(node));
+    let (committed, ()) = tokio::join!(dropper.try_rows(commit), async {
+        until("it has committed", has_committed).await;
+        cancel(pid).await;
+        // Longer than a wait that is cancelled goes on.
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        PAGE_SERVERS.into_iter().for_each(|node| cluster.resume_node(node));
+    });
+    committed.unwrap();
+    assert_eq!(watcher.number(EXCLUSIVE_LOCKS).await, 0);
+}
+
+#[tokio::test]
+async fn a_cancel_fails_no_commit_that_has_taken_effect() {
+    cancel_while_dropped_files_are_removed("commit").await;
+}
+
+#[tokio::test]
+async fn a_cancel_fails_no_commit_of_a_prepared_transaction_that_has_taken_effect() {
+    cancel_while_dropped_files_are_removed("commit prepared 'drop'").await;
+}
+
+#[tokio::test]
+async fn a_prepared_transaction_that_commits_without_page_servers_leaves_no_lock() {
+    const COMMIT: &str = "commit prepared 'drop'";
+    let cluster = Cluster::builder().setting("SILT_READ_TIMEOUT", "10s").start().await;
+    let (_, dropper) = drop_of_a_cold_table(&cluster, COMMIT).await;
+    PAGE_SERVERS.into_iter().for_each(|node| cluster.pause_node(node));
+    let _ = dropper.try_rows(COMMIT).await;
+    PAGE_SERVERS.into_iter().for_each(|node| cluster.resume_node(node));
+
+    let session = cluster.connect("shop/main").await;
+    assert_eq!(session.number(EXCLUSIVE_LOCKS).await, 0);
+    assert_eq!(session.value("select to_regclass('cold') is null").await, "t");
 }
