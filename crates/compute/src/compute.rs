@@ -77,7 +77,7 @@ impl Origin {
             None => open(lsn).await?,
         };
         let boot = end_in_checkpoint(&snapshot, role.writer(), lsn)?;
-        Ok(Self { role, storage, snapshot, boot })
+        Ok(Self { role, storage, snapshot: snapshot.for_listings(), boot })
     }
 }
 

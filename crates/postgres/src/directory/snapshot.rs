@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use silt_base::{Key, Lsn, Result};
+use silt_base::{Error, Key, Lsn, Result};
 
 use super::path::{self, FILE_BLOCKS, RelationPath};
 use crate::key::{self, Database};
@@ -17,6 +17,8 @@ use crate::{Fork, PageId, Store, history};
 
 /// A [`Listing`] ends with the relation that takes it to this many files.
 const LISTED_FILES: usize = 4096;
+/// The WAL can name any number of them. A sandbox has no more files than this.
+const DIRECTORIES_MAX: usize = 1 << 16;
 
 /// All of a timeline at one position that is not a page or a relation's size.
 #[derive(Clone, Debug)]
@@ -64,10 +66,21 @@ impl Snapshot {
             state::read(store, at),
             state::read(store, at),
             state::read_if_present(store, at),
-            scan_all(store, key::DIRECTORIES, at)
+            store.scan(key::DIRECTORIES, at, DIRECTORIES_MAX + 1)
         )?;
+        if skeleton.len() > DIRECTORIES_MAX {
+            return Err(Error::invalid(format_args!(
+                "it has more than {DIRECTORIES_MAX} databases and tablespaces"
+            )));
+        }
         skeleton.extend(prepared_transactions(store, at, running, next_xid).await?);
         Ok(Self { last_record, control, counters, next_xid, skeleton })
+    }
+
+    /// All that [`Self::list`] needs. The rest can take hundreds of megabytes.
+    #[must_use]
+    pub fn for_listings(self) -> Self {
+        Self { skeleton: Vec::new(), ..self }
     }
 
     /// The end of the last record before the position that was asked for.

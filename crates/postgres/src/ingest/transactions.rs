@@ -12,25 +12,26 @@ use crate::wal::checkpoint::Checkpoint;
 use crate::wal::effect::{Effect, Ending, TransactionEffect};
 use crate::{Store, key};
 
-#[derive(Clone, Copy)]
 pub struct Transactions {
     control: Control,
     counters: Counters,
     next_xid: NextXid,
     latest_commit: LatestCommit,
     setbacks: Setbacks,
+    running: Option<Running>,
 }
 
 impl Transactions {
     pub async fn read(&Before { store, at }: &Before<'_, impl Store>) -> Result<Self> {
-        let (control, counters, next_xid, latest_commit, setbacks) = futures::try_join!(
+        let (control, counters, next_xid, latest_commit, setbacks, running) = futures::try_join!(
             state::read(store, at),
             state::read(store, at),
             state::read(store, at),
             state::read(store, at),
-            state::read(store, at)
+            state::read(store, at),
+            state::read_if_present(store, at)
         )?;
-        Ok(Self { control, counters, next_xid, latest_commit, setbacks })
+        Ok(Self { control, counters, next_xid, latest_commit, setbacks, running })
     }
 
     /// Applies one record, which transaction `xid` wrote and which ends at `end`.
@@ -38,7 +39,7 @@ impl Transactions {
         let next_xid = self.next_xid;
         self.next_xid.pass(xid);
         if let Effect::Transactions(effect) = effect {
-            let old = *self;
+            let Self { control, counters, latest_commit, setbacks, .. } = *self;
             self.apply_effect(effect, output);
             if let TransactionEffect::End(ending) = effect
                 && ending.outcome == Outcome::Committed
@@ -46,16 +47,16 @@ impl Transactions {
                 self.note_commit_time(ending, next_xid);
                 self.latest_commit.last_end = Some(end);
             }
-            if self.control != old.control {
+            if self.control != control {
                 output.item(&self.control);
             }
-            if self.counters != old.counters {
+            if self.counters != counters {
                 output.item(&self.counters);
             }
-            if self.latest_commit != old.latest_commit {
+            if self.latest_commit != latest_commit {
                 output.item(&self.latest_commit);
             }
-            if self.setbacks != old.setbacks {
+            if self.setbacks != setbacks {
                 output.item(&self.setbacks);
             }
         }
@@ -71,6 +72,9 @@ impl Transactions {
                 self.next_xid.pass(xid);
                 for xid in subtransactions {
                     self.next_xid.pass(u32::from_le_bytes(*xid));
+                }
+                if self.running.take_if(|it| !it.covers(xid, self.next_xid)).is_some() {
+                    output.erase(Running::KEY..=Running::KEY);
                 }
                 let file = [state, &checksum(state).to_le_bytes()].concat();
                 output.write(key::prepared(xid), Value::Image(file.into()));
@@ -101,7 +105,7 @@ impl Transactions {
             }
             TransactionEffect::Running { xids, next } => {
                 let xids = xids.iter().copied().map(u32::from_le_bytes);
-                let running = Running::new(xids, next, self.next_xid);
+                let running = self.running.insert(Running::new(xids, next, self.next_xid));
                 output.write(Running::KEY, Value::Image(running.encode()));
             }
             TransactionEffect::NextOid(oid) => self.counters.next_oid = oid,

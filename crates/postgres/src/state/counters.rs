@@ -41,7 +41,7 @@ impl NextXid {
     /// Notes that every id before `xid` has been handed out.
     pub fn reach(&mut self, xid: u32) {
         if xid >= FIRST_NORMAL_XID && follows(xid, self.xid()) {
-            self.0 = self.0.wrapping_add(xid.wrapping_sub(self.xid()).into());
+            self.0 = self.0.saturating_add(xid.wrapping_sub(self.xid()).into());
         }
     }
 }

@@ -110,6 +110,9 @@ impl Intake {
                 Effect::Transactions(TransactionEffect::Checkpoint { body, .. }) => {
                     self.prepares.note_checkpoint(body.redo);
                 }
+                Effect::Transactions(TransactionEffect::Running { xids, .. }) => {
+                    self.prepares.check_running(xids.iter().copied().map(u32::from_le_bytes))?;
+                }
                 _ => {}
             }
             if named != boundary.last_start {

@@ -1,7 +1,7 @@
 //! The only records that a running Postgres reads back: those of prepared transactions, to finish
 //! them or to move them to files at a checkpoint.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
 use silt_base::{Error, Lsn, Result};
 
@@ -10,6 +10,8 @@ use super::layout::{self, LOG_PAGE_BYTES};
 /// For the state of all open transactions, so that every start can load it. It bounds the kept
 /// records too.
 const STATE_BYTES_MAX: usize = 256 << 20;
+/// The same for their number. Each is a file at a start, and a sandbox has no more files than this.
+const TRANSACTIONS_MAX: usize = 1 << 16;
 
 #[derive(Default)]
 pub struct Prepares {
@@ -36,15 +38,16 @@ impl Prepares {
     }
 
     pub fn keep(&mut self, xid: u32, position: Lsn, log: &[u8]) -> Result<()> {
-        if self.open_bytes + log.len() > STATE_BYTES_MAX {
+        if self.open_bytes + log.len() > STATE_BYTES_MAX || self.open.len() >= TRANSACTIONS_MAX {
             return Err(Error::invalid(format_args!(
-                "prepared transactions hold more than {} MiB of state",
+                "prepared transactions hold more than {} MiB of state, or are over {TRANSACTIONS_MAX}",
                 STATE_BYTES_MAX >> 20
             )));
         }
         self.begin(xid, Open { position: Some(position), bytes: log.len() });
         self.kept.insert(position, log.to_vec());
-        while self.open_bytes + self.ended_bytes > STATE_BYTES_MAX
+        while (self.open_bytes + self.ended_bytes > STATE_BYTES_MAX
+            || self.kept.len() > TRANSACTIONS_MAX)
             && let Some(oldest) = self.ended.pop_front()
         {
             self.ended_bytes -= self.kept.remove(&oldest).map_or(0, |log| log.len());
@@ -58,6 +61,18 @@ impl Prepares {
         if let Some(position) = position {
             self.ended.push_back(position);
             self.ended_bytes += bytes;
+        }
+    }
+
+    /// A start would neither find nor count one that `xl_running_xacts` leaves out. Postgres lists
+    /// them all, as it hands out no id between making that list and logging it.
+    pub fn check_running(&self, listed: impl Iterator<Item = u32>) -> Result<()> {
+        let listed = HashSet::<u32>::from_iter(listed);
+        match self.open.keys().find(|xid| !listed.contains(xid)) {
+            Some(xid) => Err(Error::damaged(format_args!(
+                "prepared transaction {xid} is not listed as running"
+            ))),
+            None => Ok(()),
         }
     }
 
@@ -136,6 +151,17 @@ mod tests {
             Vec::from_iter((1..=6).filter(|&xid| is_readable(&prepares, xid))),
             [1, 4, 5, 6]
         );
+    }
+
+    #[test]
+    fn small_transactions_are_limited_by_their_number() {
+        let mut prepares = Prepares::default();
+        for xid in 0..200_000 {
+            prepare(&mut prepares, xid, 1).unwrap();
+            prepares.end(xid);
+        }
+        assert!(!is_readable(&prepares, 0) && is_readable(&prepares, 199_999));
+        assert!((200_000..400_000).any(|xid| prepare(&mut prepares, xid, 1).is_err()));
     }
 
     #[test]

@@ -7,10 +7,13 @@ use bytes::Bytes;
 use futures::executor::block_on;
 use silt_base::{Key, KeyRange, Lsn, Result};
 use silt_postgres::directory::{Access, Snapshot};
-use silt_postgres::{Store, key};
+use silt_postgres::image::DirectoryImage;
+use silt_postgres::wal::record::{HEADER_BYTES, Header, Manager};
+use silt_postgres::{Store, history, key};
 
-use crate::ingested;
+use crate::intake::reseal;
 use crate::memory::Memory;
+use crate::{ingested, intake_at, record};
 
 /// Counts the keys that scans pass over. In layers, an erased key costs as much as another.
 struct Counting<'a>(&'a Memory, AtomicUsize);
@@ -52,4 +55,56 @@ fn a_start_finds_every_open_transaction_and_passes_over_no_long_ended_one() {
     let (open, passed_over) = open_at(memory.end());
     assert_eq!(open.len(), 3);
     assert!(passed_over < ENDED / 4, "{passed_over} keys");
+}
+
+/// The log of `sql`, as a hostile Postgres would write it: it says that no transaction is running.
+fn with_none_running(sql: &str) -> (Memory, Bytes) {
+    const RUNNING_TRANSACTIONS: u8 = 0x10;
+    const PAGE: u64 = 8192;
+    const PAGE_HEADER: u64 = 24;
+    let (memory, log) = record(|stock| drop(stock.sql(sql)));
+    let (mut honest, mut forged) = (memory.clone(), log.to_vec());
+    honest.ingest(&log);
+    for &end in &honest.positions {
+        let start = block_on(history::last_record(&honest, end)).unwrap().last_start;
+        let places = (start.0..end.0).filter(|lsn| lsn % PAGE >= PAGE_HEADER);
+        let places = Vec::from_iter(places.map(|lsn| (lsn - memory.start.0) as usize));
+        let mut bytes = Vec::from_iter(places.iter().map(|&place| log[place]));
+        let header = Header::decode(&bytes).unwrap();
+        if (header.manager, header.info) == (Manager::Standby as u8, RUNNING_TRANSACTIONS) {
+            bytes.truncate(header.length as usize);
+            // Their number follows the two bytes that announce the main data.
+            bytes[HEADER_BYTES + 2..][..4].fill(0);
+            reseal(&mut bytes);
+            places.iter().zip(bytes).for_each(|(&place, byte)| forged[place] = byte);
+        }
+    }
+    (memory, forged.into())
+}
+
+/// What a start does not find counts towards no limit, so it could pile up until a start finds all.
+#[test]
+fn a_transaction_that_is_prepared_after_it_was_said_to_have_ended_is_found() {
+    let (mut memory, log) =
+        with_none_running("BEGIN; CREATE TABLE t (); CHECKPOINT; PREPARE TRANSACTION 'p'");
+    memory.ingest(&log);
+    let snapshot = block_on(Snapshot::read(&memory, memory.end())).unwrap();
+    assert_eq!(snapshot.boot(Access::Read, SystemTime::now()).prepared.len(), 1);
+}
+
+#[test]
+fn a_log_that_says_that_a_prepared_transaction_has_ended_is_refused() {
+    let (memory, log) =
+        with_none_running("BEGIN; CREATE TABLE t (); PREPARE TRANSACTION 'p'; CHECKPOINT");
+    let refusal = intake_at(&log, memory.start).write(memory.start, &log).err();
+    assert!(refusal.is_some_and(|error| error.to_string().contains("not listed as running")));
+}
+
+#[test]
+fn a_start_does_not_load_endless_directories() {
+    let mut memory = Memory::new(DirectoryImage::initdb().unwrap());
+    let database = |id| key::parse(&format!("1663/{id}/map")).unwrap();
+    (100_000..170_000).for_each(|id| memory.put(database(id), Bytes::new()));
+    let refusal = block_on(Snapshot::read(&memory, memory.start)).err();
+    assert!(refusal.is_some_and(|error| error.to_string().contains("databases and tablespaces")));
 }
