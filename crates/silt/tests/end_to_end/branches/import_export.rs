@@ -209,7 +209,13 @@ async fn what_cannot_be_imported_is_named() {
 #[tokio::test]
 async fn an_interrupted_import_leaves_nothing() {
     let (cluster, (source, _shop)) = tokio::join!(Cluster::start(), stock_with_shop());
-    cluster.silt("tenant create other").await;
+    // Each controller may store an empty image, and all but one delete theirs before they answer this.
+    let urls = cluster.api_urls().await;
+    for (number, url) in urls.split(',').enumerate() {
+        let mut create = cluster.command(&format!("tenant create other-{number}"));
+        create.env("SILT_URL", url).env("SILT_TOKEN", cluster.secret("operator.token"));
+        run(&mut create).await.success();
+    }
     let (api, images_before) = (cluster.api().await, images(&cluster));
 
     // An upload that breaks off once some of its layers are stored.
@@ -262,7 +268,7 @@ async fn an_interrupted_import_leaves_nothing() {
     send_signal(postmaster, Signal::CONT);
     assert_eq!(entries(&work.data()), [""; 0].map(PathBuf::from));
 
-    assert_eq!(api.all_tenants("").await.unwrap().len(), 1);
+    assert_eq!(api.all_tenants("").await.unwrap().len(), urls.split(',').count());
     cluster.silt(&line).await;
     cluster.silt("tenant delete shop --purge").await;
     until("the image goes with its tenant", async || images(&cluster) == images_before).await;
