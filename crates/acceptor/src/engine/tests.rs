@@ -54,6 +54,7 @@ async fn a_sync_that_fails_on_the_callers_thread_halts_the_engine_too() {
     assert_eq!(engine.stop().unwrap_err().kind(), ErrorKind::Internal);
 }
 
+/// Fails with `SILT_PLANTED_BUG=stuck-journal-is-healthy`.
 #[tokio::test]
 async fn a_committer_that_is_stuck_on_a_working_disk_is_a_symptom() {
     let (directory, (_, engine)) = (tempfile::tempdir().unwrap(), start());
