@@ -119,6 +119,9 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [One wrong clock on a controller destroyed data](bug-controller-clock-destroys-data.md)
 - [A slow clock on a compute host shortened history](bug-slow-host-shortens-history.md)
 - [A branch's first acceptors were empty mount points](bug-first-write-on-stand-ins.md)
+- [Empty mount points stayed accepted after a hasty rescue](bug-stand-in-stays-accepted.md)
+- [An old disk and a laggard passed for a deletion](bug-old-disk-passes-for-a-deletion.md)
+- [An old catalog opened a purged fork empty](bug-former-member-outlives-a-deletion.md)
 - [A rescue left the old writer committing](bug-rescue-fences-nobody.md)
 - [A rescue dropped the WAL of a survivor that stalled](bug-rescue-ignores-a-stall.md)
 - [A rescue dropped the survivor's last commits](bug-rescue-drops-the-tail.md)
@@ -214,6 +217,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A cancel failed a commit that had taken effect](bug-cancel-after-a-commit.md)
 - [Votes used up a full acceptor's last room](bug-votes-fill-a-full-disk.md)
 - [An acceptor that was away for a day revived deleted logs](bug-laggard-revives-deleted-logs.md)
+- [A removed acceptor was awaited for ever](bug-removed-peer-is-awaited.md)
 - [Acceptors full of different tails could not repair each other](bug-full-of-different-tails.md)
 - [An acceptor whose journal thread was stuck counted as healthy](bug-stuck-journal-is-healthy.md)
 

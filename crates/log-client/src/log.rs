@@ -12,7 +12,7 @@ use silt_base::{
 };
 use silt_consensus::quorum::{self, Statuses};
 use silt_consensus::{
-    Action, Client, Conclusion, Errand, Fate, Goal, Outcome, Reply, Request, Room, Trust,
+    Action, Client, Conclusion, Errand, Fate, Goal, Outcome, Reply, Request, Room,
 };
 use silt_objects::Objects;
 use silt_wire::Dialer;
@@ -241,16 +241,15 @@ impl Log {
 
     /// Whether a member shows a tombstone, or a quorum knows nothing of the timeline, as it does
     /// once its tombstones have expired. Neither can be so while the members hold a saved commit.
+    ///
+    /// A disk that may be an old copy is blank for another reason, so it is no part of that quorum.
     pub async fn is_gone(&self) -> bool {
         let Some(membership) = self.membership() else { return true };
-        let replies = self.poll_everyone(&membership);
-        let replies = Vec::from_iter(replies.collect::<Vec<_>>().await.into_iter().flatten());
-        let is_blank = |Reply { status, .. }: &Reply| {
-            status.membership.members.is_empty() && status.standing.trust > Trust::Suspect
-        };
-        replies.iter().any(|reply| reply.status.fate == Fate::Deleted)
-            || membership
-                .is_quorum(|it| replies.iter().any(|reply| reply.from == *it && is_blank(reply)))
+        let replies: Vec<_> = self.poll_everyone(&membership).collect().await;
+        let heard =
+            Statuses::from_iter(replies.into_iter().flatten().map(|it| (it.from, it.status)));
+        heard.values().any(|status| status.fate == Fate::Deleted)
+            || quorum::has_forgotten(&membership, &heard)
     }
 
     /// Deposes any writer and becomes the next. Returns the log's end, which is committed.

@@ -103,7 +103,7 @@ impl Controllers {
                     self.note(index, &reply);
                     if let Some(news) = reply.directory {
                         known_directory = Some(news.digest);
-                        self.dialer.directory().learn(news.nodes.iter().cloned());
+                        self.dialer.directory().learn_all(&news.nodes);
                         let roles = news.nodes.iter().map(|(name, entry)| (*name, entry.role));
                         pings.lock().learn(index, roles);
                     }

@@ -1,6 +1,6 @@
 //! Where the other nodes are.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -78,6 +78,9 @@ pub struct NodeEntry {
 #[derive(Clone, Default)]
 pub struct Directory {
     entries: Arc<RwLock<BTreeMap<NodeName, NodeEntry>>>,
+    /// The nodes that the latest list from a controller lacked. Their addresses are kept, since a
+    /// controller that has just started may not know everyone.
+    unlisted: Arc<RwLock<BTreeSet<NodeName>>>,
     /// Locked throughout a change, so that two never write the file at once.
     file: Arc<Mutex<Option<PathBuf>>>,
 }
@@ -86,7 +89,8 @@ impl Directory {
     pub(crate) fn stored_in(file: PathBuf) -> Self {
         let stored = std::fs::read_to_string(&file).ok();
         let entries = stored.and_then(|text| toml::from_str(&text).ok()).unwrap_or_default();
-        Self { entries: Arc::new(RwLock::new(entries)), file: Arc::new(Mutex::new(Some(file))) }
+        let (entries, file) = (Arc::new(RwLock::new(entries)), Arc::new(Mutex::new(Some(file))));
+        Self { entries, unlisted: Arc::default(), file }
     }
 
     pub fn address_of(&self, node: NodeName) -> Result<String> {
@@ -119,6 +123,19 @@ impl Directory {
             }
             changed
         });
+    }
+
+    /// Learns a controller's list of all nodes.
+    pub(crate) fn learn_all(&self, list: &[(NodeName, NodeEntry)]) {
+        self.learn(list.iter().cloned());
+        let mut unlisted = BTreeSet::from_iter(self.entries.read().keys().copied());
+        list.iter().for_each(|(name, _)| _ = unlisted.remove(name));
+        *self.unlisted.write() = unlisted;
+    }
+
+    /// Only for showing to people.
+    pub fn seems_removed(&self, node: NodeName) -> bool {
+        self.unlisted.read().contains(&node)
     }
 
     /// `change` returns whether it changed anything.

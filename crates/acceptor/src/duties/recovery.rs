@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use silt_base::{Error, ErrorKind, NodeName, Result, TenantId, TimelineId, TimelineSpec};
+use silt_base::{Error, ErrorKind, NodeName, Result, TenantId, TimelineId, TimelineSpec, planted};
 use silt_consensus::{Action, Request, Testimony};
 use silt_log_client::Acceptors;
 use silt_wire::Role;
@@ -43,12 +43,14 @@ impl Duties {
     }
 
     async fn hear_peers_once(&self) {
-        let mut peers = self.node.dialer().directory().nodes_of(Role::Acceptor);
+        let directory = self.node.dialer().directory();
+        let mut peers = directory.nodes_of(Role::Acceptor);
         peers.retain(|peer| *peer != self.me().node);
         let hear = async |peer| {
             let heard = self.hear(peer).await;
             heard.inspect_err(|error| tracing::debug!(%error, %peer, "cannot hear a peer")).is_ok()
                 || self.engine.store.has_heard_node(peer)
+                || directory.seems_removed(peer) && !planted::is_on("removed-peer-is-awaited")
         };
         let unheard = join_all(peers.into_iter().map(hear)).await.into_iter().filter(|it| !it);
         self.publish_figure("peers_unheard", unheard.count());

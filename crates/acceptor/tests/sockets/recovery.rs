@@ -123,8 +123,8 @@ async fn doubts_outlive_the_process_until_an_operator_vouches() {
     group.check(&timeline).await;
 }
 
-/// No fix is possible: both that answer are just as they would be had nothing been committed since,
-/// and then they must carry on without the third.
+/// Both that answer are just as they would be after a pause in which nothing was committed, and
+/// after a pause they carry on without the third.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "a commit is lost")]
 async fn a_machine_that_goes_back_together_with_its_memory_loses_no_commit() {
@@ -145,4 +145,30 @@ async fn a_machine_that_goes_back_together_with_its_memory_loses_no_commit() {
     group.start_node(0);
     group.start_node(2);
     assert!(timeline.log.head().await.unwrap() >= timeline.end(), "a commit is lost");
+}
+
+/// Its last holder discards a log that is gone, if an old catalog does not know it either.
+/// Fails with `SILT_PLANTED_BUG=old-disk-has-forgotten`.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_disk_and_a_laggard_do_not_show_that_a_log_is_gone() {
+    let mut group = Group::start(LIMIT).await;
+    let mut timeline = group.timeline();
+    group.stop_node(2).await;
+    group.stop_node(0).await;
+    group.copy_disk(0);
+    group.leave_tail(1, &timeline, 1).await;
+    group.start_node(0);
+    group.member(0).await;
+    // So that it gets no mark that would expose the copy.
+    group.stop_node(1).await;
+    timeline.saved = vec![7; 1 << 20];
+    assert_eq!(group.leave_tail(0, &timeline, 1).await, timeline.end());
+    group.switch_off(0).await;
+    group.restore_disk(0);
+    (0..3).for_each(|index| group.start_node(index));
+    until_trust_is(&group, 0, &timeline, Trust::Behind).await;
+    until_trust_is(&group, 2, &timeline, Trust::Current).await;
+
+    assert!(!timeline.log.is_gone().await, "the only copy of a commit would be discarded");
+    group.check(&timeline).await;
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use silt_api::Timestamp;
-use silt_base::{Error, Member, NodeName, Result, checksum};
+use silt_base::{Error, Member, NodeName, Result, checksum, planted};
 use silt_wire::protocol::control::{DirectoryNews, Heartbeat};
 use silt_wire::{Directory, NodeEntry, Role};
 
@@ -217,6 +217,10 @@ impl Nodes {
             if let Some(row) = heard.map(|heard| heard.over(stored.as_ref()))
                 && Some(&row) != stored.as_ref()
             {
+                let left = stored.and_then(|it| it.member()).filter(|it| Some(*it) != row.member());
+                if let Some(left) = left.filter(|_| !planted::is_on("stand-ins-stay-accepted")) {
+                    transaction.delete(rows::AcceptedDisk::at(left));
+                }
                 transaction.put(&row);
             }
             Ok(())

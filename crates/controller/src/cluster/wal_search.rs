@@ -12,6 +12,7 @@ use futures::TryStreamExt;
 use object_store::{ObjectStoreExt, PutMode};
 use silt_base::{Error, ErrorKind, Generation, Membership, Result, planted};
 use silt_consensus::old_catalog::{Finding, recover};
+use silt_consensus::quorum;
 use silt_log_client::{Acceptors, Census, Log};
 use silt_objects::{Objects, classify, first_members_path, timeline_prefix};
 
@@ -90,8 +91,15 @@ impl WalSearch {
         let census =
             self.census(&Timeline { membership: Some(known.clone()), ..row.clone() }).await?;
         let floor = row.doubt.unwrap_or(Generation(0));
-        let is_forgotten = census.statuses.values().all(|it| it.membership.members.is_empty());
-        let obstacle = match recover(&known, &census.statuses, floor) {
+        let finding = recover(&known, &census.statuses, floor);
+        // Others may remember it for ever: a former member is not told of a deletion.
+        let is_forgotten = match &finding {
+            Finding::Found(found) if !planted::is_on("outsiders-remember-for-members") => {
+                quorum::has_forgotten(found, &census.statuses)
+            }
+            _ => census.statuses.values().all(|it| it.membership.members.is_empty()),
+        };
+        let obstacle = match finding {
             Finding::Unproven(newest) => {
                 if row.membership.as_ref() != Some(&newest) {
                     self.store(row, Some(newest), Some(floor)).await?;
@@ -100,7 +108,7 @@ impl WalSearch {
             }
             // It is on other disks, or was deleted so long ago that its tombstones have expired.
             _ if is_forgotten && self.was_uploaded(row).await? => {
-                "it has been written, but no acceptor knows of it"
+                "it has been written, but its acceptors do not know of it"
             }
             Finding::Found(found) => return self.store(row, Some(found), None).await,
             // Earlier releases did not announce writers.

@@ -91,6 +91,8 @@ impl Row for Mark {
 }
 
 /// An acceptor's disk that replaces a lost one for good, as an operator's rescue has shown.
+///
+/// Deleted when its node moves on to another disk: it may have been a stand-in after all.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AcceptedDisk {
     pub member: Member,

@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use silt_api::CreateTenant;
 use silt_base::ErrorKind::Unavailable;
-use silt_testkit::{Cluster, until};
+use silt_consensus::{Fate, Status};
+use silt_log_client::Acceptors;
+use silt_testkit::{Cluster, Credentials, until};
+use silt_wire::protocol::control;
 
 use super::{Shop, assert_fails};
 
@@ -170,4 +173,44 @@ async fn a_branch_that_the_lost_catalog_had_deleted_can_be_deleted_again() {
     shop.api.remove_branch("shop", "fork", true).await.unwrap();
     shop.cluster.silt("up --detach --acceptors 4").await;
     shop.cluster.silt("node drain acceptor-1").await;
+}
+
+/// Fails with `SILT_PLANTED_BUG=outsiders-remember-for-members`.
+#[tokio::test]
+async fn a_branch_that_only_a_former_member_remembers_does_not_open_empty() {
+    let shop = Shop::with_backup().await;
+    shop.write("fork", 2).await;
+    shop.api.upload("shop", "fork").await.unwrap();
+    shop.cluster.silt("up --detach --acceptors 4").await;
+    shop.cluster.silt("node drain acceptor-1").await;
+    shop.back_up().await;
+    let Credentials { dialer, .. } = Credentials::of_controller(&shop.cluster, "shop").await;
+    let controller = control::Client::new(&dialer, CONTROLLER.parse().unwrap());
+    let (fork, _routes) = controller.locate("shop".into(), "fork".into()).await.unwrap();
+    let log = Acceptors::new(&dialer).log(fork.tenant, &fork.timeline);
+    let members_are = async |holds: fn(&Status) -> bool| {
+        let statuses = log.census([]).await.statuses;
+        statuses.len() == 3 && statuses.values().all(holds)
+    };
+    shop.api.remove_branch("shop", "fork", true).await.unwrap();
+    until("it is deleted", async || members_are(|it| it.fate == Fate::Deleted).await).await;
+    let members = ["acceptor-2", "acceptor-3", "acceptor-4"];
+    // A tombstone is dated by the first checkpoint after it, and dropped by one a day later.
+    let mut days = 0;
+    until("its tombstones have expired", async || {
+        days += 2;
+        for member in members {
+            shop.set_clock(member, days * 86_400).await;
+        }
+        members_are(|it| it.membership.members.is_empty()).await
+    })
+    .await;
+
+    shop.restore_catalog(true, &[&FIRST[..], &LATER[..1]].concat()).await;
+    shop.api.lsn("shop", "main").await.unwrap();
+    until("the search has come to an end", async || {
+        shop.assert_that_the_fork_has_no_head().await;
+        shop.cluster.log_of(CONTROLLER).contains("its acceptors do not know of it")
+    })
+    .await;
 }

@@ -148,3 +148,25 @@ async fn without_a_majority_a_connection_is_refused_long_before_a_commit_would_b
     cluster.resume_node("acceptor-2");
     awake.check_on(&session).await;
 }
+
+/// The runbook has operators wait for that. Fails with `SILT_PLANTED_BUG=removed-peer-is-awaited`.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_machine_that_restarts_after_a_peer_was_removed_has_heard_all_its_peers() {
+    let cluster = Cluster::builder().arguments("--acceptors 4").start().await;
+    let addresses = cluster.dir_of("acceptor-1").join("nodes.toml");
+    until("it knows the peer", async || {
+        std::fs::read_to_string(&addresses).is_ok_and(|it| it.contains("acceptor-4"))
+    })
+    .await;
+    cluster.kill_node("acceptor-4").await;
+    until("it is removed", async || {
+        cluster.try_silt("node remove acceptor-4").await.stdout.contains("Removed")
+    })
+    .await;
+    cluster.switch_off("acceptor-1").await;
+    cluster.start_node("acceptor-1").await;
+    until("it waits for nobody", async || {
+        cluster.try_figure("acceptor-1", "peers_unheard").await == Some(0)
+    })
+    .await;
+}

@@ -214,3 +214,44 @@ async fn a_stuck_restore_blocks_no_fork_and_no_deletion_and_a_rescue_frees_the_s
     until("its space is free", async || cluster.tenant_objects().is_empty()).await;
     cluster.create_tenant("shop").await;
 }
+
+/// Fails with `SILT_PLANTED_BUG=stand-ins-stay-accepted`.
+#[tokio::test(flavor = "multi_thread")]
+async fn stand_ins_that_a_hasty_rescue_accepted_take_no_first_write_when_they_reappear() {
+    let cluster = Cluster::start().await;
+    for tenant in ["hasty", "shop"] {
+        cluster.create_tenant(tenant).await.execute("create table notes as select 'kept'").await;
+        cluster.silt(&format!("compute stop {tenant}/main")).await;
+        cluster.silt(&format!("branch upload {tenant}/main")).await;
+    }
+    cluster.silt("branch create shop/fork").await;
+    lose_two_disks(&cluster).await;
+    cluster.silt("rescue hasty/main --accept-loss").await;
+    let swap_disks = async || {
+        for node in LOST {
+            cluster.kill_node(node).await;
+        }
+        for node in LOST {
+            let (aside, spare) =
+                (cluster.dir().join(format!("{node}.disk")), cluster.dir().join("spare"));
+            fs::rename(cluster.dir_of(node), &spare).unwrap();
+            fs::rename(&aside, cluster.dir_of(node)).unwrap();
+            fs::rename(spare, aside).unwrap();
+            cluster.start_node(node).await;
+        }
+    };
+    let is_shop_stranded = async || stranded(&cluster).await.iter().any(|it| it.tenant == "shop");
+
+    // The volumes are found, and later fail to mount again.
+    swap_disks().await;
+    until("the volumes are noticed", async || !is_shop_stranded().await).await;
+    // This stores what the nodes have said.
+    cluster.silt("node resume acceptor-3").await;
+    swap_disks().await;
+    let url = cluster.url("shop/fork").await;
+    until("the error says why", async || {
+        let refusal = Session::try_connect(&url).await.err().expect("it woke on the stand-ins");
+        format!("{refusal:?}").contains("check that their volumes are mounted")
+    })
+    .await;
+}
