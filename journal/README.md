@@ -229,6 +229,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [The check's final examination nearly ran out of time](bug-examination-near-its-limit.md)
 - [The fuzzer took two internal errors for agreement](bug-fuzzer-agreed-on-failures.md)
 - [Tests that passed without running, or could not fail](bug-tests-that-could-not-fail.md)
+- [Four tests failed now and then by faults of their own](bug-tests-that-raced.md)
 
 ## The patches
 

@@ -67,6 +67,7 @@ impl Builder {
             .unwrap();
         let services = self.is_distributed.then(|| (Etcd::start(), S3::start(dir.path())));
         if let Some((etcd, s3)) = &services {
+            etcd.until_it_listens().await;
             self = self.arguments("--controllers 2").setting("SILT_ETCD", etcd.url());
             self.settings.extend(s3.settings("objects"));
         }

@@ -1,12 +1,12 @@
 //! Members of etcd that live as long as one test.
 
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
 use tempfile::TempDir;
 
-use crate::own_loopback;
+use crate::{own_loopback, until};
 
 /// One member.
 pub struct Etcd {
@@ -38,14 +38,13 @@ impl Etcd {
     }
 
     pub fn stopped() -> Self {
-        let (dir, peer_url) = (TempDir::new().unwrap(), unused_url());
-        Self {
-            dir,
-            client_url: unused_url(),
-            peers: vec![peer_url.clone()],
-            peer_url,
-            process: None,
-        }
+        let (dir, [client_url, peer_url]) = (TempDir::new().unwrap(), unused_urls());
+        Self { dir, client_url, peers: vec![peer_url.clone()], peer_url, process: None }
+    }
+
+    pub async fn until_it_listens(&self) {
+        let address = self.client_url.trim_start_matches("http://");
+        until("etcd listens", async || TcpStream::connect(address).is_ok()).await;
     }
 
     /// The file that holds this member's copy of the rows.
@@ -93,7 +92,8 @@ impl Drop for Etcd {
     }
 }
 
-fn unused_url() -> String {
-    let listener = TcpListener::bind((own_loopback(), 0)).unwrap();
-    format!("http://{}", listener.local_addr().unwrap())
+/// Both are bound at once, so they differ.
+fn unused_urls() -> [String; 2] {
+    let listeners = [(); 2].map(|()| TcpListener::bind((own_loopback(), 0)).unwrap());
+    listeners.map(|listener| format!("http://{}", listener.local_addr().unwrap()))
 }

@@ -163,7 +163,8 @@ async fn try_to_grow_the_host(planted_bug: &str) {
 
     let before = peak_kib();
     let assert_small = |attack: &str| {
-        let growth = peak_kib() - before;
+        // The kernel's figure is approximate, and may fall a little.
+        let growth = peak_kib().saturating_sub(before);
         assert!(growth < GROWTH_MAX_KIB, "the host grew by {growth} KiB: {attack}");
     };
     for attack in ATTACKS {

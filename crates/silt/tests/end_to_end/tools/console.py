@@ -7,6 +7,7 @@ import os
 import re
 import shutil
 
+from selenium.common.exceptions import StaleElementReferenceException
 from selenium.webdriver import Chrome, ChromeOptions
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.support.ui import WebDriverWait
@@ -34,6 +35,12 @@ def the(selector):
     return until(lambda: every(selector))[0]
 
 
+def click(selector):
+    """The page may draw the element anew between finding it and the click, which then has no effect."""
+    wait = WebDriverWait(browser, 120, ignored_exceptions=[StaleElementReferenceException])
+    wait.until(lambda _: the(selector).click() is None)
+
+
 def text():
     return browser.execute_script("return document.body.innerText")
 
@@ -58,9 +65,9 @@ with Chrome(options=options, service=Service(shutil.which("chromedriver"))) as b
     type_into("#search", "sh")
     until(lambda: "other" not in text())
     photograph("tenants")
-    the("a[href='#/tenants/shop']").click()
+    click("a[href='#/tenants/shop']")
 
-    the("[data-branch=main]").click()
+    click("[data-branch=main]")
     assert the("#moment").get_attribute("value").endswith("Z"), "a click picks a time"
     photograph("branches")
     assert len(every("[data-branch]")) < 50, "only the rows in view are drawn"
@@ -78,14 +85,14 @@ with Chrome(options=options, service=Service(shutil.which("chromedriver"))) as b
     assert browser.execute_script(on_top), "the chart hides notices"
     type_into("#filter", "from-")
     until(lambda: len(every("[data-branch]")) == 1)
-    the("#copy").click()
+    click("#copy")
     print(until(lambda: the("#url").get_attribute("value")))
 
-    the("a[href='#/nodes']").click()
+    click("a[href='#/nodes']")
     until(lambda: "acceptor-3" in text() and "too young" in text())
     photograph("nodes")
     # Its one compute has no session, which makes it no part of the host's load.
     until(lambda: re.search(r"^compute-1\t.*\t1$", text(), re.MULTILINE))
     assert not [entry for entry in browser.get_log("browser") if "NaN" in entry["message"]]
-    the("#sign-out").click()
+    click("#sign-out")
     the("#token")
