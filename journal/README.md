@@ -209,6 +209,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A commit after millions of changes to catalogs discarded the compute](bug-long-commit-record.md)
 - [One damaged layer stopped a branch's garbage collection for good](bug-damage-stopped-garbage-collection.md)
 - [A page server that had claimed nothing needed a controller to go on](bug-ingest-waited-for-a-claim.md)
+- [Overflow stopped light writers when puts failed, and left its objects behind](bug-overflow-without-puts.md)
+- [Forks could still hold up `main`, with copies or with reads that hang](bug-turns-held-by-copies-and-hung-reads.md)
 - [A half-working controller killed healthy computes](bug-half-working-controller.md)
 - [A compute that wrote fast lowered its own budget](bug-disk-budget-from-a-stale-sum.md)
 - [A full scratch locked everybody out](bug-no-room-for-dirty-buffers.md)

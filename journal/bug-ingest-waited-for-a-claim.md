@@ -12,5 +12,5 @@ about to delete them.
 
 **Tests.** `a_server_that_has_claimed_nothing_ingests_beyond_its_disk_without_a_controller`, and `layers/tests/store/overflow.rs`.
 
-**Cost.** Those layers, and the inputs of their merges, stay until an owner's first manifest or next cleanup, and count
-towards the storage limit. The owner copies them once more, and ingest may wait for that.
+**Cost.** Those layers count towards the storage limit until they are [deleted](bug-overflow-without-puts.md).
+The owner copies them once more, and ingest may wait for that.

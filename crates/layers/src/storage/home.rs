@@ -104,6 +104,13 @@ impl Home {
         Err(Error::unavailable(format_args!("the manifest of {self} keeps being replaced")))
     }
 
+    /// Succeeds if object storage takes a layer of `bytes`. What a failure leaves is an orphan.
+    pub async fn probe(self, objects: &Objects, bytes: usize) -> Result<()> {
+        let path = self.prefix().join("layers").join(format!("{}-probe", Tenure::default()));
+        objects.put(&path, vec![0; bytes].into()).await.map_err(classify)?;
+        delete_all(objects, vec![path]).await
+    }
+
     /// The manifests and layers of tenures before `tenure`.
     pub async fn objects_before(self, objects: &Objects, tenure: Tenure) -> Result<Vec<Path>> {
         let mut paths = list(objects, &self.prefix()).await?;

@@ -9,6 +9,7 @@ use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use silt_base::{Context, Error, Result};
 use silt_objects::{Objects, classify};
+use tokio::runtime::Handle;
 
 use super::Home;
 use super::files::SpillFile;
@@ -20,19 +21,41 @@ pub struct Layer {
     pub home: Home,
     /// The only copy, until the layer is uploaded.
     pub(super) spill: Option<SpillFile>,
-    /// Spilled to object storage, under no tenure. No manifest lists it, and any owner may delete
-    /// it as an orphan, so it is no safer than a local file.
-    pub is_overflow: bool,
+    pub(super) overflow: Option<Overflow>,
+}
+
+/// A layer that is spilled to object storage, under no tenure. No manifest lists it, and any owner
+/// may delete it as an orphan, so it is no safer than a local file.
+///
+/// Only this process knows of it, so dropping this deletes it.
+pub(super) struct Overflow {
+    objects: Objects,
+    path: Path,
+    runtime: Handle,
+}
+
+impl Drop for Overflow {
+    fn drop(&mut self) {
+        let (objects, path) = (self.objects.clone(), self.path.clone());
+        // If this fails, an owner's next search for orphans finds it.
+        self.runtime.spawn(async move { objects.delete(&path).await.ok() });
+    }
 }
 
 impl Layer {
     pub fn stored(home: Home, record: LayerRecord) -> Arc<Self> {
-        Arc::new(Self { record, home, spill: None, is_overflow: false })
+        Arc::new(Self { record, home, spill: None, overflow: None })
     }
 
-    pub fn overflow(home: Home, record: LayerRecord) -> Arc<Self> {
+    pub fn overflow(home: Home, record: LayerRecord, objects: &Objects) -> Arc<Self> {
         assert_eq!(record.tenure, Tenure::default(), "every owner must rank above it");
-        Arc::new(Self { record, home, spill: None, is_overflow: true })
+        let (objects, path) = (objects.clone(), home.layer_path(&record));
+        let overflow = Some(Overflow { objects, path, runtime: Handle::current() });
+        Arc::new(Self { record, home, spill: None, overflow })
+    }
+
+    pub fn is_overflow(&self) -> bool {
+        self.overflow.is_some()
     }
 
     pub fn is_spilled(&self) -> bool {

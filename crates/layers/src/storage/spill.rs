@@ -68,7 +68,7 @@ impl Spill {
                 written => {
                     let spill = Some(written.context(path.display())?);
                     let record = layer.record.clone();
-                    return Ok(Arc::new(Layer { record, home, spill, is_overflow: false }));
+                    return Ok(Arc::new(Layer { record, home, spill, overflow: None }));
                 }
             }
         }

@@ -28,8 +28,8 @@ pub struct Draft {
     /// The key that was added last.
     last_key: Option<Key>,
     layers: Layers,
-    /// A draft holds a layer in memory, so only a few are under way.
-    _turn: Turn,
+    /// A draft holds a layer in memory, so only a few make one at a time.
+    turn: Option<Turn>,
 }
 
 /// A draft's finished layers. All are spilled until one is uploaded, and then all are uploaded.
@@ -62,7 +62,7 @@ impl Draft {
         if oversized.is_some_and(|known| known.bytes > core.shared.spill.room_for_draft(0)) {
             return Err(core.only_for_owner(position));
         }
-        let _turn = core.shared.draft_turns.take(core.tenant()).await;
+        let turn = Some(core.shared.draft_turns.take(core.tenant()).await);
         let (mut erasures, mut waiting) = (Erasures::default(), Vec::new());
         for change in first.iter().filter(|change| core.concerns(change)) {
             match change {
@@ -82,7 +82,7 @@ impl Draft {
             waiting: waiting.into(),
             last_key: None,
             layers: Layers { core, after, position, spilled: Vec::new(), uploads: None },
-            _turn,
+            turn,
         })
     }
 
@@ -139,6 +139,10 @@ impl Draft {
         let entry = Entry { key, position, kind, bytes, follows: None, depth };
         while let Some(layer) = self.writer.cut_before(&entry) {
             Box::pin(self.layers.keep(layer)).await?;
+            // Queues again, so that no record waits for the whole of another.
+            let core = &self.layers.core;
+            self.turn = None;
+            self.turn = Some(core.shared.draft_turns.take(core.tenant()).await);
         }
         self.writer.push(&entry);
         Ok(())

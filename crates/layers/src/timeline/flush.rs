@@ -61,7 +61,7 @@ impl Core {
     }
 
     /// Blocks its thread.
-    fn write_run(&self, memtable: &Memtable) -> Result<Arc<Run>> {
+    fn write_run(self: &Arc<Self>, memtable: &Memtable) -> Result<Arc<Run>> {
         let contents = memtable.contents.read();
         let mut writer =
             RunWriter::new(self.shared.tuning, self.shard(), contents.erasures.iter().collect());
@@ -79,32 +79,48 @@ impl Core {
     }
 
     /// Blocks its thread.
-    pub fn spill(&self, layer: NewLayer) -> Result<Arc<Layer>> {
+    pub fn spill(self: &Arc<Self>, layer: NewLayer) -> Result<Arc<Layer>> {
         let snapshot = self.snapshot();
         let (may_overflow, is_crowding) =
             (self.may_overflow(&snapshot), self.crowds_disk(&snapshot));
         drop(snapshot);
         let overflow = || Handle::current().block_on(self.overflow(&layer));
-        let spilled = match may_overflow && is_crowding {
-            true => overflow()?,
-            false => match self.shared.spill.write(self.home, &layer) {
-                Err(_) if may_overflow => overflow()?,
-                written => written?,
-            },
-        };
+        let write = || self.shared.spill.write(self.home, &layer);
+        let spilled = match (may_overflow, is_crowding) {
+            (false, _) => write(),
+            (true, false) => write().or_else(|_| overflow()),
+            // A memtable that stayed in memory would stop the lighter writers too.
+            (true, true) => overflow().or_else(|_| write()),
+        }?;
         self.shared.cache.keep_directory(self.home, layer.record.id, layer.directory);
         Ok(spilled)
     }
 
     pub(super) fn may_overflow(&self, snapshot: &Snapshot) -> bool {
-        snapshot.ownership.is_none() && self.allows_overflow.load(Relaxed)
+        snapshot.ownership.is_none()
+            && self.allows_overflow.load(Relaxed)
+            && !self.overflow_has_failed.load(Relaxed)
     }
 
-    /// Only an owner's next search for orphans deletes the object.
-    pub(super) async fn overflow(&self, new: &NewLayer) -> Result<Arc<Layer>> {
-        let layer = Layer::overflow(self.home, new.record.clone());
-        layer.put(&self.shared.objects, new.bytes.clone()).await?;
+    pub(super) async fn overflow(self: &Arc<Self>, new: &NewLayer) -> Result<Arc<Layer>> {
+        let layer = Layer::overflow(self.home, new.record.clone(), &self.shared.objects);
+        layer.put(&self.shared.objects, new.bytes.clone()).await.inspect_err(|_| {
+            self.overflow_has_failed.store(true, Relaxed);
+            self.request_upkeep();
+        })?;
         self.shared.cache.keep_layer(layer.record.id, new.bytes.clone()).await;
         Ok(layer)
+    }
+
+    /// Lets layers overflow again once object storage takes one. To try with real ones would fill
+    /// the disk, one failure at a time.
+    pub(super) async fn resume_overflow(&self) -> Result<()> {
+        if self.overflow_has_failed.load(Relaxed) {
+            if self.snapshot().ownership.is_none() {
+                self.home.probe(&self.shared.objects, self.shared.tuning.layer_bytes).await?;
+            }
+            self.overflow_has_failed.store(false, Relaxed);
+        }
+        Ok(())
     }
 }

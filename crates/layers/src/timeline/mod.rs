@@ -71,6 +71,8 @@ pub struct Core {
     /// The last record that did not fit on the local disk while this was a reader.
     oversized: parking_lot::Mutex<Option<Oversized>>,
     allows_overflow: AtomicBool,
+    /// While this is set, upkeep is requested and nothing overflows.
+    overflow_has_failed: AtomicBool,
     freeze_chore: Chore,
     flush_chore: Chore,
     upkeep_chore: Chore,
@@ -252,6 +254,7 @@ impl Core {
             publishing: Mutex::default(),
             oversized: parking_lot::Mutex::default(),
             allows_overflow: AtomicBool::new(false),
+            overflow_has_failed: AtomicBool::new(false),
             freeze_chore: Chore::default(),
             flush_chore: Chore::default(),
             upkeep_chore: Chore::default(),

@@ -48,8 +48,9 @@ impl Core {
             None if self.spills_much(&self.snapshot()) => self.refresh().await,
             None => Ok(()),
         };
+        let resumed = self.resume_overflow().await;
         self.merge_spilled().await?;
-        stored
+        stored.and(resumed)
     }
 
     /// Runs `round` until it succeeds. Between attempts the task does not keep the timeline alive.

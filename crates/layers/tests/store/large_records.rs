@@ -118,3 +118,25 @@ async fn writes_out_of_order_are_refused() {
     add(&mut draft, 5..7).await.unwrap();
     assert_eq!(add(&mut draft, 6..8).await.unwrap_err().kind(), ErrorKind::Invalid);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_small_one_waits_for_a_layer_of_its_siblings_and_not_for_their_end() {
+    let world = World::new().await;
+    let (node, main) = prepare(&world).await;
+    // This store has one turn for a tenant's drafts.
+    let sibling = node.root(name(2)).await;
+    write_pages(&sibling, 0..10, 0).await;
+    node.own(&sibling).await;
+    let mut large = begin(&sibling).await.unwrap();
+    let small = async { begin(&main).await?.commit().await };
+    let goes_on = async {
+        add(&mut large, 5..PAGES).await.unwrap();
+        quiesce().await;
+        main.ingested()
+    };
+    tokio::select! {
+        biased;
+        committed = small => committed.unwrap(),
+        ingested = goes_on => panic!("the small record waits at {ingested}"),
+    }
+}

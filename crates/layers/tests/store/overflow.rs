@@ -1,7 +1,7 @@
 //! A reader that spills to object storage, because no catalog can make it an owner.
 
 use silt_base::{Change, ErrorKind, Lsn};
-use silt_layers::{Timeline, scrub_timeline};
+use silt_layers::{Batch, Timeline, scrub_timeline};
 
 use crate::support::*;
 
@@ -61,4 +61,50 @@ async fn what_another_owner_has_swept_is_ingested_again_and_never_listed() {
         assert!(timeline.ingested() < head);
         assert_eq!(scrub_timeline(&world.objects, name(1)).await.unwrap().problems, [""; 0]);
     }
+}
+
+/// Returns whether the timeline took a round's pages.
+async fn takes_more(timeline: &Timeline) -> bool {
+    let mut batch = Batch::new(timeline.ingested());
+    for block in 0..PAGES_PER_ROUND {
+        batch.push(batch.end() + 10, Change::Write(key(block), page(batch.end().0)));
+    }
+    timeline.append(&batch).await.is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_takes_no_puts_stops_only_the_heavy_writers_and_only_for_so_long() {
+    let node = World::new().await.node_with(0, |options| {
+        (options.spill_bytes, options.unflushed_bytes) = (4 * SPILL_BYTES, 200_000);
+    });
+    let light = node.root(name(1)).await;
+    let heavy = [node.root(name(2)).await, node.root(name(3)).await];
+    node.link.faults.lock().is_read_only = true;
+    for timeline in heavy.iter().cycle().take(100) {
+        timeline.allow_overflow(true);
+        for _ in 0..5 {
+            takes_more(timeline).await;
+        }
+    }
+    for _ in 0..4 {
+        assert!(takes_more(&light).await, "the heavy writers hold the memory or the disk");
+    }
+    assert_eq!(light.flush().await, Ok(()));
+
+    node.link.faults.lock().is_read_only = false;
+    quiesce().await;
+    while heavy[0].backlog().spilled_bytes < 8 * SPILL_BYTES {
+        assert!(takes_more(&heavy[0]).await, "it does not overflow again");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_is_deleted_once_it_is_merged_or_its_timeline_is_closed() {
+    let world = World::new().await;
+    let (_node, timeline, _) = overflowing(&world).await;
+    let (stored, needed) = (world.stored_bytes(name(1)).await, timeline.backlog().spilled_bytes);
+    assert!((1..=needed).contains(&stored), "{stored} bytes are stored for {needed}");
+    drop(timeline);
+    quiesce().await;
+    assert_eq!(world.stored_bytes(name(1)).await, 0);
 }

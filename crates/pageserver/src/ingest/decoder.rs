@@ -4,10 +4,12 @@
 //! another decodes the next.
 //!
 //! A tenant's turns are held for one batch, or one step of a large record. So a timeline waits for
-//! little of its siblings' work, however much they have.
+//! little of its siblings' work, however much they have, and not for their reads that hang.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -22,6 +24,8 @@ use crate::metrics::METRICS;
 
 /// After this many records a batch is appended and the thread offered to other timelines.
 const RECORDS_PER_BATCH: u64 = 8192;
+/// Work that takes longer is waiting for object storage rather than using a thread.
+const TURN_MAX: Duration = Duration::from_secs(2);
 
 /// After any error it is discarded, and a new one resumes from what the layers hold.
 pub(super) struct Decoder<'a> {
@@ -68,25 +72,29 @@ impl<'a> Decoder<'a> {
         loop {
             self.pending.layers.wait_for_room().await?;
             let turn = self.turns.acquire().await.map_err(Error::internal)?;
-            let decoded = self.decode_batch().await;
             // Dropped only after stepping aside, so that the append need not wait for that.
             let _spent = self.pending.earlier_batch.take();
-            let is_full = matches!(decoded, Ok((RECORDS_PER_BATCH, None)));
-            // The batch before may still have the second turn.
-            self.pending.earlier.clone().await?;
-            // No turn is free while a sibling waits for one.
-            match Arc::clone(self.turns).try_acquire_owned().ok().filter(|_| is_full) {
-                Some(second_turn) => self.pending.begin_append(second_turn),
-                None => self.pending.append().await?,
-            }
-            drop(turn);
-            let (records, large) = decoded?;
+            let (records, large) = on_turn(turn, self.ingest_batch()).await?;
             METRICS.ingested_records.inc_by(records);
-            if !is_full {
+            if records < RECORDS_PER_BATCH {
                 return Ok(large);
             }
             step_aside().await;
         }
+    }
+
+    /// Decodes a batch, and appends it or begins to. Returns what [`Self::decode_batch`] does.
+    async fn ingest_batch(&mut self) -> Result<(u64, Option<LargeRecord>)> {
+        let decoded = self.decode_batch().await;
+        let is_full = matches!(decoded, Ok((RECORDS_PER_BATCH, None)));
+        // The batch before may still have the second turn.
+        self.pending.earlier.clone().await?;
+        // No turn is free while a sibling waits for one.
+        match Arc::clone(self.turns).try_acquire_owned().ok().filter(|_| is_full) {
+            Some(second_turn) => self.pending.begin_append(second_turn),
+            None => self.pending.append().await?,
+        }
+        decoded
     }
 
     /// Returns how many records it added to the batch, and the large one that ended it, if any.
@@ -114,9 +122,8 @@ impl<'a> Decoder<'a> {
         while self.ingest.position() < end {
             changes.clear();
             let turn = self.turns.acquire().await.map_err(Error::internal)?;
-            let step = self.ingest.next(&self.pending, &mut changes).await?;
+            let step = on_turn(turn, self.ingest.next(&self.pending, &mut changes)).await?;
             step.ok_or_else(|| Error::internal("a record ended before its last change"))?;
-            drop(turn);
             draft.add(&changes).await?;
             step_aside().await;
         }
@@ -141,12 +148,20 @@ impl Pending<'_> {
         let (layers, next) = (self.layers.clone(), self.batch.get_mut().successor());
         let batch = Arc::new(std::mem::replace(self.batch.get_mut(), next));
         self.earlier_batch = Some(batch.clone());
-        let append = tokio::spawn(async move {
-            let _turn = turn;
-            layers.append(&batch).await
-        });
+        let append = tokio::spawn(async move { on_turn(turn, layers.append(&batch)).await });
         let append = AbortOnDropHandle::new(append).map(|ended| ended.map_err(Error::internal)?);
         self.earlier = append.boxed().shared();
+    }
+}
+
+/// Runs `work` to its end, and gives `turn` back then or after [`TURN_MAX`].
+async fn on_turn<T>(turn: impl Sized, work: impl Future<Output = T>) -> T {
+    let mut work = pin!(work);
+    let in_time = tokio::time::timeout(TURN_MAX, &mut work).await;
+    drop(turn);
+    match in_time {
+        Ok(outcome) => outcome,
+        Err(_) => work.await,
     }
 }
 

@@ -20,6 +20,8 @@ pub struct Cluster {
     pub random: ChaCha8Rng,
     pub shard: Shard,
     pub chain_max: u8,
+    /// Whether new servers have so little disk that drafts are uploaded, and readers overflow.
+    pub is_cramped: bool,
     pub servers: Vec<Server>,
 }
 
@@ -49,8 +51,15 @@ impl Cluster {
                 chunk_bytes: pick(&[500, 4_096]),
                 merge_width: pick(&[2, 3, 6]),
             };
+            if self.is_cramped {
+                options.free_bytes = |_| Some(0);
+                options.tuning.memtable_bytes = pick(&[1, 5_000]);
+                options.spill_bytes = pick(&[60_000, 200_000]) as u64;
+            }
         });
-        node.link.faults.lock().delay_max_ms = *[0, 3, 20].choose(random).unwrap();
+        // A flush overflows on a blocked thread, and the simulated clock stands still for that.
+        let delays: &[u64] = if self.is_cramped { &[0] } else { &[0, 3, 20] };
+        node.link.faults.lock().delay_max_ms = *delays.choose(random).unwrap();
         Server { node, open: HashMap::new() }
     }
 
@@ -72,6 +81,9 @@ impl Cluster {
             None => node.store.timeline(name, origin).await?,
         };
         open.insert(branch, timeline.clone());
+        if self.is_cramped {
+            timeline.allow_overflow(self.random.random_bool(0.9));
+        }
         if server > 0 {
             timeline.prefetch();
         }

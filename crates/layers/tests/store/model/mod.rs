@@ -24,9 +24,18 @@ const DEADLINE: Duration = Duration::from_secs(24 * 3600);
 
 #[test]
 fn every_read_matches_the_model() {
+    run_seeds(seeds(), false);
+}
+
+#[test]
+fn every_read_matches_the_model_when_disks_are_cramped() {
+    run_seeds(seeds(), true);
+}
+
+fn seeds() -> Range<u64> {
     let seeds = std::env::var("SILT_MODEL_SEEDS").unwrap_or("0..40".into());
     let (first, end) = seeds.split_once("..").expect("a range such as 0..40");
-    run_seeds(first.parse().unwrap()..end.parse().unwrap());
+    first.parse().unwrap()..end.parse().unwrap()
 }
 
 #[test]
@@ -51,7 +60,7 @@ fn the_model_catches_a_list_of_changes_that_lacks_a_key() {
 /// order of background work, so on others the store may first report one of the `symptoms` itself.
 fn assert_caught(bug: &'static str, verdict: &str, symptoms: &[&str]) {
     let is_verdict = |seed| {
-        let run = || planted::with(bug, || run_seeds(seed..seed + 1));
+        let run = || planted::with(bug, || run_seeds(seed..seed + 1, false));
         let Err(panic) = std::panic::catch_unwind(run) else { return false };
         let literal = panic.downcast_ref::<&str>().copied();
         let message = literal.or(panic.downcast_ref::<String>().map(String::as_str)).unwrap();
@@ -61,12 +70,12 @@ fn assert_caught(bug: &'static str, verdict: &str, symptoms: &[&str]) {
     assert!((0..40).any(is_verdict), "the model never said: {verdict}");
 }
 
-fn run_seeds(seeds: Range<u64>) {
+fn run_seeds(seeds: Range<u64>, is_cramped: bool) {
     for seed in seeds {
         println!("seed {seed}");
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         let history = async {
-            let mut cluster = Cluster::new(seed).await;
+            let mut cluster = Cluster::new(seed, is_cramped).await;
             for _ in 0..STEPS {
                 cluster.step().await;
             }
@@ -88,7 +97,7 @@ fn tolerate<T>(outcome: Result<T>) {
 }
 
 impl Cluster {
-    async fn new(seed: u64) -> Self {
+    async fn new(seed: u64, is_cramped: bool) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let objects = (0..2).flat_map(|kind| (0..3).map(move |object| (kind, object)));
         let blocks = |(kind, object)| (0..8).map(move |it| (kind, object, it * 700));
@@ -105,6 +114,7 @@ impl Cluster {
             shard: *[Shard::WHOLE, Shard { number: 0, count: 2 }].choose(&mut random).unwrap(),
             chain_max: *[2, 5, 64].choose(&mut random).unwrap(),
             random,
+            is_cramped,
             servers: Vec::new(),
         };
         cluster.servers = (0..SERVERS).map(|_| cluster.start_server()).collect();
@@ -254,6 +264,7 @@ impl Cluster {
     async fn finish(mut self) {
         self.servers.drain(..).for_each(|server| server.node.cut_after(0));
         quiesce().await;
+        self.is_cramped = false;
         self.servers = vec![self.start_server()];
         let keys = self.truth.keys.clone();
         for branch in

@@ -31,6 +31,8 @@ pub struct Faults {
     pub delay_max_ms: u64,
     /// Every step after this many more fails, as if the node had crashed.
     pub steps_left: Option<u64>,
+    /// Puts fail and all else works, as when the store is full.
+    pub is_read_only: bool,
     pub gets: u64,
     pub lists: u64,
     pub puts: u64,
@@ -44,6 +46,7 @@ impl Link {
             delay_min_ms: 0,
             delay_max_ms: 0,
             steps_left: None,
+            is_read_only: false,
             gets: 0,
             lists: 0,
             puts: 0,
@@ -91,6 +94,9 @@ fn unused<T>() -> Result<T> {
 impl ObjectStore for Link {
     async fn put_opts(&self, path: &Path, bytes: PutPayload, how: PutOptions) -> Result<PutResult> {
         self.faults.lock().puts += 1;
+        if self.faults.lock().is_read_only {
+            return Err(Error::Generic { store: "test", source: "it is read-only".into() });
+        }
         self.request(self.objects.put_opts(path, bytes, how)).await?
     }
 

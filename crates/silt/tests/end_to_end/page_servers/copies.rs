@@ -64,9 +64,19 @@ async fn copies_count_towards_the_storage_limit() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_forks_copy_that_takes_for_ever_does_not_keep_main_from_waking() {
+    main_wakes_beside_a_hung_copy(4).await;
+}
+
+/// With two threads, the tenant has one turn.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fork_whose_reads_hang_does_not_keep_its_tenants_last_turn() {
+    main_wakes_beside_a_hung_copy(2).await;
+}
+
+async fn main_wakes_beside_a_hung_copy(ingest_threads: usize) {
     let builder = without_host_cache().embedded().arguments("--pageservers 1");
     let builder = builder.setting("SILT_LOG_UPLOAD_AGE", "1h");
-    let cluster = builder.setting("SILT_INGEST_THREADS", 4).start().await;
+    let cluster = builder.setting("SILT_INGEST_THREADS", ingest_threads).start().await;
     let main = cluster.create_tenant("shop").await;
     create_table(&main, 10).await;
     cluster.silt("branch create shop/pr --from main").await;
