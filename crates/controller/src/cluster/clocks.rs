@@ -8,7 +8,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use silt_api::Timestamp;
-use silt_base::{NodeName, Result, TenantId, planted};
+use silt_base::{Error, NodeName, Result, TenantId, planted};
 use silt_wire::health::read_clock;
 use silt_wire::{Dialer, Role};
 
@@ -34,12 +34,14 @@ pub struct Clocks {
     comparing: tokio::sync::Mutex<i64>,
     /// When a tenant's lease last ended on a host, until that host's clock has been read again.
     ended: Mutex<HashMap<(NodeName, TenantId), i64>>,
+    /// The hosts that did not answer in the last comparison.
+    unread: Mutex<Vec<NodeName>>,
 }
 
 impl Clocks {
     pub fn new(rows: Rows, nodes: Arc<Nodes>, dialer: Dialer) -> Self {
-        let (skews, comparing, ended) = Default::default();
-        Self { rows, nodes, dialer, origin: Instant::now(), skews, comparing, ended }
+        let (skews, comparing, ended, unread) = Default::default();
+        Self { rows, nodes, dialer, origin: Instant::now(), skews, comparing, ended, unread }
     }
 
     /// The cluster's time, if this controller's clock is known to differ from it.
@@ -71,9 +73,28 @@ impl Clocks {
     /// are none unless clocks disagreed about it.
     pub async fn bounds(&self, tenant: TenantId, time: Timestamp) -> Result<Vec<Timestamp>> {
         self.compare().await?;
+        self.check_writers_are_watched(tenant).await?;
         let (own, common) = (Doubts::at(Some(tenant)), Doubts::at(None));
         let (own, common) = tokio::try_join!(self.rows.get(&own), self.rows.get(&common))?;
         Ok(own.iter().chain(&common).filter_map(|doubts| doubts.bounds(time)).flatten().collect())
+    }
+
+    /// Fails while the tenant may be committing on a host whose clock no controller can read.
+    async fn check_writers_are_watched(&self, tenant: TenantId) -> Result<()> {
+        let mut unread = self.unread.lock().clone();
+        unread.retain(|&host| !self.nodes.is_reached_by_another_controller(host));
+        unread.retain(|&host| {
+            let roster = self.nodes.roster();
+            roster.get(host).is_some_and(|host| !roster.is_lost(host))
+        });
+        for host in unread {
+            if self.writing_on(host).await?.contains(&tenant) {
+                return Err(Error::unavailable(format_args!(
+                    "{host} dates this tenant's commits, and its clock cannot be read; give an LSN"
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// To be called before the lease is deleted, so that a comparison sees one or the other.
@@ -131,6 +152,7 @@ impl Clocks {
         };
         let began = self.instant();
         let (acceptors, hosts) = tokio::join!(self.read(Role::Acceptor), self.read(Role::Compute));
+        *self.unread.lock() = hosts.iter().filter(|it| it.1.is_none()).map(|it| it.0).collect();
         let answers = Vec::from_iter(
             acceptors.iter().filter_map(|(_, reading)| Some(reading.as_ref()?.offset)),
         );
@@ -168,12 +190,16 @@ impl Clocks {
     /// Stores `doubt` for the tenants that may have written on `host` meanwhile, or else for all.
     async fn record(&self, host: Option<NodeName>, doubt: Doubt) -> Result<()> {
         let Some(host) = host else { return self.store(None, None, doubt).await };
-        let leases = self.rows.all(Compute::on(host)).await?;
-        let writers = leases.iter().filter(|compute| compute.read_only_at().is_none());
-        let mut tenants = HashSet::<_>::from_iter(writers.map(|writer| writer.timeline.tenant));
+        let mut tenants = self.writing_on(host).await?;
         tenants.extend(self.ended.lock().keys().filter(|it| it.0 == host).map(|it| it.1));
         let store = |tenant| self.store(Some(host), Some(tenant), doubt);
         stream::iter(tenants).map(Ok).try_for_each_concurrent(WRITES_AT_ONCE, store).await
+    }
+
+    async fn writing_on(&self, host: NodeName) -> Result<HashSet<TenantId>> {
+        let leases = self.rows.all(Compute::on(host)).await?;
+        let writers = leases.iter().filter(|compute| compute.read_only_at().is_none());
+        Ok(writers.map(|writer| writer.timeline.tenant).collect())
     }
 
     async fn store(
