@@ -217,6 +217,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A full scratch locked everybody out](bug-no-room-for-dirty-buffers.md)
 - [A wait for storage ignored cancels](bug-wait-for-storage-ignored-cancel.md)
 - [Forged WAL made a start load without limit](bug-start-loads-without-limit.md)
+- [Abandoned reads had no limit](bug-abandoned-reads-had-no-limit.md)
 - [A cancel failed a commit that had taken effect](bug-cancel-after-a-commit.md)
 - [Votes used up a full acceptor's last room](bug-votes-fill-a-full-disk.md)
 - [An acceptor that was away for a day revived deleted logs](bug-laggard-revives-deleted-logs.md)

@@ -8,6 +8,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use silt_base::{Error, Lsn, Result};
 use silt_postgres::directory::Snapshot;
@@ -18,6 +19,7 @@ use silt_preload_protocol::{
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
 use tokio::sync::{Mutex, Semaphore};
+use tokio::time::{Instant, sleep_until};
 
 use crate::postmaster::MessageSocket;
 use crate::storage::Storage;
@@ -33,6 +35,9 @@ const SHORT_REQUEST_BYTES: usize = 512;
 /// The host remembers why each of thousands of computes ended.
 const REASON_CHARACTERS_MAX: usize = 512;
 const WAL_READ_BYTES_MAX: u32 = 64 << 10;
+/// Page servers go on with an abandoned read, so a hostile library must not get its place back at
+/// once. An honest one has waited longer than this.
+const ABANDONED_AFTER_MIN: Duration = Duration::from_millis(500);
 
 type Channel = BufReader<UnixStream>;
 
@@ -206,10 +211,15 @@ fn failure(reason: &str) -> Error {
 /// Does the work for a request, or else replies that it has failed. A process that waits for a
 /// reply sends nothing but [`Request::Abandon`].
 async fn unless_abandoned<T>(channel: &mut Channel, work: impl Future<Output = T>) -> Option<T> {
+    let earliest = Instant::now() + ABANDONED_AFTER_MIN;
+    let abandoned = async {
+        let _ = channel.fill_buf().await;
+        sleep_until(earliest).await;
+    };
     tokio::select! {
         biased;
         done = work => return Some(done),
-        _ = channel.fill_buf() => {}
+        () = abandoned => {}
     }
     let _ = channel.write_u32_le(ReplyHeader::FAILED.0).await;
     None
@@ -231,6 +241,16 @@ async fn reply(channel: &mut Channel, body: &[&[u8]]) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_request_that_is_abandoned_at_once_keeps_its_place_for_a_while() {
+        let (ours, mut library) = UnixStream::pair().unwrap();
+        library.write_all(&encode(&Request::Abandon)).await.unwrap();
+        let began = Instant::now();
+        unless_abandoned(&mut BufReader::new(ours), std::future::pending::<()>()).await;
+        assert!(began.elapsed() >= Duration::from_millis(500), "{:?}", began.elapsed());
+        assert_eq!(library.read_u32_le().await.unwrap(), ReplyHeader::FAILED.0);
+    }
 
     #[test]
     fn the_librarys_reason_for_failing_is_cut_short() {
