@@ -106,6 +106,10 @@ async fn a_fork_takes_no_first_write_on_directories_that_stand_in_for_volumes() 
         fs::rename(cluster.dir_of(node), volume(node)).unwrap();
         cluster.start_node(node).await;
     }
+    until("both stand-ins are noticed", async || {
+        cluster.silt("rescue").await.contains("shop/main")
+    })
+    .await;
     let url = cluster.url("shop/fork").await;
     until("the error says why", async || {
         let refusal = Session::try_connect(&url).await.err().expect("it woke on the stand-ins");

@@ -227,6 +227,8 @@ async fn stand_ins_that_a_hasty_rescue_accepted_take_no_first_write_when_they_re
     cluster.silt("branch create shop/fork").await;
     lose_two_disks(&cluster).await;
     cluster.silt("rescue hasty/main --accept-loss").await;
+    cluster.connect("hasty/main").await;
+    cluster.silt("compute stop hasty/main").await;
     let swap_disks = async || {
         for node in LOST {
             cluster.kill_node(node).await;
@@ -240,14 +242,15 @@ async fn stand_ins_that_a_hasty_rescue_accepted_take_no_first_write_when_they_re
             cluster.start_node(node).await;
         }
     };
-    let is_shop_stranded = async || stranded(&cluster).await.iter().any(|it| it.tenant == "shop");
+    let is_stranded = async |name| stranded(&cluster).await.iter().any(|it| it.tenant == name);
 
     // The volumes are found, and later fail to mount again.
     swap_disks().await;
-    until("the volumes are noticed", async || !is_shop_stranded().await).await;
+    until("both volumes are noticed", async || is_stranded("hasty").await).await;
     // This stores what the nodes have said.
     cluster.silt("node resume acceptor-3").await;
     swap_disks().await;
+    until("both stand-ins are noticed", async || is_stranded("shop").await).await;
     let url = cluster.url("shop/fork").await;
     until("the error says why", async || {
         let refusal = Session::try_connect(&url).await.err().expect("it woke on the stand-ins");
