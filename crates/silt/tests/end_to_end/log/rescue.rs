@@ -205,6 +205,8 @@ async fn a_stuck_restore_blocks_no_fork_and_no_deletion_and_a_rescue_frees_the_s
     cluster.silt(&format!("branch create shop/copy --at {at}")).await;
     let copy = cluster.connect(&format!("shop/copy --at {at}")).await;
     assert_eq!(copy.rows("table notes").await, ["kept"]);
+    let refusal = Session::try_connect(&cluster.url("shop/copy").await).await.err();
+    assert!(format!("{refusal:?}").contains("are on new disks"), "{refusal:?}");
     let export = cluster.dir().join("export");
     cluster.silt(&format!("tenant export shop/main --at {at} --to {}", export.display())).await;
 
