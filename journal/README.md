@@ -127,30 +127,28 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A rescue dropped the survivor's last commits](bug-rescue-drops-the-tail.md)
 - [A rescue ignored former members](bug-rescue-ignores-former-members.md)
 - [A page server dropped the last copy on becoming the owner](bug-new-owner-drops-the-last-copy.md)
+- [A branch with over 21,000 databases does not start](bug-too-many-databases.md)
+- [A reset that skipped the seal left the old writer committing](bug-reset-without-a-seal.md)
+- [The repeat of a purge destroyed the name's next tenant](bug-repeated-purge.md)
+- [A delayed delete destroyed the name's next branch](bug-late-delete.md)
+- [A longer undelete window purged a branch early](bug-longer-undelete-window.md)
 
 ### Wrong answers
 
 - [Postgres ran the library from a disk, unchecked](bug-library-on-disk.md)
 - [A fork of a live head was refused as not kept](bug-live-head-not-kept.md)
 - [A late list of changes left an erased page in the host's cache](bug-late-list-of-changes.md)
-- [A reset that skipped the seal left the old writer committing](bug-reset-without-a-seal.md)
-- [The repeat of a purge destroyed the name's next tenant](bug-repeated-purge.md)
-- [A delayed delete destroyed the name's next branch](bug-late-delete.md)
 - [`silt diff` called different schemas the same](bug-diff-missed-differences.md)
 - [An upgrade made a page of a fork's BRIN index unreadable](bug-upgrade-and-copied-brin-map.md)
 - [A late page from a dropped LSN stayed in the host's cache](bug-late-page-from-a-dropped-lsn.md)
 - [A time showed commits that a wrong clock had dated before it](bug-time-came-twice.md)
 - [A slow controller made a time show old data](bug-era-ended-early.md)
 - [Times that 0.1's restores left behind were served](bug-old-restores-forgotten.md)
-- [A longer undelete window purged a branch early](bug-longer-undelete-window.md)
 - [A host's wrong clock was forgotten with its writer's lease](bug-doubt-lost-with-a-lease.md)
 - [A time was answered while its host's clock could not be read](bug-unread-clock.md)
 - [A host that dies before its clock is read leaves no doubt](bug-clock-of-a-dead-host.md)
 - [A fast controller made a reset forget a keeper's times](bug-keeper-dated-late.md)
 - [A controller that was slow to start cast doubt on right clocks](bug-slow-start-casts-doubt.md)
-
-### Wrong answers
-
 - [A purge and an undelete both succeeded, and the data lived](bug-purge-races-undelete.md)
 - [A deposed compute went on answering a running request](bug-running-query-outlived-the-lease.md)
 
@@ -177,6 +175,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Copies of a database evaded the storage limit](bug-copies-evaded-the-storage-limit.md)
 - [Forks kept `main` from waking](bug-forks-held-all-ingest-turns.md)
 - [A fork could make its host list billions of files](bug-endless-listing.md)
+- [Forged WAL made a start load without limit](bug-start-loads-without-limit.md)
 
 ### Crashes, hangs and other broken promises
 
@@ -216,7 +215,6 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A compute that wrote fast lowered its own budget](bug-disk-budget-from-a-stale-sum.md)
 - [A full scratch locked everybody out](bug-no-room-for-dirty-buffers.md)
 - [A wait for storage ignored cancels](bug-wait-for-storage-ignored-cancel.md)
-- [Forged WAL made a start load without limit](bug-start-loads-without-limit.md)
 - [Abandoned reads had no limit](bug-abandoned-reads-had-no-limit.md)
 - [A cancel failed a commit that had taken effect](bug-cancel-after-a-commit.md)
 - [Votes used up a full acceptor's last room](bug-votes-fill-a-full-disk.md)

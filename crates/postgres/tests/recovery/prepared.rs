@@ -108,3 +108,13 @@ fn a_start_does_not_load_endless_directories() {
     let refusal = block_on(Snapshot::read(&memory, memory.start)).err();
     assert!(refusal.is_some_and(|error| error.to_string().contains("databases and tablespaces")));
 }
+
+/// Known issue: `CREATE DATABASE` commits, however many there are.
+#[test]
+#[should_panic(expected = "databases and tablespaces")]
+fn a_branch_starts_with_as_many_databases_as_it_could_create() {
+    let mut memory = Memory::new(DirectoryImage::initdb().unwrap());
+    let database = |id| key::parse(&format!("1663/{id}/map")).unwrap();
+    (100_000..170_000).for_each(|id| memory.put(database(id), Bytes::new()));
+    block_on(Snapshot::read(&memory, memory.start)).unwrap();
+}
