@@ -10,7 +10,7 @@ use crate::Store;
 use crate::state::{self, CommitTime, DISORDER_MAX, LastRecord, LatestCommit, Setback, Setbacks};
 use crate::status::{Area, commits_on};
 use crate::store::remainder;
-use crate::wal::{Boundary, layout};
+use crate::wal::Boundary;
 
 /// The last record that lies wholly before `at`.
 pub async fn last_record(store: &impl Store, at: Lsn) -> Result<Boundary> {
@@ -144,24 +144,6 @@ async fn first_where<F: Future<Output = Result<bool>>>(
 /// When the last commit at or before `at` was made.
 pub async fn last_commit_time(store: &impl Store, at: Lsn) -> Result<SystemTime> {
     Ok(state::read::<LatestCommit>(store, at).await?.time.to_system_time())
-}
-
-/// Whether `wal`, which continues the timeline from `start`, has the latest commit at or before `at`
-/// or comes after it. A commit is known by its time, which another writer's WAL would not repeat.
-pub async fn has_last_commit(store: &impl Store, at: Lsn, start: Lsn, wal: &[u8]) -> Result<bool> {
-    let latest = state::read::<LatestCommit>(store, at).await?;
-    if latest.last_end.is_some_and(|end| end <= start) {
-        return Ok(true);
-    }
-    let (mut records, end) = (Vec::new(), start + wal.len() as u64);
-    let mut position = layout::skip_header(start);
-    while position < end {
-        let next = end.min(layout::round_up(position + 1, layout::LOG_PAGE_BYTES));
-        records.extend_from_slice(&wal[position.since(start) as usize..next.since(start) as usize]);
-        position = layout::skip_header(next);
-    }
-    let time = latest.time.0.to_le_bytes();
-    Ok(records.windows(time.len()).any(|bytes| bytes == time))
 }
 
 /// A hostile log can name a time that has no such form.

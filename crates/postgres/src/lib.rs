@@ -21,6 +21,7 @@ mod state;
 mod status;
 mod stock;
 mod store;
+pub mod tail;
 pub mod wal;
 
 pub use binaries::{Account, Binaries, can_switch_user, preload_if_stuck_as_root};

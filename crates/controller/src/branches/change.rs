@@ -272,7 +272,7 @@ impl Branches {
                 let new = self.successor(transaction, &old, end).await?;
                 let eras = Eras::of(transaction, old.id).await?;
                 let now = Box::pin(self.history.clocks.not_before_now()).await?;
-                eras.inherit(transaction, &new, Some(Era::lost_after(end, now)));
+                eras.rescue(transaction, new.id, end, now);
                 put_branch(transaction, &Branch { timeline: new.id, change: None, ..branch });
             }
             change => {

@@ -27,7 +27,8 @@ pub struct Era {
     pub since: Option<Timestamp>,
     /// Not before it really ended, even if the controller's clock was behind.
     pub until: Timestamp,
-    /// How far the lineage has that timeline's WAL. Never beyond the lineage's own start.
+    /// How far the lineage has that timeline's WAL. Beyond the lineage's own start only if a rescue
+    /// has copied that WAL.
     pub shared_through: Option<Lsn>,
     pub keeper: Option<Keeper>,
 }
@@ -58,7 +59,7 @@ impl Era {
     }
 
     /// Ends with a rescue. Nobody knows what was committed after `end`.
-    pub fn lost_after(end: Lsn, until: Timestamp) -> Self {
+    fn lost_after(end: Lsn, until: Timestamp) -> Self {
         Self { since: None, until, shared_through: Some(end), keeper: None }
     }
 
@@ -110,6 +111,11 @@ impl Eras {
         if !inherited.eras.is_empty() {
             transaction.put(&inherited);
         }
+    }
+
+    /// The same after a rescue. `heir` has all commits through `end`, even if it starts earlier.
+    pub fn rescue(self, transaction: &Transaction, heir: TimelineId, end: Lsn, now: Timestamp) {
+        transaction.put(&self.passed_to(heir, end, Some(Era::lost_after(end, now))));
     }
 
     fn passed_to(

@@ -9,7 +9,8 @@ use silt_api::Stranded;
 use silt_base::{Error, Lsn, Member, NodeName, Result, Shard, TimelineId, planted};
 use silt_consensus::Status;
 use silt_log_client::{Census, archive};
-use silt_postgres::history::{has_last_commit, last_commit_time};
+use silt_postgres::history::last_commit_time;
+use silt_postgres::tail;
 
 use super::Rescuer;
 use crate::rows::{Branch, Pin, Timeline, WriteOff};
@@ -186,9 +187,8 @@ impl Rescuer {
         if status.commit == survey.end || planted::is_on("rescue-trusts-any-tail") {
             return Ok(true);
         }
-        let tail = self.history.log(timeline).fetch_tail(donor, status).await?.concat();
-        has_last_commit(&self.history.pages(timeline).await?, survey.end, status.commit, &tail)
-            .await
+        let wal = self.history.log(timeline).fetch_tail(donor, status).await?.concat();
+        tail::agrees(&self.history.pages(timeline).await?, survey.end, status.commit, &wal).await
     }
 }
 

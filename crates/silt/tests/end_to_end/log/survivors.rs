@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use silt_api::NodeState;
+use silt_api::{NodeState, Timestamp};
 use silt_base::{Lsn, Member, TimelineId};
 use silt_consensus::{Action, Fate, Outcome, Reply, Request};
 use silt_testkit::{Cluster, Credentials, eventually, until};
@@ -92,22 +92,39 @@ enum Tail {
     Overlapping,
     /// It has another commit in the place of `first`.
     Deposed,
+    /// Likewise, but `first` is only prepared.
+    DeposedByPrepare,
+    /// `first` is uploaded, and the history before that has expired.
+    Expired,
 }
 
 /// Leaves the survivor as a power cut does: with flushed WAL, and an older commit position.
-async fn rescue_with(tail: Tail) -> Vec<String> {
+async fn strand_with(tail: Tail) -> Cluster {
     let cluster = shop().await;
     let (insider, start) = (Insider::new(&cluster).await, cluster.lsn("shop/main").await);
     insider.until_committed_on(SURVIVOR, start).await;
     cluster.kill_node(SURVIVOR).await;
     cluster.silt("branch create shop/rival").await;
     let main = insider.0.lineage.timeline.id;
-    let first = write(&cluster, "main", "first").await;
+    let first = if tail == Tail::DeposedByPrepare {
+        let prepare = "begin; insert into notes values ('first'); prepare transaction 'first'";
+        cluster.connect("shop/main").await.execute(prepare).await;
+        cluster.silt("compute stop shop/main").await;
+        cluster.lsn("shop/main").await
+    } else {
+        write(&cluster, "main", "first").await
+    };
     let mut wal = insider.wal(main, start, first).await;
     if tail != Tail::Alone {
         cluster.silt("branch upload shop/main").await;
     }
-    if tail == Tail::Deposed {
+    if tail == Tail::Expired {
+        cluster.silt("tenant update shop --history 1s").await;
+        let api = cluster.api().await;
+        let horizon = async || api.cleanup("shop", "main").await.unwrap().horizon;
+        until("the history has expired", async || horizon().await > start).await;
+    }
+    if matches!(tail, Tail::Deposed | Tail::DeposedByPrepare) {
         let mut end = start;
         while end <= first {
             end = write(&cluster, "rival", "never acknowledged").await;
@@ -128,7 +145,15 @@ async fn rescue_with(tail: Tail) -> Vec<String> {
         cluster.silt("rescue").await.contains("only acceptor-3 has the WAL from")
     })
     .await;
+    cluster
+}
+
+async fn rescue_with(tail: Tail) -> Vec<String> {
+    let cluster = strand_with(tail).await;
     cluster.silt("rescue shop/main --accept-loss").await;
+    if tail == Tail::DeposedByPrepare {
+        cluster.connect("shop/main").await.execute("commit prepared 'first'").await;
+    }
     write(&cluster, "main", "new").await;
     cluster.silt("branch upload shop/main").await;
     restart_page_servers(&cluster).await;
@@ -146,6 +171,28 @@ async fn a_rescue_keeps_the_commits_that_the_survivor_does_not_know_to_be_commit
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rescue_prefers_a_saved_commit_to_the_tail_of_a_deposed_writer() {
     assert_eq!(rescue_with(Tail::Deposed).await, ["old", "first", "new"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rescue_prefers_a_saved_prepared_transaction_to_the_tail_of_a_deposed_writer() {
+    assert_eq!(rescue_with(Tail::DeposedByPrepare).await, ["old", "first", "new"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the survivor's tail is dropped")]
+async fn a_rescue_keeps_a_tail_that_begins_before_the_history_window() {
+    let notes = rescue_with(Tail::Expired).await;
+    assert_eq!(notes, ["old", "first", "last", "new"], "the survivor's tail is dropped");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rescue_that_keeps_a_tail_keeps_the_times_before_the_last_saved_commit() {
+    let cluster = strand_with(Tail::Overlapping).await;
+    let first = eventually("it is dated", async || stranded_main(&cluster).await.last_commit_at);
+    let just_before = Timestamp(first.await.0 - 1);
+    cluster.silt("rescue shop/main --accept-loss").await;
+    cluster.silt(&format!("branch create shop/past --at {just_before}")).await;
+    assert_eq!(notes(&cluster, "past").await, ["old"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

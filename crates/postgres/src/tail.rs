@@ -1,0 +1,171 @@
+//! Tells whether WAL of unknown origin is what a timeline has ingested, without the timeline's log.
+
+use silt_base::{Lsn, Result};
+
+use crate::history::last_record;
+use crate::state::{self, CommitTime, LatestCommit, Setbacks};
+use crate::store::scan_all;
+use crate::wal::frame::Framer;
+use crate::{Store, key};
+
+/// What a prepared transaction's stored state has after the bytes from its record.
+const CHECKSUM_BYTES: usize = 4;
+
+/// Whether `wal`, which continues the timeline from `start`, has every commit and every prepared
+/// transaction that the timeline has at `at`. If that cannot be told, it has not.
+///
+/// Only the latest time of a commit is stored. Another writer's WAL would not repeat it, so the two
+/// agree through the record that has it. Another writer's commits after that have earlier times, and
+/// so show as a setback of the clock.
+pub async fn agrees(store: &impl Store, at: Lsn, start: Lsn, wal: &[u8]) -> Result<bool> {
+    let latest = state::read::<LatestCommit>(store, at).await?;
+    let is_time_shared = state::read::<LatestCommit>(store, start).await?.time == latest.time;
+    let every_prepared = || key::prepared(0)..=key::prepared(u32::MAX);
+    let shared = scan_all(store, every_prepared(), start).await?;
+    let mut unseen = scan_all(store, every_prepared(), at).await?;
+    unseen.retain(|prepared| !shared.contains(prepared));
+
+    let (mut agreed, time) = (is_time_shared.then_some(start), latest.time.0.to_le_bytes());
+    let (mut framer, mut end, mut last) = (Framer::default(), start, None);
+    while let Ok(Some(frame)) = framer.frame(&wal[end.since(start) as usize..], end, None)
+        && frame.boundary.end <= at
+    {
+        (end, last) = (frame.boundary.end, Some(frame.boundary));
+        if agreed.is_none() && frame.record.windows(time.len()).any(|bytes| bytes == time) {
+            agreed = Some(end);
+        }
+        unseen.retain(|(_, state)| {
+            !frame.record.ends_with(&state[..state.len().saturating_sub(CHECKSUM_BYTES)])
+        });
+    }
+
+    let just_before = CommitTime(latest.time.0.saturating_sub(1));
+    let is_clock_behind = state::read::<Setbacks>(store, at).await?.around(just_before).is_some();
+    let has_commits = agreed
+        .is_some_and(|agreed| !is_clock_behind || latest.last_end.is_some_and(|it| it <= agreed));
+    Ok(has_commits && unseen.is_empty() && last == Some(last_record(store, at).await?))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use bytes::Bytes;
+    use futures::executor::block_on;
+    use silt_base::{Key, KeyRange};
+
+    use self::Entry::{Commit, Other, Prepare};
+    use super::*;
+    use crate::state::{Item, LastRecord, NextXid};
+    use crate::wal::record::{HEADER_BYTES, Header, Manager, checksum};
+    use crate::wal::{Boundary, layout};
+
+    const START: Lsn = Lsn(layout::SEGMENT_BYTES + 8000);
+    /// The time of the last commit before [`START`].
+    const SHARED: i64 = 0x0102_0304_0506_0700;
+    const HOUR: i64 = 3_600_000_000;
+
+    /// A record. Times count from [`SHARED`], and all but `Other` have one length.
+    #[derive(Clone, Copy)]
+    enum Entry {
+        Commit(i64),
+        Prepare(i64),
+        Other(usize),
+    }
+
+    /// The WAL of some entries, and what ingest stores of them.
+    #[derive(Default)]
+    struct Timeline {
+        wal: Vec<u8>,
+        values: BTreeMap<(Key, Lsn), Bytes>,
+    }
+
+    impl Timeline {
+        fn of(entries: &[Entry]) -> Self {
+            let (mut timeline, mut setbacks) = (Self::default(), Setbacks::default());
+            let (time, last_end) = (CommitTime(SHARED), Some(START));
+            let mut latest = LatestCommit { time, next_xid: NextXid(3), last_end };
+            timeline.put(&latest);
+            for entry in entries {
+                let body = match *entry {
+                    Commit(time) | Prepare(time) => (SHARED + time).to_le_bytes().repeat(8),
+                    Other(length) => vec![0; length],
+                };
+                timeline.append(&body);
+                if let Commit(time) = *entry {
+                    let time = CommitTime(SHARED + time);
+                    setbacks.note(latest.time, time, false);
+                    (latest.time, latest.last_end) = (latest.time.max(time), Some(timeline.end()));
+                } else if let Prepare(_) = entry {
+                    let state = [&body[..], &[0; CHECKSUM_BYTES]].concat();
+                    timeline.values.insert((key::prepared(7), timeline.end()), state.into());
+                }
+                timeline.put(&latest);
+                timeline.put(&setbacks);
+            }
+            timeline
+        }
+
+        fn append(&mut self, body: &[u8]) {
+            let (after, length) = (self.end(), (HEADER_BYTES + body.len()) as u32);
+            let (previous, manager) = (Lsn::ZERO, Manager::Transaction as u8);
+            let mut header = Header { length, xid: 0, previous, info: 0, manager, checksum: 0 };
+            header.checksum = checksum(&[&header.encode(), body].concat());
+            self.wal.extend(layout::lay_out(&[&header.encode(), body].concat(), after, 0));
+            let last_start = layout::skip_header(after);
+            self.put(&LastRecord::from(Boundary { last_start, end: self.end() }));
+        }
+
+        fn put<T: Item>(&mut self, item: &T) {
+            self.values.insert((T::KEY, self.end()), item.encode());
+        }
+
+        fn end(&self) -> Lsn {
+            START + self.wal.len() as u64
+        }
+    }
+
+    impl Store for Timeline {
+        async fn get(&self, key: Key, at: Lsn) -> Result<Option<Bytes>> {
+            Ok(self.values.range((key, START)..=(key, at)).last().map(|(_, value)| value.clone()))
+        }
+
+        async fn scan(&self, range: KeyRange, at: Lsn, _: usize) -> Result<Vec<(Key, Bytes)>> {
+            let found =
+                self.values.iter().filter(|((key, lsn), _)| range.contains(key) && *lsn <= at);
+            Ok(found.map(|((key, _), value)| (*key, value.clone())).collect())
+        }
+    }
+
+    /// Whether a tail that goes on after `tail` may take the place of `saved`.
+    fn fits(saved: &[Entry], tail: &[Entry]) -> bool {
+        let (saved, tail) = (Timeline::of(saved), Timeline::of(&[tail, &[Commit(HOUR)]].concat()));
+        block_on(agrees(&saved, saved.end(), START, &tail.wal)).unwrap()
+    }
+
+    #[test]
+    fn a_tail_fits_the_wal_that_it_continues() {
+        let saved = [Other(150), Commit(2), Commit(1), Prepare(3), Other(9000)];
+        assert!((1..=saved.len()).all(|count| fits(&saved[..count], &saved)));
+        let after_a_setback = [Commit(-HOUR), Commit(1), Other(8)];
+        assert!(fits(&after_a_setback, &after_a_setback));
+    }
+
+    #[test]
+    fn a_tail_fits_when_its_first_commit_was_overtaken_on_its_way_to_the_log() {
+        assert!(fits(&[Commit(-1)], &[Commit(-1)]));
+    }
+
+    #[test]
+    fn a_deposed_tail_does_not_replace_the_commit_of_a_writer_whose_clock_is_behind() {
+        assert!(!fits(&[Commit(1), Commit(-HOUR)], &[Commit(1), Commit(2)]));
+        assert!(!fits(&[Commit(-HOUR)], &[Commit(1)]));
+    }
+
+    #[test]
+    fn a_deposed_tail_does_not_replace_other_records() {
+        assert!(!fits(&[Commit(2)], &[Commit(1)]));
+        assert!(!fits(&[Prepare(2)], &[Prepare(1)]));
+        assert!(!fits(&[Commit(1), Other(8)], &[Commit(1), Other(16)]));
+    }
+}

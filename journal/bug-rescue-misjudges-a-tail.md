@@ -1,0 +1,16 @@
+# A rescue took a deposed writer's tail for the true one, and the reverse
+
+**Seen.** In an attack on [the fix that keeps a survivor's tail](bug-rescue-drops-the-tail.md). A transaction was prepared and
+uploaded, and after the rescue it did not exist. In unit tests, so went a saved commit from a host whose clock was behind; and a true
+tail was dropped because its first commit had reached the log out of order.
+
+**Cause.** The tail was only searched for the latest time of a saved commit. That need not be the last commit's, and says nothing
+of prepared transactions.
+
+**Fix.** `silt_postgres::tail::agrees` walks the tail's records. It wants that time unless the time is from before the tail, no
+later commit by a clock that is behind, the state of every transaction prepared since, and the same bounds for the last saved record.
+
+**Tests.** `a_rescue_prefers_a_saved_prepared_transaction_to_the_tail_of_a_deposed_writer`, and three in `tail.rs`. All four failed before.
+
+**Cost.** A few more reads in a rescue. A true tail is [dropped while the clock is behind](bug-rescue-cannot-join-a-tail.md).
+This is evidence and no proof: a `ROLLBACK PREPARED` is known only by the bounds of the last record.
