@@ -112,6 +112,13 @@ fn old_disks_that_nobody_notices_lose_nothing() {
     check_every_seed(whole_old_disks);
 }
 
+/// The first seed that fails. See the README's known issues.
+#[test]
+#[should_panic(expected = "a deposed writer had its term confirmed")]
+fn an_old_disk_confirms_no_deposed_writer() {
+    whole_old_disks(224_209);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..50 {
