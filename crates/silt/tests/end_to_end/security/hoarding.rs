@@ -2,6 +2,11 @@
 
 use silt_testkit::{Cluster, Session, until};
 
+/// Takes more than a host with `memory-seems-small` can spare, until the session ends.
+const HOLD_MEMORY: &str = "
+    select count(set_config('held.piece_' || n, repeat('x', 10 << 20), false))
+    from generate_series(1, 50) n";
+
 async fn fork(cluster: &Cluster, branch: &str) -> Session {
     cluster.silt(&format!("branch create {branch}")).await;
     cluster.connect(branch).await
@@ -58,12 +63,21 @@ async fn the_fork_that_has_the_memory_gives_way_and_newer_small_ones_stay() {
     cluster.silt("tenant create shop").await;
     let large = fork(&cluster, "greedy/large").await;
     let small = [fork(&cluster, "greedy/newer").await, fork(&cluster, "greedy/newest").await];
-    let hold = "select count(set_config('held.piece_' || n, repeat('x', 10 << 20), false))
-        from generate_series(1, 50) n";
-    large.execute(hold).await;
+    large.execute(HOLD_MEMORY).await;
     cluster.connect("shop/main").await.execute("select").await;
     assert!(large.try_rows("select").await.is_err());
     for session in small {
         session.execute("select").await;
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the compute host is short of memory")]
+async fn a_main_that_has_the_memory_keeps_no_other_tenant_from_starting() {
+    let builder = Cluster::builder().setting("SILT_PLANTED_BUG", "memory-seems-small");
+    let cluster = builder.start().await;
+    let greedy = cluster.create_tenant("greedy").await;
+    cluster.silt("tenant create shop").await;
+    greedy.execute(HOLD_MEMORY).await;
+    cluster.connect("shop/main").await.execute("select").await;
 }
