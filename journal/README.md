@@ -120,7 +120,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A slow clock on a compute host shortened history](bug-slow-host-shortens-history.md)
 - [A branch's first acceptors were empty mount points](bug-first-write-on-stand-ins.md)
 - [Empty mount points stayed accepted after a hasty rescue](bug-stand-in-stays-accepted.md)
-- [A deposed writer was confirmed beside an old disk](bug-old-disk-confirms-a-deposed-writer.md) (open)
+- [A deposed writer was confirmed beside an old disk](bug-old-disk-confirms-a-deposed-writer.md)
 - [An old disk and a laggard passed for a deletion](bug-old-disk-passes-for-a-deletion.md)
 - [An old catalog opened a purged fork empty](bug-former-member-outlives-a-deletion.md)
 - [A rescue left the old writer committing](bug-rescue-fences-nobody.md)

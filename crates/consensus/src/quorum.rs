@@ -42,10 +42,20 @@ pub fn trust(statuses: &Statuses, member: &Member) -> Trust {
     let Some(Status { standing, .. }) = statuses.get(member) else { return Trust::Suspect };
     let mut known = statuses.values().flat_map(|other| &other.standing.epochs);
     let is_outdated = known.any(|(peer, epoch)| peer == member && *epoch > standing.epoch);
-    match is_outdated && !planted::is_on("answer-outlives-its-disk") {
-        true => Trust::Suspect,
-        false => standing.trust,
-    }
+    let is_void = is_outdated && !planted::is_on("answer-outlives-its-disk")
+        || standing.trust == Trust::Behind && predates_a_peer(statuses, member);
+    if is_void { Trust::Suspect } else { standing.trust }
+}
+
+/// Whether `member` answered before the start of a peer that is behind. Both disks may then be old,
+/// one after the other, although they never were a majority at one time.
+fn predates_a_peer(statuses: &Statuses, member: &Member) -> bool {
+    let Status { membership, standing, .. } = &statuses[member];
+    let knows = |peer, epoch| standing.epochs.iter().any(|it| it.0 == peer && it.1 >= epoch);
+    statuses.iter().any(|(&peer, Status { standing: theirs, .. })| {
+        let is_fellow = peer != *member && membership.includes(peer);
+        is_fellow && theirs.trust == Trust::Behind && !knows(peer, theirs.epoch)
+    })
 }
 
 /// The greatest value that a quorum reaches. A member without a value reaches none.

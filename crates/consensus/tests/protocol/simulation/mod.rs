@@ -112,9 +112,8 @@ fn old_disks_that_nobody_notices_lose_nothing() {
     check_every_seed(whole_old_disks);
 }
 
-/// The first seed that fails. See the README's known issues.
+/// Two disks go back, the second after the first has caught up.
 #[test]
-#[should_panic(expected = "a deposed writer had its term confirmed")]
 fn an_old_disk_confirms_no_deposed_writer() {
     whole_old_disks(224_209);
 }
