@@ -13,4 +13,4 @@ asks for a listing, and gave that up although Postgres was holding off interrupt
 **Tests.** `a_cancel_fails_no_commit_that_has_taken_effect`, the same for a prepared transaction, and
 `a_prepared_transaction_that_commits_without_page_servers_leaves_no_lock`.
 
-**Cost.** Such a commit waits for page servers, for up to `--read-timeout`.
+**Cost.** Such a commit waits for page servers, for up to `--read-timeout`, and as long again for each listing that is queued before it.
