@@ -121,6 +121,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A branch's first acceptors were empty mount points](bug-first-write-on-stand-ins.md)
 - [Empty mount points stayed accepted after a hasty rescue](bug-stand-in-stays-accepted.md)
 - [A deposed writer was confirmed beside an old disk](bug-old-disk-confirms-a-deposed-writer.md)
+- [Two blank old disks made a head miss every commit](bug-blank-old-disks-shorten-a-head.md) (open)
 - [An old disk and a laggard passed for a deletion](bug-old-disk-passes-for-a-deletion.md)
 - [An old catalog opened a purged fork empty](bug-former-member-outlives-a-deletion.md)
 - [A rescue left the old writer committing](bug-rescue-fences-nobody.md)
@@ -223,6 +224,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Abandoned reads had no limit](bug-abandoned-reads-had-no-limit.md)
 - [A cancel failed a commit that had taken effect](bug-cancel-after-a-commit.md)
 - [Votes used up a full acceptor's last room](bug-votes-fill-a-full-disk.md)
+- [A full acceptor stays suspect after its machine restarts](bug-full-acceptor-stays-suspect.md) (open)
 - [An acceptor that was away for a day revived deleted logs](bug-laggard-revives-deleted-logs.md)
 - [A removed acceptor was awaited for ever](bug-removed-peer-is-awaited.md)
 - [Acceptors full of different tails could not repair each other](bug-full-of-different-tails.md)

@@ -1,7 +1,7 @@
 //! What the store costs in disk, memory and I/O.
 
 use silt_base::ErrorKind;
-use silt_consensus::{Fate, Room};
+use silt_consensus::{Epoch, Fate, Room};
 
 use super::*;
 
@@ -186,4 +186,23 @@ fn votes_for_new_timelines_leave_a_full_disk_room_for_a_checkpoint() {
     bench.disk.set_full(false);
     bench.wait(Duration::ZERO).unwrap();
     bench.elect(ids.next().unwrap(), START).unwrap();
+}
+
+/// A peer counts as heard only once these tasks are done. See the README's known issues.
+#[test]
+#[should_panic(expected = "it stays suspect: the acceptor's disk is full")]
+fn a_full_disk_can_hear_of_a_deletion_that_it_missed() {
+    let (mut bench, mut peer) = (full_of_votes(), Bench::new());
+    peer.elect(log_id(1), START).unwrap();
+    peer.ask(log_id(1), Action::Delete).unwrap();
+    assert!(bench.store.note_own_epoch(Epoch(1)).unwrap(), "it is suspect");
+
+    // The benches share a name, and a first membership is testified only to its members.
+    let witness = peer.store.member();
+    let (id, testimony) = peer.store.testify(witness, log_id(0)).unwrap().testimonies.remove(0);
+    if let Some(task) = bench.store.weigh(witness, id, &testimony).unwrap()
+        && let Err(error) = bench.perform(id, task)
+    {
+        panic!("it stays suspect: {error}");
+    }
 }

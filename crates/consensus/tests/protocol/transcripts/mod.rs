@@ -18,6 +18,8 @@
 //! | `wait TIME` | lets time pass, and prints what clients conclude |
 //! | `show` | prints each acceptor's state |
 
+mod two_old_disks;
+
 use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::path::Path;

@@ -1,0 +1,67 @@
+//! One head waits while two disks go back, the second after the first has caught up.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use silt_consensus::Goal;
+
+use crate::START;
+use crate::world::World;
+use crate::world::server::Disk;
+
+/// Enough for a few round trips.
+const MOMENT: Duration = Duration::from_millis(20);
+const LONG: Duration = Duration::from_secs(5);
+
+fn disks(world: &World) -> Vec<Disk> {
+    world.servers.iter().map(|server| server.disk.clone()).collect()
+}
+
+fn put_back(world: &mut World, index: usize, copies: &[Disk]) {
+    world.servers[index].crash(0);
+    world.servers[index].disk = copies[index].clone();
+    world.reboot(index);
+    world.run_for(MOMENT);
+}
+
+/// The oracle judges the head.
+fn ask_for_a_head_across_two_old_disks(are_copies_blank: bool) {
+    let ([a, b, c], [writer, reader, healer]) = ([0, 1, 2], [0, 1, 2]);
+    let mut world = World::new(0, 3, 3);
+    world.has_witnesses = false;
+    let blank = disks(&world);
+    world.lost_requests.insert((writer, c));
+    let id = world.begin(Goal::Lead, writer, world.membership());
+    world.run_for(MOMENT);
+    let copies = if are_copies_blank { blank } else { disks(&world) };
+    world.append(id, Bytes::from("commit;"));
+    world.run_for(MOMENT);
+    world.actors[id].kill();
+    assert!(world.oracle.committed() > START);
+
+    put_back(&mut world, a, &copies);
+    world.lost_requests.insert((reader, b));
+    let head = world.begin(Goal::Head, reader, world.membership());
+    world.run_for(MOMENT);
+    world.lost_requests.extend([(reader, a), (reader, c)]);
+    world.begin(Goal::CatchUp, healer, world.membership());
+    assert!(world.run_until(LONG, |world| world.has_recovered(a)));
+
+    put_back(&mut world, b, &copies);
+    world.lost_requests.remove(&(reader, b));
+    world.run_for(LONG);
+    world.lost_requests.clear();
+    assert!(world.run_until(LONG, |world| matches!(world.actors[head].result, Some(Ok(_)))));
+}
+
+#[test]
+fn a_head_counts_no_two_copies_from_before_a_commit() {
+    ask_for_a_head_across_two_old_disks(false);
+}
+
+/// See the README's known issues.
+#[test]
+#[should_panic(expected = "Head missed a commit that came before it")]
+fn a_head_counts_no_two_copies_from_before_the_first_write() {
+    ask_for_a_head_across_two_old_disks(true);
+}
