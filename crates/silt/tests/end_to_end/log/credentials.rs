@@ -5,7 +5,7 @@ use silt_testkit::{Cluster, until};
 #[tokio::test]
 async fn an_old_compute_commits_with_an_acceptor_that_never_knew_it_and_no_controller() {
     let builder = Cluster::builder().embedded().setting("SILT_PLANTED_BUG", "hours-pass-at-once");
-    let cluster = builder.setting("SILT_QUORUM_PATIENCE", "60s").start().await;
+    let cluster = builder.start().await;
     cluster.kill_node("acceptor-3").await;
     let session = cluster.create_tenant("shop").await;
     session.execute("create table before ()").await;
