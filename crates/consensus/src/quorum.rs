@@ -53,7 +53,9 @@ fn predates_a_peer(statuses: &Statuses, member: &Member) -> bool {
     let Status { membership, standing, .. } = &statuses[member];
     let knows = |peer, epoch| standing.epochs.iter().any(|it| it.0 == peer && it.1 >= epoch);
     statuses.iter().any(|(&peer, Status { standing: theirs, .. })| {
-        let is_fellow = peer != *member && membership.includes(peer);
+        // A blank member cannot say who its fellows are, so all who were asked count.
+        let is_fellow =
+            peer != *member && (membership.members.is_empty() || membership.includes(peer));
         is_fellow && theirs.trust == Trust::Behind && !knows(peer, theirs.epoch)
     })
 }

@@ -119,8 +119,11 @@ impl<K: Ord + Copy> Recovery<K> {
         self.epochs.get(&peer).copied().unwrap_or_default()
     }
 
-    /// For [`Standing::epochs`].
+    /// For [`Standing::epochs`]. A blank member, whose `membership` is empty, gives all that it knows.
     pub fn epochs_in(&self, membership: &Membership) -> Vec<(Member, Epoch)> {
+        if membership.members.is_empty() {
+            return self.epochs.clone().into_iter().collect();
+        }
         membership.everyone().filter_map(|peer| Some((peer, *self.epochs.get(&peer)?))).collect()
     }
 

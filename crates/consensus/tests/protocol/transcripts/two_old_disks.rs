@@ -59,9 +59,7 @@ fn a_head_counts_no_two_copies_from_before_a_commit() {
     ask_for_a_head_across_two_old_disks(false);
 }
 
-/// See the README's known issues.
 #[test]
-#[should_panic(expected = "Head missed a commit that came before it")]
 fn a_head_counts_no_two_copies_from_before_the_first_write() {
     ask_for_a_head_across_two_old_disks(true);
 }
