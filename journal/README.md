@@ -229,6 +229,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A removed acceptor was awaited for ever](bug-removed-peer-is-awaited.md)
 - [Acceptors full of different tails could not repair each other](bug-full-of-different-tails.md)
 - [An acceptor whose journal thread was stuck counted as healthy](bug-stuck-journal-is-healthy.md)
+- [A reboot beside a lost disk stops commits until an operator vouches](bug-reboot-beside-a-lost-disk.md)
 
 ### Faults of the checks
 

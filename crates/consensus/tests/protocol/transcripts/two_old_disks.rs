@@ -63,3 +63,26 @@ fn a_head_counts_no_two_copies_from_before_a_commit() {
 fn a_head_counts_no_two_copies_from_before_the_first_write() {
     ask_for_a_head_across_two_old_disks(true);
 }
+
+/// See the README's known issues.
+#[test]
+#[should_panic(expected = "two intact disks give no head")]
+fn a_reboot_beside_a_lost_disk_needs_no_operator() {
+    let [rebooted, lost] = [0, 1];
+    let mut world = World::new(0, 3, 3);
+    let id = world.begin(Goal::Lead, 0, world.membership());
+    world.run_for(MOMENT);
+    world.append(id, Bytes::from("commit;"));
+    world.run_for(MOMENT);
+    world.actors[id].kill();
+    let has_head = |world: &mut World| {
+        let head = world.begin(Goal::Head, 1, world.membership());
+        world.run_until(LONG, |world| matches!(world.actors[head].result, Some(Ok(_))))
+    };
+
+    world.wipe(lost);
+    assert!(has_head(&mut world));
+    world.servers[rebooted].crash(0);
+    world.reboot(rebooted);
+    assert!(has_head(&mut world), "two intact disks give no head");
+}
