@@ -50,13 +50,11 @@ pub fn trust(statuses: &Statuses, member: &Member) -> Trust {
 /// Whether `member` answered before the start of a peer that is behind. Both disks may then be old,
 /// one after the other, although they never were a majority at one time.
 fn predates_a_peer(statuses: &Statuses, member: &Member) -> bool {
-    let Status { membership, standing, .. } = &statuses[member];
+    let standing = &statuses[member].standing;
     let knows = |peer, epoch| standing.epochs.iter().any(|it| it.0 == peer && it.1 >= epoch);
     statuses.iter().any(|(&peer, Status { standing: theirs, .. })| {
-        // A blank member cannot say who its fellows are, so all who were asked count.
-        let is_fellow =
-            peer != *member && (membership.members.is_empty() || membership.includes(peer));
-        is_fellow && theirs.trust == Trust::Behind && !knows(peer, theirs.epoch)
+        // An old disk may have an old membership or none, so all who were asked count.
+        peer != *member && theirs.trust == Trust::Behind && !knows(peer, theirs.epoch)
     })
 }
 

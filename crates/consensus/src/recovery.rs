@@ -119,9 +119,11 @@ impl<K: Ord + Copy> Recovery<K> {
         self.epochs.get(&peer).copied().unwrap_or_default()
     }
 
-    /// For [`Standing::epochs`]. A blank member, whose `membership` is empty, gives all that it knows.
-    pub fn epochs_in(&self, membership: &Membership) -> Vec<(Member, Epoch)> {
-        if membership.members.is_empty() {
+    /// For [`Standing::epochs`]. A member that is blank or behind may not know its fellows, so it
+    /// gives all that it knows.
+    pub fn epochs_in(&self, status: &Status) -> Vec<(Member, Epoch)> {
+        let membership = &status.membership;
+        if membership.members.is_empty() || status.standing.trust == Trust::Behind {
             return self.epochs.clone().into_iter().collect();
         }
         membership.everyone().filter_map(|peer| Some((peer, *self.epochs.get(&peer)?))).collect()

@@ -210,7 +210,7 @@ impl Store {
     /// Completes a reply that is about to leave.
     fn stamped(&self, mut reply: Reply, mark: Mark) -> Reply {
         let status = &mut reply.status;
-        status.standing.epochs = self.tables.lock().recovery.epochs_in(&status.membership);
+        status.standing.epochs = self.tables.lock().recovery.epochs_in(status);
         Reply { sequence: mark.sequence, proof: mark.proof, ..reply }
     }
 

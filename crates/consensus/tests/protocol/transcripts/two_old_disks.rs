@@ -5,9 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use silt_consensus::Goal;
 
-use crate::START;
 use crate::world::World;
 use crate::world::server::Disk;
+use crate::{START, member};
 
 /// Enough for a few round trips.
 const MOMENT: Duration = Duration::from_millis(20);
@@ -62,6 +62,53 @@ fn a_head_counts_no_two_copies_from_before_a_commit() {
 #[test]
 fn a_head_counts_no_two_copies_from_before_the_first_write() {
     ask_for_a_head_across_two_old_disks(true);
+}
+
+/// The first disk goes back to before the second's owner became a member.
+fn ask_for_a_head_across_a_move(is_second_copy_blank: bool) {
+    let ([a, b, c, d], [writer, reader, healer]) = ([0, 1, 2, 3], [0, 1, 2]);
+    let mut world = World::new(0, 4, 3);
+    world.has_witnesses = false;
+    let blank = disks(&world);
+    let id = world.begin(Goal::Lead, writer, world.membership());
+    world.run_for(MOMENT);
+    world.append(id, Bytes::from("first;"));
+    world.run_for(20 * MOMENT);
+    world.actors[id].kill();
+    let before_the_move = disks(&world);
+
+    let [old, new] = [[a, b, c], [a, b, d]].map(|indices| indices.map(member).to_vec());
+    world.store(old, Some(new.clone()));
+    let id = world.begin(Goal::HandOver, healer, world.membership());
+    assert!(world.run_until(LONG, |world| matches!(world.actors[id].result, Some(Ok(_)))));
+    world.store(new, None);
+    let id = world.begin(Goal::Lead, writer, world.membership());
+    world.run_for(10 * MOMENT);
+    let (after_the_move, committed) = (disks(&world), world.oracle.committed());
+    world.lost_requests.insert((writer, b));
+    world.append(id, Bytes::from("commit;"));
+    world.run_for(MOMENT);
+    world.actors[id].kill();
+    assert!(world.oracle.committed() > committed);
+
+    put_back(&mut world, a, &before_the_move);
+    world.lost_requests.insert((reader, d));
+    let head = world.begin(Goal::Head, reader, world.membership());
+    world.run_for(MOMENT);
+    world.lost_requests.extend([(reader, a), (reader, b)]);
+    world.begin(Goal::CatchUp, healer, world.membership());
+    assert!(world.run_until(LONG, |world| world.has_recovered(a)));
+
+    put_back(&mut world, d, if is_second_copy_blank { &blank } else { &after_the_move });
+    world.lost_requests.remove(&(reader, d));
+    world.run_for(LONG);
+    world.lost_requests.clear();
+    assert!(world.run_until(LONG, |world| matches!(world.actors[head].result, Some(Ok(_)))));
+}
+
+#[test]
+fn a_head_counts_no_copy_from_before_a_move_beside_a_newcomers_copy() {
+    [false, true].into_iter().for_each(ask_for_a_head_across_a_move);
 }
 
 /// See the README's known issues.

@@ -220,7 +220,7 @@ impl Server {
         let mut ready = std::mem::take(&mut self.ready);
         for (_, reply) in &mut ready {
             reply.sequence = self.disk.sequence;
-            reply.status.standing.epochs = self.recovery.epochs_in(&reply.status.membership);
+            reply.status.standing.epochs = self.recovery.epochs_in(&reply.status);
         }
         ready
     }
