@@ -240,6 +240,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [The fuzzer took two internal errors for agreement](bug-fuzzer-agreed-on-failures.md)
 - [Tests that passed without running, or could not fail](bug-tests-that-could-not-fail.md)
 - [Four tests failed now and then by faults of their own](bug-tests-that-raced.md)
+- [The model on cramped disks waited for uploads that nobody made](bug-cramped-model-lacked-housekeeping.md)
 
 ## The patches
 

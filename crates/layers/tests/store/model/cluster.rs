@@ -13,6 +13,8 @@ use crate::support::{IMAGE, Node, World, name};
 
 /// Faults are random, so an operation that keeps failing this often is stuck.
 const ATTEMPTS_MAX: usize = 200;
+/// On cramped disks, a server relieves its backlogs each time that this many have failed.
+const ATTEMPTS_PER_RELIEF: usize = 20;
 
 pub struct Cluster {
     pub world: World,
@@ -145,13 +147,32 @@ impl Cluster {
         Ok(())
     }
 
+    /// Uploads what has been spilled, as a page server's housekeeping does once its disk is half
+    /// full. Nothing else frees the room that one timeline holds and another waits for.
+    async fn relieve(&self, server: usize) {
+        let Server { node, open } = &self.servers[server];
+        for timeline in open.values().filter(|it| it.backlog().spilled_bytes > 0) {
+            let upload = async {
+                let owner = match timeline.owner() {
+                    Some(owner) => owner,
+                    None => node.try_own(timeline).await?,
+                };
+                owner.upload().await
+            };
+            super::tolerate(upload.await);
+        }
+    }
+
     /// Reads some keys and a range. At a kept position that must succeed in the end; at any other
     /// it may be refused, but never be wrong.
     pub async fn check(&mut self, server: usize, branch: usize, at: Lsn, keys: &[Key]) {
         let bounds = [(); 2].map(|()| *self.truth.keys.choose(&mut self.random).unwrap());
         let range = bounds[0].min(bounds[1])..=bounds[0].max(bounds[1]);
         let limit = self.random.random_range(1..40);
-        for _ in 0..ATTEMPTS_MAX {
+        for attempt in 1..=ATTEMPTS_MAX {
+            if self.is_cramped && attempt.is_multiple_of(ATTEMPTS_PER_RELIEF) {
+                self.relieve(server).await;
+            }
             let Err(error) = self.try_check(server, branch, at, keys, &range, limit).await else {
                 return;
             };
