@@ -6,8 +6,9 @@ a branch stayed unreadable, because its owner could not flush.
 **Cause.** Other timelines' spilled layers had used up the disk's share. A page server's housekeeping uploads those once the share
 is half full. The model only repeated its read.
 
-**Fix.** On cramped disks the model uploads them too, after each twenty refusals. Its seeds, checks and limit on attempts are unchanged.
+**Fix.** On cramped disks the model uploads them too, after each twenty refusals, and only while an owner on that server is
+behind. A first version always did, which could have hidden a reader that is stuck. Seeds, checks and the limit on attempts are unchanged.
 
-**Test.** Seed 26 then passed 3,721 times. It met the stall once, and the first such upload ended it.
+**Test.** The same one. Seed 26 then passed 1,999 times. It met the stall once, and the first such upload ended it.
 
-**Cost.** None.
+**Cost.** The model's relief always wins the claim, and does not wait for the share to be half full, so there it is kinder than a real server.

@@ -147,10 +147,14 @@ impl Cluster {
         Ok(())
     }
 
-    /// Uploads what has been spilled, as a page server's housekeeping does once its disk is half
-    /// full. Nothing else frees the room that one timeline holds and another waits for.
+    /// An owner cannot overflow, so it waits for the room that other timelines hold. A page server's
+    /// housekeeping then has those uploaded. A reader that is stuck by itself gets no such help.
     async fn relieve(&self, server: usize) {
         let Server { node, open } = &self.servers[server];
+        let waits = |it: &Timeline| it.owner().is_some() && it.backlog().is_behind;
+        if !open.values().any(waits) {
+            return;
+        }
         for timeline in open.values().filter(|it| it.backlog().spilled_bytes > 0) {
             let upload = async {
                 let owner = match timeline.owner() {
