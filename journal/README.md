@@ -256,7 +256,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A gateway waited for ever for a silent backend](bug-greeting-without-a-timeout.md)
 - [A killed `silt run` left its fork](bug-killed-run-left-its-fork.md)
 - [An interrupted `silt up` left nodes running](bug-interrupted-up-left-nodes.md)
-- [node-postgres cannot read a URL with two gateways](bug-two-gateways-and-one-host-drivers.md) (open)
+- [Some drivers cannot read a URL with two gateways](bug-two-gateways-and-one-host-drivers.md) (in part open)
 - [A page server's cache filled its own disk for good](bug-disk-cache-filled-the-disk.md)
 - [Writes stopped while no controller answered](bug-merges-waited-for-the-catalog.md)
 - [A spill disk that is smaller than one flush stops ingest](bug-spill-disk-below-one-flush.md)

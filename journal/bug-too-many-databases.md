@@ -21,6 +21,7 @@ WAL takes a host's memory. So the bound is the host's `--loaded-databases-max`, 
 At 250,000 that branch started in 14 s on a busy machine, and the host's memory peaked at 400 MiB. Controllers have the same setting for exports.
 Tests: `a_higher_bound_loads_and_exports_more_databases`, `a_source_with_more_databases_than_a_start_loads_is_refused`,
 `a_source_with_more_prepared_state_than_a_branch_may_have_is_refused`. None starts a Postgres with so many: that import takes five minutes.
+By hand, `silt tenant export` refused a branch to which an earlier build had imported 132,000 more directories. With the bound at 140,000 it wrote them all in 27 s, and stock Postgres read a table there.
 
 **Still open** is that such a branch needs an operator. `a_branch_starts_with_any_number_of_databases_from_an_earlier_release` is expected to fail.
 

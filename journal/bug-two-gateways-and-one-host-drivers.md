@@ -1,15 +1,33 @@
-# Open: node-postgres cannot read a URL with two gateways
+# Some drivers cannot read a URL with two gateways
 
-**Seen.** With several gateways and no `--gateway-address`, node-postgres fails with "Invalid URL". SQLAlchemy and asyncpg fail too.
+**Open** for node-postgres, and for SQLAlchemy in two cases.
 
-**Cause.** The URL lists two hosts, as libpq takes them, so that it outlives either. Other parsers allow one.
+**Seen.** With several gateways and no `--gateway-address`, node-postgres fails with "Invalid URL". SQLAlchemy and asyncpg failed too.
 
-**Not fixed.** One host would break that promise. We read the parsers again for a form that suits both. `?host=&hostaddr=A,B` suits
-libpq and node-postgres, but rules out `sslmode=verify-full` and drivers that add `host` to their list. A second `@` hides the
-list from node-postgres, but has libpq try an abstract Unix socket with the password.
+**Cause.** The URL lists two hosts, as libpq takes them, so that it outlives either. Each driver had a reason of its own.
 
-We also tried `@A/app?application_name=#&host=A,B&port=1,2`, which URL libraries read only up to the `#`. node-postgres, asyncpg,
-SQLAlchemy, psycopg and psql all connect with it. But a setting that a user appends is then lost on some: with
-`&sslmode=verify-full`, node-postgres and asyncpg logged in without TLS. A clear error is better than that.
+| Driver | Reason | Now |
+|---|---|---|
+| asyncpg 0.32 | It reads the list, but sends `connect_timeout` to the server as a setting | Gateways drop that |
+| SQLAlchemy 2.1, with psycopg 2 or 3 | It takes all after the first colon for the port | Gateways on the default port are listed as `A,B:5432`. Open for other ports, and for IPv6 literals |
+| SQLAlchemy with asyncpg | It also passes on the URL's settings as arguments, which asyncpg refuses, like `sslmode` | Open |
+| node-postgres 8.23 | It has one host and one port | Open |
 
-**Test.** `the_url_of_a_cluster_with_two_gateways_suits_a_driver_for_one_host`, which is expected to fail.
+**Why no URL suits node-postgres.** It passes one host and one port to one `connect`. So a URL that it can use outlives a gateway only if that host is
+a balancer or a name with several addresses. Only an operator can make those, and `--gateway-address` takes either.
+
+**Failed attempts** to have it use the first gateway while libpq has both:
+
+- `?host=&hostaddr=A,B` rules out `sslmode=verify-full` and drivers that add `host` to their list. With `@A` and no `host=`, libpq refuses it.
+- A second `@` hides the list from node-postgres, but has libpq try an abstract Unix socket with the password.
+- `@A/app?application_name=#&host=A,B&port=1,2` is read by URL libraries only up to the `#`. All connect, but a setting that a user appends is lost
+  on some: with `&sslmode=verify-full`, node-postgres and asyncpg logged in without TLS. A clear error is better than that.
+- A `?` before the `@`, with the login among the settings, leaves node-postgres without the database's name.
+
+`?host=A,B&port=1,2` suits SQLAlchemy on any port. But node-postgres looks up the name `A,B`, and by its source so does rust-postgres, which reads today's URL.
+
+**Tests.** `a_driver_may_send_the_urls_connect_timeout_to_the_server` and `gateways_on_the_default_port_are_listed_with_one_port`. The drivers themselves were run by hand,
+with each gateway dead in turn. `the_url_of_a_cluster_with_two_gateways_suits_a_driver_for_one_host` is expected to fail.
+
+**Cost.** libpq takes 5432 for the first gateway whatever `PGPORT` says, but asyncpg and some others take that variable, and then have only the second gateway.
+asyncpg has no timeout for each host, so it gets past a dead gateway but not a frozen one.

@@ -8,8 +8,14 @@ took 500 MiB too, and gave way when the first one's client came back.
 **Cause.** A start is expected to take 32 MiB, whatever its branch held before, so [it displaces](bug-main-keeps-others-from-starting.md)
 whoever has the memory. The host has room for only one of the two.
 
-**Fix.** None was built. A host could expect a displaced `main` to take as much again, and refuse its start. But then a tenant
-that has had another displaced once keeps it out by holding the memory, which is the bug that displacement mended, and worse than this one.
-Starting both leaves the choice to the kernel's memory killer.
+**Why it stays.** When the first one's client comes back, the second has nearly all the memory, and Postgres gives none back unless a session ends.
+A host cannot tell whether it is needed, or held to keep the first out. It has three choices:
 
-**Test.** `two_mains_that_each_fill_the_only_host_do_not_displace_each_other_in_turn`, which is expected to fail.
+- *End the second's sessions*, as it does.
+- *Refuse the start.* This was built: the host expected a displaced `main` to take as much again. The turns stopped, but a tenant that had had
+  another displaced once then kept it out by holding the memory. That is the bug that displacement mended, and worse than this one, so it was undone.
+  A refusal that expires only makes the turns longer.
+- *Start it in the reserve.* When it has grown again, the kernel's memory killer ends one of them, so they still take turns.
+
+**Tests.** `two_mains_that_each_fill_the_only_host_do_not_displace_each_other_in_turn` is expected to fail.
+`a_displaced_main_is_not_kept_out_by_the_tenant_that_took_its_memory` takes the same steps, and failed with the refusal.

@@ -104,6 +104,9 @@ async fn authenticate(
 ) -> Result<Credential> {
     let login: Login = startup.get("user")?.parse()?;
     startup.set("user", &login.role);
+    // A URL with two gateways has this setting of libpq's. asyncpg sends it on, as it does any that
+    // it does not know, and Postgres would refuse it.
+    startup.remove("connect_timeout");
     if login.role == Login::ADMIN_ROLE {
         let own = startup.get("options")?;
         startup.set("options", &format!("{ADMIN_OPTIONS} {own}"));

@@ -77,8 +77,12 @@ impl Startup {
 
     /// Replaces every value of `name`, so that a repeated `user` cannot slip past the gateway.
     pub fn set(&mut self, name: &str, value: &str) {
-        self.parameters.retain(|(key, _)| key != name);
+        self.remove(name);
         self.parameters.push((name.to_owned(), value.into()));
+    }
+
+    pub fn remove(&mut self, name: &str) {
+        self.parameters.retain(|(key, _)| key != name);
     }
 
     /// Falls back to plain version 3.0. Returns what to tell a client that asked for more.

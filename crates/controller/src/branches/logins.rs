@@ -14,6 +14,8 @@ const PASSWORD_BYTES: usize = 16;
 /// Without it, libpq waits for minutes for a gateway that has lost power, and for ever for one that
 /// is frozen. It bounds the wait for a wake too, but the next gateway joins that wake.
 const FAILOVER_SETTING: &str = "connect_timeout=5";
+/// What libpq takes for a host that has no port in its list, whatever `PGPORT` says.
+const DEFAULT_PORT: &str = ":5432";
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'_').remove(b'-');
 
 pub struct Logins {
@@ -78,10 +80,35 @@ impl Logins {
         let chosen = || {
             let roster = self.nodes.roster();
             let home = || hosts::home(&roster, branch.tenant).filter(|_| branch.parent.is_some());
-            hosts::gateways(&roster, id, host.or_else(home)).join(",")
+            host_list(&hosts::gateways(&roster, id, host.or_else(home)))
         };
         let list = Some(self.gateway_address.clone().unwrap_or_else(chosen));
         let list = list.filter(|list| !list.is_empty());
         list.ok_or_else(|| Error::unavailable("no gateway has joined the cluster yet"))
+    }
+}
+
+/// Names the default port only once, at the end. SQLAlchemy takes all after the first colon for one
+/// port, and gives libpq all before it as the hosts.
+fn host_list(addresses: &[String]) -> String {
+    let hosts = addresses.iter().map(|address| address.strip_suffix(DEFAULT_PORT));
+    match hosts.collect::<Option<Vec<_>>>() {
+        Some(hosts) if !hosts.is_empty() => hosts.join(",") + DEFAULT_PORT,
+        _ => addresses.join(","),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn gateways_on_the_default_port_are_listed_with_one_port() {
+        let list = |all: &str| host_list(&Vec::from_iter(all.split_whitespace().map(String::from)));
+        assert_eq!(list("a:5432 b:5432"), "a,b:5432");
+        assert_eq!(list("a:5432"), "a:5432");
+        assert_eq!(list(""), "");
+        assert_eq!(list("a:5432 b:15432"), "a:5432,b:15432");
+        assert_eq!(list("a:6432 b:6432"), "a:6432,b:6432");
     }
 }

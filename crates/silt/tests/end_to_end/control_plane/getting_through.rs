@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use silt_api::{Client, ClientOptions, CreateTenant};
 use silt_testkit::{Cluster, Session, postgres_program, run, until};
-use tokio::io::AsyncReadExt;
-use tokio::net::TcpListener;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
 use super::{Shop, steps};
 
@@ -91,6 +91,29 @@ async fn a_url_outlives_either_gateway_whether_it_dies_or_hangs() {
         assert_eq!(run(&mut job).await.success(), "7");
         cluster.start_node(gateway).await;
     }
+}
+
+/// As asyncpg does with every setting of a URL that it does not know.
+#[tokio::test]
+async fn a_driver_may_send_the_urls_connect_timeout_to_the_server() {
+    const SETTING: &[u8] = b"connect_timeout\x005\0";
+    let cluster = Cluster::start().await;
+    cluster.silt("tenant create shop").await;
+    let mut url = reqwest::Url::parse(&cluster.url("shop/main").await).unwrap();
+    let gateway = url.socket_addrs(|| None).unwrap();
+    let listener = TcpListener::bind((gateway[0].ip(), 0)).await.unwrap();
+    url.set_port(Some(listener.local_addr().unwrap().port())).unwrap();
+    tokio::spawn(async move {
+        let (mut client, _) = listener.accept().await?;
+        let mut gateway = TcpStream::connect(&gateway[..]).await?;
+        let (length, version) = (client.read_u32().await?, client.read_u32().await?);
+        gateway.write_u32(length + SETTING.len() as u32).await?;
+        gateway.write_u32(version).await?;
+        gateway.write_all(SETTING).await?;
+        tokio::io::copy_bidirectional(&mut client, &mut gateway).await
+    });
+    let session = Session::connect(&format!("{url}?sslmode=disable")).await;
+    assert_eq!(session.number("select 7").await, 7);
 }
 
 /// node-postgres parses a URL by the same standard as this library.

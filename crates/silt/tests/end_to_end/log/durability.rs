@@ -126,6 +126,24 @@ async fn commits_need_a_majority_and_reads_of_the_past_do_not() {
     assert_eq!(session.number("select count(*) from numbers where n = 1").await, 102);
 }
 
+/// An error is an answer too, so it waits for a majority.
+#[tokio::test]
+async fn statements_that_time_out_without_a_majority_end_with_their_sessions() {
+    let cluster = Cluster::start().await;
+    cluster.silt("tenant create shop").await;
+    let sessions = futures::future::join_all([(); 20].map(|()| cluster.connect("shop/main"))).await;
+    let silent = ["acceptor-1", "acceptor-2"];
+    silent.into_iter().for_each(|node| cluster.pause_node(node));
+    let sleep = "set statement_timeout = '1s'; select pg_sleep(3600)";
+    let answers = futures::future::join_all(sessions.iter().map(|it| it.try_rows(sleep)));
+    let answers = tokio::time::timeout(silt_testkit::PATIENCE, answers).await;
+    silent.into_iter().for_each(|node| cluster.resume_node(node));
+    for answer in answers.expect("a session hung") {
+        let error = answer.unwrap_err();
+        assert!(error.contains("majority"), "{error}");
+    }
+}
+
 #[tokio::test]
 async fn page_servers_come_back_from_empty_directories_with_the_same_pages() {
     let cluster = Cluster::start().await;

@@ -200,6 +200,18 @@ async fn two_mains_that_each_fill_the_only_host_do_not_displace_each_other_in_tu
     assert!(second.try_rows("select").await.is_ok(), "they displace each other in turn");
 }
 
+/// The steps of the test above. To refuse this start would let one tenant lock another out.
+#[tokio::test]
+async fn a_displaced_main_is_not_kept_out_by_the_tenant_that_took_its_memory() {
+    let cluster = with_little_memory().await;
+    let shop = cluster.create_tenant("shop").await;
+    hold(&shop, TOO_MANY_MEBIBYTES).await;
+    let greedy = cluster.create_tenant("greedy").await;
+    assert!(shop.try_rows("select").await.is_err());
+    hold(&greedy, TOO_MANY_MEBIBYTES).await;
+    cluster.connect("shop/main").await.execute("select").await;
+}
+
 /// Any role can make such files, with parallel queries side by side.
 #[tokio::test]
 async fn memory_that_a_fork_holds_in_files_counts_against_it_and_not_against_a_main() {
