@@ -1,13 +1,13 @@
 //! Keeps the programs that work on a source's copy away from the caller's files.
 //!
 //! A source can make a Postgres that opens it run any code, and that Postgres may be running as the
-//! operator. A kernel without Landlock only filters its system calls.
+//! operator. So on a kernel without Landlock nothing is run.
 
 use std::path::{Path, PathBuf};
 
 use landlock::{
-    ABI, Access, AccessFs, AccessNet, Ruleset, RulesetAttr, RulesetCreatedAttr, Scope,
-    path_beneath_rules,
+    ABI, Access, AccessFs, AccessNet, Ruleset, RulesetAttr, RulesetCreatedAttr, RulesetStatus,
+    Scope, path_beneath_rules,
 };
 use silt_base::{Error, Result, planted};
 use silt_sandbox::Isolation;
@@ -38,7 +38,13 @@ pub fn within<T: Send>(
 ) -> Result<T> {
     let confined = || {
         let runs_source = matches!(reach, Reach::Programs(_));
-        restrict_thread(directory, reach).map_err(Error::internal)?;
+        let status = restrict_thread(directory, reach).map_err(Error::internal)?;
+        if status == RulesetStatus::NotEnforced && !planted::is_on("import-needs-no-landlock") {
+            return Err(Error::invalid(
+                "an import needs Landlock (Linux 5.13 or later), to keep the source's code from \
+                 this machine's files: import on another machine, or load a pg_dump",
+            ));
+        }
         if runs_source && !planted::is_on("import-filters-no-system-call") {
             filter_system_calls()?;
         }
@@ -62,7 +68,10 @@ fn filter_system_calls() -> Result<()> {
     silt_sandbox::filter_system_calls(Isolation::Landlock, &also_allowed)
 }
 
-fn restrict_thread(directory: &Path, reach: Reach) -> Result<(), landlock::RulesetError> {
+fn restrict_thread(
+    directory: &Path,
+    reach: Reach,
+) -> Result<RulesetStatus, landlock::RulesetError> {
     let (all, reading) = (AccessFs::from_all(LANDLOCK), AccessFs::from_read(LANDLOCK));
     let mut rules = Ruleset::default().handle_access(all)?;
     let readable = match reach {
@@ -75,5 +84,5 @@ fn restrict_thread(directory: &Path, reach: Reach) -> Result<(), landlock::Rules
     };
     let writable = path_beneath_rules([directory, Path::new("/dev/null")], all);
     let rules = rules.create()?.add_rules(path_beneath_rules(readable, reading))?;
-    rules.add_rules(writable)?.restrict_self().map(drop)
+    rules.add_rules(writable)?.restrict_self().map(|status| status.ruleset)
 }

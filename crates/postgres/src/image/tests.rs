@@ -93,6 +93,19 @@ fn a_sources_postgres_cannot_reach_the_files_of_its_user() {
 }
 
 #[test]
+fn nothing_works_on_a_source_where_the_kernel_has_no_landlock() {
+    let (inside, outside) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let attack = move || {
+        // This filter answers Landlock's calls as a kernel without them does.
+        silt_sandbox::filter_system_calls(silt_sandbox::Isolation::Landlock, &[]).unwrap();
+        let escape = || Ok(fs::write(outside.path().join("planted"), "")?);
+        confinement::within(inside.path(), confinement::Reach::CallersFiles, escape)
+    };
+    let refusal = std::thread::spawn(attack).join().unwrap().expect_err("it wrote outside");
+    assert!(refusal.to_string().contains("needs Landlock"), "{refusal}");
+}
+
+#[test]
 fn a_sources_postgres_cannot_reach_the_sockets_of_its_user() {
     let (cluster, outside) = (new_cluster(), tempfile::tempdir().unwrap());
     let listener = UnixListener::bind(outside.path().join(".s.PGSQL.5432")).unwrap();
