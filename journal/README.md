@@ -225,7 +225,10 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Sanitizing closed the past of a sound tenant](bug-sanitizing-closed-a-sound-past.md)
 - [A later sanitizing left part of the past open](bug-later-sanitizing-left-a-past-open.md)
 - [A deletion opened a branch that sanitizing should close](bug-deletion-opened-a-closed-branch.md)
-- [An interrupted sanitizing leaves a past open](bug-interrupted-sanitizing-leaves-a-past-open.md) (open)
+- [An interrupted sanitizing left a past open](bug-interrupted-sanitizing-leaves-a-past-open.md)
+- [A branch that was deleted during sanitizing came back open](bug-deleted-during-sanitizing.md)
+- [A role's password closed a sound past](bug-password-closed-a-sound-past.md)
+- [Without Landlock, an import ran a source's code among its user's files](bug-import-without-landlock.md)
 - [A forged source](bug-forged-sources-and-the-past.md) (open)
 - [Any tenant could write its roles through a view](bug-roles-written-through-a-view.md)
 - [`silt diff` connected wherever a fork told it to](bug-diff-followed-a-name.md)

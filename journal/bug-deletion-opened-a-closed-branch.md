@@ -12,3 +12,4 @@ branch that an earlier run had to mark.
 **Tests.** `what_is_kept_of_a_closed_branch_is_closed`, `a_branch_that_is_deleted_between_two_runs_is_closed`.
 
 **Cost.** In a tenant that has ever needed sanitizing, a branch that is undeleted after a further run needs `silt tenant sanitize --branch`.
+[A later fix](bug-deleted-during-sanitizing.md) replaced that rule.

@@ -1,14 +1,16 @@
-# An interrupted sanitizing leaves a past open
-
-**Open.**
+# An interrupted sanitizing left a past open
 
 **Seen.** A tenant that passed for sanitized had a way to a superuser, which an operator had made. `silt tenant sanitize` removed it and
-was killed. The next run found nothing, and a read-only URL from before still opened. A tenant that an earlier release made is not affected by an
-interrupted first run, since its branches have no mark until a run has finished them.
+was killed. The next run found nothing, and a read-only URL from before still opened. So did the past of a fork that was made just after
+the removal, of a branch whose way the command could only name, and of one in which it disabled an extension's event trigger.
 
-**Cause.** The command moves a branch's mark when it has finished the branch, and only if that same run changed something.
+**Cause.** The command moved a branch's mark only if that same run had reported a change to that same branch.
 
-**Fix.** None was built. To take every interrupted run for a change would [close a sound tenant's past](bug-sanitizing-closed-a-sound-past.md).
-Each removal would have to leave a label in its own transaction, which goes only once the mark has moved.
+**Fix.** Each removal leaves a label in `pg_shseclabel`, in its own transaction, and so does each way that is only named. The label decides
+whether the mark moves, and goes once it has. Disabled event triggers are now reported. To take every interrupted run for a change
+would [close a sound tenant's past](bug-sanitizing-closed-a-sound-past.md).
 
-**Test.** `a_later_run_that_is_cut_short_and_repeated_closes_the_past`, which is expected to fail.
+**Tests.** `a_later_run_that_is_cut_short_and_repeated_closes_the_past`, and the four after it.
+
+**Cost.** The label goes a moment after the mark has moved. If a run is killed or a fork is made within that moment, the next run closes a
+past that was sound.

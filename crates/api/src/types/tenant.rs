@@ -70,4 +70,15 @@ pub struct UpdateTenant {
     /// state that is not recorded as sanitized.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub sanitized: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sanitizing: Option<SanitizingStep>,
+}
+
+/// How far a run of `silt tenant sanitize` is. A run that fails reports no end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum SanitizingStep {
+    Begun,
+    EndedForOneBranch,
+    EndedForAllBranches,
 }

@@ -5,14 +5,14 @@
 
 use futures::future::join_all;
 use silt_api::SanitizedBranch;
-use silt_base::{Error, Lsn, Result, planted};
+use silt_base::{Error, Lsn, Result, TimelineId, planted};
 use silt_wire::protocol::control::Login;
 
 use super::{BranchPath, Branches};
 use crate::history;
 use crate::rows::{
-    Branch, Compute, DeletedBranch, Key, Receipt, RequestId, Sanitized, Tenant, Timeline,
-    TimelineRef, Transaction,
+    Branch, Compute, DeletedBranch, Key, Receipt, RequestId, Sanitized, Sanitizing, Tenant,
+    Timeline, TimelineRef, Transaction,
 };
 
 impl Branches {
@@ -22,7 +22,9 @@ impl Branches {
         done: &SanitizedBranch,
         request: RequestId,
     ) -> Result<()> {
-        self.distrust_deleted(path, done).await?;
+        if done.has_changed {
+            self.raise_doubt(path.tenant, done.timeline).await?;
+        }
         let record = self.rows.transact(|transaction| async move {
             let (_, timeline) = self.open(&transaction, path).await?;
             if Receipt::find(&transaction, request).await?.is_some() {
@@ -44,25 +46,30 @@ impl Branches {
         record.await
     }
 
-    /// What was removed from a branch that passed for sanitized may be in the deleted ones too,
-    /// which no run examines. A branch may also have been deleted since an earlier run removed it.
-    async fn distrust_deleted(&self, path: BranchPath<'_>, done: &SanitizedBranch) -> Result<()> {
-        let tenant = path.tenant.facts.id;
-        let row = self.rows.get(&Timeline::at(TimelineRef { tenant, id: done.timeline })).await?;
-        let mark = row.and_then(|timeline| timeline.sanitized_from);
-        // The mark of a branch that has always been sound is zero.
-        if !mark.is_some_and(|from| done.has_changed || from > Lsn::ZERO) {
+    /// What was removed from a branch that passed for sanitized may be in the deleted ones too. This
+    /// holds even if the branch has left that timeline since.
+    async fn raise_doubt(&self, tenant: &Tenant, changed: TimelineId) -> Result<()> {
+        let key = &Timeline::at(TimelineRef { tenant: tenant.facts.id, id: changed });
+        let raise = self.rows.transact(|transaction| async move {
+            let mut tenant = tenant.check_alive(&transaction).await?;
+            if transaction.get(key).await?.is_none_or(|timeline| timeline.is_sanitized(None)) {
+                tenant.policy_mut().sanitizing = Sanitizing::InDoubt;
+                transaction.put(&tenant);
+            }
+            Ok(())
+        });
+        raise.await
+    }
+
+    /// Comes before the doubt ends. A branch that this misses was examined, or undeleted in doubt.
+    pub async fn close_deleted_if_in_doubt(&self, tenant: &Tenant) -> Result<()> {
+        let now = |transaction| async move { tenant.check_alive(&transaction).await };
+        if self.rows.transact(now).await?.policy().sanitizing != Sanitizing::InDoubt {
             return Ok(());
         }
-        for deleted in self.rows.all(DeletedBranch::starting(tenant, "")).await? {
-            let key = &Timeline::at(deleted.branch.timeline_ref());
-            let distrust = self.rows.transact(|transaction| async move {
-                if let Some(timeline) = transaction.get(key).await? {
-                    transaction.put(&Timeline { sanitized_from: None, ..timeline });
-                }
-                Ok(())
-            });
-            distrust.await?;
+        for deleted in &self.rows.all(DeletedBranch::starting(tenant.facts.id, "")).await? {
+            let close = |transaction| async move { close(&transaction, &deleted.branch).await };
+            self.rows.transact(close).await?;
         }
         Ok(())
     }
@@ -78,6 +85,14 @@ impl Branches {
         let its_own = computes.iter().filter(|compute| compute.timeline.tenant == tenant.facts.id);
         join_all(its_own.map(stop)).await.into_iter().collect()
     }
+}
+
+/// Takes the branch's mark away, so that only an operator opens any of its states.
+pub(super) async fn close(transaction: &Transaction, branch: &Branch) -> Result<()> {
+    if let Some(timeline) = transaction.get(&Timeline::at(branch.timeline_ref())).await? {
+        transaction.put(&Timeline { sanitized_from: None, ..timeline });
+    }
+    Ok(())
 }
 
 /// Fails if `role` may not open `branch`, read-only if `at` is given. `transaction` has read `tenant`.

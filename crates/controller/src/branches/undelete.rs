@@ -4,10 +4,10 @@ use futures::TryStreamExt;
 use silt_api::{UndeleteBranch, check_branch_name};
 use silt_base::{Error, Lsn, Result, TenantId};
 
-use super::{BranchPath, Branches, put_branch, taken};
+use super::{BranchPath, Branches, put_branch, sanitizing, taken};
 use crate::rows::{
     AuditEntry, Branch, BranchId, Caller, Continuation, DeletedBranch, Key, Receipt, RequestId,
-    Row, Timeline, TimelineRef, Transaction, Work,
+    Row, Sanitizing, Timeline, TimelineRef, Transaction, Work,
 };
 
 /// Each takes up to seven writes, and etcd allows 128.
@@ -31,7 +31,7 @@ impl Branches {
         let target = BranchPath { name: wanted.name.as_deref().unwrap_or(path.name), ..path };
         check_branch_name(target.name)?;
         let undelete = self.rows.transact(|transaction| async move {
-            path.tenant.check_alive(&transaction).await?;
+            let tenant = path.tenant.check_alive(&transaction).await?;
             if Receipt::find(&transaction, request).await?.is_some() {
                 return self.settled(&transaction, target).await;
             }
@@ -51,6 +51,9 @@ impl Branches {
                 return Err(taken(target).context("give it another name"));
             }
             remove(&transaction, &deleted);
+            if tenant.policy().sanitizing == Sanitizing::InDoubt {
+                sanitizing::close(&transaction, &deleted.branch).await?;
+            }
             let origin = deleted.branch.origin_of(deleted.sealed);
             let continues = Some(Continuation { timeline: deleted.branch.timeline, origin });
             let branch = Branch { name: target.name.into(), continues, ..deleted.branch };

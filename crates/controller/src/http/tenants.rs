@@ -3,8 +3,8 @@
 use axum::Json;
 use axum::extract::State;
 use silt_api::{
-    CreateTenant, DeleteQuery, Deletion, Done, List, ListQuery, Scrub, Storage, Tenant,
-    UpdateTenant,
+    CreateTenant, DeleteQuery, Deletion, Done, List, ListQuery, SanitizingStep, Scrub, Storage,
+    Tenant, UpdateTenant,
 };
 use utoipa_axum::routes;
 
@@ -66,6 +66,9 @@ async fn update_tenant(
 ) -> Reply<Tenant> {
     on.call.caller.require_operator()?;
     let request = on.call.request.with_body(&wanted);
+    if wanted.sanitizing == Some(SanitizingStep::EndedForAllBranches) {
+        controller.branches.close_deleted_if_in_doubt(&on.tenant).await?;
+    }
     let update = || controller.tenants.update(&on.tenant, &wanted, request);
     let tenant = controller.rows.answer(request, update).await?;
     if wanted.sanitized {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use silt_api::Timestamp;
+use silt_api::{SanitizingStep, Timestamp};
 use silt_base::{Error, Generation, ImageId, Lsn, NodeName, Result, TenantId};
 
 use super::{Key, Row, Transaction};
@@ -52,6 +52,31 @@ pub struct Policy {
     /// While the tenant is being deleted: until when it is kept, or `None` for a purge.
     pub purge_at: Option<Timestamp>,
     pub sanitized: Sanitized,
+    #[serde(deserialize_with = "silt_base::appended_field")]
+    pub sanitizing: Sanitizing,
+}
+
+/// What runs of `silt tenant sanitize` have left to do. None of them examines a deleted branch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sanitizing {
+    #[default]
+    Idle,
+    /// A run has begun, and has not reported its end.
+    Underway,
+    /// A branch that passed for sanitized was not, or an unfinished run may have found one. So an
+    /// undeleted branch loses its mark, until a run has done every branch and closed the deleted ones.
+    InDoubt,
+}
+
+impl Sanitizing {
+    pub fn after(self, step: SanitizingStep) -> Self {
+        match (self, step) {
+            (Self::Idle, SanitizingStep::Begun) => Self::Underway,
+            (Self::Idle | Self::Underway, SanitizingStep::EndedForOneBranch)
+            | (_, SanitizingStep::EndedForAllBranches) => Self::Idle,
+            _ => Self::InDoubt,
+        }
+    }
 }
 
 /// Which rules have closed a tenant's ways to a superuser. The first two were stored as a `bool`.
@@ -76,6 +101,7 @@ impl Default for Policy {
             overuse: Overuse::None,
             purge_at: None,
             sanitized: Sanitized::Always,
+            sanitizing: Sanitizing::Idle,
         }
     }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use humantime::format_duration;
+use silt_api::SanitizingStep::Begun;
 use silt_api::{CreateTenant, FIRST_BRANCH, Timestamp, UpdateTenant, check_tenant_name};
 use silt_base::{Error, Result, TenantId};
 use silt_postgres::image::APP_DATABASE;
@@ -160,6 +161,11 @@ fn apply_settings(transaction: &Transaction, tenant: &mut Tenant, wanted: &Updat
         policy.storage_bytes_max = limit;
         transaction.put(&Work::CheckStorage(tenant.facts.clone()).now());
         changes.push(format!("at most {limit} bytes"));
+    }
+    if let Some(step) = wanted.sanitizing {
+        let policy = tenant.policy_mut();
+        policy.sanitizing = policy.sanitizing.after(step);
+        changes.push(format!("sanitizing {}", if step == Begun { "begun" } else { "ended" }));
     }
     if wanted.sanitized {
         tenant.policy_mut().sanitized = Sanitized::InPart;

@@ -24,8 +24,12 @@ pub const REFUSE_INIT_FORKS: &str = include_str!("sql/init_forks.sql");
 const SETTINGS: &str = "SET search_path = pg_catalog;\n\nSET standard_conforming_strings = on;
 
     SET quote_all_identifiers = off;\n\nSET jit = off;\n\n";
-const BEGIN_REPORT: &str = "CREATE TEMPORARY TABLE removed (what text);\n";
-const REPORT: &str = "TABLE removed";
+/// What is harmless was no way to a superuser, and nobody's secret but the tenant's own.
+const BEGIN_REPORT: &str =
+    "CREATE TEMPORARY TABLE removed (what text, is_harmless boolean DEFAULT false);\n";
+const LABEL_REMOVALS: &str = include_str!("sql/label_removals.sql");
+const REPORT: &str = "SELECT what FROM removed";
+const REMOVAL_LABEL: &str = "pg_shseclabel WHERE provider = 'silt removal'";
 /// A connection limit of -2 marks a database that is half dropped.
 pub const DATABASES: &str = "SELECT datname FROM pg_database WHERE datconnlimit <> -2 ORDER BY oid";
 
@@ -73,18 +77,38 @@ pub trait SuperuserAccess {
 /// Its methods block, return a line for each change, and are safe to repeat.
 pub struct Sanitizer {
     reference: Reference,
+    begin_report: String,
 }
 
 impl Sanitizer {
     /// Keeps a small cluster under `work_directory` until it is dropped.
     pub fn new(work_directory: &Path) -> Result<Self> {
-        Ok(Self { reference: Reference::new(work_directory)? })
+        Ok(Self { reference: Reference::new(work_directory)?, begin_report: BEGIN_REPORT.into() })
+    }
+
+    /// For clusters with a past, which keeps what is removed. See [`Sanitizer::has_removed`].
+    pub fn labelling(work_directory: &Path) -> Result<Self> {
+        let begin_report = [BEGIN_REPORT, LABEL_REMOVALS].join("\n");
+        Ok(Self { begin_report, ..Self::new(work_directory)? })
+    }
+
+    /// Whether any labelling run, even one that was cut short, has found something harmful since
+    /// [`Sanitizer::forget_removals`]. Both need the catalogs to have been cleared.
+    pub fn has_removed(access: &impl SuperuserAccess) -> Result<bool> {
+        let query = format!("SELECT label FROM {REMOVAL_LABEL}");
+        Ok(!access.rows(TEMPLATE_DATABASE.as_bytes(), "", &query)?.is_empty())
+    }
+
+    /// A script for once the cluster's past has been closed.
+    pub fn forget_removals() -> String {
+        format!("{SETTINGS}DELETE FROM {REMOVAL_LABEL};\n")
     }
 
     /// Makes it safe for a superuser to run SQL that names only what is built in. This comes first.
     pub fn clear_catalogs(&mut self, access: &impl SuperuserAccess) -> Result<Vec<String>> {
+        let begin_report = &self.begin_report.clone();
         let clear = |genuine: &str| {
-            ["BEGIN;\n", PARK, BEGIN_REPORT, TRAITS, genuine, VOUCHED, UNPARK, "COMMIT;\n"]
+            ["BEGIN;\n", PARK, begin_report, TRAITS, genuine, VOUCHED, UNPARK, "COMMIT;\n"]
                 .join("\n")
         };
         let first = TEMPLATE_DATABASE.as_bytes();
@@ -103,8 +127,9 @@ impl Sanitizer {
         heir: Option<&str>,
     ) -> Result<Vec<String>> {
         let heir = format!("SET silt.heir = '{}';\n", hex::encode(heir.unwrap_or_default()));
+        let begin_report = &self.begin_report.clone();
         let sanitize = |genuine: &str| {
-            let judge = [BEGIN_REPORT, TRAITS, genuine, VOUCHED];
+            let judge = [begin_report, TRAITS, genuine, VOUCHED];
             // The checkpoint gives each prepared transaction its file.
             let change = [&heir, ADOPT_DATABASE, SANITIZE, GRANT_OWNERS, "CHECKPOINT;\n"];
             [&judge[..], &change, &[EXAMINE, REFUSE_INIT_FORKS]].concat().join("\n")

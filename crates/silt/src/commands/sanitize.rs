@@ -5,7 +5,7 @@ use std::io::{Seek, Write};
 
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use serde_json::json;
-use silt_api::{Branch, SanitizedBranch, UpdateTenant, UrlQuery};
+use silt_api::{Branch, SanitizedBranch, SanitizingStep, UpdateTenant, UrlQuery};
 use silt_base::{Context as _, Error, ErrorKind, Result};
 use silt_postgres::image::{CLOSE_DATABASES, OPEN_DATABASES, Sanitizer, SuperuserAccess};
 use tokio::task::spawn_blocking;
@@ -37,11 +37,20 @@ impl Sanitize {
     pub async fn run(self, context: &Context) -> Result<()> {
         let (client, tenant) = (context.client()?, &self.tenant);
         let (mut removed, mut failures) = (Vec::new(), Vec::new());
-        let sanitizer = spawn_blocking(|| Sanitizer::new(&std::env::temp_dir()));
+        let sanitizer = spawn_blocking(|| Sanitizer::labelling(&std::env::temp_dir()));
         let mut sanitizer = sanitizer.await.map_err(Error::internal)??;
+        if let Some(name) = &self.branch {
+            // A wrong name must not pass for a run that was cut short.
+            client.branch(tenant, name).await?;
+        }
+        let begun = UpdateTenant { sanitizing: Some(SanitizingStep::Begun), ..Default::default() };
+        client.update_tenant(tenant, &begun).await?;
         // Meanwhile, branches are forked from those that have not had their turn, or put back.
         let (mut listed, mut pending) = (HashSet::new(), Vec::new());
+        let mut has_round_changed = false;
         loop {
+            // A branch that was undeleted before a change came back open, and looks like a new fork.
+            let may_skip = !std::mem::take(&mut has_round_changed);
             let just_done = Vec::from_iter(pending.drain(..).map(|(name, _)| name));
             let branches = match &self.branch {
                 Some(name) => vec![client.branch(tenant, name).await?],
@@ -49,7 +58,7 @@ impl Sanitize {
             };
             let is_settled = |name: &String| {
                 let is_listed = |it: &Branch| it.name == *name && listed.contains(&it.timeline);
-                !just_done.contains(name) && branches.iter().any(is_listed)
+                may_skip && !just_done.contains(name) && branches.iter().any(is_listed)
             };
             let new = branches.iter().filter(|branch| !listed.contains(&branch.timeline));
             let doubtful = new.filter(|branch| !branch.parent.as_ref().is_some_and(is_settled));
@@ -63,16 +72,22 @@ impl Sanitize {
                     Err(error) if error.kind() == ErrorKind::NotFound => continue,
                     answer => answer?.url,
                 };
-                let work = move || (sanitize_branch(&mut sanitizer, &url), sanitizer);
-                let changes;
-                (changes, sanitizer) = spawn_blocking(work).await.map_err(Error::internal)?;
+                let its_url = url.clone();
+                let work = move || (sanitize_branch(&mut sanitizer, &its_url), sanitizer);
+                let outcome;
+                (outcome, sanitizer) = spawn_blocking(work).await.map_err(Error::internal)?;
                 let path = format!("{tenant}/{name}");
                 let record = async {
-                    let changes = changes?;
+                    let (changes, has_changed) = outcome?;
+                    has_round_changed |= has_changed;
                     removed.extend(changes.iter().map(|it| format!("{path}, {it}")));
-                    let done =
-                        SanitizedBranch { timeline: *timeline, has_changed: !changes.is_empty() };
-                    client.record_sanitized(tenant, name, &done).await
+                    let done = SanitizedBranch { timeline: *timeline, has_changed };
+                    client.record_sanitized(tenant, name, &done).await?;
+                    if has_changed {
+                        let forget = move || psql(&url, &Sanitizer::forget_removals());
+                        spawn_blocking(forget).await.map_err(Error::internal)??;
+                    }
+                    Ok::<_, Error>(())
                 };
                 match record.await {
                     // One fork must not keep the others from being mended.
@@ -91,16 +106,20 @@ impl Sanitize {
                 failures.join("\n")
             )));
         }
-        if self.branch.is_none() || !client.tenant(tenant).await?.needs_sanitizing {
-            let done = UpdateTenant { sanitized: true, ..Default::default() };
-            client.update_tenant(tenant, &done).await?;
-        }
+        let sanitized = self.branch.is_none() || !client.tenant(tenant).await?.needs_sanitizing;
+        let end = match self.branch {
+            Some(_) => SanitizingStep::EndedForOneBranch,
+            None => SanitizingStep::EndedForAllBranches,
+        };
+        let done = UpdateTenant { sanitized, sanitizing: Some(end), ..Default::default() };
+        client.update_tenant(tenant, &done).await?;
         let text = format_args!("{lines}{} changes to {tenant}.", removed.len());
         context.output.show(&json!({ "removed": removed }), text)
     }
 }
 
-fn sanitize_branch(sanitizer: &mut Sanitizer, url: &str) -> Result<Vec<String>> {
+/// Returns this run's changes, and whether the past has something harmful that the present has not.
+fn sanitize_branch(sanitizer: &mut Sanitizer, url: &str) -> Result<(Vec<String>, bool)> {
     let branch = RunningBranch(BranchUrl::parse(url)?);
     psql(url, &[CLOSE_DATABASES, OPEN_DATABASES].concat())?;
     let mut sanitize = || {
@@ -111,7 +130,7 @@ fn sanitize_branch(sanitizer: &mut Sanitizer, url: &str) -> Result<Vec<String>> 
             psql(url, END_SESSIONS)?;
             round.extend(sanitizer.sanitize(&branch, None)?);
             if round.is_empty() {
-                return Ok(changes);
+                return Ok((changes, Sanitizer::has_removed(&branch)?));
             }
             changes.extend(round);
         }

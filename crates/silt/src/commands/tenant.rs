@@ -117,7 +117,7 @@ impl Command {
                     undelete_seconds: settings.undelete_window,
                     branches_max: settings.branches_max,
                     storage_bytes_max: settings.storage_max,
-                    sanitized: false,
+                    ..Default::default()
                 };
                 let tenant = client.update_tenant(&name, &request).await?;
                 output.show(&tenant, listing(std::slice::from_ref(&tenant)))

@@ -52,9 +52,11 @@ BEGIN
             WHEN OTHERS THEN
                 RAISE 'cannot give away % %: %', object.type, object.identity, SQLERRM;
         END;
+        -- The first change is listed in its own transaction, and counted below.
+        INSERT INTO removed SELECT '' WHERE given = 0;
         -- One transaction could not lock them all.
         COMMIT;
         given := given + 1;
     END LOOP;
-    INSERT INTO removed SELECT format('the owner of %s objects of superusers', given) WHERE given > 0;
+    UPDATE removed SET what = format('the owner of %s objects of superusers', given) WHERE what = '';
 END $$;

@@ -145,9 +145,17 @@ UNION ALL SELECT format('the built-in role with OID %s is missing, or is no supe
 FROM unnest('{4569, 4570, 4571, 6182}'::oid[]) AS id WHERE id NOT IN (TABLE superusers)
 -- A database's owner is its member, by no row that could be deleted.
 UNION ALL SELECT 'the role pg_database_owner is a superuser' WHERE 6171::oid IN (TABLE superusers)
-UNION ALL SELECT format('%s had no effect', statement) FROM statements
+UNION ALL SELECT format('%s had no effect', statement) FROM statements;
+
+CREATE TEMPORARY TABLE ways_left AS TABLE ways LIMIT 30;
+
+-- Whoever removes these, the past keeps them. No report is shown if there are any.
+INSERT INTO removed TABLE ways_left;
+
+-- These need not be ways, and any role can prepare a transaction.
+CREATE TEMPORARY VIEW doubts (way) AS
 -- It hides its changes until someone commits it. They are counted in the `ninvalmsgs` of its file.
-UNION ALL SELECT format('the prepared transaction %L changes the catalogs', gid) FROM pg_prepared_xact()
+SELECT format('the prepared transaction %L changes the catalogs', gid) FROM pg_prepared_xact()
 JOIN pg_database ON oid = dbid AND datname = current_database()
 WHERE pg_read_binary_file('pg_twophase/' || upper(lpad(to_hex(transaction::text::bigint), 8, '0')),
     48, 4, true) IS DISTINCT FROM '\x00000000'
@@ -156,7 +164,7 @@ UNION ALL SELECT format('a prepared transaction writes %s', catalog) FROM pendin
 
 DO $$
 DECLARE
-    found text := (SELECT string_agg(way, '; ') FROM (TABLE ways LIMIT 30) AS few);
+    found text := (SELECT string_agg(way, '; ') FROM (TABLE ways_left UNION ALL TABLE doubts LIMIT 30) AS few);
 BEGIN
     IF found IS NOT NULL THEN
         RAISE 'an ordinary role could still become a superuser, so change this and try again: %', found;

@@ -98,15 +98,16 @@ WITH kept AS (
     WHERE (row.setdatabase, row.setrole) = (kept.setdatabase, kept.setrole) AND old <> new
     RETURNING old, new
 )
-INSERT INTO removed
-SELECT 'the setting ' || setting FROM changed, unnest(old) AS setting WHERE setting <> ALL (new);
+-- Anyone may set the one that loads from `$libdir/plugins`.
+INSERT INTO removed SELECT 'the setting ' || setting, setting ~ '^local_preload_libraries='
+FROM changed, unnest(old) AS setting WHERE setting <> ALL (new);
 
 DELETE FROM pg_db_role_setting WHERE setconfig IS NULL;
 
 -- The gateway checks passwords, so nothing needs these, and `pg_read_all_data` reads them.
 WITH changed AS (
-    UPDATE pg_authid SET rolpassword = NULL WHERE rolpassword IS NOT NULL RETURNING rolname)
-INSERT INTO removed SELECT format('the password of role %I', rolname) FROM changed;
+    UPDATE pg_authid SET rolpassword = NULL WHERE rolpassword IS NOT NULL RETURNING rolname, rolsuper)
+INSERT INTO removed SELECT format('the password of role %I', rolname), NOT rolsuper FROM changed;
 
 -- With its slot's name, DROP SUBSCRIPTION on a copy would drop the original's slot.
 WITH changed AS (

@@ -4,6 +4,9 @@ DELETE FROM pg_depend WHERE classid = 'pg_cast'::regclass AND objid IN (SELECT i
 INSERT INTO removed
 SELECT format('DROP CAST (%s AS %s)', source::regtype, target::regtype) FROM dropped_casts;
 
+INSERT INTO removed SELECT 'event triggers are disabled'
+WHERE current_setting('silt.disabled_triggers', true) = 'yes';
+
 CREATE TEMPORARY TABLE strangers AS
 WITH parked (catalog, id, name) AS (
     SELECT tableoid, oid, proname FROM pg_proc WHERE pronamespace = 99

@@ -122,8 +122,13 @@ async fn sanitizing_a_sound_tenant_closes_none_of_its_past() {
     let app = cluster.create_tenant("shop").await;
     app.execute("CREATE TABLE t (); CREATE EXTENSION hstore; CREATE ROLE other").await;
     let before = format!("shop/main --at {}", cluster.lsn("shop/main").await);
+    lasting_fork(&cluster, "other").await;
+    cluster.silt("branch delete shop/other").await;
+    cluster.silt("tenant sanitize shop --branch main").await;
     assert_eq!(cluster.silt("tenant sanitize shop").await, "0 changes to shop.");
     cluster.connect(&before).await.execute("TABLE t").await;
+    cluster.silt("branch undelete shop/other").await;
+    cluster.connect("shop/other").await;
 }
 
 /// The tenant passed for sanitized, so the rows of its former timelines say that they are.
@@ -176,9 +181,7 @@ async fn a_branch_that_is_deleted_between_two_runs_is_closed() {
     assert_refused(&cluster, "shop/other").await;
 }
 
-/// See the README's known issues.
 #[tokio::test]
-#[should_panic(expected = "has the way again")]
 async fn a_later_run_that_is_cut_short_and_repeated_closes_the_past() {
     let (cluster, _) = earlier_tenant().await;
     let before = format!("shop/main --at {}", cluster.lsn("shop/main").await);
@@ -186,4 +189,153 @@ async fn a_later_run_that_is_cut_short_and_repeated_closes_the_past() {
     sanitize_with(&cluster, hook).await.failure();
     cluster.silt("tenant sanitize shop").await;
     assert_refused(&cluster, &before).await;
+}
+
+/// Each object is given away in a transaction of its own, and the run fails at the second.
+#[tokio::test]
+async fn a_run_that_fails_within_a_script_closes_the_past() {
+    let cluster = Cluster::start().await;
+    cluster.create_tenant("shop").await;
+    let admin = cluster.connect("shop/main --admin").await;
+    admin.execute("CREATE TABLE given (); CREATE SEQUENCE locked").await;
+    let before = format!("shop/main --at {}", cluster.lsn("shop/main").await);
+    admin.execute("BEGIN; SELECT nextval('locked')").await;
+    let failure = cluster.try_silt("tenant sanitize shop").await.failure();
+    assert!(failure.contains("locked would stay"), "{failure}");
+    admin.execute("DROP SEQUENCE locked; COMMIT").await;
+    assert_eq!(cluster.silt("tenant sanitize shop").await, "0 changes to shop.");
+    assert_refused(&cluster, &before).await;
+
+    let after = format!("shop/main --at {}", cluster.lsn("shop/main").await);
+    cluster.silt("tenant sanitize shop").await;
+    cluster.connect(&after).await;
+}
+
+#[tokio::test]
+async fn a_way_that_a_run_names_and_an_operator_removes_closes_the_past() {
+    let cluster = Cluster::start().await;
+    cluster.create_tenant("shop").await;
+    let admin = cluster.connect("shop/main --admin").await;
+    admin.execute("UPDATE pg_authid SET rolsuper = true WHERE oid = 6171").await;
+    let before = format!("shop/main --at {}", cluster.lsn("shop/main").await);
+    let failure = cluster.try_silt("tenant sanitize shop").await.failure();
+    assert!(failure.contains("pg_database_owner is a superuser"), "{failure}");
+    admin.execute("UPDATE pg_authid SET rolsuper = false WHERE oid = 6171").await;
+    cluster.silt("tenant sanitize shop").await;
+    assert_refused(&cluster, &before).await;
+}
+
+#[tokio::test]
+async fn disabling_an_extensions_event_trigger_closes_the_past() {
+    let cluster = Cluster::start().await;
+    let app = cluster.create_tenant("shop").await;
+    app.execute("CREATE FUNCTION f() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN END'").await;
+    let trap = "CREATE EVENT TRIGGER e ON table_rewrite EXECUTE FUNCTION f();
+        ALTER EXTENSION plpgsql ADD EVENT TRIGGER e";
+    cluster.connect("shop/main --admin").await.execute(trap).await;
+    let before = format!("shop/main --at {}", cluster.lsn("shop/main").await);
+    cluster.silt("tenant sanitize shop").await;
+    assert_refused(&cluster, &before).await;
+}
+
+/// The fork has nothing left to remove, and `main` still passed for sound when it was made.
+#[tokio::test]
+async fn a_fork_from_just_after_a_removal_has_its_past_closed() {
+    let (cluster, _) = earlier_tenant().await;
+    let before = format!("shop/late --at {}", cluster.lsn("shop/main").await);
+    let hook = format!(
+        "if /bin/grep -q 'the right to grant' /dev/stdin; then {}; fi",
+        attempt("branch create shop/late")
+    );
+    sanitize_with(&cluster, &hook).await.success();
+    assert_refused(&cluster, &before).await;
+}
+
+#[tokio::test]
+async fn what_a_tenant_may_set_itself_closes_none_of_its_past() {
+    let cluster = Cluster::start().await;
+    let app = cluster.create_tenant("shop").await;
+    app.execute("CREATE ROLE web PASSWORD 'its own'").await;
+    app.execute("ALTER ROLE web SET local_preload_libraries = plugin").await;
+    let before = format!("shop/main --at {}", cluster.lsn("shop/main").await);
+    assert!(cluster.silt("tenant sanitize shop").await.ends_with("2 changes to shop."));
+    cluster.connect(&before).await;
+}
+
+/// A command for a hook, which runs many times.
+fn attempt(line: &str) -> String {
+    format!("{{ {:?} {line} >/dev/null 2>&1 || true; }}", Cluster::binary())
+}
+
+/// A fork that can be undeleted. Branches have their turns in the order of their names.
+async fn lasting_fork(cluster: &Cluster, name: &str) {
+    for line in ["create", "protect", "unprotect"] {
+        cluster.silt(&format!("branch {line} shop/{name}")).await;
+    }
+}
+
+/// A hook that runs `command` while `branch` has its turn.
+fn during(branch: &str, command: &str) -> String {
+    format!(r#"case "$*" in *.{branch}[:@]*) {command};; esac"#)
+}
+
+#[tokio::test]
+async fn a_branch_that_is_deleted_before_its_turn_is_closed() {
+    let (cluster, _) = earlier_tenant().await;
+    lasting_fork(&cluster, "other").await;
+    cluster.connect("shop/other").await.execute("CREATE TABLE t ()").await;
+    cluster.silt("branch create shop/next").await;
+    // Only `main` and `other` have the way, and `next` comes between them.
+    let mend = "UPDATE pg_authid SET rolsuper = true WHERE oid = 6182";
+    cluster.connect("shop/next --admin").await.execute(mend).await;
+    sanitize_with(&cluster, &during("next", &attempt("branch delete shop/other"))).await.success();
+    cluster.silt("branch undelete shop/other").await;
+    assert_refused(&cluster, "shop/other").await;
+
+    // What is deleted after the run comes back open.
+    cluster.silt("tenant sanitize shop --branch other").await;
+    for line in ["delete", "undelete"] {
+        cluster.silt(&format!("branch {line} shop/other")).await;
+    }
+    assert_denied(&cluster.connect("shop/other").await, BY_VIEW).await;
+}
+
+/// A sound tenant, but for its fork `other`.
+async fn tenant_with_one_unsound_fork() -> Cluster {
+    let cluster = Cluster::start().await;
+    cluster.create_tenant("shop").await;
+    lasting_fork(&cluster, "other").await;
+    let way = "UPDATE pg_authid SET rolsuper = false WHERE oid = 6182";
+    cluster.connect("shop/other --admin").await.execute(way).await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_branch_that_is_deleted_during_its_turn_is_closed() {
+    let cluster = tenant_with_one_unsound_fork().await;
+    sanitize_with(&cluster, &during("other", &attempt("branch delete shop/other"))).await.failure();
+    cluster.silt("tenant sanitize shop").await;
+    cluster.silt("branch undelete shop/other").await;
+    assert_refused(&cluster, "shop/other").await;
+}
+
+/// It comes back as a new fork of `main`, which is finished by then.
+#[tokio::test]
+async fn a_branch_that_is_away_only_for_its_turn_is_sanitized() {
+    let cluster = tenant_with_one_unsound_fork().await;
+    let leave = ["branch create shop/late --from other", "branch delete shop/other"].map(attempt);
+    let back = attempt("branch undelete shop/other");
+    let hook = [during("main", &leave.join("; ")), during("late", &back)].join("\n");
+    sanitize_with(&cluster, &hook).await.success();
+    assert_denied(&cluster.connect("shop/other").await, BY_VIEW).await;
+}
+
+#[tokio::test]
+async fn a_branch_that_is_undeleted_before_a_run_has_ended_is_closed() {
+    let (cluster, _) = earlier_tenant().await;
+    lasting_fork(&cluster, "other").await;
+    cluster.silt("branch delete shop/other").await;
+    cluster.silt("tenant sanitize shop --branch main").await;
+    cluster.silt("branch undelete shop/other").await;
+    assert_refused(&cluster, "shop/other").await;
 }
