@@ -206,18 +206,14 @@ impl Service for PageServer {
 }
 
 /// Uploads again what deposed owners have stored beyond `uploaded`, and returns how far it gets.
-async fn salvage(resident: &Resident, objects: &Objects, mut uploaded: Lsn) -> Result<Lsn> {
+async fn salvage(resident: &Resident, objects: &Objects, uploaded: Lsn) -> Result<Lsn> {
     let Resident { layers, feed, ownership, .. } = resident;
     if !silt_layers::is_stored_beyond(objects, layers.name(), uploaded).await? {
         return Ok(uploaded);
     }
     // Ingest reads through the ancestors.
     feed.catch_up_within(layers.start(), UPLOAD_INGEST_WAIT).await?;
-    let mut tried = Vec::new();
-    while layers.salvage_beyond(uploaded, &mut tried).await?.is_some() {
-        uploaded = ownership.upload().await?;
-    }
-    Ok(uploaded)
+    layers.salvage(uploaded, || ownership.upload()).await
 }
 
 fn check_count(keys: usize, limit: usize) -> Result<()> {

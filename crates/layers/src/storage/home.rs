@@ -7,7 +7,8 @@
 //! ```
 //!
 //! The last is a *hold*: its tenure's objects may be the last copy of the WAL up to there. A manifest
-//! is one too, since a reader that has adopted it has no copy of its own any more.
+//! is one too, since a reader that has adopted it has no copy of its own any more. It also holds
+//! what it has inherited of that WAL. One that is damaged may go any distance.
 //!
 //! No name ever holds two different contents, so a request that lands late changes nothing.
 
@@ -42,6 +43,15 @@ pub struct TimelineName {
 pub enum Home {
     Image(ImageId),
     Timeline(TimelineName),
+}
+
+/// What manifests have beyond some LSN.
+#[derive(Default)]
+struct Beyond {
+    /// Each tenure's last that can be read, if it goes further.
+    sound: Vec<(ManifestName, Manifest)>,
+    /// Those that come after it in their tenure.
+    damaged: Vec<ManifestName>,
 }
 
 /// The greatest name is the newest manifest.
@@ -146,8 +156,21 @@ impl Home {
             BTreeSet::from_iter(paths.iter().filter_map(split_name).filter_map(holder));
         let folder = self.prefix().join("manifests");
         let manifests = paths.iter().filter(|path| path.prefix_matches(&folder));
-        let beyond = self.beyond(objects, manifests, uploaded, inherited.as_slice()).await?;
-        holders.extend(beyond.iter().map(|(name, _)| name.tenure));
+        let Beyond { sound, damaged } =
+            self.beyond(objects, manifests, uploaded, inherited.as_slice()).await?;
+        for (name, manifest) in &sound {
+            let runs = manifest.runs.iter().filter(|run| run.upto > uploaded);
+            holders.extend(runs.flat_map(|run| &run.layers).map(|layer| layer.tenure));
+            holders.insert(name.tenure);
+        }
+        let is_outdone = |name: &ManifestName| {
+            inherited.is_some_and(|later| later.tenure == name.tenure && later > *name)
+        };
+        for name in damaged.into_iter().filter(|name| !is_outdone(name)) {
+            let path = self.manifest_path(name);
+            tracing::warn!("{path} is damaged, so its writer's unused layers stay");
+            holders.insert(name.tenure);
+        }
         holders.retain(|_| !planted::is_on("sweep-ignores-holds"));
         paths.retain(|path| split_name(path).is_some_and(|(writer, _)| !holders.contains(&writer)));
         Ok((paths, holders.is_empty()))
@@ -161,7 +184,7 @@ impl Home {
         except: &[ManifestName],
     ) -> Result<Vec<(ManifestName, Manifest)>> {
         let paths = list(objects, &self.prefix().join("manifests")).await?;
-        self.beyond(objects, &paths, position, except).await
+        Ok(self.beyond(objects, &paths, position, except).await?.sound)
     }
 
     async fn beyond(
@@ -170,18 +193,19 @@ impl Home {
         manifests: impl IntoIterator<Item = &Path>,
         position: Lsn,
         except: &[ManifestName],
-    ) -> Result<Vec<(ManifestName, Manifest)>> {
+    ) -> Result<Beyond> {
         let mut names = Vec::from_iter(manifests.into_iter().filter_map(ManifestName::parse));
         names.retain(|name| !except.contains(name));
         names.sort_unstable();
-        let mut found = Vec::new();
+        let mut found = Beyond::default();
         while let Some(name) = names.pop() {
             match self.manifest(objects, name).await {
                 Ok(manifest) => {
                     names.retain(|earlier| earlier.tenure != name.tenure);
-                    found.extend((manifest.position > position).then_some((name, manifest)));
+                    found.sound.extend((manifest.position > position).then_some((name, manifest)));
                 }
-                Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Damaged) => {}
+                Err(error) if error.kind() == ErrorKind::Damaged => found.damaged.push(name),
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
                 Err(error) => return Err(error),
             }
         }

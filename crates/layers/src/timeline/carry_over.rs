@@ -24,6 +24,8 @@ use crate::version::Entry;
 
 /// A stretch is about one memtable's worth. One that has this many times more is divided.
 const STRETCH_EXCESS_MAX: usize = 4;
+/// Each stretch reads all of its run. A run that would have more is divided into this many runs first.
+const STRETCHES_MAX: u64 = 8;
 
 type Changes = Vec<(Lsn, Change)>;
 
@@ -122,7 +124,7 @@ impl Successor<'_> {
     /// After a failure, another call takes up the rest.
     async fn catch_up(&mut self, current: &Snapshot) -> Result<()> {
         for run in current.unconfirmed.iter().chain(&current.spilled) {
-            self.take_run(run).await?;
+            self.take_run(run, run.upto).await?;
         }
         for memtable in current.frozen.iter().chain([&current.open]) {
             let end = memtable.ingested();
@@ -131,19 +133,27 @@ impl Successor<'_> {
         Ok(())
     }
 
-    async fn take_run(&mut self, run: &Arc<Run>) -> Result<()> {
-        let stretches = run.raw_bytes() / self.core.shared.tuning.memtable_bytes as u64 + 1;
+    /// Only `end`, and the positions of changes, are known to be records' ends.
+    async fn take_run(&mut self, run: &Arc<Run>, end: Lsn) -> Result<()> {
+        let memtables = run.raw_bytes() / self.core.shared.tuning.memtable_bytes as u64 + 1;
+        let stretches = memtables.min(STRETCHES_MAX);
         let length = run.upto.since(run.after).div_ceil(stretches);
         let limits = (1..=stretches).map(|count| run.upto.min(run.after + count * length));
-        let (mut limits, mut after) = (Vec::from_iter(limits.rev()), self.next.open.after);
+        let mut limits = Vec::from_iter(limits.rev());
+        let mut after = self.next.open.after.max(run.after);
         while let Some(limit) = limits.pop() {
             if limit <= after {
                 continue;
             }
+            if memtables > STRETCHES_MAX && limit > after + 1 {
+                let part = Run::new(after, limit, self.copy(run, after..limit).await?);
+                self.take_part(&part, end).await?;
+                after = limit;
+                continue;
+            }
             match self.gather(run, after..limit).await? {
-                // Only the positions of changes, and the run's end, are known to be records' ends.
                 Gathered::All(changes) => {
-                    self.take(changes, (limit == run.upto).then_some(limit)).await?;
+                    self.take(changes, (limit == end).then_some(limit)).await?;
                 }
                 Gathered::TooMuch { .. } if limit == after + 1 => {
                     self.take_large_record(run, limit).await?;
@@ -156,6 +166,11 @@ impl Successor<'_> {
             after = limit;
         }
         Ok(())
+    }
+
+    /// Names the future's type, which recursion needs.
+    fn take_part<'a>(&'a mut self, part: &'a Arc<Run>, end: Lsn) -> BoxFuture<'a, Result<()>> {
+        self.take_run(part, end).boxed()
     }
 
     /// The changes after the first position of `stretch`, up to the second.
@@ -203,20 +218,26 @@ impl Successor<'_> {
 
     /// Copies the record at `position` to a run of its own. As in a draft, no chain is measured.
     async fn take_large_record(&mut self, run: &Arc<Run>, position: Lsn) -> Result<()> {
+        let layers = self.copy(run, Lsn(position.0 - 1)..position).await?;
+        self.next.spilled.push(Run::new(self.next.open.after, position, layers));
+        self.next.open = self.empty_after(position);
+        Ok(())
+    }
+
+    /// Spills what `run` has in `stretch`, without what it knows of chains.
+    async fn copy(&self, run: &Arc<Run>, stretch: Range<Lsn>) -> Result<Vec<Arc<Layer>>> {
         let (twin, runs, mut layers) = (self.twin()?, std::slice::from_ref(run), Vec::new());
         let mut erasures = erasures_of(self.core, runs).await?;
-        erasures.retain(|erasure| erasure.position == position);
+        erasures.retain(|erasure| is_within(erasure.position, &stretch));
         let mut output = Output::new(&twin, runs, erasures, Destination::Spill(&mut layers)).await;
         let mut entries = Merged::open(self.core, runs).await?;
         while let Some(entry) = entries.next().await? {
-            if entry.position == position {
+            if is_within(entry.position, &stretch) {
                 output.push(&Entry { follows: None, depth: entry.kind.depth(), ..entry }).await?;
             }
         }
         output.finish().await?;
-        self.next.spilled.push(Run::new(self.next.open.after, position, layers));
-        self.next.open = self.empty_after(position);
-        Ok(())
+        Ok(layers)
     }
 
     /// A timeline that holds `next`, and has locks of its own.

@@ -17,7 +17,7 @@ mod tenure;
 mod upkeep;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
@@ -72,6 +72,8 @@ pub struct Core {
     reloading: tokio::sync::RwLock<()>,
     /// The last record that did not fit on the local disk while this was a reader.
     oversized: parking_lot::Mutex<Option<Oversized>>,
+    /// How often a spilled layer has proved damaged or missing.
+    local_losses: AtomicU64,
     allows_overflow: AtomicBool,
     /// While this is set, upkeep is requested and nothing overflows.
     overflow_has_failed: AtomicBool,
@@ -118,7 +120,7 @@ impl Timeline {
     }
 
     /// Whether all that is ingested is in object storage, where another server can find it.
-    /// That may take [`Self::salvage_beyond`].
+    /// That may take [`Self::salvage`].
     pub fn is_uploaded(&self) -> bool {
         let snapshot = self.core.snapshot();
         snapshot.open.ingested() == snapshot.published_upto
@@ -204,15 +206,16 @@ impl Timeline {
         self.core.refresh_beyond(self.ingested()).await
     }
 
-    /// Becomes a reader of the manifest that goes least far beyond `position`, even if a later owner's
-    /// outranks it, and returns how far that is. To own the timeline again then ingests what is left
-    /// of its layers. They may be swept, so upload first. It passes over those in `tried`, and adds this one.
-    pub async fn salvage_beyond(
+    /// Uploads again what deposed owners have stored beyond `uploaded`, even if a later owner's manifest
+    /// outranks theirs, and returns how far it gets. `upload` must take the shard back and upload it.
+    ///
+    /// It gives up a manifest whose layers are swept or damaged. If the local disk is at fault, it fails.
+    pub async fn salvage<Upload: Future<Output = Result<Lsn>>>(
         &self,
-        position: Lsn,
-        tried: &mut Vec<ManifestName>,
-    ) -> Result<Option<Lsn>> {
-        self.core.salvage_beyond(position, tried).await
+        uploaded: Lsn,
+        upload: impl Fn() -> Upload,
+    ) -> Result<Lsn> {
+        self.core.salvage(uploaded, upload).await
     }
 
     /// Says whether a reader may spill to object storage when its disk is short, rather than wait
@@ -284,6 +287,7 @@ impl Core {
             publishing: Mutex::default(),
             reloading: tokio::sync::RwLock::default(),
             oversized: parking_lot::Mutex::default(),
+            local_losses: AtomicU64::new(0),
             allows_overflow: AtomicBool::new(false),
             overflow_has_failed: AtomicBool::new(false),
             freeze_chore: Chore::default(),

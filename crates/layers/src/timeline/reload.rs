@@ -1,6 +1,7 @@
 //! Replacing a timeline's view: with a newer manifest, or after losing a local layer.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use silt_base::{Error, ErrorKind, Lsn, Result};
 
@@ -8,6 +9,17 @@ use super::{Core, Snapshot};
 use crate::memtable::Memtable;
 use crate::metrics::METRICS;
 use crate::storage::{Home, Layer, ManifestName};
+
+/// How often a salvage may fall short through no fault of the manifest.
+const SETBACKS_MAX: u32 = 3;
+
+/// An attempt to upload as far as a deposed owner's manifest goes.
+struct Attempt {
+    manifest: ManifestName,
+    reach: Lsn,
+    /// Otherwise it relies on what was ingested already, and says nothing of that manifest's layers.
+    is_adopted: bool,
+}
 
 impl Core {
     pub(super) async fn refresh(&self) -> Result<()> {
@@ -30,20 +42,54 @@ impl Core {
         Ok(())
     }
 
-    pub(super) async fn salvage_beyond(
+    pub(super) async fn salvage<Upload: Future<Output = Result<Lsn>>>(
+        &self,
+        mut uploaded: Lsn,
+        upload: impl Fn() -> Upload,
+    ) -> Result<Lsn> {
+        let (mut useless, mut setbacks) = (Vec::new(), 0);
+        loop {
+            let losses = self.local_losses.load(Relaxed);
+            let Some(attempt) = self.adopt_nearest(uploaded, &useless).await? else {
+                return Ok(uploaded);
+            };
+            uploaded = upload().await?;
+            if uploaded >= attempt.reach {
+                continue;
+            }
+            if attempt.is_adopted && self.local_losses.load(Relaxed) == losses {
+                useless.push(attempt.manifest);
+                continue;
+            }
+            setbacks += 1;
+            if setbacks == SETBACKS_MAX {
+                return Err(Error::unavailable(format_args!(
+                    "{} is stored up to {}, but this server's copies of it keep being damaged",
+                    self.home, attempt.reach
+                )));
+            }
+        }
+    }
+
+    /// Becomes a reader of the manifest that goes least far beyond `position`, unless as much is ingested.
+    /// To own the timeline again then ingests what is left of its layers.
+    async fn adopt_nearest(
         &self,
         position: Lsn,
-        tried: &mut Vec<ManifestName>,
-    ) -> Result<Option<Lsn>> {
+        except: &[ManifestName],
+    ) -> Result<Option<Attempt>> {
         let _publishing = self.publishing.lock().await;
-        let found = self.home.manifests_beyond(&self.shared.objects, position, tried).await?;
-        let nearest = found.into_iter().min_by_key(|(_, manifest)| manifest.position);
-        tried.extend(nearest.as_ref().map(|(name, _)| *name));
-        let reach = nearest.as_ref().map(|(_, manifest)| manifest.position);
-        if reach > Some(self.snapshot().open.ingested()) {
-            self.adopt(Snapshot::new(&self.shared, self.home, self.start, nearest)?, None).await?;
+        let found = self.home.manifests_beyond(&self.shared.objects, position, except).await?;
+        let Some(nearest) = found.into_iter().min_by_key(|(_, it)| it.position) else {
+            return Ok(None);
+        };
+        let (manifest, reach) = (nearest.0, nearest.1.position);
+        let is_adopted = reach > self.snapshot().open.ingested();
+        if is_adopted {
+            let next = Snapshot::new(&self.shared, self.home, self.start, Some(nearest))?;
+            self.adopt(next, None).await?;
         }
-        Ok(reach)
+        Ok(Some(Attempt { manifest, reach, is_adopted }))
     }
 
     /// Reacts to a layer that could not be read. Returns `Ok` if the timeline no longer needs it.
@@ -53,6 +99,7 @@ impl Core {
                 if layer.is_spilled() || layer.is_overflow() || layer.is_held =>
             {
                 if self.needs(layer) {
+                    self.local_losses.fetch_add(u64::from(!layer.is_held), Relaxed);
                     self.discard_local(&error);
                 }
                 return Ok(());

@@ -275,9 +275,9 @@ async fn another_server_can_salvage_what_a_reader_has_adopted_from_a_deposed_own
         let timeline = node.root(name(1)).await;
         let confirmed = node.own(&timeline).await.upload().await.unwrap();
         assert_eq!(is_stored_beyond(&world.objects, name(1), confirmed).await, Ok(true));
-        assert_eq!(timeline.salvage_beyond(confirmed, &mut Vec::new()).await, Ok(Some(head)));
-        assert_eq!(node.own(&timeline).await.upload().await, Ok(head));
-        assert_eq!(timeline.salvage_beyond(head, &mut Vec::new()).await, Ok(None));
+        let upload = async || node.own(&timeline).await.upload().await;
+        assert_eq!(timeline.salvage(confirmed, upload).await, Ok(head));
+        assert_eq!(is_stored_beyond(&world.objects, name(1), head).await, Ok(false));
 
         let (reopened, witness) = (world.node().root(name(1)).await, node.root(name(2)).await);
         write_pages(&witness, SHARED, 1).await;
@@ -288,63 +288,6 @@ async fn another_server_can_salvage_what_a_reader_has_adopted_from_a_deposed_own
             let expected = witness.get(key, head).await.unwrap().value;
             assert_eq!(reopened.get(key, head).await.unwrap().value, expected);
         }
-    }
-}
-
-/// As a page server does in a rescue. Returns how far it gets.
-async fn salvage(node: &Node) -> Lsn {
-    let timeline = node.root(name(1)).await;
-    let mut uploaded = node.own(&timeline).await.upload().await.unwrap();
-    let mut tried = Vec::new();
-    while timeline.salvage_beyond(uploaded, &mut tried).await.unwrap().is_some() {
-        uploaded = node.own(&timeline).await.upload().await.unwrap();
-    }
-    uploaded
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_damaged_manifest_does_not_hide_a_deposed_owner_s_earlier_ones() {
-    let world = World::new().await;
-    let (first, second) = (world.node(), world.node());
-    let former = first.root(name(1)).await;
-    let deposed = first.own(&former).await;
-    let successor = second.own(&second.root(name(1)).await).await;
-    first.lose_catalog();
-    let head = write_pages(&former, SHARED, 1).await;
-    deposed.upload().await.unwrap_err();
-    write_pages(&former, SHARED, 2).await;
-    deposed.upload().await.unwrap_err();
-    first.cut_after(0);
-    let last = world.list("manifests").await.pop().unwrap();
-    world.objects.put(&last.location, "damaged".into()).await.unwrap();
-    successor.upload().await.unwrap();
-
-    assert_eq!(salvage(&world.node()).await, head);
-    assert_pages(&world.node().root(name(1)).await, SHARED, 1, head).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_swept_manifest_does_not_hide_another_that_goes_as_far() {
-    for swept in ["layers/1.", "layers/2."] {
-        let world = World::new().await;
-        let (nodes, mut deposed) = ([world.node(), world.node()], Vec::new());
-        let mut head = Lsn::ZERO;
-        for node in &nodes {
-            let timeline = node.root(name(1)).await;
-            deposed.push(node.own(&timeline).await);
-            head = write_pages(&timeline, 0..10, 1).await;
-        }
-        let third = world.node();
-        third.own(&third.root(name(1)).await).await.upload().await.unwrap();
-        for owner in deposed {
-            assert_eq!(owner.upload().await.unwrap_err().kind(), ErrorKind::Superseded);
-        }
-        for layer in world.list(swept).await {
-            world.objects.delete(&layer.location).await.unwrap();
-        }
-
-        assert_eq!(salvage(&world.node()).await, head);
-        assert_pages(&world.node().root(name(1)).await, 0..10, 1, head).await;
     }
 }
 

@@ -11,5 +11,6 @@ mod model;
 mod overflow;
 mod ownership;
 mod reads;
+mod salvage;
 mod small_disk;
 mod support;
