@@ -155,6 +155,10 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A reader gave its copy up for a deposed owner's manifest](bug-reader-adopts-a-deposed-owner.md)
 - [A rescue missed a deposed owner's uploads](bug-rescue-misses-unconfirmed-uploads.md)
 - [A useless manifest hid a sound one from a rescue](bug-useless-manifest-hides-a-sound-one.md)
+- [A sweep took a damaged manifest for no hold](bug-sweep-trusts-a-damaged-manifest.md)
+- [A rescue gave up a sound manifest for a damaged local copy](bug-rescue-blames-a-sound-manifest.md)
+- [A rescue waited for WAL that an ancestor had lost](bug-rescue-waits-for-a-lost-ancestor.md)
+- [Ingesting a merged run again took quadratic time](bug-carry-over-took-quadratic-time.md)
 - [A fork's batch kept the memory that its ancestor needed](bug-batch-keeps-its-ancestor-s-memory.md)
 - [Last copies kept a full page server busy](bug-last-copies-starve-the-search.md)
 - [A rescue could join a deposed writer's tail at a record that is no commit](bug-tail-joins-at-any-record.md)

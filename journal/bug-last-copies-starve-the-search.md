@@ -5,4 +5,4 @@ it stayed `Busy`, though others could have left.
 
 **Fix.** It takes those that have waited longest for a search.
 
-**Test.** `searches_that_fail_do_not_keep_a_full_server_from_the_other_timelines`, of the choice alone.
+**Test.** `searches_that_fail_do_not_keep_a_full_server_from_the_other_timelines`, of the choice alone. It fails without the sort in `take_turns`.

@@ -293,7 +293,7 @@ impl Row for Milestones {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct WriteOff {
     pub timeline: TimelineId,
-    /// Committed, and uploaded by every shard.
+    /// Committed, and uploaded by every shard unless nobody can reach the timeline.
     pub end: Lsn,
     /// A fork that has a survivor's tail as its own WAL, until a branch has been moved to it.
     #[serde(deserialize_with = "silt_base::appended_field")]

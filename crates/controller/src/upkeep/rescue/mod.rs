@@ -114,9 +114,13 @@ impl Rescuer {
         }
         let survey = self.survey_for(timeline, agreed).await?;
         check_loss(survey.donor().map_or(survey.end, |(_, status)| status.end), agreed)?;
+        let is_wanted = !self.history.is_unreachable(timeline).await?;
+        if is_wanted && !planted::is_on("rescue-waits-for-lost-ancestors") {
+            insist(|| self.check_ancestors(timeline, &survey)).await?;
+        }
         self.fence(timeline, &survey, agreed).await?;
 
-        let survey = self.upload_all(timeline, agreed).await?;
+        let survey = if is_wanted { self.upload_all(timeline, agreed).await? } else { survey };
         let heir = self.seed_heir(timeline, &survey).await?;
         let kept = heir.as_ref().filter(|heir| !heir.is_aside).map_or(survey.end, |heir| heir.end);
         let outcome = match check_loss(kept, agreed) {

@@ -1,5 +1,6 @@
 //! The log survives lost, old, damaged and lagging acceptors, and never fills a disk.
 
+mod ancestors;
 mod credentials;
 mod disks;
 mod durability;

@@ -1,0 +1,13 @@
+# Ingesting a merged run again took quadratic time
+
+**Seen.** By reading, and then in a test: 18,940 gets for 554 layers. A deposed owner's merged run can hold all of a branch's history. At 100 GiB that
+would be 1,600 passes over it, even for a few unconfirmed records, while the shard uploads nothing and a rescue waits.
+
+**Cause.** A run is in the order of keys, and was ingested again in the order of LSNs, with one pass for each memtable's worth of the whole run.
+
+**Fix.** A run that would take over eight passes is divided into eight, one part at a time, and so is each part. To copy it whole in one pass was
+tried first. That leaves its chains unmeasured, and so could break the promise of 128 records.
+
+**Test.** `a_large_merged_run_is_not_read_once_for_each_memtable`.
+
+**Cost.** Such a run is still read eight times. A part, about an eighth of what is carried over, takes local disk meanwhile, or overflows.

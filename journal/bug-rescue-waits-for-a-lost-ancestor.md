@@ -1,0 +1,13 @@
+# A rescue waited for WAL that an ancestor had lost
+
+**Seen.** By reading, and then in a test. A fork had more to upload, and its parent had lost the WAL before the fork point. Each rescue of the fork
+waited 300 s and failed, so its timeline stayed stranded.
+
+**Cause.** Ingest reads through the ancestors. The page server cannot know that their WAL will not come.
+
+**Fix.** The controller surveys the stranded ancestors first. If one falls short it refuses, before it fences anything, and says what to do. A timeline that
+nobody can reach is rescued without an upload, so to purge the fork is a way out. The rescue does not give the fork up by itself: the lost disks may return.
+
+**Test.** `a_rescue_does_not_wait_for_wal_that_an_ancestor_has_lost`.
+
+**Cost.** If only an ancestor's own rescue finds that WAL, in a deposed owner's uploads, and takes over five seconds, the fork's must be repeated.
