@@ -15,8 +15,14 @@ anyone else heard of it. Every node that is left, the catalog and object storage
 carries on in the second, and drops that commit without a word. Only a witness that hears of each commit before it is acknowledged could
 tell them apart, and that is a fourth acceptor.
 
-A live writer, or a clean stop that the catalog recorded, would be such a witness in some cases. Neither was built. Both branches that
-failed the check had lost their writers, after a power cut.
+**A failed attempt: a live writer as the witness.** It was built in the simulation, as strictly as it can be: A does without B if it holds
+all that a live writer has saved, and neither it nor C knows of a later term. That loses commits. While the writer and C are cut off, A and B
+elect a successor and acknowledge its commit. A goes back to before its vote, and B is lost. The first writer, A and C are now just as if there
+had been no successor, and overwrite that commit. A writer knows what A told *it*, and nothing of A's promises to others.
+`a_live_writer_as_the_witness_of_a_disk_is_caught` replays the first random seed that loses one, and `a_live_writer_cannot_vouch_for_a_disk_that_has_forgotten_its_successor`
+tells that story. Nor would it help an idle branch, which has no writer.
+
+A clean stop that the catalog recorded says nothing after a power cut, which is how both checks failed. It was not built.
 
 **What was fixed.** Nothing said what was wrong. A suspect acceptor now reports the members for want of which it has not counted. `silt status`,
 `silt rescue` and the `waiting` field of `GET /v1/nodes` name them, and the command to run. So does the refusal of a login to a branch

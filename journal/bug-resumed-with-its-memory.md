@@ -35,8 +35,35 @@ With a vmclock that has no counter, a live migration is suspect. Statuses and gr
 | Its uptime is moved on, and in that very nap the watch waited for a page or a processor | a machine that swaps or is busy |
 | Its uptime is moved on, and its process was stopped or not running in the snapshot | a process that was stopped all that time |
 
-The limits trade these against false alarms, and no limit removes them. The last two rows would go if every stop of the process
-made it suspect, but then a restart or a pause beside a dead acceptor would stop commits until an operator came.
+In each row [a witness of the disk](bug-resumed-asked-no-witness.md) may still expose it.
+
+**A failed attempt.** The last two rows go if every start of the process, and every stop of over 5 s, makes it suspect.
+`SILT_PLANTED_BUG=every-stop-is-suspect` does that. Beside a dead acceptor, a pause of 6 s then stopped the branch for good
+(`a_process_that_was_only_stopped_counts_without_the_third` gave up after two minutes), and so did a mere restart of the process, before the test
+of the last row had even reached its restore. A stop would cost an operator's word instead of time, and the other four rows would stay.
+
+**Why no fix is possible.** Take acceptors A, B and C, and two histories that are the same until a moment at which the writer, A and B
+are cut off from everything else. Both then go on for the same time, however short.
+
+1. The writer's machine and B die. A's process does nothing.
+2. A's machine is snapshotted. A and B flush a commit, which must be acknowledged: commits wait neither for a third acceptor nor for
+   the catalog. The writer's machine and B die, and A is resumed from the snapshot.
+
+Then the network heals. One acceptor is lost in the first, so A and C must serve the branch with no operator. To do so in the second loses the commit.
+Nobody outside has had a message that differs, and a restore leaves nothing in A of what came after the snapshot. So only what the hypervisor
+puts into A can differ. Without its word that is the clocks, and each open case has a first history with the same readings:
+
+| The second history | The first, in which A must count |
+|---|---|
+| A goes back by less than any given limit | A's replies are that much slower, or its clock drifts by that much |
+| C knows nothing of A's uptime | A's machine booted that much later, and its date is off by as much, as a date may be |
+| The uptime is moved on, and the process was stopped, absent or held up | So it is here, on a machine with nothing else to do |
+
+The kernel's other counters are in the snapshot too. They stand still on a machine that sleeps without a tick, whose idle time is worked out from the same clock.
+More witnesses, or asking them more often, can make the second history rarer, but none is in touch during it. To wait for one before a
+commit is acknowledged is to need three of three. A node that knew A's uptime before could tell the second row apart, but it may be
+out of reach too, and a running compute must go on with A and C alone. So what is left is to refuse the first history, which was the attempt above.
+
 Only the hypervisor knows more, and nothing is left where the
 acceptor can read `/dev/vmclock0`. The kernel's log comes a moment after the restore, and a process that starts much later may find it overwritten.
 `a_machine_that_goes_back_and_leaves_no_trace_in_its_clock_loses_no_commit` shows the last row, and is expected to fail.

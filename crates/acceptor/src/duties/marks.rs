@@ -1,13 +1,12 @@
 //! Keeps evidence of how far this disk has come where a rollback of the disk cannot reach it.
 
-use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
-use silt_base::{Error, MountedPath, NodeName, Result};
+use silt_base::{Error, MountedPath, NodeName, Result, planted};
 use silt_wire::Role;
 use silt_wire::protocol::log;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::Duties;
 
@@ -19,8 +18,8 @@ const CATALOG_INTERVAL: Duration = Duration::from_secs(1);
 const CATALOG_BURST: u32 = 40;
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(1);
 const PEER_TIMEOUT: Duration = Duration::from_millis(250);
-/// How often a peer that has not answered since our start is asked again.
-const LATE_PEER_INTERVAL: Duration = Duration::from_millis(500);
+/// How often a running acceptor asks whether anyone has seen its disk further on.
+const WITNESS_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a start waits for a controller before the word of peers will do.
 const CATALOG_PATIENCE: Duration = Duration::from_secs(2);
 /// No sequence is lower, so reporting this one leaves the catalog's mark as it is.
@@ -54,15 +53,18 @@ impl Duties {
         if self.engine.store.is_new() {
             return Ok(());
         }
+        self.ask_witnesses().await
+    }
+
+    async fn ask_witnesses(&self) -> Result<()> {
         let began = Instant::now();
         loop {
-            let mut heard = BTreeSet::new();
-            let (catalog_agrees, ()) =
-                tokio::try_join!(self.mark_catalog(ONLY_ASK), self.ask_peers(&mut heard))?;
+            let (catalog_agrees, a_peer_agrees) =
+                tokio::try_join!(self.mark_catalog(ONLY_ASK), self.ask_peers())?;
             if catalog_agrees {
                 return Ok(());
             }
-            if !heard.is_empty() && began.elapsed() >= CATALOG_PATIENCE {
+            if a_peer_agrees && began.elapsed() >= CATALOG_PATIENCE {
                 tracing::warn!(
                     "no controller answers, so only peers vouch for this disk; it elects no new writer yet"
                 );
@@ -109,12 +111,34 @@ impl Duties {
         Ok(())
     }
 
-    /// A start does not wait for every peer, but the one that it missed may be the only witness.
-    pub(super) async fn hear_late_peers(&self) -> Result<()> {
-        let mut heard = BTreeSet::new();
+    /// A start does not wait for every peer, but the one that it missed may be the only witness. And
+    /// a machine that is resumed with its memory makes no start.
+    pub(super) async fn keep_asking_peers(&self) -> Result<()> {
         loop {
-            self.ask_peers(&mut heard).await?;
-            sleep(LATE_PEER_INTERVAL).await;
+            self.ask_peers().await?;
+            sleep(WITNESS_INTERVAL).await;
+        }
+    }
+
+    /// An idle disk reports nothing, and if it has gone back, its next report comes after its vote.
+    pub(super) async fn keep_asking_catalog(&self) -> Result<()> {
+        loop {
+            sleep(WITNESS_INTERVAL).await;
+            if !planted::is_on("resumed-asks-no-witness") {
+                self.mark_catalog(ONLY_ASK).await?;
+            }
+        }
+    }
+
+    /// After a long stop the witnesses are asked as at a start. Nobody has to answer, since running
+    /// computes must carry on without them.
+    pub(super) async fn check_stops(&self) -> Result<()> {
+        loop {
+            if let Some(stop) = self.engine.store.unchecked_stop() {
+                timeout(CATALOG_PATIENCE, self.ask_witnesses()).await.unwrap_or(Ok(()))?;
+                self.engine.store.note_checked(stop);
+            }
+            sleep(MARK_INTERVAL).await;
         }
     }
 
@@ -160,13 +184,12 @@ impl Duties {
         }
     }
 
-    /// Compares marks with every peer that is not in `heard`, and adds those that answer.
-    async fn ask_peers(&self, heard: &mut BTreeSet<NodeName>) -> Result<()> {
+    /// Compares marks with every peer, and says whether any answered.
+    async fn ask_peers(&self) -> Result<bool> {
         let mut peers = self.node.dialer().directory().nodes_of(Role::Acceptor);
-        peers.retain(|peer| *peer != self.me().node && !heard.contains(peer));
+        peers.retain(|peer| *peer != self.me().node);
         let answers = try_join_all(peers.iter().map(|&peer| self.compare_marks(peer))).await?;
-        heard.extend(peers.into_iter().zip(answers).filter_map(|(peer, did)| did.then_some(peer)));
-        Ok(())
+        Ok(answers.contains(&true))
     }
 
     /// Each side learns what the other has seen of its disk. Says whether `peer` answered.

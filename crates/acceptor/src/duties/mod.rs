@@ -36,7 +36,9 @@ impl Duties {
     pub async fn run(&self) -> Result<()> {
         tokio::select! {
             result = self.report_marks() => result,
-            result = self.hear_late_peers() => result,
+            result = self.keep_asking_peers() => result,
+            result = self.keep_asking_catalog() => result,
+            result = self.check_stops() => result,
             result = self.repair_damage() => result,
             result = self.pay_debts() => result,
             never = self.hear_peers() => never,

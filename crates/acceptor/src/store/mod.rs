@@ -112,6 +112,9 @@ pub struct Store {
     uptime: UptimeClock,
     /// The uptime in milliseconds up to which a [`crate::uptime::GapWatch`] has looked, if any runs.
     watched_until: AtomicU64,
+    /// The uptime in milliseconds at which the watch last woke from a long stop, until the witnesses
+    /// of this disk have been asked since. Otherwise zero. Is set before `watched_until` passes it.
+    unchecked_stop: AtomicU64,
     /// Whether checkpoints may drop old tombstones.
     may_forget: AtomicBool,
     tables: Mutex<Tables>,
@@ -153,6 +156,7 @@ impl Store {
             opened,
             uptime,
             watched_until: u64::MAX.into(),
+            unchecked_stop: 0.into(),
             may_forget: false.into(),
             tables: tables.into(),
             index,

@@ -27,6 +27,7 @@ impl Store {
         let mut tables = self.tables.lock();
         tables.boot_witness = BootWitness::of(node_directory, self.me);
         let left = tables.boot_witness.as_ref().and_then(BootWitness::load);
+        let left = left.filter(|_| !planted::is_on("every-stop-is-suspect"));
         let current = left.filter(|&(sequence, ..)| tables.summary.identity.started_with(sequence));
         let may_be_old = !self.is_new && current.is_none();
         tables.vm_generation = self.uptime.vm_generation();
@@ -83,6 +84,9 @@ impl Store {
         let mut vm_generation = self.tables.lock().vm_generation;
         while goes_on() {
             let (uptime, gap) = watch.nap();
+            let is_stop = self.is_watch_late(uptime);
+            let gap =
+                gap.or((is_stop && planted::is_on("every-stop-is-suspect")).then_some(GAP_MAX));
             if let Some(present) = self.vm_generation_after(vm_generation) {
                 tracing::warn!(
                     "this machine was resumed from a snapshot, so it must hear its peers"
@@ -102,9 +106,29 @@ impl Store {
                 tables.recovery.note_lost_time(gap);
                 tables.save_recovery()?;
             }
-            self.watched_until.store(uptime.as_millis() as u64, Ordering::Release);
+            let millis = uptime.as_millis() as u64;
+            if is_stop && !planted::is_on("resumed-asks-no-witness") {
+                self.unchecked_stop.store(millis, Ordering::Release);
+            }
+            self.watched_until.store(millis, Ordering::Release);
         }
         Ok(())
+    }
+
+    fn is_watch_late(&self, now: Duration) -> bool {
+        let watched_until = Duration::from_millis(self.watched_until.load(Ordering::Acquire));
+        now.saturating_sub(watched_until) > GAP_MAX
+    }
+
+    /// Names the last long stop of this process, whatever its cause, if a restore may hide in it.
+    /// No reply counts until it is passed to [`Self::note_checked`].
+    pub fn unchecked_stop(&self) -> Option<u64> {
+        Some(self.unchecked_stop.load(Ordering::Acquire)).filter(|&stop| stop != 0)
+    }
+
+    /// Does nothing if there has been another stop since.
+    pub fn note_checked(&self, stop: u64) {
+        self.unchecked_stop.compare_exchange(stop, 0, Ordering::AcqRel, Ordering::Acquire).ok();
     }
 
     /// The hypervisor's present generation, if it has resumed a snapshot since `known`.
@@ -116,11 +140,10 @@ impl Store {
     /// See [`Recovery::stamp`]. A reply may overtake the watch after a restore, and must not count then.
     pub(super) fn stamp_standing(&self, status: &mut Status, asked: &Membership) {
         let tables = &mut *self.tables.lock();
-        let watched_until = Duration::from_millis(self.watched_until.load(Ordering::Acquire));
         let now = self.uptime.now();
         tables.recovery.stamp(status, asked, now);
         let is_resumed = self.vm_generation_after(tables.vm_generation).is_some();
-        if is_resumed || now.saturating_sub(watched_until) > GAP_MAX {
+        if is_resumed || self.is_watch_late(now) || self.unchecked_stop().is_some() {
             status.standing.trust = Trust::Suspect;
         }
         if status.standing.trust == Trust::Suspect && status.membership.includes(self.me) {

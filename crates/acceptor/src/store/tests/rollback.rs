@@ -1,5 +1,10 @@
 //! Old copies of the disk.
 
+use std::cell::Cell;
+use std::sync::atomic::Ordering;
+
+use silt_consensus::{Standing, Trust};
+
 use super::*;
 
 #[test]
@@ -40,4 +45,32 @@ fn the_marks_of_peers_survive_a_crash() {
     bench.perform(log_id(0), Task::Request(request)).unwrap();
     bench.committer.commit(Vec::new(), bench.committer.deadline().unwrap()).unwrap();
     assert_eq!(bench.lose_power().store.witnessed(peer.node), Some(mark));
+}
+
+/// Fails with `SILT_PLANTED_BUG=resumed-asks-no-witness`.
+#[test]
+fn after_a_long_stop_no_reply_counts_until_the_witnesses_have_been_asked() {
+    let (mut bench, id) = (Bench::new(), log_id(0));
+    bench.elect(id, START).unwrap();
+    let (store, naps) = (&bench.store, Cell::new(0));
+    let oversleeps_twice = || {
+        store.uptime.shift(60);
+        naps.replace(naps.get() + 1) < 2
+    };
+    store.watch_for_gaps(oversleeps_twice).unwrap();
+    // So that the stop alone is held against a reply, and neither the watch's end nor its gaps.
+    store.watched_until.store(u64::MAX, Ordering::Release);
+    let trust = || {
+        let mut status = bench.status(id);
+        status.standing = Standing { epoch: store.epoch(), ..Standing::default() };
+        let asked = status.membership.clone();
+        store.stamp_standing(&mut status, &asked);
+        status.standing.trust
+    };
+    assert_eq!(trust(), Trust::Suspect);
+    let stop = store.unchecked_stop().unwrap();
+    store.note_checked(stop - 1);
+    assert_eq!(trust(), Trust::Suspect, "they were asked before this stop");
+    store.note_checked(stop);
+    assert_eq!(trust(), Trust::Current);
 }

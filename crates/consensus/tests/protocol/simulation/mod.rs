@@ -180,6 +180,14 @@ fn each_planted_bug_of_an_old_disk_is_caught() {
     }
 }
 
+/// The first seed that shows it.
+#[test]
+fn a_live_writer_as_the_witness_of_a_disk_is_caught() {
+    let run = || drop(stormy_old_disks(28_569));
+    run();
+    assert!(catch_unwind(|| planted::with("writer-is-a-witness", run)).is_err());
+}
+
 fn stormy_old_catalog(seed: u64) -> OldCatalog {
     let mut run = OldCatalog::new(seed);
     run.storm.world.is_tracing = setting("SILT_SEED").is_some();

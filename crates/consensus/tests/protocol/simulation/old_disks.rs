@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use silt_base::planted;
 use silt_consensus::Goal;
 
 use super::calm;
@@ -92,6 +93,9 @@ impl OldDisks {
             moves.choose_weighted(dice, |(_, weight)| *weight).unwrap().0(self);
             let pause = self.storm.microseconds(pace);
             self.storm.world.run_for(pause);
+            if planted::is_on("writer-is-a-witness") {
+                self.storm.world.take_writers_word(self.restored);
+            }
             self.storm.finish_hand_overs();
         }
     }

@@ -134,3 +134,29 @@ fn a_reboot_beside_a_lost_disk_needs_no_operator() {
     world.reboot(rebooted);
     assert!(has_head(&mut world), "two intact disks give no head");
 }
+
+/// The first writer, the laggard and the old disk are just as they would be without a successor.
+#[test]
+#[should_panic(expected = "an election could lose a commit")]
+fn a_live_writer_cannot_vouch_for_a_disk_that_has_forgotten_its_successor() {
+    let ([rebooted, lost, laggard], [first, second]) = ([0, 1, 2], [0, 1]);
+    let mut world = World::new(0, 3, 3);
+    world.has_witnesses = false;
+    let deposed = world.begin(Goal::Lead, first, world.membership());
+    world.run_for(MOMENT);
+    let copies = disks(&world);
+    world.lost_requests.extend([(first, rebooted), (first, lost), (second, laggard)]);
+    let successor = world.begin(Goal::Lead, second, world.membership());
+    world.run_for(10 * MOMENT);
+    world.append(successor, Bytes::from("commit;"));
+    world.run_for(MOMENT);
+    world.actors[successor].kill();
+    assert!(world.oracle.committed() > START);
+
+    world.servers[lost].crash(0);
+    put_back(&mut world, rebooted, &copies);
+    world.lost_requests.clear();
+    assert!(world.take_writers_word(rebooted));
+    world.append(deposed, Bytes::from("other;"));
+    world.run_for(LONG);
+}

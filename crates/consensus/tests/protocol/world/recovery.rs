@@ -8,7 +8,7 @@ use silt_consensus::{Epoch, Recovery, Request, Testimony, Uptime};
 
 use super::server::Server;
 use super::{Event, NOBODY, World};
-use crate::START;
+use crate::{START, index_of};
 
 const ROUND: Duration = Duration::from_millis(250);
 
@@ -104,6 +104,28 @@ impl World {
     pub fn has_recovered(&self, index: usize) -> bool {
         let recovery = &self.servers[index].recovery;
         self.unheard_by(index).is_empty() && recovery.debts().next().is_none()
+    }
+
+    /// A rule that Silt does not have, since it loses commits: a suspect server does without one
+    /// fellow that is down, if it holds all that a live writer has saved and no other knows of a
+    /// later term. Returns whether it did.
+    pub fn take_writers_word(&mut self, index: usize) -> bool {
+        let (membership, servers) = (self.membership(), &self.servers);
+        let fellows = membership.everyone().map(index_of).filter(|&it| it != index);
+        let (up, down): (Vec<_>, Vec<_>) = fellows.partition(|&it| servers[it].is_up);
+        let ([lost], server) = (&down[..], &servers[index]) else { return false };
+        let writers = self.actors.iter().filter(|actor| actor.is_writing());
+        let is_witnessed = writers.filter_map(|actor| actor.writer.as_ref()).any(|writer| {
+            let (term, saved) = (writer.proposer.term(), writer.proposer.saved());
+            *writer.proposer.membership() == membership
+                && server.disk.replica.status().is_level(term, saved)
+                && up.iter().all(|&it| servers[it].live.status().follows(term))
+        });
+        if is_witnessed {
+            let lost = servers[*lost].me();
+            self.servers[index].recovery.note_heard(lost);
+        }
+        is_witnessed
     }
 
     fn unheard_by(&self, index: usize) -> Vec<usize> {

@@ -8,6 +8,7 @@ mod ledger;
 mod members;
 mod neighbours;
 mod rescue;
+mod resumed;
 mod space;
 mod survivors;
 mod tails;

@@ -410,9 +410,18 @@ async fn a_rescue_keeps_what_only_a_former_member_has() {
     assert_eq!(notes(&cluster, "main").await, ["old", "late"]);
 }
 
-/// The WAL has moved to directories that stood in for volumes, and all three volumes come back at once.
 #[tokio::test(flavor = "multi_thread")]
 async fn the_runbook_s_way_back_from_mounting_all_volumes_too_fast_loses_nothing() {
+    go_back_from_mounting_all_volumes(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_runbook_s_way_back_needs_no_look_at_a_controller_s_log() {
+    go_back_from_mounting_all_volumes(true).await;
+}
+
+/// The WAL has moved to directories that stood in for volumes, and all three volumes come back at once.
+async fn go_back_from_mounting_all_volumes(watches_states: bool) {
     let cluster = shop().await;
     let swaps_seen = |node| {
         cluster.log_of("controller-1").matches(&format!("{node} is on another disk")).count()
@@ -421,6 +430,9 @@ async fn the_runbook_s_way_back_from_mounting_all_volumes_too_fast_loses_nothing
         let before = Vec::from_iter(nodes.iter().copied().map(swaps_seen));
         for node in nodes {
             cluster.kill_node(node).await;
+        }
+        for node in nodes.iter().filter(|_| watches_states) {
+            until_state_is(&cluster, node, NodeState::Down).await;
         }
         for node in nodes {
             let [other, aside] =
@@ -433,7 +445,10 @@ async fn the_runbook_s_way_back_from_mounting_all_volumes_too_fast_loses_nothing
         }
         // Until then, a node's count is still that of the disk that it has left.
         for (node, before) in nodes.iter().zip(before) {
-            until("its heartbeat is heard", async || swaps_seen(node) > before).await;
+            match watches_states {
+                true => until_state_is(&cluster, node, NodeState::Up).await,
+                false => until("its heartbeat is heard", async || swaps_seen(node) > before).await,
+            }
         }
     };
     let swap_one_by_one = async || {

@@ -108,3 +108,19 @@ async fn a_stand_in_is_refused_once_a_controller_starts_but_not_an_empty_volume_
     ledger.write(&cluster).await;
     ledger.check(&cluster).await;
 }
+
+/// The volume is lost, and the operator means to go on without one. See the README's known issues.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it is taken for a stand-in")]
+async fn an_empty_directory_that_is_meant_to_replace_a_volume_is_let_in_needs_root() {
+    let cluster = Cluster::start_embedded().await;
+    Ledger::create(&cluster, "shop").await.write(&cluster).await;
+    let node = "acceptor-1";
+    let mount = move_to_a_volume(&cluster, node).await;
+    cluster.kill_node(node).await;
+    drop(mount);
+    fs::remove_dir_all(volume_of(&cluster, node)).unwrap();
+    cluster.try_silt(&format!("node start {node}")).await;
+    until("it is judged", async || refusals(&cluster, node) + moves(&cluster) > 0).await;
+    assert_eq!(refusals(&cluster, node), 0, "it is taken for a stand-in");
+}

@@ -1,0 +1,92 @@
+//! A running acceptor that has gone back with its memory, which none of its clocks shows.
+
+use std::fs;
+use std::process::Stdio;
+use std::time::Duration;
+
+use silt_consensus::Action;
+use silt_testkit::{Cluster, Signal, run, send_signal, until};
+use silt_wire::protocol::control;
+use silt_wire::{Role, Secrets};
+use tokio::process::{Child, Command};
+
+use super::ledger::Ledger;
+use super::survivors::Insider;
+
+const RESUMED: &str = "acceptor-1";
+const HOLDER: &str = "acceptor-2";
+const LAGGARD: &str = "acceptor-3";
+/// Longer than any stop that an acceptor overlooks.
+const LONG_STOP: Duration = Duration::from_secs(6);
+
+fn is_exposed(cluster: &Cluster) -> bool {
+    cluster.log_of(RESUMED).contains("has seen this disk further on")
+}
+
+/// Runs the command of a stopped process once more, on other ports.
+fn start_twin(cluster: &Cluster, pid: u32) -> Child {
+    let [line, variables] =
+        ["cmdline", "environ"].map(|name| fs::read_to_string(format!("/proc/{pid}/{name}")));
+    let (line, variables) = (line.unwrap(), variables.unwrap());
+    let words = line.split_terminator('\0').skip(1).take_while(|&word| word != "--pid-file");
+    let mut twin = Command::new(Cluster::binary());
+    twin.args(words).envs(variables.split('\0').filter_map(|it| it.split_once('=')));
+    twin.env("SILT_LISTEN", "127.0.0.1:0").env("SILT_MONITOR_LISTEN", "127.0.0.1:0");
+    let log = fs::File::create(cluster.dir().join("logs/twin.log")).unwrap();
+    twin.stdout(Stdio::null()).stderr(log).kill_on_drop(true).spawn().unwrap()
+}
+
+/// The stopped process is the snapshot, and its twin lives the future that a restore undoes.
+/// Fails with `SILT_PLANTED_BUG=resumed-asks-no-witness`.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_process_that_was_stopped_in_the_snapshot_asks_the_catalog_before_it_counts() {
+    let cluster = Cluster::start_embedded().await;
+    let mut ledger = Ledger::create(&cluster, "shop").await;
+    ledger.write(&cluster).await;
+    ledger.stop_compute(&cluster).await;
+    for node in [HOLDER, LAGGARD, "compute-1", "pageserver-1", "pageserver-2"] {
+        cluster.kill_node(node).await;
+    }
+    let (disk, snapshot) = (cluster.dir_of(RESUMED), cluster.dir().join("snapshot"));
+    cluster.pause_node(RESUMED);
+    tokio::time::sleep(LONG_STOP).await;
+    fs::rename(&disk, &snapshot).unwrap();
+    run(Command::new("cp").arg("-a").args([&snapshot, &disk])).await.success();
+
+    let mut twin = start_twin(&cluster, cluster.pid_of(RESUMED));
+    until("the twin serves", async || cluster.log_of("twin").contains("may be given WAL")).await;
+    for node in [HOLDER, "pageserver-1", "pageserver-2", "compute-1"] {
+        cluster.start_node(node).await;
+    }
+    ledger.write(&cluster).await;
+    ledger.stop_compute(&cluster).await;
+    cluster.kill_node(HOLDER).await;
+    send_signal(twin.id().unwrap(), Signal::TERM);
+    twin.wait().await.unwrap();
+
+    fs::remove_dir_all(&disk).unwrap();
+    fs::rename(&snapshot, &disk).unwrap();
+    cluster.start_node(LAGGARD).await;
+    cluster.resume_node(RESUMED);
+    let head = cluster.try_silt("lsn shop/main").await;
+    head.failure();
+    until("it is exposed", async || is_exposed(&cluster)).await;
+    cluster.start_node(HOLDER).await;
+    ledger.check(&cluster).await;
+}
+
+/// Only the catalog remembers what the restore has undone, and nothing else gives it away.
+/// Fails with `SILT_PLANTED_BUG=resumed-asks-no-witness`.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_acceptor_learns_that_the_catalog_has_seen_it_further_on() {
+    let cluster = Cluster::start().await;
+    let ledger = Ledger::create(&cluster, "shop").await;
+    ledger.stop_compute(&cluster).await;
+    let insider = Insider::new(&cluster).await;
+    let reply = insider.ask(RESUMED, Action::Poll).await;
+    let secrets = Secrets::load(&cluster.dir().join("secrets"), Role::Acceptor).unwrap();
+    let dialer = insider.0.dialer.with_token(secrets.token().clone());
+    let controller = control::Client::new(&dialer, "controller-1".parse().unwrap());
+    controller.mark_disk(reply.from, reply.sequence + 1_000_000, true).await.unwrap();
+    until("it is exposed", async || is_exposed(&cluster)).await;
+}
