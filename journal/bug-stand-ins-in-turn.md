@@ -36,5 +36,6 @@ acknowledged by the two new disks alone. To take both away at once is then to lo
 The [way back](../docs/runbook.md#siltquorumlost) is tested by `the_runbook_s_way_back_from_mounting_all_volumes_too_fast_loses_nothing`.
 That test failed once, since the runbook began again too early: the first two to return can move the WAL onto the disk that the third was
 last seen on. Both now wait until no timeline counts on another disk. The test reads those counts only once the controller has logged each new disk.
-An operator instead sees the node down, then up, and then reads its count. The runbook and its drill now say so at each step, and
+An operator instead sees the node down, then up, and then reads its count. Under `silt up` that takes the API, since `silt status` never shows a stopped process as down.
+The runbook and its drill now say so at each step, and
 `the_runbook_s_way_back_needs_no_look_at_a_controller_s_log` goes that way.
