@@ -223,6 +223,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A prepared transaction kept a source's passwords](bug-import-kept-passwords-in-dead-rows.md)
 - [A source's code could change files' modes and write System V memory](bug-import-changed-modes-of-files.md)
 - [A source's prepared transaction hid a way to a superuser](bug-prepared-write-to-a-catalog.md)
+- [An import took files that its Postgres had not read](bug-import-took-what-postgres-ignores.md)
+- [A database that was reindexed concurrently was refused](bug-concurrent-reindex-was-refused.md)
 - [Sanitizing passed over sessions and new forks](bug-sanitizing-missed-sessions-and-forks.md)
 - [A sanitized tenant's past had its ways to a superuser](bug-sanitized-past.md)
 - [A fork's database kept sanitizing out](bug-database-kept-sanitizing-out.md)

@@ -19,6 +19,7 @@ and prunes them like any others. Mending it only in WAL that is yet to be ingest
 ingests anew what it had not saved, though a compute may have started from that.
 
 Nor can a start mend it only where no compute has built on it. That needs the order of the commit and the later starts, and a stored
-status page has neither.
+status page has neither. Untried: while the history reaches back that far, an older version of the page would give the order. That could
+mend only a branch that has not started since, and every start would have to search `pg_xact` for both bits.
 
 **Test.** `a_commit_prepared_after_a_plain_abort_is_kept`, which is expected to fail.

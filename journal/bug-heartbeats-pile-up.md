@@ -8,6 +8,9 @@ heartbeats, so the slow one had to work through them all before it reached a req
 
 **Fix.** An acceptor that owes 1,024 replies is sent no heartbeat. In the same case a commit then took 0.9 s, and no session was lost.
 
-**Test.** `heartbeats_do_not_pile_up_for_an_acceptor_that_lags`.
+**A second way.** An acceptor that has not adopted the writer's history is sent that in place of each heartbeat, and the limit missed those:
+6 MB in a test. It now counts them. The case above held even before that, both with eight sessions that wrote, and with a compute that woke beside the slow acceptor.
+
+**Tests.** `heartbeats_do_not_pile_up_for_an_acceptor_that_lags`, `nor_for_one_that_has_missed_the_election`.
 
 **Cost.** An answer that needs such an acceptor can wait for the next regular heartbeat, up to 250 ms after the acceptor has caught up.

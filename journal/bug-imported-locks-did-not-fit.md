@@ -11,3 +11,5 @@ with Postgres's defaults has room for. A tenant that was imported before needs a
 **Test.** `prepared_locks_are_imported_only_if_a_compute_has_room_for_them`.
 
 **Cost.** Such a source is refused even if the hosts have a higher setting, or if Postgres's spare memory would have done.
+
+**Held** against 300 serializable prepared transactions with 25,000 locks, just under the bound: the tenant started, and committed one.

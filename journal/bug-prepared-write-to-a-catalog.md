@@ -16,7 +16,8 @@ in for the TOAST table of `pg_rewrite` gave its owner the stored rules of its vi
 database. All are refused. Other [forged pages](bug-forged-sources-and-the-past.md) are not.
 
 **A false refusal.** A `TRUNCATE` and a checkpoint while a running branch was examined looked like a missing file. The check now locks
-such a relation, and asks for its path again.
+such a relation, and asks for its path again. That held beside sessions that created, rewrote, reindexed and dropped tables.
+The refusal of init forks did not hold against [a later segment](bug-import-took-what-postgres-ignores.md).
 
 **Tests.** `a_catalog_with_an_init_fork_is_refused`, `an_init_fork_that_waits_for_a_catalogs_last_file_is_refused`,
 `a_table_that_stores_a_catalogs_values_or_lies_among_the_shared_ones_is_refused`, `a_table_that_is_truncated_meanwhile_does_not_fail_sanitizing`,

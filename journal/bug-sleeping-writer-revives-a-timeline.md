@@ -12,3 +12,5 @@ dropped the tombstone gave such a writer its vote, and two of those would acknow
 
 **Cost.** One more table in an acceptor's index. One whose clock was ahead asks the catalog or its peers about each new timeline, until the
 true time is half a day short of what that clock read.
+
+**Held** against a new disk whose first run was ten years ahead: set right, it took a new timeline, and commits without a controller or one peer.

@@ -26,6 +26,7 @@ the mounts, the disk and the catalog are the same, and only the operator's inten
 
 **The fix's own bug.** Until a new disk was registered, its node was up with the former disk's `timelines_on_other_disks`, which is 0, and so
 told an operator to go on. Test: `an_acceptor_that_is_up_on_an_unregistered_disk_counts_the_timelines_on_its_former_one`.
+That held in a real cluster whose status was polled during a swap: the node was first up with its former disk's timelines counted.
 
 **Left.** Nothing is recorded before this version's first start. And a blank disk on the same mount point, or an empty directory on the same
 file system, is exactly what a replaced or emptied disk looks like. To refuse it would break the promise that an empty disk heals by itself.

@@ -10,7 +10,7 @@ use silt_base::{ErrorKind, Generation, Lsn, Member, Membership, Term};
 use silt_consensus::{Action, Intent, Outcome, TermHistory};
 use silt_log_client::{Acceptors, Log, WriterOptions};
 use silt_wire::{NodeEntry, Role};
-use tokio::io::{AsyncReadExt, copy_bidirectional};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
@@ -131,6 +131,48 @@ async fn heartbeats_do_not_pile_up_for_an_acceptor_that_lags() {
     until("it is level", async || group.serves_all(0, &timeline).await).await;
 
     lag.send_replace(true);
+    for _ in 0..200 {
+        futures::future::try_join_all((0..100).map(|_| writer.confirm())).await.unwrap();
+    }
+    let held_bytes = held_bytes.load(SeqCst);
+    assert!(held_bytes < 512 << 10, "{held_bytes} bytes await the acceptor");
+}
+
+/// To one that has not adopted the writer's history, each heartbeat is that history.
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_for_one_that_has_missed_the_election() {
+    let group = Group::start(LIMIT).await;
+    let (address, proxy) = (group.address(0), freeze(&group, 0).await);
+    let writer = group.timeline().elect().await;
+    let (refusals, mut refused) = watch::channel(false);
+    let held_bytes = Arc::new(AtomicU64::new(0));
+    let counter = held_bytes.clone();
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = proxy.accept().await {
+            let mut acceptor = TcpStream::connect(&address).await.unwrap();
+            let (refusals, counter) = (refusals.clone(), counter.clone());
+            tokio::spawn(async move {
+                let mut bytes = [0; 4096];
+                // It answers the greeting and the first request, and then lags.
+                for _ in 0..2 {
+                    let length = client.read(&mut bytes).await?;
+                    acceptor.write_all(&bytes[..length]).await?;
+                    let length = acceptor.read(&mut bytes).await?;
+                    client.write_all(&bytes[..length]).await?;
+                }
+                // A silent connection is given up with its backlog, so each counts by itself.
+                let mut held = 0;
+                while let length @ 1.. = client.read(&mut bytes).await? {
+                    held += length as u64;
+                    counter.fetch_max(held, SeqCst);
+                    refusals.send_replace(true);
+                }
+                std::io::Result::Ok(())
+            });
+        }
+    });
+    refused.wait_for(|&refused| refused).await.unwrap();
+
     for _ in 0..200 {
         futures::future::try_join_all((0..100).map(|_| writer.confirm())).await.unwrap();
     }

@@ -63,8 +63,12 @@ impl Links {
         }
         let envelope = self.log.envelope(request);
         let Link { sender, timed, .. } = self.link(envelope.request.to.node);
-        let is_heartbeat =
-            matches!(&envelope.request.action, Action::Append { bytes, .. } if bytes.is_empty());
+        let is_heartbeat = match &envelope.request.action {
+            Action::Append { bytes, .. } => bytes.is_empty(),
+            // Each heartbeat repeats it, until the acceptor follows.
+            Action::Adopt { .. } => true,
+            _ => false,
+        };
         if is_heartbeat && timed.len() >= UNANSWERED_MAX {
             return;
         }

@@ -173,7 +173,10 @@ impl<'a> Contents<'a> {
 
     fn add_prepared(&mut self) -> Result<()> {
         for name in self.tree.names(path::PREPARED)? {
-            if let Ok(xid) = u32::from_str_radix(&name, 16) {
+            // Postgres reads no other spelling, so nothing has examined it.
+            if let Ok(xid) = u32::from_str_radix(&name, 16)
+                && name == format!("{xid:08X}")
+            {
                 self.add(
                     key::prepared(xid),
                     self.tree.read(&format!("{}/{name}", path::PREPARED))?,
@@ -208,7 +211,7 @@ impl<'a> Contents<'a> {
 
         let names = self.tree.names(&directory)?;
         let parse = |name| RelationPath::parse(&format!("{directory}/{name}"));
-        let files: Vec<_> = names.iter().filter_map(parse).collect();
+        let files = self.reachable(names.iter().filter_map(parse).collect())?;
         let unlogged: HashSet<_> =
             files.iter().filter(|file| file.fork == Fork::Init).map(|file| file.relation).collect();
         let mut sizes = BTreeMap::new();
@@ -230,6 +233,25 @@ impl<'a> Contents<'a> {
             self.add(key, blocks.to_le_bytes().to_vec());
         }
         Ok(())
+    }
+
+    /// Postgres reads no segment after one that is missing or not full, so nothing has examined it.
+    fn reachable(&self, mut files: Vec<RelationPath>) -> Result<Vec<RelationPath>> {
+        files.sort_unstable();
+        let mut reachable = Vec::new();
+        for file in files {
+            if let Some(segment) = file.segment.checked_sub(1) {
+                let previous = RelationPath { segment, ..file };
+                let path = path_of(previous);
+                if reachable.last() != Some(&previous)
+                    || count_pages(&self.tree.file(&path)?, &path, FILE_BLOCKS)? < FILE_BLOCKS
+                {
+                    continue;
+                }
+            }
+            reachable.push(file);
+        }
+        Ok(reachable)
     }
 
     /// Returns the length that the file gives its fork. Truncation leaves empty files behind.

@@ -175,3 +175,22 @@ fn a_source_with_more_prepared_state_than_a_branch_may_have_is_refused() {
     assert!(refusal.contains("prepared transactions"), "{refusal}");
     planted::with("import-takes-what-cannot-start", open).unwrap();
 }
+
+#[test]
+fn a_relation_reaches_as_far_as_its_first_segment_that_is_not_full() {
+    let cluster = new_cluster();
+    for (suffix, bytes) in
+        [("", 1 << 30), (".1", 1 << 30), (".2", 8192), (".3", 1 << 30), (".4", 8192)]
+    {
+        let path = cluster.data().join(format!("base/1/77777{suffix}"));
+        File::create(&path).unwrap().set_len(bytes).unwrap();
+        cluster.binaries.account().take(&path).unwrap();
+    }
+    let tree = Tree::open(&cluster.data()).unwrap();
+    let sources = Contents::survey(&tree).unwrap().sources;
+    let segments = sources.iter().filter_map(|(_, values)| match values {
+        Values::File { path, .. } => path.strip_prefix("base/1/77777"),
+        Values::One(_) => None,
+    });
+    assert_eq!(Vec::from_iter(segments), ["", ".1", ".2"]);
+}

@@ -51,7 +51,10 @@ built_in_owners (catalog, id, owner) AS (
 -- plain indexes and keys.
 attachments (catalog, id, relation) AS (
     SELECT 'pg_class'::regclass::oid, indexrelid, indrelid FROM pg_index
-    WHERE indexrelid >= 16384 OR indexprs IS NOT NULL OR indpred IS NOT NULL
+    WHERE indexprs IS NOT NULL OR indpred IS NOT NULL OR indexrelid >= 16384 AND NOT (
+        -- `REINDEX DATABASE CONCURRENTLY` replaces those of `information_schema`'s TOAST tables.
+        indrelid IN (SELECT oid FROM pg_class WHERE oid >= 12000 AND relkind = 't')
+        AND indclass = (SELECT indclass FROM pg_index WHERE indexrelid = 'pg_toast.pg_toast_1255_index'::regclass))
     UNION ALL SELECT 'pg_class'::regclass, inhrelid, least(inhparent, inhrelid) FROM pg_inherits
     UNION ALL SELECT tableoid, greatest(oid, reltoastrelid), least(oid, reltoastrelid) FROM pg_class
     WHERE greatest(oid, reltoastrelid) >= 16384

@@ -51,6 +51,58 @@ async fn an_init_fork_that_waits_for_a_catalogs_last_file_is_refused() {
     assert!(refusal.contains("ends in _init, but these do: pg_authid"), "{refusal}");
 }
 
+/// Postgres reads no segment after one that is not full.
+#[tokio::test]
+async fn a_segment_that_postgres_does_not_read_is_left_behind() {
+    let (cluster, (mut source, _)) = tokio::join!(Cluster::start(), stock());
+    let session = Session::connect(&url(&source, "postgres", "postgres")).await;
+    session.execute("CREATE TABLE parent (); CREATE TABLE child () INHERITS (parent)").await;
+    session.execute("CHECKPOINT").await;
+    let file =
+        source.data().join(session.value("SELECT pg_relation_filepath('pg_inherits')").await);
+    let page = std::fs::read(&file).unwrap();
+    session.execute("ALTER TABLE child NO INHERIT parent").await;
+    source.stop().unwrap();
+    for (tenant, suffix) in [("main_fork", ".1"), ("init_fork", "_init.1")] {
+        let stray = format!("{}{suffix}", file.display());
+        std::fs::write(&stray, &page).unwrap();
+        cluster.silt(&import(&source).replacen("shop", tenant, 1)).await;
+        let app = cluster.connect(&format!("{tenant}/main")).await;
+        let bytes = app.number("SELECT pg_relation_size('pg_inherits')").await;
+        assert_eq!(bytes, 8192, "{suffix} was imported");
+        assert_eq!(app.number("SELECT count(*) FROM pg_inherits").await, 0);
+        std::fs::remove_file(stray).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn prepared_state_under_a_name_that_postgres_does_not_read_is_left_behind() {
+    let (cluster, (mut source, _)) = tokio::join!(Cluster::start(), stock());
+    source.stop().unwrap();
+    source.start(&["fsync=off", "max_prepared_transactions=2"]).unwrap();
+    let session = Session::connect(&url(&source, "postgres", "postgres")).await;
+    session.execute("BEGIN; CREATE ROLE sly SUPERUSER; PREPARE TRANSACTION 'hidden'").await;
+    let xid = session.number("SELECT transaction::text::int8 FROM pg_prepared_xacts").await;
+    source.stop().unwrap();
+    let states = source.data().join("pg_twophase");
+    std::fs::rename(states.join(format!("{xid:08X}")), states.join(format!("{xid:X}"))).unwrap();
+    cluster.silt(&import(&source)).await;
+    let app = cluster.connect("shop/main").await;
+    assert_eq!(app.number("SELECT count(*) FROM pg_prepared_xacts").await, 0);
+}
+
+/// It gives the indexes of `information_schema`'s TOAST tables new OIDs.
+#[tokio::test]
+async fn a_database_that_was_reindexed_concurrently_is_imported_and_sanitized() {
+    const REINDEX: &str = "REINDEX DATABASE CONCURRENTLY postgres";
+    let (cluster, (mut source, _)) = tokio::join!(Cluster::start(), stock());
+    Session::connect(&url(&source, "postgres", "postgres")).await.execute(REINDEX).await;
+    source.stop().unwrap();
+    cluster.silt(&import(&source)).await;
+    cluster.connect("shop/main").await.execute(REINDEX).await;
+    cluster.silt("tenant sanitize shop").await;
+}
+
 /// A checkpoint removes the old files of what was dropped or truncated.
 #[tokio::test]
 async fn a_table_that_is_truncated_meanwhile_does_not_fail_sanitizing() {
