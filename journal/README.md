@@ -123,7 +123,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Accepting an old catalog twice lowered its edition, or repeated a generation](bug-old-catalog-accepted-twice.md)
 - [No controller could start while object storage was full](bug-full-store-kept-a-controller-out.md)
 - [A sweep could delete the objects of a live timeline](bug-sweep-from-another-catalog.md)
-- [A read can show a change that an old catalog then undoes unnoticed](bug-read-shows-an-unconfirmed-change.md) (open)
+- [A read could show a change that an old catalog then undid unnoticed](bug-read-shows-an-unconfirmed-change.md)
+- [A running controller took a backup of a lost catalog for its own](bug-sibling-catalog-under-a-running-controller.md) (open in part)
 - [A put that lands after a purge can stay](bug-late-put-leaks.md) (open)
 - [One lost request to object storage held up every change](bug-lost-request-holds-up-changes.md)
 - [A copy that passed for current could end a move both ways](bug-move-ends-both-ways.md)

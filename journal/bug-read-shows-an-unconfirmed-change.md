@@ -1,31 +1,31 @@
-# A read can show a change that an old catalog then undoes unnoticed
+# A read could show a change that an old catalog then undid unnoticed
 
-**Open.** While puts fail, a change takes effect and [is not confirmed](bug-old-catalog-passes-for-current.md). A listing shows it all the same.
-If the catalog is lost before the next raise, a backup that lacks the change passes for current. No commit is lost that way,
+**Seen.** While puts fail, a change takes effect and [is not confirmed](bug-old-catalog-passes-for-current.md). A listing showed it all the same.
+If the catalog was lost before the next raise, a backup that lacked the change passed for current. No commit was lost that way,
 since a first writer waits for the confirmation.
 
-**Tried, and undone.** Each change to a tenant, a branch or a token committed a mark, which the next raise removed. A `GET` that had read
-a marked row waited for a raise, or failed as `unavailable`. The test below then passed. But with a full store:
+**Cause.** Only the answer to the change waited for a raise.
 
-| After trying | These reads failed until there was room |
+**Fix.** Each change to a tenant, a branch, a token or an audit log commits a row in `unconfirmed/`, which goes once a later edition is in object
+storage. A `GET` notes the rows and prefixes that it reads. If one has such a row, it waits for a raise, or fails as `unavailable`.
+`silt --unconfirmed`, or the header `silt-unconfirmed: true`, skips that, and the error says so.
+
+Logins, tokens, URLs, positions, pages, exports, computes, sizes and nodes still go by what is in effect, since branches must stay in reach.
+So that a URL is given, or a token refused, is no confirmation.
+
+**Failed attempt.** The same without the option was undone. One `silt run` on a full store took away the list from which an operator chooses what to purge.
+Finer marks cannot mend that: while object storage does not change, the catalogs from before and after a change both pass for current.
+
+**Tests.** `a_copy_that_lacks_a_change_which_a_read_has_shown_is_refused` and the next in `controller/src/tests/confirmations.rs`, and
+`a_list_that_cannot_be_confirmed_names_the_way_to_see_it_and_branches_stay_in_reach`. `while_nothing_is_confirmed_a_run_leaves_no_fork_and_a_purge_frees_its_space`
+now lists with the option.
+
+**Cost.** A change writes two or more further rows, which a commit in the background deletes. A read waits for the catalog once more, and for a raise
+if it meets a fresh change. A purge of namesakes takes a quarter fewer in each transaction. While object storage is down or full, these fail
+without the option, which the console lacks:
+
+| After an unconfirmed | These reads fail |
 |---|---|
-| nothing | none |
-| a fork, or the purge of a branch | the list of that tenant's branches |
-| a rotation of passwords | that list, and the branch with its URL |
-| a change to a tenant | the list of tenants, and that tenant, its branches and their URLs |
-
-Nodes could always be listed, and the tests of commits and wakes in an outage passed. `while_nothing_is_confirmed_a_run_leaves_no_fork_and_a_purge_frees_its_space`
-did not finish. One `silt run`, or a first purge, thus took away the list from which an operator chooses what to purge, and only a purge or
-more storage brought it back. That takes one fault, and hinders its repair. The old bug takes an outage, a lost catalog, and a client that
-trusts a list over the failure of its own request. So the new one was worse.
-
-**Why finer marks cannot mend that.** While object storage does not change, the catalogs from before and after a change both pass for current.
-So a read that tells them apart can be undone, even one that only shows a fork to be gone, as that test demands. The read must fail, or
-show the last confirmed state, with branches that are gone and passwords that no longer work.
-
-**Left to try.** Neither has been built. Both go with the marks.
-
-- Let a list ask for unconfirmed changes by an option. Plain lists would still fail in an outage, and that test would have to be replaced.
-- Confirm by deleting one of a stock of objects, which a full store allows. That does nothing for a store that is down, or once the stock is used up.
-
-**Test.** `a_copy_that_lacks_a_change_which_a_read_has_shown_is_refused`, expected to fail.
+| change to a branch, also its expiry | that branch, the list of its tenant's branches, and that audit log |
+| change to a tenant | the list of tenants, that tenant, its branches and its audit log |
+| change to a token | the list of tokens, and its audit log |

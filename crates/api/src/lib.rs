@@ -11,6 +11,8 @@ pub use types::*;
 /// The header that makes a request safe to repeat. For an hour, a repeat of a request that took
 /// effect gets the first reply again and changes nothing.
 pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
+/// The header that, set to `true`, lets a read show changes which a restored catalog may still undo.
+pub const SHOW_UNCONFIRMED: &str = "silt-unconfirmed";
 /// The header of an export's reply that gives the LSN which it shows.
 pub const EXPORTED_LSN: &str = "silt-lsn";
 

@@ -14,12 +14,13 @@ pub struct Context {
     /// Where the local cluster lives, whether or not there is one.
     pub local_dir: PathBuf,
     remote_url: Option<String>,
+    shows_unconfirmed: bool,
 }
 
 impl Context {
-    pub fn from_environment(output: Output) -> Result<Self> {
+    pub fn from_environment(output: Output, shows_unconfirmed: bool) -> Result<Self> {
         let local_dir = std::path::absolute(variable("SILT_DIR").as_deref().unwrap_or(".silt"))?;
-        Ok(Self { output, local_dir, remote_url: variable("SILT_URL") })
+        Ok(Self { output, local_dir, remote_url: variable("SILT_URL"), shows_unconfirmed })
     }
 
     pub fn is_remote(&self) -> bool {
@@ -31,7 +32,8 @@ impl Context {
     }
 
     pub fn client(&self) -> Result<Client> {
-        Client::new(self.client_options()?)
+        let client = Client::new(self.client_options()?)?;
+        Ok(if self.shows_unconfirmed { client.showing_unconfirmed() } else { client })
     }
 
     pub fn client_options(&self) -> Result<ClientOptions> {

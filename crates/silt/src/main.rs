@@ -40,6 +40,9 @@ struct Arguments {
     /// Print JSON for programs instead of text for people
     #[arg(long, global = true)]
     json: bool,
+    /// Also show changes that are not confirmed, as while object storage is down or full
+    #[arg(long, global = true)]
+    unconfirmed: bool,
     #[command(subcommand)]
     command: Command,
 }
@@ -50,12 +53,12 @@ fn main() -> ExitCode {
         Ok(command) => Arguments::from_arg_matches(&command.get_matches()),
         Err(error) => return Output::Text.failure(error),
     };
-    let Arguments { json, command } = arguments.unwrap_or_else(|error| error.exit());
+    let Arguments { json, unconfirmed, command } = arguments.unwrap_or_else(|error| error.exit());
     let output = if json { Output::Json } else { Output::Text };
-    run(command, output).unwrap_or_else(|error| output.failure(error))
+    run(command, output, unconfirmed).unwrap_or_else(|error| output.failure(error))
 }
 
-fn run(command: Command, output: Output) -> Result<ExitCode> {
+fn run(command: Command, output: Output, shows_unconfirmed: bool) -> Result<ExitCode> {
     silt_postgres::provide_library(silt_compute::LIBRARY);
     // Starting a thread for each core would take longer than most commands.
     let mut runtime = if command.needs_many_threads() {
@@ -67,7 +70,8 @@ fn run(command: Command, output: Output) -> Result<ExitCode> {
         runtime.max_blocking_threads(serve::PAGE_SERVER_FILE_THREADS_MAX);
     }
     let runtime = runtime.enable_all().build()?;
-    let outcome = runtime.block_on(command.run(&Context::from_environment(output)?));
+    let outcome =
+        runtime.block_on(command.run(&Context::from_environment(output, shows_unconfirmed)?));
     runtime.shutdown_background();
     outcome
 }

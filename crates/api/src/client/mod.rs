@@ -14,7 +14,7 @@ use silt_base::{Context, Error, Result};
 
 use self::controllers::Controllers;
 pub use self::transfer::Download;
-use crate::{Failure, IDEMPOTENCY_KEY};
+use crate::{Failure, IDEMPOTENCY_KEY, SHOW_UNCONFIRMED};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Shorter than a controller keeps an idle connection, so that none closes under a request.
@@ -53,6 +53,7 @@ pub struct Client {
     controllers: Arc<Controllers>,
     token: Option<Arc<str>>,
     retry_for: Duration,
+    shows_unconfirmed: bool,
 }
 
 impl Client {
@@ -75,6 +76,7 @@ impl Client {
             controllers: Arc::new(Controllers::new(urls)?),
             token: options.token.map(Arc::from),
             retry_for: options.retry_for,
+            shows_unconfirmed: false,
         })
     }
 
@@ -86,6 +88,11 @@ impl Client {
     /// The same client with other credentials.
     pub fn with_token(&self, token: Option<&str>) -> Self {
         Self { token: token.map(Arc::from), ..self.clone() }
+    }
+
+    /// The same client, whose reads do not wait until what they show is confirmed.
+    pub fn showing_unconfirmed(&self) -> Self {
+        Self { shows_unconfirmed: true, ..self.clone() }
     }
 
     async fn call<T: DeserializeOwned>(
@@ -143,7 +150,10 @@ impl Client {
 
     fn request(&self, controller: usize, method: Method, path: &[&str]) -> RequestBuilder {
         let url = self.controllers.url(controller, &[&["v1"], path].concat());
-        let request = self.http.request(method, url);
+        let mut request = self.http.request(method, url);
+        if self.shows_unconfirmed {
+            request = request.header(SHOW_UNCONFIRMED, "true");
+        }
         match &self.token {
             Some(token) => request.bearer_auth(token),
             None => request,

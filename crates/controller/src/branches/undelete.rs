@@ -10,8 +10,8 @@ use crate::rows::{
     Row, Sanitizing, Timeline, TimelineRef, Transaction, Work,
 };
 
-/// Each takes up to seven writes, and etcd allows 128.
-const PURGES_PER_TRANSACTION: usize = 16;
+/// Each takes up to eight writes, and etcd allows 128.
+const PURGES_PER_TRANSACTION: usize = 12;
 
 pub(super) enum Purge {
     Done,

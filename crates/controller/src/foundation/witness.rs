@@ -7,6 +7,7 @@
 //! A count orders the copies of one history. After a restore there are two, and the lost one may have
 //! counted further while puts failed. So each start of a controller leaves a random id in both places.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -16,10 +17,10 @@ use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use silt_base::{Error, ErrorKind, Result, planted};
 use silt_objects::{Hedge, Objects, classify};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 
 use super::Acceptance;
-use crate::rows::{Edition, Key, Rows, Starts};
+use crate::rows::{Edition, Key, Rows, Starts, Unconfirmed};
 
 /// Holds an empty object for each edition, named after it, so a put that lands late lowers nothing.
 const PREFIX: &str = "catalog-editions";
@@ -37,6 +38,8 @@ const LIST_INTERVAL: Duration = Duration::from_secs(5);
 const CONFIRM_PATIENCE: Duration = Duration::from_secs(10);
 /// Older copies are deleted once there may be this many.
 const COPIES_MAX: u64 = 16;
+/// A raise notes this many of the changes that it confirms, and leaves the rest to later ones.
+const CHANGES_NOTED_MAX: usize = 1000;
 
 #[derive(Clone)]
 pub struct Witness {
@@ -52,6 +55,8 @@ pub struct Witness {
     /// This controller's start, and whether no raise has succeeded since.
     start: u64,
     is_start_unrecorded: Arc<AtomicBool>,
+    /// The changes that the last successful raise has confirmed.
+    confirmed: watch::Sender<Vec<Unconfirmed>>,
 }
 
 /// What object storage has seen.
@@ -81,9 +86,9 @@ struct Seen {
 
 impl Witness {
     pub fn new(rows: &Rows, objects: Objects, lost: Option<u64>) -> Self {
-        let (seen, listings, puts, is_start_unrecorded) = Default::default();
+        let (seen, listings, puts, is_start_unrecorded, confirmed) = Default::default();
         let (rows, start) = (rows.unguarded(), rand::random());
-        Self { rows, objects, lost, seen, listings, puts, start, is_start_unrecorded }
+        Self { rows, objects, lost, seen, listings, puts, start, is_start_unrecorded, confirmed }
     }
 
     /// Fails with `Damaged` if object storage has seen a later catalog than this one.
@@ -148,6 +153,25 @@ impl Witness {
 
     /// Records commits in the background, and returns only if the catalog has gone back.
     pub async fn watch(&self) -> Error {
+        tokio::select! {
+            error = self.record_and_check() => error,
+            never = self.forget_confirmed() => match never {},
+        }
+    }
+
+    /// Apart from the raises, since no answer needs it, and it must go on if the next one hangs.
+    async fn forget_confirmed(&self) -> Infallible {
+        let mut confirmed = self.confirmed.subscribe();
+        loop {
+            let changes = confirmed.borrow_and_update().clone();
+            match self.rows.forget_confirmed(&changes).await {
+                Ok(()) => confirmed.changed().await.expect("the sender is in `self`"),
+                Err(_) => tokio::time::sleep(INTERVAL).await,
+            }
+        }
+    }
+
+    async fn record_and_check(&self) -> Error {
         let (mut tidied, mut listed_at) = (0, Instant::now());
         loop {
             tokio::time::sleep(INTERVAL).await;
@@ -161,8 +185,7 @@ impl Witness {
                     tidied = copied;
                 }
                 if listed_at.elapsed() >= LIST_INTERVAL {
-                    let latest = self.list().await?.latest();
-                    check(self.edition().await?, latest)?;
+                    self.check_against(&self.list().await?).await?;
                     listed_at = Instant::now();
                 }
                 Ok::<_, Error>(())
@@ -192,23 +215,33 @@ impl Witness {
         }
         let listed_at = Instant::now();
         // Or a catalog that went back under this controller could catch up with another's copies.
+        let listing = &self.list().await?;
         if !planted::is_on("controllers-ignore-each-others-editions") {
-            seen.edition = seen.edition.max(self.list().await?.latest());
+            seen.edition = seen.edition.max(listing.latest());
         }
         let (commits, least) = (self.rows.commits(), seen.edition);
         let raise = self.rows.transact(|transaction| async move {
-            let Edition(edition) = transaction.get(&Key::all()).await?.unwrap_or_default();
+            let keys = (Key::all(), Key::all(), Key::all());
+            let (edition, starts, changes) = tokio::try_join!(
+                transaction.get(&keys.0),
+                transaction.get(&keys.1),
+                self.rows.page(&keys.2, None, CHANGES_NOTED_MAX),
+            )?;
+            let Edition(edition) = edition.unwrap_or_default();
             check(edition, least)?;
+            check_starts_again(&starts.unwrap_or_default(), listing)?;
             transaction.put(&Edition(edition + 1));
-            Ok(edition + 1)
+            Ok((edition + 1, changes))
         });
-        seen.edition = raise.await?;
+        let changes;
+        (seen.edition, changes) = raise.await?;
         if listed_at.elapsed() > LISTING_LIFE && !planted::is_on("stale-listing-is-trusted") {
             self.check_unused(seen.edition).await?;
         }
         self.put(&path_of_edition(seen.edition)).await?;
         (seen.commits, seen.copied) = (commits, seen.edition);
         self.is_start_unrecorded.store(false, Ordering::SeqCst);
+        self.confirmed.send_replace(changes);
         Ok(())
     }
 
@@ -220,7 +253,12 @@ impl Witness {
             self.rows.write(|transaction| transaction.put(&Edition(0))).await?;
             return check(0, listing.latest());
         }
-        check(self.edition().await?, listing.latest())
+        self.check_against(&listing).await
+    }
+
+    async fn check_against(&self, listing: &Listing) -> Result<()> {
+        check(self.edition().await?, listing.latest())?;
+        check_starts_again(&self.starts().await?, listing)
     }
 
     /// It lists after its put, so of two catalogs that start together at least one is refused.
@@ -338,6 +376,14 @@ fn check_starts(Starts(known): &Starts, listed: &[u64], seen: u64) -> Result<()>
         return Err(old_copy("a controller has started on another since", seen));
     }
     Ok(())
+}
+
+/// For a running controller, under which another catalog may have been restored.
+fn check_starts_again(known: &Starts, listing: &Listing) -> Result<()> {
+    match planted::is_on("starts-are-checked-only-at-a-start") {
+        true => Ok(()),
+        false => check_starts(known, &listing.starts, listing.latest()),
+    }
 }
 
 fn old_copy(evidence: &str, seen: u64) -> Error {

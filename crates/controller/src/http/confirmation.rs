@@ -1,17 +1,35 @@
-//! Holds back the answer to a change until no older copy of the catalog can pass for current.
+//! Holds back an answer that tells of a change until no older copy of the catalog can pass for current.
+
+use std::collections::BTreeSet;
 
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use silt_api::SHOW_UNCONFIRMED;
+use silt_base::{Result, planted};
 
 use super::{Refusal, Shared};
+use crate::rows::Read;
 
 /// The last segments of the paths of operations that act on running nodes. An old catalog undoes
 /// nothing that they promise, and some must work while object storage is down.
 const ACTIONS: [&str; 7] = ["start", "stop", "vouch", "evict", "scrub", "upload", "cleanup"];
+/// Likewise of reads that lead to a branch's data, or that show how the nodes are doing. Like a
+/// login, they go by what is in effect.
+const LIVE_READS: [&str; 9] = [
+    "url",
+    "lsn",
+    "{key}",
+    "export",
+    "compute",
+    "storage",
+    "nodes",
+    "held-logs",
+    "stranded-timelines",
+];
 
-/// It waits even if the request wrote nothing. That may be a repeat, and the controller that made the
+/// A change waits even if it wrote nothing. That may be a repeat, and the controller that made the
 /// change may have died before this step. A repeat without a key learns the outcome from a refusal.
 pub async fn confirm_changes(
     State(controller): State<Shared>,
@@ -19,20 +37,39 @@ pub async fn confirm_changes(
     request: Request,
     next: Next,
 ) -> Response {
-    let is_action = path.as_str().rsplit('/').next().is_some_and(|last| ACTIONS.contains(&last));
-    let is_change = !request.method().is_safe() && !is_action;
-    let response = next.run(request).await;
+    let last = path.as_str().rsplit('/').next().unwrap_or_default();
+    let is_read = request.method().is_safe();
+    let takes_unconfirmed = request.headers().get(SHOW_UNCONFIRMED).is_some_and(|it| it == "true");
+    let is_exempt = match is_read {
+        true => takes_unconfirmed || LIVE_READS.contains(&last),
+        false => ACTIONS.contains(&last),
+    };
+    let (response, reads) = Read::all_of(next.run(request)).await;
     let status = response.status();
     let tells_outcome =
         status.is_success() || matches!(status, StatusCode::NOT_FOUND | StatusCode::CONFLICT);
-    if !is_change || !tells_outcome {
+    if is_exempt || !tells_outcome {
         return response;
     }
-    match controller.foundation.witness.confirm().await {
-        Ok(()) => response,
-        Err(error) => {
-            let unconfirmed = "the request may have taken effect, but cannot be confirmed yet";
-            Refusal(error.context(unconfirmed)).into_response()
-        }
+    let outcome = match is_read {
+        true => confirm_shown(&controller, &reads).await,
+        false => controller.foundation.witness.confirm().await.map_err(|error| {
+            error.context("the request may have taken effect, but cannot be confirmed yet")
+        }),
+    };
+    outcome.map_or_else(|error| Refusal(error).into_response(), |()| response)
+}
+
+async fn confirm_shown(controller: &Shared, reads: &BTreeSet<Read>) -> Result<()> {
+    if planted::is_on("reads-show-unconfirmed-changes")
+        || !controller.rows.has_unconfirmed(reads).await?
+    {
+        return Ok(());
     }
+    controller.foundation.witness.confirm().await.map_err(|error| {
+        error.context(format_args!(
+            "a change to this cannot be confirmed yet. To see it all the same, give `silt` \
+             --unconfirmed, or send the header `{SHOW_UNCONFIRMED}: true`"
+        ))
+    })
 }

@@ -118,8 +118,11 @@ async fn health(State(controller): State<Shared>) -> StatusCode {
 fn complete(document: &mut OpenApi) {
     document.info = Info::new("Silt", env!("CARGO_PKG_VERSION"));
     document.info.description = Some(format!(
-        "A request that changes something is safe to repeat if it carries the same `{}` header.",
-        silt_api::IDEMPOTENCY_KEY
+        "A request that changes something is safe to repeat if it carries the same `{}` header. \
+         A read that would show a change which object storage cannot confirm fails as `unavailable`, \
+         unless it carries `{}: true`.",
+        silt_api::IDEMPOTENCY_KEY,
+        silt_api::SHOW_UNCONFIRMED
     ));
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     let components = document.components.get_or_insert_default();

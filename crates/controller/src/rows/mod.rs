@@ -17,6 +17,7 @@ mod task;
 mod tenant;
 mod timeline;
 mod transfer;
+mod unconfirmed;
 
 use std::fmt::Display;
 use std::marker::PhantomData;
@@ -39,6 +40,7 @@ pub use task::*;
 pub use tenant::*;
 pub use timeline::*;
 pub use transfer::*;
+pub use unconfirmed::*;
 
 /// The first byte of a value, unless its table has a later one.
 const FORMAT_VERSION: u8 = 2;

@@ -10,7 +10,7 @@ use silt_base::{Error, Result};
 use silt_catalog::Catalog;
 use tokio::sync::watch;
 
-use super::{Clock, Key, Row, decode, encode};
+use super::{Clock, Key, Read, Row, Unconfirmed, decode, encode};
 use crate::metrics::METRICS;
 
 const SCAN_PAGE: usize = 1000;
@@ -103,6 +103,7 @@ impl Rows {
 
     pub async fn get<R: Row>(&self, key: &Key<R>) -> Result<Option<R>> {
         METRICS.catalog_reads.inc();
+        Read::note(Read::Row, &key.0);
         self.catalog().await?.get(&key.0).await?.map(|entry| decode(&entry.value)).transpose()
     }
 
@@ -114,6 +115,7 @@ impl Rows {
         limit: usize,
     ) -> Result<Vec<R>> {
         METRICS.catalog_reads.inc();
+        Read::note(Read::Prefix, &prefix.0);
         let after = after.map_or("", |key| &key.0);
         let entries = self.catalog().await?.range(&prefix.0, after, limit).await?;
         entries.iter().map(|entry| decode(&entry.value)).collect()
@@ -218,6 +220,7 @@ pub struct Transaction(Arc<silt_catalog::Transaction>);
 impl Transaction {
     pub async fn get<R: Row>(&self, key: &Key<R>) -> Result<Option<R>> {
         METRICS.catalog_reads.inc();
+        Read::note(Read::Row, &key.0);
         self.0.get(&key.0).await?.map(|value| decode(&value)).transpose()
     }
 
@@ -232,10 +235,19 @@ impl Transaction {
     }
 
     pub fn put(&self, row: &impl Row) {
-        self.0.put(row.key().0, encode(row));
+        let key = row.key().0;
+        self.note_change(&key);
+        self.0.put(key, encode(row));
     }
 
     pub fn delete<R>(&self, key: Key<R>) {
+        self.note_change(&key.0);
         self.0.delete(key.0);
+    }
+
+    fn note_change(&self, key: &str) {
+        if let Some(change) = Unconfirmed::of(key) {
+            self.0.put(change.key().0, encode(&change));
+        }
     }
 }

@@ -20,8 +20,8 @@ use crate::rows::{
 };
 
 const BRANCHES_AT_ONCE: usize = 64;
-/// Each takes three writes, and etcd allows 128.
-const PURGES_PER_TRANSACTION: usize = 32;
+/// Each takes four writes, and etcd allows 128.
+const PURGES_PER_TRANSACTION: usize = 24;
 
 impl Tenants {
     /// Returns until when it can be undeleted.

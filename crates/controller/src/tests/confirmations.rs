@@ -11,6 +11,7 @@ use super::faulty_store::FaultyStore;
 use super::*;
 use crate::cluster::placement;
 use crate::http;
+use crate::rows::{Key, Unconfirmed};
 
 /// A client of a new controller that serves the API and does nothing else.
 async fn serve(fixture: &Fixture) -> Client {
@@ -128,9 +129,8 @@ async fn a_request_that_is_repeated_until_it_is_confirmed_takes_effect_once() {
     tokio::join!(api.remove_branch("shop", "new", true), make_room()).0.unwrap();
 }
 
-/// An open bug: see the README's known issues.
+/// This and the next fail with `SILT_PLANTED_BUG=reads-show-unconfirmed-changes`.
 #[tokio::test]
-#[should_panic(expected = "the old copy passes for current")]
 async fn a_copy_that_lacks_a_change_which_a_read_has_shown_is_refused() {
     let store = Arc::new(FaultyStore::default());
     let fixture = Fixture::with_objects(store.clone()).await;
@@ -140,6 +140,49 @@ async fn a_copy_that_lacks_a_change_which_a_read_has_shown_is_refused() {
     api.create_branch("shop", &CreateBranch::fork("new", "main")).await.unwrap_err();
     if api.all_branches("shop", "new").await.is_ok_and(|shown| !shown.is_empty()) {
         assert_refused(&fixture, &backup).await;
+    }
+}
+
+#[tokio::test]
+async fn only_reads_that_meet_an_unconfirmed_change_fail_and_none_that_asks_for_it() {
+    let store = Arc::new(FaultyStore::default());
+    let fixture = Fixture::with_objects(store.clone()).await;
+    let controller = Arc::new(fixture.another_controller());
+    let (api, rows) = (serve_on(controller.clone()).await, &controller.rows);
+    let api = api.retrying_for(Duration::ZERO);
+    api.create_branch("shop", &CreateBranch::fork("old", "main")).await.unwrap();
+    let token = api.create_token(&Default::default()).await.unwrap();
+    controller.foundation.witness.confirm().await.unwrap();
+    let confirmed = rows.all(Key::<Unconfirmed>::all()).await.unwrap();
+
+    store.is_full.store(true, Ordering::SeqCst);
+    api.remove_branch("shop", "old", true).await.unwrap_err();
+    api.revoke_token(&token.id).await.unwrap_err();
+    // Late, so it meets later changes to the same rows.
+    rows.forget_confirmed(&confirmed).await.unwrap();
+    let read = async |api: &Client| {
+        [
+            kind(api.branch("shop", "old").await),
+            kind(api.all_branches("shop", "").await),
+            kind(api.tokens().await),
+            kind(api.audit(Some("shop"), &Default::default()).await),
+        ]
+    };
+    let shown = [Some(ErrorKind::NotFound), None, None, None];
+    assert_eq!(read(&api).await, [Some(ErrorKind::Unavailable); 4]);
+    assert_eq!(read(&api.showing_unconfirmed()).await, shown);
+    let change = api.showing_unconfirmed().revoke_token(&token.id).await;
+    assert_eq!(kind(change), Some(ErrorKind::Unavailable));
+    api.all_tenants("").await.unwrap();
+    api.branch("shop", "main").await.unwrap();
+    api.nodes().await.unwrap();
+
+    store.is_full.store(false, Ordering::SeqCst);
+    assert_eq!(read(&api).await, shown);
+    store.is_full.store(true, Ordering::SeqCst);
+    tokio::select! {
+        error = controller.foundation.witness.watch() => panic!("{error}"),
+        () = until("what is confirmed needs no put", async || read(&api).await == shown) => {}
     }
 }
 

@@ -116,6 +116,52 @@ async fn a_lost_catalog_that_counted_on_in_an_outage_does_not_pass_for_its_succe
     fixture.another_controller().foundation.check_catalog().await.unwrap();
 }
 
+/// Fails with `SILT_PLANTED_BUG=starts-are-checked-only-at-a-start`.
+#[tokio::test]
+async fn nor_does_it_pass_under_a_running_controller() {
+    let (fixture, store) = on_faulty_store().await;
+    let early = fixture.back_up().await;
+    store.is_full.store(true, Ordering::SeqCst);
+    for _ in 0..10 {
+        fixture.controller.foundation.witness.confirm().await.unwrap_err();
+    }
+    let late = fixture.back_up().await;
+    store.is_full.store(false, Ordering::SeqCst);
+
+    fixture.restore(&early).await;
+    let [busy, idle] = [(); 2].map(|()| fixture.another_controller());
+    idle.foundation.check_catalog().await.unwrap();
+    busy.foundation.check_catalog().await.unwrap();
+    let used = claim(&fixture, &busy).await.unwrap();
+
+    fixture.restore(&late).await;
+    let again = claim(&fixture, &busy).await.map_err(|error| error.kind());
+    assert_eq!(again, Err(ErrorKind::Damaged), "the last generation was {used:?}");
+    assert_eq!(idle.foundation.witness.watch().await.kind(), ErrorKind::Damaged);
+    assert!(claim(&fixture, &accept(&fixture).await).await.unwrap() > used);
+}
+
+/// An open bug: see the README's known issues.
+#[tokio::test]
+#[should_panic(expected = "the old copy passes for current")]
+async fn nor_does_it_pass_if_a_controller_slept_through_the_outage_and_the_first_restore() {
+    let (fixture, store) = on_faulty_store().await;
+    let sleeper = fixture.another_controller();
+    sleeper.foundation.check_catalog().await.unwrap();
+    let early = fixture.back_up().await;
+    store.is_full.store(true, Ordering::SeqCst);
+    for _ in 0..10 {
+        fixture.controller.foundation.witness.confirm().await.unwrap_err();
+    }
+    let late = fixture.back_up().await;
+    store.is_full.store(false, Ordering::SeqCst);
+
+    fixture.restore(&early).await;
+    claim(&fixture, &sleeper).await.unwrap();
+    fixture.restore(&late).await;
+    lost_edition(&fixture).await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 3)]
 async fn controllers_that_start_side_by_side_are_not_refused_and_their_starts_do_not_pile_up() {
     let objects: Objects = Arc::new(InMemory::new());

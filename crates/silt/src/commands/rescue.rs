@@ -75,6 +75,7 @@ impl Rescue {
         let Some(tenant) = self.only.as_ref().and_then(|only| only.split('/').next()) else {
             return String::new();
         };
+        let client = client.showing_unconfirmed();
         client.tenant(tenant).await.map(|tenant| tenant.id.to_string()).unwrap_or_default()
     }
 

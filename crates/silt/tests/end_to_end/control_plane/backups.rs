@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use silt_api::CreateTenant;
+use silt_api::{CreateTenant, UpdateTenant};
 use silt_base::ErrorKind::{Denied, NotFound, Unavailable};
 use silt_testkit::{Cluster, until};
 
@@ -156,6 +156,32 @@ async fn with_object_storage_down_branches_wake_and_commit_and_no_change_is_conf
     shop.fork("late", "main", None).await.unwrap();
 }
 
+#[tokio::test]
+async fn a_list_that_cannot_be_confirmed_names_the_way_to_see_it_and_branches_stay_in_reach() {
+    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    let lsn = shop.write("main", 1).await;
+    shop.api.stop_compute("shop", "main", Default::default()).await.unwrap();
+    let editions = block_editions(&shop.cluster);
+    let impatient = shop.api.retrying_for(Duration::ZERO);
+    let update = UpdateTenant { history_seconds: Some(9999), ..Default::default() };
+    impatient.update_tenant("shop", &update).await.unwrap_err();
+    impatient.set_protected("shop", "main", false).await.unwrap_err();
+
+    assert_fails(impatient.all_tenants("").await, Unavailable, "--unconfirmed");
+    assert_fails(impatient.branch("shop", "main").await, Unavailable, "--unconfirmed");
+    for list in ["tenant list", "tenant show shop", "branch list shop", "audit shop"] {
+        shop.cluster.silt(&format!("{list} --unconfirmed")).await;
+    }
+    for command in ["status", "rescue", "url shop/main", "lsn shop/main"] {
+        shop.cluster.silt(command).await;
+    }
+    assert_eq!(shop.steps_at("main", lsn).await, "1");
+    shop.write("main", 2).await;
+
+    std::fs::remove_file(&editions).unwrap();
+    assert_eq!(shop.api.tenant("shop").await.unwrap().history_seconds, 9999);
+}
+
 /// As when object storage is full: only a purge can then make room for a confirmation.
 #[tokio::test]
 async fn while_nothing_is_confirmed_a_run_leaves_no_fork_and_a_purge_frees_its_space() {
@@ -167,7 +193,8 @@ async fn while_nothing_is_confirmed_a_run_leaves_no_fork_and_a_purge_frees_its_s
 
     let complaint = shop.cluster.try_silt("run shop/main -- true").await.failure();
     assert!(complaint.contains("object storage"), "{complaint}");
-    let has_no_fork = async || shop.api.all_branches("shop", "run-").await.unwrap().is_empty();
+    let operator = shop.api.showing_unconfirmed();
+    let has_no_fork = async || operator.all_branches("shop", "run-").await.unwrap().is_empty();
     until("the fork is gone", has_no_fork).await;
     let impatient = shop.api.retrying_for(Duration::ZERO);
     assert_fails(impatient.remove_tenant("shop", true).await, Unavailable, "cannot be confirmed");

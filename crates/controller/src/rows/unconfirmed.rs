@@ -1,0 +1,102 @@
+//! Tells whether a read has met a change that an old copy of the catalog could still undo unnoticed.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use silt_base::Result;
+
+use super::{AuditEntry, Branch, DeletedBranch, DeletedTenant, Key, Row, Rows, Tenant, Token};
+
+/// With the audit log, the tables that hold what clients create, change and delete.
+const TABLES: [&str; 5] =
+    [Tenant::TABLE, Branch::TABLE, DeletedTenant::TABLE, DeletedBranch::TABLE, Token::TABLE];
+/// etcd takes 128 operations in a transaction.
+const DELETIONS_PER_TRANSACTION: usize = 100;
+
+tokio::task_local! {
+    static READS: RefCell<BTreeSet<Read>>;
+}
+
+/// Commits with each change to its subject, and goes only once a later edition is in object storage.
+/// So what was read is confirmed if no such row is found afterwards.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unconfirmed {
+    /// The key of a row, or the prefix of an audit log.
+    subject: String,
+    /// Tells it from a later change to the same subject.
+    id: u128,
+}
+
+impl Unconfirmed {
+    pub(super) fn of(key: &str) -> Option<Self> {
+        subject_of(key).map(|subject| Self { subject: subject.into(), id: rand::random() })
+    }
+}
+
+impl Row for Unconfirmed {
+    const TABLE: &str = "unconfirmed";
+
+    fn key(&self) -> Key<Self> {
+        Key::new(&self.subject)
+    }
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub enum Read {
+    Row(String),
+    Prefix(String),
+}
+
+impl Read {
+    pub(super) fn note(kind: fn(String) -> Self, key: &str) {
+        if let Some(subject) = subject_of(key) {
+            READS.try_with(|reads| reads.borrow_mut().insert(kind(subject.into()))).ok();
+        }
+    }
+
+    /// Runs `work`, and also returns what it read within its own task.
+    pub async fn all_of<T>(work: impl Future<Output = T>) -> (T, BTreeSet<Self>) {
+        READS.scope(RefCell::default(), async { (work.await, READS.with(RefCell::take)) }).await
+    }
+}
+
+impl Rows {
+    pub async fn has_unconfirmed(&self, reads: &BTreeSet<Read>) -> Result<bool> {
+        let changes = try_join_all(reads.iter().map(|read| async move {
+            match read {
+                Read::Row(key) => self.get(&Key::<Unconfirmed>::new(key)).await,
+                Read::Prefix(prefix) => self.first(&Key::new(prefix)).await,
+            }
+        }));
+        Ok(changes.await?.iter().any(Option::is_some))
+    }
+
+    /// `changes` must have been read before the commit of an edition that is now in object storage.
+    pub async fn forget_confirmed(&self, changes: &[Unconfirmed]) -> Result<()> {
+        for changes in changes.chunks(DELETIONS_PER_TRANSACTION) {
+            let forget = self.transact(|transaction| async move {
+                let forget_one = |change: Unconfirmed| {
+                    let transaction = &transaction;
+                    async move {
+                        if transaction.get(&change.key()).await?.as_ref() == Some(&change) {
+                            transaction.delete(change.key());
+                        }
+                        Result::Ok(())
+                    }
+                };
+                try_join_all(changes.iter().cloned().map(forget_one)).await
+            });
+            forget.await?;
+        }
+        Ok(())
+    }
+}
+
+fn subject_of(key: &str) -> Option<&str> {
+    match key.split_once('/')?.0 {
+        AuditEntry::TABLE => Some(&key[..=key.rfind('/')?]),
+        table => TABLES.contains(&table).then_some(key),
+    }
+}
