@@ -1,6 +1,6 @@
 # Some drivers cannot read a URL with two gateways
 
-**Open** for node-postgres, and for SQLAlchemy in two cases.
+**Open** for node-postgres, and for SQLAlchemy.
 
 **Seen.** With several gateways and no `--gateway-address`, node-postgres fails with "Invalid URL". SQLAlchemy and asyncpg failed too.
 
@@ -9,7 +9,7 @@
 | Driver | Reason | Now |
 |---|---|---|
 | asyncpg 0.32 | It reads the list, but sends `connect_timeout` to the server as a setting | Gateways drop that |
-| SQLAlchemy 2.1, with psycopg 2 or 3 | It takes all after the first colon for the port | Gateways on the default port are listed as `A,B:5432`. Open for other ports, and for IPv6 literals |
+| SQLAlchemy 2.1, with psycopg 2 or 3 | It takes all after the first colon for the port | Open |
 | SQLAlchemy with asyncpg | It also passes on the URL's settings as arguments, which asyncpg refuses, like `sslmode` | Open |
 | node-postgres 8.23 | It has one host and one port | Open |
 
@@ -26,8 +26,11 @@ a balancer or a name with several addresses. Only an operator can make those, an
 
 `?host=A,B&port=1,2` suits SQLAlchemy on any port. But node-postgres looks up the name `A,B`, and by its source so does rust-postgres, which reads today's URL.
 
-**Tests.** `a_driver_may_send_the_urls_connect_timeout_to_the_server` and `gateways_on_the_default_port_are_listed_with_one_port`. The drivers themselves were run by hand,
+**Undone.** Gateways on the default port were listed as `A,B:5432`, which SQLAlchemy with psycopg can use. But Postgres.js (3.4 and 4.4) and asyncpg
+take `PGPORT` for a host without a port. With that set to another port they connected as before, through the second gateway alone, and failed once it died.
+Postgres.js had outlived either. A clear error is better than a failover that is lost unseen.
+
+**Tests.** `a_driver_may_send_the_urls_connect_timeout_to_the_server` and `every_gateway_is_listed_with_its_port`. The drivers themselves were run by hand,
 with each gateway dead in turn. `the_url_of_a_cluster_with_two_gateways_suits_a_driver_for_one_host` is expected to fail.
 
-**Cost.** libpq takes 5432 for the first gateway whatever `PGPORT` says, but asyncpg and some others take that variable, and then have only the second gateway.
-asyncpg has no timeout for each host, so it gets past a dead gateway but not a frozen one.
+**Cost.** asyncpg has no timeout for each host, so it gets past a dead gateway but not a frozen one.

@@ -14,8 +14,6 @@ const PASSWORD_BYTES: usize = 16;
 /// Without it, libpq waits for minutes for a gateway that has lost power, and for ever for one that
 /// is frozen. It bounds the wait for a wake too, but the next gateway joins that wake.
 const FAILOVER_SETTING: &str = "connect_timeout=5";
-/// What libpq takes for a host that has no port in its list, whatever `PGPORT` says.
-const DEFAULT_PORT: &str = ":5432";
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'_').remove(b'-');
 
 pub struct Logins {
@@ -88,14 +86,9 @@ impl Logins {
     }
 }
 
-/// Names the default port only once, at the end. SQLAlchemy takes all after the first colon for one
-/// port, and gives libpq all before it as the hosts.
+/// Every host keeps its port, even the default one. For a host without, some drivers take `PGPORT`.
 fn host_list(addresses: &[String]) -> String {
-    let hosts = addresses.iter().map(|address| address.strip_suffix(DEFAULT_PORT));
-    match hosts.collect::<Option<Vec<_>>>() {
-        Some(hosts) if !hosts.is_empty() => hosts.join(",") + DEFAULT_PORT,
-        _ => addresses.join(","),
-    }
+    addresses.join(",")
 }
 
 #[cfg(test)]
@@ -103,12 +96,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn gateways_on_the_default_port_are_listed_with_one_port() {
-        let list = |all: &str| host_list(&Vec::from_iter(all.split_whitespace().map(String::from)));
-        assert_eq!(list("a:5432 b:5432"), "a,b:5432");
-        assert_eq!(list("a:5432"), "a:5432");
-        assert_eq!(list(""), "");
-        assert_eq!(list("a:5432 b:15432"), "a:5432,b:15432");
-        assert_eq!(list("a:6432 b:6432"), "a:6432,b:6432");
+    fn every_gateway_is_listed_with_its_port() {
+        let addresses = ["a:5432", "b:5432"].map(String::from);
+        assert_eq!(host_list(&addresses), "a:5432,b:5432");
     }
 }
