@@ -18,8 +18,14 @@ and no command could bring it back. Nor can the transaction's own rows be refuse
 and prunes them like any others. Mending it only in WAL that is yet to be ingested is the failed attempt again, because a page server
 ingests anew what it had not saved, though a compute may have started from that.
 
-Nor can a start mend it only where no compute has built on it. That needs the order of the commit and the later starts, and a stored
-status page has neither. Untried: while the history reaches back that far, an older version of the page would give the order. That could
-mend only a branch that has not started since, and every start would have to search `pg_xact` for both bits.
+**Failed attempt: mend it at a start, unless a compute has built on it.** We tried this in a prototype, with a stock Postgres. Bisecting the
+older versions of the status page finds the commit, and shows that the abort came first. With no start since, clearing the abort's bit brought the
+row back. But those versions do not show starts, and nor does any other key. A start's checkpoint changed only the bounds of the last record, 120 bytes
+apart, exactly as a plain `CHECKPOINT` of the running compute did. After the first, the next `UPDATE` builds on the abort, and the mend again gave two rows
+with one primary key. After the second it builds on the commit.
+
+We did not build the cautious form, which takes every record of that length for a start. It could mend only a branch that has had no checkpoint
+between the commit and its last write, and still has that history. Every start would search all of `pg_xact`. The mend would need a new kind of
+record, so that past positions read as they did, and those would still lack the commit.
 
 **Test.** `a_commit_prepared_after_a_plain_abort_is_kept`, which is expected to fail.
