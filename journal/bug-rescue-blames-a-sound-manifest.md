@@ -10,3 +10,5 @@ that copy before the upload, and the rescue went on without the WAL.
 **Tests.** `a_manifest_is_tried_again_if_the_local_copy_proves_damaged`, `a_disk_that_damages_every_copy_does_not_pass_for_a_useless_manifest`.
 
 **Cost.** Such a rescue is refused while the shard's owner has a disk that damages every copy.
+
+**Held** against 15 random salvages with failing requests: each failed with an error or reached the head.

@@ -8,6 +8,10 @@ waited 300 s and failed, so its timeline stayed stranded.
 **Fix.** The controller surveys the stranded ancestors first. If one falls short it refuses, before it fences anything, and says what to do. A timeline that
 nobody can reach is rescued without an upload, so to purge the fork is a way out. The rescue does not give the fork up by itself: the lost disks may return.
 
-**Test.** `a_rescue_does_not_wait_for_wal_that_an_ancestor_has_lost`.
+It still waited if that WAL lay in a survivor's tail, which page servers cannot read. So it now archives what the ancestor's own rescue would.
+
+**Tests.** `a_rescue_does_not_wait_for_wal_that_an_ancestor_has_lost`, `a_rescue_does_not_wait_for_wal_that_lies_in_an_ancestor_s_tail`.
 
 **Cost.** If only an ancestor's own rescue finds that WAL, in a deposed owner's uploads, and takes over five seconds, the fork's must be repeated.
+
+**Held**, by reading: the rescue without an upload. A branch that can be undeleted, and each fork, holds a pin. Not tried: WAL of an ancestor that only another page server has.

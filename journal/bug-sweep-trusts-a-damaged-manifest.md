@@ -12,3 +12,5 @@ deposed owner's manifest listed them, or a reader had adopted it while it was so
 
 **Cost.** If a deposed owner's last manifest is damaged, its orphans stay until an operator deletes that manifest, or the branch is purged.
 Meanwhile each upload of that shard lists its objects, and logs the manifest's name.
+
+**Held** against a second reading, and the five cases that first showed a rescue at fault. No new fault was injected.

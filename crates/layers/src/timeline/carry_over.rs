@@ -124,7 +124,7 @@ impl Successor<'_> {
     /// After a failure, another call takes up the rest.
     async fn catch_up(&mut self, current: &Snapshot) -> Result<()> {
         for run in current.unconfirmed.iter().chain(&current.spilled) {
-            self.take_run(run, run.upto).await?;
+            self.take_run(run.clone(), run.upto).await?;
         }
         for memtable in current.frozen.iter().chain([&current.open]) {
             let end = memtable.ingested();
@@ -134,7 +134,7 @@ impl Successor<'_> {
     }
 
     /// Only `end`, and the positions of changes, are known to be records' ends.
-    async fn take_run(&mut self, run: &Arc<Run>, end: Lsn) -> Result<()> {
+    async fn take_run(&mut self, run: Arc<Run>, end: Lsn) -> Result<()> {
         let memtables = run.raw_bytes() / self.core.shared.tuning.memtable_bytes as u64 + 1;
         let stretches = memtables.min(STRETCHES_MAX);
         let length = run.upto.since(run.after).div_ceil(stretches);
@@ -146,17 +146,24 @@ impl Successor<'_> {
                 continue;
             }
             if memtables > STRETCHES_MAX && limit > after + 1 {
-                let part = Run::new(after, limit, self.copy(run, after..limit).await?);
-                self.take_part(&part, end).await?;
+                let part = Run::new(after, limit, self.copy(&run, after..limit).await?);
+                // A large record is in a part of each size, and the disk must not hold them all.
+                if part.raw_bytes() > run.raw_bytes() / 2 && !planted::is_on("all-parts-are-kept") {
+                    let rest = Run::new(limit, run.upto, self.copy(&run, limit..run.upto).await?);
+                    drop(run);
+                    self.take_part(part, end).await?;
+                    return self.take_part(rest, end).await;
+                }
+                self.take_part(part, end).await?;
                 after = limit;
                 continue;
             }
-            match self.gather(run, after..limit).await? {
+            match self.gather(&run, after..limit).await? {
                 Gathered::All(changes) => {
                     self.take(changes, (limit == end).then_some(limit)).await?;
                 }
                 Gathered::TooMuch { .. } if limit == after + 1 => {
-                    self.take_large_record(run, limit).await?;
+                    self.take_large_record(&run, limit).await?;
                 }
                 Gathered::TooMuch { middle } => {
                     limits.extend([limit, middle, Lsn(middle.0 - 1)]);
@@ -169,7 +176,7 @@ impl Successor<'_> {
     }
 
     /// Names the future's type, which recursion needs.
-    fn take_part<'a>(&'a mut self, part: &'a Arc<Run>, end: Lsn) -> BoxFuture<'a, Result<()>> {
+    fn take_part(&mut self, part: Arc<Run>, end: Lsn) -> BoxFuture<'_, Result<()>> {
         self.take_run(part, end).boxed()
     }
 

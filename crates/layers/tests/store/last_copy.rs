@@ -82,6 +82,26 @@ async fn a_new_owner_keeps_a_record_that_is_too_large_for_memory() {
     assert_eq!(reopened.get(key(1), head).await.unwrap().value, None);
 }
 
+/// Fails with `SILT_PLANTED_BUG=all-parts-are-kept`.
+#[tokio::test(start_paused = true)]
+async fn a_large_record_is_not_kept_once_for_each_division_of_its_run() {
+    const LARGE: Range<u32> = 5..12_000;
+    const RECORD_BYTES: u64 = LARGE.end as u64 * PAGE_BYTES as u64;
+    let world = World::new().await;
+    let (node, reader) = reader(&world, |options| options.spill_bytes = 4 * RECORD_BYTES).await;
+    let before = write_pages(&reader, 0..3, 2).await;
+    let mut draft = reader.draft(before, before + RECORD_BYTES, &[]).await.unwrap();
+    let write = |block| Change::Write(key(block), page(u64::from(block) + 3));
+    draft.add(&Vec::from_iter(LARGE.map(write))).await.unwrap();
+    draft.commit().await.unwrap();
+    let head = write_pages(&reader, 2..5, 4).await;
+
+    node.link.faults.lock().is_read_only = true;
+    assert_eq!(reader.refresh().await, Ok(head));
+    assert_pages(&reader, LARGE, 3, before + RECORD_BYTES).await;
+    assert_pages(&reader, 2..5, 4, head).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_new_owner_keeps_it_though_its_disk_has_no_room_for_a_second_copy() {
     let world = World::new().await;

@@ -4,8 +4,10 @@ use std::cell::Cell;
 use std::fs;
 
 use object_store::ObjectStoreExt;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use silt_base::{Change, ErrorKind, Lsn, Result};
-use silt_layers::Timeline;
+use silt_layers::{Batch, Timeline};
 
 use crate::support::*;
 
@@ -213,6 +215,74 @@ async fn a_large_merged_run_is_not_read_once_for_each_memtable() {
         for key in (0..BLOCKS).map(key) {
             let expected = witness.get(key, at).await.unwrap().value;
             assert_eq!(reopened.get(key, at).await.unwrap().value, expected);
+        }
+    }
+}
+
+/// Records of any size and distance, in a merged run, while object storage fails now and then.
+#[tokio::test(start_paused = true)]
+async fn a_divided_run_gives_the_same_pages() {
+    const BLOCKS: u32 = 1500;
+    let round = async |timeline: &Timeline, seed: u64| {
+        let (mut random, mut batch) =
+            (SmallRng::seed_from_u64(seed), Batch::new(timeline.ingested()));
+        let (mut block, mut ends) = (0, Vec::new());
+        while block < BLOCKS {
+            let end = batch.end() + [1, 1, 9, 1 << 12, 1 << 24][random.random_range(0..5)];
+            let last = BLOCKS.min(block + [1, 1, 5, 40, 40, 900][random.random_range(0..6)]);
+            if random.random_bool(0.05) {
+                batch.push(end, Change::Erase(key(block / 2)..=key(last)));
+            }
+            for block in std::mem::replace(&mut block, last)..last {
+                let value = match random.random_bool(0.3) {
+                    true => page(random.random()),
+                    false => silt_base::Value::Delta(noise(random.random(), PAGE_BYTES)),
+                };
+                batch.push(end, Change::Write(key(block), value));
+            }
+            ends.push(end);
+        }
+        batch.advance(batch.end() + random.random_range(0..2) * (1 << 26));
+        timeline.append(&batch).await.unwrap();
+        [ends[ends.len() / 2], batch.end()]
+    };
+    let tuned =
+        |world: &World, seed| world.node_with(seed, |it| it.tuning.memtable_bytes = 24 << 10);
+    for case in 0..2 {
+        let (world, seeds) = (World::new().await, case * 100..case * 100 + 9);
+        let write = async |timeline: &Timeline| {
+            for seed in seeds.clone() {
+                round(timeline, seed).await;
+                timeline.flush().await.unwrap();
+                quiesce().await;
+            }
+            timeline.ingested()
+        };
+        let head = outrank(&world, write).await;
+        let node = tuned(&world, case);
+        let timeline = node.root(name(1)).await;
+        node.link.faults.lock().failure_chance = (case % 2) as f64 / 1000.0;
+        let upload = async || node.try_own(&timeline).await?.upload().await;
+        let attempt = async || timeline.salvage(upload().await?, upload).await;
+        let mut failures = 0;
+        while attempt().await.inspect(|reached| assert_eq!(*reached, head)).is_err() {
+            failures += 1;
+            if failures == 5 {
+                node.heal();
+            }
+            assert!(failures < 7);
+        }
+
+        let other = world.node();
+        let (reopened, witness) = (other.root(name(1)).await, other.root(name(2)).await);
+        write_pages(&witness, SHARED, 1).await;
+        for seed in seeds {
+            for at in round(&witness, seed).await {
+                for key in (0..BLOCKS).map(key) {
+                    let expected = witness.get(key, at).await.unwrap().value;
+                    assert_eq!(reopened.get(key, at).await.unwrap().value, expected, "{case}");
+                }
+            }
         }
     }
 }

@@ -1,6 +1,6 @@
 //! An operator's way out for a timeline that has lost a majority of its acceptors for good.
 //!
-//! 1. A [`survey`] finds what is left. Any refusal so far has changed nothing.
+//! 1. A [`survey`] finds what is left. Any refusal so far has changed nothing that a client can see.
 //! 2. The writer is fenced: no new one starts, every host ends its own, and each acceptor within
 //!    reach is sealed. If the majority comes back from here on, the change finishes with no loss.
 //!    A task fences those that come back too late for that.
@@ -28,7 +28,7 @@ use silt_base::{
     planted,
 };
 use silt_consensus::reconfiguration::is_running;
-use silt_layers::TimelineName;
+use silt_layers::{TimelineName, is_stored_beyond};
 use silt_log_client::{Log, WriterOptions};
 use silt_objects::Objects;
 use silt_wire::protocol::pages;
@@ -116,7 +116,7 @@ impl Rescuer {
         check_loss(survey.donor().map_or(survey.end, |(_, status)| status.end), agreed)?;
         let is_wanted = !self.history.is_unreachable(timeline).await?;
         if is_wanted && !planted::is_on("rescue-waits-for-lost-ancestors") {
-            insist(|| self.check_ancestors(timeline, &survey)).await?;
+            insist(|| self.secure_ancestors(timeline, &survey)).await?;
         }
         self.fence(timeline, &survey, agreed).await?;
 
@@ -142,6 +142,49 @@ impl Rescuer {
             self.check_silences(timeline, &survey, &agreed.switched_off).map(|()| survey)
         });
         survey.await
+    }
+
+    /// Page servers ingest through the ancestors. This puts what is left of their WAL where it can be
+    /// read, and refuses if that is too little, since the page servers would wait in vain.
+    async fn secure_ancestors(&self, timeline: &Timeline, survey: &Survey) -> Result<()> {
+        let mut needed = timeline.start;
+        for ancestor in &self.history.ancestry(timeline).await?.timelines()[1..] {
+            if self.history.uploads(ancestor).await?.everywhere() < needed {
+                let refusal = |advice| {
+                    Err(Error::conflict(format_args!(
+                        "it needs the WAL of timeline {} through {needed}, which is not within reach. {advice}",
+                        ancestor.id
+                    )))
+                };
+                if !self.has_more_to_upload(timeline, survey).await? {
+                    return Ok(());
+                } else if self.rows.get(&WriteOff::at(ancestor.id)).await?.is_some() {
+                    return refusal(
+                        "Bring the missing acceptors back. Or, to give this one up, delete its branch \
+                             and any forks of that with --purge, and rescue it again",
+                    );
+                } else if self.is_stranded(ancestor) {
+                    let left = self.survey(ancestor).await?;
+                    if left.end < needed {
+                        return refusal("Rescue that timeline first");
+                    }
+                    self.archive(ancestor, &left).await?;
+                }
+            }
+            needed = needed.min(ancestor.start);
+        }
+        Ok(())
+    }
+
+    async fn has_more_to_upload(&self, timeline: &Timeline, survey: &Survey) -> Result<bool> {
+        let confirmed = self.history.uploads(timeline).await?.shards;
+        for (shard, confirmed) in Shard::all(timeline.tenant.shard_count).zip(confirmed) {
+            let name = TimelineName { tenant: timeline.tenant.id, timeline: timeline.id, shard };
+            if confirmed < survey.end || is_stored_beyond(&self.objects, name, confirmed).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The missing acceptors might still be a quorum for a writer, so only its host can stop it.
@@ -195,7 +238,7 @@ impl Rescuer {
         let uploads = Shard::all(timeline.tenant.shard_count).map(|shard| async move {
             let name = TimelineName { tenant, timeline: timeline.id, shard };
             let confirmed = confirmed[usize::from(shard.number)];
-            let is_ahead = silt_layers::is_stored_beyond(&self.objects, name, confirmed).await?
+            let is_ahead = is_stored_beyond(&self.objects, name, confirmed).await?
                 && !planted::is_on("rescue-ignores-unconfirmed-manifests");
             let upload = move |owner: pages::Client| async move {
                 owner.with_timeout(LONG_CALL).upload(ancestry.subject(shard), Lsn::ZERO).await
@@ -216,7 +259,13 @@ impl Rescuer {
         try_join_all(uploads).await?;
 
         let mut survey = self.survey_for(timeline, agreed).await?;
-        // Page servers read only from the members' nodes, so a former member's WAL goes by the archive.
+        self.archive(timeline, &survey).await?;
+        survey.end = self.uploader.upload(timeline, survey.end).await?.max(survey.end);
+        Ok(survey)
+    }
+
+    /// Archives the committed WAL that page servers cannot read: a former member's, and a proven tail.
+    async fn archive(&self, timeline: &Timeline, survey: &Survey) -> Result<()> {
         let uploaded = self.history.uploads(timeline).await?.everywhere();
         let members = Vec::from_iter(timeline.membership.iter().flat_map(Membership::everyone));
         let statuses = survey.acceptors.statuses.iter();
@@ -231,8 +280,7 @@ impl Rescuer {
             let (log, status) = (self.history.log(timeline), &survey.acceptors.statuses[&holder]);
             log.archive_tail(holder, status, end, &self.objects).await?;
         }
-        survey.end = self.uploader.upload(timeline, survey.end).await?.max(survey.end);
-        Ok(survey)
+        Ok(())
     }
 
     /// Nobody else knows the heir until it is recorded, so nobody else can write it.

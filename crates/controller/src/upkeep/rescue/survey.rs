@@ -8,7 +8,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use silt_api::Stranded;
 use silt_base::{Error, ErrorKind, Lsn, Member, NodeName, Result, Shard, TimelineId, planted};
 use silt_consensus::{Landmark, Status};
-use silt_layers::{TimelineName, is_stored_beyond};
 use silt_log_client::{Census, archive};
 use silt_postgres::history::last_commit_time;
 use silt_postgres::tail;
@@ -160,46 +159,6 @@ impl Rescuer {
             )));
         }
         Ok(())
-    }
-
-    /// Page servers ingest through the ancestors, and would wait in vain for WAL that those have lost.
-    pub(super) async fn check_ancestors(&self, timeline: &Timeline, survey: &Survey) -> Result<()> {
-        let mut needed = timeline.start;
-        for ancestor in &self.history.ancestry(timeline).await?.timelines()[1..] {
-            if self.history.uploads(ancestor).await?.everywhere() < needed {
-                let advice = match self.rows.get(&WriteOff::at(ancestor.id)).await? {
-                    Some(_) => Some(
-                        "Bring the missing acceptors back. Or, to give this one up, delete its branch \
-                         and any forks of that with --purge, and rescue it again",
-                    ),
-                    None if self.is_stranded(ancestor) => (self.survey(ancestor).await?.end
-                        < needed)
-                        .then_some("Rescue that timeline first"),
-                    None => None,
-                };
-                if let Some(advice) = advice
-                    && self.has_more_to_upload(timeline, survey).await?
-                {
-                    return Err(Error::conflict(format_args!(
-                        "it needs the WAL of timeline {} through {needed}, which is not within reach. {advice}",
-                        ancestor.id
-                    )));
-                }
-            }
-            needed = needed.min(ancestor.start);
-        }
-        Ok(())
-    }
-
-    async fn has_more_to_upload(&self, timeline: &Timeline, survey: &Survey) -> Result<bool> {
-        let confirmed = self.history.uploads(timeline).await?.shards;
-        for (shard, confirmed) in Shard::all(timeline.tenant.shard_count).zip(confirmed) {
-            let name = TimelineName { tenant: timeline.tenant.id, timeline: timeline.id, shard };
-            if confirmed < survey.end || is_stored_beyond(&self.objects, name, confirmed).await? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     pub(super) async fn survey(&self, timeline: &Timeline) -> Result<Survey> {
