@@ -28,6 +28,8 @@ use crate::metrics::METRICS;
 use crate::store::{Answer, Committer, LogId, Reading, Reclaimer, Store, Task};
 
 const RECLAIM_INTERVAL: Duration = Duration::from_millis(50);
+/// How often a committer that holds back records looks whether it may go on.
+const HOLD_INTERVAL: Duration = Duration::from_millis(10);
 /// Reads that may go to the disk at once. More would only delay commits.
 const SLOW_READS_MAX: usize = 8;
 
@@ -63,6 +65,9 @@ impl Submitted<'_> {
     /// Blocks for one short batch, unless another is being written or bulk log is waiting.
     pub fn commit_here(self) {
         let engine = self.0;
+        if engine.store.must_hold_back_records() {
+            return;
+        }
         let Some(mut committer) = engine.committer.try_lock() else { return };
         let Some(committer) = committer.as_mut() else { return };
         let Some(batch) = engine.queue.lock().take_if_light() else { return };
@@ -220,7 +225,10 @@ impl Engine {
             held.take_if(|_| self.halted.is_cancelled());
             let Some(committer) = held.as_mut() else { return Ok(()) };
             let (mut queue, now) = (self.queue.lock(), Instant::now());
-            let deadline = committer.deadline().into_iter().chain(queue.ready_at(now)).min();
+            let deadline = match self.store.must_hold_back_records() {
+                true => Some(now + HOLD_INTERVAL),
+                false => committer.deadline().into_iter().chain(queue.ready_at(now)).min(),
+            };
             if deadline.is_some_and(|due| due <= now) {
                 let batch = queue.take_batch(now);
                 drop(queue);

@@ -1,13 +1,19 @@
 //! The threads, on a disk that fails.
 
-use silt_base::Lsn;
+use silt_base::{Generation, Lsn, Membership, Term};
+use silt_consensus::{Action, Intent, Request};
 use silt_wire::security::ClusterSecrets;
 use silt_wire::{Node, NodeOptions, Role};
 
 use super::*;
+use crate::UptimeClock;
 use crate::disk::breakable::BreakableDisk;
 
 fn start() -> (BreakableDisk, Arc<Engine>) {
+    start_with(UptimeClock::default())
+}
+
+fn start_with(uptime: UptimeClock) -> (BreakableDisk, Arc<Engine>) {
     let disk = BreakableDisk::new(0);
     let node = "acceptor-1".parse().unwrap();
     let (store, committer, mut reclaimer) = Store::open(
@@ -16,7 +22,7 @@ fn start() -> (BreakableDisk, Arc<Engine>) {
         crate::store::MarkKey::new([0; 32]),
         1 << 20,
         Duration::ZERO,
-        crate::UptimeClock::default(),
+        uptime,
     )
     .unwrap();
     // Leaves the reclaimer nothing to sync for a long while.
@@ -79,5 +85,35 @@ async fn a_committer_that_is_stuck_on_a_working_disk_is_a_symptom() {
         () = engine.watch_committer(node.health()) => unreachable!("it watches for ever"),
         ended = tokio::time::timeout(Duration::from_secs(120), story) => ended.unwrap(),
     }
+    engine.stop().unwrap();
+}
+
+/// Fails with `SILT_PLANTED_BUG=new-records-hide-a-restore`.
+#[tokio::test]
+async fn after_a_long_stop_no_record_hides_a_lost_one_from_the_witnesses() {
+    let uptime = UptimeClock::default();
+    let (_, engine) = start_with(uptime.clone());
+    let (store, id) = (&engine.store, LogId { tenant: TenantId(1), timeline: TimelineId(1) });
+    let members = vec![store.member()];
+    let membership = Membership { generation: Generation(1), members, successors: None };
+    let vote = Action::Vote { term: Term(1), intent: Intent::Write };
+    let vote = Request::lone(store.member(), Lsn(1), membership.into(), vote);
+    // The watch sees no stop before its first nap.
+    while store.unchecked_stop().is_none() {
+        uptime.shift(60);
+        tokio::time::sleep(RECLAIM_INTERVAL).await;
+    }
+
+    let lost = store.mark().sequence + 1;
+    let (done, mut answer) = oneshot::channel();
+    engine.submit(id, Task::Request(vote), |it| drop(done.send(it))).commit_here();
+    tokio::time::timeout(Duration::from_secs(1), &mut answer).await.ok();
+    assert!(store.has_lost(lost), "the disk passes for current");
+
+    while answer.try_recv().is_err() {
+        store.unchecked_stop().into_iter().for_each(|stop| store.note_checked(stop));
+        tokio::time::sleep(RECLAIM_INTERVAL).await;
+    }
+    assert!(store.mark().sequence >= lost);
     engine.stop().unwrap();
 }

@@ -126,6 +126,17 @@ impl Store {
         Some(self.unchecked_stop.load(Ordering::Acquire)).filter(|&stop| stop != 0)
     }
 
+    /// Whether a long stop has yet to be checked, even one that the watch has not seen so far.
+    fn is_after_a_stop(&self, now: Duration) -> bool {
+        self.is_watch_late(now) || self.unchecked_stop().is_some()
+    }
+
+    /// A restore in a stop leaves no gap in the sequence, so new records would reach the marks of
+    /// the lost ones, and no witness could expose the disk any more.
+    pub fn must_hold_back_records(&self) -> bool {
+        self.is_after_a_stop(self.uptime.now()) && !planted::is_on("new-records-hide-a-restore")
+    }
+
     /// Does nothing if there has been another stop since.
     pub fn note_checked(&self, stop: u64) {
         self.unchecked_stop.compare_exchange(stop, 0, Ordering::AcqRel, Ordering::Acquire).ok();
@@ -143,7 +154,7 @@ impl Store {
         let now = self.uptime.now();
         tables.recovery.stamp(status, asked, now);
         let is_resumed = self.vm_generation_after(tables.vm_generation).is_some();
-        if is_resumed || self.is_watch_late(now) || self.unchecked_stop().is_some() {
+        if is_resumed || self.is_after_a_stop(now) {
             status.standing.trust = Trust::Suspect;
         }
         if status.standing.trust == Trust::Suspect && status.membership.includes(self.me) {

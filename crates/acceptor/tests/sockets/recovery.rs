@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use silt_acceptor::UptimeClock;
 use silt_base::ErrorKind;
-use silt_consensus::Trust;
 use silt_consensus::quorum::{Statuses, committed_in};
+use silt_consensus::{Action, Mark, Reply, Trust};
 use silt_log_client::WriterOptions;
 
 use crate::group::{Group, Timeline, UPTIME_SECONDS, until};
@@ -177,6 +177,32 @@ async fn a_machine_that_goes_back_together_with_its_memory_loses_no_commit() {
 async fn a_machine_that_goes_back_and_leaves_no_trace_in_its_clock_loses_no_commit() {
     let (_group, timeline) = resume_beside_a_laggard(0).await;
     assert!(timeline.log.head().await.unwrap() >= timeline.end(), "a commit is lost");
+}
+
+/// The peer gets its evidence only after it has answered, and no client shows it to the old copy.
+/// Fails with `SILT_PLANTED_BUG=peers-are-asked-once`.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_peer_that_has_answered_before_still_exposes_a_running_acceptor() {
+    let mut group = Group::start(LIMIT).await;
+    let (timeline, member) = (group.timeline(), group.members[0]);
+    group.stop_node(0).await;
+    group.copy_disk(0);
+    group.start_node(0);
+    group.status_once_up(0, &timeline).await;
+    let Reply { sequence, proof, .. } = group.poll(0, &timeline).await.unwrap();
+    group.switch_off(0).await;
+    group.restore_disk(0);
+    group.start_node(0);
+    for index in 0..3 {
+        until_trust_is(&group, index, &timeline, Trust::Current).await;
+    }
+    tokio::time::sleep(TEMPTATION).await;
+    assert_eq!(group.member(0).await, member);
+
+    let mut evidence = timeline.envelope(group.members[1], Action::Configure);
+    evidence.request.marks = vec![Mark { member, sequence, proof }];
+    group.calls(1).step(evidence).await.unwrap();
+    until("it gives up its disk", async || group.member(0).await != member).await;
 }
 
 /// Fails with `SILT_PLANTED_BUG=resumed-counts`.
