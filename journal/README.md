@@ -125,6 +125,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [No controller could start while object storage was full](bug-full-store-kept-a-controller-out.md)
 - [A sweep could delete the objects of a live timeline](bug-sweep-from-another-catalog.md)
 - [A read could show a change that an old catalog then undid unnoticed](bug-read-shows-an-unconfirmed-change.md)
+- [Reads were refused although all that they showed was confirmed](bug-reads-wait-for-nothing.md)
 - [A running controller took a backup of a lost catalog for its own](bug-sibling-catalog-under-a-running-controller.md) (open in part)
 - [A put that lands after a purge can stay](bug-late-put-leaks.md) (open)
 - [One lost request to object storage held up every change](bug-lost-request-holds-up-changes.md)

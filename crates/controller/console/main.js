@@ -11,7 +11,7 @@ function signInView() {
   const signIn = async () => {
     session.begin(token.value.trim());
     try {
-      await call("GET", ["tenants"], { query: { limit: 1 } });
+      await call("GET", ["nodes"]);
     } catch (error) {
       session.end();
       throw error;

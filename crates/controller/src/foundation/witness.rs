@@ -187,6 +187,12 @@ impl Witness {
                 if listed_at.elapsed() >= LIST_INTERVAL {
                     self.check_against(&self.list().await?).await?;
                     listed_at = Instant::now();
+                    // A controller may have died before it forgot them, or had too many to note.
+                    if self.rows.first(&Key::<Unconfirmed>::all()).await?.is_some()
+                        && !planted::is_on("confirmed-changes-linger")
+                    {
+                        self.confirm().await?;
+                    }
                 }
                 Ok::<_, Error>(())
             };

@@ -240,6 +240,11 @@ impl Transaction {
         self.0.put(key, encode(row));
     }
 
+    /// Puts back a row as it was read, so that others who have read it run again. That is no change.
+    pub fn touch(&self, row: &impl Row) {
+        self.0.put(row.key().0, encode(row));
+    }
+
     pub fn delete<R>(&self, key: Key<R>) {
         self.note_change(&key.0);
         self.0.delete(key.0);

@@ -186,6 +186,27 @@ async fn only_reads_that_meet_an_unconfirmed_change_fail_and_none_that_asks_for_
     }
 }
 
+/// Fails with `SILT_PLANTED_BUG=confirmed-changes-linger`.
+#[tokio::test]
+async fn changes_that_a_dead_controller_had_confirmed_are_listed_in_a_later_outage() {
+    let store = Arc::new(FaultyStore::default());
+    let fixture = Fixture::with_objects(store.clone()).await;
+    let survivor = Arc::new(fixture.another_controller());
+    let api = serve_on(survivor.clone()).await.retrying_for(Duration::ZERO);
+    let dying = serve(&fixture).await;
+    dying.create_branch("shop", &CreateBranch::fork("new", "main")).await.unwrap();
+
+    let is_listed = async || {
+        let is_forgotten = survivor.rows.all(Key::<Unconfirmed>::all()).await.unwrap().is_empty();
+        store.is_full.store(is_forgotten, Ordering::SeqCst);
+        is_forgotten && api.all_branches("shop", "").await.is_ok()
+    };
+    tokio::select! {
+        error = survivor.foundation.witness.watch() => panic!("{error}"),
+        () = until("an idle controller takes over", is_listed) => {}
+    }
+}
+
 #[tokio::test]
 async fn a_drain_that_has_begun_is_not_refused_when_it_is_repeated() {
     let Fixture { controller, .. } = &Fixture::new().await;

@@ -268,7 +268,7 @@ impl Waker {
                     let reserved = self.reserve_reader(&transaction, &timeline, at, wishes).await?;
                     // So that a rotation of the passwords which has listed the computes runs again.
                     if reserved.fresh.is_some() {
-                        transaction.put(&branch);
+                        transaction.touch(&branch);
                     }
                     Ok(reserved)
                 }

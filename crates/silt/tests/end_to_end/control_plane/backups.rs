@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use silt_api::{CreateTenant, UpdateTenant};
 use silt_base::ErrorKind::{Denied, NotFound, Unavailable};
-use silt_testkit::{Cluster, until};
+use silt_testkit::{Cluster, repository_file, run, until};
+use tokio::process::Command;
 
 use super::{Shop, assert_fails};
 
@@ -180,6 +181,33 @@ async fn a_list_that_cannot_be_confirmed_names_the_way_to_see_it_and_branches_st
 
     std::fs::remove_file(&editions).unwrap();
     assert_eq!(shop.api.tenant("shop").await.unwrap().history_seconds, 9999);
+}
+
+#[tokio::test]
+async fn a_look_at_the_past_is_no_change_that_lists_wait_for() {
+    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    let lsn = shop.write("main", 1).await;
+    block_editions(&shop.cluster);
+    let impatient = shop.api.retrying_for(Duration::ZERO);
+    until("the list needs no put", async || impatient.all_branches("shop", "").await.is_ok()).await;
+
+    assert_eq!(shop.steps_at("main", lsn).await, "1");
+    impatient.all_branches("shop", "").await.unwrap();
+}
+
+#[tokio::test]
+async fn the_console_shows_the_nodes_while_the_tenants_cannot_be_confirmed() {
+    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    let (cluster, impatient) = (&shop.cluster, shop.api.retrying_for(Duration::ZERO));
+    block_editions(cluster);
+    impatient.remove_tenant("shop", true).await.unwrap_err();
+
+    let mut browser = Command::new("/usr/bin/python3");
+    browser
+        .arg(repository_file("crates/silt/tests/end_to_end/tools/console.py"))
+        .env("SILT_URL", cluster.api_url().await)
+        .env("SILT_TOKEN", cluster.secret("operator.token"));
+    run(browser.env("TENANTS_ARE_UNCONFIRMED", "yes")).await.success();
 }
 
 /// As when object storage is full: only a purge can then make room for a confirmation.

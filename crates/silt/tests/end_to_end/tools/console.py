@@ -61,6 +61,12 @@ with Chrome(options=options, service=Service(shutil.which("chromedriver"))) as b
     until(lambda: "token" in the("#notice").text)
     type_into("#token", os.environ["SILT_TOKEN"] + "\n")
 
+    if os.environ.get("TENANTS_ARE_UNCONFIRMED"):
+        until(lambda: "cannot be confirmed" in the("#notice").text)
+        click("a[href='#/nodes']")
+        until(lambda: "acceptor-3" in text())
+        raise SystemExit
+
     until(lambda: "other" in text())
     type_into("#search", "sh")
     until(lambda: "other" not in text())
