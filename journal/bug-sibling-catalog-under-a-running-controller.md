@@ -11,7 +11,4 @@ from an earlier backup. A later backup was then restored under running controlle
 
 **Cost.** One more row is read each time. In a raise that adds no wait.
 
-**Open.** The two histories have the same starts if no controller starts between the two restores. That takes one which was paused, or cut off from etcd,
-from before the outage until after the first restore, since any other sees the catalog go back and stops. No fix has been built. Each edition's object
-could name the controller that made it, with the last edition of each in the catalog.
-`nor_does_it_pass_if_a_controller_slept_through_the_outage_and_the_first_restore` is expected to fail.
+**Not enough** if no controller starts between the two restores, which has [a fix of its own](bug-controller-sleeps-through-a-restore.md).

@@ -5,7 +5,9 @@ use silt_base::{Membership, Result, planted};
 use silt_consensus::old_catalog::{generation_floor, skip_past};
 
 use super::deadlines;
-use crate::rows::{Edition, Key, LostEdition, Owners, Row, Rows, Timeline, Transaction, Work};
+use crate::rows::{
+    Edition, Key, LostEdition, Owners, Raises, Row, Rows, Timeline, Transaction, Work,
+};
 
 const ROWS_AT_ONCE: usize = 32;
 
@@ -49,6 +51,7 @@ impl Acceptance {
             if !self.is_finished(&transaction).await? {
                 transaction.put(&LostEdition(self.lost));
                 transaction.put(&Edition(self.lost));
+                transaction.put(&Raises::since(self.lost + 1));
             }
             Ok(())
         });

@@ -6,6 +6,7 @@
 //!
 //! A count orders the copies of one history. After a restore there are two, and the lost one may have
 //! counted further while puts failed. So each start of a controller leaves a random id in both places.
+//! A controller may sleep through a restore, so each copy also names the raise that made it.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -20,7 +21,7 @@ use silt_objects::{Hedge, Objects, classify};
 use tokio::sync::{Mutex, watch};
 
 use super::Acceptance;
-use crate::rows::{Edition, Key, Rows, Starts, Unconfirmed};
+use crate::rows::{Edition, Key, Raise, Raises, Rows, Starts, Unconfirmed};
 
 /// Holds an empty object for each edition, named after it, so a put that lands late lowers nothing.
 const PREFIX: &str = "catalog-editions";
@@ -62,13 +63,15 @@ pub struct Witness {
 /// What object storage has seen.
 #[derive(Default)]
 struct Listing {
-    editions: Vec<u64>,
+    editions: Vec<(u64, Path)>,
+    /// Earlier releases did not name them.
+    raises: Vec<Raise>,
     starts: Vec<u64>,
 }
 
 impl Listing {
     fn latest(&self) -> u64 {
-        self.editions.iter().copied().max().unwrap_or(0)
+        self.editions.iter().map(|(edition, _)| *edition).max().unwrap_or(0)
     }
 }
 
@@ -80,6 +83,8 @@ struct Seen {
     copied: u64,
     /// How many of this controller's commits its copy of the count covers.
     commits: u64,
+    /// How many raises this controller has tried to commit.
+    attempts: u64,
     /// When the last raise began, and how it ended.
     last_raise: Option<(Instant, Result<()>)>,
 }
@@ -99,8 +104,10 @@ impl Witness {
         let listing = self.list().await?;
         seen.edition = listing.latest().max(self.latest_former_copy().await?);
         let verdict = check(self.edition().await?, seen.edition);
-        let known = self.starts().await?;
-        match verdict.and(check_starts(&known, &listing.starts, seen.edition)) {
+        let verdict = verdict
+            .and(check_starts(&self.starts().await?, &listing.starts, seen.edition))
+            .and(check_raises(&self.raises().await?, &listing.raises, seen.edition));
+        match verdict {
             Err(_) if self.lost == Some(seen.edition) => {
                 Acceptance { rows: self.rows.clone(), lost: seen.edition }.run().await?;
                 self.note_starts(&listing.starts).await?;
@@ -225,26 +232,33 @@ impl Witness {
         if !planted::is_on("controllers-ignore-each-others-editions") {
             seen.edition = seen.edition.max(listing.latest());
         }
-        let (commits, least) = (self.rows.commits(), seen.edition);
+        seen.attempts += 1;
+        let (commits, least, attempt) = (self.rows.commits(), seen.edition, seen.attempts);
         let raise = self.rows.transact(|transaction| async move {
-            let keys = (Key::all(), Key::all(), Key::all());
-            let (edition, starts, changes) = tokio::try_join!(
+            let keys = (Key::all(), Key::all(), Key::all(), Key::all());
+            let (edition, starts, raises, changes) = tokio::try_join!(
                 transaction.get(&keys.0),
                 transaction.get(&keys.1),
-                self.rows.page(&keys.2, None, CHANGES_NOTED_MAX),
+                transaction.get(&keys.2),
+                self.rows.page(&keys.3, None, CHANGES_NOTED_MAX),
             )?;
             let Edition(edition) = edition.unwrap_or_default();
             check(edition, least)?;
             check_starts_again(&starts.unwrap_or_default(), listing)?;
-            transaction.put(&Edition(edition + 1));
-            Ok((edition + 1, changes))
+            let mut raises = raises.unwrap_or_default();
+            check_raises(&raises, &listing.raises, listing.latest())?;
+            let raise = Raise { edition: edition + 1, start: self.start, attempt };
+            raises.add(raise, listing.latest());
+            transaction.put(&raises);
+            transaction.put(&Edition(raise.edition));
+            Ok((raise, changes))
         });
-        let changes;
-        (seen.edition, changes) = raise.await?;
+        let (raise, changes) = raise.await?;
+        seen.edition = raise.edition;
         if listed_at.elapsed() > LISTING_LIFE && !planted::is_on("stale-listing-is-trusted") {
             self.check_unused(seen.edition).await?;
         }
-        self.put(&path_of_edition(seen.edition)).await?;
+        self.put(&path_of_raise(raise)).await?;
         (seen.commits, seen.copied) = (commits, seen.edition);
         self.is_start_unrecorded.store(false, Ordering::SeqCst);
         self.confirmed.send_replace(changes);
@@ -254,7 +268,7 @@ impl Witness {
     /// For an edition that this controller has made and not put yet, so that no other can have.
     async fn check_unused(&self, edition: u64) -> Result<()> {
         let listing = self.list().await?;
-        if listing.editions.contains(&edition) {
+        if listing.editions.iter().any(|(listed, _)| *listed == edition) {
             // The raise has made an old copy look current.
             self.rows.write(|transaction| transaction.put(&Edition(0))).await?;
             return check(0, listing.latest());
@@ -264,7 +278,8 @@ impl Witness {
 
     async fn check_against(&self, listing: &Listing) -> Result<()> {
         check(self.edition().await?, listing.latest())?;
-        check_starts_again(&self.starts().await?, listing)
+        check_starts_again(&self.starts().await?, listing)?;
+        check_raises(&self.raises().await?, &listing.raises, listing.latest())
     }
 
     /// It lists after its put, so of two catalogs that start together at least one is refused.
@@ -283,6 +298,10 @@ impl Witness {
     }
 
     async fn starts(&self) -> Result<Starts> {
+        Ok(self.rows.get(&Key::all()).await?.unwrap_or_default())
+    }
+
+    async fn raises(&self) -> Result<Raises> {
         Ok(self.rows.get(&Key::all()).await?.unwrap_or_default())
     }
 
@@ -307,7 +326,10 @@ impl Witness {
     async fn list(&self) -> Result<Listing> {
         let add = |mut listing: Listing, object: object_store::ObjectMeta| {
             let name = object.location.filename().unwrap_or_default();
-            listing.editions.extend(name.parse::<u64>());
+            let raise = parse_raise(name);
+            let edition = raise.map(|raise| raise.edition).or(name.parse().ok());
+            listing.editions.extend(edition.map(|edition| (edition, object.location.clone())));
+            listing.raises.extend(raise);
             listing.starts.extend(name.strip_prefix(START).and_then(|id| id.parse::<u64>().ok()));
             std::future::ready(Ok(listing))
         };
@@ -320,8 +342,8 @@ impl Witness {
 
     /// `copied` is known to be in object storage, which a listing would not prove.
     async fn delete_copies_before(&self, copied: u64) -> Result<()> {
-        let old = self.list().await?.editions.into_iter().filter(|edition| *edition < copied);
-        self.delete(old.map(path_of_edition).collect()).await
+        let old = self.list().await?.editions.into_iter().filter(|(edition, _)| *edition < copied);
+        self.delete(old.map(|(_, path)| path).collect()).await
     }
 
     /// Together, since several controllers can make copies faster than one deletes them singly.
@@ -361,8 +383,13 @@ where
     }
 }
 
-fn path_of_edition(edition: u64) -> Path {
-    Path::from(format!("{PREFIX}/{edition}"))
+fn path_of_raise(Raise { edition, start, attempt }: Raise) -> Path {
+    Path::from(format!("{PREFIX}/{edition}-{start}-{attempt}"))
+}
+
+fn parse_raise(name: &str) -> Option<Raise> {
+    let mut numbers = name.splitn(3, '-').map(|number| number.parse().ok());
+    Some(Raise { edition: numbers.next()??, start: numbers.next()??, attempt: numbers.next()?? })
 }
 
 fn path_of_start(start: u64) -> Path {
@@ -390,6 +417,14 @@ fn check_starts_again(known: &Starts, listing: &Listing) -> Result<()> {
         true => Ok(()),
         false => check_starts(known, &listing.starts, listing.latest()),
     }
+}
+
+/// `known` must have been read after `listed`.
+fn check_raises(known: &Raises, listed: &[Raise], seen: u64) -> Result<()> {
+    if listed.iter().any(|raise| known.lacks(raise)) && !planted::is_on("raises-are-ignored") {
+        return Err(old_copy("a controller has changed another since", seen));
+    }
+    Ok(())
 }
 
 fn old_copy(evidence: &str, seen: u64) -> Error {

@@ -78,6 +78,53 @@ impl Row for Edition {
     }
 }
 
+/// The making of one edition.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Raise {
+    pub edition: u64,
+    /// The start of the controller that made it.
+    pub start: u64,
+    /// Counts that controller's attempts, since it may never learn that one was committed.
+    pub attempt: u64,
+}
+
+/// Tells the catalog from another that has made the same editions. Each raise is here before it is
+/// in object storage.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Raises {
+    /// Editions before this are settled: a later one is in object storage, or they were given up.
+    since: u64,
+    /// The last raise of each controller that has made an edition from `since` on.
+    last: Vec<Raise>,
+}
+
+impl Raises {
+    pub fn since(since: u64) -> Self {
+        Self { since, last: Vec::new() }
+    }
+
+    /// Whether `raise` was made on another catalog.
+    pub fn lacks(&self, raise: &Raise) -> bool {
+        let covers = |last: &Raise| last.start == raise.start && last.attempt >= raise.attempt;
+        raise.edition >= self.since && !self.last.iter().any(covers)
+    }
+
+    /// `copied` is an edition of this catalog that is in object storage.
+    pub fn add(&mut self, raise: Raise, copied: u64) {
+        self.since = self.since.max(copied);
+        self.last.retain(|last| last.start != raise.start && last.edition >= self.since);
+        self.last.push(raise);
+    }
+}
+
+impl Row for Raises {
+    const TABLE: &str = "raises";
+
+    fn key(&self) -> Key<Self> {
+        Key::all()
+    }
+}
+
 /// The last edition that an operator gave up. A catalog with this row may lack live timelines.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct LostEdition(pub u64);

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
+use std::time::Duration;
 
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
@@ -15,7 +16,7 @@ use object_store::{
 
 #[derive(Debug, Default)]
 pub struct FaultyStore {
-    objects: InMemory,
+    objects: Arc<InMemory>,
     pub is_full: AtomicBool,
     pub puts_refused: AtomicU32,
     /// The next such request is never answered.
@@ -25,6 +26,12 @@ pub struct FaultyStore {
     pub delays_listings: AtomicBool,
     pub listings_delayed: AtomicU32,
     pub gate: Arc<tokio::sync::Mutex<()>>,
+    /// Puts and listings take any time, and some puts fail and land later.
+    pub is_erratic: AtomicBool,
+}
+
+fn some_time() -> tokio::time::Sleep {
+    tokio::time::sleep(Duration::from_millis(700).mul_f64(rand::random::<f64>().powi(12)))
 }
 
 impl fmt::Display for FaultyStore {
@@ -43,6 +50,17 @@ impl ObjectStore for FaultyStore {
             self.puts_refused.fetch_add(1, SeqCst);
             return Err(Error::Generic { store: "storage", source: "it is full".into() });
         }
+        if self.is_erratic.load(SeqCst) {
+            let (objects, path) = (self.objects.clone(), path.clone());
+            let put = tokio::spawn(async move {
+                some_time().await;
+                objects.put_opts(&path, bytes, how).await
+            });
+            return match rand::random_bool(0.3) {
+                true => Err(Error::Generic { store: "storage", source: "it timed out".into() }),
+                false => put.await.unwrap(),
+            };
+        }
         self.objects.put_opts(path, bytes, how).await
     }
 
@@ -51,6 +69,10 @@ impl ObjectStore for FaultyStore {
             let (listing, gate) = (self.objects.list(prefix), self.gate.clone());
             self.listings_delayed.fetch_add(1, SeqCst);
             return gate.lock_owned().map(|_| listing).flatten_stream().boxed();
+        }
+        if self.is_erratic.load(SeqCst) {
+            let listing = self.objects.list(prefix);
+            return some_time().map(|()| listing).flatten_stream().boxed();
         }
         match self.loses_a_listing.swap(false, SeqCst) {
             true => futures::stream::pending().boxed(),

@@ -141,9 +141,8 @@ async fn nor_does_it_pass_under_a_running_controller() {
     assert!(claim(&fixture, &accept(&fixture).await).await.unwrap() > used);
 }
 
-/// An open bug: see the README's known issues.
+/// Fails with `SILT_PLANTED_BUG=raises-are-ignored`.
 #[tokio::test]
-#[should_panic(expected = "the old copy passes for current")]
 async fn nor_does_it_pass_if_a_controller_slept_through_the_outage_and_the_first_restore() {
     let (fixture, store) = on_faulty_store().await;
     let sleeper = fixture.another_controller();
@@ -157,9 +156,22 @@ async fn nor_does_it_pass_if_a_controller_slept_through_the_outage_and_the_first
     store.is_full.store(false, Ordering::SeqCst);
 
     fixture.restore(&early).await;
-    claim(&fixture, &sleeper).await.unwrap();
+    let used = claim(&fixture, &sleeper).await.unwrap();
     fixture.restore(&late).await;
     lost_edition(&fixture).await;
+    assert_eq!(kind(claim(&fixture, &sleeper).await), Some(ErrorKind::Damaged));
+    assert_eq!(fixture.controller.foundation.witness.watch().await.kind(), ErrorKind::Damaged);
+    assert!(claim(&fixture, &accept(&fixture).await).await.unwrap() > used);
+    fixture.another_controller().foundation.check_catalog().await.unwrap();
+}
+
+#[tokio::test]
+async fn an_edition_that_an_earlier_release_has_copied_still_counts() {
+    let (fixture, store) = on_faulty_store().await;
+    store.put(&"catalog-editions/100".into(), "".into()).await.unwrap();
+    assert_eq!(lost_edition(&fixture).await, 100);
+    accept(&fixture).await;
+    fixture.another_controller().foundation.check_catalog().await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 3)]
@@ -173,6 +185,40 @@ async fn controllers_that_start_side_by_side_are_not_refused_and_their_starts_do
     start().await.unwrap();
     let all: Vec<_> = objects.list(None).try_collect().await.unwrap();
     assert_eq!(all.iter().filter(|it| it.location.as_ref().contains("start-")).count(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn controllers_that_are_killed_at_any_moment_on_erratic_storage_never_refuse_the_catalog() {
+    let (fixture, store) = on_faulty_store().await;
+    store.is_erratic.store(true, Ordering::SeqCst);
+    let is_no_refusal = |outcome: silt_base::Result<()>| match outcome {
+        Err(error) if error.kind() == ErrorKind::Damaged => panic!("{error}"),
+        outcome => outcome.is_ok(),
+    };
+    let live = async || {
+        let Controller { foundation, .. } = &fixture.another_controller();
+        while !is_no_refusal(foundation.check_catalog().await) {}
+        let confirm = async {
+            loop {
+                is_no_refusal(foundation.witness.confirm().await);
+            }
+        };
+        tokio::select! {
+            error = foundation.witness.watch() => panic!("{error}"),
+            never = confirm => never,
+        }
+    };
+    let live_and_die = async |seconds: f64| {
+        loop {
+            let life = Duration::from_secs_f64(seconds * rand::random::<f64>());
+            tokio::time::timeout(life, live()).await.ok();
+        }
+    };
+    let all = futures::future::join_all([0.01, 0.1, 0.3, 1.0, 3.0, 100.0].map(live_and_die));
+    tokio::time::timeout(Duration::from_secs(6), all).await.ok();
+
+    store.is_erratic.store(false, Ordering::SeqCst);
+    fixture.another_controller().foundation.check_catalog().await.unwrap();
 }
 
 /// Fails with `SILT_PLANTED_BUG=stale-listing-is-trusted`.
