@@ -10,4 +10,8 @@ built in". A tenant's `app` may run that command.
 **Test.** `a_database_that_was_reindexed_concurrently_is_imported_and_sanitized`. A source after `VACUUM FULL` and a plain `REINDEX` was
 imported before, too.
 
+**A sibling.** The indexes that those tables have from `initdb` were not examined at all, so a source could give one an operator class of its
+own, whose function a reindex calls as the table's owner. They now have the same rule.
+Test: `an_index_of_a_built_in_toast_table_has_no_operator_class_of_the_sources`.
+
 **Cost.** None.

@@ -14,3 +14,5 @@ closed the deleted ones. After a round with a change, the command takes no new b
 
 **Cost.** A tenant's row has a new field, and a run writes one more line in the audit log. A run that follows a failed one closes the deleted
 branches even of a sound tenant. But a run that finds nothing, after one that ended, no longer closes any.
+
+**Held** against a fork every 20 seconds: the run ended, having mended the forks from before `main`'s turn.

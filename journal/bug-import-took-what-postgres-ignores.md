@@ -7,10 +7,12 @@ prepared `CREATE ROLE … SUPERUSER`, which the import otherwise refuses.
 **Cause.** Postgres stops at a relation's first segment that is not full, and reads prepared state only under eight capital digits. The
 import examines through Postgres, but took every file whose name it could parse.
 
-**Fix.** It leaves behind what Postgres does not read.
+**Fix.** It leaves such prepared state behind, and refuses such a segment unless it is empty.
 
-**Tests.** `a_segment_that_postgres_does_not_read_is_left_behind`, `prepared_state_under_a_name_that_postgres_does_not_read_is_left_behind`,
+**The fix's own bug.** At first the segment was left behind too. So a copy with a short or missing segment lost the later rows, without a word.
+
+**Tests.** `a_segment_that_postgres_does_not_read_is_refused`, `prepared_state_under_a_name_that_postgres_does_not_read_is_left_behind`,
 `a_relation_reaches_as_far_as_its_first_segment_that_is_not_full`.
 
-**Cost.** A source that has lost a segment no longer brings the later ones, which its own scans did not reach either.
+**Cost.** A stray segment, as a backup may have of a large table that was truncated meanwhile, needs a new copy or must be removed.
 [Forged pages](bug-forged-sources-and-the-past.md) stay open.

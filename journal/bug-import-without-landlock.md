@@ -10,3 +10,5 @@ Postgres runs as the operator unless that is root, and `pg_basebackup`, whose fi
 **Test.** `nothing_works_on_a_source_where_the_kernel_has_no_landlock`.
 
 **Cost.** An import needs Linux 5.13 with Landlock enabled.
+
+**Held.** With Landlock, a source's planted link still does not reach the operator's token. No kernel without it was tried.

@@ -10,7 +10,12 @@ the removal, of a branch whose way the command could only name, and of one in wh
 whether the mark moves, and goes once it has. Disabled event triggers are now reported. To take every interrupted run for a change
 would [close a sound tenant's past](bug-sanitizing-closed-a-sound-past.md).
 
-**Tests.** `a_later_run_that_is_cut_short_and_repeated_closes_the_past`, and the four after it.
+**The fix's own bug.** A session that had used the way could delete the label during the run, and the past stayed open. What the run itself
+has removed now counts too.
+
+**Tests.** `a_later_run_that_is_cut_short_and_repeated_closes_the_past`, and the five after it.
 
 **Cost.** The label goes a moment after the mark has moved. If a run is killed or a fork is made within that moment, the next run closes a
 past that was sound.
+
+**Held** against `app` writing the label: directly, through a view, or with `SECURITY LABEL`.

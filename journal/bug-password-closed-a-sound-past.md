@@ -11,3 +11,5 @@ The past of an earlier release's tenant is closed whatever is found.
 **Test.** `what_a_tenant_may_set_itself_closes_none_of_its_past`.
 
 **Cost.** None.
+
+**Held** with a trusted extension and a concurrent reindex besides: a deleted branch came back open.

@@ -71,7 +71,7 @@ pub fn adopt(
     let heir = if first == ADMIN_ROLE { APP_ROLE } else { &first };
     removed.extend(sanitizer.sanitize(workshop, Some(heir))?);
     drop_dead_secrets(workshop)?;
-    Ok((counted, removed))
+    Ok((counted, removed.into_iter().map(|change| change.line).collect()))
 }
 
 /// A prepared transaction makes the sanitizer's `VACUUM FULL` keep the rows that held secrets, or

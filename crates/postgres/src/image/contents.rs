@@ -235,21 +235,32 @@ impl<'a> Contents<'a> {
         Ok(())
     }
 
-    /// Postgres reads no segment after one that is missing or not full, so nothing has examined it.
+    /// Postgres reads no segment after one that is missing or not full. Nothing has examined its
+    /// pages, so they cannot be taken, and they may hold rows, so they cannot be left behind.
     fn reachable(&self, mut files: Vec<RelationPath>) -> Result<Vec<RelationPath>> {
+        let pages = |file| {
+            let path = path_of(file);
+            count_pages(&self.tree.file(&path)?, &path, FILE_BLOCKS)
+        };
         files.sort_unstable();
         let mut reachable = Vec::new();
         for file in files {
-            if let Some(segment) = file.segment.checked_sub(1) {
-                let previous = RelationPath { segment, ..file };
-                let path = path_of(previous);
-                if reachable.last() != Some(&previous)
-                    || count_pages(&self.tree.file(&path)?, &path, FILE_BLOCKS)? < FILE_BLOCKS
-                {
-                    continue;
+            let is_reached = match file.segment.checked_sub(1) {
+                None => true,
+                Some(segment) => {
+                    let previous = RelationPath { segment, ..file };
+                    reachable.last() == Some(&previous) && pages(previous)? == FILE_BLOCKS
                 }
+            };
+            if is_reached {
+                reachable.push(file);
+            } else if pages(file)? > 0 {
+                return Err(Error::invalid(format_args!(
+                    "{} follows a segment that is missing or not full: copy the source again, or \
+                     remove that file if its pages are not needed",
+                    path_of(file)
+                )));
             }
-            reachable.push(file);
         }
         Ok(reachable)
     }

@@ -24,7 +24,7 @@ use bytes::Bytes;
 use silt_base::{Context, Key, Lsn, Result};
 
 use self::contents::{Contents, Values};
-pub use self::sanitizer::{CLOSE_DATABASES, OPEN_DATABASES, Sanitizer, SuperuserAccess};
+pub use self::sanitizer::{CLOSE_DATABASES, Change, OPEN_DATABASES, Sanitizer, SuperuserAccess};
 pub use self::source::{Progress, Source};
 use self::tree::Tree;
 use self::workshop::Workshop;

@@ -28,7 +28,8 @@ const SETTINGS: &str = "SET search_path = pg_catalog;\n\nSET standard_conforming
 const BEGIN_REPORT: &str =
     "CREATE TEMPORARY TABLE removed (what text, is_harmless boolean DEFAULT false);\n";
 const LABEL_REMOVALS: &str = include_str!("sql/label_removals.sql");
-const REPORT: &str = "SELECT what FROM removed";
+/// A line that begins with `!` is harmful.
+const REPORT: &str = "SELECT CASE WHEN is_harmless THEN '-' ELSE '!' END || what FROM removed";
 const REMOVAL_LABEL: &str = "pg_shseclabel WHERE provider = 'silt removal'";
 /// A connection limit of -2 marks a database that is half dropped.
 pub const DATABASES: &str = "SELECT datname FROM pg_database WHERE datconnlimit <> -2 ORDER BY oid";
@@ -74,7 +75,12 @@ pub trait SuperuserAccess {
     }
 }
 
-/// Its methods block, return a line for each change, and are safe to repeat.
+pub struct Change {
+    pub line: String,
+    pub is_harmful: bool,
+}
+
+/// Its methods block, return each change, and are safe to repeat.
 pub struct Sanitizer {
     reference: Reference,
     begin_report: String,
@@ -105,7 +111,7 @@ impl Sanitizer {
     }
 
     /// Makes it safe for a superuser to run SQL that names only what is built in. This comes first.
-    pub fn clear_catalogs(&mut self, access: &impl SuperuserAccess) -> Result<Vec<String>> {
+    pub fn clear_catalogs(&mut self, access: &impl SuperuserAccess) -> Result<Vec<Change>> {
         let begin_report = &self.begin_report.clone();
         let clear = |genuine: &str| {
             ["BEGIN;\n", PARK, begin_report, TRAITS, genuine, VOUCHED, UNPARK, "COMMIT;\n"]
@@ -125,7 +131,7 @@ impl Sanitizer {
         &mut self,
         access: &impl SuperuserAccess,
         heir: Option<&str>,
-    ) -> Result<Vec<String>> {
+    ) -> Result<Vec<Change>> {
         let heir = format!("SET silt.heir = '{}';\n", hex::encode(heir.unwrap_or_default()));
         let begin_report = &self.begin_report.clone();
         let sanitize = |genuine: &str| {
@@ -152,13 +158,17 @@ impl Sanitizer {
         access: &impl SuperuserAccess,
         database: &[u8],
         script: impl Fn(&str) -> String,
-    ) -> Result<Vec<String>> {
+    ) -> Result<Vec<Change>> {
         let name = String::from_utf8_lossy(database);
         let mut run = || {
             let extensions = self.reference.check(access, database)?;
             access.rows(database, &script(self.reference.genuine(extensions)?), REPORT)
         };
         let changes = run().context(format_args!("database {name:?}"))?;
-        Ok(changes.iter().map(|it| format!("{name}: {}", String::from_utf8_lossy(it))).collect())
+        let change = |(mark, what): (&u8, &[u8])| Change {
+            line: format!("{name}: {}", String::from_utf8_lossy(what)),
+            is_harmful: *mark == b'!',
+        };
+        Ok(changes.iter().filter_map(|row| row.split_first()).map(change).collect())
     }
 }

@@ -179,12 +179,13 @@ fn a_source_with_more_prepared_state_than_a_branch_may_have_is_refused() {
 #[test]
 fn a_relation_reaches_as_far_as_its_first_segment_that_is_not_full() {
     let cluster = new_cluster();
-    for (suffix, bytes) in
-        [("", 1 << 30), (".1", 1 << 30), (".2", 8192), (".3", 1 << 30), (".4", 8192)]
-    {
+    let create = |(suffix, bytes): (&str, u64)| {
         let path = cluster.data().join(format!("base/1/77777{suffix}"));
         File::create(&path).unwrap().set_len(bytes).unwrap();
         cluster.binaries.account().take(&path).unwrap();
+    };
+    for segment in [("", 1 << 30), (".1", 1 << 30), (".2", 8192), (".3", 0), (".4", 0)] {
+        create(segment);
     }
     let tree = Tree::open(&cluster.data()).unwrap();
     let sources = Contents::survey(&tree).unwrap().sources;
@@ -193,4 +194,8 @@ fn a_relation_reaches_as_far_as_its_first_segment_that_is_not_full() {
         Values::One(_) => None,
     });
     assert_eq!(Vec::from_iter(segments), ["", ".1", ".2"]);
+
+    create((".4", 8192));
+    let refusal = Contents::survey(&tree).map(drop).unwrap_err().to_string();
+    assert!(refusal.contains("77777.4 follows a segment"), "{refusal}");
 }

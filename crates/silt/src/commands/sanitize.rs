@@ -123,16 +123,18 @@ fn sanitize_branch(sanitizer: &mut Sanitizer, url: &str) -> Result<(Vec<String>,
     let branch = RunningBranch(BranchUrl::parse(url)?);
     psql(url, &[CLOSE_DATABASES, OPEN_DATABASES].concat())?;
     let mut sanitize = || {
-        let mut changes = Vec::new();
+        let (mut changes, mut was_harmful) = (Vec::new(), false);
         // A session that began before a change may have used what it removed.
         for _ in 0..ROUNDS_MAX {
             let mut round = sanitizer.clear_catalogs(&branch)?;
             psql(url, END_SESSIONS)?;
             round.extend(sanitizer.sanitize(&branch, None)?);
             if round.is_empty() {
-                return Ok((changes, Sanitizer::has_removed(&branch)?));
+                // Such a session may also have deleted the label.
+                return Ok((changes, was_harmful || Sanitizer::has_removed(&branch)?));
             }
-            changes.extend(round);
+            was_harmful |= round.iter().any(|change| change.is_harmful);
+            changes.extend(round.into_iter().map(|change| change.line));
         }
         Err(Error::conflict("its sessions keep bringing back what is removed"))
     };

@@ -48,11 +48,11 @@ built_in_owners (catalog, id, owner) AS (
     UNION ALL SELECT tableoid, oid, nspowner FROM pg_namespace WHERE oid IN (11, 99)
 ),
 -- A source can give its own objects low OIDs. But no built-in table has any of these, except for
--- plain indexes and keys.
+-- keys, and the indexes that `foundations.sql` shows.
 attachments (catalog, id, relation) AS (
     SELECT 'pg_class'::regclass::oid, indexrelid, indrelid FROM pg_index
-    WHERE indexprs IS NOT NULL OR indpred IS NOT NULL OR indexrelid >= 16384 AND NOT (
-        -- `REINDEX DATABASE CONCURRENTLY` replaces those of `information_schema`'s TOAST tables.
+    WHERE indexprs IS NOT NULL OR indpred IS NOT NULL OR indexrelid >= 12000 AND NOT (
+        -- Only those of `information_schema`'s TOAST tables have no fixed OID. A reindex may replace them.
         indrelid IN (SELECT oid FROM pg_class WHERE oid >= 12000 AND relkind = 't')
         AND indclass = (SELECT indclass FROM pg_index WHERE indexrelid = 'pg_toast.pg_toast_1255_index'::regclass))
     UNION ALL SELECT 'pg_class'::regclass, inhrelid, least(inhparent, inhrelid) FROM pg_inherits

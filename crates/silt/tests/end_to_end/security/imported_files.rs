@@ -51,9 +51,9 @@ async fn an_init_fork_that_waits_for_a_catalogs_last_file_is_refused() {
     assert!(refusal.contains("ends in _init, but these do: pg_authid"), "{refusal}");
 }
 
-/// Postgres reads no segment after one that is not full.
+/// Postgres reads no segment after one that is not full. It may be forged, or the rest of a table.
 #[tokio::test]
-async fn a_segment_that_postgres_does_not_read_is_left_behind() {
+async fn a_segment_that_postgres_does_not_read_is_refused() {
     let (cluster, (mut source, _)) = tokio::join!(Cluster::start(), stock());
     let session = Session::connect(&url(&source, "postgres", "postgres")).await;
     session.execute("CREATE TABLE parent (); CREATE TABLE child () INHERITS (parent)").await;
@@ -63,14 +63,11 @@ async fn a_segment_that_postgres_does_not_read_is_left_behind() {
     let page = std::fs::read(&file).unwrap();
     session.execute("ALTER TABLE child NO INHERIT parent").await;
     source.stop().unwrap();
-    for (tenant, suffix) in [("main_fork", ".1"), ("init_fork", "_init.1")] {
+    for suffix in [".1", ".2", "_init.1"] {
         let stray = format!("{}{suffix}", file.display());
         std::fs::write(&stray, &page).unwrap();
-        cluster.silt(&import(&source).replacen("shop", tenant, 1)).await;
-        let app = cluster.connect(&format!("{tenant}/main")).await;
-        let bytes = app.number("SELECT pg_relation_size('pg_inherits')").await;
-        assert_eq!(bytes, 8192, "{suffix} was imported");
-        assert_eq!(app.number("SELECT count(*) FROM pg_inherits").await, 0);
+        let refusal = cluster.try_silt(&import(&source)).await.failure();
+        assert!(refusal.contains(&format!("{suffix} follows a segment")), "{refusal}");
         std::fs::remove_file(stray).unwrap();
     }
 }
@@ -101,6 +98,20 @@ async fn a_database_that_was_reindexed_concurrently_is_imported_and_sanitized() 
     cluster.silt(&import(&source)).await;
     cluster.connect("shop/main").await.execute(REINDEX).await;
     cluster.silt("tenant sanitize shop").await;
+}
+
+/// A database's owner can have it rebuilt, which compares values as the table's owner.
+#[tokio::test]
+async fn an_index_of_a_built_in_toast_table_has_no_operator_class_of_the_sources() {
+    let refusal = refusal_after(
+        "CREATE FUNCTION compare(int, int) RETURNS int RETURN btint4cmp($1, $2);
+         CREATE OPERATOR CLASS sly FOR TYPE int USING btree AS FUNCTION 1 compare(int, int);
+         CREATE TABLE t (id oid, seq int); CREATE INDEX i ON t (id, seq sly);
+         UPDATE pg_index SET indclass = (SELECT indclass FROM pg_index WHERE indrelid = 't'::regclass)
+         WHERE indrelid = (SELECT reltoastrelid FROM pg_class WHERE relname = 'sql_parts')",
+    )
+    .await;
+    assert!(refusal.contains("_index was added to something"), "{refusal}");
 }
 
 /// A checkpoint removes the old files of what was dropped or truncated.

@@ -2,7 +2,7 @@
 
 use silt_api::SanitizedBranch;
 use silt_base::ErrorKind;
-use silt_testkit::{Cluster, Session};
+use silt_testkit::{Cluster, Session, postgres_program};
 
 use super::hostile_imports::{BY_VIEW, assert_denied, earlier_tenant, sanitize_with};
 
@@ -188,6 +188,21 @@ async fn a_later_run_that_is_cut_short_and_repeated_closes_the_past() {
     let hook = "if /bin/grep -q 'the right to grant' /dev/stdin; then kill -KILL $PPID; fi";
     sanitize_with(&cluster, hook).await.failure();
     cluster.silt("tenant sanitize shop").await;
+    assert_refused(&cluster, &before).await;
+}
+
+/// A session that has used the way is a superuser's until the next round ends it.
+#[tokio::test]
+async fn a_removal_whose_label_is_deleted_closes_the_past() {
+    let (cluster, _) = earlier_tenant().await;
+    let before = format!("shop/main --at {}", cluster.lsn("shop/main").await);
+    let psql = postgres_program("psql");
+    let hook = format!(
+        r#"{:?} "$@" -c "DELETE FROM pg_shseclabel WHERE provider = 'silt removal'""#,
+        psql.as_std().get_program()
+    );
+    let hook = format!("if /bin/grep -q 'the right to grant' /dev/stdin; then {hook}; fi");
+    sanitize_with(&cluster, &hook).await.success();
     assert_refused(&cluster, &before).await;
 }
 
