@@ -165,6 +165,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A rescue gave up a sound manifest for a damaged local copy](bug-rescue-blames-a-sound-manifest.md)
 - [A rescue waited for WAL that an ancestor had lost](bug-rescue-waits-for-a-lost-ancestor.md)
 - [Ingesting a merged run again took quadratic time](bug-carry-over-took-quadratic-time.md)
+- [A reload could skip records that were discarded meanwhile](bug-reload-skips-a-gap.md)
 - [A fork's batch kept the memory that its ancestor needed](bug-batch-keeps-its-ancestor-s-memory.md)
 - [Last copies kept a full page server busy](bug-last-copies-starve-the-search.md)
 - [A rescue could join a deposed writer's tail at a record that is no commit](bug-tail-joins-at-any-record.md)

@@ -14,4 +14,8 @@ It still waited if that WAL lay in a survivor's tail, which page servers cannot 
 
 **Cost.** If only an ancestor's own rescue finds that WAL, in a deposed owner's uploads, and takes over five seconds, the fork's must be repeated.
 
-**Held**, by reading: the rescue without an upload. A branch that can be undeleted, and each fork, holds a pin. Not tried: WAL of an ancestor that only another page server has.
+**Held**, by reading: the rescue without an upload. A branch that can be undeleted, and each fork, holds a pin.
+
+**Left**, by reading and not run: the ancestor's WAL is only on a page server that does not own the shard. The survey counts it, so nothing is refused,
+but the owner cannot read it. The fork's rescue then waits 300 s and fails. By then it has fenced the fork, but has written nothing off, and can be repeated.
+The ancestor's rescue gives the shard to that server and has it upload, and after that the fork's goes through.

@@ -73,6 +73,9 @@ impl Core {
                         )));
                     }
                 }
+                if planted::is_on("damage-is-found-amid-a-reload") {
+                    self.discard_local(&Error::damaged("as if by a read on another thread"));
+                }
                 outcome = Some(successor.catch_up(&self.snapshot()).await);
             }
             Ok(())
@@ -99,19 +102,26 @@ fn doubt_beyond(current: &mut Snapshot, position: Lsn) {
     current.unconfirmed.splice(..0, runs);
 }
 
-/// Returns false, and does nothing, if `next` must first catch up.
-fn replace(current: &mut Snapshot, next: &Snapshot, ownership: &Option<Arc<Ownership>>) -> bool {
-    // A timeline that is known to be deleted leaves records out, which `next` may not know.
-    let is_whole = current.kept.horizon != Lsn::MAX;
+/// Whether `current` has more to carry over, and has it from where `next` ends.
+fn must_catch_up(current: &Snapshot, next: &Snapshot) -> bool {
     let local_after = current.unconfirmed.first().map_or(current.stored_upto, |run| run.after);
     let is_cut = current.stored_upto != next.stored_upto
         && (local_after..current.open.ingested()).contains(&next.open.after);
-    if is_cut && is_whole && next.kept.horizon != Lsn::MAX && !planted::is_on("reload-drops-ingest")
-    {
+    is_cut && is_whole(current) && is_whole(next) && !planted::is_on("reload-drops-ingest")
+}
+
+/// A timeline that is known to be deleted leaves records out, which another snapshot may not know.
+fn is_whole(snapshot: &Snapshot) -> bool {
+    snapshot.kept.horizon != Lsn::MAX
+}
+
+/// Returns false, and does nothing, if `next` must first catch up.
+fn replace(current: &mut Snapshot, next: &Snapshot, ownership: &Option<Arc<Ownership>>) -> bool {
+    if must_catch_up(current, next) {
         return false;
     }
     let mut next = Snapshot { ownership: ownership.clone(), ..next.clone() };
-    if current.stored_upto == next.stored_upto && is_whole {
+    if current.stored_upto == next.stored_upto && is_whole(current) {
         next.spilled = std::mem::take(&mut current.spilled);
         next.frozen = std::mem::take(&mut current.frozen);
         next.open = current.open.clone();
@@ -123,6 +133,10 @@ fn replace(current: &mut Snapshot, next: &Snapshot, ownership: &Option<Arc<Owner
 impl Successor<'_> {
     /// After a failure, another call takes up the rest.
     async fn catch_up(&mut self, current: &Snapshot) -> Result<()> {
+        // A read may have discarded the local copies since `replace` looked, which leaves a gap.
+        if !must_catch_up(current, &self.next) && !planted::is_on("reload-skips-a-gap") {
+            return Ok(());
+        }
         for run in current.unconfirmed.iter().chain(&current.spilled) {
             self.take_run(run.clone(), run.upto).await?;
         }

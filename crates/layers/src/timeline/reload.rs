@@ -137,7 +137,7 @@ impl Core {
 
     /// Falls back to what is in object storage. The log still holds the rest, or else a newer
     /// manifest does: log is trimmed only up to one that was confirmed.
-    fn discard_local(&self, cause: &Error) {
+    pub(super) fn discard_local(&self, cause: &Error) {
         METRICS.damaged_copies.inc();
         tracing::warn!(%cause, "{} drops what is not uploaded, to ingest it again", self.home);
         self.update(|snapshot| {

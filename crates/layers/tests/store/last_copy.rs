@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use object_store::ObjectStoreExt;
-use silt_base::{Change, ErrorKind, Lsn};
+use silt_base::{Change, ErrorKind, Lsn, planted};
 use silt_layers::{Options, Timeline, is_stored_beyond};
 
 use crate::support::*;
@@ -168,6 +168,31 @@ async fn a_deposed_owner_keeps_what_it_has_uploaded_in_vain() {
     for reloads_first in [false, true] {
         upload_in_vain(0..10, reloads_first, |_| ()).await;
     }
+}
+
+/// Fails with `SILT_PLANTED_BUG=reload-skips-a-gap`.
+#[test]
+fn what_is_discarded_amid_a_reload_is_ingested_again() {
+    let test = async {
+        let world = World::new().await;
+        let (first, second) = (world.node(), world.node());
+        let former = first.root(name(1)).await;
+        let owner = first.own(&former).await;
+        let confirmed = write_pages(&former, SHARED, 1).await;
+        owner.upload().await.unwrap();
+        let successor = second.own(&second.root(name(1)).await).await;
+        let head = write_pages(&former, 0..10, 2).await;
+        assert_eq!(owner.upload().await.unwrap_err().kind(), ErrorKind::Superseded);
+        successor.upload().await.unwrap();
+
+        if former.refresh().await.unwrap() == confirmed {
+            assert_eq!(write_pages(&former, 0..10, 2).await, head);
+        }
+        assert_pages(&former, 0..10, 2, head).await;
+    };
+    let runtime =
+        tokio::runtime::Builder::new_current_thread().enable_all().start_paused(true).build();
+    planted::with("damage-is-found-amid-a-reload", || runtime.unwrap().block_on(test));
 }
 
 /// Fails with `SILT_PLANTED_BUG=sweep-ignores-holds`, as does the next.
