@@ -15,7 +15,7 @@ use super::roster::Known;
 use super::{Nodes, WalSearch, placement};
 use crate::metrics::METRICS;
 use crate::rows::{
-    AcceptedDisk, Row, Rows, Seat, Timeline, TimelineRef, Transaction, Work, WriteOff,
+    AcceptedDisk, Pin, Row, Rows, Seat, Timeline, TimelineRef, Transaction, Work, WriteOff,
 };
 
 const RECONSIDER_INTERVAL: Duration = Duration::from_millis(100);
@@ -73,13 +73,13 @@ impl Memberships {
 
     /// Finds out which acceptors' disks are no stand-ins, for choosing a timeline's first members.
     ///
-    /// A disk may be one for as long as timelines count on another disk of its node, unless a rescue
+    /// A disk may be one for as long as timelines await another disk of its node, unless a rescue
     /// has accepted it. Each is read until it passes, and again after its node has restarted.
     pub async fn check_disks(&self) -> Result<()> {
         let doubt = |node: &Known| Some((node.doubtful_disk()?, node.row.boot));
         let doubtful = Vec::from_iter(self.nodes.roster().all().filter_map(doubt));
         let check = async |(disk, boot)| {
-            if self.count_on_other_disks(disk).await? == 0
+            if !self.is_another_disk_awaited(disk).await?
                 || self.rows.get(&AcceptedDisk::at(disk)).await?.is_some()
             {
                 self.nodes.roster().note_own_disk(disk, boot);
@@ -87,6 +87,28 @@ impl Memberships {
             Ok(())
         };
         try_join_all(doubtful.into_iter().map(check)).await.map(drop)
+    }
+
+    async fn is_another_disk_awaited(&self, current: Member) -> Result<bool> {
+        let seats = self.seats_on_other_disks(current).await?;
+        // There may be more than were listed.
+        if seats.len() >= COUNTED_MAX {
+            return Ok(true);
+        }
+        for seat in seats {
+            if self.reachable(seat.timeline).await?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The timeline, unless it has neither a name nor a pin. Nobody needs its WAL then, for good, so
+    /// it awaits no disk, just as if its reclaim had finished.
+    async fn reachable(&self, timeline: TimelineRef) -> Result<Option<Timeline>> {
+        let Some(row) = self.rows.get(&Timeline::at(timeline)).await? else { return Ok(None) };
+        let is_unreachable = row.is_ended && self.rows.first(&Pin::on(row.id)).await?.is_none();
+        Ok((!is_unreachable || planted::is_on("unreachable-timelines-await-disks")).then_some(row))
     }
 
     /// How many timelines still count on another disk of `current`'s node. Stops at 100 or so.
@@ -115,7 +137,7 @@ impl Memberships {
         let doubtful = placement::new_doubtful_majority(&self.nodes.roster(), joint);
         for &disk in &doubtful {
             for seat in self.seats_on_other_disks(disk).await? {
-                let row = self.rows.get(&Timeline::at(seat.timeline)).await?;
+                let row = self.reachable(seat.timeline).await?;
                 let is_stranded = |it| placement::is_quorum_displaced(&self.nodes.roster(), &it);
                 if row.and_then(|row| row.membership).is_some_and(is_stranded) {
                     return Err(placement::on_new_disks(doubtful));

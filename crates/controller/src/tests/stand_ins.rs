@@ -1,13 +1,13 @@
 //! Acceptors on disks that may stand in for their volumes.
 
 use silt_api::NodeState;
-use silt_base::{Membership, MountedPath};
+use silt_base::{Membership, MountedPath, Term};
 use silt_consensus::reconfiguration::Step;
 use silt_testkit::eventually;
 
 use super::*;
-use crate::cluster::set_membership;
-use crate::rows::Volume;
+use crate::cluster::{placement, set_membership};
+use crate::rows::{Holder, Pin, Volume};
 
 fn disk(node: &str, incarnation: u128) -> Member {
     Member { node: name(node), incarnation: Incarnation(incarnation) }
@@ -45,6 +45,52 @@ async fn a_stranded_timeline_keeps_no_other_from_an_acceptor_that_is_beyond_doub
     fixture.controller.nodes.roster().count_placed(e.node);
     let Some((Step::Begin(joint), ..)) = step().await.unwrap() else { panic!("no move begins") };
     assert_eq!(joint.successors.unwrap(), [a, b, e]);
+}
+
+/// Ends the timeline but for one pin, as a fork of it or the right to undelete it would hold.
+async fn end_pinned(fixture: &Fixture, timeline: TimelineRef) -> Pin {
+    let row = fixture.controller.rows.get(&Timeline::at(timeline)).await.unwrap().unwrap();
+    fixture.put(&Timeline { is_ended: true, ..row }).await;
+    let pin = Pin { timeline: timeline.id, position: START, holder: Holder(1), author: Term(0) };
+    fixture.put(&pin).await;
+    pin
+}
+
+/// Its reclaim cannot finish, since it is on disks that are gone.
+/// This and the next fail with `SILT_PLANTED_BUG=unreachable-timelines-await-disks`.
+#[tokio::test]
+async fn a_timeline_that_nobody_can_reach_keeps_no_fork_from_its_first_acceptors() {
+    let fixture = Fixture::new().await;
+    let Controller { rows, nodes, healer, .. } = &fixture.controller;
+    let stranded = seat(&fixture, ["a", "b", "c"].map(|node| disk(node, 1))).await;
+    ["a", "b", "c"].into_iter().for_each(|node| serve(&fixture, disk(node, 2)));
+    let place = async || {
+        healer.memberships.check_disks().await.unwrap();
+        placement::members(&nodes.roster())
+    };
+    assert!(place().await.unwrap_err().to_string().contains("are on new disks"));
+    let pin = end_pinned(&fixture, stranded).await;
+    assert!(place().await.unwrap_err().to_string().contains("are on new disks"));
+    rows.write(|transaction| transaction.delete(pin.key())).await.unwrap();
+    place().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_timeline_that_nobody_can_reach_keeps_no_other_from_moving() {
+    let fixture = Fixture::new().await;
+    let Controller { rows, healer, .. } = &fixture.controller;
+    let [a, b, c] = [disk("a", 1), disk("b", 2), disk("c", 2)];
+    let stranded = seat(&fixture, [a, disk("b", 1), disk("c", 1)]).await;
+    let pin = end_pinned(&fixture, stranded).await;
+    // These two keep both new disks doubtful.
+    seat(&fixture, [a, disk("b", 1), c]).await;
+    let other = seat(&fixture, [a, b, disk("c", 1)]).await;
+    [a, b, c].into_iter().for_each(|disk| serve(&fixture, disk));
+    let step = async || healer.memberships.take_step(other, None).await;
+    assert!(step().await.unwrap_err().to_string().contains("are on new disks"));
+    rows.write(|transaction| transaction.delete(pin.key())).await.unwrap();
+    let Some((Step::Begin(joint), ..)) = step().await.unwrap() else { panic!("no move begins") };
+    assert_eq!(joint.successors.unwrap(), [a, b, c]);
 }
 
 /// Fails with `SILT_PLANTED_BUG=missing-volume-is-a-new-disk`.

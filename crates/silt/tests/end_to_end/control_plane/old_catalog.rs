@@ -175,6 +175,39 @@ async fn a_branch_that_the_lost_catalog_had_deleted_can_be_deleted_again() {
     shop.cluster.silt("node drain acceptor-1").await;
 }
 
+/// The accepted backup has `fork`, which was reclaimed before all three disks were replaced.
+async fn with_a_fork_that_no_disk_remembers() -> Shop {
+    let shop = Shop::with_backup().await;
+    shop.write("fork", 2).await;
+    shop.back_up().await;
+    let announced = || silt_testkit::files_under(&shop.cluster.dir().join("objects/first-members"));
+    shop.api.remove_branch("shop", "fork", true).await.unwrap();
+    until("it is reclaimed", async || announced().len() == 1).await;
+    for acceptor in FIRST {
+        shop.replace_disk_of(acceptor).await;
+    }
+    shop.restore_catalog(true, &FIRST).await;
+    shop.write("main", 2).await;
+    shop.fork("new", "main", None).await.unwrap();
+    shop
+}
+
+#[tokio::test]
+#[should_panic(expected = "are on new disks")]
+async fn a_branch_that_only_an_old_catalog_remembers_keeps_no_fork_from_starting() {
+    let shop = with_a_fork_that_no_disk_remembers().await;
+    let api = shop.api.clone().retrying_for(Duration::from_secs(10));
+    api.start_compute("shop", "new", Default::default()).await.unwrap();
+}
+
+#[tokio::test]
+async fn forks_start_once_a_branch_that_only_an_old_catalog_remembers_is_rescued() {
+    let shop = with_a_fork_that_no_disk_remembers().await;
+    shop.cluster.silt("rescue shop/fork --accept-loss").await;
+    shop.write("new", 3).await;
+    assert_eq!(shop.steps("new").await, "1,2,3");
+}
+
 /// Fails with `SILT_PLANTED_BUG=outsiders-remember-for-members`.
 #[tokio::test]
 async fn a_branch_that_only_a_former_member_remembers_does_not_open_empty() {

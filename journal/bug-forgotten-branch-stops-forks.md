@@ -1,0 +1,23 @@
+# A timeline that only an old catalog remembered stopped all new forks
+
+**Open** if the timeline has a name or a pin in the backup.
+
+**Seen** by the promise check. A fork was reclaimed after a backup of the catalog, then all three acceptors' disks were replaced, and then
+the backup was accepted. No new fork of any tenant got a first writer: "are on new disks". Branches that had been written worked.
+
+**Cause.** No acceptor has that timeline, so it can neither move nor be reclaimed. Its seats on the earlier disks keep the present ones
+[doubtful](bug-first-write-on-stand-ins.md) for good.
+
+**Fix.** A timeline with neither a name nor a pin no longer makes a disk doubtful, or keeps another from moving. Nothing can bring it back, in
+the old catalog or the lost one, and a reclaim that had finished sooner would have left the same state. A branch that can be undeleted, or has forks, still counts.
+
+**Tests.** `a_timeline_that_nobody_can_reach_keeps_no_fork_from_its_first_acceptors`, `a_timeline_that_nobody_can_reach_keeps_no_other_from_moving`.
+
+**Cost.** Up to two more reads of the catalog for each such timeline, when a doubtful disk is checked. `silt rescue` still lists it, and it
+still counts in `timelines_on_other_disks`. A hundred of them on one node still keep its disk doubtful.
+
+**Left.** A branch that was deleted only after the backup looks like one whose commits are on volumes that are not mounted yet. Its tombstones
+went with the disks. A reclaim deletes `first-members/`, but earlier releases never put that, so its absence proves nothing. A lasting record of each
+reclaim in object storage could tell the two apart; that was not tried.
+`a_branch_that_only_an_old_catalog_remembers_keeps_no_fork_from_starting` is expected to fail, and
+`forks_start_once_a_branch_that_only_an_old_catalog_remembers_is_rescued` tests the way out.
