@@ -12,5 +12,4 @@ Its replies did not count until it had asked, but it carried out the requests.
 
 **Cost.** Requests that change something wait that long, where they were answered at once but did not count. Each batch reads the uptime once more.
 
-**Left.** A witness that answers later, or after a restore that no clock shows, exposes the disk only until it has made as many records as it lost.
-A gap in the sequence at each long stop would help with the first, and has not been tried.
+**Left.** [A witness that answers later](bug-late-witness-is-outrun.md), or after a restore that no clock shows.

@@ -1,5 +1,6 @@
 //! Keeps evidence of how far this disk has come where a rollback of the disk cannot reach it.
 
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
@@ -77,7 +78,11 @@ impl Duties {
     /// Like [`Self::prove_disk_is_current`], but no peer's word will do, if there is a catalog.
     pub async fn hear_catalog(&self) -> Result<()> {
         let is_needless = self.engine.store.is_new() || self.node.options().controllers.is_empty();
-        while !is_needless && !self.mark_catalog(ONLY_ASK).await? {
+        if is_needless { Ok(()) } else { self.wait_for_catalog().await }
+    }
+
+    async fn wait_for_catalog(&self) -> Result<()> {
+        while !self.mark_catalog(ONLY_ASK).await? {
             sleep(MARK_INTERVAL).await;
         }
         Ok(())
@@ -156,8 +161,13 @@ impl Duties {
             }
             let pause = sleep(MARK_INTERVAL);
             let is_durable = writes.take(Instant::now());
-            if (is_durable || sequence != reported) && self.send_mark(sequence, is_durable).await? {
-                (reported, stored) = (sequence, if is_durable { sequence } else { stored });
+            if is_durable || sequence != reported {
+                if self.send_mark(sequence, is_durable).await? {
+                    (reported, stored) = (sequence, if is_durable { sequence } else { stored });
+                } else if !planted::is_on("late-catalog-is-outrun") {
+                    // Further reports would climb past evidence that nobody has heard.
+                    self.wait_for_catalog().await?;
+                }
             }
             pause.await;
         }
@@ -178,10 +188,16 @@ impl Duties {
 
     async fn send_mark(&self, sequence: u64, is_durable: bool) -> Result<bool> {
         let control = self.node.control().with_timeout(CATALOG_TIMEOUT);
+        self.highest_report.fetch_max(sequence, Ordering::AcqRel);
+        let is_unreported = |known| {
+            known > self.highest_report.load(Ordering::Acquire)
+                && !planted::is_on("late-catalog-is-outrun")
+                && !planted::is_on("old-disk-votes")
+        };
         match control.mark_disk(self.me(), sequence, is_durable).await {
-            Ok(known) if self.engine.store.has_lost(known) => Err(Error::damaged(
-                "the catalog has seen this disk further on, so it is an old copy",
-            )),
+            Ok(known) if self.engine.store.has_lost(known) || is_unreported(known) => Err(
+                Error::damaged("the catalog has seen this disk further on, so it is an old copy"),
+            ),
             answer => Ok(answer.is_ok()),
         }
     }

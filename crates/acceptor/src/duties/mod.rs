@@ -7,6 +7,7 @@ mod recovery;
 mod repair;
 mod reports;
 
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -24,12 +25,20 @@ pub struct Duties {
     options: Options,
     engine: Arc<Engine>,
     objects: OnceLock<Objects>,
+    /// No report to the catalog, by this process or an earlier one on this copy of the disk, has
+    /// named a higher sequence. Nobody else reports, so a higher mark there is of another copy.
+    highest_report: AtomicU64,
 }
 
 impl Duties {
     pub fn new(node: &Node, options: &Options, engine: &Arc<Engine>) -> Self {
-        let objects = OnceLock::new();
-        Self { node: node.clone(), options: options.clone(), engine: engine.clone(), objects }
+        Self {
+            node: node.clone(),
+            options: options.clone(),
+            engine: engine.clone(),
+            objects: OnceLock::new(),
+            highest_report: engine.store.mark().sequence.into(),
+        }
     }
 
     /// Returns only with a reason to give up the disk.

@@ -1,7 +1,7 @@
 //! The threads, on a disk that fails.
 
 use silt_base::{Generation, Lsn, Membership, Term};
-use silt_consensus::{Action, Intent, Request};
+use silt_consensus::{Action, Intent, Mark, Request};
 use silt_wire::security::ClusterSecrets;
 use silt_wire::{Node, NodeOptions, Role};
 
@@ -10,12 +10,12 @@ use crate::UptimeClock;
 use crate::disk::breakable::BreakableDisk;
 
 fn start() -> (BreakableDisk, Arc<Engine>) {
-    start_with(UptimeClock::default())
+    start_with("acceptor-1", UptimeClock::default())
 }
 
-fn start_with(uptime: UptimeClock) -> (BreakableDisk, Arc<Engine>) {
+fn start_with(node: &str, uptime: UptimeClock) -> (BreakableDisk, Arc<Engine>) {
     let disk = BreakableDisk::new(0);
-    let node = "acceptor-1".parse().unwrap();
+    let node = node.parse().unwrap();
     let (store, committer, mut reclaimer) = Store::open(
         Arc::new(disk.clone()),
         node,
@@ -92,7 +92,7 @@ async fn a_committer_that_is_stuck_on_a_working_disk_is_a_symptom() {
 #[tokio::test]
 async fn after_a_long_stop_no_record_hides_a_lost_one_from_the_witnesses() {
     let uptime = UptimeClock::default();
-    let (_, engine) = start_with(uptime.clone());
+    let (_, engine) = start_with("acceptor-1", uptime.clone());
     let (store, id) = (&engine.store, LogId { tenant: TenantId(1), timeline: TimelineId(1) });
     let members = vec![store.member()];
     let membership = Membership { generation: Generation(1), members, successors: None };
@@ -116,4 +116,50 @@ async fn after_a_long_stop_no_record_hides_a_lost_one_from_the_witnesses() {
     }
     assert!(store.mark().sequence >= lost);
     engine.stop().unwrap();
+}
+
+/// Carries out a request on a timeline of which `engine` is the only member.
+async fn request(engine: &Engine, action: Action, marks: Vec<Mark>) {
+    let (me, id) = (engine.store.member(), LogId { tenant: TenantId(1), timeline: TimelineId(1) });
+    let membership = Membership { generation: Generation(1), members: vec![me], successors: None };
+    let request = Request { marks, ..Request::lone(me, Lsn(1), membership.into(), action) };
+    engine.perform(vec![(id, Task::Request(request))]).await.unwrap();
+}
+
+/// A disk loses `lost` records in a long stop. The peer that knows is asked only after the disk has
+/// made `made` new ones, and a client has shown it their mark.
+async fn is_exposed_by_a_late_peer(lost: u64, made: u64) -> bool {
+    let uptime = UptimeClock::default();
+    let (_, engine) = start_with("acceptor-1", uptime.clone());
+    let (_, peer) = start_with("acceptor-2", UptimeClock::default());
+    let store = &engine.store;
+    request(&peer, Action::Configure, vec![store.mark_ahead(lost)]).await;
+    while store.unchecked_stop().is_none() {
+        uptime.shift(60);
+        tokio::time::sleep(RECLAIM_INTERVAL).await;
+    }
+    while store.must_hold_back_records() {
+        store.unchecked_stop().into_iter().for_each(|stop| store.note_checked(stop));
+        tokio::time::sleep(RECLAIM_INTERVAL * 4).await;
+    }
+    for term in (1..=made).map(Term) {
+        request(&engine, Action::Vote { term, intent: Intent::Write }, Vec::new()).await;
+    }
+    request(&peer, Action::Configure, vec![store.mark()]).await;
+    let is_exposed = store.is_exposed_by(peer.store.witnessed(store.member().node).unwrap());
+    engine.stop().and(peer.stop()).unwrap();
+    is_exposed
+}
+
+/// A gap in the sequence would break this, since a peer keeps only the highest mark.
+#[tokio::test]
+async fn a_late_peer_exposes_a_disk_that_has_made_fewer_records_than_it_lost() {
+    assert!(is_exposed_by_a_late_peer(20, 5).await);
+}
+
+/// See the README's known issues.
+#[tokio::test]
+#[should_panic(expected = "the disk passes for current")]
+async fn a_late_peer_exposes_a_disk_that_has_made_more_records_than_it_lost() {
+    assert!(is_exposed_by_a_late_peer(5, 20).await, "the disk passes for current");
 }

@@ -185,6 +185,12 @@ impl Store {
         self.key.sign(self.me, sequence)
     }
 
+    /// The mark that a copy of this disk has after `records` more.
+    #[cfg(test)]
+    pub fn mark_ahead(&self, records: u64) -> Mark {
+        self.key.sign(self.me, self.mark().sequence + records)
+    }
+
     /// Whether this disk once reached `sequence` and no longer holds it.
     pub fn has_lost(&self, sequence: u64) -> bool {
         self.tables.lock().summary.identity.has_lost(sequence)

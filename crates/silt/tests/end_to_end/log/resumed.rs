@@ -4,7 +4,8 @@ use std::fs;
 use std::process::Stdio;
 use std::time::Duration;
 
-use silt_consensus::Action;
+use silt_base::Term;
+use silt_consensus::{Action, Intent};
 use silt_testkit::{Cluster, Signal, run, send_signal, until};
 use silt_wire::protocol::control;
 use silt_wire::{Role, Secrets};
@@ -21,6 +22,12 @@ const LONG_STOP: Duration = Duration::from_secs(6);
 
 fn is_exposed(cluster: &Cluster) -> bool {
     cluster.log_of(RESUMED).contains("has seen this disk further on")
+}
+
+fn controller_for_acceptors(cluster: &Cluster, insider: &Insider) -> control::Client {
+    let secrets = Secrets::load(&cluster.dir().join("secrets"), Role::Acceptor).unwrap();
+    let dialer = insider.0.dialer.with_token(secrets.token().clone());
+    control::Client::new(&dialer, "controller-1".parse().unwrap())
 }
 
 /// Runs the command of a stopped process once more, on other ports.
@@ -84,9 +91,32 @@ async fn an_idle_acceptor_learns_that_the_catalog_has_seen_it_further_on() {
     ledger.stop_compute(&cluster).await;
     let insider = Insider::new(&cluster).await;
     let reply = insider.ask(RESUMED, Action::Poll).await;
-    let secrets = Secrets::load(&cluster.dir().join("secrets"), Role::Acceptor).unwrap();
-    let dialer = insider.0.dialer.with_token(secrets.token().clone());
-    let controller = control::Client::new(&dialer, "controller-1".parse().unwrap());
+    let controller = controller_for_acceptors(&cluster, &insider);
     controller.mark_disk(reply.from, reply.sequence + 1_000_000, true).await.unwrap();
+    until("it is exposed", async || is_exposed(&cluster)).await;
+}
+
+/// Fails with `SILT_PLANTED_BUG=late-catalog-is-outrun`.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_catalog_that_answers_late_exposes_a_disk_that_has_passed_its_mark() {
+    let cluster = Cluster::start_embedded().await;
+    let ledger = Ledger::create(&cluster, "shop").await;
+    ledger.stop_compute(&cluster).await;
+    let insider = Insider::new(&cluster).await;
+    let mut reply = insider.ask(RESUMED, Action::Poll).await;
+    let lost = reply.sequence + 200;
+    cluster.pause_node(RESUMED);
+    tokio::time::sleep(LONG_STOP).await;
+    controller_for_acceptors(&cluster, &insider).mark_disk(reply.from, lost, true).await.unwrap();
+    cluster.kill_node("controller-1").await;
+    cluster.resume_node(RESUMED);
+
+    while reply.sequence < lost {
+        let term = Term(reply.status.promised.0 + 1);
+        reply = insider.ask(RESUMED, Action::Vote { term, intent: Intent::Write }).await;
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    assert!(!is_exposed(&cluster));
+    cluster.start_node("controller-1").await;
     until("it is exposed", async || is_exposed(&cluster)).await;
 }
