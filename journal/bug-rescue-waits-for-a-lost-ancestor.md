@@ -16,6 +16,6 @@ It still waited if that WAL lay in a survivor's tail, which page servers cannot 
 
 **Held**, by reading: the rescue without an upload. A branch that can be undeleted, and each fork, holds a pin.
 
-**Left**, by reading and not run: the ancestor's WAL is only on a page server that does not own the shard. The survey counts it, so nothing is refused,
+**Left**, and seen in one run: the ancestor's WAL is only on a page server that does not own the shard. The survey counts it, so nothing is refused,
 but the owner cannot read it. The fork's rescue then waits 300 s and fails. By then it has fenced the fork, but has written nothing off, and can be repeated.
-The ancestor's rescue gives the shard to that server and has it upload, and after that the fork's goes through.
+The ancestor's rescue gives the shard to that server and has it upload, and after that the fork's goes through, with every commit.
