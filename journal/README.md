@@ -240,6 +240,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A later sanitizing left part of the past open](bug-later-sanitizing-left-a-past-open.md)
 - [A deletion opened a branch that sanitizing should close](bug-deletion-opened-a-closed-branch.md)
 - [An interrupted sanitizing left a past open](bug-interrupted-sanitizing-leaves-a-past-open.md)
+- [A superuser can hide its way from sanitizing](bug-superuser-hides-a-way.md) (open)
 - [A branch that was deleted during sanitizing came back open](bug-deleted-during-sanitizing.md)
 - [A role's password closed a sound past](bug-password-closed-a-sound-past.md)
 - [Without Landlock, an import ran a source's code among its user's files](bug-import-without-landlock.md)

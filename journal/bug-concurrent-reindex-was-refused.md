@@ -15,3 +15,5 @@ own, whose function a reindex calls as the table's owner. They now have the same
 Test: `an_index_of_a_built_in_toast_table_has_no_operator_class_of_the_sources`.
 
 **Cost.** None.
+
+**Held** for a source made by `pg_upgrade` from 15, and for sanitizing what 0.1 and 83129c8 made or imported. No other minor release was tried.

@@ -11,7 +11,7 @@ whether the mark moves, and goes once it has. Disabled event triggers are now re
 would [close a sound tenant's past](bug-sanitizing-closed-a-sound-past.md).
 
 **The fix's own bug.** A session that had used the way could delete the label during the run, and the past stayed open. What the run itself
-has removed now counts too.
+has removed now counts too. If that run is also cut short, [the past stays open](bug-superuser-hides-a-way.md).
 
 **Tests.** `a_later_run_that_is_cut_short_and_repeated_closes_the_past`, and the five after it.
 

@@ -14,7 +14,7 @@ use crate::directory::LOADED_DIRECTORIES_MAX;
 use crate::directory::control::ControlFile;
 use crate::directory::path::{self, FILE_BLOCKS, RelationPath};
 use crate::key::{self, Database};
-use crate::page::{PAGE_BYTES, header};
+use crate::page::{HEADER_BYTES, PAGE_BYTES, header};
 use crate::state::{
     CommitTime, Control, Counters, Fingerprint, Item, LastRecord, LatestCommit, Setbacks,
 };
@@ -236,7 +236,7 @@ impl<'a> Contents<'a> {
     }
 
     /// Postgres reads no segment after one that is missing or not full. Nothing has examined its
-    /// pages, so they cannot be taken, and they may hold rows, so they cannot be left behind.
+    /// pages, so they cannot be taken, and if they hold a relation's rows they cannot be left behind.
     fn reachable(&self, mut files: Vec<RelationPath>) -> Result<Vec<RelationPath>> {
         let pages = |file| {
             let path = path_of(file);
@@ -254,7 +254,7 @@ impl<'a> Contents<'a> {
             };
             if is_reached {
                 reachable.push(file);
-            } else if pages(file)? > 0 {
+            } else if self.holds_rows(file, pages(file)?)? {
                 return Err(Error::invalid(format_args!(
                     "{} follows a segment that is missing or not full: copy the source again, or \
                      remove that file if its pages are not needed",
@@ -263,6 +263,24 @@ impl<'a> Contents<'a> {
             }
         }
         Ok(reachable)
+    }
+
+    /// A base backup can have a segment of a table that was dropped meanwhile, or shortened by a vacuum.
+    fn holds_rows(&self, file: RelationPath, pages: u32) -> Result<bool> {
+        // The sanitizer has refused a relation that lacks this file.
+        let first = RelationPath { fork: Fork::Main, segment: 0, ..file };
+        if self.tree.file_if_present(&path_of(first))?.is_none() {
+            return Ok(false);
+        }
+        let (file, mut start) = (self.tree.file(&path_of(file))?, [0; HEADER_BYTES]);
+        for page in 0..u64::from(pages) {
+            file.read_exact_at(&mut start, page * PAGE_BYTES as u64)?;
+            // A page's items lie between these two.
+            if header::UPPER.read(&start)? != header::SPECIAL.read(&start)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns the length that the file gives its fork. Truncation leaves empty files behind.

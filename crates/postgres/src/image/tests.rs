@@ -184,7 +184,7 @@ fn a_relation_reaches_as_far_as_its_first_segment_that_is_not_full() {
         File::create(&path).unwrap().set_len(bytes).unwrap();
         cluster.binaries.account().take(&path).unwrap();
     };
-    for segment in [("", 1 << 30), (".1", 1 << 30), (".2", 8192), (".3", 0), (".4", 0)] {
+    for segment in [("", 1 << 30), (".1", 1 << 30), (".2", 8192), (".3", 1 << 30), (".4", 0)] {
         create(segment);
     }
     let tree = Tree::open(&cluster.data()).unwrap();
@@ -195,7 +195,8 @@ fn a_relation_reaches_as_far_as_its_first_segment_that_is_not_full() {
     });
     assert_eq!(Vec::from_iter(segments), ["", ".1", ".2"]);
 
-    create((".4", 8192));
+    // These are the rows of `pg_database`.
+    fs::copy(cluster.data().join("global/1262"), cluster.data().join("base/1/77777.4")).unwrap();
     let refusal = Contents::survey(&tree).map(drop).unwrap_err().to_string();
     assert!(refusal.contains("77777.4 follows a segment"), "{refusal}");
 }

@@ -72,6 +72,35 @@ async fn a_segment_that_postgres_does_not_read_is_refused() {
     }
 }
 
+/// A base backup has these if it copies a large table's later segments first, and the table is then
+/// dropped or shortened by a vacuum, or if the table grew by pages that were never used.
+#[tokio::test]
+async fn a_stray_segment_without_rows_or_without_a_relation_is_left_behind() {
+    let (cluster, (mut source, _)) = tokio::join!(Cluster::start(), stock());
+    let session = Session::connect(&url(&source, "postgres", "postgres")).await;
+    session.execute("CREATE TABLE t AS SELECT 1").await;
+    let file = source.data().join(session.value("SELECT pg_relation_filepath('t')").await);
+    let page_after = async |statement| {
+        session.execute(statement).await;
+        session.execute("CHECKPOINT").await;
+        std::fs::read(&file).unwrap()
+    };
+    let used = page_after("DELETE FROM t").await;
+    let emptied = page_after("VACUUM (TRUNCATE false) t").await;
+    session.execute("INSERT INTO t VALUES (2)").await;
+    source.stop().unwrap();
+    std::fs::write(file.with_file_name("77777.1"), &used).unwrap();
+    std::fs::write(file.with_extension("1"), [&emptied[..], &[0; 8192], &used].concat()).unwrap();
+    let refusal = cluster.try_silt(&import(&source)).await.failure();
+    assert!(refusal.contains(&format!("{}.1 follows", file.file_name().unwrap().display())));
+
+    std::fs::write(file.with_extension("1"), [&emptied[..], &[0; 8192]].concat()).unwrap();
+    cluster.silt(&import(&source)).await;
+    let app = cluster.connect("shop/main").await;
+    assert_eq!(app.number("SELECT pg_relation_size('t')").await, 8192);
+    assert_eq!(app.rows("TABLE t").await, ["2"]);
+}
+
 #[tokio::test]
 async fn prepared_state_under_a_name_that_postgres_does_not_read_is_left_behind() {
     let (cluster, (mut source, _)) = tokio::join!(Cluster::start(), stock());

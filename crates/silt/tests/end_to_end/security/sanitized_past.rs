@@ -191,18 +191,22 @@ async fn a_later_run_that_is_cut_short_and_repeated_closes_the_past() {
     assert_refused(&cluster, &before).await;
 }
 
+/// A hook that deletes the label of a removal, and then runs `command`.
+fn deleting_the_label(command: &str) -> String {
+    let psql = postgres_program("psql");
+    let delete = format!(
+        r#"{:?} "$@" -c "DELETE FROM pg_shseclabel WHERE provider = 'silt removal'""#,
+        psql.as_std().get_program()
+    );
+    format!("if /bin/grep -q 'the right to grant' /dev/stdin; then {delete} && {command}; fi")
+}
+
 /// A session that has used the way is a superuser's until the next round ends it.
 #[tokio::test]
 async fn a_removal_whose_label_is_deleted_closes_the_past() {
     let (cluster, _) = earlier_tenant().await;
     let before = format!("shop/main --at {}", cluster.lsn("shop/main").await);
-    let psql = postgres_program("psql");
-    let hook = format!(
-        r#"{:?} "$@" -c "DELETE FROM pg_shseclabel WHERE provider = 'silt removal'""#,
-        psql.as_std().get_program()
-    );
-    let hook = format!("if /bin/grep -q 'the right to grant' /dev/stdin; then {hook}; fi");
-    sanitize_with(&cluster, &hook).await.success();
+    sanitize_with(&cluster, &deleting_the_label("true")).await.success();
     assert_refused(&cluster, &before).await;
 }
 
@@ -249,6 +253,28 @@ async fn disabling_an_extensions_event_trigger_closes_the_past() {
         ALTER EXTENSION plpgsql ADD EVENT TRIGGER e";
     cluster.connect("shop/main --admin").await.execute(trap).await;
     let before = format!("shop/main --at {}", cluster.lsn("shop/main").await);
+    cluster.silt("tenant sanitize shop").await;
+    assert_refused(&cluster, &before).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "has the way again")]
+async fn a_killed_run_whose_label_is_deleted_closes_the_past() {
+    let (cluster, _) = earlier_tenant().await;
+    let before = format!("shop/main --at {}", cluster.lsn("shop/main").await);
+    sanitize_with(&cluster, &deleting_the_label("kill -KILL $PPID")).await.failure();
+    cluster.silt("tenant sanitize shop").await;
+    assert_refused(&cluster, &before).await;
+}
+
+/// No run sees this way, so no record that runs keep can tell of it.
+#[tokio::test]
+#[should_panic(expected = "has the way again")]
+async fn a_way_that_a_superuser_hides_before_a_run_closes_the_past() {
+    let (cluster, _) = earlier_tenant().await;
+    let before = format!("shop/main --at {}", cluster.lsn("shop/main").await);
+    let hide = "UPDATE pg_authid SET rolsuper = true WHERE oid = 6182";
+    cluster.connect("shop/main --admin").await.execute(hide).await;
     cluster.silt("tenant sanitize shop").await;
     assert_refused(&cluster, &before).await;
 }
