@@ -12,4 +12,4 @@ Its replies did not count until it had asked, but it carried out the requests.
 
 **Cost.** Requests that change something wait that long, where they were answered at once but did not count. Each batch reads the uptime once more.
 
-**Left.** [A witness that answers later](bug-late-witness-is-outrun.md), or after a restore that no clock shows.
+**Left.** A restore that no clock shows. For [a witness that answers later](bug-late-witness-is-outrun.md), a long stop now leaves a gap too.

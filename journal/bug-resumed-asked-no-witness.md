@@ -16,4 +16,4 @@ undone; `an_idle_acceptor_learns_that_the_catalog_has_seen_it_further_on`;
 for over 5 s counts 2 s later, and beside a dead one commits wait that long.
 
 **Left.** It does not help if no witness that answers has heard of the lost commits, nor in the first half second after a restore that no clock shows.
-Nor does it once [new records have reached the witness's mark](bug-new-records-hide-a-restore.md).
+Nor does it once [new records have reached the witness's mark](bug-new-records-hide-a-restore.md), which [only such a restore](bug-late-witness-is-outrun.md) still allows.

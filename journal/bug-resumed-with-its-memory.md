@@ -42,7 +42,10 @@ In each row [a witness of the disk](bug-resumed-asked-no-witness.md) may still e
 (`a_process_that_was_only_stopped_counts_without_the_third` gave up after two minutes), and so did a mere restart of the process, before the test
 of the last row had even reached its restore. A stop would cost an operator's word instead of time, and the other four rows would stay.
 
-**Why no fix is possible.** Take acceptors A, B and C, and two histories that are the same until a moment at which the writer, A and B
+**So the last two rows were given up for availability. That is a trade, and not an impossibility.** The attempt closes them, and was not kept
+because it broke another promise: that killing, pausing or restarting a node costs only time, and service returns.
+
+**Why no fix keeps both promises.** Take acceptors A, B and C, and two histories that are the same until a moment at which the writer, A and B
 are cut off from everything else. Both then go on for the same time, however short.
 
 1. The writer's machine and B die. A's process does nothing.
@@ -63,6 +66,7 @@ The kernel's other counters are in the snapshot too. They stand still on a machi
 More witnesses, or asking them more often, can make the second history rarer, but none is in touch during it. To wait for one before a
 commit is acknowledged is to need three of three. A node that knew A's uptime before could tell the second row apart, but it may be
 out of reach too, and a running compute must go on with A and C alone. So what is left is to refuse the first history, which was the attempt above.
+No other fix is left to try. Better [witnesses](bug-late-witness-is-outrun.md) can only make the loss rarer.
 
 Only the hypervisor knows more, and nothing is left where the
 acceptor can read `/dev/vmclock0`. The kernel's log comes a moment after the restore, and a process that starts much later may find it overwritten.

@@ -107,6 +107,6 @@ async fn fleet() {
     group.start_node(0);
     // Only a peer is answered as soon as the disk is open. Others wait for it to be vouched for.
     let peer = log::Client::new(&group.dialer_of(&Principal::Node(Role::Acceptor)), group::name(0));
-    while peer.mark_of(group.members[1]).await.is_err() {}
+    while peer.marks_of(group.members[1]).await.is_err() {}
     println!("index of {} MiB opened in {:.1?}", index_bytes >> 20, began.elapsed());
 }

@@ -10,6 +10,7 @@ use silt_wire::protocol::log;
 use tokio::time::{sleep, timeout};
 
 use super::Duties;
+use crate::store::is_same_stretch;
 
 /// A controller's mark is at most this far behind a busy disk. An idle one reports nothing.
 const MARK_INTERVAL: Duration = Duration::from_millis(50);
@@ -159,6 +160,10 @@ impl Duties {
                 self.engine.progress.notified().await;
                 continue;
             }
+            if !is_same_stretch(sequence, self.highest_report.load(Ordering::Acquire)) {
+                // So would the first report after a jump, if its answer were lost.
+                self.wait_for_catalog().await?;
+            }
             let pause = sleep(MARK_INTERVAL);
             let is_durable = writes.take(Instant::now());
             if is_durable || sequence != reported {
@@ -211,21 +216,17 @@ impl Duties {
     }
 
     /// Each side learns what the other has seen of its disk. Says whether `peer` answered.
-    ///
-    /// The peer may be an old copy that started while we were down. Our evidence against it lasts
-    /// only until we serve again, since clients then show us its newer marks.
     pub(super) async fn compare_marks(&self, peer: NodeName) -> Result<bool> {
         let client = log::Client::new(self.node.dialer(), peer).with_timeout(PEER_TIMEOUT);
+        let store = &self.engine.store;
         let show = async {
-            match self.engine.store.witnessed(peer) {
-                Some(mark) => client.show_mark(mark).await,
-                None => Ok(()),
-            }
+            let marks = store.witnessed(peer);
+            if marks.is_empty() { Ok(()) } else { client.show_marks(marks).await }
         };
-        match tokio::join!(client.mark_of(self.me()), show) {
-            (Ok(Some(mark)), _) if self.engine.store.is_exposed_by(mark) => Err(Error::damaged(
-                format_args!("{peer} has seen this disk further on, so it is an old copy"),
-            )),
+        match tokio::join!(client.marks_of(self.me()), show) {
+            (Ok(marks), _) if store.is_exposed_by_any(&marks) => Err(Error::damaged(format_args!(
+                "{peer} has seen this disk further on, so it is an old copy"
+            ))),
             (asked, shown) => Ok(asked.is_ok() && shown.is_ok()),
         }
     }

@@ -73,7 +73,7 @@ impl Duties {
         if store.has_heard(peer) {
             return Ok(());
         }
-        // Catching up would show the peer our new marks, in place of any that expose this disk.
+        // Catching up would show the peer our new marks, which may replace any that expose this disk.
         if !engine.check(self.compare_marks(node).await)? {
             return Err(Error::unavailable("it has not compared marks"));
         }

@@ -109,6 +109,7 @@ async fn after_a_long_stop_no_record_hides_a_lost_one_from_the_witnesses() {
     engine.submit(id, Task::Request(vote), |it| drop(done.send(it))).commit_here();
     tokio::time::timeout(Duration::from_secs(1), &mut answer).await.ok();
     assert!(store.has_lost(lost), "the disk passes for current");
+    assert!(store.mark().sequence < lost, "the vote was not held back");
 
     while answer.try_recv().is_err() {
         store.unchecked_stop().into_iter().for_each(|stop| store.note_checked(stop));
@@ -146,20 +147,37 @@ async fn is_exposed_by_a_late_peer(lost: u64, made: u64) -> bool {
         request(&engine, Action::Vote { term, intent: Intent::Write }, Vec::new()).await;
     }
     request(&peer, Action::Configure, vec![store.mark()]).await;
-    let is_exposed = store.is_exposed_by(peer.store.witnessed(store.member().node).unwrap());
+    let is_exposed = store.is_exposed_by_any(&peer.store.witnessed(store.member().node));
     engine.stop().and(peer.stop()).unwrap();
     is_exposed
 }
 
-/// A gap in the sequence would break this, since a peer keeps only the highest mark.
+/// Fails with `SILT_PLANTED_BUG=new-marks-replace-lost-ones`.
 #[tokio::test]
 async fn a_late_peer_exposes_a_disk_that_has_made_fewer_records_than_it_lost() {
     assert!(is_exposed_by_a_late_peer(20, 5).await);
 }
 
+/// Fails with `SILT_PLANTED_BUG=stop-leaves-no-gap`.
+#[tokio::test]
+async fn a_late_peer_exposes_a_disk_that_has_made_more_records_than_it_lost() {
+    assert!(is_exposed_by_a_late_peer(5, 20).await, "the disk passes for current");
+}
+
+#[tokio::test]
+async fn a_late_peer_does_not_expose_a_disk_that_was_only_stopped() {
+    assert!(!is_exposed_by_a_late_peer(0, 20).await);
+}
+
 /// See the README's known issues.
 #[tokio::test]
 #[should_panic(expected = "the disk passes for current")]
-async fn a_late_peer_exposes_a_disk_that_has_made_more_records_than_it_lost() {
-    assert!(is_exposed_by_a_late_peer(5, 20).await, "the disk passes for current");
+async fn a_late_peer_exposes_a_disk_whose_restore_no_clock_showed() {
+    let (_, engine) = start();
+    let lost = engine.store.mark_ahead(5);
+    for term in (1..=20).map(Term) {
+        request(&engine, Action::Vote { term, intent: Intent::Write }, Vec::new()).await;
+    }
+    engine.stop().unwrap();
+    assert!(engine.store.is_exposed_by(lost), "the disk passes for current");
 }

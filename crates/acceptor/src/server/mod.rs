@@ -219,16 +219,17 @@ impl log::Service for Calls {
         engine.check(engine.store.vouch())
     }
 
-    async fn mark_of(&self, caller: &Principal, member: Member) -> Result<Option<Mark>> {
+    async fn marks_of(&self, caller: &Principal, member: Member) -> Result<Vec<Mark>> {
         caller.require(&[Role::Acceptor])?;
         let engine = running(&self.server.witness).await?;
-        Ok(engine.store.witnessed(member.node).filter(|mark| mark.member == member))
+        let marks = engine.store.witnessed(member.node);
+        Ok(marks.into_iter().filter(|mark| mark.member == member).collect())
     }
 
-    async fn show_mark(&self, caller: &Principal, mark: Mark) -> Result<()> {
+    async fn show_marks(&self, caller: &Principal, marks: Vec<Mark>) -> Result<()> {
         caller.require(&[Role::Acceptor])?;
         let engine = running(&self.server.witness).await?;
-        if engine.store.is_exposed_by(mark) {
+        if engine.store.is_exposed_by_any(&marks) {
             engine
                 .fail(Error::damaged("a peer has seen this disk further on, so it is an old copy"));
         }
@@ -268,7 +269,7 @@ fn begin<'a>(
     request.from_writer |=
         matches!((caller, &request.action), (Principal::Compute { .. }, Action::Append { .. }));
     let id = LogId { tenant, timeline };
-    if request.marks.iter().any(|&mark| engine.store.is_exposed_by(mark)) {
+    if engine.store.is_exposed_by_any(&request.marks) {
         engine.fail(Error::damaged("a client has seen this disk further on, so it is an old copy"));
     } else if request.action == Action::Poll {
         let reply = engine.check(engine.store.poll(id, request, Instant::now()));

@@ -1,11 +1,11 @@
 //! The one writer of the journal: runs a batch of tasks through the rules, with one sync for all.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use silt_base::{Error, ErrorKind, Lsn, Membership, NodeName, Result, Term};
+use silt_base::{Error, ErrorKind, Lsn, Membership, NodeName, Result, Term, planted};
 use silt_consensus::{
     Acceptor, Action, BATCH_BYTES, Head, Mark, Outcome, Record, Reply, Request, Room,
 };
@@ -91,22 +91,33 @@ pub struct Committer {
     drafts: HashMap<LogId, Draft>,
     new_marks: Vec<Mark>,
     unsaved: Hints,
+    /// The last long stop for which the journal has a gap in the sequence.
+    jumped_after: Option<Duration>,
 }
 
 /// What the tables show and the journal does not.
 #[derive(Default)]
 struct Hints {
     commits: BTreeSet<LogId>,
-    peers: BTreeSet<NodeName>,
+    /// Each with the lowest of its marks that was news.
+    peers: BTreeMap<NodeName, u64>,
     due: Option<Instant>,
 }
 
 impl Committer {
     pub(super) fn start(store: Arc<Store>, journal: Journal, unix_time: Duration) -> Result<Self> {
         let first_sequence = store.tables.lock().summary.identity.first_sequence_at(unix_time);
-        let (batch, drafts, new_marks, unsaved) = Default::default();
-        let mut committer =
-            Self { store, journal, batch, needs_sync: true, drafts, new_marks, unsaved };
+        let (batch, drafts, new_marks, unsaved, jumped_after) = Default::default();
+        let mut committer = Self {
+            store,
+            journal,
+            batch,
+            needs_sync: true,
+            drafts,
+            new_marks,
+            unsaved,
+            jumped_after,
+        };
         committer.batch.push(&Entry::Boot { first_sequence });
         committer.write_and_publish(Priority::Vital, Instant::now())?;
         Ok(committer)
@@ -174,11 +185,13 @@ impl Committer {
         if priority == Priority::Ordinary && self.unsaved.due.is_some_and(|due| due <= now) {
             self.stage_hints(now)?;
         }
+        let last_stop = self.stage_jump();
         let mut staged = Vec::with_capacity(tasks.len());
         for (id, task) in tasks {
             staged.push((id, self.stage(id, task, now)?));
         }
         self.write_and_publish(priority, now)?;
+        self.jumped_after = last_stop;
         let mark = self.store.mark();
         let answer = |(id, staged): (LogId, Option<Staged>)| match staged {
             Some(Staged { reply, asked, fetch }) => {
@@ -187,6 +200,19 @@ impl Committer {
             None => Ok(Answer::default()),
         };
         staged.into_iter().map(answer).collect()
+    }
+
+    /// A restore may hide in a long stop, so the first batch after one leaves a gap, as a start does.
+    /// Returns the last such stop.
+    fn stage_jump(&mut self) -> Option<Duration> {
+        let last_stop = *self.store.last_stop.lock();
+        let is_due = last_stop != self.jumped_after && !planted::is_on("stop-leaves-no-gap");
+        if let Some(date) = last_stop.filter(|_| is_due) {
+            let first_sequence =
+                self.store.tables.lock().summary.identity.first_sequence_after_stop(date);
+            self.push(&Entry::Boot { first_sequence });
+        }
+        last_stop
     }
 
     /// Runs a task on its timeline's draft, and adds what it changes to the batch.
@@ -269,8 +295,10 @@ impl Committer {
             let position = tables.resident(id, now)?.timeline.acceptor.committed().end;
             self.batch.push(&Entry::Record { id, record: Record::Commit { position }, bytes: &[] });
         }
-        for mark in peers.iter().filter_map(|peer| tables.summary.witnessed.get(peer)) {
-            self.batch.push(&Entry::Witness(*mark));
+        for (peer, lowest) in peers {
+            for mark in tables.summary.witnessed.of(peer).filter(|it| it.sequence >= lowest) {
+                self.batch.push(&Entry::Witness(mark));
+            }
         }
         self.needs_sync = !self.batch.is_empty();
         Ok(())
@@ -318,8 +346,9 @@ impl Committer {
             tables.resident(id, now)?.heard_writer = Some(now);
         }
         for mark in self.new_marks.drain(..) {
-            if tables.witness(mark) {
-                self.unsaved.peers.insert(mark.member.node);
+            if tables.summary.witnessed.note(mark) {
+                let lowest = self.unsaved.peers.entry(mark.member.node).or_insert(u64::MAX);
+                *lowest = mark.sequence.min(*lowest);
             }
         }
         if !(self.unsaved.commits.is_empty() && self.unsaved.peers.is_empty()) {

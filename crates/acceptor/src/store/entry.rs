@@ -10,7 +10,7 @@ use super::LogId;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Entry<'a> {
-    /// A process started, and its sequence goes on from here.
+    /// A process started or woke from a long stop, and its sequence goes on from here.
     Boot { first_sequence: u64 },
     /// How far a peer's disk was seen to have come.
     Witness(Mark),

@@ -9,15 +9,24 @@ use silt_base::{Member, planted};
 use silt_consensus::{Boot, Mark};
 use siphasher::sip::SipHasher24;
 
-/// A witness that has been away for more restarts than this can no longer expose a rollback.
+/// A witness that has been away for more starts and long stops than this can no longer expose a rollback.
 const BOOTS_REMEMBERED: usize = 256;
+/// About a second of the clock. A longer stretch passes for several, which does no harm.
+const STRETCH_MAX: u64 = 1 << 30;
+
+/// Whether two sequences are too close for a long stop to lie between them. A *stretch* is what
+/// a disk numbers from one jump to the next.
+pub fn is_same_stretch(one: u64, other: u64) -> bool {
+    one.abs_diff(other) < STRETCH_MAX
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Identity {
     member: Member,
-    /// Rises with every record that a reply waits for, and jumps to the clock at every start.
+    /// Rises with every record that a reply waits for, and jumps to the clock at every start
+    /// and after every long stop.
     sequence: u64,
-    /// One for each start, the oldest first.
+    /// One for each start or long stop, the oldest first.
     boots: VecDeque<Jump>,
 }
 
@@ -39,6 +48,11 @@ impl Identity {
 
     pub(super) fn first_sequence_at(&self, unix_time: Duration) -> u64 {
         Boot::new(self.member, self.sequence, unix_time.as_nanos() as u64).first_sequence()
+    }
+
+    /// Begins another stretch even if the clock has been set back.
+    pub(super) fn first_sequence_after_stop(&self, unix_time: Duration) -> u64 {
+        self.first_sequence_at(unix_time).max(self.sequence + 2 * STRETCH_MAX)
     }
 
     pub(super) fn note_boot(&mut self, first_sequence: u64) {

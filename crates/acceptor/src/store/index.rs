@@ -1,6 +1,5 @@
 //! Every timeline's state as of one position of the journal, in a B-tree on the same disk.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -11,12 +10,11 @@ use parking_lot::RwLock;
 use redb::{BackendError, Database, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use silt_base::{
-    Context, Error, ErrorKind, NodeName, Result, TenantId, TimelineId, checksum, planted,
-};
-use silt_consensus::{Fate, Mark};
+use silt_base::{Context, Error, ErrorKind, Result, TenantId, TimelineId, checksum, planted};
+use silt_consensus::Fate;
 
 use super::timeline::Timeline;
+use super::witnessed::Witnessed;
 use super::{Identity, LogId};
 use crate::disk::{Disk, File, space_error};
 use crate::journal::{Layout, Position};
@@ -63,7 +61,22 @@ pub struct Summary {
     pub identity: Identity,
     /// The state reflects exactly the entries before this.
     pub position: Position,
-    pub witnessed: BTreeMap<NodeName, Mark>,
+    pub witnessed: Witnessed,
+}
+
+impl Summary {
+    /// Earlier marks come last. Earlier releases neither write nor read them.
+    fn encode(&self) -> Vec<u8> {
+        encode(&(self, &self.witnessed.earlier))
+    }
+
+    pub(super) fn decode(bytes: &[u8]) -> Result<Self> {
+        let mut summary: Self = decode(bytes)?;
+        if let Ok((_, earlier)) = decode::<(Self, _)>(bytes) {
+            summary.witnessed.earlier = earlier;
+        }
+        Ok(summary)
+    }
 }
 
 pub struct Index {
@@ -106,7 +119,7 @@ impl Index {
         let forgotten = index.forgotten_through()?.unwrap_or_default();
         index.forgotten.store(forgotten.as_secs(), Ordering::SeqCst);
         match version {
-            Some(FORMAT) | None => Ok((index, decode(&summary.unwrap_or_default())?)),
+            Some(FORMAT) | None => Ok((index, Summary::decode(&summary.unwrap_or_default())?)),
             Some(other) => Err(Error::invalid(format_args!(
                 "the disk has format {other}, and this version reads only {FORMAT}"
             ))),
@@ -249,7 +262,7 @@ fn write(
     let writing = database.begin_write()?;
     {
         writing.open_table(VERSION)?.insert((), FORMAT)?;
-        let (mut summaries, summary) = (writing.open_table(SUMMARY)?, encode(summary));
+        let (mut summaries, summary) = (writing.open_table(SUMMARY)?, summary.encode());
         let mut timelines = writing.open_table(TIMELINES)?;
         let mut holding = writing.open_table(HOLDING)?;
         let mut tombstones = writing.open_table(TOMBSTONES)?;

@@ -20,6 +20,7 @@ mod tables;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod witnessed;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -27,7 +28,7 @@ use std::time::{Duration, Instant};
 
 pub use committer::{Answer, Committer, Task};
 use entry::Entry;
-pub use identity::{Identity, MarkKey};
+pub use identity::{Identity, MarkKey, is_same_stretch};
 pub use index::TOMBSTONE_LIFE;
 use index::{Index, Summary};
 use parking_lot::Mutex;
@@ -115,6 +116,8 @@ pub struct Store {
     /// The uptime in milliseconds at which the watch last woke from a long stop, until the witnesses
     /// of this disk have been asked since. Otherwise zero. Is set before `watched_until` passes it.
     unchecked_stop: AtomicU64,
+    /// The date at which the watch last woke from a long stop. Is set before `unchecked_stop`.
+    last_stop: Mutex<Option<Duration>>,
     /// Whether checkpoints may drop old tombstones.
     may_forget: AtomicBool,
     tables: Mutex<Tables>,
@@ -157,6 +160,7 @@ impl Store {
             uptime,
             watched_until: u64::MAX.into(),
             unchecked_stop: 0.into(),
+            last_stop: None.into(),
             may_forget: false.into(),
             tables: tables.into(),
             index,
@@ -201,9 +205,13 @@ impl Store {
         mark.member == self.me && self.has_lost(mark.sequence) && self.key.has_signed(mark)
     }
 
-    /// The highest mark of a peer that clients have shown.
-    pub fn witnessed(&self, peer: NodeName) -> Option<Mark> {
-        self.tables.lock().summary.witnessed.get(&peer).copied()
+    pub fn is_exposed_by_any(&self, marks: &[Mark]) -> bool {
+        marks.iter().any(|&mark| self.is_exposed_by(mark))
+    }
+
+    /// The highest marks of a peer that clients have shown, one for each of its latest stretches.
+    pub fn witnessed(&self, peer: NodeName) -> Vec<Mark> {
+        self.tables.lock().summary.witnessed.of(peer).collect()
     }
 
     pub fn space(&self) -> Space {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use silt_base::{Member, Membership, NodeName, Result, planted};
 use silt_consensus::{Epoch, Recovery, Request, Status, Testimony, Trust, Uptime};
@@ -108,6 +108,7 @@ impl Store {
             }
             let millis = uptime.as_millis() as u64;
             if is_stop && !planted::is_on("resumed-asks-no-witness") {
+                *self.last_stop.lock() = Some(UNIX_EPOCH.elapsed().unwrap_or_default());
                 self.unchecked_stop.store(millis, Ordering::Release);
             }
             self.watched_until.store(millis, Ordering::Release);
@@ -131,8 +132,8 @@ impl Store {
         self.is_watch_late(now) || self.unchecked_stop().is_some()
     }
 
-    /// A restore in a stop leaves no gap in the sequence, so new records would reach the marks of
-    /// the lost ones, and no witness could expose the disk any more.
+    /// A restore may hide in a stop. Records wait for the gap that keeps them from reaching the
+    /// marks of lost ones, and for the witnesses that can be asked at once.
     pub fn must_hold_back_records(&self) -> bool {
         self.is_after_a_stop(self.uptime.now()) && !planted::is_on("new-records-hide-a-restore")
     }

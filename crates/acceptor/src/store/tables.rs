@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use silt_base::{Member, Result, TenantId};
-use silt_consensus::{Acceptor, Mark, Record, Recovery, WRITER_SILENCE};
+use silt_consensus::{Acceptor, Record, Recovery, WRITER_SILENCE};
 use tokio::sync::watch;
 
 use super::LogId;
@@ -21,8 +21,6 @@ use crate::journal::Span;
 /// A timeline that holds nothing leaves memory after this long. When its writer was last heard is
 /// then forgotten, so the writer must count as silent by then.
 pub(super) const IDLE_AFTER: Duration = WRITER_SILENCE.saturating_mul(2);
-/// Peers are never forgotten, so the list needs a limit.
-const PEERS_WITNESSED_MAX: usize = 4096;
 
 /// A timeline in memory, with what is known of it but never stored.
 pub struct Resident {
@@ -114,7 +112,7 @@ impl Tables {
     pub fn apply(&mut self, entry: Entry, span: Span, now: Instant) -> Result<()> {
         match entry {
             Entry::Boot { first_sequence } => self.summary.identity.note_boot(first_sequence),
-            Entry::Witness(mark) => drop(self.witness(mark)),
+            Entry::Witness(mark) => drop(self.summary.witnessed.note(mark)),
             Entry::Record { id, record, .. } => self.apply_record(id, &record, span, now)?,
             Entry::Rewrite { id, start, bytes } => {
                 let log = start..start + bytes.len() as u64;
@@ -125,20 +123,6 @@ impl Tables {
             }
         }
         Ok(())
-    }
-
-    /// Keeps the newest mark of each node. Sequences follow the clock, so they order incarnations.
-    /// Returns whether `mark` was news.
-    pub fn witness(&mut self, mark: Mark) -> bool {
-        let witnessed = &mut self.summary.witnessed;
-        let is_news = match witnessed.get(&mark.member.node) {
-            Some(known) => known.sequence < mark.sequence,
-            None => witnessed.len() < PEERS_WITNESSED_MAX,
-        };
-        if is_news {
-            witnessed.insert(mark.member.node, mark);
-        }
-        is_news
     }
 
     /// Drops idle timelines. No checkpoint may be under way, as the index must be up to date.

@@ -53,11 +53,11 @@ async fn a_compute_reaches_its_own_timeline_and_its_parent_up_to_the_fork() {
     assert_eq!(read(&parent).await.unwrap().bytes, parent.saved[..100]);
     assert_eq!(read(&stranger).await.unwrap_err().kind(), ErrorKind::Denied);
     assert_eq!(
-        calls(&writer).mark_of(group.members[1]).await.unwrap_err().kind(),
+        calls(&writer).marks_of(group.members[1]).await.unwrap_err().kind(),
         ErrorKind::Denied
     );
     let mark = Mark { member: group.members[0], sequence: 1, proof: 0 };
-    assert_eq!(calls(&writer).show_mark(mark).await.unwrap_err().kind(), ErrorKind::Denied);
+    assert_eq!(calls(&writer).show_marks(vec![mark]).await.unwrap_err().kind(), ErrorKind::Denied);
 
     // A made-up epoch or uptime would make an acceptor suspect.
     for principal in [&writer, &gateway, &user, &Principal::Node(Role::PageServer)] {

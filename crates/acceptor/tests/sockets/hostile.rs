@@ -156,7 +156,7 @@ async fn it_cannot_make_an_acceptor_forget_how_far_a_peer_has_come() {
         ask_all(&group, &dialer, &timeline, Action::Configure, |it| it.marks = vec![mark]).await;
     }
     let witness = log::Client::new(&group.dialer_of(&Principal::Node(Role::Acceptor)), name(1));
-    assert_eq!(witness.mark_of(member).await, Ok(Some(genuine)));
+    assert_eq!(witness.marks_of(member).await, Ok(vec![genuine]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -84,11 +84,11 @@ crate::service! {
         patience: Duration,
     ) -> Excerpt;
 
-    /// From a starting acceptor: the highest of its marks that clients have shown to this one.
-    fn mark_of(member: Member) -> Option<Mark>;
+    /// From an acceptor: the highest marks of its latest stretches that clients have shown to this one.
+    fn marks_of(member: Member) -> Vec<Mark>;
 
-    /// From a starting acceptor: the highest mark of this one that clients have shown to it.
-    fn show_mark(mark: Mark) -> ();
+    /// From an acceptor: the like marks of this one that clients have shown to it.
+    fn show_marks(marks: Vec<Mark>) -> ();
 
     /// From each acceptor to each other, again and again. See [`silt_consensus::Recovery`].
     fn greet(peer: Member, epoch: Epoch, uptimes: Vec<Uptime>) -> Greeting;

@@ -1,6 +1,7 @@
 //! Old copies of the disk.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
 use silt_consensus::{Standing, Trust};
@@ -44,7 +45,53 @@ fn the_marks_of_peers_survive_a_crash() {
     let request = Request { marks: vec![mark], ..bench.request(Action::Configure) };
     bench.perform(log_id(0), Task::Request(request)).unwrap();
     bench.committer.commit(Vec::new(), bench.committer.deadline().unwrap()).unwrap();
-    assert_eq!(bench.lose_power().store.witnessed(peer.node), Some(mark));
+    assert_eq!(bench.lose_power().store.witnessed(peer.node), [mark]);
+}
+
+/// Fails with `SILT_PLANTED_BUG=new-marks-replace-lost-ones`.
+#[test]
+fn the_marks_that_a_peer_has_jumped_over_survive_crashes_and_checkpoints() {
+    let mut bench = Bench::new();
+    let peer = Member { node: "acceptor-2".parse().unwrap(), incarnation: Incarnation(7) };
+    let marks = [99, 1 << 40].map(|sequence| bench.store.key.sign(peer, sequence));
+    let request = Request { marks: marks.into(), ..bench.request(Action::Configure) };
+    bench.perform(log_id(0), Task::Request(request)).unwrap();
+    bench.committer.commit(Vec::new(), bench.committer.deadline().unwrap()).unwrap();
+    for _ in 0..2 {
+        bench = bench.lose_power();
+        assert_eq!(bench.store.witnessed(peer.node), marks);
+        bench.reclaimer.checkpoint(bench.now).unwrap();
+    }
+
+    let summary = bench.store.tables.lock().summary.clone();
+    let Summary { layout, identity, position, .. } = summary;
+    let latest = BTreeMap::from([(peer.node, marks[1])]);
+    let of_an_earlier_release = index::encode(&(layout, identity, position, latest));
+    let summary = Summary::decode(&of_an_earlier_release).unwrap();
+    assert!(summary.witnessed.of(peer.node).eq([marks[1]]));
+}
+
+/// Fails with `SILT_PLANTED_BUG=stop-leaves-no-gap`.
+#[test]
+fn the_gap_of_a_long_stop_holds_no_mark_of_the_disk_and_lasts() {
+    let (mut bench, id) = (Bench::new(), log_id(0));
+    bench.elect(id, START).unwrap();
+    let (mut held, mut lost) = (vec![bench.store.mark()], Vec::new());
+    // The date may stand anywhere.
+    for date in [3600, 0, 7200].map(Duration::from_secs) {
+        lost.push(bench.store.mark_ahead(1));
+        *bench.store.last_stop.lock() = Some(date);
+        for _ in 0..3 {
+            bench.append(id, 10).unwrap();
+            held.push(bench.store.mark());
+        }
+    }
+    for _ in 0..3 {
+        assert!(!bench.store.is_exposed_by_any(&held));
+        assert!(lost.iter().all(|&mark| bench.store.is_exposed_by(mark)));
+        bench = bench.lose_power();
+        bench.reclaimer.checkpoint(bench.now).unwrap();
+    }
 }
 
 /// Fails with `SILT_PLANTED_BUG=resumed-asks-no-witness`.

@@ -96,9 +96,19 @@ async fn an_idle_acceptor_learns_that_the_catalog_has_seen_it_further_on() {
     until("it is exposed", async || is_exposed(&cluster)).await;
 }
 
-/// Fails with `SILT_PLANTED_BUG=late-catalog-is-outrun`.
+/// Fails with `SILT_PLANTED_BUG=late-catalog-is-outrun,stop-leaves-no-gap`.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_catalog_that_answers_late_exposes_a_disk_that_has_passed_its_mark() {
+    outrun_the_catalog_after(LONG_STOP).await;
+}
+
+/// Fails with `SILT_PLANTED_BUG=late-catalog-is-outrun`.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_catalog_that_answers_late_needs_no_gap_in_the_sequence() {
+    outrun_the_catalog_after(LONG_STOP / 2).await;
+}
+
+async fn outrun_the_catalog_after(stop: Duration) {
     let cluster = Cluster::start_embedded().await;
     let ledger = Ledger::create(&cluster, "shop").await;
     ledger.stop_compute(&cluster).await;
@@ -106,7 +116,7 @@ async fn a_catalog_that_answers_late_exposes_a_disk_that_has_passed_its_mark() {
     let mut reply = insider.ask(RESUMED, Action::Poll).await;
     let lost = reply.sequence + 200;
     cluster.pause_node(RESUMED);
-    tokio::time::sleep(LONG_STOP).await;
+    tokio::time::sleep(stop).await;
     controller_for_acceptors(&cluster, &insider).mark_disk(reply.from, lost, true).await.unwrap();
     cluster.kill_node("controller-1").await;
     cluster.resume_node(RESUMED);

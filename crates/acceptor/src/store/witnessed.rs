@@ -1,0 +1,73 @@
+//! The marks of peers that clients have shown.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use silt_base::{NodeName, planted};
+use silt_consensus::Mark;
+
+use super::identity::is_same_stretch;
+
+/// Peers are never forgotten, so the list needs a limit.
+const PEERS_MAX: usize = 4096;
+/// A mark is dropped once this many later stretches of its node have been shown.
+const STRETCHES_MAX: usize = 16;
+
+/// The highest mark of each of a node's latest stretches. The highest of all would not do: a disk
+/// that has gone back jumps over what it lost, and a client may show its new marks before it asks.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Witnessed {
+    /// Sequences follow the clock, so they order incarnations too.
+    latest: BTreeMap<NodeName, Mark>,
+    /// In rising order, and below `latest`. The index stores them where earlier releases do not look.
+    #[serde(skip)]
+    pub(super) earlier: BTreeMap<NodeName, Vec<Mark>>,
+}
+
+impl Witnessed {
+    /// In rising order.
+    pub fn of(&self, node: NodeName) -> impl Iterator<Item = Mark> {
+        self.earlier.get(&node).into_iter().flatten().chain(self.latest.get(&node)).copied()
+    }
+
+    /// Returns whether `mark` was news.
+    pub fn note(&mut self, mark: Mark) -> bool {
+        let node = mark.member.node;
+        let is_alike = |known: &Mark| {
+            known.member == mark.member && is_same_stretch(known.sequence, mark.sequence)
+                || planted::is_on("new-marks-replace-lost-ones")
+        };
+        let is_known = self.of(node).any(|it| is_alike(&it) && it.sequence >= mark.sequence);
+        if is_known || self.latest.len() >= PEERS_MAX && !self.latest.contains_key(&node) {
+            return false;
+        }
+        let mut marks = Vec::from_iter(self.of(node).filter(|it| !is_alike(it)).chain([mark]));
+        marks.sort_by_key(|it| it.sequence);
+        marks.drain(..marks.len().saturating_sub(STRETCHES_MAX));
+        let is_kept = marks.contains(&mark);
+        self.latest.extend(marks.pop().map(|latest| (node, latest)));
+        self.earlier.insert(node, marks);
+        is_kept
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use silt_base::{Incarnation, Member};
+
+    use super::*;
+
+    #[test]
+    fn the_highest_marks_of_the_latest_stretches_are_kept_in_whatever_order_they_come() {
+        let member = Member { node: "a".parse().unwrap(), incarnation: Incarnation(1) };
+        let mark =
+            |stretch: u64, record| Mark { member, sequence: (stretch << 32) + record, proof: 0 };
+        let shown = (0..20).flat_map(|stretch| [mark(stretch, 1), mark(stretch, 2)]);
+        for shown in [Vec::from_iter(shown.clone()), Vec::from_iter(shown.rev())] {
+            let mut witnessed = Witnessed::default();
+            shown.iter().for_each(|&mark| _ = witnessed.note(mark));
+            assert!(witnessed.of(member.node).eq((4..20).map(|stretch| mark(stretch, 2))));
+            assert!(!shown.iter().any(|&mark| witnessed.note(mark)));
+        }
+    }
+}
