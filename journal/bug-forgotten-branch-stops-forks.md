@@ -16,6 +16,9 @@ the old catalog or the lost one, and a reclaim that had finished sooner would ha
 **Cost.** Up to two more reads of the catalog for each such timeline, when a doubtful disk is checked. `silt rescue` still lists it, and it
 still counts in `timelines_on_other_disks`. A hundred of them on one node still keep its disk doubtful.
 
+**Held**, by a second reading: an undelete (its pin is put with the end, and a purge conflicts with it), a fork, reader or export in flight (each conflicts with the end of
+the timeline or the descendant that it goes through), and the two reads (an end is final, and pins are read after it).
+
 **Left.** A branch that was deleted only after the backup looks like one whose commits are on volumes that are not mounted yet. Its tombstones
 went with the disks. A reclaim deletes `first-members/`, but earlier releases never put that, so its absence proves nothing. A lasting record of each
 reclaim in object storage could tell the two apart; that was not tried.

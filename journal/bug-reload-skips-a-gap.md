@@ -10,3 +10,5 @@ layer damaged in between, the second had no unconfirmed runs, and its empty memt
 **Test.** `what_is_discarded_amid_a_reload_is_ingested_again`. A switch makes the discard at that point.
 
 **Cost.** None.
+
+**Held**, by a second reading: a discard before `replace`, during `catch_up` or between two rounds, also with ingest or a flush under way. Each falls back to a whole prefix.

@@ -10,12 +10,13 @@ nobody can reach is rescued without an upload, so to purge the fork is a way out
 
 It still waited if that WAL lay in a survivor's tail, which page servers cannot read. So it now archives what the ancestor's own rescue would.
 
-**Tests.** `a_rescue_does_not_wait_for_wal_that_an_ancestor_has_lost`, `a_rescue_does_not_wait_for_wal_that_lies_in_an_ancestor_s_tail`.
+And it waited if that WAL was only on a page server that does not own the shard: the survey counted it, but the owner could not read it. So it now gives
+that server the shard and has it upload, oldest ancestor first. A refusal would have been simpler, but could fail a rescue of everything, which runs side by side.
+
+**Tests.** `a_rescue_does_not_wait_for_wal_that_an_ancestor_has_lost`, `a_rescue_does_not_wait_for_wal_that_lies_in_an_ancestor_s_tail`,
+`a_rescue_does_not_wait_for_an_ancestor_s_wal_on_another_page_server`, `a_fork_and_its_ancestor_on_another_page_server_are_rescued_together`.
 
 **Cost.** If only an ancestor's own rescue finds that WAL, in a deposed owner's uploads, and takes over five seconds, the fork's must be repeated.
+A fork's rescue may move a shard and upload its stranded ancestors before it fences anything.
 
 **Held**, by reading: the rescue without an upload. A branch that can be undeleted, and each fork, holds a pin.
-
-**Left**, and seen in one run: the ancestor's WAL is only on a page server that does not own the shard. The survey counts it, so nothing is refused,
-but the owner cannot read it. The fork's rescue then waits 300 s and fails. By then it has fenced the fork, but has written nothing off, and can be repeated.
-The ancestor's rescue gives the shard to that server and has it upload, and after that the fork's goes through, with every commit.

@@ -9,9 +9,11 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use silt_api::Timestamp;
-use silt_base::{Error, ErrorKind, Generation, NodeName, Result, Shard, TenantId, TimelineId};
-use silt_wire::Dialer;
+use silt_base::{
+    Error, ErrorKind, Generation, NodeName, Result, Shard, TenantId, TimelineId, planted,
+};
 use silt_wire::protocol::pages::{self, Routes};
+use silt_wire::{Dialer, Role};
 
 use super::roster::Roster;
 use super::{Nodes, balance, placement};
@@ -199,7 +201,8 @@ impl Shards {
         give.await
     }
 
-    /// Makes a call to each page server on the shard's route. The owner's answer comes first.
+    /// Makes a call to every page server, since a former owner may have left the shard's route.
+    /// The owner's answer comes first.
     pub async fn ask_all<T, F>(
         &self,
         tenant: TenantId,
@@ -209,7 +212,13 @@ impl Shards {
     where
         F: Future<Output = Result<T>>,
     {
-        let calls = self.route(tenant, shard).await?.into_iter().map(|node| {
+        let mut servers = self.route(tenant, shard).await?;
+        let all = Vec::from_iter(self.nodes.roster().of(Role::PageServer).map(|it| it.row.name));
+        let others = Vec::from_iter(all.into_iter().filter(|node| !servers.contains(node)));
+        if !planted::is_on("rescue-asks-only-the-route") {
+            servers.extend(others);
+        }
+        let calls = servers.into_iter().map(|node| {
             let answer = self.nodes.unless_down(node, call(pages::Client::new(&self.dialer, node)));
             async move { (node, answer.await) }
         });

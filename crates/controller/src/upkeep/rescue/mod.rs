@@ -147,8 +147,9 @@ impl Rescuer {
     /// Page servers ingest through the ancestors. This puts what is left of their WAL where it can be
     /// read, and refuses if that is too little, since the page servers would wait in vain.
     async fn secure_ancestors(&self, timeline: &Timeline, survey: &Survey) -> Result<()> {
-        let mut needed = timeline.start;
-        for ancestor in &self.history.ancestry(timeline).await?.timelines()[1..] {
+        let (ancestry, mut needed) = (self.history.ancestry(timeline).await?, timeline.start);
+        let mut stranded = Vec::new();
+        for ancestor in &ancestry.timelines()[1..] {
             if self.history.uploads(ancestor).await?.everywhere() < needed {
                 let refusal = |advice| {
                     Err(Error::conflict(format_args!(
@@ -168,12 +169,31 @@ impl Rescuer {
                     if left.end < needed {
                         return refusal("Rescue that timeline first");
                     }
-                    self.archive(ancestor, &left).await?;
+                    stranded.push((ancestor, left));
                 }
             }
             needed = needed.min(ancestor.start);
         }
+        // The oldest first, since an upload may read through its own ancestors.
+        for (ancestor, left) in stranded.iter().rev() {
+            self.archive(ancestor, left).await?;
+            if !planted::is_on("ancestors-stay-on-other-servers") {
+                try_join_all(left.holders.iter().map(|it| self.upload_held(ancestor, *it))).await?;
+            }
+        }
         Ok(())
+    }
+
+    /// Only a shard's owner may upload. Nothing is lost yet if the shard has moved again.
+    async fn upload_held(
+        &self,
+        timeline: &Timeline,
+        (shard, holder): (Shard, NodeName),
+    ) -> Result<()> {
+        let subject = self.history.ancestry(timeline).await?.subject(shard);
+        let owner = self.shards.give_to(timeline.tenant.id, shard, holder).await?;
+        let upload = owner.with_timeout(LONG_CALL).upload(subject, Lsn::ZERO).await;
+        upload.map(drop).map_err(Error::unavailable)
     }
 
     async fn has_more_to_upload(&self, timeline: &Timeline, survey: &Survey) -> Result<bool> {
@@ -244,11 +264,7 @@ impl Rescuer {
                 owner.with_timeout(LONG_CALL).upload(ancestry.subject(shard), Lsn::ZERO).await
             };
             match holders.iter().find(|(held, _)| *held == shard) {
-                // Only a shard's owner may upload. Nothing is lost yet if the shard has moved again.
-                Some(&(_, holder)) => {
-                    let owner = self.shards.give_to(tenant, shard, holder).await?;
-                    upload(owner).await.map(drop).map_err(Error::unavailable)
-                }
+                Some(held) => self.upload_held(timeline, *held).await,
                 // The catalog may be old, or an owner deposed. The present one confirms what they left.
                 None if is_ahead || timeline.is_in_doubt() && !timeline.is_ended => {
                     self.shards.ask_owner(tenant, shard, upload).await.map(drop)
