@@ -20,3 +20,4 @@ that server the shard and has it upload, oldest ancestor first. A refusal would 
 A fork's rescue may move a shard and upload its stranded ancestors before it fences anything.
 
 **Held**, by reading: the rescue without an upload. A branch that can be undeleted, and each fork, holds a pin.
+With real processes: a chain of five branches, each written through one of four page servers, rescued side by side.

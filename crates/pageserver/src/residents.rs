@@ -30,7 +30,7 @@ const LAST_COPY_KEPT_FOR: Duration = Duration::from_hours(24);
 /// How long another copy is relied on once it was found.
 const SPARE_FOR: Duration = Duration::from_secs(5);
 pub(crate) const SEARCHES_AT_ONCE: usize = 64;
-/// How long a full server looks for other copies before it tries the next timelines.
+/// How long a server looks for other copies while a caller waits.
 const SEARCH_PATIENCE: Duration = Duration::from_secs(2);
 
 /// One shard of one timeline.
@@ -146,11 +146,18 @@ impl Residents {
     }
 
     /// Sends a timeline, or all of a tenant's, away now or as soon as their last reads end.
+    /// A timeline is named only once it is deleted. Any other stays if it may be the last copy.
     pub async fn forget(&self, tenant: TenantId, timeline: Option<TimelineId>) -> Result<()> {
+        if timeline.is_none() {
+            let mut held = self.all();
+            held.retain(|it| it.layers.name().tenant == tenant && it.may_be_last_copy());
+            search_briefly(held).await;
+        }
+        let may_go = |it: &Resident| timeline.is_some() || !it.may_be_last_copy();
         let mut any_found = false;
         for (name, slot) in self.slots.read().iter() {
             let is_meant = name.tenant == tenant && timeline.is_none_or(|id| id == name.timeline);
-            if let Some(resident) = slot.get().filter(|_| is_meant) {
+            if let Some(resident) = slot.get().filter(|it| is_meant && may_go(it)) {
                 *resident.last_used.lock() = None;
                 any_found = true;
             }
@@ -307,11 +314,15 @@ impl Residents {
             Arc::strong_count(it) == 2 && it.is_idle_for(idle) && it.may_be_last_copy()
         });
         take_turns(&mut held, |it| &it.last_sought);
-        Box::pin(async move {
-            let searches = join_all(held.iter().map(|resident| resident.seek_another_copy()));
-            tokio::time::timeout(SEARCH_PATIENCE, searches).await.ok();
-        })
+        search_briefly(held)
     }
+}
+
+fn search_briefly(held: Vec<Arc<Resident>>) -> BoxFuture<'static, ()> {
+    Box::pin(async move {
+        let searches = join_all(held.iter().map(|resident| resident.seek_another_copy()));
+        tokio::time::timeout(SEARCH_PATIENCE, searches).await.ok();
+    })
 }
 
 /// Leaves those that have waited longest for a search, so that true last copies starve no others.

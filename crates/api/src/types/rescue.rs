@@ -39,7 +39,7 @@ pub struct Rescue {
     /// The timeline's `kept_through`. The rescue is refused if it could keep less than that.
     #[schema(value_type = String)]
     pub accept_loss_after: Lsn,
-    /// The acceptors and compute hosts that the operator has made sure are off. The rescue is refused
+    /// The nodes that the operator has made sure are off. The rescue is refused
     /// if any other that matters does not answer.
     #[serde(default)]
     #[schema(value_type = Vec<String>)]

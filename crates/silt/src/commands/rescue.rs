@@ -24,7 +24,7 @@ pub struct Rescue {
     /// Give up the missing acceptors, and any commits that only they have
     #[arg(long)]
     accept_loss: bool,
-    /// Silent acceptors and compute hosts that you have made sure are off, and not only cut off
+    /// Silent nodes that you have made sure are off, and not only cut off
     #[arg(long, value_name = "NODE,...", value_delimiter = ',', requires = "accept_loss")]
     switched_off: Vec<NodeName>,
 }

@@ -1,6 +1,7 @@
 //! What is left of a stranded timeline's WAL, and who has not said. It changes nothing.
 
 use std::collections::{BTreeSet, HashMap};
+use std::io;
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -11,8 +12,9 @@ use silt_consensus::{Landmark, Status};
 use silt_log_client::{Census, archive};
 use silt_postgres::history::last_commit_time;
 use silt_postgres::tail;
+use tokio::net::TcpStream;
 
-use super::Rescuer;
+use super::{LAST_CALL, Rescuer};
 use crate::branches::tail_name;
 use crate::rows::{Branch, Pin, Timeline, WriteOff};
 
@@ -157,6 +159,29 @@ impl Rescuer {
                 "cannot read or fence {unaccounted}. Start each on its disk, or on an empty one if that \
                  is lost; or make sure that it is off, and add --switched-off {unaccounted}"
             )));
+        }
+        Ok(())
+    }
+
+    /// A page server that is down may be stalled or cut off, and still have the last copy. It has none
+    /// if its process has ended, which shows only in that its machine refuses connections.
+    pub(super) async fn check_servers_are_off(
+        &self,
+        survey: &Survey,
+        switched_off: &[NodeName],
+    ) -> Result<()> {
+        for node in survey.silent_servers.iter().filter(|node| !switched_off.contains(node)) {
+            let address = self.nodes.roster().get(*node).map(|known| known.row.address.clone());
+            let Some(address) = address else { continue };
+            let probe = tokio::time::timeout(LAST_CALL, TcpStream::connect(address)).await;
+            if !matches!(probe, Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused)
+                && !planted::is_on("rescue-gives-up-a-stalled-server")
+            {
+                return Err(Error::conflict(format_args!(
+                    "{node} does not answer, and may have the last commits in its memory. Bring it back \
+                     without a restart; or make sure that it is off, and name it in --switched-off"
+                )));
+            }
         }
         Ok(())
     }

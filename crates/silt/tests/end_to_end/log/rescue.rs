@@ -165,7 +165,7 @@ async fn a_rescue_says_what_it_cannot_reach_and_never_shows_it_again() {
     let main = stranded_main(&cluster).await;
     assert!(main.kept_through <= kept && main.readers_beyond == 1, "{main:?}");
     assert!(main.missing.iter().any(|it| it.starts_with(holder)), "{main:?}");
-    cluster.silt("rescue shop/main --accept-loss").await;
+    cluster.silt(&format!("rescue shop/main --accept-loss --switched-off {holder}")).await;
     cluster.resume_node(holder);
     cluster.connect("shop/main").await.execute("insert into notes values ('new')").await;
 

@@ -189,3 +189,42 @@ async fn a_full_page_server_does_not_evict_the_last_copy() {
     cluster.silt("rescue shop/main --accept-loss").await;
     assert_eq!(notes(&cluster, "main").await, ["old", "late"]);
 }
+
+/// Fails with `SILT_PLANTED_BUG=last-copy-is-evicted`.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator_does_not_evict_the_last_copy() {
+    let cluster = shop().await;
+    cluster.kill_node(SURVIVOR).await;
+    let (main, head) = (Insider::new(&cluster).await.0, write(&cluster, "main", "late").await);
+    let subject = Subject { lineage: Some(main.lineage.clone()), shard: 0 };
+    assert!(main.server("pageserver-1").ingest(subject, head, PATIENCE).await.unwrap() >= head);
+    lose_two_disks(&cluster).await;
+    cluster.start_node(SURVIVOR).await;
+    cluster.api().await.evict("shop").await.unwrap();
+    cluster.silt("rescue shop/main --accept-loss").await;
+    assert_eq!(notes(&cluster, "main").await, ["old", "late"]);
+}
+
+/// Fails with `SILT_PLANTED_BUG=rescue-gives-up-a-stalled-server`.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rescue_does_not_give_up_a_page_server_that_stalls() {
+    const HOLDER: &str = "pageserver-1";
+    let cluster = shop().await;
+    cluster.kill_node(SURVIVOR).await;
+    let (main, head) = (Insider::new(&cluster).await.0, write(&cluster, "main", "late").await);
+    let subject = Subject { lineage: Some(main.lineage.clone()), shard: 0 };
+    assert!(main.server(HOLDER).ingest(subject, head, PATIENCE).await.unwrap() >= head);
+    lose_two_disks(&cluster).await;
+    cluster.kill_node("pageserver-2").await;
+    for node in ["pageserver-2", SURVIVOR] {
+        cluster.start_node(node).await;
+    }
+    cluster.pause_node(HOLDER);
+    until_state_is(&cluster, HOLDER, NodeState::Down).await;
+    let refusal = cluster.try_silt("rescue shop/main --accept-loss").await;
+    cluster.resume_node(HOLDER);
+    assert!(refusal.stderr.contains(&format!("{HOLDER} does not answer")), "{refusal:?}");
+    until_state_is(&cluster, HOLDER, NodeState::Up).await;
+    cluster.silt("rescue shop/main --accept-loss").await;
+    assert_eq!(notes(&cluster, "main").await, ["old", "late"]);
+}
