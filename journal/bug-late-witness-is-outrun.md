@@ -17,6 +17,9 @@ and its two neighbors; `the_gap_of_a_long_stop_holds_no_mark_of_the_disk_and_las
 **Cost.** Protocol version 8. One more call after a report that failed, and while the catalog fails, no controller's memory gets new marks either.
 One record and one call after each long stop, which also counts among the 256 starts that a disk remembers. The index's summary is longer, by a part that earlier releases ignore.
 
+**Held.** No sound disk was given up under load: 20 long stops of all three at once, kills just after a stop, a date that was years off in one, and an upgrade.
+Nor by power cuts and failed syncs around a jump: `no_crash_around_a_jump_exposes_a_sound_disk`.
+
 **A failed attempt.** The jump alone. A peer kept only the highest mark, so the first new one that a client showed it wiped out its evidence.
 That hid even a disk that had made fewer records than it lost.
 

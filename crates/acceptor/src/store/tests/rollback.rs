@@ -94,6 +94,32 @@ fn the_gap_of_a_long_stop_holds_no_mark_of_the_disk_and_lasts() {
     }
 }
 
+/// Each round is cut short at another write, with dates ahead of the sequence and behind it.
+/// Fails with `SILT_PLANTED_BUG=journal-skips-sync`.
+#[test]
+fn no_crash_around_a_jump_exposes_a_sound_disk() {
+    let (mut bench, id) = (Bench::new(), log_id(0));
+    bench.elect(id, START).unwrap();
+    let mut held = vec![bench.store.mark()];
+    for round in 0..600 {
+        let year = [57, 200, 0][round as usize % 3];
+        *bench.store.last_stop.lock() = Some(Duration::from_secs(year * 365 * 86_400 + round));
+        match round % 7 {
+            6 => bench.disk.fail_next_sync(),
+            changes => bench.disk.die_after(changes * changes),
+        }
+        let is_done = bench.append(id, 10).is_ok();
+        held.push(bench.store.mark());
+        if is_done {
+            bench.reclaimer.checkpoint(bench.now).ok();
+        }
+        bench = if round % 2 == 0 { bench.lose_power() } else { bench.restart() };
+        assert!(!bench.store.is_exposed_by_any(&held), "round {round}");
+        let last = held.last().unwrap().sequence;
+        assert!(bench.store.tables.lock().summary.identity.started_with(last), "round {round}");
+    }
+}
+
 /// Fails with `SILT_PLANTED_BUG=resumed-asks-no-witness`.
 #[test]
 fn after_a_long_stop_no_reply_counts_until_the_witnesses_have_been_asked() {
