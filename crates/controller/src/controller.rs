@@ -80,9 +80,9 @@ impl Controller {
         options: &Options,
     ) -> Self {
         let witness = Witness::new(&rows, objects.clone(), options.lost_catalog_edition);
+        let shared = Shared::new(&node, rows.clone(), objects.clone(), witness.clone(), options);
         let foundation =
-            Arc::new(Foundation::new(node.clone(), rows.clone(), objects.clone(), witness.clone()));
-        let shared = Shared::new(&node, rows, objects, witness, options);
+            Arc::new(Foundation::new(node.clone(), rows, objects, shared.nodes.clone(), witness));
         let logins = Arc::new(shared.logins(&node, options));
         let uploader = Arc::new(shared.uploader());
         Self {

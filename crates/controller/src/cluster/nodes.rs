@@ -234,11 +234,18 @@ impl Nodes {
                 self.unsaved.lock().insert(name);
             }
         }
+        drop(roster);
+        self.learn(stored);
+        Ok(())
+    }
+
+    /// Takes in the catalog's rows.
+    pub fn learn(&self, stored: Vec<rows::Node>) {
+        let mut roster = self.roster();
         stored.into_iter().for_each(|row| roster.learn(row));
         let entries = Vec::from_iter(roster.all().map(|known| entry(&known.row)));
         drop(roster);
         self.directory.learn(entries);
-        Ok(())
     }
 
     async fn save(&self, name: NodeName) -> Result<()> {

@@ -5,10 +5,10 @@ mod acceptance;
 mod deadlines;
 mod witness;
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use silt_base::{Error, ErrorKind, ImageId, Result};
+use silt_base::{Error, ErrorKind, ImageId, Result, planted};
 use silt_layers::ImageWriter;
 use silt_objects::Objects;
 use silt_postgres::image::DirectoryImage;
@@ -18,6 +18,7 @@ use tokio::time::Instant;
 
 pub use self::acceptance::Acceptance;
 pub use self::witness::Witness;
+use crate::cluster::Nodes;
 use crate::rows::{Cluster, ClusterId, Founder, Image, Key, Rows};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -30,6 +31,7 @@ pub struct Foundation {
     node: Node,
     rows: Rows,
     objects: Objects,
+    nodes: Arc<Nodes>,
     pub witness: Witness,
     /// Set once object storage is known to be marked with it.
     cluster_id: OnceLock<u128>,
@@ -38,9 +40,15 @@ pub struct Foundation {
 }
 
 impl Foundation {
-    pub fn new(node: Node, rows: Rows, objects: Objects, witness: Witness) -> Self {
+    pub fn new(
+        node: Node,
+        rows: Rows,
+        objects: Objects,
+        nodes: Arc<Nodes>,
+        witness: Witness,
+    ) -> Self {
         let (cluster_id, image) = Default::default();
-        Self { node, rows: rows.unguarded(), objects, witness, cluster_id, image }
+        Self { node, rows: rows.unguarded(), objects, nodes, witness, cluster_id, image }
     }
 
     pub fn cluster_id(&self) -> Option<u128> {
@@ -62,7 +70,12 @@ impl Foundation {
     pub async fn check_catalog(&self) -> Result<()> {
         let check = async {
             self.check_objects(self.update_cluster(None).await?).await?;
-            self.witness.vouch().await
+            self.witness.vouch().await?;
+            // Whoever uses the catalog takes a node that the roster lacks for gone.
+            if !planted::is_on("catalog-opens-before-the-roster") {
+                self.nodes.learn(self.rows.all(Key::all()).await?);
+            }
+            Ok(())
         };
         let verdict = check.await;
         self.rows.set_trust(verdict.clone());

@@ -1,4 +1,4 @@
-//! A controller that cannot call the host of `main`'s compute, while others can.
+//! A controller that cannot call the host of `main`'s compute, while others can, or has just started.
 
 use std::time::Duration;
 
@@ -9,6 +9,7 @@ use silt_wire::health::{Check, Symptom};
 
 use super::fixture::{Fixture, heartbeat, kind, name};
 use crate::branches::{BranchPath, Occasion};
+use crate::cluster::hosts::{self, Wishes};
 use crate::cluster::roster::Health;
 use crate::rows::{Compute, RequestId, Slot};
 
@@ -124,4 +125,16 @@ async fn no_time_is_answered_while_a_host_commits_whose_clock_no_controller_can_
         fixture.pass(10, reaching, missing);
         assert_eq!(refusal(fixture.tenant.facts.id).await, None);
     }
+}
+
+#[tokio::test]
+async fn a_controller_knows_the_hosts_as_soon_as_it_may_use_the_catalog() {
+    let fixture = Fixture::with_a_compute().await;
+    fixture.controller.nodes.sync().await.unwrap();
+    let started = fixture.another_controller();
+    started.foundation.check_catalog().await.unwrap();
+
+    let writer = started.computes.writer(fixture.main.id).await.unwrap().unwrap();
+    assert!(!started.computes.has_lost_host(&writer), "it would depose a healthy compute");
+    assert!(hosts::host(&started.nodes.roster(), Wishes::default()).is_ok());
 }
