@@ -11,3 +11,5 @@ sent no heartbeat yet passed for gone. So a wake found no host, and a healthy co
 **Test.** `a_controller_knows_the_hosts_as_soon_as_it_may_use_the_catalog`, which fails with `SILT_PLANTED_BUG=catalog-opens-before-the-roster`.
 
 **Cost.** One more read of the catalog at a start.
+
+**Held.** The end-to-end tests of replicas, backups, old catalogs and crashes. By reading, a failed read keeps the catalog closed and is tried again.

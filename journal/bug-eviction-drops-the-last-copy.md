@@ -9,3 +9,5 @@
 **Test.** `an_operator_does_not_evict_the_last_copy`.
 
 **Cost.** An eviction asks the acceptors about each timeline that is not uploaded, for up to two seconds. Without an answer it stays in memory.
+
+**Held**, by reading: a purged tenant, whose logs are deleted first, so that the search uploads nothing; and `make promises`, which uploads before it evicts.

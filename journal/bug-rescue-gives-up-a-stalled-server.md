@@ -12,4 +12,7 @@ server on purpose, and now names it.
 
 **Cost.** A page server whose machine is off must be named, or removed from the cluster.
 
-**Left**, by reading: a firewall that rejects connections, and does not drop them, looks like an ended process.
+**Open.** A firewall that rejects connections, and does not drop them, looks like an ended process, so that server's commits are still given up.
+`a_rescue_does_not_give_up_a_page_server_behind_a_firewall_that_rejects` is expected to fail. Not tried: to have every silent page server named, ended or not.
+
+**Held** on review: the changed test keeps every assertion, and the rescue's other end-to-end tests pass unchanged.

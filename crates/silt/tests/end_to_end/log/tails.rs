@@ -1,9 +1,14 @@
 //! A survivor's tail that forks need, or that a rescue cannot check, and a page server's last copy.
 
+use std::net::{Ipv4Addr, SocketAddrV4};
+
 use silt_api::{NodeState, Stranded};
 use silt_consensus::{Action, Outcome};
-use silt_testkit::{Cluster, Credentials, PATIENCE, until};
+use silt_testkit::{Cluster, Credentials, PATIENCE, run, until};
 use silt_wire::protocol::pages::Subject;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
 
 use super::rescue::{lose_two_disks, notes, stranded_main, until_state_is};
 use super::survivors::{
@@ -227,4 +232,54 @@ async fn a_rescue_does_not_give_up_a_page_server_that_stalls() {
     until_state_is(&cluster, HOLDER, NodeState::Up).await;
     cluster.silt("rescue shop/main --accept-loss").await;
     assert_eq!(notes(&cluster, "main").await, ["old", "late"]);
+}
+
+/// Passes connections on to `address` until the task is ended. From then on they are refused.
+async fn relay(firewall: Ipv4Addr, address: SocketAddrV4) -> JoinSet<()> {
+    let listener = TcpListener::bind((firewall, address.port())).await.unwrap();
+    JoinSet::from_iter([async move {
+        let mut connections = JoinSet::new();
+        while let Ok((mut near, _)) = listener.accept().await {
+            connections.spawn(async move {
+                copy_bidirectional(&mut near, &mut TcpStream::connect(address).await?).await
+            });
+        }
+    }])
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the last copy was given up")]
+async fn a_rescue_does_not_give_up_a_page_server_behind_a_firewall_that_rejects() {
+    const HOLDER: &str = "pageserver-1";
+    let cluster = shop().await;
+    let nodes = cluster.api().await.nodes().await.unwrap();
+    let holder = nodes.iter().find(|it| it.name.as_str() == HOLDER).unwrap();
+    let address: SocketAddrV4 = holder.address.parse().unwrap();
+    // Another loopback address that is this cluster's own.
+    let firewall = Ipv4Addr::from_bits(address.ip().to_bits() ^ 0x00ff_0000);
+    let mut passage = relay(firewall, address).await;
+    cluster.kill_node(HOLDER).await;
+    let mut start = cluster.command(&format!("node start {HOLDER}"));
+    run(start.env("SILT_ADVERTISE", firewall.to_string())).await.success();
+    cluster.kill_node(SURVIVOR).await;
+    let (main, head) = (Insider::new(&cluster).await.0, write(&cluster, "main", "late").await);
+    let subject = Subject { lineage: Some(main.lineage.clone()), shard: 0 };
+    assert!(main.server(HOLDER).ingest(subject, head, PATIENCE).await.unwrap() >= head);
+    lose_two_disks(&cluster).await;
+    cluster.kill_node("pageserver-2").await;
+    for node in ["pageserver-2", SURVIVOR] {
+        cluster.start_node(node).await;
+    }
+    // The pause stands for the firewall's other direction, in which heartbeats go.
+    cluster.pause_node(HOLDER);
+    passage.shutdown().await;
+    until_state_is(&cluster, HOLDER, NodeState::Down).await;
+    let first = cluster.try_silt("rescue shop/main --accept-loss").await;
+    let _passage = relay(firewall, address).await;
+    cluster.resume_node(HOLDER);
+    if first.stderr.contains(&format!("{HOLDER} does not answer")) {
+        until_state_is(&cluster, HOLDER, NodeState::Up).await;
+        cluster.silt("rescue shop/main --accept-loss").await;
+    }
+    assert_eq!(notes(&cluster, "main").await, ["old", "late"], "the last copy was given up");
 }
