@@ -264,6 +264,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A host that was frozen with its clocks misdated its next commit](bug-frozen-host-misdates-a-commit.md)
 - [A host that was frozen with its clocks kept its lease](bug-frozen-host-keeps-its-lease.md)
 - [Heartbeats piled up for a slow acceptor](bug-heartbeats-pile-up.md)
+- [Announcements of the saved position piled up for a slow acceptor](bug-announcements-pile-up.md)
 - [A page that changed while it was written ended the compute](bug-page-changed-during-write.md)
 - [Many truncations stalled ingest](bug-truncations-stall-ingest.md)
 - [Overlapping erasures took quadratic memory](bug-overlapping-erasures.md)

@@ -13,7 +13,7 @@ heartbeats, so the slow one had to work through them all before it reached a req
 
 **What held.** One acceptor missed the election and was fed 2 kB a second, through 12 s of confirmations and then a new term. When it was
 let go and another was stopped, a commit and a confirmation took about 0.5 s at most, in 8 runs. A dropped `Adopt` does no harm, as the next refusal or heartbeat repeats it.
-Without commits, 342 kB queued at most. Commits add to that: appends within their window, and `Commit` requests, at most one each millisecond, which no limit covers.
+Without commits, 342 kB queued at most. Commits add to that: appends within their window, and `Commit` requests, at most one each millisecond, which [now have a limit too](bug-announcements-pile-up.md).
 On an overloaded machine the second test passed 60 times of 60, and failed 60 of 60 without the fix, with 1.4 MB or more against its limit of 512 KiB.
 
 **Tests.** `heartbeats_do_not_pile_up_for_an_acceptor_that_lags`, `nor_for_one_that_has_missed_the_election`.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use silt_base::{ErrorKind, Generation, Lsn, Member, Membership, Term};
@@ -136,6 +136,74 @@ async fn heartbeats_do_not_pile_up_for_an_acceptor_that_lags() {
     }
     let held_bytes = held_bytes.load(SeqCst);
     assert!(held_bytes < 512 << 10, "{held_bytes} bytes await the acceptor");
+}
+
+/// Its window is full, and it answers just often enough to keep its connection.
+/// Fails with `SILT_PLANTED_BUG=announcements-pile-up`.
+#[tokio::test(flavor = "multi_thread")]
+async fn announcements_do_not_pile_up_for_an_acceptor_that_lags() {
+    const WINDOW: usize = 8 << 20;
+    let group = Group::start(LIMIT).await;
+    let (address, proxy) = (group.address(0), freeze(&group, 0).await);
+    let ((lag, lags), sent_bytes) = (watch::channel(false), Arc::new(AtomicU64::new(0)));
+    let counter = sent_bytes.clone();
+    tokio::spawn(async move {
+        while let Ok((client, _)) = proxy.accept().await {
+            let acceptor = TcpStream::connect(&address).await.unwrap();
+            // A later connection has no backlog of replies, so more log may flow on it.
+            let counter = if *lags.borrow() { Arc::default() } else { counter.clone() };
+            let lags = lags.clone();
+            tokio::spawn(async move {
+                let (mut requests, mut to_client) = client.into_split();
+                let (mut replies, mut to_acceptor) = acceptor.into_split();
+                let forward_and_count = async {
+                    let (mut bytes, mut sent) = ([0; 4096], 0);
+                    while let length @ 1.. = requests.read(&mut bytes).await? {
+                        sent += length as u64;
+                        counter.fetch_max(sent, SeqCst);
+                        to_acceptor.write_all(&bytes[..length]).await?;
+                    }
+                    std::io::Result::Ok(())
+                };
+                // The acceptor would hang up if its replies were not taken.
+                let (mut into_queue, mut queue) = tokio::io::duplex(WINDOW);
+                let trickle = async {
+                    let mut bytes = [0; 256];
+                    while let length @ 1.. = queue.read(&mut bytes).await? {
+                        to_client.write_all(&bytes[..length]).await?;
+                        if *lags.borrow() {
+                            tokio::time::sleep(Duration::from_millis(250)).await;
+                        }
+                    }
+                    std::io::Result::Ok(())
+                };
+                tokio::select! {
+                    _ = forward_and_count => {}
+                    _ = tokio::io::copy(&mut replies, &mut into_queue) => {}
+                    _ = trickle => {}
+                }
+            });
+        }
+    });
+    let mut timeline = group.timeline();
+    let writer = timeline.elect().await;
+    timeline.commit(&writer, 100).await.unwrap();
+    until("it is level", async || group.serves_all(0, &timeline).await).await;
+
+    lag.send_replace(true);
+    futures::future::try_join_all((0..1000).map(|_| writer.confirm())).await.unwrap();
+    timeline.commit(&writer, WINDOW).await.unwrap();
+    // Much later, the replies that trickle in would open the window.
+    let deadline = Instant::now() + Duration::from_secs(60);
+    for _ in (0..3000).take_while(|_| Instant::now() < deadline) {
+        timeline.commit(&writer, 100).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    let beside_log = sent_bytes.load(SeqCst).saturating_sub(WINDOW as u64);
+    assert!(beside_log < 896 << 10, "{beside_log} bytes await the acceptor beside its window");
+
+    lag.send_replace(false);
+    until("it has caught up", async || group.serves_all(0, &timeline).await).await;
 }
 
 /// To one that has not adopted the writer's history, each heartbeat is that history.

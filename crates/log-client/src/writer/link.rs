@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use silt_base::{Error, Membership, NodeName, Result};
+use silt_base::{Error, Membership, NodeName, Result, planted};
 use silt_consensus::{Action, Request, RequestId};
 use silt_wire::protocol::log::{DatedReply, Envelope, WRITER_PROTOCOL};
 use silt_wire::{Receiver, Sender, channel};
@@ -23,6 +23,7 @@ const REDIAL_PAUSE: Duration = Duration::from_millis(100);
 const SILENCE_MAX: Duration = Duration::from_secs(3);
 /// An acceptor that owes this many replies is sent no heartbeat. Heartbeats leave as fast as the
 /// other two answer, and it would have to work through them all before it could stand in for one.
+/// Announcements get no reply, and have a limit of the same size to themselves.
 const UNANSWERED_MAX: usize = 1024;
 
 /// A request for an acceptor that is not connected is dropped. The proposer sends it again.
@@ -38,6 +39,8 @@ struct Link {
     sender: Arc<Mutex<Option<Sender<Envelope>>>>,
     /// The requests that await a reply, in order, and when each was sent.
     timed: VecDeque<(RequestId, Duration)>,
+    /// The announcements of the saved position that no later request's reply has passed.
+    announcements: VecDeque<RequestId>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -62,7 +65,7 @@ impl Links {
                 .retain(|&node, _| request.membership.everyone().any(|member| member.node == node));
         }
         let envelope = self.log.envelope(request);
-        let Link { sender, timed, .. } = self.link(envelope.request.to.node);
+        let Link { sender, timed, announcements, .. } = self.link(envelope.request.to.node);
         let is_heartbeat = match &envelope.request.action {
             Action::Append { bytes, .. } => bytes.is_empty(),
             // Each heartbeat repeats it, until the acceptor follows.
@@ -72,8 +75,18 @@ impl Links {
         if is_heartbeat && timed.len() >= UNANSWERED_MAX {
             return;
         }
+        // Every append and heartbeat tells the saved position too.
+        let is_announcement = matches!(envelope.request.action, Action::Commit { .. });
+        if is_announcement
+            && announcements.len() >= UNANSWERED_MAX
+            && !planted::is_on("announcements-pile-up")
+        {
+            return;
+        }
         if let Some(sender) = &*sender.lock() {
-            if !matches!(envelope.request.action, Action::Commit { .. }) {
+            if is_announcement {
+                announcements.push_back(envelope.request.id);
+            } else {
                 timed.push_back((envelope.request.id, now()));
             }
             let _ = sender.send(&envelope);
@@ -82,14 +95,18 @@ impl Links {
 
     /// An instant before `node` got the request `id`, if that is being timed.
     pub fn take_timed(&mut self, node: NodeName, id: RequestId) -> Option<Duration> {
-        let timed = &mut self.open.get_mut(&node)?.timed;
+        let Link { timed, announcements, .. } = self.open.get_mut(&node)?;
+        announcements.drain(..announcements.partition_point(|sent| *sent <= id));
         let count = timed.partition_point(|(sent, _)| *sent <= id);
         Some(timed.drain(..count).next_back()?.1)
     }
 
     /// Their replies will never come.
     pub fn forget_timed(&mut self, node: NodeName) {
-        self.open.entry(node).and_modify(|link| link.timed.clear());
+        self.open.entry(node).and_modify(|link| {
+            link.timed.clear();
+            link.announcements.clear();
+        });
     }
 
     /// Ends every connection, after what has been sent.
@@ -103,7 +120,7 @@ impl Links {
             let (log, writer) = (self.log.clone(), self.writer.clone());
             let connection = Connection { log, node, writer, sender: Arc::clone(&sender) };
             let _task = AbortOnDropHandle::new(self.runtime.spawn(connection.run()));
-            Link { sender, timed: VecDeque::new(), _task }
+            Link { sender, timed: VecDeque::new(), announcements: VecDeque::new(), _task }
         })
     }
 }
