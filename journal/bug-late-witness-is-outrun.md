@@ -13,6 +13,8 @@ the highest mark of each of the last 16 stretches between jumps, and compares th
 
 **Tests.** `a_catalog_that_answers_late_exposes_a_disk_that_has_passed_its_mark` and the one after it; `a_late_peer_exposes_a_disk_that_has_made_more_records_than_it_lost`
 and its two neighbors; `the_gap_of_a_long_stop_holds_no_mark_of_the_disk_and_lasts`; `the_marks_that_a_peer_has_jumped_over_survive_crashes_and_checkpoints`.
+`an_answer_that_is_lost_after_a_jump_takes_no_evidence_with_it` failed with the question after a jump taken out, and
+`a_catalog_that_answers_late_needs_no_gap_in_the_sequence` with its planted bug, after its 120 s of patience.
 
 **Cost.** Protocol version 8. One more call after a report that failed, and while the catalog fails, no controller's memory gets new marks either.
 One record and one call after each long stop, which also counts among the 256 starts that a disk remembers. The index's summary is longer, by a part that earlier releases ignore.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use silt_base::Term;
 use silt_consensus::{Action, Intent};
-use silt_testkit::{Cluster, Signal, run, send_signal, until};
+use silt_testkit::{Cluster, Signal, eventually, run, send_signal, until};
 use silt_wire::protocol::control;
 use silt_wire::{Role, Secrets};
 use tokio::process::{Child, Command};
@@ -128,5 +128,44 @@ async fn outrun_the_catalog_after(stop: Duration) {
     }
     assert!(!is_exposed(&cluster));
     cluster.start_node("controller-1").await;
+    until("it is exposed", async || is_exposed(&cluster)).await;
+}
+
+/// A report from beyond the gap would take the place of the catalog's mark, and only its answer
+/// would tell. So the acceptor must ask first.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_answer_that_is_lost_after_a_jump_takes_no_evidence_with_it() {
+    /// Enough for a report to be sent, or to be stored.
+    const REPORT_TIME: Duration = Duration::from_secs(2);
+    let cluster = Cluster::start_embedded().await;
+    let ledger = Ledger::create(&cluster, "shop").await;
+    ledger.stop_compute(&cluster).await;
+    let insider = Insider::new(&cluster).await;
+    let controller = controller_for_acceptors(&cluster, &insider);
+    let before = insider.ask(RESUMED, Action::Poll).await;
+    let mark = async || controller.mark_disk(before.from, 0, true).await.ok();
+    until("it has reported", async || mark().await >= Some(before.sequence)).await;
+    let lost = before.sequence + 200;
+    cluster.pause_node(RESUMED);
+    tokio::time::sleep(LONG_STOP).await;
+    controller.mark_disk(before.from, lost, true).await.unwrap();
+
+    cluster.pause_node("controller-1");
+    cluster.resume_node(RESUMED);
+    let mut reply = insider.ask(RESUMED, Action::Poll).await;
+    while reply.sequence < lost {
+        let term = Term(reply.status.promised.0 + 1);
+        reply = insider.ask(RESUMED, Action::Vote { term, intent: Intent::Write }).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    tokio::time::sleep(REPORT_TIME).await;
+    cluster.pause_node(RESUMED);
+    cluster.resume_node("controller-1");
+    tokio::time::sleep(REPORT_TIME).await;
+    cluster.kill_node(RESUMED).await;
+
+    assert_eq!(eventually("the catalog answers", mark).await, lost, "the evidence is gone");
+    assert!(!is_exposed(&cluster));
+    cluster.start_node(RESUMED).await;
     until("it is exposed", async || is_exposed(&cluster)).await;
 }
