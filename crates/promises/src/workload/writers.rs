@@ -1,5 +1,7 @@
 //! The clients that keep a tenant's first branch busy.
 
+use std::time::Duration;
+
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use silt_api::{StartCompute, StopCompute};
@@ -7,18 +9,20 @@ use silt_base::Result;
 
 use super::Client;
 use super::lane_writer::LaneWriter;
-use super::session::Session;
+use super::session::{Session, field};
 use crate::record::{Operation, now};
 
 const RECONNECT_PAUSE_MS: u64 = 200;
 const RIVAL_PAUSE_MS: u64 = 8000;
 const MAINTENANCE_PAUSE_MS: u64 = 3000;
 const COMMITS_PER_AUDIT: u32 = 100;
+const REWRITE_WITH_TOAST: &str = "vacuum full entries";
+const HORIZON_PAUSE: Duration = Duration::from_millis(10);
 const MAINTENANCE: [&str; 5] = [
     "vacuum",
     "vacuum (freeze, analyze)",
     "vacuum full cells",
-    "vacuum full entries",
+    REWRITE_WITH_TOAST,
     "reindex table entries",
 ];
 
@@ -77,9 +81,30 @@ impl Client {
             let maintain = async {
                 let session = Session::connect(&self.world, &self.tenant().main.url).await?;
                 session.rows("set lock_timeout = '200ms'").await?;
+                let _holder = match *statement {
+                    REWRITE_WITH_TOAST => Some(self.hold_the_horizon(&session).await?),
+                    _ => None,
+                };
                 session.rows(statement).await
             };
             let _ = self.world.attempt("maintain", maintain).await;
         }
+    }
+
+    /// Returns a session whose snapshot is the oldest, so that the horizon stands still. If it moves
+    /// during a rewrite, stock Postgres may prune chunks of a deleted row that it is about to copy,
+    /// and report damage.
+    async fn hold_the_horizon(&self, watcher: &Session) -> Result<Session> {
+        const HOLD: &str = "begin isolation level repeatable read;
+            select pg_snapshot_xmin(pg_current_snapshot())::xid";
+        let holder = Session::connect(&self.world, &self.tenant().main.url).await?;
+        let held: u32 = field(&holder.rows(HOLD).await?, 0, 0)?;
+        let older = format!(
+            "select pid from pg_stat_activity where age(backend_xmin) > age('{held}'::xid)"
+        );
+        while !watcher.rows(&older).await?.is_empty() {
+            tokio::time::sleep(HORIZON_PAUSE).await;
+        }
+        Ok(holder)
     }
 }
