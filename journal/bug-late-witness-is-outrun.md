@@ -25,9 +25,32 @@ Nor by power cuts and failed syncs around a jump: `no_crash_around_a_jump_expose
 **A failed attempt.** The jump alone. A peer kept only the highest mark, so the first new one that a client showed it wiped out its evidence.
 That hid even a disk that had made fewer records than it lost.
 
-**Left.** A restore that no clock shows as a long stop leaves no gap. A peer is then outrun as before, and the catalog if the first report
-already reaches its mark: `a_late_peer_exposes_a_disk_whose_restore_no_clock_showed` is expected to fail. So it is if the date is behind the sequence,
-and both futures make the same jump. A witness that answers late also exposes the disk late, and does not undo an election in which it has counted.
+## A restore that no clock shows
 
-**Left to try.** Nothing that closes it: the witness is away, and the disk [must count meanwhile](bug-resumed-with-its-memory.md). One untried change would narrow it.
-A number drawn from the processor for each batch would tell two futures apart without a clock, if marks carried it and the disk remembered its draws.
+**Seen.** In tests of the store, not in a cluster. Such a restore leaves no gap, so a peer was outrun as before. And with the date behind the
+sequence, both futures made the same jump.
+
+**Fix.** The last byte of a mark's proof is now a random *draw*, which the other seven sign. It comes from the clock's nanoseconds, since every generator's
+state is in the snapshot. A process remembers the draws of its last 4 million sequences, and a genuine mark with another exposes it. Nothing is stored, so no crash can make a disk
+contradict itself. A peer also keeps the last 16 marks that were replaced after a pause of 250 ms, or a client would wipe out its evidence as above.
+A jump that cannot follow the date has a random length.
+
+**Tests.** `a_late_peer_exposes_a_disk_whose_restore_no_clock_showed`, which was expected to fail, and `store/tests/futures.rs`, where two stores live the two futures.
+`crashes_lose_no_vote_and_no_acknowledged_byte` now also shows the disk all its marks before each restart.
+
+**Cost.** Protocol version 9: an older node would take the new marks for forged. Stored marks without a draw are still believed. A signature has 56 bits instead of 64.
+Up to 4 MiB of memory, and 16 more marks for each peer. Each jump with the date behind puts the sequence up to 71 s further ahead of it.
+
+**Held.** A cluster was upgraded from the release before, and took 45 faults of acceptors under load: kills of one or all, pauses of 1 s and 6 s, and ten starts with
+the date ten minutes behind. No disk was given up, and none of 78,938 commits was missing. No real machine was restored.
+
+**Left.** These only make the loss rarer. A witness that answers late exposes the disk late, and does not undo an election in which it has counted:
+the witness is away, and the disk [must count meanwhile](bug-resumed-with-its-memory.md). And a disk that has made as many records as it lost is still missed:
+
+- if the draws are the same, 1 time in 255;
+- once it has forgotten the draw, by a restart, a long stop or 4 million records. `a_late_peer_exposes_a_disk_that_has_outrun_it_and_restarted` is expected to fail;
+- by a peer whose mark was replaced without a pause, or which has had 16 more pauses or a restart since it was replaced;
+- by the catalog, which keeps no draws, if the first report already reaches its mark.
+
+**Not tried.** Storing the draws, in the journal or the catalog. That would narrow the second and the last of these. It changes stored formats, and
+would close neither: a bounded disk must forget some time, and the catalog hears of a lost commit only after it was acknowledged.

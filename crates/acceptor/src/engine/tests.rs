@@ -158,7 +158,7 @@ async fn a_late_peer_exposes_a_disk_that_has_made_fewer_records_than_it_lost() {
     assert!(is_exposed_by_a_late_peer(20, 5).await);
 }
 
-/// Fails with `SILT_PLANTED_BUG=stop-leaves-no-gap`.
+/// Fails with `SILT_PLANTED_BUG=stop-leaves-no-gap,draws-are-ignored`.
 #[tokio::test]
 async fn a_late_peer_exposes_a_disk_that_has_made_more_records_than_it_lost() {
     assert!(is_exposed_by_a_late_peer(5, 20).await, "the disk passes for current");
@@ -169,9 +169,8 @@ async fn a_late_peer_does_not_expose_a_disk_that_was_only_stopped() {
     assert!(!is_exposed_by_a_late_peer(0, 20).await);
 }
 
-/// See the README's known issues.
+/// Fails with `SILT_PLANTED_BUG=draws-are-ignored`.
 #[tokio::test]
-#[should_panic(expected = "the disk passes for current")]
 async fn a_late_peer_exposes_a_disk_whose_restore_no_clock_showed() {
     let (_, engine) = start();
     let lost = engine.store.mark_ahead(5);

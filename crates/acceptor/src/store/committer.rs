@@ -346,7 +346,9 @@ impl Committer {
             tables.resident(id, now)?.heard_writer = Some(now);
         }
         for mark in self.new_marks.drain(..) {
+            let replaced = tables.summary.witnessed.replaced_by(mark);
             if tables.summary.witnessed.note(mark) {
+                tables.pauses.note_news(mark.member.node, replaced, now);
                 let lowest = self.unsaved.peers.entry(mark.member.node).or_insert(u64::MAX);
                 *lowest = mark.sequence.min(*lowest);
             }

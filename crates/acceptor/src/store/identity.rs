@@ -9,10 +9,14 @@ use silt_base::{Member, planted};
 use silt_consensus::{Boot, Mark};
 use siphasher::sip::SipHasher24;
 
+use super::draws::draw;
+
 /// A witness that has been away for more starts and long stops than this can no longer expose a rollback.
 const BOOTS_REMEMBERED: usize = 256;
 /// About a second of the clock. A longer stretch passes for several, which does no harm.
 const STRETCH_MAX: u64 = 1 << 30;
+/// The random part of a jump that cannot follow the clock is below this, about a minute.
+const RANDOM_JUMP_MAX: u64 = 64 * STRETCH_MAX;
 
 /// Whether two sequences are too close for a long stop to lie between them. A *stretch* is what
 /// a disk numbers from one jump to the next.
@@ -47,12 +51,21 @@ impl Identity {
     }
 
     pub(super) fn first_sequence_at(&self, unix_time: Duration) -> u64 {
-        Boot::new(self.member, self.sequence, unix_time.as_nanos() as u64).first_sequence()
+        self.jump_beyond(self.sequence, unix_time)
     }
 
     /// Begins another stretch even if the clock has been set back.
     pub(super) fn first_sequence_after_stop(&self, unix_time: Duration) -> u64 {
-        self.first_sequence_at(unix_time).max(self.sequence + 2 * STRETCH_MAX)
+        self.jump_beyond(self.sequence + 2 * STRETCH_MAX, unix_time)
+    }
+
+    /// The date tells two futures of a disk apart. If it is too early for that, a draw must.
+    fn jump_beyond(&self, least: u64, unix_time: Duration) -> u64 {
+        match unix_time.as_nanos() as u64 {
+            date if date > least => date,
+            _ if planted::is_on("futures-jump-alike") => least + 1,
+            _ => self.sequence + 2 * STRETCH_MAX + draw() % RANDOM_JUMP_MAX,
+        }
     }
 
     pub(super) fn note_boot(&mut self, first_sequence: u64) {
@@ -98,15 +111,29 @@ impl MarkKey {
         Self(SipHasher24::new_with_key(secret.first_chunk().expect("16 of its 32 bytes")))
     }
 
-    pub(super) fn sign(self, member: Member, sequence: u64) -> Mark {
+    /// The proof's last byte is the `draw`, and the others sign it too.
+    pub(super) fn sign(self, member: Member, sequence: u64, draw: u8) -> Mark {
+        const IN_NO_NAME: u8 = 0xff;
+        let signature = self.hash(member, sequence, &[IN_NO_NAME, draw]);
+        Mark { member, sequence, proof: signature << u8::BITS | u64::from(draw) }
+    }
+
+    /// Peers may still hold marks from earlier releases, which have no draw.
+    pub(super) fn has_signed(self, mark: Mark) -> bool {
+        mark == self.sign(mark.member, mark.sequence, draw_of(mark))
+            || mark.proof == self.hash(mark.member, mark.sequence, &[])
+    }
+
+    fn hash(self, member: Member, sequence: u64, suffix: &[u8]) -> u64 {
         let mut hasher = self.0;
         hasher.write(&member.incarnation.0.to_le_bytes());
         hasher.write(&sequence.to_le_bytes());
         hasher.write(member.node.as_str().as_bytes());
-        Mark { member, sequence, proof: hasher.finish() }
+        hasher.write(suffix);
+        hasher.finish()
     }
+}
 
-    pub(super) fn has_signed(self, mark: Mark) -> bool {
-        mark == self.sign(mark.member, mark.sequence)
-    }
+pub(super) fn draw_of(mark: Mark) -> u8 {
+    mark.proof as u8
 }

@@ -8,6 +8,7 @@
 
 mod boot_witness;
 mod committer;
+mod draws;
 mod entry;
 mod extents;
 mod identity;
@@ -185,14 +186,20 @@ impl Store {
 
     /// Evidence of how far this disk has come, for others to keep.
     pub fn mark(&self) -> Mark {
-        let sequence = self.tables.lock().summary.identity.sequence();
-        self.key.sign(self.me, sequence)
+        let mut tables = self.tables.lock();
+        let sequence = tables.summary.identity.sequence();
+        let draw = tables.draws.of_present(sequence);
+        drop(tables);
+        self.key.sign(self.me, sequence, draw)
     }
 
-    /// The mark that a copy of this disk has after `records` more.
+    /// The mark that a copy of this disk has after `records` more, with a draw that is not ours.
     #[cfg(test)]
     pub fn mark_ahead(&self, records: u64) -> Mark {
-        self.key.sign(self.me, self.mark().sequence + records)
+        match records {
+            0 => self.mark(),
+            _ => self.key.sign(self.me, self.mark().sequence + records, draws::NO_DRAW),
+        }
     }
 
     /// Whether this disk once reached `sequence` and no longer holds it.
@@ -202,16 +209,25 @@ impl Store {
 
     /// Whether `mark` is genuine and shows that this disk is an old copy.
     pub fn is_exposed_by(&self, mark: Mark) -> bool {
-        mark.member == self.me && self.has_lost(mark.sequence) && self.key.has_signed(mark)
+        let is_of_another_copy = || {
+            let tables = self.tables.lock();
+            tables.summary.identity.has_lost(mark.sequence)
+                || tables.draws.contradict(mark.sequence, identity::draw_of(mark))
+                    && !planted::is_on("draws-are-ignored")
+                    && !planted::is_on("old-disk-votes")
+        };
+        mark.member == self.me && is_of_another_copy() && self.key.has_signed(mark)
     }
 
     pub fn is_exposed_by_any(&self, marks: &[Mark]) -> bool {
         marks.iter().any(|&mark| self.is_exposed_by(mark))
     }
 
-    /// The highest marks of a peer that clients have shown, one for each of its latest stretches.
+    /// The marks of a peer that clients have shown: the highest of each of its latest stretches,
+    /// and those before the latest pauses.
     pub fn witnessed(&self, peer: NodeName) -> Vec<Mark> {
-        self.tables.lock().summary.witnessed.of(peer).collect()
+        let tables = self.tables.lock();
+        tables.summary.witnessed.of(peer).chain(tables.pauses.marks_of(peer)).collect()
     }
 
     pub fn space(&self) -> Space {

@@ -12,10 +12,12 @@ use tokio::sync::watch;
 
 use super::LogId;
 use super::boot_witness::BootWitness;
+use super::draws::Draws;
 use super::entry::Entry;
 use super::extents::Extent;
 use super::index::{Index, Summary};
 use super::timeline::{Timeline, Usage};
+use super::witnessed::Pauses;
 use crate::journal::Span;
 
 /// A timeline that holds nothing leaves memory after this long. When its writer was last heard is
@@ -48,6 +50,8 @@ pub struct Tables {
     /// The hypervisor's, up to which `recovery` has taken restores into account.
     pub vm_generation: Option<u64>,
     pub boot_witness: Option<BootWitness>,
+    pub draws: Draws,
+    pub pauses: Pauses,
     /// The unheard members of timelines that were asked about, and from when to when.
     pub awaited: BTreeMap<Member, Range<Duration>>,
     residents: HashMap<LogId, Box<Resident>>,
@@ -69,6 +73,8 @@ impl Tables {
             recovery,
             vm_generation,
             boot_witness,
+            draws: Draws::default(),
+            pauses: Pauses::default(),
             awaited,
             residents,
             usage,

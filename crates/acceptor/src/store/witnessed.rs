@@ -1,6 +1,7 @@
 //! The marks of peers that clients have shown.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use silt_base::{NodeName, planted};
@@ -12,6 +13,9 @@ use super::identity::is_same_stretch;
 const PEERS_MAX: usize = 4096;
 /// A mark is dropped once this many later stretches of its node have been shown.
 const STRETCHES_MAX: usize = 16;
+/// So a mark before a pause is kept for at least four seconds, in which its owner asks eight times.
+const PAUSE_MIN: Duration = Duration::from_millis(250);
+const PAUSES_MAX: usize = 16;
 
 /// The highest mark of each of a node's latest stretches. The highest of all would not do: a disk
 /// that has gone back jumps over what it lost, and a client may show its new marks before it asks.
@@ -30,13 +34,15 @@ impl Witnessed {
         self.earlier.get(&node).into_iter().flatten().chain(self.latest.get(&node)).copied()
     }
 
+    /// The mark that goes if `mark` is news.
+    pub fn replaced_by(&self, mark: Mark) -> Option<Mark> {
+        self.of(mark.member.node).find(|&known| are_alike(known, mark))
+    }
+
     /// Returns whether `mark` was news.
     pub fn note(&mut self, mark: Mark) -> bool {
         let node = mark.member.node;
-        let is_alike = |known: &Mark| {
-            known.member == mark.member && is_same_stretch(known.sequence, mark.sequence)
-                || planted::is_on("new-marks-replace-lost-ones")
-        };
+        let is_alike = |known: &Mark| are_alike(*known, mark);
         let is_known = self.of(node).any(|it| is_alike(&it) && it.sequence >= mark.sequence);
         if is_known || self.latest.len() >= PEERS_MAX && !self.latest.contains_key(&node) {
             return false;
@@ -48,6 +54,41 @@ impl Witnessed {
         self.latest.extend(marks.pop().map(|latest| (node, latest)));
         self.earlier.insert(node, marks);
         is_kept
+    }
+}
+
+fn are_alike(one: Mark, other: Mark) -> bool {
+    one.member == other.member && is_same_stretch(one.sequence, other.sequence)
+        || planted::is_on("new-marks-replace-lost-ones")
+}
+
+/// The marks that were replaced after a pause in the news of their node, as when this one was cut
+/// off. A restore without a jump may hide in a pause, and only the owner of the mark can tell.
+///
+/// Has no node that [`Witnessed`] lacks, and is not stored.
+#[derive(Default)]
+pub struct Pauses {
+    last_news: BTreeMap<NodeName, Instant>,
+    /// The oldest first.
+    marks: BTreeMap<NodeName, VecDeque<Mark>>,
+}
+
+impl Pauses {
+    pub fn marks_of(&self, node: NodeName) -> impl Iterator<Item = Mark> {
+        self.marks.get(&node).into_iter().flatten().copied()
+    }
+
+    pub fn note_news(&mut self, node: NodeName, replaced: Option<Mark>, now: Instant) {
+        let is_after_pause =
+            self.last_news.insert(node, now).is_none_or(|it| it + PAUSE_MIN <= now)
+                && !planted::is_on("new-marks-replace-lost-ones");
+        if let Some(replaced) = replaced.filter(|_| is_after_pause) {
+            let marks = self.marks.entry(node).or_default();
+            if marks.len() == PAUSES_MAX {
+                marks.pop_front();
+            }
+            marks.push_back(replaced);
+        }
     }
 }
 

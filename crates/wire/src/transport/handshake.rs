@@ -27,7 +27,7 @@ use crate::security::Stranger;
 use crate::{Directory, Principal, Role, Secrets, Token};
 
 /// Raised with every change to a message that an older node would misread.
-const VERSION: u32 = 8;
+const VERSION: u32 = 9;
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most that a client may send before it has shown a token.

@@ -104,6 +104,7 @@ fn crash_repeatedly(seed: u64) {
     let me = bench.store.member();
     let mut model: Model =
         (0..TIMELINES).map(|number| (log_id(number), Expected::default())).collect();
+    let mut marks = Vec::new();
     for _ in 0..5 {
         let (mut in_doubt, mut mark) = (model.clone(), bench.store.mark());
         bench.disk.die_after(random.random_range(0..300));
@@ -115,7 +116,9 @@ fn crash_repeatedly(seed: u64) {
                 break;
             }
             mark = bench.store.mark();
+            marks.push(mark);
         }
+        assert!(!bench.store.is_exposed_by_any(&marks), "seed {seed}: a crash is not a rollback");
         bench = recover(bench, &mut random);
         assert_eq!(bench.store.member(), me, "seed {seed}");
         assert!(!bench.store.is_exposed_by(mark), "seed {seed}: a crash is not a rollback");

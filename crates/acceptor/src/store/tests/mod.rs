@@ -1,6 +1,7 @@
 //! The store on a breakable disk, driven by hand.
 
 mod crashes;
+mod futures;
 mod regressions;
 mod rollback;
 mod space;

@@ -35,13 +35,16 @@ fn a_forged_mark_exposes_nothing() {
         assert!(bench.store.has_lost(sequence));
         assert!(!bench.store.is_exposed_by(Mark { sequence, ..mark }));
     }
+    for change in 1..=0xff {
+        assert!(!bench.store.is_exposed_by(Mark { proof: mark.proof ^ change, ..mark }));
+    }
 }
 
 #[test]
 fn the_marks_of_peers_survive_a_crash() {
     let mut bench = Bench::new();
     let peer = Member { node: "acceptor-2".parse().unwrap(), incarnation: Incarnation(7) };
-    let mark = bench.store.key.sign(peer, 99);
+    let mark = bench.store.key.sign(peer, 99, 1);
     let request = Request { marks: vec![mark], ..bench.request(Action::Configure) };
     bench.perform(log_id(0), Task::Request(request)).unwrap();
     bench.committer.commit(Vec::new(), bench.committer.deadline().unwrap()).unwrap();
@@ -53,7 +56,7 @@ fn the_marks_of_peers_survive_a_crash() {
 fn the_marks_that_a_peer_has_jumped_over_survive_crashes_and_checkpoints() {
     let mut bench = Bench::new();
     let peer = Member { node: "acceptor-2".parse().unwrap(), incarnation: Incarnation(7) };
-    let marks = [99, 1 << 40].map(|sequence| bench.store.key.sign(peer, sequence));
+    let marks = [99, 1 << 40].map(|sequence| bench.store.key.sign(peer, sequence, 1));
     let request = Request { marks: marks.into(), ..bench.request(Action::Configure) };
     bench.perform(log_id(0), Task::Request(request)).unwrap();
     bench.committer.commit(Vec::new(), bench.committer.deadline().unwrap()).unwrap();
