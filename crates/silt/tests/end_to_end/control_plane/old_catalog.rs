@@ -192,12 +192,52 @@ async fn with_a_fork_that_no_disk_remembers() -> Shop {
     shop
 }
 
+/// Fails with `SILT_PLANTED_BUG=reclaimed-timelines-await-disks`.
 #[tokio::test]
-#[should_panic(expected = "are on new disks")]
 async fn a_branch_that_only_an_old_catalog_remembers_keeps_no_fork_from_starting() {
     let shop = with_a_fork_that_no_disk_remembers().await;
     let api = shop.api.clone().retrying_for(Duration::from_secs(10));
     api.start_compute("shop", "new", Default::default()).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_old_catalog_starts_no_fork_on_stand_ins_while_a_live_branch_awaits_its_volumes() {
+    let shop = Shop::with_backup().await;
+    shop.fork("purged", "main", None).await.unwrap();
+    shop.write("purged", 2).await;
+    shop.back_up().await;
+    let announced = || silt_testkit::files_under(&shop.cluster.dir().join("objects/first-members"));
+    shop.api.remove_branch("shop", "purged", true).await.unwrap();
+    until("it is reclaimed", async || announced().len() == 1).await;
+    shop.write("main", 2).await;
+    let volume_of = |acceptor| shop.cluster.dir().join(format!("volume-of-{acceptor}"));
+    for acceptor in FIRST {
+        shop.cluster.kill_node(acceptor).await;
+        fs::rename(shop.cluster.dir_of(acceptor), volume_of(acceptor)).unwrap();
+    }
+    shop.restore_catalog(true, &FIRST).await;
+    for acceptor in FIRST {
+        until("only main awaits its volume", async || {
+            shop.cluster.try_figure(acceptor, "timelines_on_other_disks").await == Some(1)
+        })
+        .await;
+    }
+    let impatient = shop.api.clone().retrying_for(Duration::ZERO);
+    until("the fork is refused for its acceptors' sake", async || {
+        let started = impatient.start_compute("shop", "fork", Default::default()).await;
+        started.unwrap_err().to_string().contains("are on new disks")
+    })
+    .await;
+
+    for acceptor in FIRST {
+        shop.empty_disk_of(acceptor).await;
+    }
+    for acceptor in FIRST {
+        fs::rename(volume_of(acceptor), shop.cluster.dir_of(acceptor)).unwrap();
+        shop.cluster.start_node(acceptor).await;
+    }
+    until("its WAL is found", async || impatient.lsn("shop", "main").await.is_ok()).await;
+    assert_eq!(shop.steps("main").await, "1,2");
 }
 
 #[tokio::test]
