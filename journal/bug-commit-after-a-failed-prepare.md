@@ -1,6 +1,7 @@
 # Open: a commit after a failed `PREPARE`, in data of earlier releases
 
-**Seen.** Only with an edited WAL: a `PREPARE` record, a plain abort, and then `COMMIT PREPARED`. The transaction's rows are not visible.
+**Seen.** First with an edited WAL: a `PREPARE` record, a plain abort, and then `COMMIT PREPARED`. The transaction's rows are not visible.
+Later with an earlier release's own cluster, where a debugger made an allocation fail: the rows were there until the compute stopped.
 Postgres logs that abort if it fails in the last steps of `PREPARE TRANSACTION`, where it takes no cancel, and we know of no error
 there but a lack of memory. Someone must then commit a transaction whose `PREPARE` failed. [Hosts now refuse that abort](bug-error-after-a-prepare-record.md).
 
@@ -24,8 +25,23 @@ row back. But those versions do not show starts, and nor does any other key. A s
 apart, exactly as a plain `CHECKPOINT` of the running compute did. After the first, the next `UPDATE` builds on the abort, and the mend again gave two rows
 with one primary key. After the second it builds on the commit.
 
-We did not build the cautious form, which takes every record of that length for a start. It could mend only a branch that has had no checkpoint
-between the commit and its last write, and still has that history. Every start would search all of `pg_xact`. The mend would need a new kind of
-record, so that past positions read as they did, and those would still lack the commit.
+**Failed attempt: the cautious form.** It takes every record of that length for a start, and mends only if nothing was written after the first.
+We made six such branches under an earlier release, stopped it in order, and upgraded. The prototype was a script. It judged each branch by its
+records' lengths and, separately, by whether any page had changed, and the two agreed. It then cleared the bit in an export, for a stock Postgres to read.
+
+| After the `COMMIT PREPARED` | Verdict | With the bit cleared |
+|---|---|---|
+| The compute stopped | mend | right |
+| It stopped, and another only read | mend | right |
+| It stopped; the transaction had also made a table | mend | **that table has no file**, and reading it fails |
+| It passed a checkpoint, and updated another row | leave | right, so the loss stays needlessly |
+| It stopped, and another updated the same row | leave | two rows with one primary key |
+| It stopped, and another only read; the transaction had updated 33 rows | leave | **those 33 rows are gone**, as the read had pruned their new versions |
+
+So it mends no branch that went on working past its next checkpoint, which comes within five minutes, and a mere `SELECT` can make the mend destroy rows.
+Where it does mend, it can break a branch that was readable: the plain abort has already dropped the files that the transaction made. A further check
+could leave those alone too. What remains is a branch whose last writes ever were within one checkpoint of that commit, and which still has that history.
+For that, every start would search all of `pg_xact`, and the mend would need a new kind of record, so that past positions read as they did. Those would
+still lack the commit. We did not put it into the product.
 
 **Test.** `a_commit_prepared_after_a_plain_abort_is_kept`, which is expected to fail.
