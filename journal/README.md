@@ -311,6 +311,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A wait for storage ignored cancels](bug-wait-for-storage-ignored-cancel.md)
 - [Abandoned reads had no limit](bug-abandoned-reads-had-no-limit.md)
 - [A cancel failed a commit that had taken effect](bug-cancel-after-a-commit.md)
+- [A cancelled `CREATE DATABASE` left a page busy for ever](bug-cancel-left-a-buffer-busy.md)
 - [Votes used up a full acceptor's last room](bug-votes-fill-a-full-disk.md)
 - [A full acceptor stayed suspect after its machine restarted](bug-full-acceptor-stays-suspect.md)
 - [An acceptor that was away for a day revived deleted logs](bug-laggard-revives-deleted-logs.md)

@@ -44,6 +44,16 @@ pub fn holds_off_interrupts() -> bool {
     is_set(c"InterruptHoldoffCount")
 }
 
+/// Ends the read or write of a shared buffer, if this call was part of one, so that others can try.
+///
+/// Postgres would do so as the transaction aborts. But it remembers only its latest buffer, and
+/// `CREATE DATABASE` reads others before then. The first would stay busy until the compute stops.
+pub fn give_up_buffer() {
+    // SAFETY: this is its type in `bufmgr.h`. Postgres raises an error for any call that fails amid
+    // a buffer's I/O, and so does not touch that buffer again.
+    unsafe { function::<extern "C" fn()>(c"AbortBufferIO") }.inspect(|abort| abort());
+}
+
 /// Has Postgres raise its own error for a cancelled call. This returns if it is holding off
 /// interrupts, as under a buffer's lock, and it then reports the call's failure instead.
 ///

@@ -135,6 +135,42 @@ async fn a_write_that_waits_for_room_in_the_scratch_can_be_timed_out() {
     assert_eq!(session.number("select count(*) from rows").await, 100);
 }
 
+/// `CREATE DATABASE` reads `pg_tablespace` to clean up, before its transaction aborts.
+#[tokio::test]
+async fn a_cancelled_copy_of_a_database_leaves_no_page_of_it_unreadable() {
+    const COPY: &str = "create database copy template source";
+    let builder = Cluster::builder().setting("SILT_PAGE_CACHE", 0);
+    let builder = builder.setting("SILT_SHARED_BUFFERS", "2MiB");
+    let cluster = builder.setting("SILT_POSTGRES_SETTINGS", "autovacuum=off").start().await;
+    cluster.create_tenant("shop").await.execute("create database source").await;
+    cluster.silt("compute stop shop/main").await;
+    let (copier, watcher) =
+        (cluster.connect("shop/main").await, cluster.connect("shop/main").await);
+    let pid = copier.number("select pg_backend_pid()").await;
+    let fill_and_cancel = |rows, pid| {
+        format!(
+            "with added as (insert into filler select generate_series(1, {rows}) returning n) \
+            select pg_cancel_backend({pid}) from (select count(*) from added) as all_added"
+        )
+    };
+    watcher.execute("create table filler (n int)").await;
+    // It needs the same catalogs, and displaces none of them.
+    copier.execute("create database warm strategy file_copy").await;
+    watcher.execute(&format!("{}; {READING}", fill_and_cancel(1000, 0))).await;
+
+    PAGE_SERVERS.into_iter().for_each(|node| cluster.pause_node(node));
+    let (copied, ()) = tokio::join!(copier.try_rows(COPY), async {
+        until("the read waits", async || watcher.number(READING).await > 0).await;
+        // This many rows leave no other page in the buffers.
+        watcher.execute(&fill_and_cancel(400_000, pid)).await;
+        // Longer than a wait that is cancelled goes on.
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        PAGE_SERVERS.into_iter().for_each(|node| cluster.resume_node(node));
+    });
+    copied.unwrap_err();
+    timeout(PATIENCE, copier.execute(COPY)).await.expect("a page is being read for ever");
+}
+
 /// The id of a transaction that has dropped `cold`, and a session in which `commit` ends it. Its
 /// compute knows nothing yet of the table's files, and must ask page servers.
 async fn drop_of_a_cold_table(cluster: &Cluster, commit: &str) -> (i64, Session) {
