@@ -126,6 +126,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [No controller could start while object storage was full](bug-full-store-kept-a-controller-out.md)
 - [A sweep could delete the objects of a live timeline](bug-sweep-from-another-catalog.md)
 - [A read could show a change that an old catalog then undid unnoticed](bug-read-shows-an-unconfirmed-change.md)
+- [So could a URL, a position or an export](bug-url-shows-an-unconfirmed-change.md)
+- [A tenant whose undelete was unconfirmed took commits](bug-unconfirmed-undelete-takes-commits.md)
 - [Reads were refused although all that they showed was confirmed](bug-reads-wait-for-nothing.md)
 - [A running controller took a backup of a lost catalog for its own](bug-sibling-catalog-under-a-running-controller.md)
 - [A controller that slept through a restore left the two catalogs alike](bug-controller-sleeps-through-a-restore.md)

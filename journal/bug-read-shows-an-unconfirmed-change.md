@@ -10,8 +10,8 @@ since a first writer waits for the confirmation.
 storage. A `GET` notes the rows and prefixes that it reads. If one has such a row, it waits for a raise, or fails as `unavailable`.
 `silt --unconfirmed`, or the header `silt-unconfirmed: true`, skips that, and the error says so.
 
-Logins, tokens, URLs, positions, pages, exports, computes, sizes and nodes still go by what is in effect, since branches must stay in reach.
-So that a URL is given, or a token refused, is no confirmation.
+Logins, tokens, sizes and nodes still go by what is in effect. URLs, positions, pages, exports and computes did too, and were
+[mended later](bug-url-shows-an-unconfirmed-change.md).
 
 **Failed attempt.** The same without the option was undone. One `silt run` on a full store took away the list from which an operator chooses what to purge.
 Finer marks cannot mend that: while object storage does not change, the catalogs from before and after a change both pass for current.

@@ -6,8 +6,8 @@ use silt_api::Timestamp;
 use silt_base::{Error, Result, TenantId};
 
 use super::delete::check_room_to_keep;
-use super::{BranchPath, Branches, delete_branch, put_branch};
-use crate::rows::{Branch, Receipt, RequestId, Task, Work};
+use super::{BranchPath, Branches, expiry};
+use crate::rows::{Branch, Receipt, RequestId, Row, Task, Work};
 
 impl Branches {
     /// Protecting a branch also removes its time to live.
@@ -85,10 +85,11 @@ impl Branches {
             let mut branch = self.settled(&transaction, path).await?;
             request.caller.require_access(&branch)?;
             if Receipt::find(&transaction, request).await?.is_none() {
-                delete_branch(&transaction, &branch);
+                expiry(&branch).inspect(|task| transaction.delete(task.key()));
                 let detail = change(&mut branch)?;
-                put_branch(&transaction, &branch);
-                task.iter().for_each(|task| transaction.put(task));
+                assert!(!(branch.safeguards().is_protected && branch.expires_at.is_some()));
+                transaction.put_settings(&branch);
+                expiry(&branch).iter().chain(task).for_each(|task| transaction.put(task));
                 transaction.put(&Receipt::new(request));
                 path.audit(request, action).with_detail(detail).record(&transaction);
             }

@@ -54,7 +54,7 @@ impl Branches {
             let mut tenant = tenant.check_alive(&transaction).await?;
             if transaction.get(key).await?.is_none_or(|timeline| timeline.is_sanitized(None)) {
                 tenant.policy_mut().sanitizing = Sanitizing::InDoubt;
-                transaction.put(&tenant);
+                transaction.put_settings(&tenant);
             }
             Ok(())
         });

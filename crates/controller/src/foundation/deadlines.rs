@@ -22,7 +22,7 @@ pub async fn lift_all(acceptance: &Acceptance) -> Result<()> {
             if let Some(due) = lifted {
                 tracing::warn!(tenant = %branch.tenant, branch.name, %due, "lifted a time to live");
                 branch.time_to_live = None;
-                transaction.put(&branch);
+                transaction.put_settings(&branch);
             }
             if let Some(Change::DeleteAndKeep { purge_at }) = &mut branch.change {
                 *purge_at = never;

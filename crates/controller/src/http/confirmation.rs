@@ -15,19 +15,10 @@ use crate::rows::Read;
 /// The last segments of the paths of operations that act on running nodes. An old catalog undoes
 /// nothing that they promise, and some must work while object storage is down.
 const ACTIONS: [&str; 7] = ["start", "stop", "vouch", "evict", "scrub", "upload", "cleanup"];
-/// Likewise of reads that lead to a branch's data, or that show how the nodes are doing. Like a
-/// login, they go by what is in effect.
-const LIVE_READS: [&str; 9] = [
-    "url",
-    "lsn",
-    "{key}",
-    "export",
-    "compute",
-    "storage",
-    "nodes",
-    "held-logs",
-    "stranded-timelines",
-];
+/// Likewise of reads that measure, or show how the nodes are doing. They go by what is in effect.
+const LIVE_READS: [&str; 4] = ["storage", "nodes", "held-logs", "stranded-timelines"];
+/// Likewise of reads that lead to a branch's data. They show no settings, so they wait for none.
+const DATA_READS: [&str; 5] = ["url", "lsn", "{key}", "export", "compute"];
 
 /// A change waits even if it wrote nothing. That may be a repeat, and the controller that made the
 /// change may have died before this step. A repeat without a key learns the outcome from a refusal.
@@ -51,8 +42,10 @@ pub async fn confirm_changes(
     if is_exempt || !tells_outcome {
         return response;
     }
+    let shows_settings = !DATA_READS.contains(&last);
     let outcome = match is_read {
-        true => confirm_shown(&controller, &reads).await,
+        true if !shows_settings && planted::is_on("urls-show-unconfirmed-changes") => Ok(()),
+        true => confirm_shown(&controller, &reads, shows_settings).await,
         false => controller.foundation.witness.confirm().await.map_err(|error| {
             error.context("the request may have taken effect, but cannot be confirmed yet")
         }),
@@ -60,9 +53,13 @@ pub async fn confirm_changes(
     outcome.map_or_else(|error| Refusal(error).into_response(), |()| response)
 }
 
-async fn confirm_shown(controller: &Shared, reads: &BTreeSet<Read>) -> Result<()> {
+async fn confirm_shown(
+    controller: &Shared,
+    reads: &BTreeSet<Read>,
+    shows_settings: bool,
+) -> Result<()> {
     if planted::is_on("reads-show-unconfirmed-changes")
-        || !controller.rows.has_unconfirmed(reads).await?
+        || !controller.rows.has_unconfirmed(reads, shows_settings).await?
     {
         return Ok(());
     }

@@ -240,6 +240,15 @@ impl Transaction {
         self.0.put(key, encode(row));
     }
 
+    /// Puts a tenant or a branch that keeps its name, its data and its passwords. So it stays in
+    /// reach while the change is unconfirmed.
+    pub fn put_settings(&self, row: &impl Row) {
+        self.touch(row);
+        if let Some(change) = Unconfirmed::of_settings(&row.key().0) {
+            self.touch(&change);
+        }
+    }
+
     /// Puts back a row as it was read, so that others who have read it run again. That is no change.
     pub fn touch(&self, row: &impl Row) {
         self.0.put(row.key().0, encode(row));

@@ -12,6 +12,8 @@ use super::{AuditEntry, Branch, DeletedBranch, DeletedTenant, Key, Row, Rows, Te
 /// With the audit log, the tables that hold what clients create, change and delete.
 const TABLES: [&str; 5] =
     [Tenant::TABLE, Branch::TABLE, DeletedTenant::TABLE, DeletedBranch::TABLE, Token::TABLE];
+/// Follows the key of a row of which only settings have changed. No name has a space.
+const SETTINGS: &str = " settings";
 /// etcd takes 128 operations in a transaction.
 const DELETIONS_PER_TRANSACTION: usize = 100;
 
@@ -23,7 +25,7 @@ tokio::task_local! {
 /// So what was read is confirmed if no such row is found afterwards.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unconfirmed {
-    /// The key of a row, or the prefix of an audit log.
+    /// The key of a row, perhaps with [`SETTINGS`], or the prefix of an audit log.
     subject: String,
     /// Tells it from a later change to the same subject.
     id: u128,
@@ -32,6 +34,15 @@ pub struct Unconfirmed {
 impl Unconfirmed {
     pub(super) fn of(key: &str) -> Option<Self> {
         subject_of(key).map(|subject| Self { subject: subject.into(), id: rand::random() })
+    }
+
+    pub(super) fn of_settings(key: &str) -> Option<Self> {
+        Self::of(&format!("{key}{SETTINGS}"))
+    }
+
+    /// Where a change to `row` is noted, unless it is one of settings.
+    pub fn at<R>(row: &Key<R>) -> Key<Self> {
+        Key::new(&row.0)
     }
 }
 
@@ -63,10 +74,19 @@ impl Read {
 }
 
 impl Rows {
-    pub async fn has_unconfirmed(&self, reads: &BTreeSet<Read>) -> Result<bool> {
+    pub async fn has_unconfirmed(
+        &self,
+        reads: &BTreeSet<Read>,
+        counts_settings: bool,
+    ) -> Result<bool> {
+        let get = |subject: String| async { self.get(&Key::<Unconfirmed>::new(subject)).await };
         let changes = try_join_all(reads.iter().map(|read| async move {
             match read {
-                Read::Row(key) => self.get(&Key::<Unconfirmed>::new(key)).await,
+                Read::Row(key) if counts_settings => {
+                    let both = tokio::try_join!(get(key.clone()), get(format!("{key}{SETTINGS}")));
+                    both.map(|(row, settings)| row.or(settings))
+                }
+                Read::Row(key) => get(key.clone()).await,
                 Read::Prefix(prefix) => self.first(&Key::new(prefix)).await,
             }
         }));

@@ -125,7 +125,7 @@ impl Tenants {
             let mut tenant = tenant.check_alive(&transaction).await?;
             if Receipt::find(&transaction, request).await?.is_none() {
                 let detail = apply_settings(&transaction, &mut tenant, wanted);
-                transaction.put(&tenant);
+                transaction.put_settings(&tenant);
                 transaction.put(&Receipt::new(request));
                 tenant.audit(request, "tenant.update").with_detail(detail).record(&transaction);
             }

@@ -143,6 +143,24 @@ async fn a_copy_that_lacks_a_change_which_a_read_has_shown_is_refused() {
     }
 }
 
+/// A known issue: the token must stop working at once, and only a put tells the two catalogs apart.
+#[tokio::test]
+#[should_panic(expected = "the old copy passes for current")]
+async fn a_copy_that_lacks_a_revocation_which_a_refusal_has_shown_is_refused() {
+    let store = Arc::new(FaultyStore::default());
+    let fixture = Fixture::with_objects(store.clone()).await;
+    let api = serve(&fixture).await.retrying_for(Duration::ZERO);
+    let token = api.create_token(&Default::default()).await.unwrap();
+    let backup = fixture.back_up().await;
+    store.is_full.store(true, Ordering::SeqCst);
+    api.revoke_token(&token.id).await.unwrap_err();
+    let revoked = api.with_token(token.secret.as_deref());
+    if revoked.tenant("shop").await.unwrap_err().kind() == ErrorKind::Denied {
+        store.is_full.store(false, Ordering::SeqCst);
+        assert_refused(&fixture, &backup).await;
+    }
+}
+
 #[tokio::test]
 async fn only_reads_that_meet_an_unconfirmed_change_fail_and_none_that_asks_for_it() {
     let store = Arc::new(FaultyStore::default());
@@ -183,6 +201,22 @@ async fn only_reads_that_meet_an_unconfirmed_change_fail_and_none_that_asks_for_
     tokio::select! {
         error = controller.foundation.witness.watch() => panic!("{error}"),
         () = until("what is confirmed needs no put", async || read(&api).await == shown) => {}
+    }
+}
+
+/// Fails with `SILT_PLANTED_BUG=urls-show-unconfirmed-changes`.
+#[tokio::test]
+async fn a_copy_that_lacks_a_fork_whose_position_was_given_is_refused() {
+    let store = Arc::new(FaultyStore::default());
+    let fixture = Fixture::with_objects(store.clone()).await;
+    let api = serve(&fixture).await.retrying_for(Duration::ZERO);
+    let backup = fixture.back_up().await;
+    store.is_full.store(true, Ordering::SeqCst);
+    api.create_branch("shop", &CreateBranch::fork("new", "main")).await.unwrap_err();
+    api.showing_unconfirmed().lsn("shop", "new").await.unwrap();
+    if api.lsn("shop", "new").await.is_ok() {
+        store.is_full.store(false, Ordering::SeqCst);
+        assert_refused(&fixture, &backup).await;
     }
 }
 

@@ -51,7 +51,7 @@ impl StorageLimits {
             // Whoever changed the limit has queued another check.
             if now.policy().storage_bytes_max == limit && now.policy().overuse != overuse {
                 now.policy_mut().overuse = overuse;
-                transaction.put(&now);
+                transaction.put_settings(&now);
                 let entry = AuditEntry::new(None, "tenant.storage-limit", &facts.name).of(facts);
                 entry.with_detail(overuse.consequence()).record(&transaction);
             }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use silt_api::{CreateBranch, Timestamp};
-use silt_base::{ComputeId, Error, ErrorKind, Generation, Lsn, Membership, NodeName, Result};
+use silt_base::{
+    ComputeId, Context, Error, ErrorKind, Generation, Lsn, Membership, NodeName, Result, planted,
+};
 use silt_wire::Secrets;
 use silt_wire::protocol::compute::ComputeInfo;
 use silt_wire::protocol::control::{Login, Lookup, Password, Placement};
@@ -22,6 +24,7 @@ use crate::history::History;
 use crate::metrics::METRICS;
 use crate::rows::{
     Branch, Compute, Holder, Receipt, RequestId, Rows, Slot, Tenant, Timeline, Transaction,
+    Unconfirmed,
 };
 
 /// Long enough for a silent host to be found down, and shorter than a gateway waits.
@@ -295,7 +298,9 @@ impl Waker {
         takes_over: bool,
         wishes: Wishes<'_>,
     ) -> Result<Reserved> {
-        let slot = transaction.get(&Slot::at(timeline.id, None)).await?;
+        let keys =
+            (Slot::at(timeline.id, None), Unconfirmed::at(&Tenant::at(&timeline.tenant.name)));
+        let (slot, arrival) = tokio::try_join!(transaction.get(&keys.0), transaction.get(&keys.1))?;
         let mut slot = slot.unwrap_or_else(|| Slot::empty(timeline.id, None));
         match slot.current.take() {
             Some(compute) if !takes_over => return Ok(Reserved { compute, fresh: None }),
@@ -307,6 +312,11 @@ impl Waker {
         self.history.search.check_known(&timeline).await?;
         if timeline.membership.is_none() {
             self.memberships.check_disks().await?;
+        } else if arrival.is_some() && !planted::is_on("unconfirmed-undelete-takes-commits") {
+            // An old catalog would have the tenant deleted, and purge these commits with it. A
+            // first writer waits later, when it is announced.
+            let confirmed = Box::pin(self.history.search.witness.confirm()).await;
+            confirmed.context("the tenant's undelete cannot be confirmed yet")?;
         }
         self.record_writer(transaction, timeline, slot, wishes)
     }

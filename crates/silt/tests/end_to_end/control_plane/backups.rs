@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use silt_api::{CreateTenant, UpdateTenant};
+use silt_api::{At, Client, CreateBranch, CreateTenant, RestoreBranch, UpdateTenant};
 use silt_base::ErrorKind::{Denied, NotFound, Unavailable};
-use silt_testkit::{Cluster, repository_file, run, until};
+use silt_testkit::{Cluster, Session, repository_file, run, until};
 use tokio::process::Command;
 
 use super::{Shop, assert_fails};
@@ -181,6 +181,72 @@ async fn a_list_that_cannot_be_confirmed_names_the_way_to_see_it_and_branches_st
 
     std::fs::remove_file(&editions).unwrap();
     assert_eq!(shop.api.tenant("shop").await.unwrap().history_seconds, 9999);
+}
+
+/// Fails with `SILT_PLANTED_BUG=urls-show-unconfirmed-changes`.
+#[tokio::test]
+async fn no_url_position_or_export_shows_a_fork_a_restore_or_a_password_that_is_unconfirmed() {
+    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    let lsn = shop.write("main", 1).await;
+    for name in ["restored", "rotated", "deleted"] {
+        shop.fork(name, "main", None).await.unwrap();
+    }
+    let editions = block_editions(&shop.cluster);
+    let api = shop.api.retrying_for(Duration::ZERO);
+    until("the list needs no put", async || api.all_branches("shop", "").await.is_ok()).await;
+    let restore = RestoreBranch { at: At::Position(lsn), keep_as: Some("kept".into()) };
+    for outcome in [
+        api.create_branch("shop", &CreateBranch::fork("new", "main")).await.map(drop),
+        api.restore_branch("shop", "restored", &restore).await.map(drop),
+        api.rotate_password("shop", "rotated").await.map(drop),
+        api.remove_branch("shop", "deleted", true).await.map(drop),
+        // A change of settings must not hide the one before it.
+        api.set_protected("shop", "new", true).await.map(drop),
+    ] {
+        assert_fails(outcome, Unavailable, "cannot be confirmed");
+    }
+
+    let read = async |api: &Client, name| {
+        [
+            api.url("shop", name, Default::default()).await.map(drop),
+            api.lsn("shop", name).await.map(drop),
+            api.page("shop", name, "1664/0/1262/main/0", None).await.map(drop),
+            api.export("shop", name, None).await.map(drop),
+        ]
+    };
+    for name in ["new", "restored", "kept", "rotated", "deleted"] {
+        for outcome in read(&api, name).await {
+            assert_fails(outcome, Unavailable, "--unconfirmed");
+        }
+        assert_fails(api.compute("shop", name).await, Unavailable, "--unconfirmed");
+    }
+    read(&shop.api, "main").await.into_iter().for_each(Result::unwrap);
+    read(&shop.api.showing_unconfirmed(), "new").await.into_iter().for_each(Result::unwrap);
+    shop.write("main", 2).await;
+
+    std::fs::remove_file(&editions).unwrap();
+    assert_eq!(shop.steps("new").await, "1");
+}
+
+/// Fails with `SILT_PLANTED_BUG=unconfirmed-undelete-takes-commits`.
+#[tokio::test]
+async fn a_tenant_whose_undelete_is_unconfirmed_takes_no_commit() {
+    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    shop.write("main", 1).await;
+    let url = shop.url("main", None).await.unwrap();
+    shop.api.remove_tenant("shop", false).await.unwrap();
+    let editions = block_editions(&shop.cluster);
+    let api = shop.api.retrying_for(Duration::ZERO);
+    let undelete = api.undelete_tenant("shop", &Default::default()).await;
+    assert_fails(undelete, Unavailable, "cannot be confirmed");
+
+    assert!(Session::try_connect(&url).await.is_err(), "an old catalog would purge its commits");
+    let start = api.start_compute("shop", "main", Default::default()).await;
+    assert_fails(start, Unavailable, "undelete cannot be confirmed");
+
+    std::fs::remove_file(&editions).unwrap();
+    shop.write("main", 2).await;
+    assert_eq!(shop.steps("main").await, "1,2");
 }
 
 #[tokio::test]
