@@ -5,14 +5,17 @@
 
 **Cause.** [The fix for a stalled acceptor](bug-rescue-ignores-a-stall.md) accepted the silence of any page server that was down, which a short stall is enough for.
 
-**Fix.** A rescue refuses unless that server is named in `--switched-off`, or its machine refuses a connection: a process that has ended holds nothing.
+**Fix.** A rescue refuses unless each silent page server is named in `--switched-off`, or has been removed. So it does for a silent acceptor that is no member:
+a former one can have the last copy, and was given up in the same way. Under `silt up` the command itself names a page server that has ended:
+its pid file is not locked, its port is free, and the controllers know it by that address.
 
-**Test.** `a_rescue_does_not_give_up_a_page_server_that_stalls`. `a_rescue_says_what_it_cannot_reach_and_never_shows_it_again` gives up a paused
-server on purpose, and now names it.
+**Failed attempt.** The first fix took a refused connection as proof that the process had ended. A firewall that rejects looks the same, and the commits were given up.
+Nothing else in the product tells a refused connection from any other failure.
 
-**Cost.** A page server whose machine is off must be named, or removed from the cluster.
+**Tests.** `a_rescue_does_not_give_up_a_page_server_that_stalls`, `a_rescue_does_not_give_up_a_page_server_behind_a_firewall_that_rejects`,
+`a_rescue_does_not_give_up_a_former_member_that_stalls` and `only_its_own_machine_can_tell_a_rescue_that_a_page_server_has_ended`.
+`a_rescue_says_what_it_cannot_reach_and_never_shows_it_again` gives up a paused server on purpose, and now names it.
 
-**Open.** A firewall that rejects connections, and does not drop them, looks like an ended process, so that server's commits are still given up.
-`a_rescue_does_not_give_up_a_page_server_behind_a_firewall_that_rejects` is expected to fail. Not tried: to have every silent page server named, ended or not.
+**Cost.** Every dead page server or acceptor must be named, even one that never had the branch.
 
-**Held** on review: the changed test keeps every assertion, and the rescue's other end-to-end tests pass unchanged.
+**Held** on review of the first fix: the changed test keeps every assertion, and the rescue's other end-to-end tests pass unchanged.

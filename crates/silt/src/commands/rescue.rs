@@ -1,7 +1,7 @@
 //! `silt rescue`.
 
 use futures::{StreamExt, stream};
-use silt_api::Stranded;
+use silt_api::{Node, NodeRole, Stranded};
 use silt_base::{Error, NodeName, Result};
 
 use crate::context::Context;
@@ -35,8 +35,9 @@ impl Rescue {
         let all = client.stranded_timelines(&self.prefix(client).await).await?;
         let (stranded, others): (Vec<_>, Vec<_>) = all.into_iter().partition(|it| self.covers(it));
         let advice = self.advice_on(&others);
+        let nodes = client.nodes().await.unwrap_or_default();
         // Those branches look as dead to their users, but need no rescue.
-        let waits = client.nodes().await.into_iter().flatten().filter_map(|node| node.waiting);
+        let waits = nodes.iter().filter_map(|node| node.waiting.as_ref());
         let waits = String::from_iter(waits.map(|it| format!("\nSome branches wait: {it}.")));
         if stranded.is_empty() {
             return match advice {
@@ -55,7 +56,7 @@ impl Rescue {
             let text = format!("{}\n\n{WARNING}{advice}{waits}", listing(&stranded));
             return context.output.show(&stranded, text);
         }
-        let switched_off = &self.switched_off;
+        let switched_off = &[self.switched_off, ended_page_servers(context, &nodes)?].concat();
         let rescues = stream::iter(stranded).map(|timeline| async move {
             match client.rescue_without(&timeline, switched_off).await {
                 Ok(done) => Ok(Stranded { kept_through: done.kept_through, ..timeline }),
@@ -95,6 +96,18 @@ impl Rescue {
     fn covers(&self, timeline: &Stranded) -> bool {
         self.only.as_ref().is_none_or(|only| *only == timeline.tenant || *only == name(timeline))
     }
+}
+
+/// Those of a local cluster whose processes have ended. They hold nothing, so nobody need name them.
+fn ended_page_servers(context: &Context, nodes: &[Node]) -> Result<Vec<NodeName>> {
+    if context.is_remote() {
+        return Ok(Vec::new());
+    }
+    let cluster = context.local()?;
+    let has_ended =
+        |node: &&Node| cluster.node(node.name).is_ok_and(|it| cluster.has_ended(it, &node.address));
+    let servers = nodes.iter().filter(|node| node.role == NodeRole::Pageserver);
+    Ok(servers.filter(has_ended).map(|node| node.name).collect())
 }
 
 fn name(timeline: &Stranded) -> String {

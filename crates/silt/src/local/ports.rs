@@ -56,7 +56,7 @@ impl Claims {
 }
 
 /// Binds without listening, which cannot make a node that starts at the same moment fail.
-fn is_unused(address: SocketAddr) -> bool {
+pub fn is_unused(address: SocketAddr) -> bool {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() };
     socket.and_then(|socket| socket.set_reuseaddr(true).and_then(|()| socket.bind(address))).is_ok()
 }

@@ -11,6 +11,7 @@ use silt_wire::Role;
 use tokio::process::Command;
 use tokio::time::sleep;
 
+use super::ports::is_unused;
 use super::{LocalCluster, LocalNode, POLL_INTERVAL};
 use crate::serve::{PidFile, Process};
 
@@ -24,6 +25,13 @@ const MOUNTS: &str = "/proc/self/mounts";
 impl LocalCluster {
     pub fn process_of(&self, node: &LocalNode) -> Option<Process> {
         PidFile::holder(&self.pid_file(node))
+    }
+
+    /// Whether `node`, which the controllers know at `address`, surely has no process. Its pid file
+    /// alone would miss one that was started by hand, here or on another machine.
+    pub fn has_ended(&self, node: &LocalNode, address: &str) -> bool {
+        let socket = self.plan.socket(node.port);
+        address.parse() == Ok(socket) && self.process_of(node).is_none() && is_unused(socket)
     }
 
     pub fn log_file(&self, node: &LocalNode) -> PathBuf {

@@ -139,8 +139,7 @@ impl Rescuer {
     async fn survey_for(&self, timeline: &Timeline, agreed: &Rescue) -> Result<Survey> {
         let survey = insist(|| async {
             let survey = self.survey(timeline).await?;
-            self.check_silences(timeline, &survey, &agreed.switched_off)?;
-            self.check_servers_are_off(&survey, &agreed.switched_off).await.map(|()| survey)
+            self.check_silences(timeline, &survey, &agreed.switched_off).map(|()| survey)
         });
         survey.await
     }

@@ -1,7 +1,6 @@
 //! What is left of a stranded timeline's WAL, and who has not said. It changes nothing.
 
 use std::collections::{BTreeSet, HashMap};
-use std::io;
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -12,9 +11,8 @@ use silt_consensus::{Landmark, Status};
 use silt_log_client::{Census, archive};
 use silt_postgres::history::last_commit_time;
 use silt_postgres::tail;
-use tokio::net::TcpStream;
 
-use super::{LAST_CALL, Rescuer};
+use super::Rescuer;
 use crate::branches::tail_name;
 use crate::rows::{Branch, Pin, Timeline, WriteOff};
 
@@ -132,8 +130,9 @@ impl Rescuer {
         members.chain(others.map(|node| format!("{node} is silent and may hold more"))).collect()
     }
 
-    /// A silence is accepted only from a node that is down. A member may well have the only copy, and
-    /// could still serve the writer, so the operator must also have said that it is `switched_off`.
+    /// A silence is accepted only from a node that is down, and that the operator has said is
+    /// `switched_off`. Any may have the only copy, and a member could still serve the writer. Nothing on
+    /// the network shows that a process has ended: a firewall can refuse connections in its place.
     pub(super) fn check_silences(
         &self,
         timeline: &Timeline,
@@ -146,7 +145,7 @@ impl Rescuer {
         }
         let nodes = silent.iter().map(|member| &member.node).chain(&survey.silent_servers);
         let is_up = |node: &&NodeName| roster.get(**node).is_some_and(|known| !known.is_down());
-        if let Some(node) = nodes.chain(switched_off).find(is_up) {
+        if let Some(node) = nodes.clone().chain(switched_off).find(is_up) {
             return Err(Error::conflict(format_args!(
                 "{node} was running a moment ago, and may hold more; wait until it answers or is down"
             )));
@@ -160,28 +159,16 @@ impl Rescuer {
                  is lost; or make sure that it is off, and add --switched-off {unaccounted}"
             )));
         }
-        Ok(())
-    }
-
-    /// A page server that is down may be stalled or cut off, and still have the last copy. It has none
-    /// if its process has ended, which shows only in that its machine refuses connections.
-    pub(super) async fn check_servers_are_off(
-        &self,
-        survey: &Survey,
-        switched_off: &[NodeName],
-    ) -> Result<()> {
-        for node in survey.silent_servers.iter().filter(|node| !switched_off.contains(node)) {
-            let address = self.nodes.roster().get(*node).map(|known| known.row.address.clone());
-            let Some(address) = address else { continue };
-            let probe = tokio::time::timeout(LAST_CALL, TcpStream::connect(address)).await;
-            if !matches!(probe, Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused)
-                && !planted::is_on("rescue-gives-up-a-stalled-server")
-            {
-                return Err(Error::conflict(format_args!(
-                    "{node} does not answer, and may have the last commits in its memory. Bring it back \
-                     without a restart; or make sure that it is off, and name it in --switched-off"
-                )));
-            }
+        // To remove a node from the cluster is to say that it is off, too.
+        let mut others = nodes.filter(|node| roster.get(**node).is_some());
+        if let Some(node) = others.find(|node| !switched_off.contains(node))
+            && !planted::is_on("rescue-gives-up-a-stalled-server")
+        {
+            return Err(Error::conflict(format_args!(
+                "{node} does not answer, and may have the last commits. Bring it back, without a restart \
+                 if it is a page server that still runs; or make sure that it is off, and name it in \
+                 --switched-off"
+            )));
         }
         Ok(())
     }

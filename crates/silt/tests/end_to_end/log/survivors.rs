@@ -388,8 +388,8 @@ async fn a_rescue_keeps_an_upload_that_a_successor_s_manifest_outranks() {
     assert_eq!(notes(&cluster, "main").await, ["old", "late"]);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_rescue_keeps_what_only_a_former_member_has() {
+/// Only `SURVIVOR` has the note `late`, and it is no longer a member.
+pub(super) async fn shop_with_former_member() -> Cluster {
     let cluster = shop().await;
     let (insider, head) = (Insider::new(&cluster).await, write(&cluster, "main", "late").await);
     insider.until_committed_on(SURVIVOR, head).await;
@@ -406,6 +406,12 @@ async fn a_rescue_keeps_what_only_a_former_member_has() {
     for node in ["acceptor-4", "pageserver-1", "pageserver-2", SURVIVOR] {
         cluster.start_node(node).await;
     }
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rescue_keeps_what_only_a_former_member_has() {
+    let cluster = shop_with_former_member().await;
     cluster.silt("rescue shop/main --accept-loss").await;
     assert_eq!(notes(&cluster, "main").await, ["old", "late"]);
 }

@@ -1,4 +1,4 @@
-//! A survivor's tail that forks need, or that a rescue cannot check, and a page server's last copy.
+//! A survivor's tail that forks need, or that a rescue cannot check, and a silent node's last copy.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
@@ -12,7 +12,8 @@ use tokio::task::JoinSet;
 
 use super::rescue::{lose_two_disks, notes, stranded_main, until_state_is};
 use super::survivors::{
-    Insider, SURVIVOR, Tail, restart_page_servers, shop, shop_on, strand, write,
+    Insider, SURVIVOR, Tail, restart_page_servers, shop, shop_on, shop_with_former_member, strand,
+    write,
 };
 
 const SERVERS: [&str; 2] = ["pageserver-1", "pageserver-2"];
@@ -234,6 +235,45 @@ async fn a_rescue_does_not_give_up_a_page_server_that_stalls() {
     assert_eq!(notes(&cluster, "main").await, ["old", "late"]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn only_its_own_machine_can_tell_a_rescue_that_a_page_server_has_ended() {
+    const ENDED: &str = "pageserver-1";
+    let cluster = shop().await;
+    lose_two_disks(&cluster).await;
+    cluster.kill_node(ENDED).await;
+    until_state_is(&cluster, ENDED, NodeState::Down).await;
+    let (api, listed) = (cluster.api().await, stranded_main(&cluster).await);
+    let refusal = api.rescue(&listed).await.unwrap_err().to_string();
+    assert!(refusal.contains(&format!("{ENDED} does not answer")), "{refusal}");
+
+    // As one would that was started by hand, and so holds another pid file.
+    let node = api.nodes().await.unwrap().into_iter().find(|it| it.name.as_str() == ENDED);
+    let listener = TcpListener::bind(node.unwrap().address).await.unwrap();
+    let refusal = cluster.try_silt("rescue shop/main --accept-loss").await;
+    assert!(refusal.stderr.contains(&format!("{ENDED} does not answer")), "{refusal:?}");
+    drop(listener);
+    cluster.silt("rescue shop/main --accept-loss").await;
+    assert_eq!(notes(&cluster, "main").await, ["old"]);
+}
+
+/// Fails with `SILT_PLANTED_BUG=rescue-gives-up-a-stalled-server`.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rescue_does_not_give_up_a_former_member_that_stalls() {
+    let cluster = shop_with_former_member().await;
+    cluster.pause_node(SURVIVOR);
+    cluster.silt(&format!("node resume {SURVIVOR}")).await;
+    until_state_is(&cluster, SURVIVOR, NodeState::Down).await;
+    let refusal = cluster.try_silt("rescue shop/main --accept-loss").await;
+    cluster.resume_node(SURVIVOR);
+    until_state_is(&cluster, SURVIVOR, NodeState::Up).await;
+    if refusal.code == Some(0) {
+        assert_eq!(notes(&cluster, "main").await, ["old", "late"], "the last copy was given up");
+    }
+    assert!(refusal.stderr.contains(&format!("{SURVIVOR} does not answer")), "{refusal:?}");
+    cluster.silt("rescue shop/main --accept-loss").await;
+    assert_eq!(notes(&cluster, "main").await, ["old", "late"]);
+}
+
 /// Passes connections on to `address` until the task is ended. From then on they are refused.
 async fn relay(firewall: Ipv4Addr, address: SocketAddrV4) -> JoinSet<()> {
     let listener = TcpListener::bind((firewall, address.port())).await.unwrap();
@@ -248,7 +288,6 @@ async fn relay(firewall: Ipv4Addr, address: SocketAddrV4) -> JoinSet<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the last copy was given up")]
 async fn a_rescue_does_not_give_up_a_page_server_behind_a_firewall_that_rejects() {
     const HOLDER: &str = "pageserver-1";
     let cluster = shop().await;
