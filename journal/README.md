@@ -237,6 +237,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A source's code could change files' modes and write System V memory](bug-import-changed-modes-of-files.md)
 - [A source's prepared transaction hid a way to a superuser](bug-prepared-write-to-a-catalog.md)
 - [An import took files that its Postgres had not read](bug-import-took-what-postgres-ignores.md)
+- [An import dropped an index's stray segment, and refused one of an unfinished index](bug-import-misjudged-stray-segments.md)
+- [A hostile source can use up the importing machine](bug-import-has-no-resource-limits.md)
 - [A database that was reindexed concurrently was refused](bug-concurrent-reindex-was-refused.md)
 - [Sanitizing passed over sessions and new forks](bug-sanitizing-missed-sessions-and-forks.md)
 - [A sanitized tenant's past had its ways to a superuser](bug-sanitized-past.md)

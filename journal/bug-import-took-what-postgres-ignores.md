@@ -16,7 +16,7 @@ dropped, or shortened by a vacuum, and the first one after.
 **Tests.** `a_segment_that_postgres_does_not_read_is_refused`, `prepared_state_under_a_name_that_postgres_does_not_read_is_left_behind`,
 `a_relation_reaches_as_far_as_its_first_segment_that_is_not_full`, `a_stray_segment_without_rows_or_without_a_relation_is_left_behind`.
 
-**Cost.** A stray segment with rows must be removed by hand even if its first file is an orphan too, as a crash amid a removal might leave it.
+**Cost.** That rule [misjudged indexes and orphans](bug-import-misjudged-stray-segments.md), and was replaced.
 [Forged pages](bug-forged-sources-and-the-past.md) stay open.
 
 **Held** for a base backup of a table that grew past 1 GB meanwhile, and a crashed server with an orphan and with unlogged and temporary tables over 1 GB.

@@ -9,10 +9,12 @@ use std::os::unix::fs::PermissionsExt;
 
 use silt_base::{Context, Error, Result, planted};
 
+use super::contents::{Contents, path_of};
 use super::sanitizer::{self, REFUSE_INIT_FORKS, SuperuserAccess};
 use super::tree::Tree;
 use super::workshop::{RECOVERY_SIGNAL, ROLES, STANDBY_SIGNAL, TEMPLATE_DATABASE, Workshop};
 use super::{ADMIN_ROLE, APP_DATABASE, APP_ROLE, Sanitizer};
+use crate::RelationFile;
 use crate::directory::path::PREPARED;
 
 const ADOPT_CLUSTER: &str = include_str!("sql/adopt_cluster.sql");
@@ -43,7 +45,7 @@ pub struct Adopted {
     tables: u64,
 }
 
-/// Also returns each privilege or secret that was left behind.
+/// Also returns each privilege, secret or stray segment that was left behind.
 pub fn adopt(
     workshop: &Workshop,
     sanitizer: &mut Sanitizer,
@@ -70,8 +72,40 @@ pub fn adopt(
     }
     let heir = if first == ADMIN_ROLE { APP_ROLE } else { &first };
     removed.extend(sanitizer.sanitize(workshop, Some(heir))?);
+    let orphans = drop_orphaned_strays(workshop)?;
     drop_dead_secrets(workshop)?;
-    Ok((counted, removed.into_iter().map(|change| change.line).collect()))
+    Ok((counted, removed.into_iter().map(|change| change.line).chain(orphans).collect()))
+}
+
+/// A base backup can have a stray segment of a table that was dropped meanwhile, or of an index that
+/// was still being built. Returns a line for each.
+///
+/// The sanitizer has refused a prepared transaction that would bring such a relation to light.
+fn drop_orphaned_strays(workshop: &Workshop) -> Result<Vec<String>> {
+    let (data, mut lines) = (Tree::open(&workshop.data())?, Vec::new());
+    for stray in Contents::strays(&data).context("reading the copy")? {
+        if is_orphan(workshop, stray.relation)? {
+            let path = path_of(stray);
+            data.remove(&path)?;
+            lines.push(format!("{path}: a stray segment of no relation was left behind"));
+        }
+    }
+    Ok(lines)
+}
+
+/// Whether no relation of its database has a file of that number, in any tablespace.
+fn is_orphan(workshop: &Workshop, file: RelationFile) -> Result<bool> {
+    let (first, RelationFile { database, number, .. }) = (TEMPLATE_DATABASE.as_bytes(), file);
+    let named =
+        format!("SELECT datname FROM pg_database WHERE oid = '{database}' AND datconnlimit <> -2");
+    let name = match database {
+        0 => Some(first.to_vec()),
+        _ => workshop.rows(first, "", &named)?.pop(),
+    };
+    let Some(name) = name else { return Ok(true) };
+    let users =
+        format!("SELECT relname FROM pg_class WHERE pg_relation_filenode(oid) = '{number}'");
+    Ok(workshop.rows(&name, "", &users)?.is_empty())
 }
 
 /// A prepared transaction makes the sanitizer's `VACUUM FULL` keep the rows that held secrets, or

@@ -51,10 +51,31 @@ pub struct Contents<'a> {
     pub position: Lsn,
     /// By first key, ascending.
     pub sources: Vec<(Key, Values)>,
+    /// The segments that Postgres does not read, and that are not blank. No source has their pages.
+    strays: Vec<RelationPath>,
 }
 
 impl<'a> Contents<'a> {
+    /// Nothing has examined a stray segment, so it cannot be taken. Nor can it be left behind, since
+    /// it may be the rest of a table or an index.
     pub fn survey(tree: &'a Tree) -> Result<Self> {
+        let contents = Self::list(tree)?;
+        match contents.strays.first() {
+            None => Ok(contents),
+            Some(stray) => Err(Error::invalid(format_args!(
+                "{} follows a segment that is missing or not full: copy the source again, or \
+                 remove that file if its pages are not needed",
+                path_of(*stray)
+            ))),
+        }
+    }
+
+    /// The segments for which [`Contents::survey`] would refuse the directory.
+    pub fn strays(tree: &'a Tree) -> Result<Vec<RelationPath>> {
+        Ok(Self::list(tree)?.strays)
+    }
+
+    fn list(tree: &'a Tree) -> Result<Self> {
         let file = ControlFile::decode(&tree.read(path::CONTROL_FILE)?)?;
         if !file.is_shut_down {
             return Err(Error::invalid("Postgres has not shut it down cleanly"));
@@ -63,7 +84,7 @@ impl<'a> Contents<'a> {
         // one begins with a segment, safely after the checkpoint.
         let last_start = file.checkpoint.redo;
         let position = layout::round_up(last_start + LOG_PAGE_BYTES, SEGMENT_BYTES);
-        let mut contents = Self { tree, position, sources: Vec::new() };
+        let mut contents = Self { tree, position, sources: Vec::new(), strays: Vec::new() };
 
         let (mut counters, next_xid) = (file.checkpoint.counters, file.checkpoint.next_xid);
         counters.oldest_member = contents.oldest_member(&counters)?;
@@ -235,9 +256,8 @@ impl<'a> Contents<'a> {
         Ok(())
     }
 
-    /// Postgres reads no segment after one that is missing or not full. Nothing has examined its
-    /// pages, so they cannot be taken, and if they hold a relation's rows they cannot be left behind.
-    fn reachable(&self, mut files: Vec<RelationPath>) -> Result<Vec<RelationPath>> {
+    /// Postgres reads no segment after one that is missing or not full.
+    fn reachable(&mut self, mut files: Vec<RelationPath>) -> Result<Vec<RelationPath>> {
         let pages = |file| {
             let path = path_of(file);
             count_pages(&self.tree.file(&path)?, &path, FILE_BLOCKS)
@@ -254,33 +274,23 @@ impl<'a> Contents<'a> {
             };
             if is_reached {
                 reachable.push(file);
-            } else if self.holds_rows(file, pages(file)?)? {
-                return Err(Error::invalid(format_args!(
-                    "{} follows a segment that is missing or not full: copy the source again, or \
-                     remove that file if its pages are not needed",
-                    path_of(file)
-                )));
+            } else if !self.is_blank(file, pages(file)?)? {
+                self.strays.push(file);
             }
         }
         Ok(reachable)
     }
 
-    /// A base backup can have a segment of a table that was dropped meanwhile, or shortened by a vacuum.
-    fn holds_rows(&self, file: RelationPath, pages: u32) -> Result<bool> {
-        // The sanitizer has refused a relation that lacks this file.
-        let first = RelationPath { fork: Fork::Main, segment: 0, ..file };
-        if self.tree.file_if_present(&path_of(first))?.is_none() {
-            return Ok(false);
-        }
-        let (file, mut start) = (self.tree.file(&path_of(file))?, [0; HEADER_BYTES]);
-        for page in 0..u64::from(pages) {
-            file.read_exact_at(&mut start, page * PAGE_BYTES as u64)?;
-            // A page's items lie between these two.
-            if header::UPPER.read(&start)? != header::SPECIAL.read(&start)? {
-                return Ok(true);
+    /// A base backup can have a segment of a table that a vacuum has shortened meanwhile.
+    fn is_blank(&self, file: RelationPath, pages: u32) -> Result<bool> {
+        let (file, mut page) = (self.tree.file(&path_of(file))?, [0; PAGE_BYTES]);
+        for block in 0..u64::from(pages) {
+            file.read_exact_at(&mut page, block * PAGE_BYTES as u64)?;
+            if page != [0; PAGE_BYTES] && !is_empty_heap_page(&page)? {
+                return Ok(false);
             }
         }
-        Ok(false)
+        Ok(true)
     }
 
     /// Returns the length that the file gives its fork. Truncation leaves empty files behind.
@@ -306,7 +316,18 @@ impl<'a> Contents<'a> {
     }
 }
 
-fn path_of(file: RelationPath) -> String {
+/// As a vacuum leaves it: with no tuple, no special space, and no line pointer in use.
+///
+/// An index's page without items is not empty. GIN's posting trees, hash's bitmaps and BRIN's range
+/// map lie below `pd_upper`, and other pages link to a bucket that has no entry.
+fn is_empty_heap_page(page: &[u8]) -> Result<bool> {
+    let ends = [header::UPPER.read(page)?, header::SPECIAL.read(page)?];
+    let pointers = page.get(HEADER_BYTES..header::LOWER.read(page)?.into());
+    Ok(ends == [PAGE_BYTES as u16; 2]
+        && pointers.is_some_and(|pointers| pointers.iter().all(|byte| *byte == 0)))
+}
+
+pub fn path_of(file: RelationPath) -> String {
     format!("{}/{}", file.relation.directory().path(), file.name())
 }
 

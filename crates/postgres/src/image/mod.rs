@@ -39,7 +39,7 @@ pub const APP_DATABASE: &str = "app";
 pub struct ImportReport {
     /// The database for the tenant's URLs.
     pub database: String,
-    /// Each privilege or secret that was left behind.
+    /// Each privilege, secret or stray segment that was left behind.
     pub removed: Vec<String>,
 }
 

@@ -2,6 +2,7 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::os::unix::net::UnixListener;
 
+use rustix::process::{Pid, Signal, kill_process};
 use silt_base::planted;
 
 use super::*;
@@ -199,4 +200,29 @@ fn a_relation_reaches_as_far_as_its_first_segment_that_is_not_full() {
     fs::copy(cluster.data().join("global/1262"), cluster.data().join("base/1/77777.4")).unwrap();
     let refusal = Contents::survey(&tree).map(drop).unwrap_err().to_string();
     assert!(refusal.contains("77777.4 follows a segment"), "{refusal}");
+}
+
+/// Known issue: nothing bounds what a source's code takes. This one takes next to nothing, and shows
+/// what it would be allowed.
+#[test]
+#[should_panic(expected = "a source's code has all the importer's memory, disk and processes")]
+fn a_sources_code_gets_only_a_share_of_the_importing_machine() {
+    let cluster = new_cluster();
+    // Writing a row would fail if the shell had already exited.
+    let linger = "COPY (SELECT WHERE false) TO PROGRAM 'sleep 600 >/dev/null 2>&1 & echo $! >pid';";
+    cluster.execute("postgres", linger).unwrap();
+    let pid = fs::read_to_string(cluster.data().join("pid")).unwrap().trim().parse().unwrap();
+    let bounds = |process: &str| {
+        let read = |name| fs::read_to_string(format!("/proc/{process}/{name}")).unwrap();
+        let names = ["data size", "address space", "file size", "processes"];
+        let limits = read("limits");
+        let is_named = |line: &&str| names.iter().any(|it| line.starts_with(&format!("Max {it}")));
+        (Vec::from_iter(limits.lines().filter(is_named).map(str::to_owned)), read("cgroup"))
+    };
+    let (sources, importers) = (bounds(&format!("{pid}")), bounds("self"));
+    kill_process(Pid::from_raw(pid).unwrap(), Signal::KILL).unwrap();
+    assert_ne!(
+        sources, importers,
+        "a source's code has all the importer's memory, disk and processes"
+    );
 }

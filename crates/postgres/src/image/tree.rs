@@ -8,7 +8,9 @@ use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use rustix::fs::{AtFlags, CWD, Dir, Mode, OFlags, Uid, chownat, mkdirat, openat, renameat};
+use rustix::fs::{
+    AtFlags, CWD, Dir, Mode, OFlags, Uid, chownat, mkdirat, openat, renameat, unlinkat,
+};
 use rustix::io::Errno;
 use silt_base::{Context, Error, Result};
 
@@ -62,6 +64,13 @@ impl Tree {
     /// Renames within the top directory, where `to` may be an empty directory.
     pub fn rename(&self, from: &str, to: &str) -> Result<()> {
         renameat(&self.root, from, &self.root, to).map_err(std::io::Error::from).context(from)
+    }
+
+    /// Removes a file that is not in the top directory.
+    pub fn remove(&self, path: &str) -> Result<()> {
+        let (directory, name) = path.rsplit_once('/').expect("it is in a subdirectory");
+        let directory = self.walk(directory)?.ok_or_else(|| missing(path))?;
+        unlinkat(directory, name, AtFlags::empty()).map_err(std::io::Error::from).context(path)
     }
 
     /// Makes one in the top directory, for the tree's owner.

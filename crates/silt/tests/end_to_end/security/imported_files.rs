@@ -101,6 +101,79 @@ async fn a_stray_segment_without_rows_or_without_a_relation_is_left_behind() {
     assert_eq!(app.rows("TABLE t").await, ["2"]);
 }
 
+/// None of these pages has an item: they are a posting tree, buckets and a bitmap, and signatures.
+#[tokio::test]
+async fn a_stray_segment_of_an_index_is_refused_though_its_pages_have_no_items() {
+    let (cluster, (mut source, _)) = tokio::join!(Cluster::start(), stock());
+    let session = Session::connect(&url(&source, "postgres", "postgres")).await;
+    let script = "CREATE EXTENSION bloom; CREATE TABLE t AS SELECT generate_series(1, 100000) id;
+        CREATE INDEX gin ON t USING gin ((ARRAY[id * 0])); CREATE INDEX bloom ON t USING bloom (id);
+        CREATE INDEX hash ON t USING hash (id) WHERE id < 0";
+    session.execute(script).await;
+    let mut files = Vec::new();
+    for index in ["gin", "hash", "bloom"] {
+        files.push(session.value(&format!("SELECT pg_relation_filepath('{index}')")).await);
+    }
+    source.stop().unwrap();
+    for file in files {
+        let (first, stray) = (source.data().join(&file), source.data().join(format!("{file}.1")));
+        let pages = std::fs::read(&first).unwrap();
+        let (kept, rest) = pages.split_at(2 * 8192);
+        std::fs::write(&first, kept).unwrap();
+        std::fs::write(&stray, rest).unwrap();
+        let refusal = cluster.try_silt(&import(&source)).await.failure();
+        assert!(refusal.contains(&format!("{file}.1 follows a segment")), "{refusal}");
+        std::fs::write(first, pages).unwrap();
+        std::fs::remove_file(stray).unwrap();
+    }
+    cluster.silt(&import(&source)).await;
+}
+
+/// GIN, GiST and SP-GiST log a new index only once it is built. So a base backup can have a short
+/// first segment and a second one, which replay does not join. So can one of a database being copied.
+#[tokio::test]
+async fn a_stray_segment_of_a_relation_that_was_never_committed_is_named_and_left_behind() {
+    let (cluster, (mut source, _)) = tokio::join!(Cluster::start(), stock());
+    let session = Session::connect(&url(&source, "postgres", "postgres")).await;
+    session.execute("CREATE TABLE t AS SELECT generate_series(1, 1000) id").await;
+    let builder = Session::connect(&url(&source, "postgres", "postgres")).await;
+    builder.execute("BEGIN; CREATE INDEX building ON t USING gin ((ARRAY[id]))").await;
+    let index = builder.value("SELECT pg_relation_filepath('building')").await;
+    session.execute("CHECKPOINT").await;
+    source.crash();
+    let data = source.data();
+    std::fs::create_dir(data.join("base/77777")).unwrap();
+    let strays = [&format!("{index}.1"), "base/77777/1259.1", "global/77777.1"];
+    for path in ["base/77777/1259", "global/77777"].iter().chain(&strays) {
+        std::fs::copy(data.join(&index), data.join(path)).unwrap();
+    }
+    source.take_files().unwrap();
+    let outcome = cluster.try_silt(&import(&source)).await;
+    assert_eq!(outcome.code, Some(0), "{}", outcome.stderr);
+    for stray in strays {
+        assert!(
+            outcome.stderr.contains(&format!("{stray}: a stray segment")),
+            "{}",
+            outcome.stderr
+        );
+    }
+    assert_eq!(cluster.connect("shop/main").await.number("SELECT count(*) FROM t").await, 1000);
+}
+
+/// `pg_class` does not have the number of a mapped catalog's file, and nobody enters `template0`.
+#[tokio::test]
+async fn a_stray_segment_of_a_shared_catalog_or_in_a_closed_database_is_no_orphan() {
+    let (cluster, (mut source, _)) = tokio::join!(Cluster::start(), stock());
+    source.stop().unwrap();
+    for file in ["global/1262", "base/4/1255"] {
+        let stray = source.data().join(format!("{file}.1"));
+        std::fs::write(&stray, std::fs::read(source.data().join(file)).unwrap()).unwrap();
+        let refusal = cluster.try_silt(&import(&source)).await.failure();
+        assert!(refusal.contains(&format!("{file}.1 follows a segment")), "{refusal}");
+        std::fs::remove_file(stray).unwrap();
+    }
+}
+
 #[tokio::test]
 async fn prepared_state_under_a_name_that_postgres_does_not_read_is_left_behind() {
     let (cluster, (mut source, _)) = tokio::join!(Cluster::start(), stock());
