@@ -112,6 +112,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A resumed acceptor did not ask those who knew better](bug-resumed-asked-no-witness.md)
 - [New records hid a restore from the witnesses](bug-new-records-hide-a-restore.md)
 - [A witness that answered late was outrun](bug-late-witness-is-outrun.md) (in part open)
+- [The marks of a former disk left no room for those of the new one](bug-former-disk-crowds-out-marks.md)
 - [A frozen container, or a new time namespace, passed for a resumed machine](bug-frozen-passes-for-resumed.md)
 - [An acceptor whose replies are steadily slow passes for resumed](bug-slow-replies-pass-for-resumed.md) (open)
 - [A large `FILE_COPY` left a branch that never started again](bug-file-copy-never-ingested.md)

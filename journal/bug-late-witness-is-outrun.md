@@ -43,6 +43,9 @@ Up to 4 MiB of memory, and 16 more marks for each peer. Each jump with the date 
 
 **Held.** A cluster was upgraded from the release before, and took 45 faults of acceptors under load: kills of one or all, pauses of 1 s and 6 s, and ten starts with
 the date ten minutes behind. No disk was given up, and none of 78,938 commits was missing. No real machine was restored.
+Three more clusters, one of them upgraded, took 71 faults: long stops of two or all, also during a start and with the controller dead or stopped; dates two days
+ahead; runs of starts with the date behind; full and hung disks; and power cuts of two at once. No disk was given up, and none of 225,623 commits was missing.
+Reading found that [a former disk could crowd out the new one's marks](bug-former-disk-crowds-out-marks.md).
 
 **Left.** These only make the loss rarer. A witness that answers late exposes the disk late, and does not undo an election in which it has counted:
 the witness is away, and the disk [must count meanwhile](bug-resumed-with-its-memory.md). And a disk that has made as many records as it lost is still missed:
@@ -52,5 +55,7 @@ the witness is away, and the disk [must count meanwhile](bug-resumed-with-its-me
 - by a peer whose mark was replaced without a pause, or which has had 16 more pauses or a restart since it was replaced;
 - by the catalog, which keeps no draws, if the first report already reaches its mark.
 
-**Not tried.** Storing the draws, in the journal or the catalog. That would narrow the second and the last of these. It changes stored formats, and
-would close neither: a bounded disk must forget some time, and the catalog hears of a lost commit only after it was acknowledged.
+**Not tried.** Each of these four can be narrowed further: by a longer draw, by storing the draws in the journal, by storing more marks at peers, and by
+giving the catalog the draws. Stored draws should make the expected-to-fail test pass, so **that case has a fix left to try**. It was left because it changes
+stored formats, and a draw that a crash leaves wrong would give up a sound disk. None of the four ends the loss, which needs only that
+[no witness answers in time](bug-resumed-with-its-memory.md#what-is-left-to-try).

@@ -66,8 +66,18 @@ The kernel's other counters are in the snapshot too. They stand still on a machi
 More witnesses, or asking them more often, can make the second history rarer, but none is in touch during it. To wait for one before a
 commit is acknowledged is to need three of three. A node that knew A's uptime before could tell the second row apart, but it may be
 out of reach too, and a running compute must go on with A and C alone. So what is left is to refuse the first history, which was the attempt above.
-No other fix is left to try. Better [witnesses](bug-late-witness-is-outrun.md) can only make the loss rarer.
 
 Only the hypervisor knows more, and nothing is left where the
 acceptor can read `/dev/vmclock0`. The kernel's log comes a moment after the restore, and a process that starts much later may find it overwritten.
 `a_machine_that_goes_back_and_leaves_no_trace_in_its_clock_loses_no_commit` shows the last row, and is expected to fail.
+
+## What is left to try
+
+**No fix is left that ends this loss and keeps the other promises.** That rests on the two histories above, which are an argument and not a test. The rest is a trade or a narrowing:
+
+| Change | Tried | What it would do |
+|---|---|---|
+| Suspect every start and long stop | Yes, and not kept | Closes two of the six rows. Beside a dead acceptor, a pause or restart stops the branch until an operator vouches |
+| Acknowledge a commit only once the third acceptor or the catalog has heard of it, and ask before every election | No | Should end the loss, but commits stop while one acceptor and the catalog are away |
+| Refuse to run where the hypervisor does not report restores | No | Avoids the loss by refusing every virtual machine without a readable `/dev/vmclock0` |
+| [Better witnesses](bug-late-witness-is-outrun.md), such as stored draws | In part | Makes the loss rarer. There is work left here, and none of it helps while every witness is away |

@@ -11,8 +11,10 @@ use super::identity::is_same_stretch;
 
 /// Peers are never forgotten, so the list needs a limit.
 const PEERS_MAX: usize = 4096;
-/// A mark is dropped once this many later stretches of its node have been shown.
+/// A mark is dropped once this many later stretches of its disk have been shown.
 const STRETCHES_MAX: usize = 16;
+/// Room for two disks of a node, since the sequence of a former one may be far ahead of the date.
+const MARKS_MAX: usize = 2 * STRETCHES_MAX;
 /// So a mark before a pause is kept for at least four seconds, in which its owner asks eight times.
 const PAUSE_MIN: Duration = Duration::from_millis(250);
 const PAUSES_MAX: usize = 16;
@@ -21,7 +23,7 @@ const PAUSES_MAX: usize = 16;
 /// that has gone back jumps over what it lost, and a client may show its new marks before it asks.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Witnessed {
-    /// Sequences follow the clock, so they order incarnations too.
+    /// The highest, which may be of a former incarnation.
     latest: BTreeMap<NodeName, Mark>,
     /// In rising order, and below `latest`. The index stores them where earlier releases do not look.
     #[serde(skip)]
@@ -49,7 +51,14 @@ impl Witnessed {
         }
         let mut marks = Vec::from_iter(self.of(node).filter(|it| !is_alike(it)).chain([mark]));
         marks.sort_by_key(|it| it.sequence);
-        marks.drain(..marks.len().saturating_sub(STRETCHES_MAX));
+        let is_of_the_disk =
+            |it: &Mark| it.member == mark.member || planted::is_on("former-disk-crowds-out-marks");
+        let is_disk_over = marks.iter().filter(|it| is_of_the_disk(it)).count() > STRETCHES_MAX;
+        if is_disk_over || marks.len() > MARKS_MAX {
+            // The lowest of this disk if it has too many, and otherwise the lowest of the others.
+            let lowest = marks.iter().position(|it| is_of_the_disk(it) == is_disk_over);
+            marks.remove(lowest.expect("one disk cannot fill the list"));
+        }
         let is_kept = marks.contains(&mark);
         self.latest.extend(marks.pop().map(|latest| (node, latest)));
         self.earlier.insert(node, marks);
@@ -109,6 +118,21 @@ mod tests {
             shown.iter().for_each(|&mark| _ = witnessed.note(mark));
             assert!(witnessed.of(member.node).eq((4..20).map(|stretch| mark(stretch, 2))));
             assert!(!shown.iter().any(|&mark| witnessed.note(mark)));
+        }
+    }
+
+    /// Fails with `SILT_PLANTED_BUG=former-disk-crowds-out-marks`.
+    #[test]
+    fn former_disks_with_higher_sequences_leave_room_for_the_present_one() {
+        let node = "a".parse().unwrap();
+        let mut witnessed = Witnessed::default();
+        for disk in [3_u64, 4, 2, 1] {
+            let member = Member { node, incarnation: Incarnation(disk.into()) };
+            let first = disk << 40;
+            let mark = |stretch: u64| Mark { member, sequence: first + (stretch << 32), proof: 0 };
+            (0..20).for_each(|stretch| _ = witnessed.note(mark(stretch)));
+            assert!(witnessed.of(node).filter(|it| it.member == member).eq((4..20).map(mark)));
+            assert!(witnessed.of(node).count() <= MARKS_MAX);
         }
     }
 }
