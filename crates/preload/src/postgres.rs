@@ -49,8 +49,8 @@ pub fn holds_off_interrupts() -> bool {
 /// Postgres would do so as the transaction aborts. But it remembers only its latest buffer, and
 /// `CREATE DATABASE` reads others before then. The first would stay busy until the compute stops.
 pub fn give_up_buffer() {
-    // SAFETY: this is its type in `bufmgr.h`. Postgres raises an error for any call that fails amid
-    // a buffer's I/O, and so does not touch that buffer again.
+    // SAFETY: this is its type in `bufmgr.h`. Amid a buffer's I/O, Postgres raises an error for a
+    // call that is cancelled, or finds no storage or no room, and so does not finish that I/O.
     unsafe { function::<extern "C" fn()>(c"AbortBufferIO") }.inspect(|abort| abort());
 }
 

@@ -81,7 +81,7 @@ impl<T> Failure for *mut T {
 fn to_c<T: Failure>(outcome: Result<T>) -> T {
     outcome.unwrap_or_else(|error| {
         // The call's body has returned, and with it all that held a lock or memory.
-        if error == Errno::CANCELED || error == Errno::IO {
+        if [Errno::CANCELED, Errno::IO, Errno::NOSPC].contains(&error) {
             crate::postgres::give_up_buffer();
         }
         if error == Errno::CANCELED {

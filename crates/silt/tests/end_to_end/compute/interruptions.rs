@@ -6,7 +6,7 @@ use futures::StreamExt;
 use silt_testkit::{Cluster, PATIENCE, Session, Signal, send_signal, until};
 use tokio::time::timeout;
 
-use super::{STATE, status_field};
+use super::{STATE, compute_of, family, status_field};
 
 const PAGE_SERVERS: [&str; 2] = ["pageserver-1", "pageserver-2"];
 const SCAN: &str = "select count(*) from cold";
@@ -169,6 +169,61 @@ async fn a_cancelled_copy_of_a_database_leaves_no_page_of_it_unreadable() {
     });
     copied.unwrap_err();
     timeout(PATIENCE, copier.execute(COPY)).await.expect("a page is being read for ever");
+}
+
+/// The process of a session of `shop/main`, by its id outside the sandbox.
+async fn backend_of(cluster: &Cluster, session: &Session) -> u32 {
+    let inner = format!("\t{}", session.number("select pg_backend_pid()").await);
+    let postmaster = compute_of(cluster, "main").await.unwrap().pid.cast_signed();
+    let backend = family(postmaster).into_iter().find(|pid| {
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+        status.lines().any(|line| line.starts_with("NSpid:") && line.ends_with(&inner))
+    });
+    backend.unwrap().cast_unsigned()
+}
+
+/// The copy fails to write another table's dirty buffer, and then needs one for `pg_tablespace`.
+#[tokio::test]
+async fn a_copy_of_a_database_that_finds_the_scratch_full_leaves_no_page_unwritable() {
+    const CHECKPOINT: &str = "create database other strategy file_copy";
+    // Unlike a sequential scan, this takes all the buffers.
+    const FILL: &str = "set enable_seqscan = off; delete from wide where ctid > '(0,0)'";
+    let builder = Cluster::builder().setting("SILT_SHARED_BUFFERS", "2MiB");
+    let builder = builder.setting("SILT_SCRATCH_LIMIT", "16MiB");
+    let builder = builder.setting("SILT_SCRATCH_TARGET", "1MiB").setting("SILT_READ_TIMEOUT", "5s");
+    let cluster = builder.setting("SILT_POSTGRES_SETTINGS", "autovacuum=off;jit=off").start().await;
+    let table = "create table wide with (fillfactor = 10) \
+        as select repeat('x', 500) from generate_series(1, 4000)";
+    cluster.create_tenant("shop").await.execute(table).await;
+    cluster.silt("compute stop shop/main").await;
+    let (copier, filler) = (cluster.connect("shop/main").await, cluster.connect("shop/main").await);
+    // Only page servers have the template once it is evicted, but the page cache has `wide`.
+    filler.execute("create database source").await;
+    filler.execute("create table churn as select generate_series(1, 600000)").await;
+    filler.execute(&format!("select count(*) from wide; {FILL} and ctid < '(0,1)'")).await;
+    copier.execute(CHECKPOINT).await;
+    copier.execute("drop database other").await;
+    let backend = backend_of(&cluster, &copier).await;
+    filler.execute(READING).await;
+
+    PAGE_SERVERS.into_iter().for_each(|node| cluster.pause_node(node));
+    let (copied, ()) =
+        tokio::join!(copier.try_rows("create database copy template source"), async {
+            until("the read waits", async || filler.number(READING).await > 0).await;
+            // It is held in that wait, and gets its page only once the scratch is full.
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            send_signal(backend, Signal::STOP);
+            PAGE_SERVERS.into_iter().for_each(|node| cluster.resume_node(node));
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            PAGE_SERVERS.into_iter().for_each(|node| cluster.pause_node(node));
+            let filled = filler.try_rows(FILL).await;
+            send_signal(backend, Signal::CONT);
+            filled.unwrap_err();
+        });
+    PAGE_SERVERS.into_iter().for_each(|node| cluster.resume_node(node));
+    copied.unwrap_err();
+    timeout(PATIENCE, copier.execute(CHECKPOINT)).await.expect("a page is being written for ever");
+    assert_eq!(filler.number("select count(*) from wide").await, 4000);
 }
 
 /// The id of a transaction that has dropped `cold`, and a session in which `commit` ends it. Its
