@@ -146,8 +146,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A node that kept restarting was never down](bug-restarting-node-was-never-down.md)
 - [A failed export could delete another's files](bug-export-emptied-anothers-directory.md)
 - [Empty mount points stayed accepted after a hasty rescue](bug-stand-in-stays-accepted.md)
-- [A timeline that only an old catalog remembered stopped all new forks](bug-forgotten-branch-stops-forks.md) (open for branches of earlier releases)
 - [The check of the promises could blame Silt for damage that stock Postgres reports](bug-check-could-meet-a-pruned-chunk.md)
+- [A timeline that only an old catalog remembered stopped all new forks](bug-forgotten-branch-stops-forks.md) (open if the backup can reach it)
 - [A deposed writer was confirmed beside an old disk](bug-old-disk-confirms-a-deposed-writer.md)
 - [Two blank old disks made a head miss every commit](bug-blank-old-disks-shorten-a-head.md)
 - [An old disk and a laggard passed for a deletion](bug-old-disk-passes-for-a-deletion.md)

@@ -1,6 +1,6 @@
 # A timeline that only an old catalog remembered stopped all new forks
 
-**Open** for a timeline that an earlier release first wrote, or that a rescue made for a tail.
+**Open** if the timeline has a name or a pin in the backup.
 
 **Seen** by the promise check. A fork was reclaimed after a backup of the catalog, then all three acceptors' disks were replaced, and then
 the backup was accepted. No new fork of any tenant got a first writer: "are on new disks". Branches that had been written worked.
@@ -19,18 +19,14 @@ still counts in `timelines_on_other_disks`. A hundred of them on one node still 
 **Held**, by a second reading: an undelete (its pin is put with the end, and a purge conflicts with it), a fork, reader or export in flight (each conflicts with the end of
 the timeline or the descendant that it goes through), and the two reads (an end is final, and pins are read after it).
 
-**Then.** A branch that was deleted only after the backup has a name there, and its tombstones went with the disks. But a reclaim deletes its
-`first-members/` object, which is put before any writer starts. Earlier releases did not all put one, so the row now says whether it is due. If it is
-due and missing, and the timeline has no other object, then it was reclaimed or never written. The search for its WAL then drops its seats on disks that were
-replaced, and nothing else: that branch alone stays unavailable, and is seated again if it is found. A timeline in doubt gets no such object any more,
-or a start that the backup had recorded could put it back.
-Tests: `a_branch_that_only_an_old_catalog_remembers_keeps_no_fork_from_starting`,
-`a_doubted_timeline_awaits_its_disks_unless_object_storage_shows_that_it_has_no_wal`,
-`an_old_catalog_starts_no_fork_on_stand_ins_while_a_live_branch_awaits_its_volumes`.
-It costs a byte at the end of a timeline's row, and a GET and a listing for each failed search that meets a replaced disk.
+**Tried, and undone.** A row said whether its `first-members/` object was due. If that was missing, and the timeline had no other object, the search for its
+WAL dropped its seats on replaced disks. That cured the case above. But it shows only that the timeline is gone, not that the present disks are real. If every written
+timeline in the backup had been purged, no seat was left: stand-ins took a first commit, which went with them when the volumes came back. Without the change that start is refused:
+`an_old_catalog_takes_no_commit_on_stand_ins_though_all_that_it_placed_is_reclaimed`. To drop a seat only once other WAL has been found on the node's present disk
+might be safe; that was not built. A catalog that never had a seat on the earlier disks lacks this guard anyway, and has only [the check of mount points](bug-stand-ins-in-turn.md).
 
-**Left.** Without that mark in its row, a purged timeline looks like one whose commits are on volumes that are not mounted yet. Two ways were weighed and not built.
-A lasting record of each reclaim would leave an object for every fork that ever was, though a purge must leave none. To ignore every timeline in doubt would let
-[stand-ins take first writes](bug-first-write-on-stand-ins.md) whenever an old catalog is accepted.
-`a_reclaimed_timeline_that_an_earlier_release_first_wrote_keeps_no_fork_from_starting` is expected to fail, and
+**Left.** A branch that was deleted only after the backup looks like one whose commits are on volumes that are not mounted yet. Its tombstones
+went with the disks. A reclaim deletes `first-members/`, but earlier releases never put that, so its absence alone proves nothing. A lasting record of each
+reclaim in object storage could tell the two apart; that was not tried.
+`a_branch_that_only_an_old_catalog_remembers_keeps_no_fork_from_starting` is expected to fail, and
 `forks_start_once_a_branch_that_only_an_old_catalog_remembers_is_rescued` tests the way out.

@@ -7,7 +7,5 @@ tenant is purged, or for good if that has happened, unless a page server reports
 [whose objects must be kept](bug-forgotten-fork-was-swept.md). To tell them apart takes a record of every purged timeline for as long as a put
 can be under way. That has no bound, and the record is no smaller than this object. Nor can the controller that puts it look for the row afterwards and take it back:
 a late put is one that it has given up on, or did not outlive.
-Such a record was weighed again for [a branch that only an old catalog remembers](bug-forgotten-branch-stops-forks.md), and not built: it would leave an object
-after every purge, to remove one after a few.
 
 **Test.** `first_members_that_are_put_after_a_reclaim_are_deleted`, expected to fail.

@@ -50,10 +50,6 @@ impl WalSearch {
         if !is_first && has_commits.await || planted::is_on("unannounced-first-writer") {
             return Ok(());
         }
-        // A lost catalog may have reclaimed it, and only the lack of this object shows that.
-        if timeline.doubt.is_some() && !planted::is_on("doubted-timeline-is-announced") {
-            return timeline.check_undoubted();
-        }
         let path = first_members_path(timeline.tenant.id, timeline.id);
         let (created, confirmed) =
             tokio::join!(self.create(&path, members), self.witness.confirm());
@@ -169,40 +165,10 @@ impl WalSearch {
             }
             Finding::Unheard => return self.store(row, None, None).await,
         };
-        self.unseat_if_empty(row, &census).await?;
         Err(Error::unavailable(format_args!(
             "the WAL of timeline {timeline} is not found: {obstacle}; start every acceptor on its \
              disk, or see `silt rescue`"
         )))
-    }
-
-    /// Drops a doubted timeline's seats on disks that have been replaced, if it was never written or
-    /// the lost catalog has reclaimed it. They would keep the present disks doubtful for good.
-    ///
-    /// The row stays as it is, and [`Self::settle`] seats it again if it is ever found.
-    pub async fn unseat_if_empty(&self, before: &Timeline, census: &Census) -> Result<()> {
-        let seats =
-            &Vec::from_iter(before.seats().filter(|it| census.displaced.contains(&it.member)));
-        if seats.is_empty()
-            || !before.announces_writer
-            || self.first_members(before.reference()).await?.is_some()
-            || self.has_objects(before).await?
-            || planted::is_on("reclaimed-timelines-await-disks")
-        {
-            return Ok(());
-        }
-        let unseat = self.rows.transact(|transaction| async move {
-            let Some(row) = transaction.get(&before.key()).await? else { return Ok(()) };
-            if (&row.membership, row.doubt) == (&before.membership, before.doubt) {
-                for seat in seats {
-                    if transaction.get(&seat.key()).await?.is_some() {
-                        transaction.delete(seat.key());
-                    }
-                }
-            }
-            Ok(())
-        });
-        unseat.await
     }
 
     /// Asks the members, and every acceptor's present disk.
@@ -220,13 +186,10 @@ impl WalSearch {
         if uploads.is_some_and(|it| it.shards.iter().any(|lsn| *lsn > timeline.start)) {
             return Ok(true);
         }
-        Ok(self.has_objects(timeline).await? && !planted::is_on("uploads-are-not-sought"))
-    }
-
-    async fn has_objects(&self, timeline: &Timeline) -> Result<bool> {
         let mut objects =
             self.objects.list(Some(&timeline_prefix(timeline.tenant.id, timeline.id)));
-        Ok(promptly(objects.try_next()).await?.is_some())
+        Ok(promptly(objects.try_next()).await?.is_some()
+            && !planted::is_on("uploads-are-not-sought"))
     }
 
     pub async fn first_members(&self, timeline: TimelineRef) -> Result<Option<Membership>> {

@@ -51,10 +51,6 @@ pub struct Timeline {
     /// ancestor, and is never beyond the head. `None` if that is known of no state.
     #[serde(deserialize_with = "silt_base::appended_field")]
     pub sanitized_from: Option<Lsn>,
-    /// Invariant, if set: its first members are in object storage from before its first WAL until it
-    /// is reclaimed. Not set by earlier releases, nor for the fork that a rescue writes a tail to.
-    #[serde(deserialize_with = "silt_base::appended_field")]
-    pub announces_writer: bool,
 }
 
 impl Timeline {
@@ -72,7 +68,6 @@ impl Timeline {
             created_at: Some(Timestamp::now()).filter(|_| !planted::is_on("rows-of-0.1")),
             doubt: None,
             sanitized_from: Some(Lsn::ZERO).filter(|_| !planted::is_on("rows-of-0.1")),
-            announces_writer: false,
         }
     }
 

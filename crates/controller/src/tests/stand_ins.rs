@@ -3,8 +3,6 @@
 use silt_api::NodeState;
 use silt_base::{Membership, MountedPath, Term};
 use silt_consensus::reconfiguration::Step;
-use silt_log_client::Census;
-use silt_objects::first_members_path;
 use silt_testkit::eventually;
 
 use super::*;
@@ -93,59 +91,6 @@ async fn a_timeline_that_nobody_can_reach_keeps_no_other_from_moving() {
     rows.write(|transaction| transaction.delete(pin.key())).await.unwrap();
     let Some((Step::Begin(joint), ..)) = step().await.unwrap() else { panic!("no move begins") };
     assert_eq!(joint.successors.unwrap(), [a, b, c]);
-}
-
-/// Chooses a fork's first acceptors, after the search for a timeline whose disks have all been
-/// replaced. Its row is from an old catalog, and object storage has only what is `left` of it.
-async fn place_beside_a_doubted_timeline(
-    announces_writer: bool,
-    left: fn(&Timeline) -> Option<object_store::path::Path>,
-) -> silt_base::Result<Vec<Member>> {
-    let objects: Objects = Arc::new(InMemory::new());
-    let fixture = Fixture::with_objects(objects.clone()).await;
-    let Controller { rows, nodes, healer, history, .. } = &fixture.controller;
-    let earlier = ["a", "b", "c"].map(|node| disk(node, 1));
-    let row = rows.get(&Timeline::at(seat(&fixture, earlier).await)).await.unwrap().unwrap();
-    let row = Timeline { announces_writer, ..row };
-    history.search.announce_writer(&row, true).await.unwrap();
-    let (first_members, left) = (first_members_path(row.tenant.id, row.id), left(&row));
-    if let Some(path) = &left {
-        objects.copy(&first_members, path).await.unwrap();
-    }
-    if left.as_ref() != Some(&first_members) {
-        objects.delete(&first_members).await.unwrap();
-    }
-    let row = Timeline { doubt: Some(Generation(0)), ..row };
-    fixture.put(&row).await;
-    ["a", "b", "c"].into_iter().for_each(|node| serve(&fixture, disk(node, 2)));
-
-    // As when a client joins a start that the old catalog had recorded.
-    history.search.announce_writer(&row, true).await.ok();
-    let census = Census { displaced: earlier.into(), ..Census::default() };
-    history.search.unseat_if_empty(&row, &census).await.unwrap();
-    healer.memberships.check_disks().await.unwrap();
-    placement::members(&nodes.roster())
-}
-
-/// Fails with `SILT_PLANTED_BUG=reclaimed-timelines-await-disks`, and with `doubted-timeline-is-announced`.
-#[tokio::test]
-async fn a_doubted_timeline_awaits_its_disks_unless_object_storage_shows_that_it_has_no_wal() {
-    let first_members = |row: &Timeline| Some(first_members_path(row.tenant.id, row.id));
-    let layer = |row: &Timeline| Some(timeline_prefix(row.tenant.id, row.id).join("layer"));
-    for placed in [
-        place_beside_a_doubted_timeline(true, first_members).await,
-        place_beside_a_doubted_timeline(true, layer).await,
-    ] {
-        assert!(placed.unwrap_err().to_string().contains("are on new disks"));
-    }
-    place_beside_a_doubted_timeline(true, |_| None).await.unwrap();
-}
-
-/// An open bug: see the README's known issues. It looks the same if its commits are on unmounted volumes.
-#[tokio::test]
-#[should_panic(expected = "are on new disks")]
-async fn a_reclaimed_timeline_that_an_earlier_release_first_wrote_keeps_no_fork_from_starting() {
-    place_beside_a_doubted_timeline(false, |_| None).await.unwrap();
 }
 
 /// Fails with `SILT_PLANTED_BUG=missing-volume-is-a-new-disk`.

@@ -336,7 +336,6 @@ impl Waker {
             let members = placement::members(&roster)?;
             members.iter().for_each(|member| roster.count_placed(member.node));
             let first = Membership { generation: Generation(1), members, successors: None };
-            timeline.announces_writer = true;
             set_membership(transaction, &mut timeline, first);
         }
         transaction.put(&compute);
