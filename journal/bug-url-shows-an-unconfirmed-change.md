@@ -15,10 +15,19 @@ a new password, and that of each position of a new timeline, comes only from the
 
 **Cost.** Each of these reads waits for the catalog once more, and for a raise if it meets a fresh change. While object storage takes no puts, they fail
 for such a branch, so the URL after a rotation takes `--unconfirmed`. Other reads of a row ask for two keys, side by side.
+A fork's past from before it was forked waits for its parent's changes too.
+
+**A regression, mended.** A time on a timeline of 0.1 is checked against all of the tenant's branches, so any fork or expiry took such URLs away during
+an outage. That scan no longer counts as shown: `a_time_on_a_timeline_of_the_first_release_waits_for_no_change_to_another_branch`.
 
 **Open.** A refusal still shows an unconfirmed revocation, rotation or deletion: `a_copy_that_lacks_a_revocation_which_a_refusal_has_shown_is_refused`.
 While object storage does not change, the catalogs from before and after both pass for current. So either the old secret keeps working through the
 outage, which is worse for one that has leaked, or its holder sees it stop. To refuse a token as `unavailable` would only rename that, and have clients
 retry with it; a gateway cannot even tell an old password from a wrong one. Neither was built.
 
-Sizes, and actions such as a stop or an upload, also still succeed on an unconfirmed branch. An operator needs them to make room in a full store.
+This does not show that no fix is possible, only that none is while puts to object storage are the only evidence. A full store still takes deletions, so
+deleting an object that was put ahead could mark a raise. In any outage of the store, a majority of acceptors could keep the edition. Both change what a
+controller checks at its start, and a revocation would still have to take effect when that evidence cannot be left. Neither was tried.
+
+Sizes, and actions such as a stop or an upload, also still succeed on an unconfirmed branch. An operator needs them to make room in a full store,
+so making them wait was not tried: `a_copy_that_lacks_a_fork_which_a_stop_has_shown_is_refused`.

@@ -161,6 +161,24 @@ async fn a_copy_that_lacks_a_revocation_which_a_refusal_has_shown_is_refused() {
     }
 }
 
+/// A known issue: actions and sizes go by what is in effect, since they must work on a full store.
+#[tokio::test]
+#[should_panic(expected = "the old copy passes for current")]
+async fn a_copy_that_lacks_a_fork_which_a_stop_has_shown_is_refused() {
+    let store = Arc::new(FaultyStore::default());
+    let fixture = Fixture::with_objects(store.clone()).await;
+    let api = serve(&fixture).await.retrying_for(Duration::ZERO);
+    let backup = fixture.back_up().await;
+    store.is_full.store(true, Ordering::SeqCst);
+    let stop = async || kind(api.stop_compute("shop", "new", Default::default()).await);
+    assert_eq!(stop().await, Some(ErrorKind::NotFound));
+    api.create_branch("shop", &CreateBranch::fork("new", "main")).await.unwrap_err();
+    if stop().await.is_none() {
+        store.is_full.store(false, Ordering::SeqCst);
+        assert_refused(&fixture, &backup).await;
+    }
+}
+
 #[tokio::test]
 async fn only_reads_that_meet_an_unconfirmed_change_fail_and_none_that_asks_for_it() {
     let store = Arc::new(FaultyStore::default());

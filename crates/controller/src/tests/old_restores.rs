@@ -8,7 +8,7 @@ use silt_base::ErrorKind::NotKept;
 use super::fixture::{Fixture, START, kind};
 use crate::branches::BranchPath;
 use crate::history::Point;
-use crate::rows::{Branch, RequestId, Timeline};
+use crate::rows::{Branch, Read, RequestId, Timeline};
 
 #[tokio::test]
 async fn a_time_that_a_reset_by_the_first_release_dropped_is_refused() {
@@ -29,4 +29,21 @@ async fn a_time_that_a_reset_by_the_first_release_dropped_is_refused() {
         let checked = controller.history.check_old_restores(&work, &timeline, ago(minutes), &found);
         assert_eq!(kind(checked.await), expected);
     }
+}
+
+/// Fails with `SILT_PLANTED_BUG=old-times-wait-for-other-branches`.
+#[tokio::test]
+async fn a_time_on_a_timeline_of_the_first_release_waits_for_no_change_to_another_branch() {
+    let Fixture { controller, tenant, main, .. } = &Fixture::new().await;
+    let path = BranchPath { tenant, name: FIRST_BRANCH };
+    let branch = controller.branches.get(path).await.unwrap();
+    let unconfirmed = CreateBranch::fork("other", FIRST_BRANCH);
+    controller.branches.create(tenant, &unconfirmed, RequestId::new(2)).await.unwrap();
+
+    let timeline = Timeline { created_at: None, ..main.clone() };
+    let found = Point { timeline: main.clone(), position: START, author: silt_base::Term(0) };
+    let check = controller.history.check_old_restores(&branch, &timeline, Timestamp::now(), &found);
+    let (checked, reads) = Read::all_of(check).await;
+    checked.unwrap();
+    assert!(!controller.rows.has_unconfirmed(&reads, false).await.unwrap());
 }
