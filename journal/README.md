@@ -331,7 +331,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [The check of the promises said "all kept" while Postgres was crashing](bug-check-overlooked-crashes.md)
 - [The check of the promises steered round known bugs](bug-check-steered-round-bugs.md)
 - [The check's final examination nearly ran out of time](bug-examination-near-its-limit.md)
-- [The check of the promises demanded a time that had to be refused](bug-check-demanded-an-ambiguous-time.md)
+- [The check of the promises found no time answered, and is left as it was](bug-check-demanded-an-ambiguous-time.md)
 - [The fuzzer took two internal errors for agreement](bug-fuzzer-agreed-on-failures.md)
 - [The fuzzer blamed Silt for a page that exiting sessions wrote](bug-fuzzer-read-sizes-before-exits.md)
 - [The fuzzer stopped at an internal error of Postgres's own](bug-fuzzer-met-an-internal-error-of-postgres.md)

@@ -12,3 +12,5 @@ Every append and heartbeat tells the saved position too. The same case now stops
 
 **Cost.** Such an acceptor learns the saved position with its next append or heartbeat. If the writer stops first, it is left
 as one that was not connected.
+
+**Held** on review, by reading. Any later reply frees the count, and so does a lost connection. Heartbeats resume with the replies, and carry what a dropped announcement would have.

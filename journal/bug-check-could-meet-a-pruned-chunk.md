@@ -13,3 +13,8 @@ The checker is unchanged, and XX001 still needs a fault that explains it. Excusi
 **Test.** By hand only: with that snapshot, the same three cases passed on stock Postgres.
 
 **Cost.** One more connection. That rewrite waits for statements that had begun before it, and still runs beside later ones.
+
+**Held** on review. Stock Postgres was also found to report such damage for [seed 905](../docs/promises.md), so the check was wrong; the three cases were not repeated.
+No limit or verdict changed, and `vacuum full cells` still runs while the horizon moves. The second connection and the wait fall within the attempt's 15 s, and
+a timeout there breaks no promise. On stock Postgres the wait sees another role's older snapshot, and ends with it. Seed 1 kept all at load averages of 200 to 360.
+How often that rewrite succeeds was not measured, before or after.

@@ -106,7 +106,6 @@ async fn local(
     let recorder = Recorder::create(&run.record.join(FAULTS_FILE))?;
     let rage_and_examine = async {
         let raged = nemesis::rage(&cluster, faults, run.seed, run.length, &recorder).await;
-        workload.outlast_wrong_clocks(nemesis::SKEW_MAX).await;
         workload.finish().await;
         raged?;
         for &disaster in disasters {

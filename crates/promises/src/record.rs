@@ -162,8 +162,6 @@ pub enum Operation {
     Stay {
         problem: Option<String>,
     },
-    /// The faults have ended, and the load goes on only because every time was refused so far.
-    Overtime,
     /// Something that has to work once the faults have ended.
     Recovery {
         doing: String,

@@ -26,24 +26,16 @@ const NEEDED: [&str; 14] = [
     "calls of the log",
 ];
 
-pub fn judge(events: &[Event], faults: &[Fault], verdict: &mut Verdict) {
+pub fn judge(events: &[Event], verdict: &mut Verdict) {
     let is_examined = |event: &&Event| matches!(event.operation, Operation::Recovery { .. });
     let (Some(first), Some(examined)) = (events.first(), events.iter().find(is_examined)) else {
         return;
     };
-    let overtime = events.iter().find(|event| matches!(event.operation, Operation::Overtime));
-    let load = Span { start: first.span.start, end: overtime.unwrap_or(examined).span.start };
+    let load = Span { start: first.span.start, end: examined.span.start };
     if load.end - load.start < micros(LOAD_MIN) {
         return;
     }
-    // Wrong clocks may have shown every time of the load. They excuse nothing else.
-    let was_skewed = faults.iter().any(|fault| fault.kind == FaultKind::SkewedClock);
-    let for_times = if was_skewed { Span { end: examined.span.start, ..load } } else { load };
-    let counts = |event: &&Event| match event.operation {
-        Operation::Time { .. } => for_times.contains(event.span),
-        _ => load.contains(event.span),
-    };
-    let during = events.iter().filter(counts);
+    let during = events.iter().filter(|event| load.contains(event.span));
     let kinds: HashSet<_> = during.filter_map(|event| kind_of(&event.operation)).collect();
     for kind in NEEDED {
         let complaint = format_args!("no {kind} succeeded under load");

@@ -97,7 +97,7 @@ fn judge(events: &[Event], faults: &[Fault]) -> Verdict {
     log::judge(events, &mut verdict);
     outages::judge(events, faults, &mut verdict);
     refusals::judge(events, &chains, faults, &mut verdict);
-    coverage::judge(events, faults, &mut verdict);
+    coverage::judge(events, &mut verdict);
     verdict
 }
 

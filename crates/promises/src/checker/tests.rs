@@ -343,19 +343,3 @@ fn a_controller_that_is_cut_from_hosts_stops_no_wake_for_long() {
     Story::new().after(SECOND, refused()).breaks_under(&cut, &[]);
     Story::new().after(11 * SECOND, refused()).breaks_under(&cut, &[ServiceReturns]);
 }
-
-#[test]
-fn overtime_counts_only_for_times_and_only_after_wrong_clocks() {
-    let missing = |fault, late: Operation| {
-        let story = Story::new().after(200 * SECOND, Operation::Overtime).then(late);
-        let mut verdict = super::Verdict::default();
-        super::coverage::judge(&story.then(recovered()).0, &[always(fault)], &mut verdict);
-        verdict.0[&ServiceReturns].violations
-    };
-    let time = || Operation::Time { write: 1, next: None, position: Lsn(120) };
-    let head = Operation::Head { branch: MAIN, position: Lsn(220) };
-    let all = missing(FaultKind::SkewedClock, Operation::Disturbance { branch: MAIN });
-    assert_eq!(missing(FaultKind::SkewedClock, time()), all - 1);
-    assert_eq!(missing(FaultKind::Kill, time()), all);
-    assert_eq!(missing(FaultKind::SkewedClock, head), all);
-}

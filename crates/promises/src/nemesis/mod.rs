@@ -28,7 +28,6 @@ pub use self::disasters::{Disaster, befall};
 pub use self::endings::watch;
 use self::node::{Kind, Node};
 pub use self::operator::stand_by;
-pub use self::strike::SKEW_MAX;
 use self::strike::Strike;
 use crate::record::FaultKind::{self, *};
 use crate::record::Recorder;

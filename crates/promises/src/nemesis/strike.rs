@@ -29,7 +29,7 @@ const SIGNAL_DELIVERY: Duration = Duration::from_millis(200);
 const STUTTER_MS_MAX: u64 = 300;
 const BREATH: Duration = Duration::from_millis(20);
 /// The furthest that a clock is set off.
-pub const SKEW_MAX: Duration = Duration::from_secs(120);
+const SKEW_MAX: Duration = Duration::from_secs(120);
 const FILES_DAMAGED: usize = 12;
 /// One bit may pass for a torn write. It takes many to hit something that a query looks at.
 const BITS_PER_FILE: [usize; 3] = [1, 64, 64];

@@ -18,8 +18,7 @@ mod writers;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::future::join_all;
 use rand::SeedableRng;
@@ -42,8 +41,6 @@ const SMALLEST_TENANT: usize = 2;
 
 const UNWRITTEN_FORKS: usize = 6;
 const RETRY_FOR: Duration = Duration::from_secs(1);
-/// A doubt is stored 10 s ahead, and then a client must commit, and ask for that commit's time.
-const TIME_RETURNS_WITHIN: Duration = Duration::from_secs(40);
 
 /// How to reach a cluster.
 #[derive(Clone, clap::Args)]
@@ -148,20 +145,6 @@ impl Workload {
     {
         let client = self.client(tenant);
         self.clients.spawn(work(client));
-    }
-
-    /// A clock that was `ahead` has shown times that are yet to come, and those are rightly refused as
-    /// ambiguous. If no time has been answered, the load goes on until one is, or until one is overdue.
-    pub async fn outlast_wrong_clocks(&self, ahead: Duration) {
-        let is_answered = || self.world.was_a_time_answered.load(Relaxed);
-        if is_answered() || !self.world.was_a_time_ambiguous.load(Relaxed) {
-            return;
-        }
-        self.world.record(now(), Operation::Overtime);
-        let deadline = Instant::now() + ahead + TIME_RETURNS_WITHIN;
-        while !is_answered() && Instant::now() < deadline {
-            tokio::time::sleep(RETRY_FOR).await;
-        }
     }
 
     /// Stops the clients and examines every branch. All faults must have ended.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -40,8 +40,6 @@ pub struct World {
     pub target: Target,
     pub bulk: Bulk,
     pub tenants: Vec<Tenant>,
-    pub was_a_time_answered: AtomicBool,
-    pub was_a_time_ambiguous: AtomicBool,
     recorder: Recorder,
     branches_made: AtomicU32,
 }
@@ -89,8 +87,6 @@ impl World {
             target: target.clone(),
             bulk,
             tenants: Vec::new(),
-            was_a_time_answered: AtomicBool::new(false),
-            was_a_time_ambiguous: AtomicBool::new(false),
             recorder: Recorder::create(&out.join(OPERATIONS_FILE))?,
             branches_made: AtomicU32::new(0),
         };
@@ -130,13 +126,6 @@ impl World {
     }
 
     pub fn record(&self, start: Time, operation: Operation) {
-        match &operation {
-            Operation::Time { .. } => self.was_a_time_answered.store(true, Ordering::Relaxed),
-            Operation::Failed { error, .. } if error.contains("is ambiguous") => {
-                self.was_a_time_ambiguous.store(true, Ordering::Relaxed);
-            }
-            _ => {}
-        }
         self.recorder.append(&Event { span: Span::since(start), operation });
     }
 
