@@ -120,6 +120,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A forgotten prepared transaction ended its branch](bug-subtrans-outgrew-the-sandbox.md)
 - [With 80 MiB of prepared state a branch never started](bug-prepared-state-fitted-no-message.md)
 - [After an old catalog was accepted, a written fork opened empty](bug-old-catalog-empties-a-fork.md)
+- [A writer could start on first members that were not durable](bug-first-members-were-not-durable.md)
 - [An old catalog gave a generation to other acceptors](bug-old-catalog-reuses-generations.md)
 - [An old copy of the catalog could pass for current](bug-old-catalog-passes-for-current.md)
 - [After one restore, another backup could pass for current](bug-lost-catalog-outcounts-its-successor.md)

@@ -77,13 +77,8 @@ impl WalSearch {
         if planted::is_on("catalog-alone-ends-a-change") || self.create(&path, proposed).await? {
             return Ok(proposed.clone());
         }
-        let synced = tokio::time::timeout(OBJECT_PATIENCE, make_durable(&self.objects, &path));
-        let chosen = match synced.await {
-            Ok(Ok(())) => self.read(&path).await?,
-            _ => None,
-        };
         let unreadable = || Error::unavailable(format_args!("{path} exists, but cannot be read"));
-        let chosen = chosen.ok_or_else(unreadable)?;
+        let chosen = self.read(&path).await?.ok_or_else(unreadable)?;
         // The object has no checksum, and any other list would be a quorum that lacks the WAL.
         let is_ending = (chosen.generation, &chosen.successors) == (proposed.generation, &None)
             && (chosen.members == joint.members
@@ -196,13 +191,18 @@ impl WalSearch {
         self.read(&first_members_path(timeline.tenant, timeline.id)).await
     }
 
-    /// Returns false if the object was there already.
+    /// Returns false if the object was there already. Either way, it is durable.
     async fn create(&self, path: &Path, membership: &Membership) -> Result<bool> {
         let object = postcard::to_extend(membership, vec![FORMAT_VERSION]).expect("plain data");
         match promptly(self.objects.put_opts(path, object.into(), PutMode::Create.into())).await {
-            Err(error) if error.kind() == ErrorKind::Conflict => Ok(false),
-            put => put.map(|_| true),
+            Err(error) if error.kind() == ErrorKind::Conflict => {}
+            put => return put.map(|_| true),
         }
+        let synced = tokio::time::timeout(OBJECT_PATIENCE, make_durable(&self.objects, path)).await;
+        let synced = synced.unwrap_or(Err(Error::unavailable("object storage does not answer")));
+        synced.map(|()| false).map_err(|error| {
+            Error::unavailable(format_args!("{path} exists, but may not be durable: {error}"))
+        })
     }
 
     async fn read(&self, path: &Path) -> Result<Option<Membership>> {

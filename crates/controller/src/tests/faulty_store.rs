@@ -28,6 +28,8 @@ pub struct FaultyStore {
     pub gate: Arc<tokio::sync::Mutex<()>>,
     /// Puts and listings take any time, and some puts fail and land later.
     pub is_erratic: AtomicBool,
+    /// Objects can be read, but not made durable.
+    pub fails_to_sync: AtomicBool,
 }
 
 fn some_time() -> tokio::time::Sleep {
@@ -81,6 +83,10 @@ impl ObjectStore for FaultyStore {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        // Only `make_durable` sends an extension.
+        if self.fails_to_sync.load(SeqCst) && !options.extensions.is_empty() {
+            return Err(Error::Generic { store: "storage", source: "the sync failed".into() });
+        }
         self.objects.get_opts(path, options).await
     }
 

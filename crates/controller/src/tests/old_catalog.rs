@@ -1,11 +1,14 @@
 //! What a controller concludes on an old catalog while it reaches no acceptor.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use futures::TryStreamExt;
 use silt_api::Rescue;
 use silt_base::Membership;
 use silt_consensus::reconfiguration::HandOver;
 use silt_objects::{first_members_path, timeline_prefix};
 
+use super::faulty_store::FaultyStore;
 use super::*;
 use crate::rows::{Branch, DeletedBranch, DeletedTenant, Edition, Key, Raises, Starts, WriteOff};
 
@@ -230,6 +233,21 @@ async fn a_move_that_the_catalog_never_had_leaves_no_ending() {
     let (search, [refused, its_ending, _]) = (&fixture.controller.history.search, move_to("e"));
     search.choose_ending(main, &refused, &its_ending).await.ok();
     assert_eq!(search.choose_ending(main, &joint, &finished).await, Ok(finished));
+}
+
+/// They may be those of a put that was interrupted before its sync.
+#[tokio::test]
+async fn first_members_that_only_exist_let_no_writer_start() {
+    let store = Arc::new(FaultyStore::default());
+    let Fixture { controller, main, .. } = &Fixture::with_objects(store.clone()).await;
+    let fork = Timeline { membership: Some(Membership::UNKNOWN), ..main.child(START) };
+    let announce = || controller.history.search.announce_writer(&fork, true);
+    announce().await.unwrap();
+
+    store.fails_to_sync.store(true, SeqCst);
+    assert_eq!(kind(announce().await), Some(ErrorKind::Unavailable));
+    store.fails_to_sync.store(false, SeqCst);
+    announce().await.unwrap();
 }
 
 /// An open bug: see the README's known issues.
