@@ -14,7 +14,10 @@ the old catalog or the lost one, and a reclaim that had finished sooner would ha
 **Tests.** `a_timeline_that_nobody_can_reach_keeps_no_fork_from_its_first_acceptors`, `a_timeline_that_nobody_can_reach_keeps_no_other_from_moving`.
 
 **Cost.** Up to two more reads of the catalog for each such timeline, when a doubtful disk is checked. `silt rescue` still lists it, and it
-still counts in `timelines_on_other_disks`. A hundred of them on one node still keep its disk doubtful.
+still counts in `timelines_on_other_disks`.
+
+**Also.** Only a hundred seats were listed, so that many such timelines still kept a disk doubtful. If none of those counts, all of the node's seats are now read, at each check. So they no longer guard against stand-ins, just as fewer do not.
+Test: `nor_do_more_than_a_hundred_and_they_hide_none_that_can_be_reached`.
 
 **Held**, by a second reading: an undelete (its pin is put with the end, and a purge conflicts with it), a fork, reader or export in flight (each conflicts with the end of
 the timeline or the descendant that it goes through), and the two reads (an end is final, and pins are read after it).

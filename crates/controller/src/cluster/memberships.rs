@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use futures::future::try_join_all;
 use silt_base::{Error, Member, Membership, Result, planted};
 use silt_consensus::reconfiguration::{HandOver, Step, next_step};
@@ -91,12 +92,21 @@ impl Memberships {
 
     async fn is_another_disk_awaited(&self, current: Member) -> Result<bool> {
         let seats = self.seats_on_other_disks(current).await?;
-        // There may be more than were listed.
-        if seats.len() >= COUNTED_MAX {
+        for seat in &seats {
+            if self.reachable(seat.timeline).await?.is_some() {
+                return Ok(true);
+            }
+        }
+        if seats.len() < COUNTED_MAX {
+            return Ok(false);
+        }
+        if planted::is_on("a-hundred-seats-await-disks") {
             return Ok(true);
         }
-        for seat in seats {
-            if self.reachable(seat.timeline).await?.is_some() {
+        // There may be more than were listed. This comes last, since it reads the disk's own seats too.
+        let mut all = self.rows.scan(Seat::on(current.node));
+        while let Some(seat) = all.try_next().await? {
+            if seat.member != current && self.reachable(seat.timeline).await?.is_some() {
                 return Ok(true);
             }
         }

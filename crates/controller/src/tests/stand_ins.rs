@@ -75,6 +75,29 @@ async fn a_timeline_that_nobody_can_reach_keeps_no_fork_from_its_first_acceptors
     place().await.unwrap();
 }
 
+/// Fails with `SILT_PLANTED_BUG=a-hundred-seats-await-disks`.
+#[tokio::test]
+async fn nor_do_more_than_a_hundred_and_they_hide_none_that_can_be_reached() {
+    let fixture = Fixture::new().await;
+    let Controller { rows, nodes, healer, .. } = &fixture.controller;
+    let disks = |incarnation| ["a", "b", "c"].map(|node| disk(node, incarnation));
+    for _ in 0..101 {
+        let pin = end_pinned(&fixture, seat(&fixture, disks(1)).await).await;
+        rows.write(|transaction| transaction.delete(pin.key())).await.unwrap();
+    }
+    // Its seats are listed after all of those, and before the present disks' own.
+    let pin = end_pinned(&fixture, seat(&fixture, disks(2)).await).await;
+    seat(&fixture, disks(3)).await;
+    disks(3).into_iter().for_each(|disk| serve(&fixture, disk));
+    let place = async || {
+        healer.memberships.check_disks().await.unwrap();
+        placement::members(&nodes.roster())
+    };
+    assert!(place().await.unwrap_err().to_string().contains("are on new disks"));
+    rows.write(|transaction| transaction.delete(pin.key())).await.unwrap();
+    place().await.unwrap();
+}
+
 #[tokio::test]
 async fn a_timeline_that_nobody_can_reach_keeps_no_other_from_moving() {
     let fixture = Fixture::new().await;
