@@ -153,10 +153,11 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Two blank old disks made a head miss every commit](bug-blank-old-disks-shorten-a-head.md)
 - [An old disk and a laggard passed for a deletion](bug-old-disk-passes-for-a-deletion.md)
 - [An old catalog opened a purged fork empty](bug-former-member-outlives-a-deletion.md)
+- [A put that goes to another S3 server is confirmed](bug-put-goes-astray.md) (open)
 - [A rescue left the old writer committing](bug-rescue-fences-nobody.md)
 - [A rescue dropped the WAL of a survivor that stalled](bug-rescue-ignores-a-stall.md)
 - [A rescue dropped the survivor's last commits](bug-rescue-drops-the-tail.md)
-- [A rescue took a deposed writer's tail for the true one, and the reverse](bug-rescue-misjudges-a-tail.md)
+- [A rescue took a deposed writer's tail for the true one, and the reverse](bug-rescue-misjudges-a-tail.md) (open for WAL of earlier releases)
 - [A repeated rescue told of a loss that had not happened](bug-repeated-rescue-omits-the-tail.md)
 - [A rescue that kept a tail refused times before it](bug-rescue-refuses-kept-times.md)
 - [A rescue dropped a tail that it could not join](bug-rescue-cannot-join-a-tail.md)
@@ -206,6 +207,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [The repair of BRIN indexes spared a stale one, and locked tenants out](bug-brin-repair-gaps.md)
 - [A late page from a dropped LSN stayed in the host's cache](bug-late-page-from-a-dropped-lsn.md)
 - [A time showed commits that a wrong clock had dated before it](bug-time-came-twice.md)
+- [A clock that is wrong by under 0.25 s makes a time wrong by as much](bug-small-clock-error.md) (open)
 - [A slow controller made a time show old data](bug-era-ended-early.md)
 - [Times that 0.1's restores left behind were served](bug-old-restores-forgotten.md)
 - [A host's wrong clock was forgotten with its writer's lease](bug-doubt-lost-with-a-lease.md)
@@ -219,6 +221,9 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 ### Security
 
 - [A rotation that was cut short left the old sessions running](bug-abandoned-rotation.md)
+- [A read-only compute that no controller reaches outlives a rotation](bug-reader-outlives-a-rotation.md) (open)
+- [A controller whose clock was behind accepted an expired token](bug-slow-controller-accepts-expired-token.md) (open in part)
+- [Many tenants together can fill a controller's places](bug-many-tenants-fill-a-controller.md) (open)
 - [One damaged member of etcd revived a revoked token](bug-damaged-member-revives-a-token.md)
 - [Processes that keep forking outran the end of their sandbox](bug-processes-outrun-the-kill.md)
 - [A fork could fill its host's memory for good](bug-fork-pinned-index-memory.md)

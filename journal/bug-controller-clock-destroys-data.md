@@ -11,6 +11,6 @@ keeps a clock that went back from making an old branch look too young to be kept
 
 **Cost.** One catalog write for each controller every 2 s. Time without a controller or a catalog does not count, so
 things go that much later, and after the upgrade every window runs once more in full. A task that a fast clock
-put off is brought forward within ten minutes. Tokens still expire by the wall clock.
+put off is brought forward within ten minutes. Tokens still [expire by wall clocks](bug-slow-controller-accepts-expired-token.md).
 
 **Tests.** `control_plane::clocks`, of which two fail with the planted bug `deadlines-trust-one-clock`, and those in `rows/clock.rs`.

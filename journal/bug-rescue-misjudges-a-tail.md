@@ -19,3 +19,8 @@ This is evidence and no proof.
 length replaced it. The tail must now end each such transaction too, and by a rollback unless the timeline has a later commit
 or is from 0.1, which did not note that. That also goes for what the tail itself prepares after the last commit, which a first fix
 overlooked. And no commit in it may be later than the timeline's latest. Tests: `a_deposed_tail_does_not_undo_a_rollback_prepared`, and the two after it.
+
+**Open.** 0.1 did not note where its last commit ended. So a deposed writer's `COMMIT PREPARED` still replaces a `ROLLBACK PREPARED` of the same length, if it is dated before the last
+saved commit. And two writers' records after that commit can differ in ways that no earlier release's summary shows. Reading the transaction's stored outcome would mend the first only. To set aside
+every such tail would take acknowledged commits off their branches, in the usual case that the tail is the true one. Neither was tried.
+`a_deposed_tail_with_a_slow_clock_does_not_commit_what_the_first_release_saw_rolled_back` is expected to fail.

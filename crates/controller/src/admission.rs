@@ -67,3 +67,30 @@ fn refusal(who: &str, what: &str) -> Error {
     METRICS.requests_refused.inc();
     Error::busy(format_args!("{who} has too many {what}; retry later"))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::iter::from_fn;
+    use std::net::Ipv4Addr;
+
+    use super::*;
+
+    /// An open bug: see the README's known issues.
+    #[test]
+    #[should_panic(expected = "too many requests in progress")]
+    fn many_tenants_together_lock_no_other_out() {
+        let admission = Admission::new(4096);
+        let new_tenant = || Caller {
+            token: TokenId::generate(),
+            tenant: Some(TenantId::generate()),
+            is_forks_only: false,
+            address: Ipv4Addr::LOCALHOST.into(),
+        };
+        let mut held = Vec::new();
+        for _ in 0..300 {
+            let greedy = new_tenant();
+            held.extend(from_fn(|| admission.admit_request(greedy, "").ok()));
+        }
+        admission.admit_request(new_tenant(), "").unwrap();
+    }
+}

@@ -87,7 +87,11 @@ impl Controller {
         let uploader = Arc::new(shared.uploader());
         Self {
             admission: Admission::new(options.requests_max),
-            tokens: Tokens { rows: shared.rows.clone(), secrets: node.secrets().clone() },
+            tokens: Tokens {
+                rows: shared.rows.clone(),
+                clocks: shared.history.clocks.clone(),
+                secrets: node.secrets().clone(),
+            },
             audit_log: from_shared!(shared, AuditLog { rows, objects }),
             marks: Marks::new(shared.rows.clone()),
             transfers: shared.transfers(options),

@@ -2,12 +2,14 @@
 //! that they can be revoked.
 
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use silt_api::{CreateToken, Timestamp};
-use silt_base::{Error, Result, TenantId, TokenId};
+use silt_base::{Error, Result, TenantId, TokenId, planted};
 use silt_wire::{Principal, Secrets};
 
+use crate::cluster::Clocks;
 use crate::rows::{AuditEntry, Caller, Receipt, RequestId, Row, Rows, Tenant, Token, TokenLimits};
 
 const NOTE_LENGTH_MAX: usize = 200;
@@ -22,6 +24,7 @@ pub enum Certainty {
 
 pub struct Tokens {
     pub rows: Rows,
+    pub clocks: Arc<Clocks>,
     pub secrets: Secrets,
 }
 
@@ -43,10 +46,17 @@ impl Tokens {
             Some(limits) => limits,
             None => self.rows.transact(check).await?,
         };
-        match expires_at.filter(|end| *end <= Timestamp::now()) {
+        match expires_at.filter(|end| *end <= self.latest_time()) {
             Some(end) => Err(Error::denied(format_args!("the token expired at {end}"))),
             None => Ok(Caller { token: id, tenant, is_forks_only, address }),
         }
+    }
+
+    /// The later of this controller's time and the cluster's, so that neither alone prolongs a token.
+    fn latest_time(&self) -> Timestamp {
+        let cluster = self.clocks.correction();
+        let cluster = cluster.filter(|_| !planted::is_on("tokens-trust-one-clock"));
+        cluster.into_iter().fold(Timestamp::now(), Ord::max)
     }
 
     /// Returns the token with its secret. A repeat of the request makes the same token.

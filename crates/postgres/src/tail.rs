@@ -476,6 +476,17 @@ mod tests {
         assert_eq!(joins(&saved, &[Prepare(1), Commit(2), CommitPrepared(3)]), None);
     }
 
+    /// An open bug: see the README's known issues.
+    #[test]
+    #[should_panic(expected = "the rollback is undone")]
+    fn a_deposed_tail_with_a_slow_clock_does_not_commit_what_the_first_release_saw_rolled_back() {
+        let mut saved = Timeline::of(&[Prepare(1), Commit(2), Rollback(XID)], None);
+        let time = CommitTime(SHARED + 2);
+        saved.put(&LatestCommit { time, next_xid: NextXid(3), last_end: None });
+        let junction = try_join(&saved, &[Prepare(1), Commit(2), CommitPrepared(1)]);
+        assert!(!matches!(junction, Ok(Some(_))), "the rollback is undone");
+    }
+
     #[test]
     fn a_deposed_tail_does_not_replace_other_records() {
         assert!(!fits(&[Commit(2)], &[Commit(1)]));

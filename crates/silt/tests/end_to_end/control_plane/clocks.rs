@@ -1,9 +1,10 @@
 //! No wrong clock makes anything go early, or goes unnoticed.
 
+use std::fmt::Display;
 use std::time::Duration;
 
 use silt_api::{At, CreateBranch, CreateTenant, Timestamp};
-use silt_base::ErrorKind::{Invalid, NotKept};
+use silt_base::ErrorKind::{Denied, Invalid, NotKept};
 use silt_testkit::{Cluster, run, until};
 
 use super::times::now;
@@ -38,7 +39,7 @@ impl Shop {
     }
 
     /// Restarts the host with a clock that is `seconds` ahead, for its Postgres too.
-    async fn set_hosts_clock(&self, seconds: i64) {
+    async fn set_hosts_clock(&self, seconds: impl Display) {
         let (offset, dir) = (format!("{seconds:+}"), self.cluster.dir_of(HOST));
         let programs = dir.join(format!("clock{offset}/bin"));
         std::fs::create_dir_all(&programs).unwrap();
@@ -334,4 +335,59 @@ async fn eras_alone_keep_a_slow_hosts_commits_after_the_restore_or_fork_that_the
     shop.restore("main", first, "old").await.unwrap();
     let second = shop.timed_write("main", 2).await;
     assert_fails(shop.shown("main", second).await, Invalid, "history had begun");
+}
+
+/// An open bug: see the README's known issues.
+#[tokio::test]
+#[should_panic(expected = "shows a later commit")]
+async fn a_host_that_is_a_fifth_of_a_second_behind_makes_no_time_show_a_later_commit() {
+    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    shop.set_hosts_clock(-0.2).await;
+    shop.write("main", 0).await;
+    let session = shop.connect("main").await;
+    // It shows at the first commit that Postgres dates within 0.2 s of the request.
+    for round in 1..=200 {
+        let head = shop.api.resolve("shop", "main", None).await.unwrap();
+        let before = now();
+        session.execute(&format!("insert into steps values ({round})")).await;
+        if let Ok(found) = shop.api.resolve("shop", "main", Some(before)).await {
+            assert!(found <= head, "shows a later commit");
+        }
+    }
+}
+
+/// Returns a token that has expired, and one that has a day left.
+async fn expired_and_valid_tokens(shop: &Shop) -> [String; 2] {
+    let tokens = [shop.token("--ttl 1s").await, shop.token("--ttl 1d").await];
+    let api = shop.api.with_token(Some(&tokens[0]));
+    until("it has expired", async || api.tenant("shop").await.is_err()).await;
+    tokens
+}
+
+/// Fails with `SILT_PLANTED_BUG=tokens-trust-one-clock`.
+#[tokio::test]
+async fn a_slow_controller_refuses_an_expired_token() {
+    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    let [expired, valid] = expired_and_valid_tokens(&shop).await;
+    shop.set_clock(CONTROLLER, -3600).await;
+    let ask = async |token| shop.api.with_token(Some(token)).tenant("shop").await;
+    let is_refused = async || ask(&expired).await.is_err_and(|error| error.kind() == Denied);
+    until("it has compared its clock", is_refused).await;
+    assert_fails(ask(&expired).await, Denied, "expired");
+    ask(&valid).await.unwrap();
+}
+
+/// An open bug: see the README's known issues.
+#[tokio::test]
+#[should_panic(expected = "the expired token works")]
+async fn a_slow_controller_that_has_read_no_other_clock_refuses_an_expired_token() {
+    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    let [expired, valid] = expired_and_valid_tokens(&shop).await;
+    for number in 1..=3 {
+        shop.cluster.kill_node(&format!("acceptor-{number}")).await;
+    }
+    shop.set_clock(CONTROLLER, -3600).await;
+    let ask = async |token| shop.api.with_token(Some(token)).tenant("shop").await;
+    until("it answers", async || ask(&valid).await.is_ok()).await;
+    assert!(ask(&expired).await.is_err(), "the expired token works");
 }

@@ -41,6 +41,24 @@ async fn a_new_password_fences_a_writer_that_no_controller_reaches() {
     assert_eq!((has_written, has_logged_in), (false, false));
 }
 
+/// An open bug: see the README's known issues.
+#[tokio::test]
+#[should_panic(expected = "the old password opens the past")]
+async fn a_new_password_closes_a_read_only_compute_that_no_controller_reaches() {
+    // So that the gateway does not happen to ask about the password between the steps below.
+    let cluster = Cluster::builder().embedded().setting("SILT_REMEMBER_LOGINS_FOR", "1day");
+    let cluster = cluster.start().await;
+    cluster.create_tenant("shop").await;
+    let old = cluster.url(&format!("shop/main --at {}", cluster.lsn("shop/main").await)).await;
+    let _keeps_it_awake = Session::connect(&old).await;
+    cluster.lose_touch_with_host("compute-1").await;
+
+    cluster.silt("branch rotate-password shop/main").await;
+    cluster.kill_node("controller-1").await;
+    cluster.resume_node("compute-1");
+    assert!(Session::try_connect(&old).await.is_err(), "the old password opens the past");
+}
+
 #[tokio::test]
 async fn a_branch_takes_writes_after_each_restart_of_a_rotation() {
     let cluster = Cluster::builder().arguments("--tls").start().await;
