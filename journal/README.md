@@ -173,6 +173,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A rescue waited for WAL that an ancestor had lost](bug-rescue-waits-for-a-lost-ancestor.md)
 - [A rescue asked only three page servers](bug-rescue-asks-only-the-route.md)
 - [A rescue gave up a page server that stalled](bug-rescue-gives-up-a-stalled-server.md)
+- [A cleanup waits for acceptors that a rescue has written off](bug-cleanup-waits-for-lost-acceptors.md)
 - [Evicting a tenant dropped the last copy](bug-eviction-drops-the-last-copy.md)
 - [Ingesting a merged run again took quadratic time](bug-carry-over-took-quadratic-time.md)
 - [A reload could skip records that were discarded meanwhile](bug-reload-skips-a-gap.md)

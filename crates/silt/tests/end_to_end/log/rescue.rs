@@ -260,3 +260,16 @@ async fn stand_ins_that_a_hasty_rescue_accepted_take_no_first_write_when_they_re
     })
     .await;
 }
+
+/// Each question to the lost majority takes 5 s, however fast the machine is.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the cleanup waited for acceptors that are written off")]
+async fn a_cleanup_does_not_wait_for_acceptors_that_are_written_off() {
+    let cluster = super::survivors::shop().await;
+    lose_two_disks(&cluster).await;
+    cluster.silt("rescue --accept-loss").await;
+    let began = std::time::Instant::now();
+    cluster.api().await.cleanup("shop", "main").await.unwrap();
+    let took = began.elapsed();
+    assert!(took.as_secs() < 5, "the cleanup waited for acceptors that are written off: {took:?}");
+}
