@@ -316,7 +316,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [One bad file stopped the sweep of overflow, or hid every acceptor's address](bug-one-bad-file-failed-a-whole-search.md)
 - [Forks could still hold up `main`, with copies or with reads that hang](bug-turns-held-by-copies-and-hung-reads.md)
 - [A copy whose reads hung kept its turn for drafts](bug-hung-draft-kept-its-turn.md)
-- [A half-working controller killed healthy computes](bug-half-working-controller.md)
+- [A half-working controller killed healthy computes](bug-half-working-controller.md) (open for a host that only gateways reach)
 - [A controller that had just started knew no hosts](bug-controller-served-before-its-roster.md)
 - [A compute that wrote fast lowered its own budget](bug-disk-budget-from-a-stale-sum.md)
 - [A full scratch locked everybody out](bug-no-room-for-dirty-buffers.md)

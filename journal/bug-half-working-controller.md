@@ -15,3 +15,6 @@ Controllers ping hosts, and one that reaches fewer than another is unfit and doe
 **Cost.** Two pings a second from each controller to each host. With several controllers, a start on a host that has
 just died moves only once the others miss it too, in about a second. A branch whose compute stops on a host that only gateways reach
 does not wake until `--gone-after`.
+
+**Open.** That last cost breaks the promise that others take a cut-off node's work. No controller can tell such a compute from one that still serves clients. The gateway can, since the host
+tells it so, but passing that on takes a new message, and was not tried. `a_branch_whose_compute_ends_on_a_host_that_only_gateways_reach_wakes_on_another` is expected to fail.

@@ -7,8 +7,8 @@ that follows. The put was confirmed, and acceptors trim WAL on that word. The ot
 
 **Cause.** S3 cannot make a put depend on another object, so the put and the mark are two requests.
 
-**Not fixed.** Reading the object back after the mark would catch this case. It would not catch an endpoint that leads elsewhere for that read too, as a balancer
-can. It would also add a round trip to every put, and fail a put whose object another node has just deleted. It was left out, since there
+**Tried.** Reading the object back after the mark caught this case. The put was lost as before once the endpoint led elsewhere for that read too, as a balancer's
+can. It also adds a round trip to every put, and would fail a put whose object another node has just deleted. So it narrows the gap and cannot close it. It was left out, since there
 was no time to test those costs under faults.
 
 **Test.** `an_endpoint_that_leads_elsewhere_for_one_put_loses_nothing` is expected to fail.

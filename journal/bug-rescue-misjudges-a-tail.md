@@ -21,6 +21,7 @@ or is from 0.1, which did not note that. That also goes for what the tail itself
 overlooked. And no commit in it may be later than the timeline's latest. Tests: `a_deposed_tail_does_not_undo_a_rollback_prepared`, and the two after it.
 
 **Open.** 0.1 did not note where its last commit ended. So a deposed writer's `COMMIT PREPARED` still replaces a `ROLLBACK PREPARED` of the same length, if it is dated before the last
-saved commit. And two writers' records after that commit can differ in ways that no earlier release's summary shows. Reading the transaction's stored outcome would mend the first only. To set aside
-every such tail would take acknowledged commits off their branches, in the usual case that the tail is the true one. Neither was tried.
+saved commit. And two writers' records after that commit can differ in ways that no earlier release's summary shows. Reading the transaction's stored outcome might mend the first only, and was not tried. To set aside
+every such tail was tried. It keeps that one out, but takes acknowledged commits off their branch in the usual case that the tail is the true one:
+`a_rescue_keeps_an_old_tail_after_wal_that_an_earlier_release_ingested` and six unit tests then fail. It was left out.
 `a_deposed_tail_with_a_slow_clock_does_not_commit_what_the_first_release_saw_rolled_back` is expected to fail.

@@ -2,8 +2,9 @@
 
 use std::fs;
 
+use rustix::process::Signal;
 use silt_api::{CreateTenant, NodeState, StartCompute};
-use silt_testkit::{Cluster, run, until};
+use silt_testkit::{Cluster, Session, run, send_signal, until};
 use tokio::process::Command;
 
 use super::Shop;
@@ -84,6 +85,56 @@ async fn a_host_whose_disk_hangs_loses_its_sessions_and_its_branch_moves() {
     until("the session ends", async || session.try_rows("select").await.is_err()).await;
     shop.write("main", 1).await;
     assert_ne!(host().await, sick);
+}
+
+/// An open bug: see the README's known issues.
+#[tokio::test]
+#[should_panic(expected = "the branch does not wake")]
+async fn a_branch_whose_compute_ends_on_a_host_that_only_gateways_reach_wakes_on_another() {
+    // One late heartbeat of the gateway makes the host count as lost, and so hides the bug.
+    for _ in 0..3 {
+        end_a_compute_on_a_host_that_only_gateways_reach().await;
+    }
+}
+
+async fn end_a_compute_on_a_host_that_only_gateways_reach() {
+    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    let (cluster, dir) = (&shop.cluster, shop.cluster.dir());
+    fs::write(dir.join("cut.c"), include_str!("cut.c")).unwrap();
+    let options = ["-shared", "-fPIC", "cut.c", "-o", "cut.so"];
+    run(Command::new("cc").current_dir(dir).args(options)).await.success();
+    let port_file = |node: &str| dir.join(format!("{node}.cut"));
+    let restart = async |node: &str| {
+        cluster.kill_node(node).await;
+        let mut start = cluster.command(&format!("node start {node}"));
+        start.env("LD_PRELOAD", dir.join("cut.so")).env("CUT_PORT_FILE", port_file(node));
+        run(&mut start).await.success();
+    };
+    restart("compute-1").await;
+    shop.write("main", 1).await;
+    let (url, _keeps_it_awake) = (cluster.url("shop/main").await, shop.connect("main").await);
+    let postgres = shop.api.compute("shop", "main").await.unwrap().pid;
+    cluster.silt("up --detach --compute-hosts 2").await;
+
+    let nodes = shop.api.nodes().await.unwrap();
+    for (from, to) in [("compute-1", "controller-1"), ("controller-1", "compute-1")] {
+        let address = &nodes.iter().find(|node| node.name.as_str() == to).unwrap().address;
+        fs::write(port_file(from), address.rsplit(':').next().unwrap()).unwrap();
+    }
+    // This closes the connections that were open.
+    restart("controller-1").await;
+    shop.until_node_is("gateway-1", NodeState::Up).await;
+    shop.until_node_is("compute-2", NodeState::Up).await;
+    send_signal(postgres, Signal::KILL);
+    until("it has ended", async || cluster.log_of("compute-1").contains("discarded")).await;
+    // A controller tries for 15 s, which is longer than it takes to find a host down.
+    let woken = Session::try_connect(&url).await.map(drop);
+    if woken.is_err() {
+        cluster.kill_node("compute-1").await;
+        let wakes = async || Session::try_connect(&url).await.is_ok();
+        until("it wakes once that host is off", wakes).await;
+    }
+    assert!(woken.is_ok(), "the branch does not wake: {woken:?}");
 }
 
 #[tokio::test]
