@@ -55,7 +55,10 @@ the witness is away, and the disk [must count meanwhile](bug-resumed-with-its-me
 - by a peer whose mark was replaced without a pause, or which has had 16 more pauses or a restart since it was replaced;
 - by the catalog, which keeps no draws, if the first report already reaches its mark.
 
-**Not tried.** Each of these four can be narrowed further: by a longer draw, by storing the draws in the journal, by storing more marks at peers, and by
-giving the catalog the draws. Stored draws should make the expected-to-fail test pass, so **that case has a fix left to try**. It was left because it changes
-stored formats, and a draw that a crash leaves wrong would give up a sound disk. None of the four ends the loss, which needs only that
+**Built, and left out: stored draws.** The draw went into the journal entry that raises the sequence, and a checkpoint kept the last 16,384. The expected-to-fail
+test then passed, and 6,000 crash seeds and an upgrade under load gave up no sound disk. But a busy acceptor makes that many records in seconds, so the same test with
+more records still failed, and any bounded number can be outrun. No test showed a commit that it saves. That did not seem worth a new stored format in every write of the journal.
+
+**Not tried.** A longer draw, more marks at peers, and draws in the catalog would each narrow one of the other three.
+None of this ends the loss, which needs only that
 [no witness answers in time](bug-resumed-with-its-memory.md#what-is-left-to-try).
