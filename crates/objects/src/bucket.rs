@@ -2,22 +2,27 @@
 //!
 //! No request can be tied to another there, so the mark is read anew after each answer that
 //! somebody may act on: a put, a listing or "not found". It is read before a series of deletions.
+//! After the mark, a put also looks for its object, in case the put alone went to another server.
 
 use std::fmt;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt};
 use object_store::path::Path;
 use object_store::{
     CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
-    ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 use tokio::sync::OnceCell;
 
 use crate::directory::SyncFolder;
 use crate::identity::{Access, Guard, is_mark, read_mark};
-use crate::{Objects, unsupported};
+use crate::{Objects, failure, unsupported};
+
+/// How often a put is sent while its object is not found afterwards.
+const PUTS_MAX: usize = 3;
 
 type Listing = BoxStream<'static, Result<ObjectMeta>>;
 
@@ -36,6 +41,17 @@ impl Bucket {
 
     async fn admit(self, access: Access) -> Result<()> {
         self.guard.admit(read_mark(&self.objects).await?.as_deref(), access)
+    }
+
+    /// Whether `path` has the bytes that were put.
+    async fn holds(&self, path: &Path, bytes: &PutPayload, put: &PutResult) -> Result<bool> {
+        let found = self.objects.head(path).await?;
+        let is_same_size = found.size == bytes.content_length() as u64;
+        if is_same_size && put.e_tag.is_some() && found.e_tag == put.e_tag {
+            return Ok(true);
+        }
+        // Two nodes may put the same bytes, and not every server gives those the same tag.
+        Ok(self.objects.get(path).await?.bytes().await? == Bytes::from(bytes.clone()))
     }
 
     /// Ends `listing` with an error, unless the store then has the mark.
@@ -58,11 +74,29 @@ impl ObjectStore for Bucket {
             return self.objects.put_opts(path, bytes, how).await;
         }
         self.was_admitted.get_or_try_init(|| self.clone().admit(Access::Write)).await?;
-        let put = self.objects.put_opts(path, bytes, how).await;
-        if matches!(put, Ok(_) | Err(Error::AlreadyExists { .. } | Error::NotFound { .. })) {
-            self.clone().admit(Access::Write).await?;
+        // A sound put's object may have been deleted or replaced at once. To send it again is safe:
+        // the client's own retries do that too, so every caller allows for a put that lands late.
+        for _ in 0..PUTS_MAX {
+            let put = self.objects.put_opts(path, bytes.clone(), how.clone()).await;
+            if matches!(put, Ok(_) | Err(Error::AlreadyExists { .. } | Error::NotFound { .. })) {
+                self.clone().admit(Access::Write).await?;
+            }
+            // Only after the mark, or one spell on another server could cover the put and this.
+            let is_borne_out = match &put {
+                Ok(put) => self.holds(path, &bytes, put).await,
+                Err(Error::AlreadyExists { .. }) => self.objects.head(path).await.map(|_| true),
+                Err(_) => return put,
+            };
+            match is_borne_out {
+                Ok(true) => return put,
+                Ok(false) | Err(Error::NotFound { .. }) => {}
+                Err(error) => return Err(failure(error)),
+            }
         }
-        put
+        Err(failure(format!(
+            "{path} was put {PUTS_MAX} times, and is not stored: another node keeps changing it, \
+             or the endpoint leads to more than one store"
+        )))
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {

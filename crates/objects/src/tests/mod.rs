@@ -1,15 +1,13 @@
 //! What a store answers while it is not the cluster's.
 
+mod endpoints;
+
+use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::{fmt, fs};
 
 use futures::TryStreamExt;
-use futures::stream::BoxStream;
 use object_store::memory::InMemory;
-use object_store::{
-    CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
-    ObjectStoreExt, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult,
-};
+use object_store::{ObjectStoreExt, PutMode};
 use silt_base::ErrorKind;
 use tempfile::TempDir;
 
@@ -37,57 +35,6 @@ impl Volume {
         let [one, other] = ["objects", "other"].map(|name| self.root.path().join(name));
         let (here, exchange) = (rustix::fs::CWD, rustix::fs::RenameFlags::EXCHANGE);
         rustix::fs::renameat_with(here, one, here, other, exchange).unwrap();
-    }
-}
-
-/// An endpoint that leads to another server for puts, and to the cluster's own for all else.
-#[derive(Debug)]
-struct StrayPuts {
-    own: Objects,
-    other: InMemory,
-}
-
-impl fmt::Display for StrayPuts {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.own.fmt(formatter)
-    }
-}
-
-type Answer<T> = object_store::Result<T>;
-type Answers<T> = BoxStream<'static, Answer<T>>;
-
-#[async_trait::async_trait]
-impl ObjectStore for StrayPuts {
-    async fn put_opts(&self, path: &Path, bytes: PutPayload, how: PutOptions) -> Answer<PutResult> {
-        self.other.put_opts(path, bytes, how).await
-    }
-
-    async fn get_opts(&self, path: &Path, options: GetOptions) -> Answer<GetResult> {
-        self.own.get_opts(path, options).await
-    }
-
-    fn delete_stream(&self, paths: Answers<Path>) -> Answers<Path> {
-        self.own.delete_stream(paths)
-    }
-
-    fn list(&self, prefix: Option<&Path>) -> Answers<ObjectMeta> {
-        self.own.list(prefix)
-    }
-
-    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Answer<ListResult> {
-        self.own.list_with_delimiter(prefix).await
-    }
-
-    async fn put_multipart_opts(
-        &self,
-        _: &Path,
-        _: PutMultipartOptions,
-    ) -> Answer<Box<dyn MultipartUpload>> {
-        unsupported()
-    }
-
-    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Answer<()> {
-        unsupported()
     }
 }
 
@@ -139,19 +86,6 @@ async fn a_bucket_that_has_lost_its_mark_confirms_nothing_and_denies_nothing() {
     objects.put(&"a/stored".into(), "".into()).await.unwrap();
     inner.delete(&"cluster".into()).await.unwrap();
     assert_that_nothing_is_answered(&objects).await;
-}
-
-/// An open bug: see the README's known issues.
-#[tokio::test]
-#[should_panic(expected = "a confirmed put is lost")]
-async fn an_endpoint_that_leads_elsewhere_for_one_put_loses_nothing() {
-    let own: Objects = Arc::new(InMemory::new());
-    claim(&own, CLUSTER).await.unwrap();
-    let endpoint = Arc::new(StrayPuts { own: own.clone(), other: InMemory::new() });
-    let objects = Bucket::new(endpoint, Guard::new("s3://bucket", || Some(CLUSTER)));
-    let path = &Path::from("a/new");
-    let is_confirmed = objects.put(path, "".into()).await.is_ok();
-    assert!(!is_confirmed || own.head(path).await.is_ok(), "a confirmed put is lost");
 }
 
 #[tokio::test(flavor = "multi_thread")]
