@@ -153,7 +153,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Two blank old disks made a head miss every commit](bug-blank-old-disks-shorten-a-head.md)
 - [An old disk and a laggard passed for a deletion](bug-old-disk-passes-for-a-deletion.md)
 - [An old catalog opened a purged fork empty](bug-former-member-outlives-a-deletion.md)
-- [A put that goes to another S3 server is confirmed](bug-put-goes-astray.md) (open)
+- [A put that went to another S3 server was confirmed](bug-put-goes-astray.md) (partly open)
 - [A rescue left the old writer committing](bug-rescue-fences-nobody.md)
 - [A rescue dropped the WAL of a survivor that stalled](bug-rescue-ignores-a-stall.md)
 - [A rescue dropped the survivor's last commits](bug-rescue-drops-the-tail.md)
