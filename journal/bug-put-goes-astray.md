@@ -7,18 +7,21 @@ that follows. The put was confirmed, and acceptors trim WAL on that word. The ot
 
 **Cause.** The put and the mark are two requests, and nothing showed that one store had answered both.
 
-**Fix.** After the mark, a HEAD must find the put's ETag and size, or else a GET its bytes. "Already exists" must be borne out by a HEAD too.
+**Fix.** After the mark, a HEAD must find the put's ETag and size, or else a GET its bytes. "Already exists" must be borne out by a GET.
 If not, the put is sent again, three times in all, and then fails as in an outage. It is never reported as "not found".
 
 - The size alone would confirm a stray record of members by a rival's. The ETag alone would fail two nodes that put the same bytes.
 - To fail at once would fail sound puts: controllers delete each other's editions. Callers already allow for a put that lands late.
+- At first a HEAD that failed made the put fail. A review showed that a proxy which refuses HEADs, or drops their `Content-Length`, then stopped every put.
+  Now the GET decides: `a_put_is_checked_even_where_heads_are_refused`.
 
 **Tests.** `an_endpoint_that_leads_elsewhere_for_one_put_loses_nothing` and the four that follow it in
 [`endpoints.rs`](../crates/objects/src/tests/endpoints.rs) failed without the fix. The first had sent every put astray, and now sends one, as its name says.
 `an_endpoint_that_leads_elsewhere_for_every_put_confirms_none` has its former case.
 
-**Cost.** A put on S3 takes three round trips instead of two. Not measured. If the ETags differ, the object is downloaded. A put whose object is deleted or changed at once,
-three times running, fails and must be retried. An object that is put again after its deletion is left to the next sweep.
+**Cost.** A put on S3 takes three round trips instead of two; its effect on throughput was not measured. If the ETags differ or the HEAD fails, the object is downloaded.
+A put whose object is deleted or changed at once, three times running, fails and must be retried: of eight tasks that put and deleted one name together, 5 puts in 160 did, and of three, none in 60.
+An object that is put again after its deletion is left to the next sweep. After a tenant's last sweep it stays, as that of any late put does.
 
 **Still open.** Both tests are expected to fail.
 

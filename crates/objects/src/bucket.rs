@@ -45,13 +45,15 @@ impl Bucket {
 
     /// Whether `path` has the bytes that were put.
     async fn holds(&self, path: &Path, bytes: &PutPayload, put: &PutResult) -> Result<bool> {
-        let found = self.objects.head(path).await?;
-        let is_same_size = found.size == bytes.content_length() as u64;
-        if is_same_size && put.e_tag.is_some() && found.e_tag == put.e_tag {
-            return Ok(true);
+        let size = bytes.content_length() as u64;
+        match self.objects.head(path).await {
+            Ok(found) if found.size == size && put.e_tag.is_some() && found.e_tag == put.e_tag => {
+                Ok(true)
+            }
+            Err(Error::NotFound { .. }) => Ok(false),
+            // Not every server gives the same bytes the same tag, and some proxies break HEAD.
+            _ => Ok(self.objects.get(path).await?.bytes().await? == Bytes::from(bytes.clone())),
         }
-        // Two nodes may put the same bytes, and not every server gives those the same tag.
-        Ok(self.objects.get(path).await?.bytes().await? == Bytes::from(bytes.clone()))
     }
 
     /// Ends `listing` with an error, unless the store then has the mark.
@@ -84,7 +86,7 @@ impl ObjectStore for Bucket {
             // Only after the mark, or one spell on another server could cover the put and this.
             let is_borne_out = match &put {
                 Ok(put) => self.holds(path, &bytes, put).await,
-                Err(Error::AlreadyExists { .. }) => self.objects.head(path).await.map(|_| true),
+                Err(Error::AlreadyExists { .. }) => self.objects.get(path).await.map(|_| true),
                 Err(_) => return put,
             };
             match is_borne_out {

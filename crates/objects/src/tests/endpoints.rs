@@ -34,13 +34,15 @@ struct Endpoint {
     other: Objects,
     /// Of the next requests. Later ones go to `own`.
     routes: Arc<Mutex<VecDeque<Route>>>,
+    /// As behind a proxy that turns a HEAD into a GET, and so breaks its signature.
+    refuses_heads: Arc<AtomicBool>,
 }
 
 impl Endpoint {
     /// Also returns a node's bucket, which is past the check that precedes its first put.
     async fn new(routes: &[Route]) -> (Self, Objects) {
         let (own, other) = (Arc::new(InMemory::new()), Arc::new(InMemory::new()));
-        let endpoint = Self { own, other, routes: Arc::default() };
+        let endpoint = Self { own, other, routes: Arc::default(), refuses_heads: Arc::default() };
         let guard = Guard::new("s3://bucket", || Some(CLUSTER));
         let objects: Objects = Arc::new(Bucket::new(Arc::new(endpoint.clone()), guard));
         claim(&objects, CLUSTER).await.unwrap();
@@ -82,6 +84,9 @@ impl ObjectStore for Endpoint {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Answer<GetResult> {
+        if options.head && self.refuses_heads.load(Relaxed) {
+            return Err(failure("the signature does not match"));
+        }
         self.server().await.get_opts(path, options).await
     }
 
@@ -166,6 +171,17 @@ async fn a_put_succeeds_although_another_node_replaces_or_deletes_its_object() {
     for (mode, routes) in races {
         let (_, objects) = Endpoint::new(routes).await;
         assert_eq!(put(&objects, mode).await, Ok(()), "{routes:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_put_is_checked_even_where_heads_are_refused() {
+    for mode in MODES {
+        let (endpoint, objects) = Endpoint::new(&[Other]).await;
+        endpoint.refuses_heads.store(true, Relaxed);
+        assert_eq!(put(&objects, mode).await, Ok(()));
+        assert!(endpoint.holds("ours").await, "a confirmed put is lost");
+        assert_eq!(put(&objects, PutMode::Create).await, Err(ErrorKind::Conflict));
     }
 }
 
