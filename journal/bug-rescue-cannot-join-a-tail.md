@@ -16,7 +16,7 @@ A checksum from the timeline's start would not do, since the survivor has trimme
 and the archive has none.
 
 **Tests.** `a_rescue_keeps_a_tail_that_begins_before_the_history_window`, `a_rescue_keeps_an_old_tail_of_which_no_commit_was_uploaded`,
-`a_rescue_joins_no_deposed_writer_s_tail_that_begins_before_the_history_window`, `a_commit_position_is_not_relied_on_while_there_is_wal_to_upload`, and those in `tail.rs`.
+`a_rescue_joins_no_deposed_writer_s_tail_that_begins_before_the_history_window`, `a_commit_position_is_not_relied_on_while_there_is_wal_to_upload`, and those in `tail/tests.rs`.
 
 **Cost.** Five more bytes for each record in layers, and a poll of the members whenever the horizon rises. WAL that an earlier release
 ingested has no fingerprint, so it is [judged as before](bug-rescue-misjudges-a-tail.md) until the branch's next commit is ingested.
