@@ -16,7 +16,6 @@ use std::time::Duration;
 
 use rustix::event::{Timespec, poll};
 use rustix::time::{ClockId, clock_gettime};
-use silt_base::planted;
 
 use crate::restores::Restores;
 
@@ -127,11 +126,9 @@ impl GapWatch {
     pub fn nap(&mut self) -> (Duration, Option<Duration>) {
         // The freezer of cgroup v1 leaves no trace in the accounts of a thread that is in `sleep`.
         // One that is in `poll` it must wake first.
-        if planted::is_on("frozen-passes-for-resumed") {
-            std::thread::sleep(Duration::new(0, NAP.tv_nsec as u32));
-        } else {
+        
             poll(&mut [], Some(&NAP)).ok();
-        }
+        
         let tick = self.tick();
         (tick.uptime, tick.gap_since(&std::mem::replace(&mut self.last, tick)))
     }
@@ -228,7 +225,6 @@ mod tests {
     }
 
     /// Every machine can show where the thread naps. Few have the freezer, which shows why that matters.
-    /// Fails on both kinds with `SILT_PLANTED_BUG=frozen-passes-for-resumed`.
     #[test]
     fn the_watch_naps_where_a_freezer_must_wake_it() {
         let (clock, (tell, told)) = (UptimeClock::default(), mpsc::channel());

@@ -17,7 +17,6 @@ const _: () = assert!(DIRECTORIES_MAX + silt_preload_protocol::SESSIONS_MAX < wa
 pub fn announce(control: &ControlBlock) {
     let reserve = silt_sandbox::Limits::default().directory_bytes / 2;
     let (directories, list_bytes, reserve) = match () {
-        () if planted::is_on("library-has-no-limits") => (usize::MAX, usize::MAX, 0),
         // Lets a test reach them in seconds.
         () if planted::is_on("library-has-low-limits") => (7, 40_000, u64::MAX),
         () => (DIRECTORIES_MAX, RECORD_BYTES_MAX as usize - UNMEASURED_BYTES, reserve),
@@ -30,6 +29,5 @@ pub fn announce(control: &ControlBlock) {
 /// The prepared transactions that are open now have `prepared_bytes` of state.
 pub fn announce_room(control: &ControlBlock, prepared_bytes: usize) {
     let room = (PREPARED_BYTES_MAX - UNMEASURED_BYTES).saturating_sub(prepared_bytes) as u64;
-    let room = if planted::is_on("library-has-no-limits") { u64::MAX } else { room };
     control.prepared_room.store(room, SeqCst);
 }

@@ -329,7 +329,7 @@ impl Turn<'_> {
 
     /// It adopts no term: one that no quorum has elected would outrank the logs that have more.
     fn fence(&mut self) -> Outcome {
-        if self.state.fate == Fate::Open && !planted::is_on("rescue-fences-nobody") {
+        if self.state.fate == Fate::Open {
             self.record(Record::Fence);
         }
         Outcome::Done

@@ -94,10 +94,7 @@ pub fn has_forgotten(membership: &Membership, statuses: &Statuses) -> bool {
     let is_blank = |member: &Member| {
         statuses.get(member).is_some_and(|status| status.membership.members.is_empty())
     };
-    match planted::is_on("old-disk-has-forgotten") {
-        true => membership.is_quorum(|it| is_blank(it) && trust(statuses, it) > Trust::Suspect),
-        false => is_reached(membership, statuses, is_blank),
-    }
+    is_reached(membership, statuses, is_blank)
 }
 
 /// What to add to an error about a missing quorum: which acceptors answer and do not count, if it

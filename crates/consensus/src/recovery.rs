@@ -248,9 +248,9 @@ impl<K: Ord + Copy> Recovery<K> {
             return None;
         }
         let news = testimony.news(me, peer, state);
-        if news.is_none() || !planted::is_on("full-disk-forgets-news") {
+        
             self.debts.entry(timeline).or_default().insert(peer, testimony.clone());
-        }
+        
         news
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use silt_api::Timestamp;
 use silt_base::{
-    BootId, ComputeId, Error, ErrorKind, Lsn, NodeName, Result, TenantId, TimelineId, planted,
+    BootId, ComputeId, Error, ErrorKind, Lsn, NodeName, Result, TenantId, TimelineId,
 };
 use silt_wire::protocol::compute::{self, ComputeInfo};
 use silt_wire::protocol::control::ComputeAdvice;
@@ -229,8 +229,7 @@ impl Computes {
     async fn confirm_absent(&self, compute: &Compute) -> bool {
         let host = self.host(compute).with_timeout(PROMPT_ANSWER);
         let is_unknown = |error: Error| error.kind() == ErrorKind::NotFound;
-        planted::is_on("controller-trusts-its-own-view")
-            || host.inspect(compute.id).await.is_err_and(is_unknown)
+        host.inspect(compute.id).await.is_err_and(is_unknown)
                 && host.stop(compute.id, false).await.is_ok()
     }
 

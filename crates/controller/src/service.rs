@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use silt_base::{
     BootId, ComputeId, Error, Generation, Lineage, Lsn, Member, Membership, MountedPath, NodeName,
-    Result, Shard, TenantId, TimelineId, planted,
+    Result, Shard, TenantId, TimelineId,
 };
 use silt_wire::protocol::control::{
     ComputeAdvice, Heartbeat, HeartbeatReply, LogAdvice, LogReport, Login, Lookup, Password,
@@ -84,9 +84,8 @@ impl Service for Controller {
         caller.require(&[Role::Acceptor, Role::PageServer, Role::Compute, Role::Controller])?;
         let row = self.rows.get(&Timeline::at(TimelineRef { tenant, id: timeline })).await?;
         // A row outlives its tombstones if object storage keeps its reclaim from ending.
-        let trusts_row = planted::is_on("a-row-shows-a-timeline-alive");
         match row {
-            Some(row) if trusts_row || !self.history.is_unreachable(&row).await? => {
+            Some(row) if !self.history.is_unreachable(&row).await? => {
                 Ok(row.membership)
             }
             _ => Err(Error::not_found("the timeline was deleted")),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use silt_api::{CreateToken, Timestamp};
-use silt_base::{Error, Result, TenantId, TokenId, planted};
+use silt_base::{Error, Result, TenantId, TokenId};
 use silt_wire::{Principal, Secrets};
 
 use crate::cluster::Clocks;
@@ -55,7 +55,6 @@ impl Tokens {
     /// The later of this controller's time and the cluster's, so that neither alone prolongs a token.
     fn latest_time(&self) -> Timestamp {
         let cluster = self.clocks.correction();
-        let cluster = cluster.filter(|_| !planted::is_on("tokens-trust-one-clock"));
         cluster.into_iter().fold(Timestamp::now(), Ord::max)
     }
 

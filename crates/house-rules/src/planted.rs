@@ -1,8 +1,31 @@
-//! No release build can be talked into a planted bug.
+//! Every planted bug has a test that sets it, and no release build can be talked into one.
 
+use std::collections::HashSet;
 use std::process::Command;
 
 use silt_testkit::repository_file;
+
+use crate::{assert_none, files_of_kind};
+
+const SWITCH: &str = "planted::is_on(\"";
+
+/// A comment does not count, so a switch that is only ever set by hand must go.
+#[test]
+fn a_test_or_a_script_sets_every_planted_bug() {
+    let files = files_of_kind(&["rs", "sh"]);
+    let lines = files.iter().filter(|(path, _)| !path.ends_with(file!()));
+    let code = lines.flat_map(|(_, text)| text.lines().map(str::trim_start));
+    let (switches, others): (Vec<_>, Vec<_>) = code
+        .filter(|line| !line.starts_with("//") && !line.starts_with("# "))
+        .partition(|line| line.contains(SWITCH));
+    let is_separator = |letter: char| !letter.is_alphanumeric() && !"-_.".contains(letter);
+    let words: HashSet<_> = others.iter().flat_map(|line| line.split(is_separator)).collect();
+    let names = switches.iter().flat_map(|line| line.split(SWITCH).skip(1));
+    let names: Vec<_> = names.filter_map(|rest| rest.split('"').next()).collect();
+    assert!(names.contains(&"journal-skips-sync"), "the search finds no switches");
+    let unused = names.into_iter().filter(|name| !words.contains(name));
+    assert_none("nothing sets these planted bugs", unused.map(str::to_owned).collect());
+}
 
 /// Builds the switches as `cargo test` does, with and without `--release`.
 #[test]

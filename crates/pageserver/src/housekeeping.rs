@@ -95,7 +95,7 @@ async fn relieve(resident: Arc<Resident>) {
         }
     }
     resident.layers.allow_overflow(
-        lacks_only_the_catalog && !silt_base::planted::is_on("layers-never-overflow"),
+        lacks_only_the_catalog,
     );
     drop(resident);
     tokio::time::sleep(RELIEF_PAUSE).await;

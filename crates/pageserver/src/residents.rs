@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use futures::future::{BoxFuture, join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::{Mutex, RwLock};
-use silt_base::{Context, Error, ErrorKind, Result, TenantId, TimelineId, TimelineSpec, planted};
+use silt_base::{Context, Error, ErrorKind, Result, TenantId, TimelineId, TimelineSpec};
 use silt_layers::{Origin, Store, Timeline, TimelineName};
 use silt_wire::Node;
 use tokio::sync::{OnceCell, oneshot};
@@ -66,7 +66,6 @@ impl Resident {
         !self.layers.is_uploaded()
             && self.found_spare.lock().is_none_or(|found| found.elapsed() > SPARE_FOR)
             && !self.is_idle_for(LAST_COPY_KEPT_FOR)
-            && !planted::is_on("last-copy-is-evicted")
     }
 
     /// Looks for what is ingested on the acceptors, or else has it uploaded. False if neither works.

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
-use silt_base::{Error, Generation, Lsn, Result, planted};
+use silt_base::{Error, Generation, Lsn, Result};
 use silt_consensus::{Reach, WRITER_SILENCE};
 use silt_log_client::{Acceptors, Log};
 use tokio::time::sleep;
@@ -58,7 +58,7 @@ impl Duties {
     /// A member that has forgotten a deletion looks like a laggard. So unless most members remember
     /// the timeline, the catalog must; this fails as `NotFound` if it does not.
     pub(super) async fn catch_up(&self, id: LogId, log: &Log) -> Result<bool> {
-        if !log.is_remembered().await && !planted::is_on("revive-deleted-logs") {
+        if !log.is_remembered().await {
             let control = self.node.control().with_timeout(PATIENCE);
             let membership = control.membership(id.tenant, id.timeline).await?;
             membership.ok_or_else(|| Error::not_found("the catalog has no such log"))?;

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
-use silt_base::{Error, MountedPath, NodeName, Result, planted};
+use silt_base::{Error, MountedPath, NodeName, Result};
 use silt_wire::Role;
 use silt_wire::protocol::log;
 use tokio::time::{sleep, timeout};
@@ -121,9 +121,7 @@ impl Duties {
     /// a machine that is resumed with its memory makes no start.
     pub(super) async fn keep_asking_peers(&self) -> Result<()> {
         loop {
-            if self.ask_peers().await? && planted::is_on("peers-are-asked-once") {
-                return std::future::pending().await;
-            }
+            self.ask_peers().await?;
             sleep(WITNESS_INTERVAL).await;
         }
     }
@@ -132,9 +130,7 @@ impl Duties {
     pub(super) async fn keep_asking_catalog(&self) -> Result<()> {
         loop {
             sleep(WITNESS_INTERVAL).await;
-            if !planted::is_on("resumed-asks-no-witness") {
                 self.mark_catalog(ONLY_ASK).await?;
-            }
         }
     }
 
@@ -169,7 +165,7 @@ impl Duties {
             if is_durable || sequence != reported {
                 if self.send_mark(sequence, is_durable).await? {
                     (reported, stored) = (sequence, if is_durable { sequence } else { stored });
-                } else if !planted::is_on("late-catalog-is-outrun") {
+                } else {
                     // Further reports would climb past evidence that nobody has heard.
                     self.wait_for_catalog().await?;
                 }
@@ -196,8 +192,6 @@ impl Duties {
         self.highest_report.fetch_max(sequence, Ordering::AcqRel);
         let is_unreported = |known| {
             known > self.highest_report.load(Ordering::Acquire)
-                && !planted::is_on("late-catalog-is-outrun")
-                && !planted::is_on("old-disk-votes")
         };
         match control.mark_disk(self.me(), sequence, is_durable).await {
             Ok(known) if self.engine.store.has_lost(known) || is_unreported(known) => Err(

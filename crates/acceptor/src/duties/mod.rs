@@ -11,7 +11,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use silt_base::{Member, Membership, Result, planted};
+use silt_base::{Member, Membership, Result};
 use silt_objects::Objects;
 use silt_wire::Node;
 
@@ -64,8 +64,7 @@ impl Duties {
         loop {
             let is_served =
                 controllers.cluster_id().borrow().is_some() && !controllers.are_all_unfit();
-            let ignores_them = planted::is_on("tombstones-expire-without-controllers");
-            self.engine.store.allow_forgetting(is_served || ignores_them);
+            self.engine.store.allow_forgetting(is_served);
             tokio::time::sleep(CONTROLLER_LOOK_INTERVAL).await;
         }
     }

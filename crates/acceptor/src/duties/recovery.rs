@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use silt_base::{Error, ErrorKind, NodeName, Result, TenantId, TimelineId, TimelineSpec, planted};
+use silt_base::{Error, ErrorKind, NodeName, Result, TenantId, TimelineId, TimelineSpec};
 use silt_consensus::{Action, Request, Testimony};
 use silt_log_client::Acceptors;
 use silt_wire::Role;
@@ -51,7 +51,7 @@ impl Duties {
             let heard = self.hear(peer).await;
             heard.inspect_err(|error| tracing::debug!(%error, %peer, "cannot hear a peer")).is_ok()
                 || self.engine.store.has_heard_node(peer)
-                || directory.seems_removed(peer) && !planted::is_on("removed-peer-is-awaited")
+                || directory.seems_removed(peer)
         };
         let unheard = join_all(peers.into_iter().map(hear)).await.into_iter().filter(|it| !it);
         self.publish_figure("peers_unheard", unheard.count());
@@ -90,8 +90,7 @@ impl Duties {
             match engine.perform(engine.check(blocking(move || tasks.collect()).await)?).await {
                 // What a full disk refuses stays a debt of that timeline.
                 Err(error)
-                    if error.kind() == ErrorKind::Busy
-                        && !planted::is_on("full-disk-stays-deaf") => {}
+                    if error.kind() == ErrorKind::Busy => {}
                 recorded => recorded?,
             }
         }

@@ -18,7 +18,7 @@ use futures::future::try_join_all;
 use parking_lot::{Condvar, Mutex};
 pub use queue::LIGHT_BYTES_MAX;
 use queue::{JOB_BYTES, Queue};
-use silt_base::{Error, ErrorKind, Result, TenantId, TimelineId, planted};
+use silt_base::{Error, ErrorKind, Result, TenantId, TimelineId};
 use silt_wire::health::{Check, Health};
 use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::task::spawn_blocking;
@@ -147,8 +147,7 @@ impl Engine {
     pub async fn watch_committer(&self, health: &Health) {
         let nobody = LogId { tenant: TenantId(0), timeline: TimelineId(0) };
         // Any answer will do. A full disk has a check of its own.
-        let task = (!planted::is_on("stuck-journal-is-healthy")).then_some((nobody, Task::Probe));
-        let probe = || self.perform(Vec::from_iter(task.clone())).map(|_| Ok(()));
+        let probe = || self.perform(vec![(nobody, Task::Probe)]).map(|_| Ok(()));
         health.watch(Check::Journal, probe).await;
     }
 

@@ -61,7 +61,6 @@ async fn a_sync_that_fails_on_the_callers_thread_halts_the_engine_too() {
     assert_eq!(engine.stop().unwrap_err().kind(), ErrorKind::Internal);
 }
 
-/// Fails with `SILT_PLANTED_BUG=stuck-journal-is-healthy`.
 #[tokio::test]
 async fn a_committer_that_is_stuck_on_a_working_disk_is_a_symptom() {
     let (directory, (_, engine)) = (tempfile::tempdir().unwrap(), start());
@@ -88,7 +87,6 @@ async fn a_committer_that_is_stuck_on_a_working_disk_is_a_symptom() {
     engine.stop().unwrap();
 }
 
-/// Fails with `SILT_PLANTED_BUG=new-records-hide-a-restore`.
 #[tokio::test]
 async fn after_a_long_stop_no_record_hides_a_lost_one_from_the_witnesses() {
     let uptime = UptimeClock::default();
@@ -152,13 +150,11 @@ async fn is_exposed_by_a_late_peer(lost: u64, made: u64) -> bool {
     is_exposed
 }
 
-/// Fails with `SILT_PLANTED_BUG=new-marks-replace-lost-ones`.
 #[tokio::test]
 async fn a_late_peer_exposes_a_disk_that_has_made_fewer_records_than_it_lost() {
     assert!(is_exposed_by_a_late_peer(20, 5).await);
 }
 
-/// Fails with `SILT_PLANTED_BUG=stop-leaves-no-gap,draws-are-ignored`.
 #[tokio::test]
 async fn a_late_peer_exposes_a_disk_that_has_made_more_records_than_it_lost() {
     assert!(is_exposed_by_a_late_peer(5, 20).await, "the disk passes for current");
@@ -169,7 +165,6 @@ async fn a_late_peer_does_not_expose_a_disk_that_was_only_stopped() {
     assert!(!is_exposed_by_a_late_peer(0, 20).await);
 }
 
-/// Fails with `SILT_PLANTED_BUG=draws-are-ignored`.
 #[tokio::test]
 async fn a_late_peer_exposes_a_disk_whose_restore_no_clock_showed() {
     let (_, engine) = start();

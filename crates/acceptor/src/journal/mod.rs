@@ -132,7 +132,7 @@ impl Journal {
         let Address { segment, offset } = self.end.address;
         let reaches_reserve =
             u64::from(offset) + needed > segment_bytes - segment_bytes / RESERVE_SHARES;
-        if reaches_reserve && priority == Priority::Ordinary && !planted::is_on("no-reserve") {
+        if reaches_reserve && priority == Priority::Ordinary {
             self.segments.provide(segment + 1)?;
         }
         if needed > segment_bytes {

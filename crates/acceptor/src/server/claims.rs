@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use futures::{FutureExt, future};
-use silt_base::{Error, Member, Result, planted};
+use silt_base::{Error, Member, Result};
 use silt_consensus::{Action, Fate, Request, Status};
 use silt_wire::protocol::log::{self, Envelope};
 use silt_wire::{Node, Principal};
@@ -42,8 +42,7 @@ pub fn doubt<'a>(
     let is_signed = lineage.timeline.membership.as_ref() == Some(claimed);
     // The clock may have been ahead when tombstones were dropped, and have been set right since.
     let is_fresh = issued_at.elapsed().unwrap_or_default() < FRESH_FOR
-        && (!engine.store.has_forgotten_since(earliest_deletion(*issued_at))
-            || planted::is_on("young-credentials-are-always-believed"));
+        && !engine.store.has_forgotten_since(earliest_deletion(*issued_at));
     if (is_signed && is_fresh) || request.action == Action::Poll {
         return Ok(None);
     }
@@ -65,7 +64,7 @@ pub fn doubt<'a>(
 fn may_have_forgotten(engine: &Engine, issued_at: SystemTime) -> Result<bool> {
     let earliest = earliest_deletion(issued_at);
     let remembers = engine.check(engine.store.remembers_deletions_since(earliest))?;
-    Ok(!remembers || planted::is_on("old-credentials-are-always-doubted"))
+    Ok(!remembers)
 }
 
 /// The earliest time, by this clock, at which a timeline that was alive at `issued_at` was deleted.

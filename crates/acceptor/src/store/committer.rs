@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use silt_base::{Error, ErrorKind, Lsn, Membership, NodeName, Result, Term, planted};
+use silt_base::{Error, ErrorKind, Lsn, Membership, NodeName, Result, Term};
 use silt_consensus::{
     Acceptor, Action, BATCH_BYTES, Head, Mark, Outcome, Record, Reply, Request, Room,
 };
@@ -206,7 +206,7 @@ impl Committer {
     /// Returns the last such stop.
     fn stage_jump(&mut self) -> Option<Duration> {
         let last_stop = *self.store.last_stop.lock();
-        let is_due = last_stop != self.jumped_after && !planted::is_on("stop-leaves-no-gap");
+        let is_due = last_stop != self.jumped_after;
         if let Some(date) = last_stop.filter(|_| is_due) {
             let first_sequence =
                 self.store.tables.lock().summary.identity.first_sequence_after_stop(date);

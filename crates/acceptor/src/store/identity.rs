@@ -5,7 +5,7 @@ use std::hash::Hasher;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use silt_base::{Member, planted};
+use silt_base::{Member};
 use silt_consensus::{Boot, Mark};
 use siphasher::sip::SipHasher24;
 
@@ -63,7 +63,6 @@ impl Identity {
     fn jump_beyond(&self, least: u64, unix_time: Duration) -> u64 {
         match unix_time.as_nanos() as u64 {
             date if date > least => date,
-            _ if planted::is_on("futures-jump-alike") => least + 1,
             _ => self.sequence + 2 * STRETCH_MAX + draw() % RANDOM_JUMP_MAX,
         }
     }
@@ -90,9 +89,6 @@ impl Identity {
     }
 
     pub(super) fn has_lost(&self, sequence: u64) -> bool {
-        if planted::is_on("old-disk-votes") {
-            return false;
-        }
         let mark = Mark { member: self.member, sequence, proof: 0 };
         let jump = self.boots.iter().rfind(|jump| jump.from < sequence);
         jump.is_some_and(|jump| {

@@ -10,7 +10,7 @@ use parking_lot::RwLock;
 use redb::{BackendError, Database, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use silt_base::{Context, Error, ErrorKind, Result, TenantId, TimelineId, checksum, planted};
+use silt_base::{Context, Error, ErrorKind, Result, TenantId, TimelineId, checksum};
 use silt_consensus::Fate;
 
 use super::timeline::Timeline;
@@ -277,11 +277,10 @@ fn write(
             }
             let count = if may_forget { TOMBSTONES_DROPPED_AT_ONCE } else { 0 };
             for row in tombstones.extract_if(..(expiry, 0, 0), |_, ()| true)?.take(count) {
-                let (second, tenant, timeline) = row?.0.value();
+                let (_, tenant, timeline) = row?.0.value();
                 timelines.remove((tenant, timeline))?;
                 holding.remove((tenant, timeline))?;
-                let trusts_date = planted::is_on("tombstone-dates-are-trusted");
-                latest = latest.max(if trusts_date { second } else { expiry });
+                latest = latest.max(expiry);
             }
             forgotten.insert((), latest)?;
             noted_with.insert((), &*summary)?;
@@ -308,8 +307,7 @@ fn is_note_complete<Table: ReadableTable<(), &'static [u8]>>(
     summaries: &Table,
 ) -> Result<bool, redb::Error> {
     let both = noted_with.get(())?.zip(summaries.get(())?);
-    let ignores_downgrade = planted::is_on("downgrade-keeps-the-note");
-    Ok(both.is_some_and(|(then, now)| then.value() == now.value() || ignores_downgrade))
+    Ok(both.is_some_and(|(then, now)| then.value() == now.value()))
 }
 
 fn is_busy(result: &Result<()>) -> bool {

@@ -213,8 +213,6 @@ impl Store {
             let tables = self.tables.lock();
             tables.summary.identity.has_lost(mark.sequence)
                 || tables.draws.contradict(mark.sequence, identity::draw_of(mark))
-                    && !planted::is_on("draws-are-ignored")
-                    && !planted::is_on("old-disk-votes")
         };
         mark.member == self.me && is_of_another_copy() && self.key.has_signed(mark)
     }
@@ -238,7 +236,7 @@ impl Store {
     /// Only a checkpoint frees segments, so on a full disk the index must not outgrow its ballast.
     fn takes_new_timelines(&self) -> bool {
         let has_room = self.index.has_ballast() && !planted::is_on("no-room-for-timelines");
-        has_room || planted::is_on("index-outgrows-disk")
+        has_room
     }
 
     pub fn timelines_in_memory(&self) -> usize {
@@ -315,7 +313,7 @@ impl Store {
         let (space, mut tables) = (self.space(), self.tables.lock());
         let (tenant, doubt) = (tables.usage_of(id.tenant), tables.recovery.doubt(id));
         let room_for_repairs = match space.room_for(tenant.held) {
-            Room::Full if !planted::is_on("tails-block-repairs") => {
+            Room::Full => {
                 space.without(tables.uncommitted_bytes()).room_for(tenant.held - tenant.uncommitted)
             }
             room => room,

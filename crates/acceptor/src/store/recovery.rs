@@ -27,7 +27,6 @@ impl Store {
         let mut tables = self.tables.lock();
         tables.boot_witness = BootWitness::of(node_directory, self.me);
         let left = tables.boot_witness.as_ref().and_then(BootWitness::load);
-        let left = left.filter(|_| !planted::is_on("every-stop-is-suspect"));
         let current = left.filter(|&(sequence, ..)| tables.summary.identity.started_with(sequence));
         let may_be_old = !self.is_new && current.is_none();
         tables.vm_generation = self.uptime.vm_generation();
@@ -85,8 +84,6 @@ impl Store {
         while goes_on() {
             let (uptime, gap) = watch.nap();
             let is_stop = self.is_watch_late(uptime);
-            let gap =
-                gap.or((is_stop && planted::is_on("every-stop-is-suspect")).then_some(GAP_MAX));
             if let Some(present) = self.vm_generation_after(vm_generation) {
                 tracing::warn!(
                     "this machine was resumed from a snapshot, so it must hear its peers"
@@ -107,7 +104,7 @@ impl Store {
                 tables.save_recovery()?;
             }
             let millis = uptime.as_millis() as u64;
-            if is_stop && !planted::is_on("resumed-asks-no-witness") {
+            if is_stop {
                 *self.last_stop.lock() = Some(UNIX_EPOCH.elapsed().unwrap_or_default());
                 self.unchecked_stop.store(millis, Ordering::Release);
             }
@@ -135,7 +132,7 @@ impl Store {
     /// A restore may hide in a stop. Records wait for the gap that keeps them from reaching the
     /// marks of lost ones, and for the witnesses that can be asked at once.
     pub fn must_hold_back_records(&self) -> bool {
-        self.is_after_a_stop(self.uptime.now()) && !planted::is_on("new-records-hide-a-restore")
+        self.is_after_a_stop(self.uptime.now())
     }
 
     /// Does nothing if there has been another stop since.

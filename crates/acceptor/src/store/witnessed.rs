@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use silt_base::{NodeName, planted};
+use silt_base::{NodeName};
 use silt_consensus::Mark;
 
 use super::identity::is_same_stretch;
@@ -52,7 +52,7 @@ impl Witnessed {
         let mut marks = Vec::from_iter(self.of(node).filter(|it| !is_alike(it)).chain([mark]));
         marks.sort_by_key(|it| it.sequence);
         let is_of_the_disk =
-            |it: &Mark| it.member == mark.member || planted::is_on("former-disk-crowds-out-marks");
+            |it: &Mark| it.member == mark.member;
         let is_disk_over = marks.iter().filter(|it| is_of_the_disk(it)).count() > STRETCHES_MAX;
         if is_disk_over || marks.len() > MARKS_MAX {
             // The lowest of this disk if it has too many, and otherwise the lowest of the others.
@@ -68,7 +68,6 @@ impl Witnessed {
 
 fn are_alike(one: Mark, other: Mark) -> bool {
     one.member == other.member && is_same_stretch(one.sequence, other.sequence)
-        || planted::is_on("new-marks-replace-lost-ones")
 }
 
 /// The marks that were replaced after a pause in the news of their node, as when this one was cut
@@ -89,8 +88,7 @@ impl Pauses {
 
     pub fn note_news(&mut self, node: NodeName, replaced: Option<Mark>, now: Instant) {
         let is_after_pause =
-            self.last_news.insert(node, now).is_none_or(|it| it + PAUSE_MIN <= now)
-                && !planted::is_on("new-marks-replace-lost-ones");
+            self.last_news.insert(node, now).is_none_or(|it| it + PAUSE_MIN <= now);
         if let Some(replaced) = replaced.filter(|_| is_after_pause) {
             let marks = self.marks.entry(node).or_default();
             if marks.len() == PAUSES_MAX {
@@ -121,7 +119,6 @@ mod tests {
         }
     }
 
-    /// Fails with `SILT_PLANTED_BUG=former-disk-crowds-out-marks`.
     #[test]
     fn former_disks_with_higher_sequences_leave_room_for_the_present_one() {
         let node = "a".parse().unwrap();

@@ -139,7 +139,6 @@ async fn heartbeats_do_not_pile_up_for_an_acceptor_that_lags() {
 }
 
 /// Its window is full, and it answers just often enough to keep its connection.
-/// Fails with `SILT_PLANTED_BUG=announcements-pile-up`.
 #[tokio::test(flavor = "multi_thread")]
 async fn announcements_do_not_pile_up_for_an_acceptor_that_lags() {
     const WINDOW: usize = 8 << 20;

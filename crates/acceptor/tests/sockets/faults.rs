@@ -178,7 +178,6 @@ async fn a_damaged_index_is_set_aside_and_the_node_starts_afresh() {
     group.check(&timeline).await;
 }
 
-/// Fails with `SILT_PLANTED_BUG=revive-deleted-logs`.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_log_that_most_members_have_forgotten_is_not_copied_back_to_them() {
     let mut group = Group::start(LIMIT).await;

@@ -180,7 +180,6 @@ async fn a_machine_that_goes_back_and_leaves_no_trace_in_its_clock_loses_no_comm
 }
 
 /// The peer gets its evidence only after it has answered, and no client shows it to the old copy.
-/// Fails with `SILT_PLANTED_BUG=peers-are-asked-once`.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_peer_that_has_answered_before_still_exposes_a_running_acceptor() {
     let mut group = Group::start(LIMIT).await;
@@ -289,7 +288,6 @@ async fn a_restore_that_only_the_kernels_log_shows_is_noticed() {
 }
 
 /// Its last holder discards a log that is gone, if an old catalog does not know it either.
-/// Fails with `SILT_PLANTED_BUG=old-disk-has-forgotten`.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_old_disk_and_a_laggard_do_not_show_that_a_log_is_gone() {
     let mut group = Group::start(LIMIT).await;

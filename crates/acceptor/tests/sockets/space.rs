@@ -111,7 +111,6 @@ async fn no_log_is_moved_to_an_empty_mount_point() {
     group.check(&timeline).await;
 }
 
-/// Fails with `SILT_PLANTED_BUG=tails-block-repairs`.
 #[tokio::test(flavor = "multi_thread")]
 async fn two_acceptors_that_are_full_of_different_tails_repair_each_other() {
     let mut group = Group::start(LIMIT).await;

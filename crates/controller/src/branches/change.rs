@@ -14,7 +14,7 @@
 use std::time::Duration;
 
 use silt_api::{BRANCH_NAME_LENGTH_MAX, RestoreBranch, Timestamp, check_branch_name};
-use silt_base::{Context, Error, ErrorKind, Lsn, Member, Result, TenantId, TimelineId, planted};
+use silt_base::{Context, Error, ErrorKind, Lsn, Member, Result, TenantId, TimelineId};
 use silt_consensus::{Fate, Landmark};
 
 use super::protection::check_unprotected;
@@ -168,8 +168,7 @@ impl Branches {
         let sealed = match log.seal_with_author().await {
             // A lost catalog has deleted the timeline. Tombstones on a quorum fence as well.
             Err(error)
-                if error.kind() == ErrorKind::NotFound
-                    && !planted::is_on("tombstone-is-no-fence") =>
+                if error.kind() == ErrorKind::NotFound =>
             {
                 log.delete().await.and(Ok(self
                     .history
@@ -216,7 +215,6 @@ impl Branches {
         error: Error,
     ) -> Result<()> {
         match self.is_quorum_displaced(timeline) {
-            true if planted::is_on("displaced-quorum-is-a-fence") => Ok(()),
             true => self.computes.kill_writers_everywhere(timeline.id, &[]).await,
             false => Err(error),
         }

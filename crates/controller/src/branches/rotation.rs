@@ -4,7 +4,7 @@
 //! remembers an old password while controllers are down.
 
 use futures::future::join_all;
-use silt_base::{ComputeId, Error, Result, planted};
+use silt_base::{ComputeId, Error, Result};
 
 use super::{BranchPath, Branches};
 use crate::rows::{Branch, Receipt, RequestId, Row, Slot, Timeline, TimelineRef, Work};
@@ -27,9 +27,7 @@ impl Branches {
             let slots = self.rows.all(Slot::of(branch.timeline)).await?;
             let old = Vec::from_iter(slots.iter().flat_map(Slot::computes).map(|it| it.id));
             let task = Work::EndSessions(branch.timeline_ref(), old.clone()).backstop();
-            if !planted::is_on("rotation-leaves-no-task") {
                 transaction.put(&task);
-            }
             let branch = Branch { salt: rand::random(), ..branch };
             transaction.put(&branch);
             let made = Some(old.iter().map(|id| format!("{id} ")).collect());

@@ -5,7 +5,7 @@
 
 use futures::future::join_all;
 use silt_api::SanitizedBranch;
-use silt_base::{Error, Lsn, Result, TimelineId, planted};
+use silt_base::{Error, Lsn, Result, TimelineId};
 use silt_wire::protocol::control::Login;
 
 use super::{BranchPath, Branches};
@@ -105,7 +105,6 @@ pub(super) async fn check_login(
 ) -> Result<Result<()>> {
     if tenant.policy().sanitized != Sanitized::InPart
         || role == Login::ADMIN_ROLE
-        || planted::is_on("the-past-is-open")
         || history::row_of(transaction, branch.timeline_ref()).await?.is_sanitized(at)
     {
         return Ok(Ok(()));

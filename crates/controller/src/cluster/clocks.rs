@@ -52,7 +52,7 @@ impl Clocks {
 
     /// For a compute's credentials. A date that is too late would let them outlive a tombstone.
     pub fn date_of_issue(&self) -> SystemTime {
-        let correction = self.correction().filter(|_| !planted::is_on("credentials-are-postdated"));
+        let correction = self.correction();
         let cluster = correction.map(SystemTime::from);
         cluster.into_iter().fold(SystemTime::now(), Ord::min)
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::future::try_join_all;
-use silt_base::{Error, Member, Membership, Result, planted};
+use silt_base::{Error, Member, Membership, Result};
 use silt_consensus::reconfiguration::{HandOver, Step, next_step};
 use silt_log_client::{Acceptors, Log};
 
@@ -100,9 +100,6 @@ impl Memberships {
         if seats.len() < COUNTED_MAX {
             return Ok(false);
         }
-        if planted::is_on("a-hundred-seats-await-disks") {
-            return Ok(true);
-        }
         // There may be more than were listed. This comes last, since it reads the disk's own seats too.
         let mut all = self.rows.scan(Seat::on(current.node));
         while let Some(seat) = all.try_next().await? {
@@ -118,7 +115,7 @@ impl Memberships {
     async fn reachable(&self, timeline: TimelineRef) -> Result<Option<Timeline>> {
         let Some(row) = self.rows.get(&Timeline::at(timeline)).await? else { return Ok(None) };
         let is_unreachable = row.is_ended && self.rows.first(&Pin::on(row.id)).await?.is_none();
-        Ok((!is_unreachable || planted::is_on("unreachable-timelines-await-disks")).then_some(row))
+        Ok((!is_unreachable).then_some(row))
     }
 
     /// How many timelines still count on another disk of `current`'s node. Stops at 100 or so.
@@ -140,7 +137,7 @@ impl Memberships {
     async fn check_no_majority_stands_in(&self, joint: &Membership) -> Result<()> {
         // Every disk is doubtful until it is checked, so only then can the move be judged.
         let is_clear = placement::doubtful_majority(&self.nodes.roster(), joint).is_empty();
-        if is_clear || planted::is_on("move-onto-stand-ins") {
+        if is_clear {
             return Ok(());
         }
         self.check_disks().await?;
@@ -228,7 +225,7 @@ impl Memberships {
             return None;
         };
         let is_safe = placement::new_doubtful_majority(&roster, &joint).is_empty();
-        (is_safe && !planted::is_on("stand-in-blocks-a-move")).then_some(joint)
+        is_safe.then_some(joint)
     }
 
     /// Stops early if a disk that it needs vanishes: a joint membership may then have no quorum

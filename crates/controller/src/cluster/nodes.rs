@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use silt_api::Timestamp;
-use silt_base::{Error, Member, NodeName, Result, checksum, planted};
+use silt_base::{Error, Member, NodeName, Result, checksum};
 use silt_wire::protocol::control::{DirectoryNews, Heartbeat};
 use silt_wire::{Directory, NodeEntry, Role};
 
@@ -150,8 +150,7 @@ impl Nodes {
                 Some(last)
                     if disk.directory.lies_under(&last.directory)
                         && disk.member != last.member
-                        && self.rows.first(&Seat::of(disk.member)).await?.is_none()
-                        && !planted::is_on("missing-volume-is-a-new-disk") =>
+                        && self.rows.first(&Seat::of(disk.member)).await?.is_none() =>
                 {
                     return Ok(Some(last.directory.mount_point));
                 }
@@ -256,7 +255,7 @@ impl Nodes {
                 && Some(&row) != stored.as_ref()
             {
                 let left = stored.and_then(|it| it.member()).filter(|it| Some(*it) != row.member());
-                if let Some(left) = left.filter(|_| !planted::is_on("stand-ins-stay-accepted")) {
+                if let Some(left) = left {
                     transaction.delete(rows::AcceptedDisk::at(left));
                 }
                 transaction.put(&row);

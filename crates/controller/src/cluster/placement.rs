@@ -3,7 +3,7 @@
 #[cfg(test)]
 mod tests;
 
-use silt_base::{Error, Member, Membership, NodeName, Result, TenantId, planted};
+use silt_base::{Error, Member, Membership, NodeName, Result, TenantId};
 use silt_consensus::reconfiguration::{self, Fleet, Liveness, NodeView};
 use silt_wire::Role;
 
@@ -23,7 +23,7 @@ pub fn members(roster: &Roster) -> Result<Vec<Member>> {
     let (mut chosen, mut has_doubtful) = (Vec::new(), false);
     while chosen.len() < MEMBERS {
         let is_allowed = |node: &Known| {
-            !has_doubtful || node.doubtful_disk().is_none() || planted::is_on("seat-stand-ins")
+            !has_doubtful || node.doubtful_disk().is_none()
         };
         let next = best_acceptor(roster, &chosen, is_allowed).ok_or_else(|| too_few(roster))?;
         has_doubtful |= next.doubtful_disk().is_some();

@@ -2,7 +2,7 @@
 //!
 //! That one controller cannot reach a host says nothing about the host, so it ends no lease.
 
-use silt_base::{NodeName, planted};
+use silt_base::{NodeName};
 use silt_wire::Role;
 use silt_wire::health::{Check, Severity};
 
@@ -34,14 +34,10 @@ impl Roster {
         // A host that dies is doubtful to all before it is worse to any.
         let own = missed(controller, Severity::Degraded);
         let mut others = self.of(Role::Controller).filter(|it| it.is_steady() && self.may_lead(it));
-        others.any(|other| missed(other, Severity::Doubtful) < own) && !trusts_own_view()
+        others.any(|other| missed(other, Severity::Doubtful) < own)
     }
 
     fn reaching(&self, host: &Known, role: Role) -> impl Iterator<Item = &Known> {
-        self.of(role).filter(|node| node.is_prompt() && !node.misses(host) && !trusts_own_view())
+        self.of(role).filter(|node| node.is_prompt() && !node.misses(host))
     }
-}
-
-fn trusts_own_view() -> bool {
-    planted::is_on("controller-trusts-its-own-view")
 }

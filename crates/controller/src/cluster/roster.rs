@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use silt_api::Timestamp;
-use silt_base::{BootId, Member, Membership, NodeName, planted};
+use silt_base::{BootId, Member, Membership, NodeName};
 use silt_wire::Role;
 use silt_wire::protocol::control::Heartbeat;
 
@@ -111,7 +111,7 @@ impl Roster {
             true => 0,
             false => known.starts.saturating_add(is_new_run.into()),
         };
-        if known.starts > STARTS_MAX && !planted::is_on("restarts-count-as-life") {
+        if known.starts > STARTS_MAX {
             known.row = row;
             return;
         }
@@ -307,7 +307,6 @@ pub mod tests {
         assert!(roster.is_leader(name("b")) && roster.may_be_cut_off());
     }
 
-    /// Fails with `SILT_PLANTED_BUG=restarts-count-as-life`.
     #[test]
     fn a_node_that_keeps_starting_and_never_serves_is_gone() {
         let mut roster = roster_of(Role::Acceptor, &[("a", 0)]);

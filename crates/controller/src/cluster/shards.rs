@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use silt_api::Timestamp;
 use silt_base::{
-    Error, ErrorKind, Generation, NodeName, Result, Shard, TenantId, TimelineId, planted,
+    Error, ErrorKind, Generation, NodeName, Result, Shard, TenantId, TimelineId,
 };
 use silt_wire::protocol::pages::{self, Routes};
 use silt_wire::{Dialer, Role};
@@ -215,9 +215,7 @@ impl Shards {
         let mut servers = self.route(tenant, shard).await?;
         let all = Vec::from_iter(self.nodes.roster().of(Role::PageServer).map(|it| it.row.name));
         let others = Vec::from_iter(all.into_iter().filter(|node| !servers.contains(node)));
-        if !planted::is_on("rescue-asks-only-the-route") {
             servers.extend(others);
-        }
         let calls = servers.into_iter().map(|node| {
             let answer = self.nodes.unless_down(node, call(pages::Client::new(&self.dialer, node)));
             async move { (node, answer.await) }

@@ -47,7 +47,7 @@ impl WalSearch {
             let saved = self.log(timeline).last_known_saved(timeline.start + 1).await;
             saved.is_ok_and(|saved| saved > timeline.start)
         };
-        if !is_first && has_commits.await || planted::is_on("unannounced-first-writer") {
+        if !is_first && has_commits.await {
             return Ok(());
         }
         let path = first_members_path(timeline.tenant.id, timeline.id);
@@ -66,10 +66,9 @@ impl WalSearch {
         joint: &Membership,
         proposed: &Membership,
     ) -> Result<Membership> {
-        let is_trusting = planted::is_on("endings-are-not-checked");
         // No transaction takes the object back, so it must not rest on one member of etcd's word.
         let confirmed = self.rows.get(&Timeline::at(timeline)).await?;
-        if confirmed.and_then(|row| row.membership).as_ref() != Some(joint) && !is_trusting {
+        if confirmed.and_then(|row| row.membership).as_ref() != Some(joint) {
             return Err(Error::busy("the timeline's members have changed meanwhile"));
         }
         let prefix = later_members_prefix(timeline.tenant, timeline.id);
@@ -133,7 +132,7 @@ impl WalSearch {
         let finding = recover(&known, &census.statuses, floor);
         // Others may remember it for ever: a former member is not told of a deletion.
         let is_forgotten = match &finding {
-            Finding::Found(found) if !planted::is_on("outsiders-remember-for-members") => {
+            Finding::Found(found) => {
                 quorum::has_forgotten(found, &census.statuses)
             }
             _ => census.statuses.values().all(|it| it.membership.members.is_empty()),
@@ -183,8 +182,7 @@ impl WalSearch {
         }
         let mut objects =
             self.objects.list(Some(&timeline_prefix(timeline.tenant.id, timeline.id)));
-        Ok(promptly(objects.try_next()).await?.is_some()
-            && !planted::is_on("uploads-are-not-sought"))
+        Ok(promptly(objects.try_next()).await?.is_some())
     }
 
     pub async fn first_members(&self, timeline: TimelineRef) -> Result<Option<Membership>> {

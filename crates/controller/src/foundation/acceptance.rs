@@ -1,7 +1,7 @@
 //! Makes an old catalog the true one, once an operator has given the newest up.
 
 use futures::TryStreamExt;
-use silt_base::{Membership, Result, planted};
+use silt_base::{Membership, Result};
 use silt_consensus::old_catalog::{generation_floor, skip_past};
 
 use super::deadlines;
@@ -29,7 +29,7 @@ impl Acceptance {
         let skip = self.rewrite(|transaction, mut owners: Owners| {
             for owner in &mut owners.shards {
                 // A second skip would use up the generations of a later loss.
-                if owner.generation != floor || planted::is_on("acceptance-is-repeated") {
+                if owner.generation != floor {
                     owner.generation = skip_past(owner.generation, floor);
                 }
             }
@@ -44,9 +44,7 @@ impl Acceptance {
             }
         });
         doubt.await?;
-        if !planted::is_on("old-deadlines-run-again") {
             deadlines::lift_all(self).await?;
-        }
         let finish = self.rows.transact(|transaction| async move {
             if !self.is_finished(&transaction).await? {
                 transaction.put(&LostEdition(self.lost));
@@ -80,7 +78,6 @@ impl Acceptance {
 
     async fn is_finished(&self, transaction: &Transaction) -> Result<bool> {
         let last = transaction.get(&Key::<LostEdition>::all()).await?;
-        Ok(last.is_some_and(|LostEdition(last)| last == self.lost)
-            && !planted::is_on("acceptance-is-repeated"))
+        Ok(last.is_some_and(|LostEdition(last)| last == self.lost))
     }
 }

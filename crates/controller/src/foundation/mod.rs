@@ -8,7 +8,7 @@ mod witness;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use silt_base::{Error, ErrorKind, ImageId, Result, planted};
+use silt_base::{Error, ErrorKind, ImageId, Result};
 use silt_layers::ImageWriter;
 use silt_objects::Objects;
 use silt_postgres::image::DirectoryImage;
@@ -72,9 +72,7 @@ impl Foundation {
             self.check_objects(self.update_cluster(None).await?).await?;
             self.witness.vouch().await?;
             // Whoever uses the catalog takes a node that the roster lacks for gone.
-            if !planted::is_on("catalog-opens-before-the-roster") {
                 self.nodes.learn(self.rows.all(Key::all()).await?);
-            }
             Ok(())
         };
         let verdict = check.await;

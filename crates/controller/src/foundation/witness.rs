@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use futures::{StreamExt, TryStreamExt};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use silt_base::{Error, ErrorKind, Result, planted};
+use silt_base::{Error, ErrorKind, Result};
 use silt_objects::{Hedge, Objects, classify};
 use tokio::sync::{Mutex, watch};
 
@@ -118,7 +118,7 @@ impl Witness {
         match self.raise(&mut seen).await {
             Err(error) if error.kind() == ErrorKind::Unavailable => {
                 tracing::warn!(%error, "cannot record the catalog's edition yet");
-                if planted::is_on("start-needs-a-put") { Err(error) } else { Ok(()) }
+                Ok(())
             }
             outcome => outcome,
         }
@@ -132,9 +132,6 @@ impl Witness {
     /// Returns once a catalog that lacks any commit so far, whoever made it, would be refused.
     /// Calls that wait together share one raise.
     pub async fn confirm(&self) -> Result<()> {
-        if planted::is_on("changes-are-confirmed-early") {
-            return Ok(());
-        }
         let (asked, witness) = (Instant::now(), self.clone());
         let confirm = async move {
             let mut seen = witness.seen.clone().lock_owned().await;
@@ -196,7 +193,6 @@ impl Witness {
                     listed_at = Instant::now();
                     // A controller may have died before it forgot them, or had too many to note.
                     if self.rows.first(&Key::<Unconfirmed>::all()).await?.is_some()
-                        && !planted::is_on("confirmed-changes-linger")
                     {
                         self.confirm().await?;
                     }
@@ -229,9 +225,7 @@ impl Witness {
         let listed_at = Instant::now();
         // Or a catalog that went back under this controller could catch up with another's copies.
         let listing = &self.list().await?;
-        if !planted::is_on("controllers-ignore-each-others-editions") {
             seen.edition = seen.edition.max(listing.latest());
-        }
         seen.attempts += 1;
         let (commits, least, attempt) = (self.rows.commits(), seen.edition, seen.attempts);
         let raise = self.rows.transact(|transaction| async move {
@@ -255,7 +249,7 @@ impl Witness {
         });
         let (raise, changes) = raise.await?;
         seen.edition = raise.edition;
-        if listed_at.elapsed() > LISTING_LIFE && !planted::is_on("stale-listing-is-trusted") {
+        if listed_at.elapsed() > LISTING_LIFE {
             self.check_unused(seen.edition).await?;
         }
         self.put(&path_of_raise(raise)).await?;
@@ -377,10 +371,7 @@ async fn hedged<T, F>(hedge: &Hedge, request: impl Fn() -> F) -> Result<T>
 where
     F: Future<Output = Result<T>>,
 {
-    match planted::is_on("raise-waits-for-a-lost-request") {
-        true => request().await,
-        false => hedge.race(request(), request()).await,
-    }
+    hedge.race(request(), request()).await
 }
 
 fn path_of_raise(Raise { edition, start, attempt }: Raise) -> Path {
@@ -405,7 +396,7 @@ fn check(edition: u64, seen: u64) -> Result<()> {
 
 /// `known` must have been read after `listed`.
 fn check_starts(Starts(known): &Starts, listed: &[u64], seen: u64) -> Result<()> {
-    if listed.iter().any(|start| !known.contains(start)) && !planted::is_on("starts-are-ignored") {
+    if listed.iter().any(|start| !known.contains(start)) {
         return Err(old_copy("a controller has started on another since", seen));
     }
     Ok(())
@@ -413,15 +404,12 @@ fn check_starts(Starts(known): &Starts, listed: &[u64], seen: u64) -> Result<()>
 
 /// For a running controller, under which another catalog may have been restored.
 fn check_starts_again(known: &Starts, listing: &Listing) -> Result<()> {
-    match planted::is_on("starts-are-checked-only-at-a-start") {
-        true => Ok(()),
-        false => check_starts(known, &listing.starts, listing.latest()),
-    }
+    check_starts(known, &listing.starts, listing.latest())
 }
 
 /// `known` must have been read after `listed`.
 fn check_raises(known: &Raises, listed: &[Raise], seen: u64) -> Result<()> {
-    if listed.iter().any(|raise| known.lacks(raise)) && !planted::is_on("raises-are-ignored") {
+    if listed.iter().any(|raise| known.lacks(raise)) {
         return Err(old_copy("a controller has changed another since", seen));
     }
     Ok(())

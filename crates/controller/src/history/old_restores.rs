@@ -11,7 +11,7 @@
 //! A timeline that was left and deleted leaves no trace, so a time where one may have been is refused.
 
 use silt_api::Timestamp;
-use silt_base::{Error, ErrorKind, Lsn, Result, Term, planted};
+use silt_base::{Error, ErrorKind, Lsn, Result, Term};
 use silt_postgres::history::last_commit_time;
 
 use super::{Ancestry, History, Point};
@@ -42,10 +42,7 @@ impl History {
         // The other branches can only refuse the time. An answer does not show them, so it need not
         // wait until their changes are confirmed.
         let all = self.rows.all(Branch::of(branch.tenant));
-        let all = match planted::is_on("old-times-wait-for-other-branches") {
-            true => all.await?,
-            false => Read::all_of(all).await.0?,
-        };
+        let all = Read::all_of(all).await.0?;
         let line = line_at(branch, &all, time);
         if line.iter().any(|it| (it.created_at..it.moment).contains(&time)) {
             return refuse("the history that had it was reset");

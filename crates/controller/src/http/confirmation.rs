@@ -7,7 +7,7 @@ use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use silt_api::SHOW_UNCONFIRMED;
-use silt_base::{Result, planted};
+use silt_base::{Result};
 
 use super::{Refusal, Shared};
 use crate::rows::Read;
@@ -44,7 +44,6 @@ pub async fn confirm_changes(
     }
     let shows_settings = !DATA_READS.contains(&last);
     let outcome = match is_read {
-        true if !shows_settings && planted::is_on("urls-show-unconfirmed-changes") => Ok(()),
         true => confirm_shown(&controller, &reads, shows_settings).await,
         false => controller.foundation.witness.confirm().await.map_err(|error| {
             error.context("the request may have taken effect, but cannot be confirmed yet")
@@ -58,8 +57,7 @@ async fn confirm_shown(
     reads: &BTreeSet<Read>,
     shows_settings: bool,
 ) -> Result<()> {
-    if planted::is_on("reads-show-unconfirmed-changes")
-        || !controller.rows.has_unconfirmed(reads, shows_settings).await?
+    if !controller.rows.has_unconfirmed(reads, shows_settings).await?
     {
         return Ok(());
     }

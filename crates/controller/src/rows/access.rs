@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 use silt_api::Timestamp;
-use silt_base::{Context, Error, ErrorKind, Result, TenantId, TokenId, planted};
+use silt_base::{Context, Error, ErrorKind, Result, TenantId, TokenId};
 
 use super::{Branch, Key, Row, Rows, Tenant, Transaction};
 
@@ -229,9 +229,6 @@ impl Rows {
             Err(error) if request.arrived.is_some() && is_final(&error) => error,
             outcome => return outcome,
         };
-        if planted::is_on("refusal-leaves-no-receipt") {
-            return Err(refusal.clone());
-        }
         let record = self.transact(|transaction| async move {
             Token::check_in_force(&transaction, request.caller.token).await?;
             if let Some(receipt) = transaction.get(&Receipt::at(request.id)).await? {

@@ -174,9 +174,6 @@ impl Clock {
         purge_at: Timestamp,
         window: Duration,
     ) -> Result<bool> {
-        if planted::is_on("purge-takes-the-longer-life") {
-            return self.has_come(purge_at, window.max(purge_at.since(deleted_at)));
-        }
         Ok(self.has_come(purge_at, window)?
             && self.has_come(purge_at, purge_at.since(deleted_at))?)
     }
@@ -270,7 +267,6 @@ mod tests {
         assert_eq!(after_hours(&[0]).ago(2 * HOUR), Timestamp(0), "the count is too short to tell");
     }
 
-    /// Fails with `SILT_PLANTED_BUG=purge-takes-the-longer-life`.
     #[test]
     fn a_longer_undelete_window_makes_no_slow_clocks_deletion_older() {
         let deleted_at = Timestamp::now() - 201 * HOUR - HOUR / 2;

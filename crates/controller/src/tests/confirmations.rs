@@ -34,7 +34,6 @@ async fn assert_refused(fixture: &Fixture, backup: &[Entry]) {
     assert_eq!(verdict, Some(ErrorKind::Damaged), "the old copy passes for current");
 }
 
-/// This and the next two fail with `SILT_PLANTED_BUG=changes-are-confirmed-early`.
 #[tokio::test]
 async fn a_copy_that_lacks_only_the_last_change_is_refused() {
     let fixture = Fixture::new().await;
@@ -74,7 +73,6 @@ async fn a_branch_whose_creation_was_never_confirmed_takes_no_commit_that_a_copy
     assert_refused(&fixture, &backup).await;
 }
 
-/// Fails with `SILT_PLANTED_BUG=controllers-ignore-each-others-editions`.
 #[tokio::test]
 async fn a_copy_that_is_restored_under_a_running_controller_confirms_nothing_and_stops_it() {
     let fixture = Fixture::new().await;
@@ -90,7 +88,6 @@ async fn a_copy_that_is_restored_under_a_running_controller_confirms_nothing_and
     assert_eq!(idle.foundation.witness.watch().await.kind(), ErrorKind::Damaged);
 }
 
-/// Fails with `SILT_PLANTED_BUG=raise-waits-for-a-lost-request`.
 #[tokio::test]
 async fn one_request_that_object_storage_loses_holds_up_no_change() {
     let store = Arc::new(FaultyStore::default());
@@ -129,7 +126,6 @@ async fn a_request_that_is_repeated_until_it_is_confirmed_takes_effect_once() {
     tokio::join!(api.remove_branch("shop", "new", true), make_room()).0.unwrap();
 }
 
-/// This and the next fail with `SILT_PLANTED_BUG=reads-show-unconfirmed-changes`.
 #[tokio::test]
 async fn a_copy_that_lacks_a_change_which_a_read_has_shown_is_refused() {
     let store = Arc::new(FaultyStore::default());
@@ -222,7 +218,6 @@ async fn only_reads_that_meet_an_unconfirmed_change_fail_and_none_that_asks_for_
     }
 }
 
-/// Fails with `SILT_PLANTED_BUG=urls-show-unconfirmed-changes`.
 #[tokio::test]
 async fn a_copy_that_lacks_a_fork_whose_position_was_given_is_refused() {
     let store = Arc::new(FaultyStore::default());
@@ -238,7 +233,6 @@ async fn a_copy_that_lacks_a_fork_whose_position_was_given_is_refused() {
     }
 }
 
-/// Fails with `SILT_PLANTED_BUG=confirmed-changes-linger`.
 #[tokio::test]
 async fn changes_that_a_dead_controller_had_confirmed_are_listed_in_a_later_outage() {
     let store = Arc::new(FaultyStore::default());

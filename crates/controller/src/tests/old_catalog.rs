@@ -31,7 +31,6 @@ async fn a_put_that_lands_late_does_not_let_an_old_catalog_pass() {
     assert_eq!(kind(foundation.check_catalog().await), Some(ErrorKind::Damaged));
 }
 
-/// Fails with `SILT_PLANTED_BUG=forgotten-timeline-is-swept`.
 #[tokio::test]
 async fn an_upload_to_a_fork_that_an_old_catalog_lacks_deletes_none_of_its_objects() {
     let objects: Objects = Arc::new(InMemory::new());
@@ -56,7 +55,6 @@ async fn an_upload_to_a_fork_that_an_old_catalog_lacks_deletes_none_of_its_objec
     objects.head(&layer).await.expect_err("it is swept");
 }
 
-/// Fails with `SILT_PLANTED_BUG=forgotten-timeline-is-swept`.
 #[tokio::test]
 async fn nor_does_an_upload_to_such_a_fork_whose_first_writer_was_never_announced() {
     let fixture = Fixture::new().await;
@@ -68,7 +66,6 @@ async fn nor_does_an_upload_to_such_a_fork_whose_first_writer_was_never_announce
     assert!(!tasks.iter().any(|task| matches!(task.work, Work::Sweep(_))), "{tasks:?}");
 }
 
-/// This and the next two fail with `SILT_PLANTED_BUG=old-deadlines-run-again`.
 #[tokio::test]
 async fn an_old_catalog_expires_no_branch_whose_time_to_live_was_lifted() {
     let fixture = Fixture::new().await;
@@ -202,7 +199,6 @@ fn move_to(heir: &str) -> [Membership; 3] {
     [joint, ending(list(heir)), ending(list("c"))]
 }
 
-/// This and the next fail with `SILT_PLANTED_BUG=endings-are-not-checked`.
 #[tokio::test]
 async fn a_flipped_bit_in_a_stored_ending_gives_a_timeline_no_other_members() {
     let objects: Objects = Arc::new(InMemory::new());

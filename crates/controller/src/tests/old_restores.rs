@@ -31,7 +31,6 @@ async fn a_time_that_a_reset_by_the_first_release_dropped_is_refused() {
     }
 }
 
-/// Fails with `SILT_PLANTED_BUG=old-times-wait-for-other-branches`.
 #[tokio::test]
 async fn a_time_on_a_timeline_of_the_first_release_waits_for_no_change_to_another_branch() {
     let Fixture { controller, tenant, main, .. } = &Fixture::new().await;

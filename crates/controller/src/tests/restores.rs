@@ -61,7 +61,6 @@ async fn lose_catalog(fixture: &Fixture) -> (Vec<silt_catalog::Entry>, Acceptanc
     (backup, Acceptance { rows, lost })
 }
 
-/// Fails with `SILT_PLANTED_BUG=acceptance-is-repeated`.
 #[tokio::test]
 async fn the_slower_of_two_controllers_that_accept_an_old_catalog_changes_nothing() {
     let (fixture, _) = on_faulty_store().await;
@@ -74,7 +73,6 @@ async fn the_slower_of_two_controllers_that_accept_an_old_catalog_changes_nothin
     assert_eq!(afterwards, served);
 }
 
-/// Fails with `SILT_PLANTED_BUG=acceptance-is-repeated`.
 #[tokio::test]
 async fn an_acceptance_that_is_cut_off_and_begun_again_repeats_no_generation_after_the_next_loss() {
     let (fixture, _) = on_faulty_store().await;
@@ -94,7 +92,6 @@ async fn an_acceptance_that_is_cut_off_and_begun_again_repeats_no_generation_aft
     assert!(claim(&fixture, &accept(&fixture).await).await.unwrap() > used);
 }
 
-/// Fails with `SILT_PLANTED_BUG=starts-are-ignored`.
 #[tokio::test]
 async fn a_lost_catalog_that_counted_on_in_an_outage_does_not_pass_for_its_successor() {
     let (fixture, store) = on_faulty_store().await;
@@ -116,7 +113,6 @@ async fn a_lost_catalog_that_counted_on_in_an_outage_does_not_pass_for_its_succe
     fixture.another_controller().foundation.check_catalog().await.unwrap();
 }
 
-/// Fails with `SILT_PLANTED_BUG=starts-are-checked-only-at-a-start`.
 #[tokio::test]
 async fn nor_does_it_pass_under_a_running_controller() {
     let (fixture, store) = on_faulty_store().await;
@@ -141,7 +137,6 @@ async fn nor_does_it_pass_under_a_running_controller() {
     assert!(claim(&fixture, &accept(&fixture).await).await.unwrap() > used);
 }
 
-/// Fails with `SILT_PLANTED_BUG=raises-are-ignored`.
 #[tokio::test]
 async fn nor_does_it_pass_if_a_controller_slept_through_the_outage_and_the_first_restore() {
     let (fixture, store) = on_faulty_store().await;
@@ -221,7 +216,6 @@ async fn controllers_that_are_killed_at_any_moment_on_erratic_storage_never_refu
     fixture.another_controller().foundation.check_catalog().await.unwrap();
 }
 
-/// Fails with `SILT_PLANTED_BUG=stale-listing-is-trusted`.
 #[tokio::test]
 async fn a_copy_that_is_restored_between_a_raises_listing_and_its_commit_is_refused() {
     let (fixture, store) = on_faulty_store().await;
@@ -242,7 +236,6 @@ async fn a_copy_that_is_restored_between_a_raises_listing_and_its_commit_is_refu
     accept(&fixture).await;
 }
 
-/// Fails with `SILT_PLANTED_BUG=forgotten-timeline-is-swept`.
 #[tokio::test]
 async fn a_sweep_that_another_catalog_queued_spares_a_timeline_that_is_alive() {
     let objects: Objects = Arc::new(InMemory::new());
@@ -253,7 +246,6 @@ async fn a_sweep_that_another_catalog_queued_spares_a_timeline_that_is_alive() {
     objects.head(&layer).await.expect("it is kept");
 }
 
-/// Fails with `SILT_PLANTED_BUG=start-needs-a-put`.
 #[tokio::test]
 async fn a_controller_starts_on_a_full_store_and_confirms_nothing_until_there_is_room() {
     let (fixture, store) = on_faulty_store().await;

@@ -117,7 +117,6 @@ async fn an_import_of_the_first_release_needs_sanitizing_until_that_is_recorded(
     }
 }
 
-/// Fails with `SILT_PLANTED_BUG=a-row-shows-a-timeline-alive`.
 #[tokio::test]
 async fn a_timeline_whose_reclaim_cannot_end_is_vouched_for_to_no_acceptor_and_no_writer() {
     let fixture = Fixture::new().await;

@@ -29,7 +29,6 @@ async fn seat(fixture: &Fixture, members: [Member; 3]) -> TimelineRef {
 }
 
 /// As after a restart of the controller, no disk has been checked when the first move is due.
-/// Fails with `SILT_PLANTED_BUG=stand-in-blocks-a-move`.
 #[tokio::test]
 async fn a_stranded_timeline_keeps_no_other_from_an_acceptor_that_is_beyond_doubt() {
     let fixture = Fixture::new().await;
@@ -57,7 +56,6 @@ async fn end_pinned(fixture: &Fixture, timeline: TimelineRef) -> Pin {
 }
 
 /// Its reclaim cannot finish, since it is on disks that are gone.
-/// This and the next fail with `SILT_PLANTED_BUG=unreachable-timelines-await-disks`.
 #[tokio::test]
 async fn a_timeline_that_nobody_can_reach_keeps_no_fork_from_its_first_acceptors() {
     let fixture = Fixture::new().await;
@@ -75,7 +73,6 @@ async fn a_timeline_that_nobody_can_reach_keeps_no_fork_from_its_first_acceptors
     place().await.unwrap();
 }
 
-/// Fails with `SILT_PLANTED_BUG=a-hundred-seats-await-disks`.
 #[tokio::test]
 async fn nor_do_more_than_a_hundred_and_they_hide_none_that_can_be_reached() {
     let fixture = Fixture::new().await;
@@ -116,7 +113,6 @@ async fn a_timeline_that_nobody_can_reach_keeps_no_other_from_moving() {
     assert_eq!(joint.successors.unwrap(), [a, b, c]);
 }
 
-/// Fails with `SILT_PLANTED_BUG=missing-volume-is-a-new-disk`.
 #[tokio::test]
 async fn under_its_volume_an_acceptor_may_have_only_a_disk_that_was_moved_or_holds_wal() {
     let fixture = Fixture::new().await;

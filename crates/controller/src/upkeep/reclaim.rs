@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use silt_api::Timestamp;
-use silt_base::{Error, ErrorKind, Result, Shard, TenantId, planted};
+use silt_base::{Error, ErrorKind, Result, Shard, TenantId};
 use silt_layers::TimelineName;
 use silt_objects::{
     Litter, Objects, classify, first_members_path, first_members_prefix, later_members_of_tenant,
@@ -81,7 +81,7 @@ impl Reclaimer {
             Some(row) => !self.history.is_unreachable(&row).await?,
             None => self.history.search.first_members(timeline).await?.is_some(),
         };
-        if is_wanted && !planted::is_on("forgotten-timeline-is-swept") {
+        if is_wanted {
             return Ok(());
         }
         self.delete_objects(&timeline_prefix(timeline.tenant, timeline.id)).await?;

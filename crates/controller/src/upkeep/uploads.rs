@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use silt_api::Timestamp;
-use silt_base::{Error, FairShare, Generation, Lsn, NodeName, Place, Result, Shard, planted};
+use silt_base::{Error, FairShare, Generation, Lsn, NodeName, Place, Result, Shard};
 use silt_log_client::archive;
 use silt_objects::Objects;
 use silt_wire::protocol::control::{LogAdvice, LogReport};
@@ -151,8 +151,7 @@ impl Uploader {
             let timeline = match transaction.get(&Timeline::at(reference)).await? {
                 Some(timeline) if self.history.is_unreachable(&timeline).await? => None,
                 // If an earlier release was its first writer, nothing tells it from a reclaimed one.
-                None if transaction.get(&Key::<LostEdition>::all()).await?.is_some()
-                    && !planted::is_on("forgotten-timeline-is-swept") =>
+                None if transaction.get(&Key::<LostEdition>::all()).await?.is_some() =>
                 {
                     return Ok(Err(Error::not_found("the timeline was deleted")));
                 }

@@ -19,7 +19,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutMode};
 use silt_base::{
-    Context, Error, ErrorKind, ImageId, Lsn, Result, Shard, TenantId, TimelineId, planted,
+    Context, Error, ErrorKind, ImageId, Lsn, Result, Shard, TenantId, TimelineId,
 };
 use silt_objects::{Objects, classify};
 
@@ -171,7 +171,6 @@ impl Home {
             tracing::warn!("{path} is damaged, so its writer's unused layers stay");
             holders.insert(name.tenure);
         }
-        holders.retain(|_| !planted::is_on("sweep-ignores-holds"));
         paths.retain(|path| split_name(path).is_some_and(|(writer, _)| !holders.contains(&writer)));
         Ok((paths, holders.is_empty()))
     }

@@ -107,7 +107,7 @@ fn must_catch_up(current: &Snapshot, next: &Snapshot) -> bool {
     let local_after = current.unconfirmed.first().map_or(current.stored_upto, |run| run.after);
     let is_cut = current.stored_upto != next.stored_upto
         && (local_after..current.open.ingested()).contains(&next.open.after);
-    is_cut && is_whole(current) && is_whole(next) && !planted::is_on("reload-drops-ingest")
+    is_cut && is_whole(current) && is_whole(next)
 }
 
 /// A timeline that is known to be deleted leaves records out, which another snapshot may not know.
@@ -134,7 +134,7 @@ impl Successor<'_> {
     /// After a failure, another call takes up the rest.
     async fn catch_up(&mut self, current: &Snapshot) -> Result<()> {
         // A read may have discarded the local copies since `replace` looked, which leaves a gap.
-        if !must_catch_up(current, &self.next) && !planted::is_on("reload-skips-a-gap") {
+        if !must_catch_up(current, &self.next) {
             return Ok(());
         }
         for run in current.unconfirmed.iter().chain(&current.spilled) {
@@ -162,7 +162,7 @@ impl Successor<'_> {
             if memtables > STRETCHES_MAX && limit > after + 1 {
                 let part = Run::new(after, limit, self.copy(&run, after..limit).await?);
                 // A large record is in a part of each size, and the disk must not hold them all.
-                if part.raw_bytes() > run.raw_bytes() / 2 && !planted::is_on("all-parts-are-kept") {
+                if part.raw_bytes() > run.raw_bytes() / 2 {
                     let rest = Run::new(limit, run.upto, self.copy(&run, limit..run.upto).await?);
                     drop(run);
                     self.take_part(part, end).await?;

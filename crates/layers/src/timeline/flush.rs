@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use silt_base::{Result, planted};
+use silt_base::{Result};
 use tokio::runtime::Handle;
 
 use super::{Core, Snapshot};
@@ -37,9 +37,6 @@ impl Core {
         let _appending = self.appending.lock().await;
         let memtable = self.snapshot().open.clone();
         if let Err(error) = self.settle(&memtable).await {
-            if planted::is_on("unsettled-batch-keeps-its-memory") {
-                return Err(error);
-            }
             tracing::warn!(%error, "{} gives up a batch, to ingest it again", self.home);
             memtable.contents.write().drop_unsettled();
         }

@@ -250,7 +250,6 @@ impl Owner {
             }
             self.update(|snapshot| {
                 if snapshot.spilled.first().is_some_and(|first| Arc::ptr_eq(first, &run)) {
-                    let is_kept = keeps_originals && !planted::is_on("upload-drops-its-originals");
                     let original = Some(snapshot.spilled.remove(0)).filter(|_| is_kept);
                     uploads.append_to(snapshot, run.after, run.upto, original);
                 }

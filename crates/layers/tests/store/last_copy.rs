@@ -82,7 +82,6 @@ async fn a_new_owner_keeps_a_record_that_is_too_large_for_memory() {
     assert_eq!(reopened.get(key(1), head).await.unwrap().value, None);
 }
 
-/// Fails with `SILT_PLANTED_BUG=all-parts-are-kept`.
 #[tokio::test(start_paused = true)]
 async fn a_large_record_is_not_kept_once_for_each_division_of_its_run() {
     const LARGE: Range<u32> = 5..12_000;
@@ -162,7 +161,6 @@ async fn upload_in_vain(blocks: Range<u32>, reloads_first: bool, adjust: fn(&mut
     assert_pages(&reopened, blocks.end..SHARED.end, 1, head).await;
 }
 
-/// Fails with `SILT_PLANTED_BUG=upload-drops-its-originals`.
 #[tokio::test(start_paused = true)]
 async fn a_deposed_owner_keeps_what_it_has_uploaded_in_vain() {
     for reloads_first in [false, true] {
@@ -170,7 +168,6 @@ async fn a_deposed_owner_keeps_what_it_has_uploaded_in_vain() {
     }
 }
 
-/// Fails with `SILT_PLANTED_BUG=reload-skips-a-gap`.
 #[test]
 fn what_is_discarded_amid_a_reload_is_ingested_again() {
     let test = async {
@@ -195,7 +192,6 @@ fn what_is_discarded_amid_a_reload_is_ingested_again() {
     planted::with("damage-is-found-amid-a-reload", || runtime.unwrap().block_on(test));
 }
 
-/// Fails with `SILT_PLANTED_BUG=sweep-ignores-holds`, as does the next.
 #[tokio::test(start_paused = true)]
 async fn a_deposed_owner_that_is_short_of_disk_keeps_what_it_has_uploaded_in_vain() {
     for reloads_first in [false, true] {
@@ -264,7 +260,6 @@ async fn adopt_in_vain(world: &World, uploads: u64) -> (Node, Timeline) {
     (third, reader)
 }
 
-/// Fails with `SILT_PLANTED_BUG=sweep-ignores-holds`, and with `reload-drops-ingest`.
 #[tokio::test(start_paused = true)]
 async fn a_reader_keeps_what_it_has_adopted_from_a_deposed_owner() {
     for (uploads, reloads_first) in [(1, false), (1, true), (12, false), (12, true)] {

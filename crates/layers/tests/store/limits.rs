@@ -38,7 +38,6 @@ async fn many_writers_stay_within_the_memory_budget() {
     assert_pages(&timelines[0], 0..100, 0, timelines[0].ingested()).await;
 }
 
-/// Fails with `SILT_PLANTED_BUG=unsettled-batch-keeps-its-memory`.
 #[tokio::test(start_paused = true)]
 async fn a_batch_that_waits_for_an_ancestor_leaves_it_memory_to_ingest() {
     for ingested in [0, 10] {

@@ -46,7 +46,6 @@ async fn it_is_uploaded_afresh_and_swept_once_the_reader_becomes_the_owner() {
     assert_pages(&world.node().root(name(1)).await, 0..2 * PAGES, 0, before + 10).await;
 }
 
-/// Fails with `SILT_PLANTED_BUG=sweep-ignores-holds`.
 #[tokio::test(start_paused = true)]
 async fn another_owner_sweeps_it_only_once_it_has_uploaded_as_much() {
     let world = World::new().await;

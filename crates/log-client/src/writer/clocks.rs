@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::ops::RangeInclusive;
 use std::time::{Duration, SystemTime};
 
-use silt_base::{Membership, NodeName, planted};
+use silt_base::{Membership, NodeName};
 use silt_wire::health::CLOCK_TOLERANCE;
 
 /// A clock that was seen to be behind may have stayed so for this long, until the next reply.
@@ -60,7 +60,6 @@ impl Clocks {
         let before =
             old.map(|it| it.most).or_else(|| others().filter(|_| self.acceptors.len() > 1));
         if before.is_some_and(|most| most + CLOCK_TOLERANCE < least)
-            && !planted::is_on("old-readings-outvote-a-leap")
         {
             self.leapt_at = answered;
             // After a freeze the host's clock was behind, though it may have been put right since.
@@ -194,7 +193,6 @@ mod tests {
         }
     }
 
-    /// Fails with `SILT_PLANTED_BUG=old-readings-outvote-a-leap`.
     #[test]
     fn only_a_later_reading_tells_a_frozen_host_from_an_acceptor_that_leaps() {
         for (third, expected) in [(603, [503, 603]), (503, [503, 503])] {

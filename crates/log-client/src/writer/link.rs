@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use silt_base::{Error, Membership, NodeName, Result, planted};
+use silt_base::{Error, Membership, NodeName, Result};
 use silt_consensus::{Action, Request, RequestId};
 use silt_wire::protocol::log::{DatedReply, Envelope, WRITER_PROTOCOL};
 use silt_wire::{Receiver, Sender, channel};
@@ -79,7 +79,6 @@ impl Links {
         let is_announcement = matches!(envelope.request.action, Action::Commit { .. });
         if is_announcement
             && announcements.len() >= UNANSWERED_MAX
-            && !planted::is_on("announcements-pile-up")
         {
             return;
         }

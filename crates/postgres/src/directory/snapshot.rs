@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use silt_base::{Error, Key, Lsn, Result, planted};
+use silt_base::{Error, Key, Lsn, Result};
 
 use super::path::{self, FILE_BLOCKS, RelationPath};
 use crate::key::{self, Database};
@@ -154,7 +154,7 @@ async fn take_aborted(
     let xids = Vec::from_iter(prepared.iter().map(|(key, _)| key.object));
     let by_page = Vec::from_iter(xids.chunk_by(|&a, &b| outcome_key(a) == outcome_key(b)));
     let mut aborted = Vec::new();
-    for some in by_page.chunks(PAGES_AT_ONCE).filter(|_| !planted::is_on("stale-prepared-stays")) {
+    for some in by_page.chunks(PAGES_AT_ONCE) {
         let keys = Vec::from_iter(some.iter().map(|xids| outcome_key(xids[0])));
         for (xids, page) in some.iter().zip(store.get_many(&keys, at).await?) {
             let page = page.unwrap_or_default();

@@ -7,7 +7,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::fs::PermissionsExt;
 
-use silt_base::{Context, Error, Result, planted};
+use silt_base::{Context, Error, Result};
 
 use super::contents::{Contents, path_of};
 use super::sanitizer::{self, REFUSE_INIT_FORKS, SuperuserAccess};
@@ -116,7 +116,7 @@ fn is_orphan(workshop: &Workshop, file: RelationFile) -> Result<bool> {
 fn drop_dead_secrets(workshop: &Workshop) -> Result<()> {
     const ASIDE: &str = "pg_twophase.aside";
     let data = Tree::open(&workshop.data())?;
-    if data.names(PREPARED)?.is_empty() || planted::is_on("import-keeps-dead-secrets") {
+    if data.names(PREPARED)?.is_empty() {
         return Ok(());
     }
     data.rename(PREPARED, ASIDE)?;

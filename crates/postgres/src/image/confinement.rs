@@ -9,7 +9,7 @@ use landlock::{
     ABI, Access, AccessFs, AccessNet, Ruleset, RulesetAttr, RulesetCreatedAttr, RulesetStatus,
     Scope, path_beneath_rules,
 };
-use silt_base::{Error, Result, planted};
+use silt_base::{Error, Result};
 use silt_sandbox::Isolation;
 
 use crate::binaries::{Binaries, can_switch_user, has_library};
@@ -39,13 +39,13 @@ pub fn within<T: Send>(
     let confined = || {
         let runs_source = matches!(reach, Reach::Programs(_));
         let status = restrict_thread(directory, reach).map_err(Error::internal)?;
-        if status == RulesetStatus::NotEnforced && !planted::is_on("import-needs-no-landlock") {
+        if status == RulesetStatus::NotEnforced {
             return Err(Error::invalid(
                 "an import needs Landlock (Linux 5.13 or later), to keep the source's code from \
                  this machine's files: import on another machine, or load a pg_dump",
             ));
         }
-        if runs_source && !planted::is_on("import-filters-no-system-call") {
+        if runs_source {
             filter_system_calls()?;
         }
         body()

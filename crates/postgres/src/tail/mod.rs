@@ -58,7 +58,6 @@ pub async fn junction(store: &impl Store, at: Lsn, start: Lsn, wal: &[u8]) -> Re
 pub async fn evidence_from(store: &impl Store, at: Lsn) -> Result<Option<Lsn>> {
     match state::read::<LastRecord>(store, at).await?.fingerprint {
         Some(_) => last_commit_end(store, at).await,
-        None if planted::is_on("old-commit-is-evidence") => last_commit_end(store, at).await,
         None => Ok(None),
     }
 }
@@ -91,8 +90,7 @@ async fn end_of_latest_commit(
 }
 
 fn is_commit(record: &[u8]) -> bool {
-    planted::is_on("any-record-dates-a-tail")
-        || Record::decode_intact(record).is_ok_and(|record| {
+    Record::decode_intact(record).is_ok_and(|record| {
             matches!(
                 TransactionEffect::decode(&record),
                 Ok(Some(TransactionEffect::End(ending))) if ending.outcome == Outcome::Committed
@@ -137,14 +135,14 @@ async fn has_commits_of(store: &impl Store, at: Lsn, start: Lsn, wal: &[u8]) -> 
         let Ok(record) = Record::decode_intact(frame.record) else { continue };
         match TransactionEffect::decode(&record) {
             Ok(Some(TransactionEffect::Prepare { xid, .. }))
-                if agreed.is_some() && !planted::is_on("tail-undoes-a-late-prepare") =>
+                if agreed.is_some() =>
             {
                 ended.push(key::prepared(xid));
             }
             Ok(Some(TransactionEffect::End(ending))) => {
                 let is_commit = ending.outcome == Outcome::Committed;
                 let is_news = is_commit && CommitTime(ending.time) > latest.time;
-                if is_news && !planted::is_on("tail-commits-later") {
+                if is_news {
                     return Ok(false);
                 }
                 // After a `PREPARE TRANSACTION` that failed late, the ending is a plain abort.
@@ -160,7 +158,6 @@ async fn has_commits_of(store: &impl Store, at: Lsn, start: Lsn, wal: &[u8]) -> 
     let may_be_committed = latest.last_end.is_none_or(|it| it > agreed);
     ended.extend(scan_all(store, every_prepared(), agreed).await?.into_iter().map(|(key, _)| key));
     ended.retain(|key| open.iter().all(|(it, _)| it != key));
-    ended.retain(|_| !planted::is_on("tail-undoes-a-rollback"));
     let has_endings = ended.iter().all(|key| {
         outcomes.get(key).is_some_and(|&outcome| may_be_committed || outcome == Outcome::Aborted)
     });
@@ -184,7 +181,7 @@ async fn has_outcomes_of(
     committed: &BTreeSet<u32>,
 ) -> Result<bool> {
     const PAGES_PER_SCAN: usize = 256;
-    let mut unread = Some(Area::Outcomes.range()).filter(|_| !planted::is_on("outcomes-go-unread"));
+    let mut unread = Some(Area::Outcomes.range());
     while let Some(pages) = unread {
         let batch = store.scan(pages.clone(), at, PAGES_PER_SCAN).await?;
         let keys = Vec::from_iter(batch.iter().map(|(key, _)| *key));

@@ -213,7 +213,6 @@ fn an_old_tail_joins_an_earlier_release_s_wal_at_a_commit_that_is_kept() {
     assert_eq!(joins(&saved, &[Other(8), Commit(1), Prepare(3), Other(8)]), None);
 }
 
-/// Fails with `SILT_PLANTED_BUG=any-record-dates-a-tail`.
 #[test]
 fn an_old_tail_does_not_join_at_a_record_that_only_mentions_the_last_commit_s_time() {
     let entries = [Rollback(9), Other(80), Other(8)];
@@ -223,7 +222,6 @@ fn an_old_tail_does_not_join_at_a_record_that_only_mentions_the_last_commit_s_ti
     assert_eq!(junction.map_err(|error| error.kind()), Err(ErrorKind::NotKept));
 }
 
-/// Fails with `SILT_PLANTED_BUG=old-commit-is-evidence`.
 #[test]
 fn an_earlier_release_s_last_commit_is_not_evidence_enough() {
     for fingerprint in [None, Some(Fingerprint::default())] {
@@ -294,7 +292,6 @@ fn a_deposed_tail_does_not_replace_the_commit_of_a_writer_whose_clock_is_behind(
     assert!(!fits(&[Commit(-HOUR)], &[Commit(1)]));
 }
 
-/// Fails with `SILT_PLANTED_BUG=tail-undoes-a-rollback`.
 #[test]
 fn a_deposed_tail_does_not_undo_a_rollback_prepared() {
     let after_a_commit = |last| [Prepare(1), Commit(2), last];
@@ -306,7 +303,6 @@ fn a_deposed_tail_does_not_undo_a_rollback_prepared() {
     }
 }
 
-/// Fails with `SILT_PLANTED_BUG=tail-undoes-a-late-prepare`.
 #[test]
 fn a_deposed_tail_does_not_undo_the_rollback_of_what_was_prepared_after_the_last_commit() {
     let after_a_prepare = |last| [Commit(2), Prepare(3), last];
@@ -319,7 +315,6 @@ fn a_deposed_tail_does_not_undo_the_rollback_of_what_was_prepared_after_the_last
     }
 }
 
-/// Fails with `SILT_PLANTED_BUG=tail-commits-later`.
 #[test]
 fn a_deposed_tail_does_not_commit_what_the_first_release_saw_rolled_back() {
     let own = [Prepare(1), Commit(2), Rollback(XID)];
@@ -332,7 +327,6 @@ fn a_deposed_tail_does_not_commit_what_the_first_release_saw_rolled_back() {
     assert_eq!(joins(&saved, &[Commit(2), CommitOf(8, 3)]), None);
 }
 
-/// Fails with `SILT_PLANTED_BUG=outcomes-go-unread`.
 #[test]
 fn a_deposed_tail_with_a_slow_clock_does_not_commit_what_the_first_release_saw_rolled_back() {
     let mut saved = Timeline::of(&[Prepare(1), Commit(2), Rollback(XID)], None);
@@ -342,7 +336,6 @@ fn a_deposed_tail_with_a_slow_clock_does_not_commit_what_the_first_release_saw_r
     assert!(!matches!(junction, Ok(Some(_))), "the rollback is undone");
 }
 
-/// Fails with `SILT_PLANTED_BUG=outcomes-go-unread`.
 #[test]
 fn a_deposed_tail_does_not_drop_a_commit_that_the_first_release_saw_out_of_order() {
     for (own, deposed) in [

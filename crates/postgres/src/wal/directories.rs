@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use silt_base::{Error, Key, Result, planted};
+use silt_base::{Error, Key, Result};
 
 use super::effect::FileEffect;
 use crate::key::{self, Database};
@@ -44,7 +44,7 @@ impl Directories {
     }
 
     fn add(&mut self, key: Key) -> Result<()> {
-        let is_full = self.0.len() >= DIRECTORIES_MAX && !planted::is_on("endless-directories");
+        let is_full = self.0.len() >= DIRECTORIES_MAX;
         if is_full && !self.0.contains(&key) {
             return Err(Error::invalid(format_args!(
                 "a branch has at most {DIRECTORIES_MAX} databases and tablespaces"

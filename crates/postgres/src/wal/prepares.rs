@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
-use silt_base::{Error, Lsn, Result, planted};
+use silt_base::{Error, Lsn, Result};
 
 use super::layout::{self, LOG_PAGE_BYTES};
 
@@ -72,7 +72,7 @@ impl Prepares {
     /// After an error between its `PREPARE` record and the end of that command, Postgres logs a plain
     /// abort, and yet lets the transaction be committed later. Storage cannot hold both outcomes.
     pub fn check_plain_end(&self, xid: u32) -> Result<()> {
-        if self.open.contains_key(&xid) && !planted::is_on("prepared-transaction-ends-twice") {
+        if self.open.contains_key(&xid) {
             return Err(Error::invalid(format_args!(
                 "Postgres failed after it had prepared transaction {xid}, which stays prepared"
             )));

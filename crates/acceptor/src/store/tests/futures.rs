@@ -28,7 +28,7 @@ fn show(peer: &mut Bench, marks: &[Mark], pause: Duration) {
     }
 }
 
-/// One draw in 255 is the same by chance. Fails with `SILT_PLANTED_BUG=draws-are-ignored`.
+/// One draw in 255 is the same by chance.
 #[test]
 fn draws_tell_apart_two_futures_with_the_same_sequences() {
     let [mut undone, mut resumed] = futures_at(200);
@@ -39,7 +39,6 @@ fn draws_tell_apart_two_futures_with_the_same_sequences() {
     assert!(!resumed.store.is_exposed_by_any(&held));
 }
 
-/// Fails with `SILT_PLANTED_BUG=new-marks-replace-lost-ones`.
 #[test]
 fn a_peer_that_was_away_keeps_its_mark_when_a_client_shows_it_higher_ones() {
     for restarts in [false, true] {
@@ -64,7 +63,6 @@ fn a_peer_that_was_away_keeps_its_mark_when_a_client_shows_it_higher_ones() {
 }
 
 /// The sequence alone must do, since the catalog has no more.
-/// Fails with `SILT_PLANTED_BUG=futures-jump-alike`.
 #[test]
 fn two_futures_jump_apart_although_the_date_is_behind_the_sequence() {
     let after_a_start = futures_at(50);

@@ -51,7 +51,6 @@ fn the_marks_of_peers_survive_a_crash() {
     assert_eq!(bench.lose_power().store.witnessed(peer.node), [mark]);
 }
 
-/// Fails with `SILT_PLANTED_BUG=new-marks-replace-lost-ones`.
 #[test]
 fn the_marks_that_a_peer_has_jumped_over_survive_crashes_and_checkpoints() {
     let mut bench = Bench::new();
@@ -74,7 +73,6 @@ fn the_marks_that_a_peer_has_jumped_over_survive_crashes_and_checkpoints() {
     assert!(summary.witnessed.of(peer.node).eq([marks[1]]));
 }
 
-/// Fails with `SILT_PLANTED_BUG=stop-leaves-no-gap`.
 #[test]
 fn the_gap_of_a_long_stop_holds_no_mark_of_the_disk_and_lasts() {
     let (mut bench, id) = (Bench::new(), log_id(0));
@@ -123,7 +121,6 @@ fn no_crash_around_a_jump_exposes_a_sound_disk() {
     }
 }
 
-/// Fails with `SILT_PLANTED_BUG=resumed-asks-no-witness`.
 #[test]
 fn after_a_long_stop_no_reply_counts_until_the_witnesses_have_been_asked() {
     let (mut bench, id) = (Bench::new(), log_id(0));

@@ -81,7 +81,6 @@ fn a_disk_knows_since_when_it_has_forgotten_no_deletion() {
     assert!(!remembers(&bench) && bench.status(log_id(0)).membership.members.is_empty());
 }
 
-/// Fails with `SILT_PLANTED_BUG=tombstone-dates-are-trusted`.
 #[test]
 fn a_tombstone_that_a_slow_clock_dated_is_not_forgotten_unnoticed() {
     let mut bench = Bench::new();
@@ -98,7 +97,6 @@ fn a_tombstone_that_a_slow_clock_dated_is_not_forgotten_unnoticed() {
     assert!(!bench.store.remembers_deletions_since(true_time).unwrap());
 }
 
-/// Fails with `SILT_PLANTED_BUG=downgrade-keeps-the-note`.
 #[test]
 fn a_disk_that_an_earlier_release_has_used_meanwhile_may_have_forgotten_deletions() {
     let mut bench = Bench::new();
@@ -196,7 +194,6 @@ fn full_of_votes() -> Bench {
     bench
 }
 
-/// Fails with `SILT_PLANTED_BUG=no-reserve`.
 #[test]
 fn a_disk_that_votes_have_filled_still_starts_and_trims() {
     let mut bench = full_of_votes();
@@ -224,7 +221,6 @@ fn a_disk_that_votes_have_filled_deletes_only_what_holds_wal() {
     bench.ask(log_id(1), Action::Delete).unwrap();
 }
 
-/// Fails with `SILT_PLANTED_BUG=index-outgrows-disk`.
 #[test]
 fn votes_for_new_timelines_leave_a_full_disk_room_for_a_checkpoint() {
     const VOTES_AT_ONCE: usize = 1000;
@@ -244,7 +240,6 @@ fn votes_for_new_timelines_leave_a_full_disk_room_for_a_checkpoint() {
     bench.elect(ids.next().unwrap(), START).unwrap();
 }
 
-/// Fails with `SILT_PLANTED_BUG=full-disk-forgets-news`.
 #[test]
 fn a_full_disk_can_hear_of_a_deletion_that_it_missed() {
     let (mut bench, mut peer) = (full_of_votes(), Bench::new());

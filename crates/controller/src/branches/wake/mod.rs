@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use silt_api::{CreateBranch, Timestamp};
 use silt_base::{
-    ComputeId, Context, Error, ErrorKind, Generation, Lsn, Membership, NodeName, Result, planted,
+    ComputeId, Context, Error, ErrorKind, Generation, Lsn, Membership, NodeName, Result,
 };
 use silt_wire::Secrets;
 use silt_wire::protocol::compute::ComputeInfo;
@@ -312,7 +312,7 @@ impl Waker {
         self.history.search.check_known(&timeline).await?;
         if timeline.membership.is_none() {
             self.memberships.check_disks().await?;
-        } else if arrival.is_some() && !planted::is_on("unconfirmed-undelete-takes-commits") {
+        } else if arrival.is_some() {
             // An old catalog would have the tenant deleted, and purge these commits with it. A
             // first writer waits later, when it is announced.
             let confirmed = Box::pin(self.history.search.witness.confirm()).await;

@@ -25,7 +25,6 @@ use futures::future::try_join_all;
 use silt_api::Rescue;
 use silt_base::{
     Error, Generation, Lsn, Member, Membership, NodeName, Result, Shard, TimelineId, TimelineSpec,
-    planted,
 };
 use silt_consensus::reconfiguration::is_running;
 use silt_layers::{TimelineName, is_stored_beyond};
@@ -85,8 +84,7 @@ impl Rescuer {
             let timeline = self.rows.get(&Timeline::at(reference)).await?;
             let timeline = timeline.ok_or_else(|| Error::not_found("there is no such timeline"))?;
             if let Some(earlier) = self.rows.get(&WriteOff::at(reference.id)).await? {
-                let forgets_tail = planted::is_on("repeated-rescue-omits-the-tail");
-                break earlier.tail_end.filter(|_| !forgets_tail).unwrap_or(earlier.end);
+                break earlier.tail_end.unwrap_or(earlier.end);
             }
             if let Some(end) = Box::pin(self.write_off(&timeline, agreed)).await? {
                 break end;
@@ -115,7 +113,7 @@ impl Rescuer {
         let survey = self.survey_for(timeline, agreed).await?;
         check_loss(survey.donor().map_or(survey.end, |(_, status)| status.end), agreed)?;
         let is_wanted = !self.history.is_unreachable(timeline).await?;
-        if is_wanted && !planted::is_on("rescue-waits-for-lost-ancestors") {
+        if is_wanted {
             insist(|| self.secure_ancestors(timeline, &survey)).await?;
         }
         self.fence(timeline, &survey, agreed).await?;
@@ -177,9 +175,7 @@ impl Rescuer {
         // The oldest first, since an upload may read through its own ancestors.
         for (ancestor, left) in stranded.iter().rev() {
             self.archive(ancestor, left).await?;
-            if !planted::is_on("ancestors-stay-on-other-servers") {
                 try_join_all(left.holders.iter().map(|it| self.upload_held(ancestor, *it))).await?;
-            }
         }
         Ok(())
     }
@@ -209,7 +205,7 @@ impl Rescuer {
 
     /// The missing acceptors might still be a quorum for a writer, so only its host can stop it.
     async fn fence(&self, timeline: &Timeline, survey: &Survey, agreed: &Rescue) -> Result<()> {
-        let kill = async || match timeline.is_ended || planted::is_on("rescue-fences-nobody") {
+        let kill = async || match timeline.is_ended {
             true => Ok(()),
             false => self.kill_writers(timeline, &agreed.switched_off).await,
         };
@@ -258,8 +254,7 @@ impl Rescuer {
         let uploads = Shard::all(timeline.tenant.shard_count).map(|shard| async move {
             let name = TimelineName { tenant, timeline: timeline.id, shard };
             let confirmed = confirmed[usize::from(shard.number)];
-            let is_ahead = is_stored_beyond(&self.objects, name, confirmed).await?
-                && !planted::is_on("rescue-ignores-unconfirmed-manifests");
+            let is_ahead = is_stored_beyond(&self.objects, name, confirmed).await?;
             let upload = move |owner: pages::Client| async move {
                 owner.with_timeout(LONG_CALL).upload(ancestry.subject(shard), Lsn::ZERO).await
             };
@@ -367,9 +362,7 @@ impl Rescuer {
             let (heir, tail_end) =
                 heir.filter(|it| !it.is_aside).map(|it| (it.spec.id, it.end)).unzip();
             transaction.put(&WriteOff { timeline: row.id, end, heir, tail_end });
-            if !planted::is_on("latecomers-are-not-fenced") {
                 transaction.put(&Work::Seal(row.reference()).now());
-            }
             Ok(true)
         });
         record.await

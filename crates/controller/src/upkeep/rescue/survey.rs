@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use silt_api::Stranded;
-use silt_base::{Error, ErrorKind, Lsn, Member, NodeName, Result, Shard, TimelineId, planted};
+use silt_base::{Error, ErrorKind, Lsn, Member, NodeName, Result, Shard, TimelineId};
 use silt_consensus::{Landmark, Status};
 use silt_log_client::{Census, archive};
 use silt_postgres::history::last_commit_time;
@@ -48,7 +48,7 @@ impl Survey {
         let statuses = self.acceptors.statuses.iter().map(|(member, status)| (*member, status));
         let is_member = |(member, status): &(Member, &Status)| status.membership.includes(*member);
         let best = statuses.max_by_key(|it| (it.1.reach(), is_member(it))).filter(is_member);
-        best.filter(|(_, status)| status.end > self.end && !planted::is_on("rescue-drops-the-tail"))
+        best.filter(|(_, status)| status.end > self.end)
     }
 }
 
@@ -140,9 +140,6 @@ impl Rescuer {
         switched_off: &[NodeName],
     ) -> Result<()> {
         let (roster, silent) = (self.nodes.roster(), &survey.acceptors.silent);
-        if planted::is_on("rescue-ignores-silence") {
-            return Ok(());
-        }
         let nodes = silent.iter().map(|member| &member.node).chain(&survey.silent_servers);
         let is_up = |node: &&NodeName| roster.get(**node).is_some_and(|known| !known.is_down());
         if let Some(node) = nodes.clone().chain(switched_off).find(is_up) {
@@ -162,7 +159,6 @@ impl Rescuer {
         // To remove a node from the cluster is to say that it is off, too.
         let mut others = nodes.filter(|node| roster.get(**node).is_some());
         if let Some(node) = others.find(|node| !switched_off.contains(node))
-            && !planted::is_on("rescue-gives-up-a-stalled-server")
         {
             return Err(Error::conflict(format_args!(
                 "{node} does not answer, and may have the last commits. Bring it back, without a restart \
@@ -176,9 +172,6 @@ impl Rescuer {
     pub(super) async fn survey(&self, timeline: &Timeline) -> Result<Survey> {
         let (tenant, ancestry) = (timeline.tenant.id, &self.history.ancestry(timeline).await?);
         let mut acceptors = self.history.search.census(timeline).await?;
-        if planted::is_on("rescue-ignores-former-members") {
-            acceptors.statuses.retain(|member, _| is_member(timeline, *member));
-        }
         let shards = Shard::all(timeline.tenant.shard_count);
         let answers = try_join_all(shards.map(|shard| {
             self.shards.ask_all(tenant, shard, move |server| async move {
@@ -215,8 +208,7 @@ impl Rescuer {
         timeline: &Timeline,
         census: &Census,
     ) -> Result<Option<(Lsn, Member)>> {
-        let mut pins = self.rows.all(Pin::on(timeline.id)).await?;
-        pins.retain(|_| !planted::is_on("pins-prove-nothing"));
+        let pins = self.rows.all(Pin::on(timeline.id)).await?;
         let proofs = census.statuses.iter().flat_map(|(member, status)| {
             pins.iter().filter_map(move |&Pin { position, author, .. }| {
                 Some((
@@ -238,7 +230,7 @@ impl Rescuer {
     ) -> Result<Option<Junction>> {
         let donor = survey.donor().filter(|_| !timeline.is_ended);
         let Some((donor, status)) = donor else { return Ok(None) };
-        if status.commit == survey.end || planted::is_on("rescue-trusts-any-tail") {
+        if status.commit == survey.end {
             return Ok(Some(Junction { at: status.commit, is_aside: false }));
         }
         let wal = self.history.log(timeline).fetch_tail(donor, status).await?.concat();
@@ -247,8 +239,7 @@ impl Rescuer {
             Ok(Some(at)) if at < timeline.horizon => Err(Error::not_kept("its start has expired")),
             Err(error)
                 if error.kind() == ErrorKind::NotKept
-                    && status.commit >= timeline.horizon
-                    && !planted::is_on("no-tail-is-set-aside") =>
+                    && status.commit >= timeline.horizon =>
             {
                 Ok(Some(Junction { at: status.commit, is_aside: true }))
             }

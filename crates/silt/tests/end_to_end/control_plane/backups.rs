@@ -131,7 +131,6 @@ fn block_editions(cluster: &Cluster) -> PathBuf {
     editions
 }
 
-/// Fails with `SILT_PLANTED_BUG=changes-are-confirmed-early`.
 #[tokio::test]
 async fn with_object_storage_down_branches_wake_and_commit_and_no_change_is_confirmed() {
     let builder = Cluster::builder().embedded();
@@ -183,7 +182,6 @@ async fn a_list_that_cannot_be_confirmed_names_the_way_to_see_it_and_branches_st
     assert_eq!(shop.api.tenant("shop").await.unwrap().history_seconds, 9999);
 }
 
-/// Fails with `SILT_PLANTED_BUG=urls-show-unconfirmed-changes`.
 #[tokio::test]
 async fn no_url_position_or_export_shows_a_fork_a_restore_or_a_password_that_is_unconfirmed() {
     let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
@@ -228,7 +226,6 @@ async fn no_url_position_or_export_shows_a_fork_a_restore_or_a_password_that_is_
     assert_eq!(shop.steps("new").await, "1");
 }
 
-/// Fails with `SILT_PLANTED_BUG=unconfirmed-undelete-takes-commits`.
 #[tokio::test]
 async fn a_tenant_whose_undelete_is_unconfirmed_takes_no_commit() {
     let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;

@@ -314,7 +314,6 @@ async fn a_host_that_is_frozen_with_its_clocks_and_dies_unread_leaves_a_doubt() 
     a_freeze_leaves_a_doubt(&[1, 2, 3]).await;
 }
 
-/// Fails with `SILT_PLANTED_BUG=old-readings-outvote-a-leap`.
 #[tokio::test]
 async fn so_does_one_that_is_frozen_together_with_an_acceptor() {
     a_freeze_leaves_a_doubt(&[2, 3]).await;
@@ -364,7 +363,6 @@ async fn expired_and_valid_tokens(shop: &Shop) -> [String; 2] {
     tokens
 }
 
-/// Fails with `SILT_PLANTED_BUG=tokens-trust-one-clock`.
 #[tokio::test]
 async fn a_slow_controller_refuses_an_expired_token() {
     let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;

@@ -256,7 +256,6 @@ async fn forks_start_once_a_branch_that_only_an_old_catalog_remembers_is_rescued
     assert_eq!(shop.steps("new").await, "1,2,3");
 }
 
-/// Fails with `SILT_PLANTED_BUG=outsiders-remember-for-members`.
 #[tokio::test]
 async fn a_branch_that_only_a_former_member_remembers_does_not_open_empty() {
     let shop = Shop::with_backup().await;

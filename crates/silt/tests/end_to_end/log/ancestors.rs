@@ -71,7 +71,6 @@ async fn strand_a_fork(is_in_the_tail: bool) -> Cluster {
     cluster
 }
 
-/// Fails with `SILT_PLANTED_BUG=rescue-waits-for-lost-ancestors`.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rescue_does_not_wait_for_wal_that_lies_in_an_ancestor_s_tail() {
     let cluster = strand_a_fork(true).await;
@@ -81,7 +80,6 @@ async fn a_rescue_does_not_wait_for_wal_that_lies_in_an_ancestor_s_tail() {
     assert_eq!(notes(&cluster, "main").await, ["old", "late"]);
 }
 
-/// Fails with `SILT_PLANTED_BUG=rescue-waits-for-lost-ancestors`.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rescue_does_not_wait_for_wal_that_an_ancestor_has_lost() {
     let cluster = strand_a_fork(false).await;
@@ -143,7 +141,6 @@ async fn strand_a_fork_beside_another_server() -> Cluster {
     cluster
 }
 
-/// Fails with `SILT_PLANTED_BUG=ancestors-stay-on-other-servers`.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rescue_does_not_wait_for_an_ancestor_s_wal_on_another_page_server() {
     let cluster = strand_a_fork_beside_another_server().await;
@@ -162,7 +159,6 @@ async fn a_fork_and_its_ancestor_on_another_page_server_are_rescued_together() {
 }
 
 /// As the former owner may be, once the shard has moved for the sake of an ancestor.
-/// Fails with `SILT_PLANTED_BUG=rescue-asks-only-the-route`.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rescue_keeps_what_a_page_server_off_the_route_has() {
     let cluster = shop_on(Cluster::builder().arguments("--pageservers 4")).await;

@@ -31,8 +31,6 @@ async fn an_old_compute_commits_with_an_acceptor_that_never_knew_it_and_no_contr
     session.execute("create table after ()").await;
 }
 
-/// Fails with `SILT_PLANTED_BUG=old-credentials-are-always-doubted`, and with
-/// `tombstones-expire-without-controllers`.
 #[tokio::test]
 async fn a_compute_commits_with_an_acceptor_that_never_knew_it_after_a_day_without_controllers() {
     let cluster =
@@ -58,7 +56,6 @@ async fn a_compute_commits_with_an_acceptor_that_never_knew_it_after_a_day_witho
     session.execute("create table after ()").await;
 }
 
-/// Fails with `SILT_PLANTED_BUG=young-credentials-are-always-believed`.
 #[tokio::test]
 async fn a_writer_that_slept_through_a_purge_revives_nothing_once_the_tombstone_is_gone() {
     const NODE: &str = "acceptor-3";
@@ -103,7 +100,6 @@ async fn a_writer_that_slept_through_a_purge_revives_nothing_once_the_tombstone_
     cluster.create_tenant("shop").await.execute("create table t ()").await;
 }
 
-/// Fails with `SILT_PLANTED_BUG=credentials-are-postdated`.
 #[tokio::test]
 async fn a_controller_whose_clock_is_ahead_gives_credentials_the_clusters_date() {
     let cluster = Cluster::start_embedded().await;

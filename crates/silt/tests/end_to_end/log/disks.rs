@@ -90,7 +90,6 @@ async fn acceptors_that_boot_before_their_volumes_are_mounted_lose_nothing() {
     ledger.check(&cluster).await;
 }
 
-/// Fails with `SILT_PLANTED_BUG=seat-stand-ins`.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_fork_takes_no_first_write_on_directories_that_stand_in_for_volumes() {
     let cluster = Cluster::start().await;
@@ -131,7 +130,7 @@ async fn a_fork_takes_no_first_write_on_directories_that_stand_in_for_volumes() 
     ledger.check_on(&fork).await;
 }
 
-/// The fork is woken before the second is noticed. Fails with `SILT_PLANTED_BUG=move-onto-stand-ins`.
+/// The fork is woken before the second is noticed.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_fork_that_was_woken_beside_one_stand_in_does_not_move_onto_a_second() {
     /// Lets the controller act on what it sees. Nothing should come of that.
@@ -348,7 +347,6 @@ async fn a_reboot_beside_a_lost_disk_is_explained_wherever_one_looks() {
     ledger.check(&cluster).await;
 }
 
-/// Fails with `SILT_PLANTED_BUG=full-disk-stays-deaf`.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_full_acceptor_that_missed_a_deletion_counts_again_after_a_reboot() {
     let cluster = Cluster::start().await;

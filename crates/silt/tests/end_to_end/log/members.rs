@@ -149,7 +149,7 @@ async fn without_a_majority_a_connection_is_refused_long_before_a_commit_would_b
     awake.check_on(&session).await;
 }
 
-/// The runbook has operators wait for that. Fails with `SILT_PLANTED_BUG=removed-peer-is-awaited`.
+/// The runbook has operators wait for that.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_machine_that_restarts_after_a_peer_was_removed_has_heard_all_its_peers() {
     let cluster = Cluster::builder().arguments("--acceptors 4").start().await;

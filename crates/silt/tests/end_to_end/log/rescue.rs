@@ -217,7 +217,6 @@ async fn a_stuck_restore_blocks_no_fork_and_no_deletion_and_a_rescue_frees_the_s
     cluster.create_tenant("shop").await;
 }
 
-/// Fails with `SILT_PLANTED_BUG=stand-ins-stay-accepted`.
 #[tokio::test(flavor = "multi_thread")]
 async fn stand_ins_that_a_hasty_rescue_accepted_take_no_first_write_when_they_reappear() {
     let cluster = Cluster::start().await;

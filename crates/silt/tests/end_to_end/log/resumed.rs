@@ -44,7 +44,6 @@ fn start_twin(cluster: &Cluster, pid: u32) -> Child {
 }
 
 /// The stopped process is the snapshot, and its twin lives the future that a restore undoes.
-/// Fails with `SILT_PLANTED_BUG=resumed-asks-no-witness`.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_process_that_was_stopped_in_the_snapshot_asks_the_catalog_before_it_counts() {
     let cluster = Cluster::start_embedded().await;
@@ -83,7 +82,6 @@ async fn a_process_that_was_stopped_in_the_snapshot_asks_the_catalog_before_it_c
 }
 
 /// Only the catalog remembers what the restore has undone, and nothing else gives it away.
-/// Fails with `SILT_PLANTED_BUG=resumed-asks-no-witness`.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_idle_acceptor_learns_that_the_catalog_has_seen_it_further_on() {
     let cluster = Cluster::start().await;
@@ -96,13 +94,11 @@ async fn an_idle_acceptor_learns_that_the_catalog_has_seen_it_further_on() {
     until("it is exposed", async || is_exposed(&cluster)).await;
 }
 
-/// Fails with `SILT_PLANTED_BUG=late-catalog-is-outrun,stop-leaves-no-gap`.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_catalog_that_answers_late_exposes_a_disk_that_has_passed_its_mark() {
     outrun_the_catalog_after(LONG_STOP).await;
 }
 
-/// Fails with `SILT_PLANTED_BUG=late-catalog-is-outrun`.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_catalog_that_answers_late_needs_no_gap_in_the_sequence() {
     outrun_the_catalog_after(LONG_STOP / 2).await;

@@ -197,7 +197,6 @@ async fn a_rescue_keeps_the_commits_that_the_survivor_does_not_know_to_be_commit
     }
 }
 
-/// Fails with `SILT_PLANTED_BUG=repeated-rescue-omits-the-tail`.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rescue_that_is_repeated_tells_of_the_same_loss() {
     let cluster = strand_with(Tail::Alone).await;
@@ -284,7 +283,6 @@ async fn a_rescue_fences_the_survivor_and_takes_no_silence_for_a_dead_writer() {
     assert_eq!(notes(&cluster, "main").await, ["old"]);
 }
 
-/// Fails with `SILT_PLANTED_BUG=latecomers-are-not-fenced`.
 #[tokio::test(flavor = "multi_thread")]
 async fn members_that_a_rescue_could_not_reach_are_fenced_when_they_return() {
     let cluster = shop().await;
@@ -323,7 +321,6 @@ async fn a_rescue_of_one_branch_points_to_the_ended_timeline_that_it_needs() {
     assert_eq!(notes(&cluster, "main").await, ["old", "late"]);
 }
 
-/// Fails with `SILT_PLANTED_BUG=last-copy-is-evicted`.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_idle_timeline_does_not_leave_a_page_server_with_the_last_copy() {
     const IDLE: Duration = Duration::from_secs(2);
@@ -354,7 +351,6 @@ async fn an_idle_timeline_does_not_leave_a_page_server_with_the_last_copy() {
     assert_eq!(notes(&cluster, "main").await, ["old", "late"]);
 }
 
-/// Fails with `SILT_PLANTED_BUG=rescue-ignores-unconfirmed-manifests`.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rescue_keeps_an_upload_that_a_successor_s_manifest_outranks() {
     const SERVERS: [&str; 2] = ["pageserver-1", "pageserver-2"];

@@ -67,7 +67,6 @@ async fn assert_all_is_kept(cluster: &Cluster, branch: &str) {
     cluster.silt("scrub shop").await;
 }
 
-/// Fails with `SILT_PLANTED_BUG=pins-prove-nothing`, as do the next two.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rescue_keeps_a_fork_that_lies_in_the_tail() {
     let cluster = rescue_after(0, "branch create shop/fork").await;
@@ -132,7 +131,6 @@ async fn a_rescue_keeps_an_old_tail_after_wal_that_an_earlier_release_ingested()
     assert_eq!(notes(&cluster, "main").await, ["old", "first", "last"]);
 }
 
-/// Fails with `SILT_PLANTED_BUG=no-tail-is-set-aside`.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_tail_that_cannot_be_checked_gets_a_branch_of_its_own() {
     let cluster = shop_as_if("ingested-by-an-earlier-release,the-clock-was-behind").await;
@@ -168,7 +166,6 @@ async fn a_rescue_keeps_a_tail_whose_start_an_earlier_release_let_expire() {
     assert_eq!(notes(&cluster, "main").await, ["old", "last"]);
 }
 
-/// Fails with `SILT_PLANTED_BUG=last-copy-is-evicted`.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_full_page_server_does_not_evict_the_last_copy() {
     let cluster = shop_on(Cluster::builder().setting("SILT_TIMELINES_MAX", 3)).await;
@@ -196,7 +193,6 @@ async fn a_full_page_server_does_not_evict_the_last_copy() {
     assert_eq!(notes(&cluster, "main").await, ["old", "late"]);
 }
 
-/// Fails with `SILT_PLANTED_BUG=last-copy-is-evicted`.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_operator_does_not_evict_the_last_copy() {
     let cluster = shop().await;
@@ -211,7 +207,6 @@ async fn an_operator_does_not_evict_the_last_copy() {
     assert_eq!(notes(&cluster, "main").await, ["old", "late"]);
 }
 
-/// Fails with `SILT_PLANTED_BUG=rescue-gives-up-a-stalled-server`.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rescue_does_not_give_up_a_page_server_that_stalls() {
     const HOLDER: &str = "pageserver-1";
@@ -256,7 +251,6 @@ async fn only_its_own_machine_can_tell_a_rescue_that_a_page_server_has_ended() {
     assert_eq!(notes(&cluster, "main").await, ["old"]);
 }
 
-/// Fails with `SILT_PLANTED_BUG=rescue-gives-up-a-stalled-server`.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rescue_does_not_give_up_a_former_member_that_stalls() {
     let cluster = shop_with_former_member().await;

@@ -50,7 +50,6 @@ fn moves(cluster: &Cluster) -> usize {
     cluster.log_of("controller-1").matches("moved a log").count()
 }
 
-/// Fails with `SILT_PLANTED_BUG=missing-volume-is-a-new-disk`.
 #[tokio::test(flavor = "multi_thread")]
 async fn acceptors_that_start_without_their_volumes_in_turn_take_no_wal_needs_root() {
     let cluster = Cluster::start_embedded().await;
@@ -83,7 +82,6 @@ async fn acceptors_that_start_without_their_volumes_in_turn_take_no_wal_needs_ro
     ledger.check(&cluster).await;
 }
 
-/// Fails with `SILT_PLANTED_BUG=missing-volume-is-a-new-disk`.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stand_in_is_refused_once_a_controller_starts_but_not_an_empty_volume_needs_root() {
     let cluster = Cluster::start_embedded().await;
