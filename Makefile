@@ -4,7 +4,7 @@ CONFORMANCE := binary(/^conformance/)
 # These tests fail for an ordinary user, so nextest leaves them out and counts them as skipped.
 UNRUNNABLE := $(if $(filter 0,$(shell id -u)),none(),test(/_needs_root$$/))
 
-.PHONY: demo build test test-distributed conformance promises fuzz planted-bugs lint setup setup-tests test-programs
+.PHONY: demo build check test test-distributed conformance promises fuzz planted-bugs lint setup setup-tests test-programs
 
 demo: build ## Start a local cluster and show a pull-request run
 	scripts/demo.sh
@@ -12,8 +12,11 @@ demo: build ## Start a local cluster and show a pull-request run
 build: setup ## Build target/release/silt
 	cargo build --release --locked --package silt
 
-test: setup-tests ## Run the unit, simulation and end-to-end tests
-	$(NEXTEST) --filterset 'not $(CONFORMANCE) and not $(UNRUNNABLE)'
+check: lint setup-tests ## Lint, and run the tests that need no cluster
+	$(NEXTEST) --filterset 'not package(silt) and not $(CONFORMANCE) and not $(UNRUNNABLE)'
+
+test: setup-tests ## Run the unit, simulation and end-to-end tests; takes ONLY=filter
+	$(NEXTEST) --filterset 'not $(CONFORMANCE) and not $(UNRUNNABLE) and ($(or $(ONLY),all()))'
 
 test-distributed: setup-tests ## Run the end-to-end tests on etcd, S3 and two controllers; takes ONLY=filter
 	TEST_DISTRIBUTED=1 $(NEXTEST) --filterset 'package(silt) and not $(CONFORMANCE) and not $(UNRUNNABLE) and ($(or $(ONLY),all()))'

@@ -10,7 +10,7 @@ reading the code; the options below were weighed on paper, and only the last was
 | Object storage, written with every commit | a fork would wait for an object's write, and fail while object storage is down |
 | Object storage, written just after | a copy that lacks only the last half second passes |
 
-The gap in the last is closed where it would cost data, and [since then](bug-old-catalog-passes-for-current.md) for every
+The gap in the last is closed where it would cost data, and [since then](bugs/old-catalog-passes-for-current.md) for every
 change that a client is told of. A generation is handed out only after the
 witness is written, which its owner needs object storage for anyway. And a missing row no longer
 discards a log: the acceptor wants its peers' word too.

@@ -1,6 +1,6 @@
 # A page cache that is read without asking
 
-Computes no longer read the cache themselves: [that let a fork see its parent's later writes](bug-fork-read-later-writes.md).
+Computes no longer read the cache themselves: [that let a fork see its parent's later writes](bugs/fork-read-later-writes.md).
 
 ## The problem
 

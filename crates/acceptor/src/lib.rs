@@ -11,12 +11,12 @@
 //! | `store` | timelines' state and log, checkpoints, space; no threads and no sockets |
 //! | `engine` | the threads that drive the store, with group commit |
 //! | `server` | connections and credentials |
-//! | `duties` | what it does unasked: marks, recovery, reports, offload, catch-up and repair |
+//! | `tasks` | what it does unasked: marks, recovery, reports, offload, catch-up and repair |
 //!
 //! `docs/internals/acceptor.md` explains how they fit together.
 
+mod background;
 mod disk;
-mod duties;
 mod engine;
 mod journal;
 mod metrics;
@@ -36,8 +36,8 @@ use silt_objects::{Objects, addresses};
 use silt_wire::Node;
 pub use uptime::UptimeClock;
 
+use crate::background::BackgroundTasks;
 use crate::disk::Directory;
-use crate::duties::Duties;
 use crate::engine::{Engine, blocking};
 use crate::metrics::METRICS;
 use crate::server::Server;
@@ -98,22 +98,22 @@ async fn live(node: &Node, options: &Options, server: &Server) -> Result<()> {
     let (engine, may_be_old) = engine.await?;
     // The threads must not outlive this future, even if it is dropped.
     let _halt = engine.halt_on_drop();
-    let duties = Duties::new(node, options, &engine);
+    let tasks = BackgroundTasks::new(node, options, &engine);
 
     server.testify_from(&engine);
     let serving = async {
         let directory = MountedPath::of(&node.dir().join(STORE_DIRECTORY));
         let ((), is_registered) = tokio::try_join!(
-            duties.prove_disk_is_current(),
-            duties.try_to_register(directory.as_ref())
+            tasks.prove_disk_is_current(),
+            tasks.try_to_register(directory.as_ref())
         )?;
         let member = engine.store.member();
         server.answer_from(&engine);
-        let voting = async { duties.hear_catalog().await.map(|()| server.vote_from(&engine)) };
+        let voting = async { tasks.hear_catalog().await.map(|()| server.vote_from(&engine)) };
         let working = async {
             if may_be_old {
                 tracing::info!("nothing proves this disk current, so it must hear its peers");
-                duties.hear_running_peers().await;
+                tasks.hear_running_peers().await;
             }
             node.update_status(|status| {
                 status.incarnation = Some(member.incarnation);
@@ -123,7 +123,7 @@ async fn live(node: &Node, options: &Options, server: &Server) -> Result<()> {
             tracing::info!(incarnation = %member.incarnation, "serving");
             let joining = async {
                 if !is_registered {
-                    duties.register(directory.as_ref()).await?;
+                    tasks.register(directory.as_ref()).await?;
                     node.update_status(|status| status.is_disk_unregistered = false);
                     // For a heartbeat at once.
                     node.announce_serving(true);
@@ -131,7 +131,7 @@ async fn live(node: &Node, options: &Options, server: &Server) -> Result<()> {
                 tracing::info!("this disk may be given WAL");
                 Ok(())
             };
-            tokio::try_join!(joining, duties.run()).map(drop)
+            tokio::try_join!(joining, tasks.run()).map(drop)
         };
         tokio::try_join!(voting, working).map(drop)
     };
@@ -147,7 +147,7 @@ async fn live(node: &Node, options: &Options, server: &Server) -> Result<()> {
 
     let stopped = engine.clone();
     blocking(move || stopped.stop()).await?;
-    duties.report_last_mark().await;
+    tasks.report_last_mark().await;
     Ok(())
 }
 

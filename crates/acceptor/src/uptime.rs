@@ -126,9 +126,9 @@ impl GapWatch {
     pub fn nap(&mut self) -> (Duration, Option<Duration>) {
         // The freezer of cgroup v1 leaves no trace in the accounts of a thread that is in `sleep`.
         // One that is in `poll` it must wake first.
-        
-            poll(&mut [], Some(&NAP)).ok();
-        
+
+        poll(&mut [], Some(&NAP)).ok();
+
         let tick = self.tick();
         (tick.uptime, tick.gap_since(&std::mem::replace(&mut self.last, tick)))
     }

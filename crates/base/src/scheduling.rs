@@ -69,13 +69,13 @@ impl RunQueue {
 
 /// Where a process stands among the others.
 #[derive(Clone, Copy, Debug)]
-pub struct Kin {
+pub struct ProcessClass {
     pub parent: u32,
     /// Zero if the session began outside this PID namespace.
     pub session_leader: u32,
 }
 
-impl Kin {
+impl ProcessClass {
     pub fn of(process: u32) -> Option<Self> {
         let stat = fs::read_to_string(format!("/proc/{process}/stat")).ok()?;
         let mut fields = stat.rsplit_once(')')?.1.split_whitespace();
@@ -102,8 +102,8 @@ mod tests {
 
     #[test]
     fn a_process_knows_its_parent() {
-        let kin = Kin::of(std::process::id()).unwrap();
-        assert_eq!(kin.parent, std::os::unix::process::parent_id());
-        assert!(Kin::of(u32::MAX).is_none());
+        let class = ProcessClass::of(std::process::id()).unwrap();
+        assert_eq!(class.parent, std::os::unix::process::parent_id());
+        assert!(ProcessClass::of(u32::MAX).is_none());
     }
 }

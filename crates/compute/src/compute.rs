@@ -41,7 +41,7 @@ const VACUUM_CHECK: Duration = Duration::from_secs(5);
 const REPAIR_RETRY_PAUSE: Duration = Duration::from_secs(5);
 
 /// What a host lends to each of its computes.
-pub struct Facilities {
+pub struct HostServices {
     pub options: Arc<Options>,
     pub dialer: Dialer,
     pub servers: Servers,
@@ -64,7 +64,7 @@ struct Origin {
 }
 
 impl Origin {
-    async fn claim(spec: &ComputeSpec, host: &Facilities, dialer: &Dialer) -> Result<Self> {
+    async fn claim(spec: &ComputeSpec, host: &HostServices, dialer: &Dialer) -> Result<Self> {
         let client = page_client(spec, host, dialer);
         let open = async |lsn| {
             let storage = Storage::new(&host.page_caches, client.clone(), lsn, spec.is_fork);
@@ -123,7 +123,7 @@ impl Compute {
     /// `dialer` bears the compute's credentials.
     pub async fn start(
         spec: &ComputeSpec,
-        host: &Facilities,
+        host: &HostServices,
         dialer: &Dialer,
         closing: Termination,
         elected: &SetOnce<Writer>,
@@ -131,7 +131,7 @@ impl Compute {
         let Origin { role, storage, snapshot, boot, needs_repair } =
             Origin::claim(spec, host, dialer).await?;
         role.writer().map(|writer| elected.set(writer.clone()));
-        let (postmaster, endpoints) = host.spares.take(&boot.blueprint).await?;
+        let (postmaster, endpoints) = host.spares.take(&boot.postmaster_config).await?;
         let (postmaster, tenant) = (Arc::new(postmaster), spec.lineage.tenant);
         let termination = &postmaster.termination;
         let wal = Arc::new(Wal::new(&boot, role, postmaster.control.clone(), termination.clone()));
@@ -158,15 +158,15 @@ impl Compute {
             postmaster,
         };
         let earlier = || host.statistics.load(spec.lineage.timeline.id);
-        let (blueprint, statistics) =
-            (boot.blueprint.clone(), compute.wal.writer().and_then(|_| earlier()));
+        let (postmaster_config, statistics) =
+            (boot.postmaster_config.clone(), compute.wal.writer().and_then(|_| earlier()));
         compute.postmaster.bind(boot, statistics, spec.is_fork).await?;
         compute.set_protected(spec.is_protected);
         compute.share_disk();
         compute.serve(endpoints, &requests, host)?;
         compute.postmaster.ready().await?;
         requests.note_start();
-        host.spares.restock(&blueprint);
+        host.spares.restock(&postmaster_config);
         compute.ready_at = Instant::now();
         Ok(compute.begin_background_work())
     }
@@ -176,7 +176,7 @@ impl Compute {
         &self,
         endpoints: Endpoints,
         requests: &Arc<Requests>,
-        host: &Facilities,
+        host: &HostServices,
     ) -> Result<()> {
         let Endpoints { channels, evictions, wal: wal_socket } = endpoints;
         let (storage, wal, termination) = (&self.storage, &self.wal, self.termination());
@@ -360,7 +360,7 @@ impl Compute {
 }
 
 /// Begins to connect, so that it is ready by the time the election is won.
-fn page_client(spec: &ComputeSpec, host: &Facilities, dialer: &Dialer) -> PageClient {
+fn page_client(spec: &ComputeSpec, host: &HostServices, dialer: &Dialer) -> PageClient {
     let servers = host.servers.with_dialer(dialer.clone());
     let client = PageClient::for_compute(servers, spec.lineage.clone(), spec.routes.clone());
     client.begin_with(&spec.stand_ins);

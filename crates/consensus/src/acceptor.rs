@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use silt_base::{Generation, Lsn, Member, Membership, Term, planted};
 
 use crate::{
-    Action, Fate, Intent, Outcome, RUN_BYTES_MAX, Reply, Request, Room, Standing, Status,
-    TermHistory, WRITER_SILENCE,
+    Action, Backpressure, Intent, Outcome, RUN_BYTES_MAX, RecoveryStatus, Reply, Request, Status,
+    TermHistory, TimelineState, WRITER_SILENCE,
 };
 
 /// All that an acceptor keeps of one timeline, apart from the log's bytes. The default is a
@@ -22,12 +22,12 @@ use crate::{
 /// Invariants:
 /// - `start <= trimmed <= commit <= end`, and `history.term() <= promised`.
 /// - The log is a prefix of the log of the writer that made `history`.
-/// - `promised`, `fate` and the membership's generation only grow.
+/// - `promised`, `timeline_state` and the membership's generation only grow.
 /// - Short of deletion, committed WAL is dropped only once it is in object storage.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Acceptor {
     membership: Arc<Membership>,
-    fate: Fate,
+    timeline_state: TimelineState,
     promised: Term,
     history: TermHistory,
     start: Lsn,
@@ -88,11 +88,11 @@ impl Record {
 
 /// What the server knows and the timeline's state does not.
 #[derive(Clone, Copy, Debug)]
-pub struct Surroundings {
+pub struct RequestContext {
     pub me: Member,
     /// The time since a [`Step::heard_writer`] of this timeline, or else since the server started.
     pub silence: Duration,
-    pub room: Room,
+    pub room: Backpressure,
 }
 
 /// The result of a [`crate::Goal::Head`], and the membership under which it began.
@@ -123,7 +123,7 @@ impl Default for Acceptor {
         let nobody = Membership { generation: Generation(0), members: vec![], successors: None };
         Self {
             membership: Arc::new(nobody),
-            fate: Fate::Open,
+            timeline_state: TimelineState::Open,
             promised: Term(0),
             history: TermHistory::default(),
             start: Lsn::ZERO,
@@ -144,8 +144,8 @@ impl Acceptor {
         &self.membership
     }
 
-    pub fn fate(&self) -> Fate {
-        self.fate
+    pub fn timeline_state(&self) -> TimelineState {
+        self.timeline_state
     }
 
     pub(crate) fn promised(&self) -> Term {
@@ -171,18 +171,18 @@ impl Acceptor {
         self.trimmed..self.commit
     }
 
-    pub fn status(&self, surroundings: &Surroundings) -> Status {
+    pub fn status(&self, context: &RequestContext) -> Status {
         Status {
             membership: self.membership.clone(),
-            fate: self.fate,
+            timeline_state: self.timeline_state,
             promised: self.promised,
             history: self.history.clone(),
             trimmed: self.trimmed,
             commit: self.commit,
             end: self.end,
-            silence: surroundings.silence,
-            room: surroundings.room,
-            standing: Standing::default(),
+            silence: context.silence,
+            room: context.room,
+            recovery_status: RecoveryStatus::default(),
         }
     }
 
@@ -200,7 +200,8 @@ impl Acceptor {
             Record::Promise { term } => self.promised = term,
             Record::Adopt { ref history, end, sealed } => {
                 (self.promised, self.history, self.end) = (history.term(), history.clone(), end);
-                self.fate = if sealed { Fate::Sealed } else { self.fate };
+                self.timeline_state =
+                    if sealed { TimelineState::Sealed } else { self.timeline_state };
             }
             Record::Append { end, commit, .. } => (self.end, self.commit) = (end, commit),
             Record::Commit { position } => self.commit = position,
@@ -208,9 +209,11 @@ impl Acceptor {
                 (self.trimmed, self.commit, self.end) = (position, position, position);
             }
             Record::Trim { position } => self.trimmed = position,
-            Record::Fence => (self.fate, self.promised) = (Fate::Sealed, self.promised.next()),
+            Record::Fence => {
+                (self.timeline_state, self.promised) = (TimelineState::Sealed, self.promised.next())
+            }
             Record::Delete => {
-                self.fate = Fate::Deleted;
+                self.timeline_state = TimelineState::Deleted;
                 self.discard_log();
             }
         }
@@ -246,14 +249,14 @@ impl Acceptor {
         Some(Record::Leave)
     }
 
-    pub fn handle(&mut self, request: Request, surroundings: &Surroundings) -> Step {
+    pub fn handle(&mut self, request: Request, context: &RequestContext) -> Step {
         let Request { id, to, start, from_writer, .. } = request;
         let wants_reply = !matches!(request.action, Action::Commit { .. });
-        let mut turn = Turn { state: self, surroundings, from_writer, step: Step::default() };
+        let mut turn = Turn { state: self, context, from_writer, step: Step::default() };
         let outcome = turn.take(request);
         let mut step = turn.step;
         step.reply = wants_reply.then(|| {
-            let mut status = self.status(surroundings);
+            let mut status = self.status(context);
             if self.is_blank() {
                 (status.trimmed, status.commit, status.end) = (start, start, start);
             }
@@ -266,7 +269,7 @@ impl Acceptor {
 /// The handling of one request.
 struct Turn<'a> {
     state: &'a mut Acceptor,
-    surroundings: &'a Surroundings,
+    context: &'a RequestContext,
     from_writer: bool,
     step: Step,
 }
@@ -278,7 +281,7 @@ impl Turn<'_> {
     }
 
     fn take(&mut self, request: Request) -> Outcome {
-        if request.to != self.surroundings.me && !planted::is_on("empty-disk-votes") {
+        if request.to != self.context.me && !planted::is_on("empty-disk-votes") {
             return Outcome::Stranger;
         }
         if request.action == Action::Poll {
@@ -289,7 +292,9 @@ impl Turn<'_> {
             _ if self.state.is_blank() => Outcome::Refused,
             Action::Delete => self.delete(),
             Action::Fence => self.fence(),
-            _ if !current || self.state.fate == Fate::Deleted => Outcome::Refused,
+            _ if !current || self.state.timeline_state == TimelineState::Deleted => {
+                Outcome::Refused
+            }
             Action::Poll | Action::Configure => Outcome::Done,
             Action::Vote { term, intent } => self.vote(term, intent),
             Action::Adopt { history, sealed } => self.adopt(history, sealed),
@@ -321,7 +326,7 @@ impl Turn<'_> {
     }
 
     fn delete(&mut self) -> Outcome {
-        if self.state.fate != Fate::Deleted {
+        if self.state.timeline_state != TimelineState::Deleted {
             self.record(Record::Delete);
         }
         Outcome::Done
@@ -329,18 +334,18 @@ impl Turn<'_> {
 
     /// It adopts no term: one that no quorum has elected would outrank the logs that have more.
     fn fence(&mut self) -> Outcome {
-        if self.state.fate == Fate::Open {
+        if self.state.timeline_state == TimelineState::Open {
             self.record(Record::Fence);
         }
         Outcome::Done
     }
 
     fn vote(&mut self, term: Term, intent: Intent) -> Outcome {
-        let open = self.state.fate == Fate::Open;
+        let open = self.state.timeline_state == TimelineState::Open;
         let welcome = match intent {
             Intent::Write => open,
             Intent::Continue { after } => open && self.state.history.term() <= after,
-            Intent::Settle => self.surroundings.silence >= WRITER_SILENCE,
+            Intent::Settle => self.context.silence >= WRITER_SILENCE,
             Intent::Seal => true,
         };
         if !welcome || term <= self.state.promised {
@@ -361,7 +366,7 @@ impl Turn<'_> {
         if end < state.commit {
             return Outcome::Refused;
         }
-        if history != state.history || (sealed && state.fate == Fate::Open) {
+        if history != state.history || (sealed && state.timeline_state == TimelineState::Open) {
             self.record(Record::Adopt { history, end, sealed });
         }
         self.step.heard_writer = self.from_writer;
@@ -378,7 +383,7 @@ impl Turn<'_> {
         }
         self.step.heard_writer = self.from_writer;
         let (held, end) = (self.state.end, start + bytes.len() as u64);
-        if start > held || end <= held || self.surroundings.room == Room::Full {
+        if start > held || end <= held || self.context.room == Backpressure::Full {
             self.commit(term, commit);
             return if end <= held { Outcome::Done } else { Outcome::Refused };
         }

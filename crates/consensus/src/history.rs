@@ -7,7 +7,7 @@ use silt_base::{Lsn, Term};
 
 /// How advanced a log is. The greater of two reaches holds all that is committed in the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Reach {
+pub struct LastLogPosition {
     /// The last term that starts at or before `end`.
     pub term: Term,
     pub end: Lsn,
@@ -15,12 +15,12 @@ pub struct Reach {
 
 /// A committed position, with the term that wrote the last byte before it. That is zero if unknown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Landmark {
+pub struct TermLsn {
     pub position: Lsn,
     pub author: Term,
 }
 
-impl From<Lsn> for Landmark {
+impl From<Lsn> for TermLsn {
     fn from(position: Lsn) -> Self {
         Self { position, author: Term(0) }
     }
@@ -53,15 +53,15 @@ impl TermHistory {
     }
 
     /// The reach of a log that follows this history as far as `end`.
-    pub fn reach(&self, end: Lsn) -> Reach {
+    pub fn reach(&self, end: Lsn) -> LastLogPosition {
         let last = self.0.iter().rfind(|&&(_, start)| start <= end);
-        Reach { term: last.map_or(Term(0), |&(term, _)| term), end }
+        LastLogPosition { term: last.map_or(Term(0), |&(term, _)| term), end }
     }
 
     /// Like [`Self::reach`], but a log that was cut back for sharing no term with this history may
     /// have held commits up to where the history begins.
-    pub(crate) fn once_reached(&self, end: Lsn) -> Reach {
-        let forgotten = self.0.first().map(|&(term, end)| Reach { term, end });
+    pub(crate) fn once_reached(&self, end: Lsn) -> LastLogPosition {
+        let forgotten = self.0.first().map(|&(term, end)| LastLogPosition { term, end });
         forgotten.filter(|forgotten| forgotten.end > end).unwrap_or(self.reach(end))
     }
 
@@ -85,16 +85,16 @@ impl TermHistory {
     }
 
     /// `position` is committed, and the log of this history's writer contains it.
-    pub fn landmark(&self, position: Lsn) -> Landmark {
+    pub fn term_lsn(&self, position: Lsn) -> TermLsn {
         let last = self.0.iter().rfind(|&&(_, start)| start < position);
-        Landmark { position, author: last.map_or(Term(0), |&(term, _)| term) }
+        TermLsn { position, author: last.map_or(Term(0), |&(term, _)| term) }
     }
 
-    /// How far `landmark` proves a log committed that follows this history to `end`. Both it and the
+    /// How far `term_lsn` proves a log committed that follows this history to `end`. Both it and the
     /// committed log begin as the author's does. What this history has forgotten was committed too.
-    pub fn proven_end(&self, end: Lsn, landmark: Landmark) -> Option<Lsn> {
+    pub fn proven_end(&self, end: Lsn, term_lsn: TermLsn) -> Option<Lsn> {
         let forgotten = self.0.first().map(|&(_, start)| start);
-        Some(self.end_of(landmark.author).or(forgotten)?.min(landmark.position).min(end))
+        Some(self.end_of(term_lsn.author).or(forgotten)?.min(term_lsn.position).min(end))
     }
 
     fn end_of(&self, term: Term) -> Option<Lsn> {
@@ -147,8 +147,8 @@ mod tests {
     fn a_landmark_proves_only_what_its_author_had_in_its_log() {
         let mine = history(&[(1, 10), (2, 20), (5, 30)]);
         let proven = |end, position, committed| {
-            let landmark = history(committed).landmark(Lsn(position));
-            mine.proven_end(Lsn(end), landmark).map(|end| end.0)
+            let term_lsn = history(committed).term_lsn(Lsn(position));
+            mine.proven_end(Lsn(end), term_lsn).map(|end| end.0)
         };
         assert_eq!(proven(40, 25, &[(2, 20), (6, 25)]), Some(25));
         assert_eq!(proven(22, 25, &[(2, 20), (6, 25)]), Some(22));
@@ -156,8 +156,8 @@ mod tests {
         assert_eq!(proven(40, 25, &[(1, 10), (3, 20)]), Some(10), "a deposed writer's tail");
         assert_eq!(proven(40, 25, &[(5, 30)]), Some(10), "the author is not known");
         let forgetful = history(&[(5, 30), (7, 50)]);
-        let landmark = mine.landmark(Lsn(25));
-        assert_eq!(forgetful.proven_end(Lsn(30), landmark), Some(Lsn(25)));
+        let term_lsn = mine.term_lsn(Lsn(25));
+        assert_eq!(forgetful.proven_end(Lsn(30), term_lsn), Some(Lsn(25)));
     }
 
     #[test]

@@ -15,12 +15,14 @@ mod recovery;
 mod rollback;
 mod uptime;
 
-pub use acceptor::{Acceptor, Head, Record, Step, Surroundings};
-pub use client::{Client, Conclusion, Errand, Goal, Proposer};
-pub use history::{Landmark, Reach, TermHistory};
-pub use message::{Action, Fate, Intent, Outcome, Reply, Request, RequestId, Room, Status};
-pub use recovery::{Doubt, Epoch, Recovery, Standing, Testimony, Trust};
-pub use rollback::{Boot, Mark, Marks};
+pub use acceptor::{Acceptor, Head, Record, RequestContext, Step};
+pub use client::{Client, Goal, OperationOutcome, Proposer, QuorumOperation};
+pub use history::{LastLogPosition, TermHistory, TermLsn};
+pub use message::{
+    Action, Backpressure, Intent, Outcome, Reply, Request, RequestId, Status, TimelineState,
+};
+pub use recovery::{Epoch, Recovery, RecoveryResponse, RecoveryStatus, TimelineRecovery, Trust};
+pub use rollback::{Boot, DiskWatermark, Marks};
 pub use uptime::{Uptime, Uptimes};
 
 /// The longest run that an acceptor takes.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use silt_base::{Lsn, Member, Membership, Term};
 
-use crate::{Mark, Reach, Standing, TermHistory};
+use crate::{DiskWatermark, LastLogPosition, RecoveryStatus, TermHistory};
 
 /// Numbers one client's requests in the order sent, so a reply shows how recent it is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -36,7 +36,7 @@ pub struct Request {
     /// The newest that the client knows. An acceptor takes a newer one and refuses an older one.
     pub membership: Arc<Membership>,
     /// How far the client has seen each member's journal go.
-    pub marks: Vec<Mark>,
+    pub marks: Vec<DiskWatermark>,
     /// Whether the client is a writer, as opposed to someone who reads or repairs its log.
     pub from_writer: bool,
     pub action: Action,
@@ -95,7 +95,7 @@ pub struct Reply {
     pub from: Member,
     /// How far the acceptor's journal is durable. The server sets it as the reply leaves.
     pub sequence: u64,
-    /// The [`Mark::proof`] of `sequence`.
+    /// The [`DiskWatermark::proof`] of `sequence`.
     pub proof: u64,
     pub outcome: Outcome,
     /// The state after the request. All but `commit` and `trimmed` is durable.
@@ -123,7 +123,7 @@ pub enum Outcome {
 pub struct Status {
     /// Has no members if the acceptor has not heard of the timeline.
     pub membership: Arc<Membership>,
-    pub fate: Fate,
+    pub timeline_state: TimelineState,
     /// The highest term promised, which is never below the history's.
     pub promised: Term,
     pub history: TermHistory,
@@ -132,13 +132,13 @@ pub struct Status {
     pub end: Lsn,
     /// How long ago a writer was last heard.
     pub silence: Duration,
-    pub room: Room,
-    /// The server sets it, with [`crate::Doubt::qualify`].
-    pub standing: Standing,
+    pub room: Backpressure,
+    /// The server sets it, with [`crate::TimelineRecovery::qualify`].
+    pub recovery_status: RecoveryStatus,
 }
 
 impl Status {
-    pub fn reach(&self) -> Reach {
+    pub fn reach(&self) -> LastLogPosition {
         self.history.reach(self.end)
     }
 
@@ -157,7 +157,7 @@ impl Status {
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
-pub enum Fate {
+pub enum TimelineState {
     #[default]
     Open,
     /// No writer is elected again, but the log can be read, settled and moved.
@@ -167,7 +167,7 @@ pub enum Fate {
 
 /// How much more log an acceptor's disk takes from this timeline. Less room sorts first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Room {
+pub enum Backpressure {
     /// New log is refused.
     Full,
     /// The writer should keep to this rate.

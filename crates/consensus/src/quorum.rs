@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use silt_base::{Lsn, Member, Membership, Term, planted};
 
-use crate::{Fate, Reach, Status, TermHistory, Trust};
+use crate::{LastLogPosition, Status, TermHistory, TimelineState, Trust};
 
 pub type Statuses = BTreeMap<Member, Status>;
 
@@ -20,7 +20,7 @@ pub struct Saved {
 
 /// What the winner of an election asks acceptors to adopt.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Mandate {
+pub struct ElectionResult {
     pub history: TermHistory,
     pub sealed: bool,
 }
@@ -39,24 +39,26 @@ fn majority_value<V: Ord + Copy>(members: &[Member], value: impl Fn(&Member) -> 
 /// How far `member`'s status can be relied on. One from before a start that another status knows of
 /// may show what the disk has lost since, and one with too little uptime may lack what it had.
 pub fn trust(statuses: &Statuses, member: &Member) -> Trust {
-    let Some(Status { standing, .. }) = statuses.get(member) else { return Trust::Suspect };
-    let mut known = statuses.values().flat_map(|other| &other.standing.epochs);
-    let is_outdated = known.any(|(peer, epoch)| peer == member && *epoch > standing.epoch);
-    let has_gone_back = statuses.values().any(|Status { standing: witness, .. }| {
-        witness.uptimes.iter().any(|it| it.member == *member && it.voids(witness, standing))
+    let Some(Status { recovery_status, .. }) = statuses.get(member) else {
+        return Trust::Recovering;
+    };
+    let mut known = statuses.values().flat_map(|other| &other.recovery_status.epochs);
+    let is_outdated = known.any(|(peer, epoch)| peer == member && *epoch > recovery_status.epoch);
+    let has_gone_back = statuses.values().any(|Status { recovery_status: witness, .. }| {
+        witness.uptimes.iter().any(|it| it.member == *member && it.voids(witness, recovery_status))
     });
     let is_void = has_gone_back
         || is_outdated && !planted::is_on("answer-outlives-its-disk")
-        || standing.trust == Trust::Behind && predates_a_peer(statuses, member);
-    if is_void { Trust::Suspect } else { standing.trust }
+        || recovery_status.trust == Trust::Behind && predates_a_peer(statuses, member);
+    if is_void { Trust::Recovering } else { recovery_status.trust }
 }
 
 /// Whether `member` answered before the start of a peer that is behind. Both disks may then be old,
 /// one after the other, although they never were a majority at one time.
 fn predates_a_peer(statuses: &Statuses, member: &Member) -> bool {
-    let standing = &statuses[member].standing;
-    let knows = |peer, epoch| standing.epochs.iter().any(|it| it.0 == peer && it.1 >= epoch);
-    statuses.iter().any(|(&peer, Status { standing: theirs, .. })| {
+    let recovery_status = &statuses[member].recovery_status;
+    let knows = |peer, epoch| recovery_status.epochs.iter().any(|it| it.0 == peer && it.1 >= epoch);
+    statuses.iter().any(|(&peer, Status { recovery_status: theirs, .. })| {
         // An old disk may have an old membership or none, so all who were asked count.
         peer != *member && theirs.trust == Trust::Behind && !knows(peer, theirs.epoch)
     })
@@ -118,17 +120,21 @@ pub fn explain_suspects(membership: &Membership, statuses: &Statuses) -> String 
 }
 
 /// The election rule: once a quorum has voted for `term`, continue the most advanced voter's log.
-pub fn mandate(membership: &Membership, term: Term, votes: &Statuses) -> Option<Mandate> {
+pub fn election_result(
+    membership: &Membership,
+    term: Term,
+    votes: &Statuses,
+) -> Option<ElectionResult> {
     if !is_reached(membership, votes, |_| true) {
         return None;
     }
     let donor = votes.values().max_by_key(|vote| match planted::is_on("donor-by-term") {
-        true => Reach { term: vote.promised, end: vote.end },
+        true => LastLogPosition { term: vote.promised, end: vote.end },
         false => vote.reach(),
     })?;
-    Some(Mandate {
+    Some(ElectionResult {
         history: donor.history.continued(term, donor.end, donor.commit),
-        sealed: votes.values().any(|vote| vote.fate == Fate::Sealed),
+        sealed: votes.values().any(|vote| vote.timeline_state == TimelineState::Sealed),
     })
 }
 
@@ -165,7 +171,7 @@ pub fn saved(membership: &Membership, statuses: &Statuses) -> Option<Saved> {
 /// the members before it, and the successors after it, for a client that knows more than the
 /// acceptors have been told.
 pub fn ceiling(membership: &Membership, statuses: &Statuses) -> Option<Lsn> {
-    const UNKNOWN: Reach = Reach { term: Term(u64::MAX), end: Lsn::MAX };
+    const UNKNOWN: LastLogPosition = LastLogPosition { term: Term(u64::MAX), end: Lsn::MAX };
     if !is_reached(membership, statuses, |_| true) {
         return None;
     }

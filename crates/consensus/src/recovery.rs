@@ -17,7 +17,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use silt_base::{Generation, Lsn, Member, Membership, NodeName, Term, planted};
 
-use crate::{Acceptor, Action, Fate, Reach, Request, Status, Uptime, Uptimes};
+use crate::{Acceptor, Action, LastLogPosition, Request, Status, TimelineState, Uptime, Uptimes};
 
 /// Numbers an acceptor's suspect starts. It is zero until the first.
 #[derive(
@@ -31,7 +31,7 @@ pub struct Epoch(pub u64);
 )]
 pub enum Trust {
     /// It has not heard every other member. It counts as silent.
-    Suspect,
+    Recovering,
     /// It has heard them, and one was ahead. It counts only if all of them answer too.
     Behind,
     #[default]
@@ -40,7 +40,7 @@ pub enum Trust {
 
 /// What a status says about the disk that it comes from.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Standing {
+pub struct RecoveryStatus {
     pub trust: Trust,
     pub epoch: Epoch,
     /// The other members' epochs that are not zero.
@@ -56,22 +56,22 @@ pub struct Standing {
 
 /// What an acceptor has durably of one timeline, as it tells a suspect peer.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Testimony {
+pub struct RecoveryResponse {
     pub start: Lsn,
     pub membership: Arc<Membership>,
     is_deleted: bool,
     promised: Term,
-    reach: Reach,
+    reach: LastLogPosition,
 }
 
-impl Testimony {
+impl RecoveryResponse {
     /// `None` if `suspect` was never a member. That is known only of a first membership.
     pub fn of(acceptor: &Acceptor, suspect: Member) -> Option<Self> {
         let membership = acceptor.membership().clone();
         (membership.includes(suspect) || membership.generation > Generation(1)).then(|| Self {
             start: acceptor.start(),
             membership,
-            is_deleted: acceptor.fate() == Fate::Deleted,
+            is_deleted: acceptor.timeline_state() == TimelineState::Deleted,
             promised: acceptor.promised(),
             reach: acceptor.history().once_reached(acceptor.held().end),
         })
@@ -84,7 +84,7 @@ impl Testimony {
 
     /// What `me` must record, in `state`, of a deletion or a move.
     fn news(&self, me: Member, peer: Member, state: &Acceptor) -> Option<Action> {
-        if state.fate() == Fate::Deleted || self.is_of_fellows(me, peer) {
+        if state.timeline_state() == TimelineState::Deleted || self.is_of_fellows(me, peer) {
             None
         } else if self.is_deleted {
             Some(Action::Delete)
@@ -106,7 +106,7 @@ impl Testimony {
         let is_level = state.history().term() >= self.promised
             && (self.reach.term == Term(0)
                 || state.history().reach(state.held().end) >= self.reach);
-        state.fate() == Fate::Deleted
+        state.timeline_state() == TimelineState::Deleted
             || membership.generation >= self.membership.generation && (is_level || !are_fellows)
     }
 }
@@ -120,7 +120,7 @@ pub struct Recovery<K: Ord> {
     /// The peers that know `epoch` and have testified in full since. `None` if none needs to.
     heard: Option<Arc<BTreeSet<Member>>>,
     /// The testimonies that this acceptor has yet to catch up with.
-    debts: BTreeMap<K, BTreeMap<Member, Testimony>>,
+    debts: BTreeMap<K, BTreeMap<Member, RecoveryResponse>>,
     /// The latest epoch of each peer. Each only grows.
     epochs: BTreeMap<Member, Epoch>,
     /// To be stored after the rest, so that what earlier releases stored stays readable.
@@ -155,20 +155,20 @@ impl<K: Ord + Copy> Recovery<K> {
     ///
     /// A member that is blank or behind may not know its fellows, so it gives all that it knows.
     pub fn stamp(&self, status: &mut Status, asked: &Membership, now: Duration) {
-        let Status { membership, standing, .. } = status;
-        if standing.epoch != self.epoch {
-            standing.trust = Trust::Suspect;
+        let Status { membership, recovery_status, .. } = status;
+        if recovery_status.epoch != self.epoch {
+            recovery_status.trust = Trust::Recovering;
         }
-        let tells_all = membership.members.is_empty() || standing.trust == Trust::Behind;
+        let tells_all = membership.members.is_empty() || recovery_status.trust == Trust::Behind;
         let is_told = |peer| {
             tells_all
                 || membership.includes(peer)
                 || asked.includes(peer) && !planted::is_on("newcomer-is-left-out")
         };
         let epochs = self.epochs.iter().map(|(&peer, &epoch)| (peer, epoch));
-        standing.epochs = epochs.filter(|&(peer, _)| is_told(peer)).collect();
-        standing.uptimes = self.uptimes.all(now).filter(|it| is_told(it.member)).collect();
-        standing.uptime = now;
+        recovery_status.epochs = epochs.filter(|&(peer, _)| is_told(peer)).collect();
+        recovery_status.uptimes = self.uptimes.all(now).filter(|it| is_told(it.member)).collect();
+        recovery_status.uptime = now;
     }
 
     /// Takes a peer's epoch. Must come before testifying to it, and before [`Self::note_heard`].
@@ -235,22 +235,22 @@ impl<K: Ord + Copy> Recovery<K> {
 
     /// Takes one of `peer`'s testimonies, given our own `state` of that timeline.
     ///
-    /// What needs no log is returned, as an action for ourselves under the testimony's membership.
+    /// What needs no log is returned, as an action for ourselves under the recovery response's membership.
     /// A full disk may refuse it. This timeline alone then stays suspect, until it is recorded.
     pub fn weigh(
         &mut self,
         (me, peer): (Member, Member),
         timeline: K,
         state: &Acceptor,
-        testimony: &Testimony,
+        recovery_response: &RecoveryResponse,
     ) -> Option<Action> {
-        if self.has_heard(peer) || testimony.is_met(me, peer, state, state.membership()) {
+        if self.has_heard(peer) || recovery_response.is_met(me, peer, state, state.membership()) {
             return None;
         }
-        let news = testimony.news(me, peer, state);
-        
-            self.debts.entry(timeline).or_default().insert(peer, testimony.clone());
-        
+        let news = recovery_response.news(me, peer, state);
+
+        self.debts.entry(timeline).or_default().insert(peer, recovery_response.clone());
+
         news
     }
 
@@ -261,8 +261,8 @@ impl<K: Ord + Copy> Recovery<K> {
         }
     }
 
-    /// The timelines on which this acceptor is behind, each with its newest testimony.
-    pub fn debts(&self) -> impl Iterator<Item = (K, &Testimony)> {
+    /// The timelines on which this acceptor is behind, each with its newest recovery response.
+    pub fn debts(&self) -> impl Iterator<Item = (K, &RecoveryResponse)> {
         self.debts.iter().filter_map(|(&timeline, testimonies)| {
             Some((timeline, testimonies.values().max_by_key(|it| it.membership.generation)?))
         })
@@ -294,21 +294,21 @@ impl<K: Ord + Copy> Recovery<K> {
     }
 
     /// The doubts about one timeline as they are now, for judging a state that is read now.
-    pub fn doubt(&self, timeline: K) -> Doubt {
+    pub fn timeline_recovery(&self, timeline: K) -> TimelineRecovery {
         let debts = self.debts.get(&timeline).cloned().unwrap_or_default();
-        Doubt { epoch: self.epoch, heard: self.heard.clone(), debts }
+        TimelineRecovery { epoch: self.epoch, heard: self.heard.clone(), debts }
     }
 }
 
 /// The part of a [`Recovery`] that concerns one timeline.
 #[derive(Clone, Debug, Default)]
-pub struct Doubt {
+pub struct TimelineRecovery {
     epoch: Epoch,
     heard: Option<Arc<BTreeSet<Member>>>,
-    debts: BTreeMap<Member, Testimony>,
+    debts: BTreeMap<Member, RecoveryResponse>,
 }
 
-impl Doubt {
+impl TimelineRecovery {
     /// Sets the standing in `status`, which shows `state` to a client that knows `asked`.
     pub fn qualify(&self, status: &mut Status, me: Member, state: &Acceptor, asked: &Membership) {
         let own = &**state.membership();
@@ -316,12 +316,13 @@ impl Doubt {
         let is_heard = |peer| peer == me || self.heard.as_ref().is_none_or(|it| it.contains(&peer));
         let lacks_news = self.debts.iter().any(|(&peer, it)| it.news(me, peer, state).is_some());
         let trust = if !membership.everyone().all(is_heard) || lacks_news {
-            Trust::Suspect
+            Trust::Recovering
         } else if !self.debts.iter().all(|(&peer, it)| it.is_met(me, peer, state, membership)) {
             Trust::Behind
         } else {
             Trust::Current
         };
-        status.standing = Standing { trust, epoch: self.epoch, ..Standing::default() };
+        status.recovery_status =
+            RecoveryStatus { trust, epoch: self.epoch, ..RecoveryStatus::default() };
     }
 }

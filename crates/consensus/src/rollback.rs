@@ -11,7 +11,7 @@ use silt_base::Member;
 
 /// Evidence that a member's journal was once durable up to `sequence`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
+pub struct DiskWatermark {
     pub member: Member,
     pub sequence: u64,
     /// Made and checked by acceptors alone, so that no client can forge a mark.
@@ -20,21 +20,21 @@ pub struct Mark {
 
 /// The highest mark seen of each member.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Marks(BTreeMap<Member, Mark>);
+pub struct Marks(BTreeMap<Member, DiskWatermark>);
 
 impl Marks {
-    pub fn note(&mut self, mark: Mark) {
+    pub fn note(&mut self, mark: DiskWatermark) {
         let highest = self.0.entry(mark.member).or_insert(mark);
         if mark.sequence > highest.sequence {
             *highest = mark;
         }
     }
 
-    pub fn of(&self, member: Member) -> Option<Mark> {
+    pub fn of(&self, member: Member) -> Option<DiskWatermark> {
         self.0.get(&member).copied()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = Mark> {
+    pub fn iter(&self) -> impl Iterator<Item = DiskWatermark> {
         self.0.values().copied()
     }
 }
@@ -62,7 +62,7 @@ impl Boot {
     }
 
     /// Whether `mark` proves that this disk, now durable up to `durable`, is an old copy.
-    pub fn is_exposed_by(&self, mark: Mark, durable: u64) -> bool {
+    pub fn is_exposed_by(&self, mark: DiskWatermark, durable: u64) -> bool {
         let in_gap = self.recovered < mark.sequence && mark.sequence < self.resumed;
         mark.member == self.member && (in_gap || mark.sequence > durable)
     }
@@ -78,13 +78,19 @@ mod tests {
     fn new_records_do_not_hide_a_rollback() {
         let member = Member { node: "a".parse().unwrap(), incarnation: Incarnation(1) };
         let boot = Boot::new(member, 10, 1000);
-        let exposed = |sequence| boot.is_exposed_by(Mark { member, sequence, proof: 0 }, 1005);
+        let exposed =
+            |sequence| boot.is_exposed_by(DiskWatermark { member, sequence, proof: 0 }, 1005);
         assert_eq!(
             [10, 11, 999, 1000, 1005, 1006].map(exposed),
             [false, true, true, false, false, true]
         );
 
         let earlier_life = Member { incarnation: Incarnation(0), ..member };
-        assert!(!boot.is_exposed_by(Mark { member: earlier_life, sequence: 11, proof: 0 }, 1005));
+        assert!(
+            !boot.is_exposed_by(
+                DiskWatermark { member: earlier_life, sequence: 11, proof: 0 },
+                1005
+            )
+        );
     }
 }

@@ -14,7 +14,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use silt_base::{Member, planted};
 
-use crate::{Epoch, Standing};
+use crate::{Epoch, RecoveryStatus};
 
 /// A machine that has lost more uptime than this is suspect.
 const LOST_MAX: Duration = Duration::from_secs(1);
@@ -48,7 +48,7 @@ impl Uptime {
 
     /// Whether this, which came in the status `witness`, shows that `theirs` is from a machine that
     /// has gone back. A reply that was long on its way looks the same, and the next one mends that.
-    pub(crate) fn voids(&self, witness: &Standing, theirs: &Standing) -> bool {
+    pub(crate) fn voids(&self, witness: &RecoveryStatus, theirs: &RecoveryStatus) -> bool {
         let slack = witness.received.abs_diff(theirs.received) / CLIENT_DRIFT_PARTS;
         let expected = Self { least: self.least.saturating_add(theirs.received), ..*self };
         let actual = theirs.uptime.saturating_add(witness.received + slack + REPLY_DELAY_MAX);

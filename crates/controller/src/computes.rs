@@ -9,9 +9,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use silt_api::Timestamp;
-use silt_base::{
-    BootId, ComputeId, Error, ErrorKind, Lsn, NodeName, Result, TenantId, TimelineId,
-};
+use silt_base::{BootId, ComputeId, Error, ErrorKind, Lsn, NodeName, Result, TenantId, TimelineId};
 use silt_wire::protocol::compute::{self, ComputeInfo};
 use silt_wire::protocol::control::ComputeAdvice;
 use silt_wire::{Dialer, Role};
@@ -230,7 +228,7 @@ impl Computes {
         let host = self.host(compute).with_timeout(PROMPT_ANSWER);
         let is_unknown = |error: Error| error.kind() == ErrorKind::NotFound;
         host.inspect(compute.id).await.is_err_and(is_unknown)
-                && host.stop(compute.id, false).await.is_ok()
+            && host.stop(compute.id, false).await.is_ok()
     }
 
     /// Asking for routes is what moves an awake tenant's shards, off a dead server or to a new one.

@@ -3,25 +3,25 @@
 use std::sync::Arc;
 
 use silt_log_client::Acceptors;
-use silt_objects::{Litter, Objects};
+use silt_objects::{Objects, StagingFiles};
 use silt_page_client::Servers;
 use silt_wire::Node;
 
 use crate::Options;
 use crate::admission::Admission;
 use crate::audit_log::AuditLog;
+use crate::background::{
+    Cleaner, GcSchedule, Healer, Inspector, Reclaimer, Rescuer, StorageLimits, Uploader, Worker,
+};
+use crate::bootstrap::{Bootstrap, CatalogRollbackGuard};
 use crate::branches::{Branches, Logins, Waker};
 use crate::cluster::{Clocks, Marks, Memberships, Nodes, Shards, WalSearch};
 use crate::computes::Computes;
-use crate::foundation::{Foundation, Witness};
 use crate::history::History;
 use crate::rows::Rows;
 use crate::tenants::Tenants;
 use crate::tokens::Tokens;
 use crate::transfers::{Leases, Transfers};
-use crate::upkeep::{
-    Auditor, Cleaner, Healer, Pace, Reclaimer, Rescuer, StorageLimits, Uploader, Worker,
-};
 
 /// All that requests and background work need. Nothing in it has to survive a restart.
 pub struct Controller {
@@ -40,11 +40,11 @@ pub struct Controller {
     pub tenants: Arc<Tenants>,
     pub transfers: Transfers,
     pub waker: Waker,
-    pub foundation: Arc<Foundation>,
+    pub bootstrap: Arc<Bootstrap>,
     pub uploader: Arc<Uploader>,
     pub rescuer: Rescuer,
     pub cleaner: Cleaner,
-    pub auditor: Auditor,
+    pub inspector: Inspector,
     pub healer: Healer,
     pub worker: Arc<Worker>,
 }
@@ -53,7 +53,7 @@ pub struct Controller {
 struct Shared {
     rows: Rows,
     objects: Objects,
-    pace: Pace,
+    gc_schedule: GcSchedule,
     nodes: Arc<Nodes>,
     shards: Arc<Shards>,
     memberships: Arc<Memberships>,
@@ -76,13 +76,20 @@ impl Controller {
         node: Node,
         rows: Rows,
         objects: Objects,
-        litter: Litter,
+        staging_files: StagingFiles,
         options: &Options,
     ) -> Self {
-        let witness = Witness::new(&rows, objects.clone(), options.lost_catalog_edition);
-        let shared = Shared::new(&node, rows.clone(), objects.clone(), witness.clone(), options);
-        let foundation =
-            Arc::new(Foundation::new(node.clone(), rows, objects, shared.nodes.clone(), witness));
+        let rollback_guard =
+            CatalogRollbackGuard::new(&rows, objects.clone(), options.lost_catalog_edition);
+        let shared =
+            Shared::new(&node, rows.clone(), objects.clone(), rollback_guard.clone(), options);
+        let bootstrap = Arc::new(Bootstrap::new(
+            node.clone(),
+            rows,
+            objects,
+            shared.nodes.clone(),
+            rollback_guard,
+        ));
         let logins = Arc::new(shared.logins(&node, options));
         let uploader = Arc::new(shared.uploader());
         Self {
@@ -99,9 +106,9 @@ impl Controller {
             uploader: uploader.clone(),
             rescuer: from_shared!(shared, Rescuer { rows, nodes, memberships, shards, history, computes, branches, objects; uploader }),
             cleaner: shared.cleaner(),
-            auditor: from_shared!(shared, Auditor { rows, shards, history, objects }),
+            inspector: from_shared!(shared, Inspector { rows, shards, history, objects }),
             healer: from_shared!(shared, Healer { rows, nodes, shards, memberships, computes }),
-            worker: Arc::new(shared.worker(foundation.clone(), litter)),
+            worker: Arc::new(shared.worker(bootstrap.clone(), staging_files)),
             rows: shared.rows,
             nodes: shared.nodes,
             shards: shared.shards,
@@ -111,7 +118,7 @@ impl Controller {
             tenants: shared.tenants,
             node,
             logins,
-            foundation,
+            bootstrap,
         }
     }
 
@@ -123,7 +130,13 @@ impl Controller {
 }
 
 impl Shared {
-    fn new(node: &Node, rows: Rows, objects: Objects, witness: Witness, options: &Options) -> Self {
+    fn new(
+        node: &Node,
+        rows: Rows,
+        objects: Objects,
+        rollback_guard: CatalogRollbackGuard,
+        options: &Options,
+    ) -> Self {
         let dialer = node.dialer().clone();
         let (acceptors, servers) = (Acceptors::new(&dialer), Servers::new(dialer.clone()));
         let nodes = Arc::new(Nodes::new(node, rows.clone(), options));
@@ -133,7 +146,7 @@ impl Shared {
             nodes: nodes.clone(),
             acceptors: acceptors.clone(),
             objects: objects.clone(),
-            witness,
+            rollback_guard,
         });
         let memberships = Arc::new(Memberships::new(
             rows.clone(),
@@ -157,7 +170,7 @@ impl Shared {
         Self {
             tenants: Arc::new(Tenants::new(rows.clone(), shards.clone(), branches.clone())),
             leases: Leases { rows: rows.clone(), objects: objects.clone() },
-            pace: Pace { period_min: options.cleanup_period },
+            gc_schedule: GcSchedule { period_min: options.cleanup_period },
             rows,
             objects,
             nodes,
@@ -178,7 +191,7 @@ impl Shared {
         let secrets = node.secrets().clone();
         from_shared!(self, Waker {
             nodes, memberships, shards, computes, branches, history;
-            rows: self.rows.guessing(), logins, secrets
+            rows: self.rows.speculative(), logins, secrets
         })
     }
 
@@ -189,25 +202,25 @@ impl Shared {
 
     fn uploader(&self) -> Uploader {
         let places = Default::default();
-        from_shared!(self, Uploader { rows, shards, history, objects, pace; places })
+        from_shared!(self, Uploader { rows, shards, history, objects, gc_schedule; places })
     }
 
     fn cleaner(&self) -> Cleaner {
-        from_shared!(self, Cleaner { rows, shards, history, computes, objects, pace })
+        from_shared!(self, Cleaner { rows, shards, history, computes, objects, gc_schedule })
     }
 
-    fn worker(&self, foundation: Arc<Foundation>, litter: Litter) -> Worker {
+    fn worker(&self, bootstrap: Arc<Bootstrap>, staging_files: StagingFiles) -> Worker {
         from_shared!(self, Worker {
             rows, nodes, tenants, branches, memberships, leases;
-            foundation,
+            bootstrap,
             cleaner: self.cleaner(),
-            reclaimer: self.reclaimer(litter),
-            storage_limits: from_shared!(self, StorageLimits { rows, history, computes, objects, pace }),
+            reclaimer: self.reclaimer(staging_files),
+            storage_limits: from_shared!(self, StorageLimits { rows, history, computes, objects, gc_schedule }),
             audit_log: from_shared!(self, AuditLog { rows, objects }),
         })
     }
 
-    fn reclaimer(&self, litter: Litter) -> Reclaimer {
-        from_shared!(self, Reclaimer { rows, history, computes, objects, shards, pace; litter })
+    fn reclaimer(&self, staging_files: StagingFiles) -> Reclaimer {
+        from_shared!(self, Reclaimer { rows, history, computes, objects, shards, gc_schedule; staging_files })
     }
 }

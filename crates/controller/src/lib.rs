@@ -15,16 +15,17 @@
 //! | `history` | lineages, heads, positions, pins |
 //! | `upkeep` | uploads, cleanup, reclaiming, healing, scrubs, the queue of tasks |
 //! | `cluster` | liveness, placement, shards' owners, logs' members |
-//! | `foundation` | the catalog's tie to object storage, and the empty database |
+//! | `bootstrap` | the catalog's tie to object storage, and the empty database |
 //! | `rows` | the catalog's tables |
 
 mod admission;
 mod audit_log;
+mod background;
+mod bootstrap;
 mod branches;
 mod cluster;
 mod computes;
 mod controller;
-mod foundation;
 mod history;
 mod http;
 mod metrics;
@@ -36,7 +37,6 @@ mod tenants;
 mod tests;
 mod tokens;
 mod transfers;
-mod upkeep;
 
 use std::sync::Arc;
 
@@ -51,10 +51,11 @@ use silt_wire::health::Check;
 pub async fn run(node: Node, options: Options) -> Result<()> {
     let rows = rows::Rows::new(options.open_catalog(node.options()).await?);
     let objects = silt_objects::open_for_cluster(node.object_store()?, node.cluster_id())?;
-    let litter = silt_objects::Litter::of(node.object_store()?);
-    let controller = Arc::new(Controller::new(node.clone(), rows, objects, litter, &options));
-    let checked = match controller.foundation.check_catalog().await {
-        Err(error) if foundation::is_refusal(&error) => return Err(error),
+    let staging_files = silt_objects::StagingFiles::of(node.object_store()?);
+    let controller =
+        Arc::new(Controller::new(node.clone(), rows, objects, staging_files, &options));
+    let checked = match controller.bootstrap.check_catalog().await {
+        Err(error) if bootstrap::is_refusal(&error) => return Err(error),
         checked => checked,
     };
     let (listener, address) = node.bind_public(options.http_listen)?;
@@ -84,7 +85,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
         node.serve(move |incoming| silt_wire::protocol::control::serve(incoming, service.clone()));
     tokio::select! {
         stopped = calls => stopped,
-        error = controller.foundation.uphold(checked) => Err(error),
+        error = controller.bootstrap.uphold(checked) => Err(error),
         () = silt_wire::http::serve(node.clone(), listener, http::router(controller.clone())) => Ok(()),
         () = background => Ok(()),
     }

@@ -35,7 +35,7 @@ impl Service for Controller {
         });
         Ok(HeartbeatReply {
             directory: self.nodes.directory_news(known_directory),
-            cluster_id: self.foundation.cluster_id(),
+            cluster_id: self.bootstrap.cluster_id(),
             is_controller_fit: self.is_fit(),
             is_taken_out,
         })
@@ -85,9 +85,7 @@ impl Service for Controller {
         let row = self.rows.get(&Timeline::at(TimelineRef { tenant, id: timeline })).await?;
         // A row outlives its tombstones if object storage keeps its reclaim from ending.
         match row {
-            Some(row) if !self.history.is_unreachable(&row).await? => {
-                Ok(row.membership)
-            }
+            Some(row) if !self.history.is_unreachable(&row).await? => Ok(row.membership),
             _ => Err(Error::not_found("the timeline was deleted")),
         }
     }
@@ -114,7 +112,7 @@ impl Service for Controller {
         caller.require(&[Role::PageServer])?;
         let generation = self.shards.claim(node, tenant, shard).await?;
         // No backup of the catalog, however recent, may hand this one out again.
-        self.foundation.witness.record().await.map(|()| generation)
+        self.bootstrap.rollback_guard.record().await.map(|()| generation)
     }
 
     async fn confirm_upload(

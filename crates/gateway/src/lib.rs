@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use silt_base::metrics::{self, Counter, Gauge, Histogram};
 use silt_base::{FairShare, Result};
-use silt_wire::security::Lobby;
+use silt_wire::security::HandshakeQueue;
 use silt_wire::transport::lanes::{LaneOptions, Lanes};
 use silt_wire::{Node, accept_patiently};
 
@@ -89,11 +89,11 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
         node: node.clone(),
     });
     // Clients that have not proven a password yet cannot use up the sessions of those that have.
-    let mut lobby = Lobby::default();
+    let mut handshakes = HandshakeQueue::default();
     let accept_clients = async {
         loop {
             let socket = accept_patiently(&listener).await;
-            tokio::spawn(client::serve(gateway.clone(), socket, lobby.enter().await));
+            tokio::spawn(client::serve(gateway.clone(), socket, handshakes.enter().await));
         }
     };
     // Other nodes ask nothing of a gateway.

@@ -11,8 +11,8 @@ use std::path::{Path, PathBuf};
 
 use silt_testkit::{files_under, repository_file};
 
-const FOLDERS: [&str; 7] =
-    ["crates", "deploy", "docs", "examples", "integrations", "journal", "scripts"];
+const FOLDERS: [&str; 8] =
+    ["changes", "crates", "deploy", "docs", "examples", "integrations", "journal", "scripts"];
 
 /// The files that we wrote with one of these extensions, each with its text.
 fn files_of_kind(extensions: &[&str]) -> Vec<(PathBuf, String)> {

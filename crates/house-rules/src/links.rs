@@ -19,13 +19,11 @@ fn no_relative_link_is_broken() {
 }
 
 #[test]
-fn the_journal_s_index_lists_every_entry() {
-    let index = repository_file("journal/README.md");
-    let listed: Vec<_> = links(&read(&index)).collect();
-    let files = files_under(&repository_file("journal")).into_iter().filter(|file| *file != index);
-    let names = files.filter_map(|file| Some(file.file_name()?.to_str()?.to_owned()));
-    let missing = names.filter(|name| name.ends_with(".md") && !listed.contains(name));
-    assert_none("journal/README.md needs a line for", missing.collect());
+fn journal_entries_and_changes_begin_with_a_title() {
+    let files = ["changes", "journal"].map(|folder| files_under(&repository_file(folder))).concat();
+    let documents = files.iter().filter(|file| file.extension().is_some_and(|kind| kind == "md"));
+    let untitled = documents.filter(|file| !read(file).starts_with("# "));
+    assert_none("these need a title", untitled.map(|file| file.display().to_string()).collect());
 }
 
 /// The journal is left out, since it tells of the past.
@@ -39,7 +37,7 @@ fn every_source_file_that_a_document_names_exists() {
             if let Event::Code(name) = event
                 && name.ends_with(".rs")
                 && !exists(name.trim_start_matches("../"))
-                && !document.with_file_name("").ends_with("journal")
+                && !document.iter().any(|part| part == "journal")
             {
                 missing.push(format!("{}: {name}", document.display()));
             }

@@ -10,7 +10,7 @@ use silt_objects::{Hedge, Objects};
 use crate::background::{Budget, Threads, Turns};
 use crate::metrics::METRICS;
 use crate::storage::{Cache, Spill, layers_of};
-use crate::timeline::{Core, Tenures, Writers};
+use crate::timeline::{Core, OwnerEpochs, Writers};
 use crate::{Image, Options, Origin, Timeline, TimelineName, Tuning};
 
 /// Prefetch requests under way, of up to 2 MiB each. One tenant gets half of them.
@@ -30,7 +30,7 @@ pub struct Shared {
     pub spill: Spill,
     pub unflushed: Arc<Budget>,
     pub writers: Writers,
-    pub tenures: Arc<Tenures>,
+    pub owner_epochs: Arc<OwnerEpochs>,
     pub threads: Threads,
     /// For flushes and merges of spilled runs, which must go on while object storage is down.
     pub local_turns: Turns,
@@ -58,7 +58,7 @@ impl Store {
             cache,
             unflushed: Budget::new(options.unflushed_bytes, &METRICS.unflushed_bytes),
             writers: Writers::default(),
-            tenures: Arc::default(),
+            owner_epochs: Arc::default(),
             threads: Threads::new(options.background_threads)?,
             local_turns: Turns::new(options.background_threads),
             draft_turns: Turns::new(2 * options.background_threads),

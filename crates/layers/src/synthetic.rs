@@ -3,7 +3,7 @@
 use silt_base::{Key, Lsn, Result};
 use silt_objects::Objects;
 
-use crate::format::{Extent, LayerId, LayerRecord, Manifest, RunRecord, Tenure};
+use crate::format::{Extent, LayerId, LayerRecord, Manifest, OwnerEpoch, RunRecord};
 use crate::storage::{Home, ManifestName};
 use crate::{TimelineName, Tuning};
 
@@ -37,7 +37,7 @@ fn layer(name: TimelineName, object: u32, newest: Lsn, bytes: u64) -> LayerRecor
     LayerRecord {
         id: LayerId::generate(),
         shard: name.shard,
-        tenure: Tenure::default(),
+        owner_epoch: OwnerEpoch::default(),
         first: Key { object, block: block / 2, ..Key::MIN },
         last: Key { object, block, ..Key::MIN },
         resumes_at: Lsn::ZERO,

@@ -96,7 +96,7 @@ impl Log {
         let mut replies = self.poll_everyone(&membership);
         while let Some(reply) = replies.next().await {
             if let Some(Reply { status, .. }) = reply.filter(|it| it.status.commit >= position) {
-                return status.history.landmark(position).author;
+                return status.history.term_lsn(position).author;
             }
         }
         Term(0)

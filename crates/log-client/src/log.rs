@@ -12,7 +12,8 @@ use silt_base::{
 };
 use silt_consensus::quorum::{self, Statuses};
 use silt_consensus::{
-    Action, Client, Conclusion, Errand, Fate, Goal, Landmark, Outcome, Reply, Request, Room,
+    Action, Backpressure, Client, Goal, OperationOutcome, Outcome, QuorumOperation, Reply, Request,
+    TermLsn, TimelineState,
 };
 use silt_objects::Objects;
 use silt_wire::Dialer;
@@ -103,15 +104,15 @@ impl Log {
     }
 
     /// Like [`Self::head`], with the term that wrote up to there.
-    pub async fn head_with_author(&self) -> Result<Landmark> {
+    pub async fn head_with_author(&self) -> Result<TermLsn> {
         self.landmark_after(Goal::Head).await
     }
 
     /// Like [`Self::head`], but fails as `Superseded` if the log was sealed before the call.
     pub async fn head_unless_sealed(&self) -> Result<Lsn> {
         let Some(membership) = self.membership() else { return Ok(self.start) };
-        let (head, errand) = self.run(Goal::Head, membership).await?;
-        let is_open = errand.fate() == Fate::Open;
+        let (head, operation) = self.run(Goal::Head, membership).await?;
+        let is_open = operation.timeline_state() == TimelineState::Open;
         is_open.then_some(head.position).ok_or_else(|| Error::superseded("its log has been sealed"))
     }
 
@@ -126,7 +127,7 @@ impl Log {
     }
 
     /// Like [`Self::seal`], with the term that wrote up to the end.
-    pub async fn seal_with_author(&self) -> Result<Landmark> {
+    pub async fn seal_with_author(&self) -> Result<TermLsn> {
         self.landmark_after(Goal::Seal).await
     }
 
@@ -171,7 +172,7 @@ impl Log {
             let mut replies = self.poll_everyone(&membership);
             while let Some(reply) = replies.next().await {
                 let Some(Reply { status, .. }) = reply else { continue };
-                if status.fate == Fate::Deleted {
+                if status.timeline_state == TimelineState::Deleted {
                     return Err(Error::not_found("the timeline has been deleted"));
                 }
                 if status.commit >= wanted {
@@ -228,7 +229,7 @@ impl Log {
             let Some(reply) = replies.next().await else { return false };
             let Some(Reply { from, status, .. }) = reply else { continue };
             self.learn(&status.membership);
-            roomy.extend((status.room != Room::Full).then_some(from));
+            roomy.extend((status.room != Backpressure::Full).then_some(from));
         }
         true
     }
@@ -241,7 +242,7 @@ impl Log {
         while !membership.is_quorum(|member| knowing.contains(member)) {
             let Some(reply) = replies.next().await else { return false };
             let Some(Reply { from, status, .. }) = reply else { continue };
-            if status.fate == Fate::Deleted {
+            if status.timeline_state == TimelineState::Deleted {
                 break;
             }
             knowing.extend((!status.membership.members.is_empty()).then_some(from));
@@ -258,7 +259,7 @@ impl Log {
         let replies: Vec<_> = self.poll_everyone(&membership).collect().await;
         let heard =
             Statuses::from_iter(replies.into_iter().flatten().map(|it| (it.from, it.status)));
-        heard.values().any(|status| status.fate == Fate::Deleted)
+        heard.values().any(|status| status.timeline_state == TimelineState::Deleted)
             || quorum::has_forgotten(&membership, &heard)
     }
 
@@ -306,52 +307,61 @@ impl Log {
         members.into_iter().map(ask).collect()
     }
 
-    async fn achieve(&self, goal: Goal) -> Result<Conclusion> {
+    async fn achieve(&self, goal: Goal) -> Result<OperationOutcome> {
         match self.membership() {
             Some(membership) => Ok(self.run(goal, membership).await?.0),
-            None => Ok(Conclusion { position: self.start, is_unanimous: true }),
+            None => Ok(OperationOutcome { position: self.start, is_unanimous: true }),
         }
     }
 
-    async fn landmark_after(&self, goal: Goal) -> Result<Landmark> {
+    async fn landmark_after(&self, goal: Goal) -> Result<TermLsn> {
         let Some(membership) = self.membership() else { return Ok(self.start.into()) };
-        let (Conclusion { position, .. }, errand) = self.run(goal, membership).await?;
-        Ok(Some(errand.landmark()).filter(|it| it.position == position).unwrap_or(position.into()))
+        let (OperationOutcome { position, .. }, operation) = self.run(goal, membership).await?;
+        Ok(Some(operation.term_lsn())
+            .filter(|it| it.position == position)
+            .unwrap_or(position.into()))
     }
 
     pub(crate) async fn run(
         &self,
         goal: Goal,
         membership: Arc<Membership>,
-    ) -> Result<(Conclusion, Errand)> {
-        let mut errand =
-            Errand::new(goal, self.start, membership, self.patience, rand::random(), now());
+    ) -> Result<(OperationOutcome, QuorumOperation)> {
+        let mut operation = QuorumOperation::new(
+            goal,
+            self.start,
+            membership,
+            self.patience,
+            rand::random(),
+            now(),
+        );
         let (replies, mut inbox) = mpsc::channel(QUEUED_REPLIES_MAX);
         let mut refusing = BTreeSet::new();
         loop {
-            for request in errand.take_requests() {
+            for request in operation.take_requests() {
                 self.send(request, replies.clone());
             }
-            if let Some(result) = errand.result() {
-                self.learn(errand.membership());
-                return Ok((result.clone()?, errand));
+            if let Some(result) = operation.result() {
+                self.learn(operation.membership());
+                return Ok((result.clone()?, operation));
             }
-            match tokio::time::timeout_at(instant(errand.wake_at()), inbox.recv()).await {
-                Ok(Some(Ok(reply))) => errand.receive(reply, now()),
+            match tokio::time::timeout_at(instant(operation.wake_at()), inbox.recv()).await {
+                Ok(Some(Ok(reply))) => operation.receive(reply, now()),
                 // One acceptor may have old secrets. The others can do without it.
                 Ok(Some(Err((node, refusal)))) => {
                     refusing.insert(node);
-                    if !errand.membership().is_quorum(|member| !refusing.contains(&member.node)) {
+                    if !operation.membership().is_quorum(|member| !refusing.contains(&member.node))
+                    {
                         return Err(refusal);
                     }
                 }
-                _ => errand.tick(now()),
+                _ => operation.tick(now()),
             }
         }
     }
 
     /// Calls on a task of its own, so that the slowest acceptor gets the request even if the
-    /// errand is over by then. Of failures, only a refusal of our credentials is passed on.
+    /// quorum operation is over by then. Of failures, only a refusal of our credentials is passed on.
     fn send(&self, request: Request, replies: mpsc::Sender<Result<Reply, (NodeName, Error)>>) {
         let node = request.to.node;
         let client = self.client(node, CALL_TIMEOUT);
@@ -368,9 +378,9 @@ impl Log {
     }
 }
 
-/// Statuses are compared by when they arrived. Errands and writers date their own.
+/// Statuses are compared by when they arrived. Quorum operations and writers date their own.
 pub(crate) fn dated(mut reply: Reply) -> Reply {
-    reply.status.standing.received = now();
+    reply.status.recovery_status.received = now();
     reply
 }
 

@@ -25,7 +25,7 @@ mod bucket;
 mod directory;
 mod hedge;
 mod identity;
-mod litter;
+mod staging_files;
 #[cfg(test)]
 mod tests;
 
@@ -44,7 +44,7 @@ use self::directory::{Directory, SyncFolder};
 pub use self::hedge::Hedge;
 use self::identity::Guard;
 pub use self::identity::{check_identity, claim};
-pub use self::litter::Litter;
+pub use self::staging_files::StagingFiles;
 
 const S3_SCHEME: &str = "s3://";
 

@@ -19,7 +19,7 @@ use silt_preload_protocol::PAGE_BYTES;
 use crate::metrics::METRICS;
 use crate::page::PageCopy;
 use crate::sizes::KnownSizes;
-use crate::versions::{CacheEntry, Knowledge, Room, Version, Versions};
+use crate::versions::{CacheEntry, Capacity, Knowledge, Version, Versions};
 
 pub const SLOTS_EXTENSION: &str = "pages";
 pub const INDEX_EXTENSION: &str = "index";
@@ -152,7 +152,7 @@ impl TimelineCache {
         let (mut charged, mut versions) = (self.writing.lock(), self.versions());
         new.retain(|(version, _)| !versions.confirm(*version));
         let slots_max = self.budget.slots_max(*charged, cause).min(self.slots_max);
-        let room = Room { slots_max, may_evict: cause == Cause::Read };
+        let room = Capacity { slots_max, may_evict: cause == Cause::Read };
         let placed = new.iter().map_while(|page| Some((versions.take_slot(room)?, page)));
         let placed = Vec::from_iter(placed);
         drop(versions);

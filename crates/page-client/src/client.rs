@@ -88,7 +88,7 @@ impl PageClient {
     /// One that lives longer returns to the owner, which has to ingest its log anyway.
     pub fn begin_with(&self, stand_ins: &[Option<NodeName>]) {
         for (shard, stand_in) in self.shards.iter().zip(stand_ins) {
-            stand_in.inspect(|&server| shard.detour_for(server, STAND_IN_SERVES));
+            stand_in.inspect(|&server| shard.failover_target_for(server, STAND_IN_SERVES));
         }
     }
 

@@ -37,11 +37,11 @@ pub(crate) struct ShardRoute {
     subject: Subject,
     /// The owner first.
     order: watch::Sender<Vec<NodeName>>,
-    detour: Mutex<Option<Detour>>,
+    failover_target: Mutex<Option<FailoverTarget>>,
 }
 
 /// A server that is asked first because the owner let a request down, or is busy.
-struct Detour {
+struct FailoverTarget {
     server: NodeName,
     next_return: Instant,
 }
@@ -51,20 +51,26 @@ type Failures = HashMap<NodeName, Error>;
 
 impl ShardRoute {
     pub fn new(servers: Servers, subject: Subject) -> Self {
-        Self { servers, subject, order: watch::Sender::default(), detour: Mutex::default() }
+        Self {
+            servers,
+            subject,
+            order: watch::Sender::default(),
+            failover_target: Mutex::default(),
+        }
     }
 
     /// Requests that are waiting start again with the new servers.
     pub fn set_order(&self, order: Vec<NodeName>) {
         if *self.order.borrow() != order {
-            *self.detour.lock() = None;
+            *self.failover_target.lock() = None;
             self.order.send_replace(order);
         }
     }
 
     /// Asks `server` first, and leaves the owner alone for `time` unless `server` fails.
-    pub fn detour_for(&self, server: NodeName, time: Duration) {
-        *self.detour.lock() = Some(Detour { server, next_return: Instant::now() + time });
+    pub fn failover_target_for(&self, server: NodeName, time: Duration) {
+        *self.failover_target.lock() =
+            Some(FailoverTarget { server, next_return: Instant::now() + time });
     }
 
     pub fn connect_early(&self) {
@@ -105,8 +111,11 @@ impl ShardRoute {
     }
 
     fn candidates(&self, mut order: Vec<NodeName>) -> Vec<NodeName> {
-        let detour = self.detour.lock().as_ref().map(|detour| detour.server);
-        order.sort_by_key(|&server| (self.servers.is_silent(server), Some(server) != detour));
+        let failover_target =
+            self.failover_target.lock().as_ref().map(|failover_target| failover_target.server);
+        order.sort_by_key(|&server| {
+            (self.servers.is_silent(server), Some(server) != failover_target)
+        });
         order
     }
 
@@ -205,25 +214,25 @@ impl ShardRoute {
     /// copy of a request. So no reader pays for finding out whether the owner is back.
     fn note_answer(self: &Arc<Self>, server: NodeName, request: impl Request) {
         let owner = self.order.borrow().first().copied().filter(|&owner| owner != server);
-        let mut detour = self.detour.lock();
+        let mut failover_target = self.failover_target.lock();
         let Some(owner) = owner else {
-            *detour = None;
+            *failover_target = None;
             return;
         };
         let next_return = Instant::now() + RETURN_INTERVAL;
-        let detour = detour.get_or_insert(Detour { server, next_return });
-        detour.server = server;
-        if detour.next_return > Instant::now() {
+        let failover_target = failover_target.get_or_insert(FailoverTarget { server, next_return });
+        failover_target.server = server;
+        if failover_target.next_return > Instant::now() {
             return;
         }
-        detour.next_return = next_return;
+        failover_target.next_return = next_return;
         let route = Arc::clone(self);
         tokio::spawn(async move {
             let client =
                 route.servers.client(owner).with_timeout(PROBE_TIMEOUT + request.patience());
             let answer = request.send(&client, route.subject.clone()).await;
             if answer.is_ok_and(|reply| request.is_caught_up(&reply)) {
-                *route.detour.lock() = None;
+                *route.failover_target.lock() = None;
             }
         });
     }

@@ -12,7 +12,7 @@ use tokio::task::JoinHandle;
 
 use crate::Options;
 use crate::metrics::METRICS;
-use crate::residents::{Resident, Residents, SEARCHES_AT_ONCE};
+use crate::open_timelines::{OpenTimelines, Resident, SEARCHES_AT_ONCE};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 /// After a relief, the same timeline gets no other for this long.
@@ -22,25 +22,29 @@ const RELIEFS_MAX: usize = 32;
 const SEARCH_PAUSE: Duration = Duration::from_secs(10);
 const SHED_INTERVAL: Duration = Duration::from_secs(10);
 
-pub(crate) async fn run(node: &Node, residents: &Residents, options: &Options) -> Infallible {
+pub(crate) async fn run(
+    node: &Node,
+    open_timelines: &OpenTimelines,
+    options: &Options,
+) -> Infallible {
     let mut reliefs: HashMap<TimelineName, JoinHandle<()>> = HashMap::new();
     let mut search: Option<JoinHandle<()>> = None;
     loop {
-        residents.evict(|it| it.is_idle_for(options.timeline_idle) && !it.may_be_last_copy());
-        let all = residents.all();
+        open_timelines.evict(|it| it.is_idle_for(options.timeline_idle) && !it.may_be_last_copy());
+        let all = open_timelines.all();
         if search.as_ref().is_none_or(JoinHandle::is_finished) {
             let idle = all.iter().filter(|it| it.is_idle_for(options.timeline_idle));
             let held = Vec::from_iter(idle.filter(|it| it.may_be_last_copy()).cloned());
-            search = (!held.is_empty()).then(|| residents.workshop().spawn(seek_copies(held)));
+            search = (!held.is_empty()).then(|| open_timelines.pool().spawn(seek_copies(held)));
         }
-        publish(node, &all, residents, options);
-        let popular = residents.tenants().popular();
+        publish(node, &all, open_timelines, options);
+        let popular = open_timelines.tenants().popular();
         node.update_status(|status| status.popular = popular);
         reliefs.retain(|_, relief| !relief.is_finished());
         for resident in overloaded(all, options) {
             if reliefs.len() < RELIEFS_MAX {
                 let entry = reliefs.entry(resident.layers.name());
-                entry.or_insert_with(|| residents.workshop().spawn(relieve(resident)));
+                entry.or_insert_with(|| open_timelines.pool().spawn(relieve(resident)));
             }
         }
         tokio::time::sleep(INTERVAL).await;
@@ -94,15 +98,13 @@ async fn relieve(resident: Arc<Resident>) {
             Err(error) => tracing::warn!(%timeline, %error, "cannot reload a manifest"),
         }
     }
-    resident.layers.allow_overflow(
-        lacks_only_the_catalog,
-    );
+    resident.layers.allow_overflow(lacks_only_the_catalog);
     drop(resident);
     tokio::time::sleep(RELIEF_PAUSE).await;
 }
 
-fn publish(node: &Node, all: &[Arc<Resident>], residents: &Residents, options: &Options) {
-    let disk_bytes = residents.store().disk_bytes();
+fn publish(node: &Node, all: &[Arc<Resident>], open_timelines: &OpenTimelines, options: &Options) {
+    let disk_bytes = open_timelines.store().disk_bytes();
     let lag = all.iter().map(|resident| resident.feed.lag()).max().unwrap_or(0);
     let failed = all.iter().filter(|resident| resident.feed.has_failed()).count();
     let unuploaded = all.iter().map(|resident| bytes(&resident.layers.backlog())).sum();
@@ -113,7 +115,7 @@ fn publish(node: &Node, all: &[Arc<Resident>], residents: &Residents, options: &
             ("timelines", all.len() as u64),
             ("ingest_lag_bytes", lag),
             ("ingested_bytes", METRICS.ingested_bytes.get()),
-            ("ingest_buffer_bytes", residents.tenants().ingest_buffer_bytes()),
+            ("ingest_buffer_bytes", open_timelines.tenants().ingest_buffer_bytes()),
             ("keys_pending", METRICS.keys_pending.get().cast_unsigned()),
             ("upload_lag_bytes", unuploaded),
             ("disk_bytes", disk_bytes),

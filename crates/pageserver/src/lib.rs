@@ -6,7 +6,7 @@
 //! - `service` answers calls, after `access` has said what the caller may reach.
 //! - `connections` limits how many each compute has.
 //! - `reads` finds the timeline that holds a position, and waits for it to be ingested.
-//! - `residents` keeps the timelines that are in use in memory, and no others.
+//! - `open_timelines` keeps the timelines that are in use in memory, and no others.
 //! - `ingest` turns committed log into versions of keys.
 //! - `ownership` claims the right to upload and delete.
 //! - `tenants` holds each tenant's share of the server.
@@ -18,10 +18,10 @@ mod housekeeping;
 mod ingest;
 mod memory;
 mod metrics;
+mod open_timelines;
 mod options;
 mod ownership;
 mod reads;
-mod residents;
 mod service;
 mod tenants;
 
@@ -36,10 +36,10 @@ use silt_wire::protocol::pages;
 use silt_wire::{Incoming, Node, NodeEntry, Role};
 
 use crate::connections::Connections;
-use crate::ingest::Workshop;
+use crate::ingest::IngestPool;
+use crate::open_timelines::OpenTimelines;
 pub use crate::options::Options;
 use crate::reads::Reads;
-use crate::residents::Residents;
 use crate::service::PageServer;
 
 const FIND_PAUSE_MIN: Duration = Duration::from_secs(1);
@@ -51,10 +51,10 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     let store = Store::new(objects.clone(), Arc::new(Replayer), options.for_layers(node.dir()))?;
     let finding = find_acceptors(node.clone(), objects.clone());
     tokio::spawn(node.stopping().clone().run_until_cancelled_owned(finding));
-    let (workshop, _threads) = Workshop::start(&node, objects, options.ingest_threads())?;
-    let residents = Arc::new(Residents::new(&node, store.clone(), workshop, &options));
-    let reads = Reads::new(Arc::clone(&residents), options.ingest_wait);
-    let server = Arc::new(PageServer::new(Arc::clone(&residents), reads));
+    let (pool, _threads) = IngestPool::start(&node, objects, options.ingest_threads())?;
+    let open_timelines = Arc::new(OpenTimelines::new(&node, store.clone(), pool, &options));
+    let reads = Reads::new(Arc::clone(&open_timelines), options.ingest_wait);
+    let server = Arc::new(PageServer::new(Arc::clone(&open_timelines), reads));
     let connections = Arc::new(Connections::default());
     let answer = move |incoming: Incoming| {
         let (server, connections) = (Arc::clone(&server), Arc::clone(&connections));
@@ -63,7 +63,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     };
     tokio::select! {
         served = node.serve(answer) => served,
-        never = housekeeping::run(&node, &residents, &options) => match never {},
+        never = housekeeping::run(&node, &open_timelines, &options) => match never {},
         never = memory::keep_below(options.memory_limit(), store.clone()) => match never {},
         never = housekeeping::shed(store) => match never {},
     }

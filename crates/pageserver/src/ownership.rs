@@ -93,7 +93,7 @@ impl Ownership {
 
     /// Uploads all that is ingested, and returns the position up to which log may now be trimmed.
     ///
-    /// The proof: a put succeeds only once it is durable in the cluster's store, and this tenure's
+    /// The proof: a put succeeds only once it is durable in the cluster's store, and this owner epoch's
     /// own manifest was put after every layer that it lists.
     pub async fn upload(&self) -> Result<Lsn> {
         self.as_owner(|owner| async move {

@@ -13,18 +13,18 @@ use tokio::sync::Semaphore;
 
 use crate::access::Target;
 use crate::metrics::METRICS;
-use crate::residents::{Resident, Residents};
+use crate::open_timelines::{OpenTimelines, Resident};
 use crate::tenants::KEYS_IN_FLIGHT_MAX;
 
 pub(crate) struct Reads {
-    residents: Arc<Residents>,
+    open_timelines: Arc<OpenTimelines>,
     ingest_wait: Duration,
     keys_in_flight: Semaphore,
 }
 
 impl Reads {
-    pub fn new(residents: Arc<Residents>, ingest_wait: Duration) -> Self {
-        Self { residents, ingest_wait, keys_in_flight: Semaphore::new(KEYS_IN_FLIGHT_MAX) }
+    pub fn new(open_timelines: Arc<OpenTimelines>, ingest_wait: Duration) -> Self {
+        Self { open_timelines, ingest_wait, keys_in_flight: Semaphore::new(KEYS_IN_FLIGHT_MAX) }
     }
 
     pub async fn get(
@@ -70,7 +70,7 @@ impl Reads {
 
     /// Ingests towards `wanted` for at most `patience`, and says how far the target can be read.
     pub async fn ingest(&self, target: &Target, wanted: Lsn, patience: Duration) -> Result<Lsn> {
-        let resident = self.residents.open(target, target.holder_of(wanted)?).await?;
+        let resident = self.open_timelines.open(target, target.holder_of(wanted)?).await?;
         let patience = patience.min(self.ingest_wait);
         match resident.feed.catch_up_within(wanted, patience).await {
             Err(error) if !error.is_retryable() => return Err(error),
@@ -101,7 +101,7 @@ impl Reads {
         keys: usize,
         read: impl Fn(Timeline) -> Reading,
     ) -> Result<T> {
-        let resident = self.residents.open(target, target.holder_of(at)?).await?;
+        let resident = self.open_timelines.open(target, target.holder_of(at)?).await?;
         if resident.layers.ingested() >= at {
             match self.admit(&resident, keys, read(resident.layers.clone())).await {
                 Err(error) if error.kind() == ErrorKind::Unavailable => {}

@@ -13,20 +13,20 @@ use silt_wire::{Principal, Role};
 
 use crate::access::Target;
 use crate::metrics::METRICS;
+use crate::open_timelines::{OpenTimelines, Resident};
 use crate::reads::Reads;
-use crate::residents::{Resident, Residents};
 
 /// How long an upload waits for ingest. Its caller will ask again, and ingest goes on meanwhile.
 const UPLOAD_INGEST_WAIT: Duration = Duration::from_secs(300);
 
 pub(crate) struct PageServer {
-    residents: Arc<Residents>,
+    open_timelines: Arc<OpenTimelines>,
     reads: Reads,
 }
 
 impl PageServer {
-    pub fn new(residents: Arc<Residents>, reads: Reads) -> Self {
-        Self { residents, reads }
+    pub fn new(open_timelines: Arc<OpenTimelines>, reads: Reads) -> Self {
+        Self { open_timelines, reads }
     }
 
     /// Runs long work on the subject's own timeline, away from the threads that answer reads.
@@ -37,8 +37,8 @@ impl PageServer {
         work: impl FnOnce(Arc<Resident>) -> Work + Send + 'static,
     ) -> Result<T> {
         let target = Target::to_manage(caller, subject)?;
-        let resident = self.residents.open(&target, &target.lineage().timeline).await?;
-        let task = self.residents.workshop().spawn(async move {
+        let resident = self.open_timelines.open(&target, &target.lineage().timeline).await?;
+        let task = self.open_timelines.pool().spawn(async move {
             let tenant = Arc::clone(&resident.tenant);
             let too_many = |_| Error::busy("the tenant has too much background work waiting");
             let _place = tenant.chores.try_acquire().map_err(too_many)?;
@@ -136,7 +136,7 @@ impl Service for PageServer {
     }
 
     async fn upload(&self, caller: &Principal, subject: Subject, through: Lsn) -> Result<Lsn> {
-        let objects = self.residents.workshop().objects.clone();
+        let objects = self.open_timelines.pool().objects.clone();
         let upload = move |resident: Arc<Resident>| async move {
             // Claim first: a server that is not the owner should not start to ingest.
             resident.ownership.ensure().await?;
@@ -175,7 +175,7 @@ impl Service for PageServer {
     }
 
     async fn scrub(&self, caller: &Principal, subject: Subject) -> Result<ScrubReport> {
-        let objects = self.residents.workshop().objects.clone();
+        let objects = self.open_timelines.pool().objects.clone();
         let scrub = |resident: Arc<Resident>| async move {
             silt_layers::scrub_timeline(&objects, resident.layers.name()).await
         };
@@ -191,12 +191,12 @@ impl Service for PageServer {
         timeline: Option<TimelineId>,
     ) -> Result<()> {
         caller.require(&[Role::Controller])?;
-        self.residents.forget(tenant, timeline).await
+        self.open_timelines.forget(tenant, timeline).await
     }
 
     async fn ingested(&self, caller: &Principal, subject: Subject) -> Result<Option<Lsn>> {
         let target = Target::to_manage(caller, subject)?;
-        let resident = self.residents.find(&target, &target.lineage().timeline);
+        let resident = self.open_timelines.find(&target, &target.lineage().timeline);
         Ok(resident.map(|resident| resident.layers.ingested()))
     }
 

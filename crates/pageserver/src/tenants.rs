@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use silt_base::TenantId;
 use tokio::sync::Semaphore;
 
-use crate::ingest::{Room, Share};
+use crate::ingest::{IngestBudget, Share};
 use crate::ownership::Claims;
 
 /// Keys being read at once, by all tenants. It bounds the memory of replies that are being built.
@@ -25,7 +25,7 @@ pub(crate) struct Tenant {
     /// Threads that may ingest at the same time: half of all.
     pub ingest_turns: Arc<Semaphore>,
     /// Memory for log that waits to be ingested.
-    pub log_room: Share,
+    pub ingest_budget: Share,
     /// A quarter of the server's, so that one tenant's slow reads cannot block all others.
     pub keys_in_flight: Semaphore,
     /// Calls that wait for ingest.
@@ -39,13 +39,13 @@ pub(crate) struct Tenant {
 /// The tenants that have a timeline in memory.
 pub(crate) struct Tenants {
     ingest_threads: usize,
-    log_room: Room,
+    ingest_budget: IngestBudget,
     known: Mutex<HashMap<TenantId, Weak<Tenant>>>,
 }
 
 impl Tenants {
     pub fn new(ingest_threads: usize) -> Self {
-        Self { ingest_threads, log_room: Room::default(), known: Mutex::default() }
+        Self { ingest_threads, ingest_budget: IngestBudget::default(), known: Mutex::default() }
     }
 
     pub fn get(&self, id: TenantId) -> Arc<Tenant> {
@@ -53,7 +53,7 @@ impl Tenants {
         known.get(&id).and_then(Weak::upgrade).unwrap_or_else(|| {
             let tenant = Arc::new(Tenant {
                 ingest_turns: Semaphore::new(self.ingest_threads.div_ceil(2)).into(),
-                log_room: self.log_room.share(),
+                ingest_budget: self.ingest_budget.share(),
                 keys_in_flight: Semaphore::new(KEYS_IN_FLIGHT_MAX / 4),
                 waiters: Semaphore::new(WAITERS_MAX),
                 chores: Semaphore::new(CHORES_MAX),
@@ -79,7 +79,7 @@ impl Tenants {
 
     /// The memory reserved for WAL that is fetched and not yet ingested.
     pub fn ingest_buffer_bytes(&self) -> u64 {
-        self.log_room.bytes_taken()
+        self.ingest_budget.bytes_taken()
     }
 
     pub fn forget_unused(&self) {

@@ -8,7 +8,7 @@ use silt_base::{Key, Lsn, Result};
 use crate::key::Database;
 use crate::page::{Field, Page, Scalar};
 use crate::redo::heap::tuple;
-use crate::status::{self, Outcome};
+use crate::slru::{self, Outcome};
 use crate::{Fork, Store, state};
 
 pub const PG_CLASS: u32 = 1259;
@@ -104,11 +104,11 @@ impl<'a, S: Store> Catalog<'a, S> {
         if is_hinted || xid < FIRST_NORMAL_XID {
             return Ok(Some(Outcome::Committed));
         }
-        let key = status::outcome_key(xid);
+        let key = slru::outcome_key(xid);
         if self.xact_page.as_ref().is_none_or(|(held, _)| *held != key) {
             self.xact_page = Some((key, self.store.get(key, self.at).await?.unwrap_or_default()));
         }
-        Ok(self.xact_page.as_ref().and_then(|(_, page)| status::outcome_in(page, xid)))
+        Ok(self.xact_page.as_ref().and_then(|(_, page)| slru::outcome_in(page, xid)))
     }
 }
 

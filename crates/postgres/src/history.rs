@@ -7,10 +7,10 @@ use std::time::SystemTime;
 use silt_base::{Error, ErrorKind, Lsn, Result};
 
 use crate::Store;
+use crate::slru::{Slru, commits_on};
 use crate::state::{
-    self, CommitTime, DISORDER_MAX, LastRecord, LatestCommit, Misdating, Setback, Setbacks,
+    self, ClockSteps, CommitTime, DISORDER_MAX, LastRecord, LatestCommit, Misdating, Setback,
 };
-use crate::status::{Area, commits_on};
 use crate::store::remainder;
 use crate::wal::Boundary;
 
@@ -27,14 +27,14 @@ pub async fn position_at(
     range: RangeInclusive<Lsn>,
 ) -> Result<Lsn> {
     let wanted = CommitTime::of(time);
-    let setbacks = state::read::<Setbacks>(store, *range.end()).await?;
+    let clock_steps = state::read::<ClockSteps>(store, *range.end()).await?;
     let high = before_first_commit_after(store, time, range.clone()).await;
     let first = async { last_commit_at(store, *range.start()..=high.clone()?).await }.await;
-    let mut setback = setbacks.around(wanted);
-    if setback.is_none() && first.is_ok() && setbacks.may_have_forgotten(wanted) {
+    let mut setback = clock_steps.around(wanted);
+    if setback.is_none() && first.is_ok() && clock_steps.may_have_forgotten(wanted) {
         let soon_after =
             before_first_commit_after(store, time + DISORDER_MAX, range.clone()).await?;
-        setback = state::read::<Setbacks>(store, soon_after).await?.around(wanted);
+        setback = state::read::<ClockSteps>(store, soon_after).await?.around(wanted);
     }
     let cause = match setback {
         Some(Setback { to, from }) => {
@@ -141,7 +141,7 @@ async fn search_for_last_commit(
     let mut found =
         first_where(range, |at| async move { Ok(time_at(store, at).await? == Some(latest)) })
             .await?;
-    let mut unread = Some(Area::Outcomes.range());
+    let mut unread = Some(Slru::Xact.range());
     while let Some(pages) = unread {
         let batch = store.scan(pages.clone(), high, PAGES_PER_SCAN).await?;
         for (key, page) in &batch {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use silt_base::{Error, Key, Lsn, Replay, Result};
 
-use crate::{free_space, key, redo, status};
+use crate::{free_space, key, redo, slru};
 
 /// Replays the deltas of every key that [`crate::Ingest`] writes.
 #[derive(Clone, Copy, Debug, Default)]
@@ -15,7 +15,7 @@ impl Replay for Replayer {
             (_, Some(base)) if records.is_empty() => Ok(base),
             (Key::STRIPED, base) => redo::replay(base.as_deref(), records),
             (key::FREE_SPACE, base) => free_space::replay(base.as_deref(), records),
-            (key::STATUS, base) => status::replay(base.as_deref(), records),
+            (key::STATUS, base) => slru::replay(base.as_deref(), records),
             _ => Err(Error::damaged("this kind of key has no deltas")),
         };
         value.map_err(|error| error.context(format_args!("replaying {}", key::describe(key))))

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use rustix::process::Pid;
-use silt_base::scheduling::Kin;
+use silt_base::scheduling::ProcessClass;
 
 /// The children that the main thread of `parent` started or adopted.
 pub fn children(parent: Pid) -> Vec<Pid> {
@@ -18,7 +18,10 @@ pub fn children(parent: Pid) -> Vec<Pid> {
     // This kernel was built without `CONFIG_PROC_CHILDREN`.
     let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
     let all = entries.filter_map(|entry| parse(entry.file_name().to_str()?));
-    all.filter(|&it| Kin::of(number(it)).is_some_and(|kin| kin.parent == number(parent))).collect()
+    all.filter(|&it| {
+        ProcessClass::of(number(it)).is_some_and(|class| class.parent == number(parent))
+    })
+    .collect()
 }
 
 /// Visits `ancestor` and its descendants, each before its children are listed.
@@ -34,7 +37,8 @@ pub fn visit_tree(ancestor: Pid, mut visit: impl FnMut(Pid)) {
 /// memory counts once: the most that one process maps, or the `file_bytes` that they keep in a tmpfs
 /// if that is more. A sum would count twice the files that parallel queries map.
 pub fn memory_of_family(main: Pid, file_bytes: u64) -> u64 {
-    let parent = Kin::of(number(main)).and_then(|kin| Pid::from_raw(kin.parent.cast_signed()));
+    let parent =
+        ProcessClass::of(number(main)).and_then(|class| Pid::from_raw(class.parent.cast_signed()));
     let (mut private_kibibytes, mut shared_kibibytes) = (0, 0);
     visit_tree(parent.unwrap_or(main), |process| {
         // The process chooses its name, which need not be UTF-8.

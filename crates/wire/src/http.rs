@@ -21,7 +21,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio_util::either::Either;
 use tokio_util::sync::CancellationToken;
 
-use crate::security::{Lobby, Stranger};
+use crate::security::{HandshakeQueue, Stranger};
 use crate::transport::keep_alive;
 use crate::{Node, Principal, Token, accept_patiently};
 
@@ -32,7 +32,7 @@ const BUFFER_BYTES_MAX: usize = 64 << 10;
 
 /// The connection that a request came on, as an extension of the request.
 ///
-/// It stays in the [`Lobby`], which bounds such connections and turns out the oldest, until a
+/// It stays in the [`HandshakeQueue`], which bounds such connections and turns out the oldest, until a
 /// handler has found its credentials good and has given it a place of another kind.
 #[derive(Clone)]
 pub struct Connection {
@@ -42,7 +42,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    /// Takes the connection out of the lobby, and keeps what `take_place` gives until it closes.
+    /// Takes the connection out of the handshake queue, and keeps what `take_place` gives until it closes.
     /// Does nothing if it has a place already. Returns whether it has one now.
     pub fn admit<Place: Send + 'static>(&self, take_place: impl FnOnce() -> Option<Place>) -> bool {
         let mut place = self.place.lock();
@@ -55,11 +55,11 @@ impl Connection {
 
 /// Answers requests until the node stops.
 pub async fn serve(node: Node, listener: TcpListener, router: Router) {
-    let mut lobby = Lobby::default();
+    let mut handshakes = HandshakeQueue::default();
     let accept = async {
         loop {
             let socket = accept_patiently(&listener).await;
-            let connection = admit(node.clone(), socket, router.clone(), lobby.enter().await);
+            let connection = admit(node.clone(), socket, router.clone(), handshakes.enter().await);
             tokio::spawn(async move {
                 if let Err(error) = connection.await {
                     tracing::debug!(%error, "an HTTP connection failed");

@@ -16,7 +16,7 @@ use crate::controllers::Controllers;
 use crate::health::peers::{self, Pings};
 use crate::health::{Check, Health, probe_disk};
 use crate::protocol::control::{self, Heartbeat, NodeStatus};
-use crate::security::Lobby;
+use crate::security::HandshakeQueue;
 use crate::transport::Greeter;
 use crate::{Dialer, Directory, Incoming, Role, Secrets};
 
@@ -256,11 +256,11 @@ impl Node {
     {
         let listener = self.0.listener.lock().take();
         let listener = listener.ok_or_else(|| Error::internal("the node is already serving"))?;
-        let (handle, mut lobby) = (Arc::new(handle), Lobby::default());
+        let (handle, mut handshakes) = (Arc::new(handle), HandshakeQueue::default());
         let accept = async {
             loop {
                 let socket = accept_patiently(&listener).await;
-                let stranger = lobby.enter().await;
+                let stranger = handshakes.enter().await;
                 let (node, handle) = (self.clone(), handle.clone());
                 tokio::spawn(self.stopping().clone().run_until_cancelled_owned(async move {
                     match node.0.greeter.accept(socket, stranger).await {

@@ -1,7 +1,7 @@
 //! The threads, on a disk that fails.
 
 use silt_base::{Generation, Lsn, Membership, Term};
-use silt_consensus::{Action, Intent, Mark, Request};
+use silt_consensus::{Action, DiskWatermark, Intent, Request};
 use silt_wire::security::ClusterSecrets;
 use silt_wire::{Node, NodeOptions, Role};
 
@@ -118,7 +118,7 @@ async fn after_a_long_stop_no_record_hides_a_lost_one_from_the_witnesses() {
 }
 
 /// Carries out a request on a timeline of which `engine` is the only member.
-async fn request(engine: &Engine, action: Action, marks: Vec<Mark>) {
+async fn request(engine: &Engine, action: Action, marks: Vec<DiskWatermark>) {
     let (me, id) = (engine.store.member(), LogId { tenant: TenantId(1), timeline: TimelineId(1) });
     let membership = Membership { generation: Generation(1), members: vec![me], successors: None };
     let request = Request { marks, ..Request::lone(me, Lsn(1), membership.into(), action) };

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 use futures::stream::{FuturesUnordered, StreamExt};
 use futures::{FutureExt, future};
 use silt_base::{Error, Member, Result};
-use silt_consensus::{Action, Fate, Request, Status};
+use silt_consensus::{Action, Request, Status, TimelineState};
 use silt_wire::protocol::log::{self, Envelope};
 use silt_wire::{Node, Principal};
 
@@ -21,7 +21,7 @@ const FRESH_FOR: Duration = Duration::from_secs(TOMBSTONE_LIFE.as_secs() / 2);
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A membership that neither a compute's credentials nor this disk bear out.
-pub struct Doubt<'a> {
+pub struct UnverifiedMembership<'a> {
     envelope: &'a Envelope,
     /// Acceptors store only what has passed this check, so the word of any will do.
     peers: Vec<Member>,
@@ -35,7 +35,7 @@ pub fn doubt<'a>(
     engine: &Engine,
     caller: &Principal,
     envelope: &'a Envelope,
-) -> Result<Option<Doubt<'a>>> {
+) -> Result<Option<UnverifiedMembership<'a>>> {
     let Envelope { tenant, timeline, ref request } = *envelope;
     let Principal::Compute { lineage, issued_at, .. } = caller else { return Ok(None) };
     let claimed = &*request.membership;
@@ -57,7 +57,7 @@ pub fn doubt<'a>(
         None if is_signed && !may_be_deleted => return Ok(None),
         None => claimed.everyone().collect(),
     };
-    Ok(Some(Doubt { envelope, peers, may_be_deleted }))
+    Ok(Some(UnverifiedMembership { envelope, peers, may_be_deleted }))
 }
 
 /// Whether this disk may have dropped the tombstone of a timeline that was alive at `issued_at`.
@@ -73,7 +73,7 @@ fn earliest_deletion(issued_at: SystemTime) -> Duration {
     issued_at.saturating_sub(TOMBSTONE_LIFE - FRESH_FOR)
 }
 
-impl Doubt<'_> {
+impl UnverifiedMembership<'_> {
     /// Fails unless the catalog or enough peers have the same membership.
     pub async fn resolve(self, node: &Node) -> Result<()> {
         let Envelope { tenant, timeline, ref request } = *self.envelope;
@@ -97,7 +97,7 @@ impl Doubt<'_> {
         let mut holders = Vec::new();
         while let Some((peer, status)) = answers.next().await {
             let Some(status) = status.filter(|it| it.membership == *claimed) else { continue };
-            holders.extend((status.fate != Fate::Deleted).then_some(peer));
+            holders.extend((status.timeline_state != TimelineState::Deleted).then_some(peer));
             if !self.may_be_deleted || claimed.is_quorum(|member| holders.contains(member)) {
                 return true;
             }

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use silt_base::{Error, Lsn, Member, Result, TenantId, TimelineId};
 use silt_consensus::{
-    Action, BATCH_BYTES, Epoch, Fate, Mark, Outcome, RUN_BYTES_MAX, Reply, Uptime,
+    Action, BATCH_BYTES, DiskWatermark, Epoch, Outcome, RUN_BYTES_MAX, Reply, TimelineState, Uptime,
 };
 use silt_wire::protocol::log::{self, Envelope, Excerpt, Greeting, Testimonies};
 use silt_wire::transport::lanes::Lanes;
@@ -162,7 +162,7 @@ impl log::Service for Calls {
             let committed = |status: &silt_consensus::Status| from..status.commit.min(limit);
             let (status, reading) =
                 engine.check(engine.store.locate(id, batch, Instant::now(), committed))?;
-            if status.fate == Fate::Deleted {
+            if status.timeline_state == TimelineState::Deleted {
                 return Err(Error::not_found("the timeline has been deleted"));
             }
             if is_last_look || !reading.is_empty() || from < status.trimmed {
@@ -219,14 +219,14 @@ impl log::Service for Calls {
         engine.check(engine.store.vouch())
     }
 
-    async fn marks_of(&self, caller: &Principal, member: Member) -> Result<Vec<Mark>> {
+    async fn marks_of(&self, caller: &Principal, member: Member) -> Result<Vec<DiskWatermark>> {
         caller.require(&[Role::Acceptor])?;
         let engine = running(&self.server.witness).await?;
         let marks = engine.store.witnessed(member.node);
         Ok(marks.into_iter().filter(|mark| mark.member == member).collect())
     }
 
-    async fn show_marks(&self, caller: &Principal, marks: Vec<Mark>) -> Result<()> {
+    async fn show_marks(&self, caller: &Principal, marks: Vec<DiskWatermark>) -> Result<()> {
         caller.require(&[Role::Acceptor])?;
         let engine = running(&self.server.witness).await?;
         if engine.store.is_exposed_by_any(&marks) {

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use silt_base::{Error, ErrorKind, Lsn, Membership, NodeName, Result, Term};
 use silt_consensus::{
-    Acceptor, Action, BATCH_BYTES, Head, Mark, Outcome, Record, Reply, Request, Room,
+    Acceptor, Action, BATCH_BYTES, Backpressure, DiskWatermark, Head, Outcome, Record, Reply,
+    Request,
 };
 
 use super::entry::Entry;
@@ -89,7 +90,7 @@ pub struct Committer {
     /// Whether the batch holds more than hints.
     needs_sync: bool,
     drafts: HashMap<LogId, Draft>,
-    new_marks: Vec<Mark>,
+    new_marks: Vec<DiskWatermark>,
     unsaved: Hints,
     /// The last long stop for which the journal has a gap in the sequence.
     jumped_after: Option<Duration>,
@@ -164,10 +165,10 @@ impl Committer {
     /// A request counts only if it drops WAL, so that no client can use up the reserve.
     fn frees_space(&self, id: LogId, task: &Task, now: Instant) -> bool {
         let Task::Request(request) = task else { return true };
-        self.store.draft(id, now).is_ok_and(|Draft { mut acceptor, surroundings, .. }| {
+        self.store.draft(id, now).is_ok_and(|Draft { mut acceptor, context, .. }| {
             let held = |acceptor: &Acceptor| acceptor.held().end.since(acceptor.held().start);
             let before = held(&acceptor);
-            acceptor.handle(request.clone(), &surroundings);
+            acceptor.handle(request.clone(), &context);
             held(&acceptor) < before
         })
     }
@@ -245,7 +246,7 @@ impl Committer {
                 self.push(&Entry::Offloaded { id, position: Lsn::ZERO });
             }
             Task::Rewrite { term, start, ref bytes }
-                if draft.acceptor.status(&draft.surroundings).history.term() == term =>
+                if draft.acceptor.status(&draft.context).history.term() == term =>
             {
                 self.push(&Entry::Rewrite { id, start, bytes });
             }
@@ -257,23 +258,24 @@ impl Committer {
 
     fn stage_request(&mut self, id: LogId, draft: &mut Draft, request: Request) -> Option<Staged> {
         let Store { me, key, .. } = *self.store;
-        let is_of_a_peer = |mark: &&Mark| mark.member.node != me.node && key.has_signed(**mark);
+        let is_of_a_peer =
+            |mark: &&DiskWatermark| mark.member.node != me.node && key.has_signed(**mark);
         self.new_marks.extend(request.marks.iter().filter(is_of_a_peer));
-        let mut surroundings = draft.surroundings;
+        let mut context = draft.context;
         // Repairs by other nodes go on, since they are what commits log that a writer has left.
         if !request.from_writer {
-            surroundings.room = draft.room_for_repairs;
+            context.room = draft.room_for_repairs;
         } else if !draft.takes_uncommitted {
-            surroundings.room = Room::Full;
+            context.room = Backpressure::Full;
         }
         let asked = request.membership.clone();
-        let step = draft.handle(request, &surroundings);
+        let step = draft.handle(request, &context);
         for record in step.records {
             let bytes = if matches!(record, Record::Append { .. }) { &step.bytes[..] } else { &[] };
             self.push(&Entry::Record { id, record, bytes });
         }
         if step.heard_writer {
-            (draft.heard_writer, draft.surroundings.silence) = (true, Duration::ZERO);
+            (draft.heard_writer, draft.context.silence) = (true, Duration::ZERO);
         }
         step.reply.map(|reply| Staged { reply, asked, fetch: step.fetch.map(|range| range.start) })
     }

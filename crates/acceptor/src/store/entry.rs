@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize, Serializer};
 use silt_base::{Error, Lsn, Result};
-use silt_consensus::{Mark, Record};
+use silt_consensus::{DiskWatermark, Record};
 
 use super::LogId;
 
@@ -13,7 +13,7 @@ pub enum Entry<'a> {
     /// A process started or woke from a long stop, and its sequence goes on from here.
     Boot { first_sequence: u64 },
     /// How far a peer's disk was seen to have come.
-    Witness(Mark),
+    Witness(DiskWatermark),
     /// A step of the log's rules. Only an append has bytes.
     Record {
         id: LogId,

@@ -5,8 +5,8 @@ use std::hash::Hasher;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use silt_base::{Member};
-use silt_consensus::{Boot, Mark};
+use silt_base::Member;
+use silt_consensus::{Boot, DiskWatermark};
 use siphasher::sip::SipHasher24;
 
 use super::draws::draw;
@@ -89,7 +89,7 @@ impl Identity {
     }
 
     pub(super) fn has_lost(&self, sequence: u64) -> bool {
-        let mark = Mark { member: self.member, sequence, proof: 0 };
+        let mark = DiskWatermark { member: self.member, sequence, proof: 0 };
         let jump = self.boots.iter().rfind(|jump| jump.from < sequence);
         jump.is_some_and(|jump| {
             Boot::new(self.member, jump.from, jump.to).is_exposed_by(mark, self.sequence)
@@ -108,14 +108,14 @@ impl MarkKey {
     }
 
     /// The proof's last byte is the `draw`, and the others sign it too.
-    pub(super) fn sign(self, member: Member, sequence: u64, draw: u8) -> Mark {
+    pub(super) fn sign(self, member: Member, sequence: u64, draw: u8) -> DiskWatermark {
         const IN_NO_NAME: u8 = 0xff;
         let signature = self.hash(member, sequence, &[IN_NO_NAME, draw]);
-        Mark { member, sequence, proof: signature << u8::BITS | u64::from(draw) }
+        DiskWatermark { member, sequence, proof: signature << u8::BITS | u64::from(draw) }
     }
 
     /// Peers may still hold marks from earlier releases, which have no draw.
-    pub(super) fn has_signed(self, mark: Mark) -> bool {
+    pub(super) fn has_signed(self, mark: DiskWatermark) -> bool {
         mark == self.sign(mark.member, mark.sequence, draw_of(mark))
             || mark.proof == self.hash(mark.member, mark.sequence, &[])
     }
@@ -130,6 +130,6 @@ impl MarkKey {
     }
 }
 
-pub(super) fn draw_of(mark: Mark) -> u8 {
+pub(super) fn draw_of(mark: DiskWatermark) -> u8 {
     mark.proof as u8
 }

@@ -11,7 +11,7 @@ use redb::{BackendError, Database, ReadableDatabase, ReadableTable, TableDefinit
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use silt_base::{Context, Error, ErrorKind, Result, TenantId, TimelineId, checksum};
-use silt_consensus::Fate;
+use silt_consensus::TimelineState;
 
 use super::timeline::Timeline;
 use super::witnessed::Witnessed;
@@ -294,7 +294,7 @@ fn write(
                 continue;
             }
             holding.remove(key(id))?;
-            if timeline.acceptor.fate() == Fate::Deleted {
+            if timeline.acceptor.timeline_state() == TimelineState::Deleted {
                 tombstones.insert((unix_time.as_secs(), id.tenant.0, id.timeline.0), ())?;
             }
         }

@@ -42,7 +42,8 @@ use silt_base::{
     TimelineSpec, planted,
 };
 use silt_consensus::{
-    Acceptor, Doubt, Epoch, Mark, Recovery, Reply, Request, Room, Status, Step, Surroundings,
+    Acceptor, Backpressure, DiskWatermark, Epoch, Recovery, Reply, Request, RequestContext, Status,
+    Step, TimelineRecovery,
 };
 use tables::{Resident, Tables};
 use tokio::sync::watch;
@@ -85,21 +86,21 @@ impl Holding {
 /// A copy of a timeline for requests to be tried on. Dropping it undoes them.
 struct Draft {
     acceptor: Acceptor,
-    surroundings: Surroundings,
+    context: RequestContext,
     /// Whether its writer is still below the limits on log that is not committed.
     takes_uncommitted: bool,
     /// The room for log that a node copies from another member.
-    room_for_repairs: Room,
+    room_for_repairs: Backpressure,
     heard_writer: bool,
-    doubt: Doubt,
+    timeline_recovery: TimelineRecovery,
 }
 
 impl Draft {
-    fn handle(&mut self, request: Request, surroundings: &Surroundings) -> Step {
+    fn handle(&mut self, request: Request, context: &RequestContext) -> Step {
         let asked = request.membership.clone();
-        let mut step = self.acceptor.handle(request, surroundings);
+        let mut step = self.acceptor.handle(request, context);
         if let Some(reply) = &mut step.reply {
-            self.doubt.qualify(&mut reply.status, surroundings.me, &self.acceptor, &asked);
+            self.timeline_recovery.qualify(&mut reply.status, context.me, &self.acceptor, &asked);
         }
         step
     }
@@ -185,7 +186,7 @@ impl Store {
     }
 
     /// Evidence of how far this disk has come, for others to keep.
-    pub fn mark(&self) -> Mark {
+    pub fn mark(&self) -> DiskWatermark {
         let mut tables = self.tables.lock();
         let sequence = tables.summary.identity.sequence();
         let draw = tables.draws.of_present(sequence);
@@ -195,7 +196,7 @@ impl Store {
 
     /// The mark that a copy of this disk has after `records` more, with a draw that is not ours.
     #[cfg(test)]
-    pub fn mark_ahead(&self, records: u64) -> Mark {
+    pub fn mark_ahead(&self, records: u64) -> DiskWatermark {
         match records {
             0 => self.mark(),
             _ => self.key.sign(self.me, self.mark().sequence + records, draws::NO_DRAW),
@@ -208,7 +209,7 @@ impl Store {
     }
 
     /// Whether `mark` is genuine and shows that this disk is an old copy.
-    pub fn is_exposed_by(&self, mark: Mark) -> bool {
+    pub fn is_exposed_by(&self, mark: DiskWatermark) -> bool {
         let is_of_another_copy = || {
             let tables = self.tables.lock();
             tables.summary.identity.has_lost(mark.sequence)
@@ -217,13 +218,13 @@ impl Store {
         mark.member == self.me && is_of_another_copy() && self.key.has_signed(mark)
     }
 
-    pub fn is_exposed_by_any(&self, marks: &[Mark]) -> bool {
+    pub fn is_exposed_by_any(&self, marks: &[DiskWatermark]) -> bool {
         marks.iter().any(|&mark| self.is_exposed_by(mark))
     }
 
     /// The marks of a peer that clients have shown: the highest of each of its latest stretches,
     /// and those before the latest pauses.
-    pub fn witnessed(&self, peer: NodeName) -> Vec<Mark> {
+    pub fn witnessed(&self, peer: NodeName) -> Vec<DiskWatermark> {
         let tables = self.tables.lock();
         tables.summary.witnessed.of(peer).chain(tables.pauses.marks_of(peer)).collect()
     }
@@ -235,25 +236,24 @@ impl Store {
 
     /// Only a checkpoint frees segments, so on a full disk the index must not outgrow its ballast.
     fn takes_new_timelines(&self) -> bool {
-        let has_room = self.index.has_ballast() && !planted::is_on("no-room-for-timelines");
-        has_room
+        self.index.has_ballast() && !planted::is_on("no-room-for-timelines")
     }
 
     pub fn timelines_in_memory(&self) -> usize {
-        self.tables.lock().residents().count()
+        self.tables.lock().open_timelines().count()
     }
 
     /// Answers a request that changes nothing, without waiting for the committer.
     pub fn poll(&self, id: LogId, request: Request, now: Instant) -> Result<Option<Reply>> {
         let (mut draft, asked) = (self.draft(id, now)?, request.membership.clone());
-        let step = draft.handle(request, &{ draft.surroundings });
+        let step = draft.handle(request, &{ draft.context });
         assert!(step.records.is_empty(), "a poll changes nothing");
         Ok(step.reply.map(|reply| self.stamped(reply, &asked, self.mark())))
     }
 
     /// Completes a reply that is about to leave.
-    fn stamped(&self, mut reply: Reply, asked: &Membership, mark: Mark) -> Reply {
-        self.stamp_standing(&mut reply.status, asked);
+    fn stamped(&self, mut reply: Reply, asked: &Membership, mark: DiskWatermark) -> Reply {
+        self.stamp_recovery_status(&mut reply.status, asked);
         Reply { sequence: mark.sequence, proof: mark.proof, ..reply }
     }
 
@@ -281,8 +281,8 @@ impl Store {
     /// A timeline's durable state.
     #[cfg(test)]
     pub fn status(&self, id: LogId, now: Instant) -> Result<Status> {
-        let Draft { acceptor, surroundings, .. } = self.draft(id, now)?;
-        Ok(acceptor.status(&surroundings))
+        let Draft { acceptor, context, .. } = self.draft(id, now)?;
+        Ok(acceptor.status(&context))
     }
 
     /// Announces each change of a timeline, which stays in memory while it is watched.
@@ -295,25 +295,25 @@ impl Store {
         let holding = |(&id, resident): (&LogId, &Resident)| {
             let timeline = &resident.timeline;
             timeline.is_holding().then(|| {
-                let surroundings =
-                    self.surroundings(resident, space, tables.usage_of(id.tenant).held, now);
+                let context = self.context(resident, space, tables.usage_of(id.tenant).held, now);
                 Holding {
                     id,
                     start: timeline.acceptor.start(),
-                    status: timeline.acceptor.status(&surroundings),
+                    status: timeline.acceptor.status(&context),
                     offloaded: timeline.offloaded,
                     age: now.saturating_duration_since(resident.holding_since),
                 }
             })
         };
-        tables.residents().filter_map(holding).collect()
+        tables.open_timelines().filter_map(holding).collect()
     }
 
     fn draft(&self, id: LogId, now: Instant) -> Result<Draft> {
         let (space, mut tables) = (self.space(), self.tables.lock());
-        let (tenant, doubt) = (tables.usage_of(id.tenant), tables.recovery.doubt(id));
+        let (tenant, timeline_recovery) =
+            (tables.usage_of(id.tenant), tables.recovery.timeline_recovery(id));
         let room_for_repairs = match space.room_for(tenant.held) {
-            Room::Full => {
+            Backpressure::Full => {
                 space.without(tables.uncommitted_bytes()).room_for(tenant.held - tenant.uncommitted)
             }
             room => room,
@@ -322,23 +322,23 @@ impl Store {
         let own = resident.timeline.usage();
         Ok(Draft {
             acceptor: resident.timeline.acceptor.clone(),
-            surroundings: self.surroundings(resident, space, tenant.held, now),
+            context: self.context(resident, space, tenant.held, now),
             takes_uncommitted: space.takes_uncommitted(own.uncommitted, tenant.uncommitted),
             room_for_repairs,
             heard_writer: false,
-            doubt,
+            timeline_recovery,
         })
     }
 
-    fn surroundings(
+    fn context(
         &self,
         resident: &Resident,
         space: Space,
         held: u64,
         now: Instant,
-    ) -> Surroundings {
+    ) -> RequestContext {
         let silence = now.saturating_duration_since(resident.heard_writer.unwrap_or(self.opened));
-        Surroundings { me: self.me, silence, room: space.room_for(held) }
+        RequestContext { me: self.me, silence, room: space.room_for(held) }
     }
 }
 

@@ -38,8 +38,7 @@ impl Store {
         let (head, held) =
             (tables.summary.position.address.segment, tables.usage_of(id.tenant).held);
         let resident = tables.resident(id, now)?;
-        let status =
-            resident.timeline.acceptor.status(&self.surroundings(resident, space, held, now));
+        let status = resident.timeline.acceptor.status(&self.context(resident, space, held, now));
         let wanted = choose(&status);
 
         let mut reading = Reading { id, pieces: Vec::new(), is_quick: true };

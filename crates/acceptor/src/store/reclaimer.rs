@@ -50,7 +50,8 @@ pub struct Reclaimer {
 impl Reclaimer {
     pub(super) fn new(store: Arc<Store>, unix_time_at_open: Duration) -> Self {
         let tables = store.tables.lock();
-        let holding = tables.residents().filter(|(_, resident)| resident.timeline.is_holding());
+        let holding =
+            tables.open_timelines().filter(|(_, resident)| resident.timeline.is_holding());
         let usage = holding.map(|(&id, resident)| (id, usage_of(&resident.timeline))).collect();
         let head = tables.summary.position.address.segment;
         drop(tables);

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, UNIX_EPOCH};
 
 use silt_base::{Member, Membership, NodeName, Result, planted};
-use silt_consensus::{Epoch, Recovery, Request, Status, Testimony, Trust, Uptime};
+use silt_consensus::{Epoch, Recovery, RecoveryResponse, Request, Status, Trust, Uptime};
 
 use super::boot_witness::BootWitness;
 use super::tables::Tables;
@@ -147,15 +147,16 @@ impl Store {
     }
 
     /// See [`Recovery::stamp`]. A reply may overtake the watch after a restore, and must not count then.
-    pub(super) fn stamp_standing(&self, status: &mut Status, asked: &Membership) {
+    pub(super) fn stamp_recovery_status(&self, status: &mut Status, asked: &Membership) {
         let tables = &mut *self.tables.lock();
         let now = self.uptime.now();
         tables.recovery.stamp(status, asked, now);
         let is_resumed = self.vm_generation_after(tables.vm_generation).is_some();
         if is_resumed || self.is_after_a_stop(now) {
-            status.standing.trust = Trust::Suspect;
+            status.recovery_status.trust = Trust::Recovering;
         }
-        if status.standing.trust == Trust::Suspect && status.membership.includes(self.me) {
+        if status.recovery_status.trust == Trust::Recovering && status.membership.includes(self.me)
+        {
             let is_unheard = |peer: &Member| *peer != self.me && !tables.recovery.has_heard(*peer);
             for peer in status.membership.everyone().filter(is_unheard) {
                 tables.awaited.entry(peer).or_insert(now..now).end = now;
@@ -201,20 +202,25 @@ impl Store {
         let next = stored.split_off(ROWS_AT_ONCE.min(stored.len())).pop().map(|(id, _)| id);
         let mut timelines = BTreeMap::from_iter(stored.iter().map(|(id, stored)| (*id, stored)));
         let is_in_page = |id: LogId| from <= id && next.is_none_or(|next| id < next);
-        let residents = tables.residents().filter(|&(&id, _)| is_in_page(id));
-        timelines.extend(residents.map(|(&id, resident)| (id, &resident.timeline)));
-        let testimonies = timelines
-            .into_iter()
-            .filter_map(|(id, timeline)| Some((id, Testimony::of(&timeline.acceptor, suspect)?)));
+        let open_timelines = tables.open_timelines().filter(|&(&id, _)| is_in_page(id));
+        timelines.extend(open_timelines.map(|(&id, resident)| (id, &resident.timeline)));
+        let testimonies = timelines.into_iter().filter_map(|(id, timeline)| {
+            Some((id, RecoveryResponse::of(&timeline.acceptor, suspect)?))
+        });
         Ok(Page { testimonies: testimonies.collect(), next })
     }
 
     /// See [`Recovery::weigh`].
-    pub fn weigh(&self, peer: Member, id: LogId, testimony: &Testimony) -> Result<Option<Task>> {
+    pub fn weigh(
+        &self,
+        peer: Member,
+        id: LogId,
+        recovery_response: &RecoveryResponse,
+    ) -> Result<Option<Task>> {
         let mut tables = self.tables.lock();
         let state = tables.acceptor(id)?;
-        let action = tables.recovery.weigh((self.me, peer), id, &state, testimony);
-        let Testimony { start, membership, .. } = testimony;
+        let action = tables.recovery.weigh((self.me, peer), id, &state, recovery_response);
+        let RecoveryResponse { start, membership, .. } = recovery_response;
         Ok(action.map(|it| Task::Request(Request::lone(self.me, *start, membership.clone(), it))))
     }
 
@@ -225,7 +231,7 @@ impl Store {
     }
 
     /// The timelines on which a peer was ahead, and still is.
-    pub fn debts(&self) -> Result<Vec<(LogId, Testimony)>> {
+    pub fn debts(&self) -> Result<Vec<(LogId, RecoveryResponse)>> {
         let owed = Vec::from_iter(self.tables.lock().recovery.debts().map(|(id, _)| id));
         let mut is_changed = false;
         for id in owed {
@@ -237,7 +243,11 @@ impl Store {
         if is_changed {
             tables.save_recovery()?;
         }
-        Ok(tables.recovery.debts().map(|(id, testimony)| (id, testimony.clone())).collect())
+        Ok(tables
+            .recovery
+            .debts()
+            .map(|(id, recovery_response)| (id, recovery_response.clone()))
+            .collect())
     }
 
     /// `change` says whether it has changed anything.
@@ -252,7 +262,7 @@ impl Store {
 }
 
 pub struct Page {
-    pub testimonies: Vec<(LogId, Testimony)>,
+    pub testimonies: Vec<(LogId, RecoveryResponse)>,
     pub next: Option<LogId>,
 }
 

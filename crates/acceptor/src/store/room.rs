@@ -8,7 +8,7 @@
 //! it. So it has a much lower limit, below the share at which others' log starts to move.
 //! It is not counted against repairs, since only a repair can commit it.
 
-use silt_consensus::{RUN_BYTES_MAX, Room};
+use silt_consensus::{Backpressure, RUN_BYTES_MAX};
 
 const SLOWED_AT_MULTIPLE: u64 = 2;
 const REFUSED_AT_MULTIPLE: u64 = 4;
@@ -51,17 +51,19 @@ impl Space {
     }
 
     /// The room for a tenant whose timelines hold `held` bytes of log.
-    pub fn room_for(self, held: u64) -> Room {
+    pub fn room_for(self, held: u64) -> Backpressure {
         let free = if self.is_disk_full { 0 } else { self.limit.saturating_sub(self.used) };
         let allowance = free.saturating_mul(REFUSED_AT_MULTIPLE);
         if held >= allowance {
-            Room::Full
+            Backpressure::Full
         } else if held >= free.saturating_mul(SLOWED_AT_MULTIPLE) {
             // Each byte written also lowers the allowance.
             let left = (allowance - held) / (REFUSED_AT_MULTIPLE + 1);
-            Room::Low { bytes_per_second: (left / SLOWING_SECONDS).max(SLOWEST_BYTES_PER_SECOND) }
+            Backpressure::Low {
+                bytes_per_second: (left / SLOWING_SECONDS).max(SLOWEST_BYTES_PER_SECOND),
+            }
         } else {
-            Room::Plenty
+            Backpressure::Plenty
         }
     }
 }

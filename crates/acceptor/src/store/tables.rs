@@ -54,17 +54,17 @@ pub struct Tables {
     pub pauses: Pauses,
     /// The unheard members of timelines that were asked about, and from when to when.
     pub awaited: BTreeMap<Member, Range<Duration>>,
-    residents: HashMap<LogId, Box<Resident>>,
+    open_timelines: HashMap<LogId, Box<Resident>>,
     usage: HashMap<TenantId, Usage>,
     index: Arc<Index>,
 }
 
 impl Tables {
     pub fn load(index: Arc<Index>, summary: Summary, now: Instant) -> Result<Self> {
-        let (mut residents, mut usage) = (HashMap::new(), HashMap::<_, Usage>::new());
+        let (mut open_timelines, mut usage) = (HashMap::new(), HashMap::<_, Usage>::new());
         for (id, timeline) in index.holding()? {
             usage.entry(id.tenant).or_default().replace(Usage::default(), timeline.usage());
-            residents.insert(id, Resident::new(timeline, now));
+            open_timelines.insert(id, Resident::new(timeline, now));
         }
         let (changed, recovery, vm_generation, boot_witness, awaited) = Default::default();
         Ok(Self {
@@ -76,14 +76,14 @@ impl Tables {
             draws: Draws::default(),
             pauses: Pauses::default(),
             awaited,
-            residents,
+            open_timelines,
             usage,
             index,
         })
     }
 
-    pub fn residents(&self) -> impl Iterator<Item = (&LogId, &Resident)> {
-        self.residents.iter().map(|(id, resident)| (id, &**resident))
+    pub fn open_timelines(&self) -> impl Iterator<Item = (&LogId, &Resident)> {
+        self.open_timelines.iter().map(|(id, resident)| (id, &**resident))
     }
 
     pub fn usage_of(&self, tenant: TenantId) -> Usage {
@@ -96,7 +96,7 @@ impl Tables {
 
     /// A timeline, brought into memory if need be.
     pub fn resident(&mut self, id: LogId, now: Instant) -> Result<&mut Resident> {
-        let resident = match self.residents.entry(id) {
+        let resident = match self.open_timelines.entry(id) {
             Slot::Occupied(slot) => slot.into_mut(),
             Slot::Vacant(slot) => {
                 slot.insert(Resident::new(self.index.get(id)?.unwrap_or_default(), now))
@@ -108,7 +108,7 @@ impl Tables {
 
     /// A timeline's state, without bringing it into memory.
     pub fn acceptor(&self, id: LogId) -> Result<Acceptor> {
-        match self.residents.get(&id) {
+        match self.open_timelines.get(&id) {
             Some(resident) => Ok(resident.timeline.acceptor.clone()),
             None => Ok(self.index.get(id)?.unwrap_or_default().acceptor),
         }
@@ -133,13 +133,13 @@ impl Tables {
 
     /// Drops idle timelines. No checkpoint may be under way, as the index must be up to date.
     pub fn evict(&mut self, now: Instant) {
-        self.residents.retain(|id, resident| {
+        self.open_timelines.retain(|id, resident| {
             now.saturating_duration_since(resident.used) < IDLE_AFTER
                 || resident.timeline.is_holding()
                 || resident.changes.receiver_count() > 0
                 || self.changed.contains(id)
         });
-        self.residents.shrink_to(2 * self.residents.len());
+        self.open_timelines.shrink_to(2 * self.open_timelines.len());
         self.usage.retain(|_, usage| usage.held > 0);
         self.usage.shrink_to(2 * self.usage.len());
     }

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use silt_base::{NodeName};
-use silt_consensus::Mark;
+use silt_base::NodeName;
+use silt_consensus::DiskWatermark;
 
 use super::identity::is_same_stretch;
 
@@ -24,35 +24,34 @@ const PAUSES_MAX: usize = 16;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Witnessed {
     /// The highest, which may be of a former incarnation.
-    latest: BTreeMap<NodeName, Mark>,
+    latest: BTreeMap<NodeName, DiskWatermark>,
     /// In rising order, and below `latest`. The index stores them where earlier releases do not look.
     #[serde(skip)]
-    pub(super) earlier: BTreeMap<NodeName, Vec<Mark>>,
+    pub(super) earlier: BTreeMap<NodeName, Vec<DiskWatermark>>,
 }
 
 impl Witnessed {
     /// In rising order.
-    pub fn of(&self, node: NodeName) -> impl Iterator<Item = Mark> {
+    pub fn of(&self, node: NodeName) -> impl Iterator<Item = DiskWatermark> {
         self.earlier.get(&node).into_iter().flatten().chain(self.latest.get(&node)).copied()
     }
 
     /// The mark that goes if `mark` is news.
-    pub fn replaced_by(&self, mark: Mark) -> Option<Mark> {
+    pub fn replaced_by(&self, mark: DiskWatermark) -> Option<DiskWatermark> {
         self.of(mark.member.node).find(|&known| are_alike(known, mark))
     }
 
     /// Returns whether `mark` was news.
-    pub fn note(&mut self, mark: Mark) -> bool {
+    pub fn note(&mut self, mark: DiskWatermark) -> bool {
         let node = mark.member.node;
-        let is_alike = |known: &Mark| are_alike(*known, mark);
+        let is_alike = |known: &DiskWatermark| are_alike(*known, mark);
         let is_known = self.of(node).any(|it| is_alike(&it) && it.sequence >= mark.sequence);
         if is_known || self.latest.len() >= PEERS_MAX && !self.latest.contains_key(&node) {
             return false;
         }
         let mut marks = Vec::from_iter(self.of(node).filter(|it| !is_alike(it)).chain([mark]));
         marks.sort_by_key(|it| it.sequence);
-        let is_of_the_disk =
-            |it: &Mark| it.member == mark.member;
+        let is_of_the_disk = |it: &DiskWatermark| it.member == mark.member;
         let is_disk_over = marks.iter().filter(|it| is_of_the_disk(it)).count() > STRETCHES_MAX;
         if is_disk_over || marks.len() > MARKS_MAX {
             // The lowest of this disk if it has too many, and otherwise the lowest of the others.
@@ -66,7 +65,7 @@ impl Witnessed {
     }
 }
 
-fn are_alike(one: Mark, other: Mark) -> bool {
+fn are_alike(one: DiskWatermark, other: DiskWatermark) -> bool {
     one.member == other.member && is_same_stretch(one.sequence, other.sequence)
 }
 
@@ -78,15 +77,15 @@ fn are_alike(one: Mark, other: Mark) -> bool {
 pub struct Pauses {
     last_news: BTreeMap<NodeName, Instant>,
     /// The oldest first.
-    marks: BTreeMap<NodeName, VecDeque<Mark>>,
+    marks: BTreeMap<NodeName, VecDeque<DiskWatermark>>,
 }
 
 impl Pauses {
-    pub fn marks_of(&self, node: NodeName) -> impl Iterator<Item = Mark> {
+    pub fn marks_of(&self, node: NodeName) -> impl Iterator<Item = DiskWatermark> {
         self.marks.get(&node).into_iter().flatten().copied()
     }
 
-    pub fn note_news(&mut self, node: NodeName, replaced: Option<Mark>, now: Instant) {
+    pub fn note_news(&mut self, node: NodeName, replaced: Option<DiskWatermark>, now: Instant) {
         let is_after_pause =
             self.last_news.insert(node, now).is_none_or(|it| it + PAUSE_MIN <= now);
         if let Some(replaced) = replaced.filter(|_| is_after_pause) {
@@ -108,8 +107,11 @@ mod tests {
     #[test]
     fn the_highest_marks_of_the_latest_stretches_are_kept_in_whatever_order_they_come() {
         let member = Member { node: "a".parse().unwrap(), incarnation: Incarnation(1) };
-        let mark =
-            |stretch: u64, record| Mark { member, sequence: (stretch << 32) + record, proof: 0 };
+        let mark = |stretch: u64, record| DiskWatermark {
+            member,
+            sequence: (stretch << 32) + record,
+            proof: 0,
+        };
         let shown = (0..20).flat_map(|stretch| [mark(stretch, 1), mark(stretch, 2)]);
         for shown in [Vec::from_iter(shown.clone()), Vec::from_iter(shown.rev())] {
             let mut witnessed = Witnessed::default();
@@ -126,7 +128,11 @@ mod tests {
         for disk in [3_u64, 4, 2, 1] {
             let member = Member { node, incarnation: Incarnation(disk.into()) };
             let first = disk << 40;
-            let mark = |stretch: u64| Mark { member, sequence: first + (stretch << 32), proof: 0 };
+            let mark = |stretch: u64| DiskWatermark {
+                member,
+                sequence: first + (stretch << 32),
+                proof: 0,
+            };
             (0..20).for_each(|stretch| _ = witnessed.note(mark(stretch)));
             assert!(witnessed.of(node).filter(|it| it.member == member).eq((4..20).map(mark)));
             assert!(witnessed.of(node).count() <= MARKS_MAX);

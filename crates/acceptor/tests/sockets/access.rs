@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use silt_base::{ErrorKind, Term};
-use silt_consensus::{Action, Epoch, Intent, Mark};
+use silt_consensus::{Action, DiskWatermark, Epoch, Intent};
 use silt_wire::protocol::log::{self, Envelope};
 use silt_wire::{Access, Principal, Role, channel};
 
@@ -56,7 +56,7 @@ async fn a_compute_reaches_its_own_timeline_and_its_parent_up_to_the_fork() {
         calls(&writer).marks_of(group.members[1]).await.unwrap_err().kind(),
         ErrorKind::Denied
     );
-    let mark = Mark { member: group.members[0], sequence: 1, proof: 0 };
+    let mark = DiskWatermark { member: group.members[0], sequence: 1, proof: 0 };
     assert_eq!(calls(&writer).show_marks(vec![mark]).await.unwrap_err().kind(), ErrorKind::Denied);
 
     // A made-up epoch or uptime would make an acceptor suspect.

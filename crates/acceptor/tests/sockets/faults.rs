@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use silt_base::ErrorKind;
-use silt_consensus::{Action, Mark, Outcome, WRITER_SILENCE};
+use silt_consensus::{Action, DiskWatermark, Outcome, WRITER_SILENCE};
 
 use crate::group::{Group, NOWHERE, START, until};
 
@@ -123,7 +123,7 @@ async fn an_old_disk_that_no_peer_knows_of_is_exposed_by_a_client() {
 
     let mut envelope = timeline.envelope(me, Action::Poll);
     envelope.request.marks =
-        vec![Mark { member: me, sequence: reply.sequence, proof: !reply.proof }];
+        vec![DiskWatermark { member: me, sequence: reply.sequence, proof: !reply.proof }];
     assert!(
         group.calls(0).step(envelope.clone()).await.is_ok(),
         "a forged mark counts for nothing"

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use silt_base::{Generation, Lsn, Membership, Term};
-use silt_consensus::{Action, Intent, Mark, Outcome, Reply, Room, TermHistory};
+use silt_consensus::{Action, Backpressure, DiskWatermark, Intent, Outcome, Reply, TermHistory};
 use silt_log_client::Acceptors;
 use silt_wire::protocol::log::{self, Envelope};
 use silt_wire::{Access, Dialer, Principal, Role, channel};
@@ -151,8 +151,8 @@ async fn it_cannot_make_an_acceptor_forget_how_far_a_peer_has_come() {
     let dialer = writer_of(&group, &timeline, Duration::ZERO);
     let member = group.members[0];
     let Reply { sequence, proof, .. } = group.poll(0, &timeline).await.unwrap();
-    let genuine = Mark { member, sequence, proof };
-    for mark in [genuine, Mark { sequence: u64::MAX, ..genuine }] {
+    let genuine = DiskWatermark { member, sequence, proof };
+    for mark in [genuine, DiskWatermark { sequence: u64::MAX, ..genuine }] {
         ask_all(&group, &dialer, &timeline, Action::Configure, |it| it.marks = vec![mark]).await;
     }
     let witness = log::Client::new(&group.dialer_of(&Principal::Node(Role::Acceptor)), name(1));
@@ -179,7 +179,7 @@ async fn log_that_it_never_commits_holds_little_of_a_disk_and_can_be_sealed() {
         let (bytes, mut start) = (bytes::Bytes::from(vec![1; RUN as usize]), START);
         while let Some(Reply { status, .. }) =
             ask(Action::Append { term, start, bytes: bytes.clone(), commit: START }).await
-            && status.room != Room::Full
+            && status.room != Backpressure::Full
         {
             start = status.end;
         }

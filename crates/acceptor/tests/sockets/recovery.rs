@@ -8,7 +8,7 @@ use std::time::Duration;
 use silt_acceptor::UptimeClock;
 use silt_base::ErrorKind;
 use silt_consensus::quorum::{Statuses, committed_in};
-use silt_consensus::{Action, Mark, Reply, Trust};
+use silt_consensus::{Action, DiskWatermark, Reply, Trust};
 use silt_log_client::WriterOptions;
 
 use crate::group::{Group, Timeline, UPTIME_SECONDS, until};
@@ -19,7 +19,7 @@ const TEMPTATION: Duration = Duration::from_secs(2);
 
 async fn until_trust_is(group: &Group, index: usize, timeline: &Timeline, trust: Trust) {
     until("it is trusted that far", async || {
-        group.status(index, timeline).await.is_some_and(|it| it.standing.trust == trust)
+        group.status(index, timeline).await.is_some_and(|it| it.recovery_status.trust == trust)
     })
     .await;
 }
@@ -114,7 +114,10 @@ async fn doubts_outlive_the_process_until_an_operator_vouches() {
     group.switch_off(0).await;
     for _ in 0..2 {
         group.start_node(0);
-        assert_eq!(group.status_once_up(0, &timeline).await.standing.trust, Trust::Suspect);
+        assert_eq!(
+            group.status_once_up(0, &timeline).await.recovery_status.trust,
+            Trust::Recovering
+        );
         group.stop_node(0).await;
     }
     group.start_node(0);
@@ -132,7 +135,7 @@ async fn resume_beside_a_laggard(lost_seconds: i64) -> (Group, Timeline) {
     let mut group = Group::start(LIMIT).await;
     let mut timeline = group.timeline();
     until("the laggard has been greeted", async || {
-        let expected = group.status_once_up(2, &timeline).await.standing.uptimes;
+        let expected = group.status_once_up(2, &timeline).await.recovery_status.uptimes;
         expected.iter().any(|it| it.member == group.members[0])
     })
     .await;
@@ -165,7 +168,7 @@ async fn a_machine_that_goes_back_together_with_its_memory_loses_no_commit() {
     let options = WriterOptions { patience: TEMPTATION, ..Default::default() };
     let (head, elected) = tokio::join!(log.head(), log.elect(options));
     assert_eq!((head.ok(), elected.ok().map(|(_, end)| end)), (None, None), "a commit is lost");
-    until_trust_is(&group, 0, &timeline, Trust::Suspect).await;
+    until_trust_is(&group, 0, &timeline, Trust::Recovering).await;
     group.start_node(1);
     group.check(&timeline).await;
 }
@@ -199,7 +202,7 @@ async fn a_peer_that_has_answered_before_still_exposes_a_running_acceptor() {
     assert_eq!(group.member(0).await, member);
 
     let mut evidence = timeline.envelope(group.members[1], Action::Configure);
-    evidence.request.marks = vec![Mark { member, sequence, proof }];
+    evidence.request.marks = vec![DiskWatermark { member, sequence, proof }];
     group.calls(1).step(evidence).await.unwrap();
     until("it gives up its disk", async || group.member(0).await != member).await;
 }
@@ -212,15 +215,15 @@ async fn a_machine_whose_uptime_leaps_must_hear_its_peers() {
     timeline.write(1, 100).await;
     group.stop_node(1).await;
     group.stop_node(2).await;
-    let epoch = group.status_once_up(0, &timeline).await.standing.epoch;
+    let epoch = group.status_once_up(0, &timeline).await.recovery_status.epoch;
     // A leap passes for a delay if the watch had to wait for something else in that very nap.
     until("a leap is noticed", async || {
         group.uptimes.iter().for_each(|clock| clock.shift(60));
         tokio::time::sleep(TEMPTATION / 4).await;
-        group.status_once_up(0, &timeline).await.standing.epoch > epoch
+        group.status_once_up(0, &timeline).await.recovery_status.epoch > epoch
     })
     .await;
-    assert_eq!(group.status_once_up(0, &timeline).await.standing.trust, Trust::Suspect);
+    assert_eq!(group.status_once_up(0, &timeline).await.recovery_status.trust, Trust::Recovering);
     group.start_node(1);
     group.start_node(2);
     until_trust_is(&group, 0, &timeline, Trust::Current).await;
@@ -249,7 +252,10 @@ async fn notice_restores(device: &str, tell: impl Fn(&fs::File, u64)) {
         if !is_running {
             group.start_node(0);
         }
-        assert_eq!(group.status_once_up(0, &timeline).await.standing.trust, Trust::Suspect);
+        assert_eq!(
+            group.status_once_up(0, &timeline).await.recovery_status.trust,
+            Trust::Recovering
+        );
         group.start_node(2);
         until_trust_is(&group, 0, &timeline, Trust::Current).await;
         group.stop_node(0).await;

@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use silt_base::ErrorKind;
-use silt_consensus::Room;
+use silt_consensus::Backpressure;
 use silt_log_client::WriterOptions;
 
 use crate::group::{Group, Timeline, until};
@@ -65,7 +65,7 @@ async fn without_object_storage_the_heavy_tenant_is_refused_and_later_resumes() 
     let probe =
         Timeline { saved: Vec::new(), log: heavy.log.clone(), spec: heavy.spec.clone(), ..heavy };
     let is_full = async |index| {
-        group.status(index, &probe).await.is_some_and(|status| status.room == Room::Full)
+        group.status(index, &probe).await.is_some_and(|status| status.room == Backpressure::Full)
     };
     let flood = async { while heavy.commit(&writer, 100_000).await.is_ok() {} };
     let most_are_full = async || {

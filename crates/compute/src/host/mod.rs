@@ -25,7 +25,7 @@ use tokio::time::timeout;
 
 use self::admission::Admission;
 use self::roster::{Entry, Roster};
-use crate::compute::{Compute, Facilities};
+use crate::compute::{Compute, HostServices};
 use crate::metrics::METRICS;
 use crate::options::Options;
 use crate::postmaster::{Launcher, Spares, Statistics};
@@ -38,7 +38,7 @@ const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 
 struct Host {
     node: Node,
-    facilities: Facilities,
+    services: HostServices,
     roster: Mutex<Roster>,
     admission: Admission,
     lanes: Lanes,
@@ -68,7 +68,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
         node: node.clone(),
         admission: Admission::new(options.computes_max),
         lanes: Lanes::separate(options.lanes),
-        facilities: Facilities {
+        services: HostServices {
             page_caches: PageCaches::open(node.dir().join(CACHE_DIRECTORY), options.page_cache)?,
             scratch_disk: Disk::new(ample, options.scratch_disk.unwrap_or(u64::MAX)),
             options,
@@ -88,7 +88,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
         served = node.serve(move |incoming| serving.clone().answer(incoming)) => served?,
         () = host.report_forever() => {}
         () = host.share_disk_forever() => {}
-        () = host.facilities.page_caches.maintain_forever() => {}
+        () = host.services.page_caches.maintain_forever() => {}
     }
     host.shut_down().await;
     Ok(())
@@ -117,7 +117,7 @@ impl Host {
     /// Runs one compute from its start to its end. Nothing else starts or ends one.
     async fn tend(self: Arc<Self>, spec: ComputeSpec, entry: Arc<Entry>) {
         let began = Instant::now();
-        let dialer = self.facilities.dialer.with_token(spec.token.clone()).with_spares();
+        let dialer = self.services.dialer.with_token(spec.token.clone()).with_spares();
         let start = async {
             let running = || self.roster.lock().running();
             let place =
@@ -126,7 +126,7 @@ impl Host {
                 place,
                 Compute::start(
                     &spec,
-                    &self.facilities,
+                    &self.services,
                     &dialer,
                     entry.closing.clone(),
                     &entry.elected,
@@ -146,7 +146,7 @@ impl Host {
                     let renewal = credentials::renew_forever(self.node.clone(), dialer, spec.token);
                     compute.termination().spawn(renewal);
                 }
-                live(&compute, &entry, &self.facilities).await
+                live(&compute, &entry, &self.services).await
             }
             Err(error) => {
                 tracing::warn!(compute = spec.label, %error, "cannot start");
@@ -164,14 +164,14 @@ impl Host {
         // Each entry is dropped as it stops, since a sandbox lasts as long as its compute is held.
         let stop = async |entry: Arc<Entry>| entry.stop(reason(), false).await;
         futures::future::join_all(entries.into_iter().map(stop)).await;
-        self.facilities.spares.close().await;
+        self.services.spares.close().await;
         self.report_last().await;
-        self.facilities.page_caches.save().await;
+        self.services.page_caches.save().await;
     }
 }
 
 /// Returns once the compute is gone, with the reason.
-async fn live(compute: &Compute, entry: &Entry, host: &Facilities) -> Error {
+async fn live(compute: &Compute, entry: &Entry, host: &HostServices) -> Error {
     let reason = tokio::select! {
         reason = compute.termination().ended() => {
             // A delete, a reset or a takeover fences the writer before it is told to stop.
@@ -239,9 +239,9 @@ impl compute::Service for Calls {
     async fn forget(&self, caller: &Principal, timeline: TimelineId, is_read: bool) -> Result<()> {
         caller.require(&[Role::Controller])?;
         if !is_read {
-            self.0.facilities.page_caches.forget(timeline).await;
+            self.0.services.page_caches.forget(timeline).await;
         }
-        let statistics = self.0.facilities.statistics.clone();
+        let statistics = self.0.services.statistics.clone();
         tokio::task::spawn_blocking(move || statistics.forget(timeline))
             .await
             .map_err(Error::internal)
@@ -249,7 +249,7 @@ impl compute::Service for Calls {
 
     async fn evict(&self, caller: &Principal, tenant: TenantId) -> Result<()> {
         caller.require(&[Role::Controller])?;
-        self.0.facilities.page_caches.evict(tenant).await;
+        self.0.services.page_caches.evict(tenant).await;
         Ok(())
     }
 

@@ -69,7 +69,7 @@ impl Host {
         // These would make room for a start, so the controller should not count them.
         let yielding =
             running.iter().filter(|it| it.sessions.idle_for() >= IDLE_ENOUGH_TO_YIELD).count();
-        let (disk_bytes, disk_limit_bytes) = self.facilities.scratch_disk.usage();
+        let (disk_bytes, disk_limit_bytes) = self.services.scratch_disk.usage();
         let figures = [
             ("computes", load as u64),
             ("scratch_bytes", scratch_bytes),
@@ -83,7 +83,7 @@ impl Host {
         ];
         self.node.update_status(|status| {
             status.load = (load - yielding) as u64;
-            status.capacity = Some(self.facilities.options.computes_max as u64);
+            status.capacity = Some(self.services.options.computes_max as u64);
             status.figures = figures.map(|(name, value)| (name.to_owned(), value)).into();
         });
     }

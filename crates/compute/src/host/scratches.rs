@@ -17,7 +17,7 @@ impl Host {
     }
 
     fn share_disk(&self) {
-        let disk = &self.facilities.scratch_disk;
+        let disk = &self.services.scratch_disk;
         let running = self.roster.lock().running();
         match rustix::fs::statvfs(self.node.dir()) {
             Ok(found) => {

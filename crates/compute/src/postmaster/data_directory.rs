@@ -1,7 +1,9 @@
 //! The real files of a compute's data directory. The library answers for all large ones.
 
 use silt_postgres::MAJOR_VERSION;
-use silt_postgres::directory::{Blueprint, Boot, CONTROL_FILE, VERSION_FILE, fixed_directories};
+use silt_postgres::directory::{
+    Boot, CONTROL_FILE, PostmasterConfig, VERSION_FILE, fixed_directories,
+};
 use silt_sandbox::Entry;
 
 /// Postgres reads this when it starts, and writes it when it shuts down.
@@ -11,10 +13,10 @@ pub const STATISTICS: &str = "pg_stat/pgstat.stat";
 const AUTHENTICATION: &str = "local all all trust\n";
 
 /// What Postgres needs to get as far as its first look at the WAL.
-pub fn blank(blueprint: &Blueprint, configuration: String) -> Vec<Entry> {
+pub fn blank(postmaster_config: &PostmasterConfig, configuration: String) -> Vec<Entry> {
     let files = [
         (VERSION_FILE, format!("{MAJOR_VERSION}\n").into_bytes()),
-        (CONTROL_FILE, blueprint.control_file.clone()),
+        (CONTROL_FILE, postmaster_config.control_file.clone()),
         ("postgresql.conf", configuration.into_bytes()),
         ("pg_hba.conf", AUTHENTICATION.into()),
         ("pg_ident.conf", Vec::new()),

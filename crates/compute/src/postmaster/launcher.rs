@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 use silt_base::{ComputeId, Context, Error, Result};
 use silt_postgres::Binaries;
-use silt_postgres::directory::Blueprint;
+use silt_postgres::directory::PostmasterConfig;
 use silt_preload_protocol::{ControlBlock, ENABLING_VARIABLE, Inherited, PAGE_BYTES, TABLES_BYTES};
 use silt_sandbox::{Limits, Sandbox, Sandboxes, Spec};
 use tokio::io::AsyncReadExt;
@@ -86,13 +86,16 @@ impl Launcher {
     }
 
     /// Returns once Postgres waits for its branch.
-    pub async fn start(&self, blueprint: &Blueprint) -> Result<(Postmaster, Endpoints)> {
+    pub async fn start(
+        &self,
+        postmaster_config: &PostmasterConfig,
+    ) -> Result<(Postmaster, Endpoints)> {
         let (termination, ready) = (Termination::default(), CancellationToken::new());
         let directory = self.root.join(ComputeId::generate().to_string());
         let files = Removal(directory.clone());
         let scratch = Arc::new(create_scratch(&directory).context(directory.display())?);
         let (control, endpoints, sessions, descriptors) = self.connect(&scratch)?;
-        let mut sandbox = self.sandboxes.spawn(self.spec(blueprint, descriptors)).await?;
+        let mut sandbox = self.sandboxes.spawn(self.spec(postmaster_config, descriptors)).await?;
         let stderr = sandbox.take_stderr().ok_or_else(|| Error::internal("there is no stderr"))?;
         let sandbox = Arc::new(sandbox);
         let watch = supervise(sandbox.clone(), stderr, ready.clone(), termination.clone(), files);
@@ -144,8 +147,9 @@ impl Launcher {
         Ok((Arc::new(control), Endpoints { channels, evictions, wal }, sessions, descriptors))
     }
 
-    fn spec(&self, blueprint: &Blueprint, descriptors: Vec<OwnedFd>) -> Spec {
-        let arguments = ["-D".into(), ".".into()].into_iter().chain(settings::arguments(blueprint));
+    fn spec(&self, postmaster_config: &PostmasterConfig, descriptors: Vec<OwnedFd>) -> Spec {
+        let arguments =
+            ["-D".into(), ".".into()].into_iter().chain(settings::arguments(postmaster_config));
         let environment = [
             ("PATH", "/usr/bin:/bin".into()),
             ("LD_PRELOAD", self.library.clone().into()),
@@ -158,7 +162,10 @@ impl Launcher {
             environment: environment.map(|(name, value)| (name.into(), value)).into(),
             read_only: installation(&self.postgres),
             shared: self.options.shared_directory.clone(),
-            entries: data_directory::blank(blueprint, settings::configuration(&self.options)),
+            entries: data_directory::blank(
+                postmaster_config,
+                settings::configuration(&self.options),
+            ),
             descriptors,
         }
     }

@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use silt_postgres::directory::Blueprint;
+use silt_postgres::directory::PostmasterConfig;
 
 use crate::options::Options;
 
@@ -43,8 +43,9 @@ const DEFAULTS: &[(&str, &str)] = &[
     ("maintenance_io_concurrency", "32"),
 ];
 
-pub fn arguments(blueprint: &Blueprint) -> impl Iterator<Item = String> {
-    let from_storage = blueprint.settings.iter().map(|(name, value)| (*name, value.as_str()));
+pub fn arguments(postmaster_config: &PostmasterConfig) -> impl Iterator<Item = String> {
+    let from_storage =
+        postmaster_config.settings.iter().map(|(name, value)| (*name, value.as_str()));
     PINNED.iter().copied().chain(from_storage).map(|(name, value)| format!("--{name}={value}"))
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use silt_base::Result;
-use silt_postgres::directory::Blueprint;
+use silt_postgres::directory::PostmasterConfig;
 
 use super::{Endpoints, Launcher, Postmaster};
 
@@ -23,8 +23,8 @@ pub struct Spares {
 /// Invariant: `ready` and `starting` together are never more than is wanted.
 #[derive(Default)]
 struct Stock {
-    /// Oldest first. Nearly all branches have the same blueprint.
-    ready: VecDeque<(Blueprint, (Postmaster, Endpoints))>,
+    /// Oldest first. Nearly all branches have the same postmaster configuration.
+    ready: VecDeque<(PostmasterConfig, (Postmaster, Endpoints))>,
     starting: usize,
     is_closed: bool,
 }
@@ -34,42 +34,45 @@ impl Spares {
         Arc::new(Self { launcher, wanted, stock: Mutex::default() })
     }
 
-    /// A postmaster that began from this blueprint.
-    pub async fn take(&self, blueprint: &Blueprint) -> Result<(Postmaster, Endpoints)> {
+    /// A postmaster that began from this postmaster configuration.
+    pub async fn take(
+        &self,
+        postmaster_config: &PostmasterConfig,
+    ) -> Result<(Postmaster, Endpoints)> {
         let spare = {
             let ready = &mut self.stock.lock().ready;
             ready.retain(|(_, (postmaster, _))| postmaster.termination.check().is_ok());
-            let suitable = ready.iter().position(|(own, _)| own == blueprint);
+            let suitable = ready.iter().position(|(own, _)| own == postmaster_config);
             // An unsuitable one makes room, so that the stock follows what is asked for.
             ready.remove(suitable.unwrap_or(0)).filter(|_| suitable.is_some())
         };
         match spare {
             Some((_, spare)) => Ok(spare),
-            None => self.launcher.start(blueprint).await,
+            None => self.launcher.start(postmaster_config).await,
         }
     }
 
-    /// Makes up the stock, in the background, with postmasters of this blueprint.
-    pub fn restock(self: &Arc<Self>, blueprint: &Blueprint) {
+    /// Makes up the stock, in the background, with postmasters of this postmaster configuration.
+    pub fn restock(self: &Arc<Self>, postmaster_config: &PostmasterConfig) {
         let mut stock = self.stock.lock();
         while !stock.is_closed && stock.ready.len() + stock.starting < self.wanted {
             stock.starting += 1;
             let is_urgent = stock.ready.len() + stock.starting <= self.wanted.div_ceil(2);
             let delay = if is_urgent { Duration::ZERO } else { RESTOCKED_AFTER };
-            tokio::spawn(self.clone().add(blueprint.clone(), delay));
+            tokio::spawn(self.clone().add(postmaster_config.clone(), delay));
         }
     }
 
-    async fn add(self: Arc<Self>, blueprint: Blueprint, delay: Duration) {
+    async fn add(self: Arc<Self>, postmaster_config: PostmasterConfig, delay: Duration) {
         tokio::time::sleep(delay).await;
         if self.stock.lock().is_closed {
             return;
         }
-        let started = self.launcher.start(&blueprint).await;
+        let started = self.launcher.start(&postmaster_config).await;
         let mut stock = self.stock.lock();
         stock.starting -= 1;
         match started {
-            Ok(spare) if !stock.is_closed => stock.ready.push_back((blueprint, spare)),
+            Ok(spare) if !stock.is_closed => stock.ready.push_back((postmaster_config, spare)),
             Ok(_) => {}
             Err(error) => tracing::warn!(%error, "cannot prepare a spare compute"),
         }

@@ -1,9 +1,9 @@
 //! Turns Postgres's WAL into commits on a quorum of acceptors, and has that quorum confirm its term.
 
 mod large_records;
+mod read_index;
 mod receiver;
 mod role;
-mod rounds;
 mod throttle;
 
 use std::sync::Arc;
@@ -15,13 +15,13 @@ use parking_lot::Mutex;
 use silt_base::{Error, Lsn, Result, planted};
 use silt_log_client::Writer;
 use silt_postgres::directory::{Boot, lay_pieces};
-use silt_postgres::wal::{Intake, Run};
+use silt_postgres::wal::{RecordBatch, WalValidator};
 use silt_preload_protocol::ControlBlock;
 
 pub use self::large_records::LargeRecordLimiter;
+use self::read_index::ReadIndexBatcher;
 pub use self::receiver::receive;
 pub use self::role::{Role, until_room};
-use self::rounds::Rounds;
 pub use self::throttle::Throttle;
 use crate::limits;
 use crate::termination::Termination;
@@ -30,13 +30,13 @@ use crate::termination::Termination;
 pub struct Wal {
     pub role: Role,
     pub throttle: Throttle,
-    intake: Mutex<Intake>,
+    validator: Mutex<WalValidator>,
     /// The end of the last record that the writer has been given.
     appended: AtomicU64,
     /// The made-up WAL that Postgres starts from, by LSN.
     first_pieces: Vec<(u64, Bytes)>,
     control: Arc<ControlBlock>,
-    rounds: Rounds,
+    rounds: ReadIndexBatcher,
     termination: Termination,
 }
 
@@ -51,9 +51,9 @@ impl Wal {
         let pieces = segments.flat_map(|(start, file)| {
             file.pieces.iter().map(move |(offset, piece)| (start.0 + offset, piece.clone()))
         });
-        let intake = Intake::after_boot(boot);
+        let validator = WalValidator::after_boot(boot);
         limits::announce(&control);
-        limits::announce_room(&control, intake.prepared_bytes());
+        limits::announce_room(&control, validator.prepared_bytes());
         let is_exempt = matches!(role, Role::Reader)
             || planted::is_on("answers-go-unconfirmed")
             || would_hide_a_planted_bug();
@@ -61,11 +61,11 @@ impl Wal {
         Self {
             role,
             throttle: Throttle::default(),
-            intake: Mutex::new(intake),
+            validator: Mutex::new(validator),
             appended: boot.boundary.end.0.into(),
             first_pieces: pieces.collect(),
             control,
-            rounds: Rounds::default(),
+            rounds: ReadIndexBatcher::default(),
             termination,
         }
     }
@@ -88,7 +88,7 @@ impl Wal {
     /// Postgres reads back only its first checkpoint and its prepared transactions.
     pub fn read(&self, lsn: Lsn, length: usize) -> Vec<u8> {
         let mut bytes = vec![0; length];
-        self.intake.lock().read(lsn, &mut bytes);
+        self.validator.lock().read(lsn, &mut bytes);
         lay_pieces(&self.first_pieces, lsn.0, &mut bytes);
         bytes
     }
@@ -105,11 +105,11 @@ impl Wal {
     }
 
     /// Takes one write of Postgres's, and returns the records that it completes.
-    fn take_in(&self, lsn: Lsn, bytes: &[u8]) -> Result<Option<Run>> {
-        let mut intake = self.intake.lock();
-        let (before, run) = (intake.prepared_bytes(), intake.write(lsn, bytes)?);
-        if intake.prepared_bytes() != before {
-            limits::announce_room(&self.control, intake.prepared_bytes());
+    fn take_in(&self, lsn: Lsn, bytes: &[u8]) -> Result<Option<RecordBatch>> {
+        let mut validator = self.validator.lock();
+        let (before, run) = (validator.prepared_bytes(), validator.write(lsn, bytes)?);
+        if validator.prepared_bytes() != before {
+            limits::announce_room(&self.control, validator.prepared_bytes());
         }
         Ok(run)
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use silt_base::{Member, Term};
 
 use super::peers::Peers;
-use crate::quorum::{self, Mandate, Statuses};
+use crate::quorum::{self, ElectionResult, Statuses};
 use crate::{Action, Intent, Outcome, Reply, RequestId, Trust};
 
 /// Must be dropped when the membership changes.
@@ -47,8 +47,8 @@ impl Election {
         }
     }
 
-    /// Counts an answer, and returns the mandate if the election is won.
-    pub fn count(&mut self, peers: &Peers, reply: &Reply) -> Option<Mandate> {
+    /// Counts an answer, and returns the election result if the election is won.
+    pub fn count(&mut self, peers: &Peers, reply: &Reply) -> Option<ElectionResult> {
         if reply.id < self.first_id || reply.status.promised < self.term {
             return None;
         }
@@ -57,7 +57,7 @@ impl Election {
             return None;
         }
         self.votes.insert(reply.from, reply.status.clone());
-        quorum::mandate(peers.membership(), self.term, &self.votes)
+        quorum::election_result(peers.membership(), self.term, &self.votes)
     }
 
     /// Whether a quorum has answered without electing us. The rest may never answer.

@@ -1,18 +1,18 @@
 //! The state machines that talk to a timeline's acceptors.
 //!
-//! An [`Errand`] runs until it reaches one [`Goal`]. A [`Proposer`] is the writer that an errand
+//! An [`QuorumOperation`] runs until it reaches one [`Goal`]. A [`Proposer`] is the writer that a quorum operation
 //! has elected. Times are durations since any fixed moment of the caller's steady clock.
 
 mod election;
-mod errand;
 mod peers;
 mod proposer;
+mod quorum_operation;
 mod repair;
 
 use std::time::Duration;
 
-pub use errand::{Conclusion, Errand, Goal};
 pub use proposer::Proposer;
+pub use quorum_operation::{Goal, OperationOutcome, QuorumOperation};
 
 use crate::{Reply, Request};
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use silt_base::{Lsn, Member, Membership, Term, planted};
 
 use crate::quorum::{self, Statuses};
-use crate::{Action, Fate, Mark, Marks, Outcome, Reply, Request, RequestId};
+use crate::{Action, DiskWatermark, Marks, Outcome, Reply, Request, RequestId, TimelineState};
 
 /// Invariant: `statuses` answer requests made under `membership`, and name no newer one. Counting
 /// across memberships could complete a quorum with an answer that a hand-over has made obsolete.
@@ -85,8 +85,8 @@ impl Peers {
         self.statuses.values().map(|status| status.history.term()).max().unwrap_or_default()
     }
 
-    pub fn fate(&self) -> Fate {
-        self.statuses.values().map(|status| status.fate).max().unwrap_or_default()
+    pub fn timeline_state(&self) -> TimelineState {
+        self.statuses.values().map(|status| status.timeline_state).max().unwrap_or_default()
     }
 
     pub fn next_id(&self) -> RequestId {
@@ -110,11 +110,15 @@ impl Peers {
 
     /// Also dates the reply.
     pub fn receive(&mut self, reply: &mut Reply, now: Duration) -> News {
-        reply.status.standing.received = now;
+        reply.status.recovery_status.received = now;
         if reply.outcome == Outcome::Stranger {
             return News::Nothing;
         }
-        self.marks.note(Mark { member: reply.from, sequence: reply.sequence, proof: reply.proof });
+        self.marks.note(DiskWatermark {
+            member: reply.from,
+            sequence: reply.sequence,
+            proof: reply.proof,
+        });
         if reply.status.membership.generation > self.membership.generation {
             self.membership = reply.status.membership.clone();
             self.first_id = self.next_id;

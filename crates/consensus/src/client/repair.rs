@@ -10,8 +10,8 @@ use std::time::Duration;
 use silt_base::{Lsn, Member};
 
 use super::peers::Peers;
-use crate::quorum::Mandate;
-use crate::{Action, Fate, Outcome, Reply, RequestId, Room, Status};
+use crate::quorum::ElectionResult;
+use crate::{Action, Backpressure, Outcome, Reply, RequestId, Status, TimelineState};
 
 /// A peer that takes longer over one step is passed over until it answers again.
 const STEP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -44,7 +44,7 @@ impl Repair {
     pub fn advance(
         &mut self,
         peers: &mut Peers,
-        won: Option<&Mandate>,
+        won: Option<&ElectionResult>,
         horizon: Lsn,
         now: Duration,
     ) {
@@ -53,7 +53,7 @@ impl Repair {
                 peers.forget(&silent);
             }
         }
-        let Some(newest) = newest_mandate(peers, won) else { return };
+        let Some(newest) = newest_election_result(peers, won) else { return };
         for laggard in peers.everyone() {
             if !self.steps.contains_key(&laggard)
                 && let Some((to, action)) = next_step(peers, laggard, &newest, horizon)
@@ -102,25 +102,27 @@ impl Repair {
     }
 }
 
-fn newest_mandate(peers: &Peers, won: Option<&Mandate>) -> Option<Mandate> {
-    let adopted = peers.statuses().values().map(|status| Mandate {
+fn newest_election_result(peers: &Peers, won: Option<&ElectionResult>) -> Option<ElectionResult> {
+    let adopted = peers.statuses().values().map(|status| ElectionResult {
         history: status.history.clone(),
-        sealed: status.fate == Fate::Sealed,
+        sealed: status.timeline_state == TimelineState::Sealed,
     });
-    let known = adopted.chain(won.cloned()).filter(|mandate| mandate.history.is_well_formed());
-    known.max_by_key(|mandate| (mandate.history.term(), mandate.sealed))
+    let known = adopted
+        .chain(won.cloned())
+        .filter(|election_result| election_result.history.is_well_formed());
+    known.max_by_key(|election_result| (election_result.history.term(), election_result.sealed))
 }
 
 fn next_step(
     peers: &Peers,
     laggard: Member,
-    newest: &Mandate,
+    newest: &ElectionResult,
     horizon: Lsn,
 ) -> Option<(Member, Action)> {
     let term = newest.history.term();
     let status = peers.statuses().get(&laggard).filter(|status| status.promised <= term)?;
     if !status.follows(term) {
-        let Mandate { history, sealed } = newest.clone();
+        let ElectionResult { history, sealed } = newest.clone();
         return Some((laggard, Action::Adopt { history, sealed }));
     }
     if status.is_level(term, horizon) {
@@ -134,5 +136,6 @@ fn next_step(
     if peer.trimmed > status.end {
         return Some((laggard, Action::Skip { term, to: peer.trimmed }));
     }
-    (status.room != Room::Full).then_some((source, Action::Fetch { term, from: status.end }))
+    (status.room != Backpressure::Full)
+        .then_some((source, Action::Fetch { term, from: status.end }))
 }

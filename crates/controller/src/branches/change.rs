@@ -15,16 +15,16 @@ use std::time::Duration;
 
 use silt_api::{BRANCH_NAME_LENGTH_MAX, RestoreBranch, Timestamp, check_branch_name};
 use silt_base::{Context, Error, ErrorKind, Lsn, Member, Result, TenantId, TimelineId};
-use silt_consensus::{Fate, Landmark};
+use silt_consensus::{TermLsn, TimelineState};
 
 use super::protection::check_unprotected;
 use super::{BranchPath, Branches, delete_branch, put_branch, taken};
 use crate::cluster::placement;
 use crate::history::{self, Point};
 use crate::rows::{
-    Branch, BranchId, Change, Clock, DeletedBranch, DeletedTenant, Eras, Keeper, Now, Overhang,
-    Receipt, RequestId, Row, Safeguards, Tenant, TenantFacts, Timeline, TimelineRef, Transaction,
-    Work, WriteOff,
+    Branch, BranchId, Change, Clock, ClockOverrun, DeletedBranch, DeletedTenant, Eras, Now,
+    PreviousHistory, Receipt, RequestId, Row, Safeguards, Tenant, TenantFacts, Timeline,
+    TimelineRef, Transaction, Work, WriteOff,
 };
 
 /// How long a seal is tried that is expected to fail.
@@ -134,13 +134,13 @@ impl Branches {
     pub(super) async fn seal_and_move(&self, branch: &Branch, old: &Timeline) -> Result<()> {
         // A compute that cannot be stopped is fenced all the same, and is stopped on reclaiming.
         let end = self.computes.kill_while_sealing(old.id, self.seal(old)).await;
-        let overhang = match (&branch.change, &end) {
+        let overrun = match (&branch.change, &end) {
             (Some(Change::Replace { .. }), Ok(end)) => {
-                self.history.overhang(old, branch.created_at, end.position).await
+                self.history.overrun(old, branch.created_at, end.position).await
             }
-            _ => Overhang::default(),
+            _ => ClockOverrun::default(),
         };
-        let (end, key, rows) = (&end, &branch.key(), self.rows.guessing());
+        let (end, key, rows) = (&end, &branch.key(), self.rows.speculative());
         let finish = rows.transact(|transaction| async move {
             match tokio::try_join!(transaction.get(key), transaction.prefetch(old.key()))?.0 {
                 Some(now) if now.timeline == branch.timeline && now.change == branch.change => {
@@ -152,7 +152,7 @@ impl Branches {
                         }
                         end => end.clone().context(WAITS)?,
                     };
-                    self.move_name(&transaction, now, end, overhang).await
+                    self.move_name(&transaction, now, end, overrun).await
                 }
                 _ => Ok(()),
             }
@@ -160,25 +160,20 @@ impl Branches {
         finish.await
     }
 
-    async fn seal(&self, timeline: &Timeline) -> Result<Landmark> {
+    async fn seal(&self, timeline: &Timeline) -> Result<TermLsn> {
         let mut log = self.history.log(timeline);
         if self.is_quorum_displaced(timeline) {
             log = log.with_patience(HOPELESS_PATIENCE);
         }
-        let sealed = match log.seal_with_author().await {
-            // A lost catalog has deleted the timeline. Tombstones on a quorum fence as well.
-            Err(error)
-                if error.kind() == ErrorKind::NotFound =>
-            {
-                log.delete().await.and(Ok(self
-                    .history
-                    .uploads(timeline)
-                    .await?
-                    .everywhere()
-                    .into()))
-            }
-            sealed => sealed,
-        };
+        let sealed =
+            match log.seal_with_author().await {
+                // A lost catalog has deleted the timeline. Tombstones on a quorum fence as well.
+                Err(error) if error.kind() == ErrorKind::NotFound => log
+                    .delete()
+                    .await
+                    .and(Ok(self.history.uploads(timeline).await?.everywhere().into())),
+                sealed => sealed,
+            };
         self.history.or_written_off(timeline, sealed).await
     }
 
@@ -196,7 +191,9 @@ impl Branches {
     async fn fence_latecomers(&self, timeline: &Timeline) -> Result<()> {
         let log = self.history.log(timeline);
         let census = log.census([]).await;
-        for (member, status) in census.statuses.iter().filter(|it| it.1.fate == Fate::Open) {
+        for (member, status) in
+            census.statuses.iter().filter(|it| it.1.timeline_state == TimelineState::Open)
+        {
             log.fence(*member, status).await?;
         }
         let roster = self.nodes.roster();
@@ -256,8 +253,8 @@ impl Branches {
         &self,
         transaction: &Transaction,
         branch: Branch,
-        end: Landmark,
-        overhang: Overhang,
+        end: TermLsn,
+        overrun: ClockOverrun,
     ) -> Result<()> {
         let mut old = history::row_of(transaction, branch.timeline_ref()).await?;
         match branch.change.clone() {
@@ -270,8 +267,14 @@ impl Branches {
                 let mut eras = Eras::of(transaction, new.id).await?;
                 match keep_as {
                     Some(name) => {
-                        let keeper = self.keep_old_state(transaction, &old, &name, end).await?;
-                        eras.end(new.start, Some(Keeper::of(&keeper, &old)), now, overhang);
+                        let previous_history =
+                            self.keep_old_state(transaction, &old, &name, end).await?;
+                        eras.end(
+                            new.start,
+                            Some(PreviousHistory::of(&previous_history, &old)),
+                            now,
+                            overrun,
+                        );
                     }
                     None => {
                         let is_kept = branch.safeguards().was_protected;
@@ -281,7 +284,7 @@ impl Branches {
                         self.keep_or_drop(transaction, former, &mut old, end, purge_at).await?;
                         branch.moment = now.latest();
                         let former = Eras::of(transaction, old.id).await?;
-                        eras.drop_all_of(&branch, &former, new.start, now, overhang);
+                        eras.drop_all_of(&branch, &former, new.start, now, overrun);
                     }
                 }
                 eras.inherit(transaction, &new);
@@ -320,14 +323,14 @@ impl Branches {
         transaction: &Transaction,
         old: &Timeline,
         name: &str,
-        end: Landmark,
+        end: TermLsn,
     ) -> Result<Branch> {
         let reserved = transaction.get(&Branch::at(old.tenant.id, name)).await?;
         let reserved = reserved.ok_or_else(|| Error::internal("a reserved name has gone"))?;
         let timeline = self.fork_at_end(transaction, old, end).await?;
-        let keeper = Branch { timeline, change: None, ..reserved };
-        put_branch(transaction, &keeper);
-        Ok(keeper)
+        let previous_history = Branch { timeline, change: None, ..reserved };
+        put_branch(transaction, &previous_history);
+        Ok(previous_history)
     }
 
     /// Keeps `branch` with all the history of `old` until `purge_at`, or else drops that history.
@@ -336,7 +339,7 @@ impl Branches {
         transaction: &Transaction,
         branch: Branch,
         old: &mut Timeline,
-        end: Landmark,
+        end: TermLsn,
         purge_at: Option<Timestamp>,
     ) -> Result<()> {
         let Some(purge_at) = purge_at else {
@@ -356,7 +359,7 @@ impl Branches {
         &self,
         transaction: &Transaction,
         old: &Timeline,
-        end: Landmark,
+        end: TermLsn,
     ) -> Result<TimelineId> {
         let child = self.successor(transaction, old, end).await?;
         Eras::of(transaction, old.id).await?.inherit(transaction, &child);
@@ -368,7 +371,7 @@ impl Branches {
         &self,
         transaction: &Transaction,
         old: &Timeline,
-        end: Landmark,
+        end: TermLsn,
     ) -> Result<Timeline> {
         match take_heir(transaction, old, Some(end.position)).await? {
             Some(heir) => Ok(heir),

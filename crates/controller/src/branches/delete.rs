@@ -25,7 +25,7 @@ impl Branches {
         purge: bool,
         request: RequestId,
     ) -> Result<Option<Timestamp>> {
-        let rows = self.rows.guessing();
+        let rows = self.rows.speculative();
         let begin = rows.transact(|transaction| async move {
             Receipt::expect_none(&transaction, request);
             let (tenant, receipt, ()) = tokio::try_join!(

@@ -26,8 +26,8 @@ use crate::computes::Computes;
 use crate::history::{self, History};
 use crate::metrics::METRICS;
 use crate::rows::{
-    AuditEntry, Branch, BranchId, Caller, Eras, Keeper, Overhang, Receipt, RequestId, Row, Rows,
-    Safeguards, Task, Tenant, Timeline, Transaction, Work,
+    AuditEntry, Branch, BranchId, Caller, ClockOverrun, Eras, PreviousHistory, Receipt, RequestId,
+    Row, Rows, Safeguards, Task, Tenant, Timeline, Transaction, Work,
 };
 
 const LABEL_LENGTH_MAX: usize = 200;
@@ -108,7 +108,7 @@ impl Branches {
             let checked = caller.reconfirm(&transaction, path.tenant);
             Ok(tokio::try_join!(checked, self.settled(&transaction, path))?.1)
         };
-        self.rows.guessing().transact(get).await
+        self.rows.speculative().transact(get).await
     }
 
     pub async fn timeline(&self, path: BranchPath<'_>) -> Result<Timeline> {
@@ -147,7 +147,7 @@ impl Branches {
         }
         let path = BranchPath { tenant, name: &wanted.name };
         let from = BranchPath { tenant, name: wanted.from.as_deref().unwrap_or(FIRST_BRANCH) };
-        let (rows, also) = (self.rows.guessing(), &also);
+        let (rows, also) = (self.rows.speculative(), &also);
         let create = rows.transact(|transaction| async move {
             let key = path.key();
             Receipt::expect_none(&transaction, request);
@@ -174,8 +174,8 @@ impl Branches {
             let created_at = now.earliest();
             // A fork of the past leaves out what its parent has done since.
             if wanted.at.is_some() {
-                let keeper = Keeper::of(&parent, &timeline);
-                eras.end(point.position, Some(keeper), now, Overhang::default());
+                let previous_history = PreviousHistory::of(&parent, &timeline);
+                eras.end(point.position, Some(previous_history), now, ClockOverrun::default());
             }
             let child = history::add_fork(&transaction, &point);
             eras.inherit(&transaction, &child);
@@ -223,7 +223,7 @@ impl Branches {
         let (_, branch) = tokio::try_join!(tenant, self.settled(transaction, path))?;
         let timeline = history::row_of(transaction, branch.timeline_ref()).await?;
         // Success changes the row, so the transaction runs again. The past can be read without.
-        if timeline.is_in_doubt() {
+        if timeline.is_membership_unverified() {
             Box::pin(self.history.search.settle(timeline.reference())).await.ok();
         }
         Ok((branch, timeline))

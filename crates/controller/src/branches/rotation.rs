@@ -27,7 +27,7 @@ impl Branches {
             let slots = self.rows.all(Slot::of(branch.timeline)).await?;
             let old = Vec::from_iter(slots.iter().flat_map(Slot::computes).map(|it| it.id));
             let task = Work::EndSessions(branch.timeline_ref(), old.clone()).backstop();
-                transaction.put(&task);
+            transaction.put(&task);
             let branch = Branch { salt: rand::random(), ..branch };
             transaction.put(&branch);
             let made = Some(old.iter().map(|id| format!("{id} ")).collect());

@@ -15,7 +15,7 @@ use silt_wire::{Dialer, Role};
 use super::Nodes;
 use super::roster::{Health, Known};
 use super::skew::{Offset, Reading, Skews};
-use crate::rows::{Compute, Doubt, Doubts, Key, LastComparison, Now, Rows};
+use crate::rows::{ClockUncertainties, ClockUncertainty, Compute, Key, LastComparison, Now, Rows};
 
 const COMPARE_INTERVAL: Duration = Duration::from_secs(1);
 const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
@@ -74,7 +74,7 @@ impl Clocks {
     pub async fn bounds(&self, tenant: TenantId, time: Timestamp) -> Result<Vec<Timestamp>> {
         self.compare().await?;
         self.check_writers_are_watched(tenant).await?;
-        let (own, common) = (Doubts::at(Some(tenant)), Doubts::at(None));
+        let (own, common) = (ClockUncertainties::at(Some(tenant)), ClockUncertainties::at(None));
         let (own, common) = tokio::try_join!(self.rows.get(&own), self.rows.get(&common))?;
         Ok(own.iter().chain(&common).filter_map(|doubts| doubts.bounds(time)).flatten().collect())
     }
@@ -188,7 +188,7 @@ impl Clocks {
     }
 
     /// Stores `doubt` for the tenants that may have written on `host` meanwhile, or else for all.
-    async fn record(&self, host: Option<NodeName>, doubt: Doubt) -> Result<()> {
+    async fn record(&self, host: Option<NodeName>, doubt: ClockUncertainty) -> Result<()> {
         let Some(host) = host else { return self.store(None, None, doubt).await };
         let mut tenants = self.writing_on(host).await?;
         tenants.extend(self.ended.lock().keys().filter(|it| it.0 == host).map(|it| it.1));
@@ -206,14 +206,14 @@ impl Clocks {
         &self,
         host: Option<NodeName>,
         tenant: Option<TenantId>,
-        doubt: Doubt,
+        doubt: ClockUncertainty,
     ) -> Result<()> {
         let store = self.rows.transact(|transaction| async move {
-            let stored = transaction.get(&Doubts::at(tenant)).await?;
-            let mut doubts = stored.unwrap_or_else(|| Doubts::none(tenant));
+            let stored = transaction.get(&ClockUncertainties::at(tenant)).await?;
+            let mut doubts = stored.unwrap_or_else(|| ClockUncertainties::none(tenant));
             if !doubts.covers(doubt) {
                 tracing::warn!(?host, ?tenant, by = ?doubt.by, "a clock is wrong, so times are in doubt");
-                doubts.add(Doubt { to: doubt.to + RECORD_INTERVAL, ..doubt });
+                doubts.add(ClockUncertainty { to: doubt.to + RECORD_INTERVAL, ..doubt });
                 transaction.put(&doubts);
             }
             Ok(())

@@ -29,7 +29,7 @@ const SLACK_FOR_GATEWAY: Slack = Slack { computes: 4, one_in: 8 };
 const CROWDED_PERCENT: u8 = 70;
 
 #[derive(Clone, Copy, Default)]
-pub struct Wishes<'a> {
+pub struct PlacementHints<'a> {
     /// The one that the first client has reached.
     pub gateway: Option<NodeName>,
     /// The one that must call the host.
@@ -41,10 +41,10 @@ pub struct Wishes<'a> {
 
 /// A compute host with room. If all are full, one is still asked, since only it knows whether
 /// another tenant must give way.
-pub fn host<'a>(roster: &'a Roster, wishes: Wishes) -> Result<&'a Known> {
-    let mut hosts = fittest(roster, wishes.avoid)?;
-    let gateway = wishes.gateway.and_then(|gateway| roster.get(gateway));
-    for caller in gateway.into_iter().chain(wishes.controller.and_then(|it| roster.get(it))) {
+pub fn host<'a>(roster: &'a Roster, hints: PlacementHints) -> Result<&'a Known> {
+    let mut hosts = fittest(roster, hints.avoid)?;
+    let gateway = hints.gateway.and_then(|gateway| roster.get(gateway));
+    for caller in gateway.into_iter().chain(hints.controller.and_then(|it| roster.get(it))) {
         if hosts.iter().any(|host| !caller.misses(host)) {
             hosts.retain(|host| !caller.misses(host));
         }
@@ -52,7 +52,7 @@ pub fn host<'a>(roster: &'a Roster, wishes: Wishes) -> Result<&'a Known> {
     let is_crowded = |node: &Known| {
         node.status.busy_percent >= CROWDED_PERCENT && node.is_overworked_among(&hosts)
     };
-    let best = if let Some(tenant) = wishes.fork_of {
+    let best = if let Some(tenant) = hints.fork_of {
         let light = within(SLACK_FOR_PAGES, &hosts).into_iter();
         light.min_by_key(|node| (is_crowded(node), node.rank_for(tenant.0)))
     } else {
@@ -121,8 +121,8 @@ mod tests {
     use super::*;
     use crate::cluster::roster::tests::{hear, name, roster_of};
 
-    fn chosen(roster: &Roster, wishes: Wishes) -> NodeName {
-        host(roster, wishes).unwrap().row.name
+    fn chosen(roster: &Roster, hints: PlacementHints) -> NodeName {
+        host(roster, hints).unwrap().row.name
     }
 
     fn report(roster: &mut Roster, host: NodeName, load: u64, busy_percent: u8) {
@@ -135,7 +135,7 @@ mod tests {
     #[test]
     fn a_burst_of_wakes_is_spread_and_full_hosts_say_so() {
         let (mut roster, any) =
-            (roster_of(Role::Compute, &[("a", 0), ("b", 1)]), Wishes::default());
+            (roster_of(Role::Compute, &[("a", 0), ("b", 1)]), PlacementHints::default());
         let placed = [(); 4].map(|()| {
             let chosen = chosen(&roster, any);
             roster.count_placed(chosen);
@@ -143,7 +143,7 @@ mod tests {
         });
         assert_eq!(placed, ["a", "a", "b", "a"].map(name));
         hear(&mut roster, Role::Compute, "a", |node| node.status.capacity = Some(0));
-        let not_b = Wishes { avoid: &[name("b")], ..any };
+        let not_b = PlacementHints { avoid: &[name("b")], ..any };
         assert_eq!(host(&roster, not_b).unwrap_err().kind(), ErrorKind::Busy);
         assert_eq!(chosen(&roster, any), name("b"));
         hear(&mut roster, Role::Compute, "b", |node| node.status.capacity = Some(0));
@@ -153,7 +153,8 @@ mod tests {
     #[test]
     fn a_tenant_s_forks_keep_to_one_host_until_it_has_more_to_do_than_the_rest() {
         let mut roster = roster_of(Role::Compute, &[("a", 16), ("b", 16), ("c", 16)]);
-        let new_tenant = || Wishes { fork_of: Some(TenantId::generate()), ..Wishes::default() };
+        let new_tenant =
+            || PlacementHints { fork_of: Some(TenantId::generate()), ..PlacementHints::default() };
         let fork = new_tenant();
         let liked = chosen(&roster, fork);
         assert!((0..200).any(|_| chosen(&roster, new_tenant()) != liked));
@@ -169,8 +170,8 @@ mod tests {
         let lasted = std::time::Duration::from_secs(5);
         let symptom = Symptom { check: Check::Peer(name("a")), lasted, error: None };
         hear(&mut roster, Role::Gateway, "gate", |node| node.status.symptoms = vec![symptom]);
-        let wishes = Wishes { gateway: Some(name("gate")), ..Wishes::default() };
-        assert_eq!(chosen(&roster, wishes), name("b"));
+        let hints = PlacementHints { gateway: Some(name("gate")), ..PlacementHints::default() };
+        assert_eq!(chosen(&roster, hints), name("b"));
     }
 
     #[test]
@@ -185,10 +186,13 @@ mod tests {
             });
         }
         let tenant = TenantId::generate();
-        let wishes =
-            Wishes { fork_of: Some(tenant), gateway: Some(name("gate-a")), ..Wishes::default() };
+        let hints = PlacementHints {
+            fork_of: Some(tenant),
+            gateway: Some(name("gate-a")),
+            ..PlacementHints::default()
+        };
         let mut placed = Vec::from_iter((0..20).map(|_| {
-            let chosen = chosen(&roster, wishes);
+            let chosen = chosen(&roster, hints);
             roster.count_placed(chosen);
             assert_eq!(gateways(&roster, tenant.0, Some(chosen))[0], format!("{chosen}:5432"));
             chosen
@@ -201,10 +205,10 @@ mod tests {
     fn a_compute_starts_beside_its_gateway_unless_that_machine_is_crowded() {
         let mut roster = roster_of(Role::Compute, &[("a", 0), ("c", 0)]);
         hear(&mut roster, Role::Gateway, "gate", |node| node.row.address = "b:7404".into());
-        let wishes = Wishes { gateway: Some(name("gate")), ..Wishes::default() };
+        let hints = PlacementHints { gateway: Some(name("gate")), ..PlacementHints::default() };
         for (load, busy_percent, is_near) in [(4, 60, true), (5, 0, false), (0, 80, false)] {
             report(&mut roster, name("b"), load, busy_percent);
-            assert_eq!(chosen(&roster, wishes) == name("b"), is_near, "{load} at {busy_percent}%");
+            assert_eq!(chosen(&roster, hints) == name("b"), is_near, "{load} at {busy_percent}%");
         }
     }
 }

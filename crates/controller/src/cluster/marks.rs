@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use parking_lot::Mutex;
 use silt_base::{Member, Result};
 
-use crate::rows::{Mark, Rows};
+use crate::rows::{DiskWatermark, Rows};
 
 pub struct Marks {
     rows: Rows,
@@ -31,9 +31,10 @@ impl Marks {
             return Ok(heard);
         }
         let raise = self.rows.transact(|transaction| async move {
-            let stored = transaction.get(&Mark::at(member)).await?.map_or(0, |row| row.sequence);
+            let stored =
+                transaction.get(&DiskWatermark::at(member)).await?.map_or(0, |row| row.sequence);
             if sequence > stored {
-                transaction.put(&Mark { member, sequence });
+                transaction.put(&DiskWatermark { member, sequence });
             }
             Ok(stored.max(heard))
         });

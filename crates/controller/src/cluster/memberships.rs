@@ -16,7 +16,7 @@ use super::roster::Known;
 use super::{Nodes, WalSearch, placement};
 use crate::metrics::METRICS;
 use crate::rows::{
-    AcceptedDisk, Pin, Row, Rows, Seat, Timeline, TimelineRef, Transaction, Work, WriteOff,
+    AcceptedDisk, MemberIndex, Pin, Row, Rows, Timeline, TimelineRef, Transaction, Work, WriteOff,
 };
 
 const RECONSIDER_INTERVAL: Duration = Duration::from_millis(100);
@@ -101,7 +101,7 @@ impl Memberships {
             return Ok(false);
         }
         // There may be more than were listed. This comes last, since it reads the disk's own seats too.
-        let mut all = self.rows.scan(Seat::on(current.node));
+        let mut all = self.rows.scan(MemberIndex::on(current.node));
         while let Some(seat) = all.try_next().await? {
             if seat.member != current && self.reachable(seat.timeline).await?.is_some() {
                 return Ok(true);
@@ -123,8 +123,8 @@ impl Memberships {
         Ok(self.seats_on_other_disks(current).await?.len())
     }
 
-    async fn seats_on_other_disks(&self, current: Member) -> Result<Vec<Seat>> {
-        let (seats, own_end) = (Seat::on(current.node), Seat::past(current));
+    async fn seats_on_other_disks(&self, current: Member) -> Result<Vec<MemberIndex>> {
+        let (seats, own_end) = (MemberIndex::on(current.node), MemberIndex::past(current));
         let (first, later) = tokio::try_join!(
             self.rows.page(&seats, None, COUNTED_MAX),
             self.rows.page(&seats, Some(&own_end), COUNTED_MAX),
@@ -158,7 +158,7 @@ impl Memberships {
     async fn verify(&self, timeline: TimelineRef) -> Result<()> {
         let Some(row) = self.rows.get(&Timeline::at(timeline)).await? else { return Ok(()) };
         let is_due = |now| next_step(&*self.nodes.roster(), now, None) != Step::Rest;
-        if !row.is_in_doubt() {
+        if !row.is_membership_unverified() {
             if !row.membership.as_ref().is_some_and(is_due) {
                 return Ok(());
             }
@@ -183,7 +183,7 @@ impl Memberships {
             if transaction.get(&WriteOff::at(timeline.id)).await?.is_some() {
                 return Ok(None);
             }
-            row.check_undoubted()?;
+            row.check_membership_verified()?;
             let mut step = self.propose(&before, last);
             match &step {
                 Step::Begin(joint) => {

@@ -13,7 +13,7 @@ use silt_wire::{Directory, NodeEntry, Role};
 use super::roster::{Known, NODES_HEARD, Roster, Verdict};
 use crate::Options;
 use crate::metrics::METRICS;
-use crate::rows::{self, Key, Row, Rows, Seat, Volume};
+use crate::rows::{self, Key, MemberIndex, Row, Rows, Volume};
 
 const TICK: Duration = Duration::from_millis(100);
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
@@ -150,7 +150,7 @@ impl Nodes {
                 Some(last)
                     if disk.directory.lies_under(&last.directory)
                         && disk.member != last.member
-                        && self.rows.first(&Seat::of(disk.member)).await?.is_none() =>
+                        && self.rows.first(&MemberIndex::of(disk.member)).await?.is_none() =>
                 {
                     return Ok(Some(last.directory.mount_point));
                 }

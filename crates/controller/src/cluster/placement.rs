@@ -22,9 +22,7 @@ const IMBALANCE_MIN: u64 = 8;
 pub fn members(roster: &Roster) -> Result<Vec<Member>> {
     let (mut chosen, mut has_doubtful) = (Vec::new(), false);
     while chosen.len() < MEMBERS {
-        let is_allowed = |node: &Known| {
-            !has_doubtful || node.doubtful_disk().is_none()
-        };
+        let is_allowed = |node: &Known| !has_doubtful || node.doubtful_disk().is_none();
         let next = best_acceptor(roster, &chosen, is_allowed).ok_or_else(|| too_few(roster))?;
         has_doubtful |= next.doubtful_disk().is_some();
         chosen.extend(next.row.member());

@@ -2,7 +2,7 @@
 //!
 //! That one controller cannot reach a host says nothing about the host, so it ends no lease.
 
-use silt_base::{NodeName};
+use silt_base::NodeName;
 use silt_wire::Role;
 use silt_wire::health::{Check, Severity};
 

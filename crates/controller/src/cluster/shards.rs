@@ -9,9 +9,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use silt_api::Timestamp;
-use silt_base::{
-    Error, ErrorKind, Generation, NodeName, Result, Shard, TenantId, TimelineId,
-};
+use silt_base::{Error, ErrorKind, Generation, NodeName, Result, Shard, TenantId, TimelineId};
 use silt_wire::protocol::pages::{self, Routes};
 use silt_wire::{Dialer, Role};
 
@@ -83,7 +81,7 @@ impl Shards {
         moves_max: usize,
     ) -> Result<(Owners, usize)> {
         // An old owner is only asked in vain: generations are checked in transactions of their own.
-        let update = self.rows.transact_hastily(|transaction| async move {
+        let update = self.rows.transact_single_member(|transaction| async move {
             let before = stored_owners(&transaction, tenant).await?;
             let (after, moves) = plan_moves(&mut self.nodes.roster(), &before, mover, moves_max);
             if moves > 0 {
@@ -215,7 +213,7 @@ impl Shards {
         let mut servers = self.route(tenant, shard).await?;
         let all = Vec::from_iter(self.nodes.roster().of(Role::PageServer).map(|it| it.row.name));
         let others = Vec::from_iter(all.into_iter().filter(|node| !servers.contains(node)));
-            servers.extend(others);
+        servers.extend(others);
         let calls = servers.into_iter().map(|node| {
             let answer = self.nodes.unless_down(node, call(pages::Client::new(&self.dialer, node)));
             async move { (node, answer.await) }

@@ -10,7 +10,7 @@ use silt_api::Timestamp;
 use silt_base::NodeName;
 use silt_wire::health::{CLOCK_TOLERANCE, ClockReading};
 
-use crate::rows::Doubt;
+use crate::rows::ClockUncertainty;
 
 const TOLERANCE: i64 = CLOCK_TOLERANCE.as_micros() as i64;
 
@@ -52,10 +52,10 @@ impl Offset {
     }
 
     /// All that either clock read between two instants.
-    fn doubt(self, other: Self, from: i64, to: i64) -> Doubt {
+    fn doubt(self, other: Self, from: i64, to: i64) -> ClockUncertainty {
         let (least, most) = (self.least.min(other.least), self.most.max(other.most));
         let by = Duration::from_micros(most.abs_diff(least));
-        Doubt { from: timestamp(least + from), to: timestamp(most + to), by }
+        ClockUncertainty { from: timestamp(least + from), to: timestamp(most + to), by }
     }
 }
 
@@ -125,7 +125,7 @@ impl Skews {
         (began, now): (i64, i64),
         cluster: Offset,
         hosts: &[(NodeName, Option<Reading>)],
-    ) -> Vec<(Option<NodeName>, Doubt)> {
+    ) -> Vec<(Option<NodeName>, ClockUncertainty)> {
         let mut doubts = Vec::new();
         if cluster.is_behind(self.cluster) {
             doubts.push((None, cluster.doubt(self.cluster, self.compared_at, now)));
@@ -181,8 +181,9 @@ mod tests {
         let host = host.map(|offset| Reading { offset, steps_back: Vec::new() });
         let (now, hosts) = (second * SECOND, [("host".parse().unwrap(), host)]);
         let doubts = skews.compare((now, now), clock(cluster), &hosts).into_iter();
-        let seconds =
-            |it: Doubt| [it.from.0, it.to.0, it.by.as_micros() as u64].map(|it| it / SECOND as u64);
+        let seconds = |it: ClockUncertainty| {
+            [it.from.0, it.to.0, it.by.as_micros() as u64].map(|it| it / SECOND as u64)
+        };
         doubts.map(|(host, doubt)| (host.is_some(), seconds(doubt))).collect()
     }
 

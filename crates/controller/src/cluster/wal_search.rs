@@ -22,7 +22,7 @@ use silt_objects::{
 };
 
 use super::{Nodes, set_membership};
-use crate::foundation::Witness;
+use crate::bootstrap::CatalogRollbackGuard;
 use crate::rows::{Row, Rows, Timeline, TimelineRef, Uploads, Work, WriteOff};
 
 const FORMAT_VERSION: u8 = 1;
@@ -34,7 +34,7 @@ pub struct WalSearch {
     pub nodes: Arc<Nodes>,
     pub acceptors: Acceptors,
     pub objects: Objects,
-    pub witness: Witness,
+    pub rollback_guard: CatalogRollbackGuard,
 }
 
 impl WalSearch {
@@ -52,7 +52,7 @@ impl WalSearch {
         }
         let path = first_members_path(timeline.tenant.id, timeline.id);
         let (created, confirmed) =
-            tokio::join!(self.create(&path, members), self.witness.confirm());
+            tokio::join!(self.create(&path, members), self.rollback_guard.confirm());
         created.and(confirmed)
     }
 
@@ -82,7 +82,7 @@ impl WalSearch {
         let is_ending = (chosen.generation, &chosen.successors) == (proposed.generation, &None)
             && (chosen.members == joint.members
                 || joint.successors.as_ref() == Some(&chosen.members));
-        match is_ending || is_trusting {
+        match is_ending {
             true => Ok(chosen),
             false => Err(Error::damaged(format_args!("{path} is damaged: it ends no such change"))),
         }
@@ -97,7 +97,7 @@ impl WalSearch {
             self.store(timeline, Some(first), Some(Generation(0))).await?;
             return Err(Error::unavailable("the branch has had a writer meanwhile"));
         }
-        timeline.check_undoubted()
+        timeline.check_membership_verified()
     }
 
     /// Comes before a change of members, which would be unsafe from an old copy of the catalog that
@@ -118,7 +118,7 @@ impl WalSearch {
     /// Ends any doubt about the timeline's members, or says why that cannot be done yet.
     pub async fn settle(&self, timeline: TimelineRef) -> Result<()> {
         let row = self.rows.get(&Timeline::at(timeline)).await?;
-        let Some(row) = &row.filter(Timeline::is_in_doubt) else { return Ok(()) };
+        let Some(row) = &row.filter(Timeline::is_membership_unverified) else { return Ok(()) };
         if self.rows.get(&WriteOff::at(timeline.id)).await?.is_some() {
             return Ok(());
         }
@@ -128,13 +128,11 @@ impl WalSearch {
         }
         let census =
             self.census(&Timeline { membership: Some(known.clone()), ..row.clone() }).await?;
-        let floor = row.doubt.unwrap_or(Generation(0));
+        let floor = row.unverified_generation.unwrap_or(Generation(0));
         let finding = recover(&known, &census.statuses, floor);
         // Others may remember it for ever: a former member is not told of a deletion.
         let is_forgotten = match &finding {
-            Finding::Found(found) => {
-                quorum::has_forgotten(found, &census.statuses)
-            }
+            Finding::Found(found) => quorum::has_forgotten(found, &census.statuses),
             _ => census.statuses.values().all(|it| it.membership.members.is_empty()),
         };
         let obstacle = match finding {
@@ -150,7 +148,7 @@ impl WalSearch {
             }
             Finding::Found(found) => {
                 // Or the same backup, restored once more, would give out this generation again.
-                self.witness.confirm_start().await?;
+                self.rollback_guard.confirm_start().await?;
                 return self.store(row, Some(found), None).await;
             }
             // Earlier releases did not announce writers.
@@ -218,18 +216,20 @@ impl WalSearch {
         &self,
         before: &Timeline,
         found: Option<Membership>,
-        doubt: Option<Generation>,
+        unverified_generation: Option<Generation>,
     ) -> Result<()> {
         let found = &found;
         let store = self.rows.transact(|transaction| async move {
             let (key, write_off) = (before.key(), WriteOff::at(before.id));
             let rows = tokio::try_join!(transaction.get(&key), transaction.get(&write_off))?;
             let (Some(row), None) = rows else { return Ok(false) };
-            if (&row.membership, row.doubt) != (&before.membership, before.doubt) {
+            if (&row.membership, row.unverified_generation)
+                != (&before.membership, before.unverified_generation)
+            {
                 return Ok(false);
             }
-            let mut row = Timeline { doubt, ..row };
-            if !before.is_in_doubt() {
+            let mut row = Timeline { unverified_generation, ..row };
+            if !before.is_membership_unverified() {
                 transaction.put(&Work::FinishMove(row.reference()).now());
             }
             match found {
@@ -238,7 +238,7 @@ impl WalSearch {
             }
             Ok(true)
         });
-        if store.await? && !before.is_in_doubt() {
+        if store.await? && !before.is_membership_unverified() {
             tracing::error!(timeline = %before.id, "the catalog is an old copy: it lacks a membership");
         }
         Ok(())

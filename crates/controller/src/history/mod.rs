@@ -18,7 +18,7 @@ pub use pins::{add_fork, release_pin};
 use quick_cache::sync::Cache;
 use silt_api::{At, Timestamp};
 use silt_base::{Error, ErrorKind, Lsn, Result, Shard, Term, TimelineId, planted};
-use silt_consensus::Landmark;
+use silt_consensus::TermLsn;
 use silt_log_client::{Acceptors, Log};
 use silt_page_client::{PageClient, Servers};
 use silt_wire::protocol::pages::Moment;
@@ -188,7 +188,7 @@ impl History {
         }
         let mut point = match at {
             None => {
-                let Landmark { position, author } = self.log(timeline).head_with_author().await?;
+                let TermLsn { position, author } = self.log(timeline).head_with_author().await?;
                 let point = self.kept_point(transaction, timeline, position).await?;
                 return Ok(Point { author: author.max(point.author), ..point });
             }

@@ -48,14 +48,18 @@ impl History {
             return refuse("the history that had it was reset");
         }
         let mut witnesses = Vec::from_iter(line.iter().flat_map(|it| keepers(it, &all, time)));
-        witnesses.sort_by_key(|keeper| keeper.created_at);
+        witnesses.sort_by_key(|previous_history| previous_history.created_at);
         witnesses.extend(line.iter().skip(1).rev());
-        for witness in witnesses {
-            let Some(theirs) = self.rows.get(&Timeline::at(witness.timeline_ref())).await? else {
+        for rollback_guard in witnesses {
+            let Some(theirs) = self.rows.get(&Timeline::at(rollback_guard.timeline_ref())).await?
+            else {
                 continue;
             };
             if self.has_later_commit_by(&theirs, time, found).await? {
-                return refuse(&format!("branch {}/{} has it", timeline.tenant.name, witness.name));
+                return refuse(&format!(
+                    "branch {}/{} has it",
+                    timeline.tenant.name, rollback_guard.name
+                ));
             }
         }
         let holder = line.last().expect("it starts with the branch");

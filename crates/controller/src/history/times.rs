@@ -8,7 +8,9 @@ use silt_postgres::history::last_commit_time;
 use silt_wire::protocol::pages::Moment;
 
 use super::{History, Point};
-use crate::rows::{Branch, Era, Eras, Keeper, Overhang, Rows, Timeline, TimelineRef, Transaction};
+use crate::rows::{
+    Branch, ClockOverrun, Era, Eras, PreviousHistory, Rows, Timeline, TimelineRef, Transaction,
+};
 
 /// How far ahead of this controller's clock a caller's may run.
 const CLOCK_SLACK: Duration = Duration::from_secs(5);
@@ -80,9 +82,9 @@ impl History {
 
     /// The overhang of `timeline`, which is sealed at `end`, and whose branch was made at `began`.
     /// If page servers cannot tell it soon, clocks count as off by [`CLOCK_SLACK`].
-    pub async fn overhang(&self, timeline: &Timeline, began: Timestamp, end: Lsn) -> Overhang {
+    pub async fn overrun(&self, timeline: &Timeline, began: Timestamp, end: Lsn) -> ClockOverrun {
         if end == timeline.start {
-            return Overhang::default();
+            return ClockOverrun::default();
         }
         let sealed = Timestamp::now();
         let measure = async {
@@ -97,10 +99,10 @@ impl History {
                 Err(error) if error.may_be_local() => return Err(error),
                 _ => None,
             };
-            Ok(Overhang { since, until })
+            Ok(ClockOverrun { since, until })
         };
         let unknown =
-            Overhang { since: Some(began - CLOCK_SLACK), until: Some(sealed + CLOCK_SLACK) };
+            ClockOverrun { since: Some(began - CLOCK_SLACK), until: Some(sealed + CLOCK_SLACK) };
         let measured = tokio::time::timeout(COMMIT_TIMES_PATIENCE, measure).await;
         measured.ok().and_then(Result::ok).unwrap_or(unknown)
     }
@@ -149,7 +151,7 @@ impl History {
             return self.locate(timeline, Moment::Time(time.into()), shared).await.map(Some);
         }
         // Only the timeline that was left knows when its next commit came.
-        let left = era.keeper.as_ref().map(|keeper| keeper.timeline);
+        let left = era.previous_history.as_ref().map(|previous_history| previous_history.timeline);
         Ok(self.left_commit_by(left, time).await?.filter(|commit| *commit <= shared))
     }
 
@@ -172,10 +174,11 @@ impl History {
 
     /// The refusal of a time within `era`.
     async fn left_behind(&self, timeline: &Timeline, era: &Era, time: Timestamp) -> Result<Error> {
-        let whereabouts = match self.present_keeper(era.keeper.clone(), time).await? {
-            Some(name) => format!("branch {}/{name} has it", timeline.tenant.name),
-            None => "the history that had it was reset, deleted or lost".into(),
-        };
+        let whereabouts =
+            match self.present_previous_history(era.previous_history.clone(), time).await? {
+                Some(name) => format!("branch {}/{name} has it", timeline.tenant.name),
+                None => "the history that had it was reset, deleted or lost".into(),
+            };
         Ok(Error::not_kept(format_args!(
             "{time} is not in the branch's present history, which began at {}; {whereabouts}",
             era.until
@@ -183,21 +186,21 @@ impl History {
     }
 
     /// A keeper that has been restored since may have passed `time` on to another branch.
-    async fn present_keeper(
+    async fn present_previous_history(
         &self,
-        mut keeper: Option<Keeper>,
+        mut previous_history: Option<PreviousHistory>,
         time: Timestamp,
     ) -> Result<Option<String>> {
         const HANDOVERS_MAX: usize = 8;
         let mut name = None;
         for _ in 0..HANDOVERS_MAX {
-            let Some(named) = keeper else { return Ok(None) };
+            let Some(named) = previous_history else { return Ok(None) };
             let branch = self.rows.get(&Branch::at(named.timeline.tenant, &named.name)).await?;
             let Some(branch) = branch.filter(|it| it.id == named.id) else { return Ok(None) };
             name = Some(named.name);
             let eras = self.rows.get(&Eras::at(branch.timeline)).await?;
             match eras.as_ref().and_then(|eras| eras.around(time)) {
-                Some(era) => keeper = era.keeper.clone(),
+                Some(era) => previous_history = era.previous_history.clone(),
                 None => break,
             }
         }

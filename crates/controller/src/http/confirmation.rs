@@ -7,7 +7,7 @@ use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use silt_api::SHOW_UNCONFIRMED;
-use silt_base::{Result};
+use silt_base::Result;
 
 use super::{Refusal, Shared};
 use crate::rows::Read;
@@ -45,7 +45,7 @@ pub async fn confirm_changes(
     let shows_settings = !DATA_READS.contains(&last);
     let outcome = match is_read {
         true => confirm_shown(&controller, &reads, shows_settings).await,
-        false => controller.foundation.witness.confirm().await.map_err(|error| {
+        false => controller.bootstrap.rollback_guard.confirm().await.map_err(|error| {
             error.context("the request may have taken effect, but cannot be confirmed yet")
         }),
     };
@@ -57,11 +57,10 @@ async fn confirm_shown(
     reads: &BTreeSet<Read>,
     shows_settings: bool,
 ) -> Result<()> {
-    if !controller.rows.has_unconfirmed(reads, shows_settings).await?
-    {
+    if !controller.rows.has_unconfirmed(reads, shows_settings).await? {
         return Ok(());
     }
-    controller.foundation.witness.confirm().await.map_err(|error| {
+    controller.bootstrap.rollback_guard.confirm().await.map_err(|error| {
         error.context(format_args!(
             "a change to this cannot be confirmed yet. To see it all the same, give `silt` \
              --unconfirmed, or send the header `{SHOW_UNCONFIRMED}: true`"

@@ -40,7 +40,7 @@ async fn get_page(
     on.call.caller.require_operator()?;
     let key = silt_postgres::key::parse(&page.key).map_err(Error::not_found)?;
     let (_, point) = controller.branches.resolve(on.path(), query.at).await?;
-    Ok(Json(controller.auditor.page(&point, key).await?))
+    Ok(Json(controller.inspector.page(&point, key).await?))
 }
 
 /// Has every shard upload a branch up to its head, without waiting for that to be due.

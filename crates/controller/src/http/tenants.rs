@@ -43,7 +43,7 @@ async fn create_tenant(
     Operator(call): Operator,
     Body(wanted): Body<CreateTenant>,
 ) -> Reply<Tenant> {
-    let origin = Origin::Empty(controller.foundation.empty_image().await?);
+    let origin = Origin::Empty(controller.bootstrap.empty_image().await?);
     let request = call.request.with_body(&wanted);
     let create = || controller.tenants.create(&wanted, origin, request);
     Ok(Json(show(controller.rows.answer(request, create).await?)))
@@ -95,7 +95,7 @@ async fn delete_tenant(
 #[utoipa::path(get, path = "/v1/tenants/{tenant}/storage", tag = "tenants", params(TenantName),
     responses((status = OK, body = Storage)))]
 async fn get_storage(State(controller): State<Shared>, on: OnTenant) -> Reply<Storage> {
-    Ok(Json(controller.auditor.storage(&on.tenant).await?))
+    Ok(Json(controller.inspector.storage(&on.tenant).await?))
 }
 
 /// Checks that every object that a tenant's branches can reach exists and is intact.
@@ -103,7 +103,7 @@ async fn get_storage(State(controller): State<Shared>, on: OnTenant) -> Reply<St
     responses((status = OK, body = Scrub)))]
 async fn scrub_tenant(State(controller): State<Shared>, on: OnTenant) -> Reply<Scrub> {
     on.call.caller.require_operator()?;
-    Ok(Json(controller.auditor.scrub(&on.tenant).await?))
+    Ok(Json(controller.inspector.scrub(&on.tenant).await?))
 }
 
 /// Drops a tenant from the caches of compute hosts and page servers, as if it had long been idle.

@@ -35,7 +35,7 @@ pub struct Era {
     /// How far the lineage has that timeline's WAL. Beyond the lineage's own start only if a rescue
     /// has copied that WAL.
     pub shared_through: Option<Lsn>,
-    pub keeper: Option<Keeper>,
+    pub previous_history: Option<PreviousHistory>,
 }
 
 /// Times that belong to an era by some clock, but not by the cluster's time.
@@ -70,7 +70,7 @@ impl Now {
 /// How far commits that are being left behind reach beyond the times at which controllers saw
 /// their branch begin and their WAL end. They bear the times of computes' clocks.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Overhang {
+pub struct ClockOverrun {
     /// Before the first of them, if that is before the branch was made.
     pub since: Option<Timestamp>,
     /// After the last of them, if that is still to come.
@@ -79,13 +79,13 @@ pub struct Overhang {
 
 /// Where the commits of an era went, and the branch that was left with them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Keeper {
+pub struct PreviousHistory {
     pub timeline: TimelineRef,
     pub id: BranchId,
     pub name: String,
 }
 
-impl Keeper {
+impl PreviousHistory {
     pub fn of(branch: &Branch, timeline: &Timeline) -> Self {
         Self { timeline: timeline.reference(), id: branch.id, name: branch.name.clone() }
     }
@@ -114,11 +114,17 @@ impl Eras {
     }
 
     /// Ends an era that the lineage shares through `shared`. With no keeper, the rest is lost.
-    pub fn end(&mut self, shared: Lsn, keeper: Option<Keeper>, now: Now, overhang: Overhang) {
-        let left = keeper.as_ref().map(|keeper| keeper.timeline);
+    pub fn end(
+        &mut self,
+        shared: Lsn,
+        previous_history: Option<PreviousHistory>,
+        now: Now,
+        overrun: ClockOverrun,
+    ) {
+        let left = previous_history.as_ref().map(|previous_history| previous_history.timeline);
         let until = now.cluster;
-        self.eras.push(Era { since: None, until, shared_through: Some(shared), keeper });
-        for (later, left) in [(now.own, left), (overhang.until.unwrap_or(until), None)] {
+        self.eras.push(Era { since: None, until, shared_through: Some(shared), previous_history });
+        for (later, left) in [(now.own, left), (overrun.until.unwrap_or(until), None)] {
             if until < later {
                 self.margins.push(Margin { times: until..later, own_after: shared, left });
             }
@@ -133,14 +139,14 @@ impl Eras {
         former: &Self,
         start: Lsn,
         now: Now,
-        overhang: Overhang,
+        overrun: ClockOverrun,
     ) {
         let began = branch.created_at + branch.dated_early_by;
         let mut dropped = began..now.cluster;
         for era in former.eras.iter().filter(|era| era.until > began) {
             dropped = joined(&dropped, &(era.since.unwrap_or(began)..era.until));
         }
-        let by_hosts = overhang.since.unwrap_or(began)..overhang.until.unwrap_or(began);
+        let by_hosts = overrun.since.unwrap_or(began)..overrun.until.unwrap_or(began);
         let mut times = joined(&joined(&dropped, &by_hosts), &(branch.created_at..now.own));
         for margin in former.margins.iter().filter(|margin| margin.times.end >= began) {
             times = joined(&times, &margin.times);
@@ -149,7 +155,7 @@ impl Eras {
             self.margins.push(Margin { times, own_after: start, left: None });
         }
         let (since, until) = (Some(dropped.start), dropped.end);
-        self.eras.push(Era { since, until, shared_through: None, keeper: None });
+        self.eras.push(Era { since, until, shared_through: None, previous_history: None });
     }
 
     /// Stores these eras as `heir`'s.
@@ -162,7 +168,7 @@ impl Eras {
     /// The same after a rescue. `heir` has all commits through `end`, even if it starts earlier,
     /// and nobody knows what was committed after that.
     pub fn rescue(mut self, transaction: &Transaction, heir: TimelineId, end: Lsn, now: Now) {
-        self.end(end, None, now, Overhang::default());
+        self.end(end, None, now, ClockOverrun::default());
         transaction.put(&self.passed_to(heir, end));
     }
 
@@ -177,7 +183,7 @@ impl Eras {
             next.since = oldest.since.min(next.since);
             next.until = oldest.until.max(next.until);
             next.shared_through = oldest.shared_through.min(next.shared_through);
-            next.keeper = None;
+            next.previous_history = None;
         }
         for margin in &mut margins {
             margin.own_after = margin.own_after.min(start);
@@ -218,7 +224,7 @@ mod tests {
                 start,
                 None,
                 Now { cluster: until, own: Timestamp(until.0 + 3) },
-                Overhang::default(),
+                ClockOverrun::default(),
             );
             eras = eras.passed_to(TimelineId(number.into()), start);
         }

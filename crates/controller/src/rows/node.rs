@@ -74,18 +74,18 @@ impl Row for Node {
 
 /// The furthest that an acceptor's disk is known to have come, which exposes an old copy of it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Mark {
+pub struct DiskWatermark {
     pub member: Member,
     pub sequence: u64,
 }
 
-impl Mark {
+impl DiskWatermark {
     pub fn at(member: Member) -> Key<Self> {
         Key::new(format_args!("{}/{}", member.node, member.incarnation))
     }
 }
 
-impl Row for Mark {
+impl Row for DiskWatermark {
     const TABLE: &str = "mark";
 
     fn key(&self) -> Key<Self> {

@@ -59,7 +59,7 @@ impl Rows {
     /// For the path of a run. A transaction's first attempt works on guessed rows, so it waits for
     /// etcd only once: to commit, or to find all its rows current. After a wrong guess it runs again
     /// on real reads. Its body must therefore do nothing with a stale row that cannot be undone.
-    pub fn guessing(&self) -> Self {
+    pub fn speculative(&self) -> Self {
         Self { is_guessing: true, ..self.clone() }
     }
 
@@ -155,7 +155,7 @@ impl Rows {
 
     /// Like [`Rows::transact`], but if `body` succeeds without writing, no second member of etcd
     /// confirms its rows. Only for hints, such as routes: an old token or password opens doors.
-    pub async fn transact_hastily<T, F>(&self, body: impl Fn(Transaction) -> F) -> Result<T>
+    pub async fn transact_single_member<T, F>(&self, body: impl Fn(Transaction) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {

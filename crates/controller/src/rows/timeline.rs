@@ -46,7 +46,7 @@ pub struct Timeline {
     pub created_at: Option<Timestamp>,
     /// Set while a lost catalog may have changed `membership`. That used only lower generations.
     #[serde(deserialize_with = "silt_base::appended_field")]
-    pub doubt: Option<Generation>,
+    pub unverified_generation: Option<Generation>,
     /// Its states from this position on have no known way to a superuser. The position may lie in an
     /// ancestor, and is never beyond the head. `None` if that is known of no state.
     #[serde(deserialize_with = "silt_base::appended_field")]
@@ -66,7 +66,7 @@ impl Timeline {
             horizon: start,
             is_ended: false,
             created_at: Some(Timestamp::now()).filter(|_| !planted::is_on("rows-of-0.1")),
-            doubt: None,
+            unverified_generation: None,
             sanitized_from: Some(Lsn::ZERO).filter(|_| !planted::is_on("rows-of-0.1")),
         }
     }
@@ -78,12 +78,12 @@ impl Timeline {
 
     /// Whether its acceptors must be looked for. Until then it has no head, no new writer and no
     /// change of members.
-    pub fn is_in_doubt(&self) -> bool {
-        self.doubt.is_some() || self.membership == Some(Membership::UNKNOWN)
+    pub fn is_membership_unverified(&self) -> bool {
+        self.unverified_generation.is_some() || self.membership == Some(Membership::UNKNOWN)
     }
 
-    pub fn check_undoubted(&self) -> Result<()> {
-        if self.is_in_doubt() {
+    pub fn check_membership_verified(&self) -> Result<()> {
+        if self.is_membership_unverified() {
             return Err(Error::unavailable(
                 "the catalog was restored, and the branch's WAL has not been found yet; start \
                  every acceptor on its disk, or see `silt rescue`",
@@ -137,9 +137,9 @@ impl Timeline {
     }
 
     /// Its rows in the index by acceptor.
-    pub fn seats(&self) -> impl Iterator<Item = Seat> {
+    pub fn seats(&self) -> impl Iterator<Item = MemberIndex> {
         let members = self.membership.iter().flat_map(Membership::everyone);
-        members.map(|member| Seat { member, timeline: self.reference() })
+        members.map(|member| MemberIndex { member, timeline: self.reference() })
     }
 }
 
@@ -289,7 +289,7 @@ impl Row for Milestones {
 }
 
 /// An operator has given up on a majority of the timeline's acceptors. This stands in for the seal
-/// that they cannot give. The timeline has no [`Seat`]s, and is ended or about to be.
+/// that they cannot give. The timeline has no [`MemberIndex`]s, and is ended or about to be.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct WriteOff {
     pub timeline: TimelineId,
@@ -319,12 +319,12 @@ impl Row for WriteOff {
 
 /// Indexes timelines by the members of their log, old and new.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Seat {
+pub struct MemberIndex {
     pub member: Member,
     pub timeline: TimelineRef,
 }
 
-impl Seat {
+impl MemberIndex {
     pub fn on(node: NodeName) -> Key<Self> {
         Key::new(format_args!("{node}/"))
     }
@@ -339,7 +339,7 @@ impl Seat {
     }
 }
 
-impl Row for Seat {
+impl Row for MemberIndex {
     const TABLE: &str = "seat";
 
     fn key(&self) -> Key<Self> {

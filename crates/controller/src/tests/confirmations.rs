@@ -19,7 +19,7 @@ async fn serve(fixture: &Fixture) -> Client {
 }
 
 pub(super) async fn serve_on(controller: Arc<Controller>) -> Client {
-    controller.foundation.check_catalog().await.unwrap();
+    controller.bootstrap.check_catalog().await.unwrap();
     let node = controller.node.clone();
     let (listener, address) = node.bind_public(([127, 0, 0, 1], 0).into()).unwrap();
     let token = node.secrets().sign(&Principal::Api { id: TokenId::FIRST, tenant: None }).unwrap();
@@ -30,7 +30,7 @@ pub(super) async fn serve_on(controller: Arc<Controller>) -> Client {
 
 async fn assert_refused(fixture: &Fixture, backup: &[Entry]) {
     fixture.restore(backup).await;
-    let verdict = kind(fixture.another_controller().foundation.check_catalog().await);
+    let verdict = kind(fixture.another_controller().bootstrap.check_catalog().await);
     assert_eq!(verdict, Some(ErrorKind::Damaged), "the old copy passes for current");
 }
 
@@ -77,7 +77,7 @@ async fn a_branch_whose_creation_was_never_confirmed_takes_no_commit_that_a_copy
 async fn a_copy_that_is_restored_under_a_running_controller_confirms_nothing_and_stops_it() {
     let fixture = Fixture::new().await;
     let (busy, idle) = (serve(&fixture).await, fixture.another_controller());
-    idle.foundation.check_catalog().await.unwrap();
+    idle.bootstrap.check_catalog().await.unwrap();
     let bystander = serve(&fixture).await;
     let backup = fixture.back_up().await;
     busy.create_branch("shop", &CreateBranch::fork("new", "main")).await.unwrap();
@@ -85,7 +85,7 @@ async fn a_copy_that_is_restored_under_a_running_controller_confirms_nothing_and
 
     let outcome = bystander.create_branch("shop", &CreateBranch::fork("other", "main")).await;
     assert_eq!(kind(outcome), Some(ErrorKind::Damaged));
-    assert_eq!(idle.foundation.witness.watch().await.kind(), ErrorKind::Damaged);
+    assert_eq!(idle.bootstrap.rollback_guard.watch().await.kind(), ErrorKind::Damaged);
 }
 
 #[tokio::test]
@@ -184,7 +184,7 @@ async fn only_reads_that_meet_an_unconfirmed_change_fail_and_none_that_asks_for_
     let api = api.retrying_for(Duration::ZERO);
     api.create_branch("shop", &CreateBranch::fork("old", "main")).await.unwrap();
     let token = api.create_token(&Default::default()).await.unwrap();
-    controller.foundation.witness.confirm().await.unwrap();
+    controller.bootstrap.rollback_guard.confirm().await.unwrap();
     let confirmed = rows.all(Key::<Unconfirmed>::all()).await.unwrap();
 
     store.is_full.store(true, Ordering::SeqCst);
@@ -213,7 +213,7 @@ async fn only_reads_that_meet_an_unconfirmed_change_fail_and_none_that_asks_for_
     assert_eq!(read(&api).await, shown);
     store.is_full.store(true, Ordering::SeqCst);
     tokio::select! {
-        error = controller.foundation.witness.watch() => panic!("{error}"),
+        error = controller.bootstrap.rollback_guard.watch() => panic!("{error}"),
         () = until("what is confirmed needs no put", async || read(&api).await == shown) => {}
     }
 }
@@ -248,7 +248,7 @@ async fn changes_that_a_dead_controller_had_confirmed_are_listed_in_a_later_outa
         is_forgotten && api.all_branches("shop", "").await.is_ok()
     };
     tokio::select! {
-        error = survivor.foundation.witness.watch() => panic!("{error}"),
+        error = survivor.bootstrap.rollback_guard.watch() => panic!("{error}"),
         () = until("an idle controller takes over", is_listed) => {}
     }
 }
@@ -272,7 +272,7 @@ async fn controllers_that_confirm_side_by_side_never_take_the_catalog_for_old() 
     let controllers = [(); 3].map(|()| fixture.another_controller());
     let confirm = async |controller: &Controller| {
         for _ in 0..RAISES_EACH {
-            let verdict = kind(controller.foundation.witness.confirm().await);
+            let verdict = kind(controller.bootstrap.rollback_guard.confirm().await);
             assert_ne!(verdict, Some(ErrorKind::Damaged));
         }
     };
@@ -285,7 +285,7 @@ async fn controllers_that_confirm_side_by_side_never_take_the_catalog_for_old() 
         };
         assert_ne!(eventually("old copies are deleted", few).await, 0);
     };
-    let watches = controllers.iter().map(|it| Box::pin(it.foundation.witness.watch()));
+    let watches = controllers.iter().map(|it| Box::pin(it.bootstrap.rollback_guard.watch()));
     tokio::select! {
         (error, ..) = select_all(watches) => panic!("{error}"),
         () = tidy => {}

@@ -8,14 +8,14 @@ use object_store::memory::InMemory;
 use silt_api::{CreateTenant, FIRST_BRANCH};
 use silt_base::{BootId, ErrorKind, ImageId, Lsn, NodeName, Result};
 use silt_catalog::{Catalog, Entry};
-use silt_objects::{Litter, Objects};
+use silt_objects::{Objects, StagingFiles};
 use silt_wire::protocol::control::{Heartbeat, NodeStatus};
 use silt_wire::security::ClusterSecrets;
 use silt_wire::{Node, NodeOptions, Role};
 use tempfile::TempDir;
 
+use crate::bootstrap::CatalogRollbackGuard;
 use crate::branches::BranchPath;
-use crate::foundation::Witness;
 use crate::rows::{
     Edition, Image, Key, Lane, RequestId, Row, Rows, Task, Tenant, Timeline, Uploads,
 };
@@ -40,8 +40,8 @@ fn options() -> Options {
 }
 
 fn controller(node: Node, catalog: &Catalog, objects: &Objects) -> Controller {
-    let litter = Litter::of(&node.dir().join("objects").display().to_string());
-    Controller::new(node, Rows::new(catalog.clone()), objects.clone(), litter, &options())
+    let staging_files = StagingFiles::of(&node.dir().join("objects").display().to_string());
+    Controller::new(node, Rows::new(catalog.clone()), objects.clone(), staging_files, &options())
 }
 
 pub fn name(text: &str) -> NodeName {
@@ -84,7 +84,7 @@ impl Fixture {
         let catalog = Options { etcd, ..options() }.open_catalog(node.options()).await.unwrap();
         let controller = controller(node, &catalog, &objects);
 
-        controller.foundation.check_catalog().await.unwrap();
+        controller.bootstrap.check_catalog().await.unwrap();
         controller.nodes.hear(&heartbeat(Role::PageServer, "first")).unwrap();
         let origin = Origin::Empty(Image { id: ImageId(1), position: START });
         let wanted = CreateTenant::named("shop");
@@ -101,13 +101,13 @@ impl Fixture {
 
     /// Another controller, which has been told to go on with `backup`.
     pub async fn accept(&self, backup: &[Entry]) -> Controller {
-        let Controller { rows, foundation, .. } = &self.controller;
-        foundation.witness.confirm().await.unwrap();
+        let Controller { rows, bootstrap, .. } = &self.controller;
+        bootstrap.rollback_guard.confirm().await.unwrap();
         let Edition(lost) = rows.get(&Key::all()).await.unwrap().unwrap();
         self.restore(backup).await;
-        Witness::new(rows, self.objects.clone(), Some(lost)).vouch().await.unwrap();
+        CatalogRollbackGuard::new(rows, self.objects.clone(), Some(lost)).vouch().await.unwrap();
         let controller = self.another_controller();
-        controller.foundation.check_catalog().await.unwrap();
+        controller.bootstrap.check_catalog().await.unwrap();
         controller
     }
 
@@ -115,7 +115,7 @@ impl Fixture {
     pub fn controller_that_gives_up(&self, edition: u64) -> Controller {
         let options = Options { lost_catalog_edition: Some(edition), ..options() };
         let (node, rows) = (self.controller.node.clone(), Rows::new(self.catalog.clone()));
-        Controller::new(node, rows, self.objects.clone(), Litter::of("s3://"), &options)
+        Controller::new(node, rows, self.objects.clone(), StagingFiles::of("s3://"), &options)
     }
 
     /// Every row of the catalog.

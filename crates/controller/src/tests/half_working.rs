@@ -9,7 +9,7 @@ use silt_wire::health::{Check, Symptom};
 
 use super::fixture::{Fixture, heartbeat, kind, name};
 use crate::branches::{BranchPath, Occasion};
-use crate::cluster::hosts::{self, Wishes};
+use crate::cluster::hosts::{self, PlacementHints};
 use crate::cluster::roster::Health;
 use crate::rows::{Compute, RequestId, Slot};
 
@@ -132,9 +132,9 @@ async fn a_controller_knows_the_hosts_as_soon_as_it_may_use_the_catalog() {
     let fixture = Fixture::with_a_compute().await;
     fixture.controller.nodes.sync().await.unwrap();
     let started = fixture.another_controller();
-    started.foundation.check_catalog().await.unwrap();
+    started.bootstrap.check_catalog().await.unwrap();
 
     let writer = started.computes.writer(fixture.main.id).await.unwrap().unwrap();
     assert!(!started.computes.has_lost_host(&writer), "it would depose a healthy compute");
-    assert!(hosts::host(&started.nodes.roster(), Wishes::default()).is_ok());
+    assert!(hosts::host(&started.nodes.roster(), PlacementHints::default()).is_ok());
 }

@@ -36,12 +36,12 @@ use silt_wire::{Access, Principal, Role};
 
 use self::fixture::{Fixture, START, heartbeat, kind, name};
 use crate::Controller;
+use crate::background::{Running, queue};
 use crate::branches::BranchPath;
 use crate::rows::{
     Holder, Lane, Milestones, Owner, Owners, Pin, RequestId, Row, Task, Timeline, TimelineRef,
     Uploads, Work,
 };
-use crate::upkeep::{Running, queue};
 
 #[tokio::test]
 async fn a_fork_loses_to_a_horizon_that_passes_it_before_it_commits() {
@@ -247,7 +247,7 @@ async fn nobody_is_confirmed_as_owner_of_a_timeline_that_is_being_reclaimed() {
 async fn scrub_passes_over_a_timeline_that_is_being_reclaimed() {
     let fixture = Fixture::new().await;
     fixture.end_after_an_upload().await;
-    let problems = fixture.controller.auditor.scrub(&fixture.tenant).await.unwrap().problems;
+    let problems = fixture.controller.inspector.scrub(&fixture.tenant).await.unwrap().problems;
     assert!(problems.iter().all(|problem| problem.starts_with("the image")), "{problems:?}");
 }
 
@@ -296,7 +296,7 @@ async fn the_next_cleanup_waits_for_the_oldest_history_that_is_left() {
         let (shards, advanced_at) = (vec![Lsn(uploaded)], now - DAY * days_ago);
         let uploads = &Uploads { shards, advanced_at, ..Uploads::none(main) };
         let plan = rows.transact(|it| async move {
-            cleaner.pace.plan(&it, main.reference(), uploads, Lsn(cleaned), DAY * 8).await
+            cleaner.gc_schedule.plan(&it, main.reference(), uploads, Lsn(cleaned), DAY * 8).await
         });
         plan.await.unwrap();
         rows.get(&Milestones::at(main.id)).await.unwrap().map(|row| row.cleanup_due)

@@ -5,7 +5,7 @@ use crate::rows::{Cluster, Founder, Image, Key};
 
 async fn assert_that_an_unmarked_store_is_left_alone(fixture: &Fixture, objects: &Objects) {
     objects.delete(&"cluster".into()).await.unwrap();
-    let verdict = fixture.controller.foundation.check_catalog().await;
+    let verdict = fixture.controller.bootstrap.check_catalog().await;
     assert_eq!(kind(verdict), Some(ErrorKind::Unavailable));
     assert!(objects.head(&"cluster".into()).await.is_err());
 }
@@ -31,13 +31,13 @@ async fn only_one_controller_marks_a_new_clusters_store() {
 #[tokio::test]
 async fn new_tenants_do_not_fork_from_the_image_of_an_earlier_release() {
     let fixture = Fixture::new().await;
-    let Controller { rows, foundation, .. } = &fixture.controller;
+    let Controller { rows, bootstrap, .. } = &fixture.controller;
     let cluster = rows.get(&Key::<Cluster>::all()).await.unwrap().unwrap();
     let earlier = Image { id: fixture.tenant.facts.image, position: START };
     fixture
         .put(&Cluster { empty_image: Some(earlier), empty_image_revision: None, ..cluster })
         .await;
-    let image = foundation.ensure_image().await.unwrap();
+    let image = bootstrap.ensure_image().await.unwrap();
     assert_ne!(image, earlier);
-    assert_eq!(foundation.ensure_image().await.unwrap(), image);
+    assert_eq!(bootstrap.ensure_image().await.unwrap(), image);
 }

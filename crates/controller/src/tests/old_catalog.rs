@@ -16,19 +16,19 @@ use crate::rows::{Branch, DeletedBranch, DeletedTenant, Edition, Key, Raises, St
 async fn a_put_that_lands_late_does_not_let_an_old_catalog_pass() {
     let objects: Objects = Arc::new(InMemory::new());
     let fixture = Fixture::with_objects(objects.clone()).await;
-    let Controller { rows, foundation, .. } = &fixture.controller;
+    let Controller { rows, bootstrap, .. } = &fixture.controller;
     let backup = rows.get(&Key::<Edition>::all()).await.unwrap().unwrap();
     let mut late = Vec::new();
     for object in objects.list(None).try_collect::<Vec<_>>().await.unwrap() {
         let bytes = objects.get(&object.location).await.unwrap().bytes().await.unwrap();
         late.push((object.location, bytes));
     }
-    foundation.witness.record().await.unwrap();
+    bootstrap.rollback_guard.record().await.unwrap();
     for (path, bytes) in late {
         objects.put(&path, bytes.into()).await.unwrap();
     }
     fixture.put(&backup).await;
-    assert_eq!(kind(foundation.check_catalog().await), Some(ErrorKind::Damaged));
+    assert_eq!(kind(bootstrap.check_catalog().await), Some(ErrorKind::Damaged));
 }
 
 #[tokio::test]
@@ -136,7 +136,7 @@ async fn a_controller_that_knows_no_acceptor_neither_finds_a_wal_empty_nor_gives
     };
     let error = controller.rescuer.rescue(main.reference(), &agreed).await.unwrap_err();
     assert!(error.to_string().contains("no acceptor has joined"), "{error}");
-    assert!(controller.rows.get(&main.key()).await.unwrap().unwrap().is_in_doubt());
+    assert!(controller.rows.get(&main.key()).await.unwrap().unwrap().is_membership_unverified());
 }
 
 #[tokio::test]
@@ -164,7 +164,7 @@ async fn a_copy_that_passes_for_current_ends_a_change_of_members_as_the_lost_cat
         // A controller that hears no acceptor wants to abandon the change.
         let end = async |wants_to_finish: bool| {
             let controller = fixture.another_controller();
-            controller.foundation.check_catalog().await.unwrap();
+            controller.bootstrap.check_catalog().await.unwrap();
             for node in ["a", "b", "c", "d"].into_iter().filter(|_| wants_to_finish) {
                 let mut acceptor = heartbeat(Role::Acceptor, node);
                 acceptor.status.incarnation = Some(Incarnation(1));

@@ -6,7 +6,7 @@ use silt_testkit::until;
 
 use super::faulty_store::FaultyStore;
 use super::*;
-use crate::foundation::Acceptance;
+use crate::bootstrap::CatalogRestore;
 use crate::rows::{Cluster, Edition, Image, Key, LostEdition};
 
 async fn on_faulty_store() -> (Fixture, Arc<FaultyStore>) {
@@ -20,7 +20,7 @@ async fn on_faulty_store() -> (Fixture, Arc<FaultyStore>) {
 
 /// The edition that the refusal of the catalog names.
 async fn lost_edition(fixture: &Fixture) -> u64 {
-    let verdict = fixture.another_controller().foundation.check_catalog().await;
+    let verdict = fixture.another_controller().bootstrap.check_catalog().await;
     let refusal = verdict.expect_err("the old copy passes for current").to_string();
     refusal.split_whitespace().last().unwrap().parse().unwrap()
 }
@@ -28,7 +28,7 @@ async fn lost_edition(fixture: &Fixture) -> u64 {
 /// Follows the runbook on a catalog that must be refused.
 async fn accept(fixture: &Fixture) -> Controller {
     let controller = fixture.controller_that_gives_up(lost_edition(fixture).await);
-    controller.foundation.check_catalog().await.unwrap();
+    controller.bootstrap.check_catalog().await.unwrap();
     controller
 }
 
@@ -53,12 +53,12 @@ async fn a_backup_that_is_restored_again_and_again_repeats_no_generation() {
 }
 
 /// Restores an old copy. Returns it, and the steps of a controller that was told to accept it.
-async fn lose_catalog(fixture: &Fixture) -> (Vec<silt_catalog::Entry>, Acceptance) {
+async fn lose_catalog(fixture: &Fixture) -> (Vec<silt_catalog::Entry>, CatalogRestore) {
     let backup = fixture.back_up().await;
     claim(fixture, &fixture.controller).await.unwrap();
     fixture.restore(&backup).await;
     let (rows, lost) = (fixture.controller.rows.clone(), lost_edition(fixture).await);
-    (backup, Acceptance { rows, lost })
+    (backup, CatalogRestore { rows, lost })
 }
 
 #[tokio::test]
@@ -69,7 +69,7 @@ async fn the_slower_of_two_controllers_that_accept_an_old_catalog_changes_nothin
     let served = fixture.back_up().await;
     slower.run().await.unwrap();
     let afterwards = fixture.back_up().await;
-    fixture.another_controller().foundation.check_catalog().await.unwrap();
+    fixture.another_controller().bootstrap.check_catalog().await.unwrap();
     assert_eq!(afterwards, served);
 }
 
@@ -98,19 +98,19 @@ async fn a_lost_catalog_that_counted_on_in_an_outage_does_not_pass_for_its_succe
     let early = fixture.back_up().await;
     store.is_full.store(true, Ordering::SeqCst);
     for _ in 0..10 {
-        fixture.controller.foundation.witness.confirm().await.unwrap_err();
+        fixture.controller.bootstrap.rollback_guard.confirm().await.unwrap_err();
     }
     let late = fixture.back_up().await;
     store.is_full.store(false, Ordering::SeqCst);
 
     fixture.restore(&early).await;
     let successor = fixture.another_controller();
-    successor.foundation.check_catalog().await.unwrap();
+    successor.bootstrap.check_catalog().await.unwrap();
     let used = claim(&fixture, &successor).await.unwrap();
 
     fixture.restore(&late).await;
     assert!(claim(&fixture, &accept(&fixture).await).await.unwrap() > used);
-    fixture.another_controller().foundation.check_catalog().await.unwrap();
+    fixture.another_controller().bootstrap.check_catalog().await.unwrap();
 }
 
 #[tokio::test]
@@ -119,21 +119,21 @@ async fn nor_does_it_pass_under_a_running_controller() {
     let early = fixture.back_up().await;
     store.is_full.store(true, Ordering::SeqCst);
     for _ in 0..10 {
-        fixture.controller.foundation.witness.confirm().await.unwrap_err();
+        fixture.controller.bootstrap.rollback_guard.confirm().await.unwrap_err();
     }
     let late = fixture.back_up().await;
     store.is_full.store(false, Ordering::SeqCst);
 
     fixture.restore(&early).await;
     let [busy, idle] = [(); 2].map(|()| fixture.another_controller());
-    idle.foundation.check_catalog().await.unwrap();
-    busy.foundation.check_catalog().await.unwrap();
+    idle.bootstrap.check_catalog().await.unwrap();
+    busy.bootstrap.check_catalog().await.unwrap();
     let used = claim(&fixture, &busy).await.unwrap();
 
     fixture.restore(&late).await;
     let again = claim(&fixture, &busy).await.map_err(|error| error.kind());
     assert_eq!(again, Err(ErrorKind::Damaged), "the last generation was {used:?}");
-    assert_eq!(idle.foundation.witness.watch().await.kind(), ErrorKind::Damaged);
+    assert_eq!(idle.bootstrap.rollback_guard.watch().await.kind(), ErrorKind::Damaged);
     assert!(claim(&fixture, &accept(&fixture).await).await.unwrap() > used);
 }
 
@@ -141,11 +141,11 @@ async fn nor_does_it_pass_under_a_running_controller() {
 async fn nor_does_it_pass_if_a_controller_slept_through_the_outage_and_the_first_restore() {
     let (fixture, store) = on_faulty_store().await;
     let sleeper = fixture.another_controller();
-    sleeper.foundation.check_catalog().await.unwrap();
+    sleeper.bootstrap.check_catalog().await.unwrap();
     let early = fixture.back_up().await;
     store.is_full.store(true, Ordering::SeqCst);
     for _ in 0..10 {
-        fixture.controller.foundation.witness.confirm().await.unwrap_err();
+        fixture.controller.bootstrap.rollback_guard.confirm().await.unwrap_err();
     }
     let late = fixture.back_up().await;
     store.is_full.store(false, Ordering::SeqCst);
@@ -155,9 +155,12 @@ async fn nor_does_it_pass_if_a_controller_slept_through_the_outage_and_the_first
     fixture.restore(&late).await;
     lost_edition(&fixture).await;
     assert_eq!(kind(claim(&fixture, &sleeper).await), Some(ErrorKind::Damaged));
-    assert_eq!(fixture.controller.foundation.witness.watch().await.kind(), ErrorKind::Damaged);
+    assert_eq!(
+        fixture.controller.bootstrap.rollback_guard.watch().await.kind(),
+        ErrorKind::Damaged
+    );
     assert!(claim(&fixture, &accept(&fixture).await).await.unwrap() > used);
-    fixture.another_controller().foundation.check_catalog().await.unwrap();
+    fixture.another_controller().bootstrap.check_catalog().await.unwrap();
 }
 
 #[tokio::test]
@@ -166,14 +169,14 @@ async fn an_edition_that_an_earlier_release_has_copied_still_counts() {
     store.put(&"catalog-editions/100".into(), "".into()).await.unwrap();
     assert_eq!(lost_edition(&fixture).await, 100);
     accept(&fixture).await;
-    fixture.another_controller().foundation.check_catalog().await.unwrap();
+    fixture.another_controller().bootstrap.check_catalog().await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 3)]
 async fn controllers_that_start_side_by_side_are_not_refused_and_their_starts_do_not_pile_up() {
     let objects: Objects = Arc::new(InMemory::new());
     let fixture = Fixture::with_objects(objects.clone()).await;
-    let start = async || fixture.another_controller().foundation.check_catalog().await;
+    let start = async || fixture.another_controller().bootstrap.check_catalog().await;
     for _ in 0..10 {
         tokio::try_join!(start(), start(), start()).unwrap();
     }
@@ -191,15 +194,15 @@ async fn controllers_that_are_killed_at_any_moment_on_erratic_storage_never_refu
         outcome => outcome.is_ok(),
     };
     let live = async || {
-        let Controller { foundation, .. } = &fixture.another_controller();
-        while !is_no_refusal(foundation.check_catalog().await) {}
+        let Controller { bootstrap, .. } = &fixture.another_controller();
+        while !is_no_refusal(bootstrap.check_catalog().await) {}
         let confirm = async {
             loop {
-                is_no_refusal(foundation.witness.confirm().await);
+                is_no_refusal(bootstrap.rollback_guard.confirm().await);
             }
         };
         tokio::select! {
-            error = foundation.witness.watch() => panic!("{error}"),
+            error = bootstrap.rollback_guard.watch() => panic!("{error}"),
             never = confirm => never,
         }
     };
@@ -213,7 +216,7 @@ async fn controllers_that_are_killed_at_any_moment_on_erratic_storage_never_refu
     tokio::time::timeout(Duration::from_secs(6), all).await.ok();
 
     store.is_erratic.store(false, Ordering::SeqCst);
-    fixture.another_controller().foundation.check_catalog().await.unwrap();
+    fixture.another_controller().bootstrap.check_catalog().await.unwrap();
 }
 
 #[tokio::test]
@@ -231,7 +234,7 @@ async fn a_copy_that_is_restored_between_a_raises_listing_and_its_commit_is_refu
         tokio::time::sleep(Duration::from_secs(1)).await;
         drop(gate);
     };
-    let (outcome, ()) = tokio::join!(slow.foundation.witness.confirm(), meanwhile);
+    let (outcome, ()) = tokio::join!(slow.bootstrap.rollback_guard.confirm(), meanwhile);
     assert_eq!(kind(outcome), Some(ErrorKind::Damaged));
     accept(&fixture).await;
 }
@@ -252,13 +255,15 @@ async fn a_controller_starts_on_a_full_store_and_confirms_nothing_until_there_is
     let backup = fixture.back_up().await;
     store.is_full.store(true, Ordering::SeqCst);
     let controller = fixture.another_controller();
-    controller.foundation.check_catalog().await.unwrap();
+    controller.bootstrap.check_catalog().await.unwrap();
     controller.tenants.get("shop").await.unwrap();
-    let witness = &controller.foundation.witness;
-    assert!(witness.confirm_start().await.is_err() && witness.confirm().await.is_err());
+    let rollback_guard = &controller.bootstrap.rollback_guard;
+    assert!(
+        rollback_guard.confirm_start().await.is_err() && rollback_guard.confirm().await.is_err()
+    );
 
     store.is_full.store(false, Ordering::SeqCst);
-    witness.record().await.unwrap();
+    rollback_guard.record().await.unwrap();
     fixture.restore(&backup).await;
     accept(&fixture).await;
 }

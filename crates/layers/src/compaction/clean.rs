@@ -17,7 +17,7 @@ use super::thin::{Readers, Thinned, size, thin_erasures};
 use crate::Owner;
 use crate::erasures::{Erasure, Erasures};
 use crate::format::Survey;
-use crate::run::Run;
+use crate::sorted_run::SortedRun;
 
 /// History is rewritten once one part in this many is garbage.
 const GAIN_DIVISOR: u64 = 5;
@@ -148,7 +148,7 @@ impl Owner {
     ) -> Result<Survey> {
         let (core, shared) = (&self.core, &self.core.shared);
         let mut turn = shared.merge_turns.take(core.tenant()).await;
-        let is_garbage = |run: &Run, key| readers.all_miss(run, key, erasures);
+        let is_garbage = |run: &SortedRun, key| readers.all_miss(run, key, erasures);
         let merged = Merged::open_without(core, &input.runs, &is_garbage).await?;
         let mut thinned = Thinned::new(core, merged, readers, erasures).await?;
         let (mut span, mut kept, mut kept_at_turn) = (Vec::new(), 0, 0);
@@ -179,7 +179,7 @@ impl Owner {
         let mut uploads = self.uploads();
         let mut output =
             Output::new(core, &input.runs, needed, Destination::Objects(&mut uploads)).await;
-        let is_garbage = |run: &Run, key| readers.all_miss(run, key, erasures);
+        let is_garbage = |run: &SortedRun, key| readers.all_miss(run, key, erasures);
         let merged = Merged::open_without(core, &input.runs, &is_garbage).await?;
         let mut thinned = Thinned::new(core, merged, readers, erasures).await?;
         let mut span = Vec::new();

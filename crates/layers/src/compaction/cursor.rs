@@ -9,7 +9,7 @@ use silt_base::{Context, Error, ErrorKind, Key, Lsn, Result};
 
 use crate::erasures::{Erasure, Gathered};
 use crate::format::{Block, Directory, Extent};
-use crate::run::Run;
+use crate::sorted_run::SortedRun;
 use crate::storage::Layer;
 use crate::timeline::Core;
 use crate::version::Entry;
@@ -18,7 +18,7 @@ const READ_AHEAD_BYTES: u64 = 1 << 20;
 
 /// Says whether no version of a key in a run is wanted. A block of only such keys is not read, so
 /// damage in it does no harm.
-pub type IsGarbage<'a> = &'a (dyn Fn(&Run, Key) -> bool + Sync);
+pub type IsGarbage<'a> = &'a (dyn Fn(&SortedRun, Key) -> bool + Sync);
 
 /// All versions of neighbouring runs, in the order of key and position.
 pub struct Merged<'a> {
@@ -30,7 +30,7 @@ pub struct Merged<'a> {
 
 struct Cursor<'a> {
     core: &'a Core,
-    run: &'a Run,
+    run: &'a SortedRun,
     is_garbage: IsGarbage<'a>,
     next_layer: usize,
     layer: Option<OpenLayer<'a>>,
@@ -47,14 +47,14 @@ struct OpenLayer<'a> {
 }
 
 impl<'a> Merged<'a> {
-    pub async fn open(core: &'a Core, runs: &'a [Arc<Run>]) -> Result<Self> {
+    pub async fn open(core: &'a Core, runs: &'a [Arc<SortedRun>]) -> Result<Self> {
         Self::open_without(core, runs, &|_, _| false).await
     }
 
     /// May leave out versions of which `is_garbage` holds.
     pub async fn open_without(
         core: &'a Core,
-        runs: &'a [Arc<Run>],
+        runs: &'a [Arc<SortedRun>],
         is_garbage: IsGarbage<'a>,
     ) -> Result<Self> {
         let mut cursors = Vec::new();
@@ -174,7 +174,7 @@ impl OpenLayer<'_> {
 }
 
 /// All erasures of `runs`.
-pub async fn erasures_of(core: &Core, runs: &[Arc<Run>]) -> Result<Vec<Erasure>> {
+pub async fn erasures_of(core: &Core, runs: &[Arc<SortedRun>]) -> Result<Vec<Erasure>> {
     let mut erasures = Gathered::default();
     for run in runs {
         for layer in run.layers.iter().filter(|layer| layer.record.has_erasures) {
@@ -186,7 +186,7 @@ pub async fn erasures_of(core: &Core, runs: &[Arc<Run>]) -> Result<Vec<Erasure>>
 }
 
 /// The directory of one of `run`'s layers.
-pub async fn directory_of(core: &Core, run: &Run, layer: &Layer) -> Result<Directory> {
+pub async fn directory_of(core: &Core, run: &SortedRun, layer: &Layer) -> Result<Directory> {
     match layer.read_directory(&core.shared.objects).await {
         Ok(directory) => Ok(directory),
         Err(error) => Err(blame(core, run, layer, error).await),
@@ -194,7 +194,7 @@ pub async fn directory_of(core: &Core, run: &Run, layer: &Layer) -> Result<Direc
 }
 
 /// Lets the timeline recover from an unreadable layer, or else keeps its run out of later merges.
-async fn blame(core: &Core, run: &Run, layer: &Layer, error: Error) -> Error {
+async fn blame(core: &Core, run: &SortedRun, layer: &Layer, error: Error) -> Error {
     let error = core.recover(layer, error.clone()).await.err().unwrap_or(Error::unavailable(error));
     run.is_damaged.fetch_or(error.kind() == ErrorKind::Damaged, Relaxed);
     error

@@ -8,7 +8,7 @@ use super::cursor::{directory_of, erasures_of};
 use super::rewrite::Claimed;
 use super::thin::Readers;
 use crate::format::Survey;
-use crate::run::Run;
+use crate::sorted_run::SortedRun;
 use crate::timeline::Core;
 
 /// In bytes before compression. Garbage has four sources: what the last survey left, what points
@@ -36,7 +36,7 @@ pub async fn possible_gain(
 }
 
 /// About how much the erasures after `from` and up to `to` cover.
-async fn erased_bytes(core: &Core, runs: &[Arc<Run>], from: Lsn, to: Lsn) -> Result<u64> {
+async fn erased_bytes(core: &Core, runs: &[Arc<SortedRun>], from: Lsn, to: Lsn) -> Result<u64> {
     let newer = &runs[runs.partition_point(|run| run.upto <= from)..];
     let erasures = erasures_of(core, newer).await?;
     let new = erasures.into_iter().filter(|it| from < it.position && it.position <= to);

@@ -10,7 +10,7 @@ use super::cursor::{Merged, erasures_of};
 use super::plan;
 use super::rewrite::{Claimed, Destination, Output};
 use crate::metrics::METRICS;
-use crate::run::Run;
+use crate::sorted_run::SortedRun;
 use crate::timeline::Core;
 use crate::{Owner, Tuning};
 
@@ -26,13 +26,13 @@ impl Core {
             let mut layers = Vec::new();
             self.merge(&input.runs, Destination::Spill(&mut layers)).await?;
             let (after, upto) = input.span();
-            let run = Run::new(after, upto, layers);
+            let run = SortedRun::new(after, upto, layers);
             self.update(|snapshot| input.replace(&mut snapshot.spilled, Some(run)));
         }
         Ok(())
     }
 
-    async fn merge(self: &Arc<Self>, runs: &[Arc<Run>], to: Destination<'_>) -> Result<()> {
+    async fn merge(self: &Arc<Self>, runs: &[Arc<SortedRun>], to: Destination<'_>) -> Result<()> {
         let erasures = erasures_of(self, runs).await?;
         let mut output = Output::new(self, runs, erasures, to).await;
         let mut merged = Merged::open(self, runs).await?;
@@ -74,7 +74,7 @@ impl Owner {
 }
 
 /// Claims what is due among the newest runs, back to the first that is taken or damaged.
-fn claim_due(runs: &[Arc<Run>], tuning: Tuning) -> Option<Claimed> {
+fn claim_due(runs: &[Arc<SortedRun>], tuning: Tuning) -> Option<Claimed> {
     let sound = runs.iter().rev().take_while(|run| !run.is_damaged.load(Relaxed));
     let mut claims: Vec<_> =
         sound.map_while(|run| run.claim.clone().try_lock_owned().ok()).collect();

@@ -9,21 +9,25 @@ use crate::background::{Turn, blocking};
 use crate::erasures::Erasure;
 use crate::format::{NewLayer, RunWriter};
 use crate::metrics::METRICS;
-use crate::run::Run;
+use crate::sorted_run::SortedRun;
 use crate::storage::Layer;
 use crate::timeline::{Core, Uploads};
 use crate::version::Entry;
 
 /// Neighbouring runs, oldest first, that nothing else will replace. Never empty.
 pub struct Claimed {
-    pub runs: Vec<Arc<Run>>,
+    pub runs: Vec<Arc<SortedRun>>,
     pub _claims: Vec<OwnedMutexGuard<()>>,
 }
 
 impl Claimed {
     /// Puts `replacement` where these runs are in `list`. Returns false if they are there no more.
-    pub fn replace(&self, list: &mut Vec<Arc<Run>>, replacement: Option<Arc<Run>>) -> bool {
-        let are_these = |window: &[Arc<Run>]| {
+    pub fn replace(
+        &self,
+        list: &mut Vec<Arc<SortedRun>>,
+        replacement: Option<Arc<SortedRun>>,
+    ) -> bool {
+        let are_these = |window: &[Arc<SortedRun>]| {
             window.iter().zip(&self.runs).all(|(one, other)| Arc::ptr_eq(one, other))
         };
         let first = list.windows(self.runs.len()).position(are_these);
@@ -53,7 +57,7 @@ pub struct Output<'a> {
 impl<'a> Output<'a> {
     pub async fn new(
         core: &'a Arc<Core>,
-        input: &[Arc<Run>],
+        input: &[Arc<SortedRun>],
         erasures: Vec<Erasure>,
         destination: Destination<'a>,
     ) -> Self {

@@ -12,7 +12,7 @@ use silt_base::{Key, KeyRange, Lsn, Result, Retention};
 use super::cursor::Merged;
 use crate::erasures::{Erasure, Erasures};
 use crate::format::raw_size;
-use crate::run::Run;
+use crate::sorted_run::SortedRun;
 use crate::timeline::Core;
 use crate::version::{Entry, Kind};
 
@@ -48,7 +48,7 @@ impl Readers {
     }
 
     /// Whether all that `run` holds of `key` was erased before any reader could see it.
-    pub fn all_miss(&self, run: &Run, key: Key, erasures: &Erasures) -> bool {
+    pub fn all_miss(&self, run: &SortedRun, key: Key, erasures: &Erasures) -> bool {
         let first_reader = self.points.get(self.span_of(run.after));
         first_reader.and_then(|&point| erasures.latest(key, point)) > Some(run.upto)
     }

@@ -31,7 +31,7 @@ pub struct RunRecord {
 
 /// One owner's time with a shard. It is part of the name of every object that the owner writes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Tenure {
+pub struct OwnerEpoch {
     pub generation: Generation,
     /// Orders the owners that one process has under one generation.
     pub serial: u64,
@@ -46,7 +46,7 @@ pub struct LayerRecord {
     pub id: LayerId,
     /// Who stored it. Naming the shard lets both halves of a split list the old shard's layers.
     pub shard: Shard,
-    pub tenure: Tenure,
+    pub owner_epoch: OwnerEpoch,
     /// The bounds of its keys and erasures.
     pub first: Key,
     pub last: Key,
@@ -90,13 +90,13 @@ impl Manifest {
     }
 }
 
-impl fmt::Display for Tenure {
+impl fmt::Display for OwnerEpoch {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}.{}", self.generation, self.serial)
     }
 }
 
-impl Tenure {
+impl OwnerEpoch {
     pub fn parse(text: &str) -> Option<Self> {
         let (generation, serial) = text.split_once('.')?;
         Some(Self {

@@ -16,7 +16,7 @@ use silt_base::{Error, Result, checksum};
 
 pub use block::Block;
 pub use directory::Directory;
-pub use manifest::{LayerId, LayerRecord, Manifest, RunRecord, Survey, Tenure};
+pub use manifest::{LayerId, LayerRecord, Manifest, OwnerEpoch, RunRecord, Survey};
 pub use writer::{NewLayer, RunWriter, raw_size};
 
 /// A stretch of a layer, and the checksum of its bytes.

@@ -5,7 +5,7 @@ use silt_base::{Key, Lsn, Shard};
 
 use super::block::BlockBuilder;
 use super::directory::{BlockStart, Directory, Links};
-use super::{Extent, LayerId, LayerRecord, Tenure};
+use super::{Extent, LayerId, LayerRecord, OwnerEpoch};
 use crate::Tuning;
 use crate::erasures::{Erasure, predecessor};
 use crate::version::{Entry, Tag};
@@ -136,7 +136,7 @@ impl RunWriter {
         let record = LayerRecord {
             id: LayerId::generate(),
             shard: self.shard,
-            tenure: Tenure::default(),
+            owner_epoch: OwnerEpoch::default(),
             first: ranges().map(|range| *range.start()).min()?,
             last: ranges().map(|range| *range.end()).max()?,
             resumes_at: layer.resumes_at,

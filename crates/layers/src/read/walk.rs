@@ -11,7 +11,7 @@ use super::chain::{Chain, Purpose};
 use super::parts::{Parts, Stop};
 use crate::format::Directory;
 use crate::memtable::Contents;
-use crate::run::Run;
+use crate::sorted_run::SortedRun;
 use crate::storage::Layer;
 use crate::timeline::{Core, Snapshot};
 use crate::version::Kind;
@@ -132,7 +132,13 @@ impl Walk {
         Ok(())
     }
 
-    fn visit_run(&mut self, core: &Arc<Core>, run: &Run, at: Lsn, parts: &mut Parts) -> Result<()> {
+    fn visit_run(
+        &mut self,
+        core: &Arc<Core>,
+        run: &SortedRun,
+        at: Lsn,
+        parts: &mut Parts,
+    ) -> Result<()> {
         for layer in run.layers_of(self.chain.key, at) {
             match parts.directory(core, layer) {
                 Some(directory) if self.directories_lacking == 0 => {

@@ -6,7 +6,7 @@
 //! <home>/layers/<generation>.<serial>-<anything>-upto-<LSN>
 //! ```
 //!
-//! The last is a *hold*: its tenure's objects may be the last copy of the WAL up to there. A manifest
+//! The last is a *hold*: its owner epoch's objects may be the last copy of the WAL up to there. A manifest
 //! is one too, since a reader that has adopted it has no copy of its own any more. It also holds
 //! what it has inherited of that WAL. One that is damaged may go any distance.
 //!
@@ -18,12 +18,10 @@ use std::fmt;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutMode};
-use silt_base::{
-    Context, Error, ErrorKind, ImageId, Lsn, Result, Shard, TenantId, TimelineId,
-};
+use silt_base::{Context, Error, ErrorKind, ImageId, Lsn, Result, Shard, TenantId, TimelineId};
 use silt_objects::{Objects, classify};
 
-use crate::format::{LayerId, LayerRecord, Manifest, Tenure};
+use crate::format::{LayerId, LayerRecord, Manifest, OwnerEpoch};
 
 /// How often to list again when the newest manifest is replaced before it can be fetched.
 const LISTINGS_MAX: usize = 8;
@@ -48,16 +46,16 @@ pub enum Home {
 /// What manifests have beyond some LSN.
 #[derive(Default)]
 struct Beyond {
-    /// Each tenure's last that can be read, if it goes further.
+    /// Each owner epoch's last that can be read, if it goes further.
     sound: Vec<(ManifestName, Manifest)>,
-    /// Those that come after it in their tenure.
+    /// Those that come after it in their owner epoch.
     damaged: Vec<ManifestName>,
 }
 
 /// The greatest name is the newest manifest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ManifestName {
-    pub tenure: Tenure,
+    pub owner_epoch: OwnerEpoch,
     pub sequence: u64,
 }
 
@@ -76,16 +74,16 @@ impl Home {
             Self::Image(_) => self,
             Self::Timeline(name) => Self::Timeline(TimelineName { shard: layer.shard, ..name }),
         };
-        writer.prefix().join("layers").join(format!("{}-{}", layer.tenure, layer.id))
+        writer.prefix().join("layers").join(format!("{}-{}", layer.owner_epoch, layer.id))
     }
 
-    pub fn hold_path(self, tenure: Tenure, label: impl fmt::Display, upto: Lsn) -> Path {
-        self.prefix().join("layers").join(format!("{tenure}-{label}{HOLD}{}", upto.0))
+    pub fn hold_path(self, owner_epoch: OwnerEpoch, label: impl fmt::Display, upto: Lsn) -> Path {
+        self.prefix().join("layers").join(format!("{owner_epoch}-{label}{HOLD}{}", upto.0))
     }
 
     pub fn manifest_path(self, name: ManifestName) -> Path {
-        let ManifestName { tenure, sequence } = name;
-        self.prefix().join("manifests").join(format!("{tenure}-{sequence}"))
+        let ManifestName { owner_epoch, sequence } = name;
+        self.prefix().join("manifests").join(format!("{owner_epoch}-{sequence}"))
     }
 
     /// Fails with [`ErrorKind::Conflict`] if the name is taken.
@@ -133,23 +131,23 @@ impl Home {
 
     /// Succeeds if object storage takes a layer of `bytes`. What a failure leaves is an orphan.
     pub async fn probe(self, objects: &Objects, bytes: usize) -> Result<()> {
-        let path = self.prefix().join("layers").join(format!("{}-probe", Tenure::default()));
+        let path = self.prefix().join("layers").join(format!("{}-probe", OwnerEpoch::default()));
         objects.put(&path, vec![0; bytes].into()).await.map_err(classify)?;
         delete_all(objects, vec![path]).await
     }
 
-    /// The objects of those tenures before `tenure` that have no hold beyond `uploaded`, and whether
+    /// The objects of those owner epochs before `owner_epoch` that have no hold beyond `uploaded`, and whether
     /// that is all of them. The manifest `inherited` is known to go no further.
     pub async fn objects_before(
         self,
         objects: &Objects,
-        tenure: Tenure,
+        owner_epoch: OwnerEpoch,
         uploaded: Lsn,
         inherited: Option<ManifestName>,
     ) -> Result<(Vec<Path>, bool)> {
         let mut paths = list(objects, &self.prefix()).await?;
-        paths.retain(|path| split_name(path).is_some_and(|(writer, _)| writer < tenure));
-        let holder = |(writer, rest): (Tenure, &str)| {
+        paths.retain(|path| split_name(path).is_some_and(|(writer, _)| writer < owner_epoch));
+        let holder = |(writer, rest): (OwnerEpoch, &str)| {
             (Lsn(rest.split_once(HOLD)?.1.parse().ok()?) > uploaded).then_some(writer)
         };
         let mut holders =
@@ -160,22 +158,22 @@ impl Home {
             self.beyond(objects, manifests, uploaded, inherited.as_slice()).await?;
         for (name, manifest) in &sound {
             let runs = manifest.runs.iter().filter(|run| run.upto > uploaded);
-            holders.extend(runs.flat_map(|run| &run.layers).map(|layer| layer.tenure));
-            holders.insert(name.tenure);
+            holders.extend(runs.flat_map(|run| &run.layers).map(|layer| layer.owner_epoch));
+            holders.insert(name.owner_epoch);
         }
         let is_outdone = |name: &ManifestName| {
-            inherited.is_some_and(|later| later.tenure == name.tenure && later > *name)
+            inherited.is_some_and(|later| later.owner_epoch == name.owner_epoch && later > *name)
         };
         for name in damaged.into_iter().filter(|name| !is_outdone(name)) {
             let path = self.manifest_path(name);
             tracing::warn!("{path} is damaged, so its writer's unused layers stay");
-            holders.insert(name.tenure);
+            holders.insert(name.owner_epoch);
         }
         paths.retain(|path| split_name(path).is_some_and(|(writer, _)| !holders.contains(&writer)));
         Ok((paths, holders.is_empty()))
     }
 
-    /// Each tenure's last manifest that can be read and is not in `except`, if it goes beyond `position`.
+    /// Each owner epoch's last manifest that can be read and is not in `except`, if it goes beyond `position`.
     pub async fn manifests_beyond(
         self,
         objects: &Objects,
@@ -200,7 +198,7 @@ impl Home {
         while let Some(name) = names.pop() {
             match self.manifest(objects, name).await {
                 Ok(manifest) => {
-                    names.retain(|earlier| earlier.tenure != name.tenure);
+                    names.retain(|earlier| earlier.owner_epoch != name.owner_epoch);
                     found.sound.extend((manifest.position > position).then_some((name, manifest)));
                 }
                 Err(error) if error.kind() == ErrorKind::Damaged => found.damaged.push(name),
@@ -220,8 +218,8 @@ impl Home {
 
 impl ManifestName {
     fn parse(path: &Path) -> Option<Self> {
-        let (tenure, sequence) = split_name(path)?;
-        Some(Self { tenure, sequence: sequence.parse().ok()? })
+        let (owner_epoch, sequence) = split_name(path)?;
+        Some(Self { owner_epoch, sequence: sequence.parse().ok()? })
     }
 }
 
@@ -239,7 +237,7 @@ pub async fn layers_of(objects: &Objects, tenant: TenantId) -> Result<Vec<(Timel
 /// Every object that a reader of a tenant has overflowed to, with the timeline that it is of.
 pub async fn overflow_of(objects: &Objects, tenant: TenantId) -> Result<Vec<(TimelineId, Path)>> {
     let identify = |path: Path| {
-        split_name(&path).filter(|(tenure, _)| *tenure == Tenure::default())?;
+        split_name(&path).filter(|(owner_epoch, _)| *owner_epoch == OwnerEpoch::default())?;
         let parts = Vec::from_iter(path.parts().map(|part| part.as_ref().to_owned()));
         let [_, _, timeline, _, folder, _] = &parts[..] else { return None };
         (folder == "layers").then_some((timeline.parse().ok()?, path))
@@ -248,9 +246,9 @@ pub async fn overflow_of(objects: &Objects, tenant: TenantId) -> Result<Vec<(Tim
     Ok(paths.into_iter().filter_map(identify).collect())
 }
 
-fn split_name(path: &Path) -> Option<(Tenure, &str)> {
-    let (tenure, rest) = path.filename()?.split_once('-')?;
-    Some((Tenure::parse(tenure)?, rest))
+fn split_name(path: &Path) -> Option<(OwnerEpoch, &str)> {
+    let (owner_epoch, rest) = path.filename()?.split_once('-')?;
+    Some((OwnerEpoch::parse(owner_epoch)?, rest))
 }
 
 async fn list(objects: &Objects, prefix: &Path) -> Result<Vec<Path>> {

@@ -13,7 +13,7 @@ use tokio::runtime::Handle;
 
 use super::Home;
 use super::files::SpillFile;
-use crate::format::{Directory, Extent, LayerRecord, Tenure};
+use crate::format::{Directory, Extent, LayerRecord, OwnerEpoch};
 use crate::metrics::METRICS;
 
 pub struct Layer {
@@ -26,7 +26,7 @@ pub struct Layer {
     pub is_held: bool,
 }
 
-/// A layer that is spilled to object storage, under no tenure. No manifest lists it. Its name is
+/// A layer that is spilled to object storage, under no owner epoch. No manifest lists it. Its name is
 /// a hold, so an owner deletes it as an orphan only once it has uploaded as much.
 ///
 /// Only this process knows of it, so dropping this deletes it.
@@ -55,8 +55,9 @@ impl Layer {
 
     /// Its run goes no further than `upto`.
     pub fn overflow(home: Home, record: LayerRecord, upto: Lsn, objects: &Objects) -> Arc<Self> {
-        assert_eq!(record.tenure, Tenure::default(), "every owner must rank above it");
-        let (objects, path) = (objects.clone(), home.hold_path(record.tenure, record.id, upto));
+        assert_eq!(record.owner_epoch, OwnerEpoch::default(), "every owner must rank above it");
+        let (objects, path) =
+            (objects.clone(), home.hold_path(record.owner_epoch, record.id, upto));
         let overflow = Some(Overflow { objects, path, runtime: Handle::current() });
         Arc::new(Self { record, home, spill: None, overflow, is_held: false })
     }

@@ -18,7 +18,7 @@ use super::{Core, Ownership, Snapshot};
 use crate::Batch;
 use crate::compaction::{Destination, Merged, Output, erasures_of};
 use crate::memtable::Memtable;
-use crate::run::Run;
+use crate::sorted_run::SortedRun;
 use crate::storage::Layer;
 use crate::version::Entry;
 
@@ -96,9 +96,9 @@ fn doubt_beyond(current: &mut Snapshot, position: Lsn) {
     for run in current.stored.iter().filter(|run| run.upto > position && run.after < end) {
         let held = run.layers.iter().map(|layer| Layer::held(layer.home, layer.record.clone()));
         let upto = run.upto.min(end);
-        runs.push(Run::new(std::mem::replace(&mut after, upto), upto, held.collect()));
+        runs.push(SortedRun::new(std::mem::replace(&mut after, upto), upto, held.collect()));
     }
-    runs.extend((after < end).then(|| Run::new(after, end, Vec::new())));
+    runs.extend((after < end).then(|| SortedRun::new(after, end, Vec::new())));
     current.unconfirmed.splice(..0, runs);
 }
 
@@ -148,7 +148,7 @@ impl Successor<'_> {
     }
 
     /// Only `end`, and the positions of changes, are known to be records' ends.
-    async fn take_run(&mut self, run: Arc<Run>, end: Lsn) -> Result<()> {
+    async fn take_run(&mut self, run: Arc<SortedRun>, end: Lsn) -> Result<()> {
         let memtables = run.raw_bytes() / self.core.shared.tuning.memtable_bytes as u64 + 1;
         let stretches = memtables.min(STRETCHES_MAX);
         let length = run.upto.since(run.after).div_ceil(stretches);
@@ -160,10 +160,11 @@ impl Successor<'_> {
                 continue;
             }
             if memtables > STRETCHES_MAX && limit > after + 1 {
-                let part = Run::new(after, limit, self.copy(&run, after..limit).await?);
+                let part = SortedRun::new(after, limit, self.copy(&run, after..limit).await?);
                 // A large record is in a part of each size, and the disk must not hold them all.
                 if part.raw_bytes() > run.raw_bytes() / 2 {
-                    let rest = Run::new(limit, run.upto, self.copy(&run, limit..run.upto).await?);
+                    let rest =
+                        SortedRun::new(limit, run.upto, self.copy(&run, limit..run.upto).await?);
                     drop(run);
                     self.take_part(part, end).await?;
                     return self.take_part(rest, end).await;
@@ -190,12 +191,12 @@ impl Successor<'_> {
     }
 
     /// Names the future's type, which recursion needs.
-    fn take_part(&mut self, part: Arc<Run>, end: Lsn) -> BoxFuture<'_, Result<()>> {
+    fn take_part(&mut self, part: Arc<SortedRun>, end: Lsn) -> BoxFuture<'_, Result<()>> {
         self.take_run(part, end).boxed()
     }
 
     /// The changes after the first position of `stretch`, up to the second.
-    async fn gather(&self, run: &Arc<Run>, stretch: Range<Lsn>) -> Result<Gathered> {
+    async fn gather(&self, run: &Arc<SortedRun>, stretch: Range<Lsn>) -> Result<Gathered> {
         let runs = std::slice::from_ref(run);
         let erasures = erasures_of(self.core, runs).await?.into_iter();
         let erasures = erasures.filter(|it| is_within(it.position, &stretch));
@@ -238,15 +239,15 @@ impl Successor<'_> {
     }
 
     /// Copies the record at `position` to a run of its own. As in a draft, no chain is measured.
-    async fn take_large_record(&mut self, run: &Arc<Run>, position: Lsn) -> Result<()> {
+    async fn take_large_record(&mut self, run: &Arc<SortedRun>, position: Lsn) -> Result<()> {
         let layers = self.copy(run, Lsn(position.0 - 1)..position).await?;
-        self.next.spilled.push(Run::new(self.next.open.after, position, layers));
+        self.next.spilled.push(SortedRun::new(self.next.open.after, position, layers));
         self.next.open = self.empty_after(position);
         Ok(())
     }
 
     /// Spills what `run` has in `stretch`, without what it knows of chains.
-    async fn copy(&self, run: &Arc<Run>, stretch: Range<Lsn>) -> Result<Vec<Arc<Layer>>> {
+    async fn copy(&self, run: &Arc<SortedRun>, stretch: Range<Lsn>) -> Result<Vec<Arc<Layer>>> {
         let (twin, runs, mut layers) = (self.twin()?, std::slice::from_ref(run), Vec::new());
         let mut erasures = erasures_of(self.core, runs).await?;
         erasures.retain(|erasure| is_within(erasure.position, &stretch));

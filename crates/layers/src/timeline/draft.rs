@@ -18,7 +18,7 @@ use crate::background::{Turn, blocking};
 use crate::erasures::Erasures;
 use crate::format::{NewLayer, RunWriter};
 use crate::memtable::Memtable;
-use crate::run::Run;
+use crate::sorted_run::SortedRun;
 use crate::storage::Layer;
 use crate::version::{Entry, Kind};
 
@@ -243,12 +243,12 @@ impl Layers {
             None => core.update(|snapshot| {
                 let is_next = self.is_next_in(snapshot);
                 if is_next {
-                    snapshot.spilled.push(Run::new(*after, *position, self.spilled.clone()));
+                    snapshot.spilled.push(SortedRun::new(*after, *position, self.spilled.clone()));
                     snapshot.open = open;
                 }
                 is_next
             }),
-            // A later tenure may have deleted the layers as orphans, so only this one may list them.
+            // A later owner epoch may have deleted the layers as orphans, so only this one may list them.
             Some(uploads) => uploads.owner().update(|snapshot| {
                 let is_next = self.is_next_in(snapshot) && snapshot.stored_upto == *after;
                 if is_next {

@@ -6,14 +6,14 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use silt_base::{Result};
+use silt_base::Result;
 use tokio::runtime::Handle;
 
 use super::{Core, Snapshot};
 use crate::background::blocking;
 use crate::format::{NewLayer, RunWriter};
 use crate::memtable::Memtable;
-use crate::run::Run;
+use crate::sorted_run::SortedRun;
 use crate::storage::Layer;
 
 impl Core {
@@ -81,7 +81,7 @@ impl Core {
     }
 
     /// Blocks its thread.
-    fn write_run(self: &Arc<Self>, memtable: &Memtable) -> Result<Arc<Run>> {
+    fn write_run(self: &Arc<Self>, memtable: &Memtable) -> Result<Arc<SortedRun>> {
         let may_overdraw = self.shared.spill.may_overdraw(memtable.weight());
         let contents = memtable.contents.read();
         let mut writer =
@@ -96,7 +96,7 @@ impl Core {
         for layer in writer.finish() {
             layers.push(self.spill_flushed(layer, may_overdraw)?);
         }
-        Ok(Run::new(memtable.after, contents.ingested, layers))
+        Ok(SortedRun::new(memtable.after, contents.ingested, layers))
     }
 
     /// Blocks its thread.

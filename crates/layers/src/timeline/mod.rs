@@ -5,16 +5,16 @@
 //! across a wait. A read may take `publishing`, to reload.
 
 mod append;
+mod background;
 mod carry_over;
 mod draft;
 mod flush;
 mod owner;
+mod owner_epoch;
 mod prefetch;
 mod pressure;
 mod reload;
 mod snapshot;
-mod tenure;
-mod upkeep;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -28,10 +28,10 @@ use tokio::sync::{Mutex, watch};
 pub use self::draft::Draft;
 use self::draft::Oversized;
 pub use self::owner::{Confirm, Owner, Ownership, Uploads};
+pub use self::owner_epoch::OwnerEpochs;
 use self::prefetch::Prefetch;
 pub use self::pressure::{Backlog, Writers};
 pub use self::snapshot::Snapshot;
-pub use self::tenure::Tenures;
 use crate::background::Chore;
 use crate::format::Manifest;
 use crate::storage::{Home, ManifestName, Reuse};

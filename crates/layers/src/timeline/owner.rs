@@ -17,11 +17,11 @@ use parking_lot::Mutex;
 use silt_base::{Error, Generation, Lsn, Result, planted};
 use silt_objects::classify;
 
-use super::tenure::HeldTenure;
+use super::owner_epoch::HeldOwnerEpoch;
 use super::{Core, Snapshot};
-use crate::format::{LayerId, LayerRecord, Tenure};
+use crate::format::{LayerId, LayerRecord, OwnerEpoch};
 use crate::metrics::METRICS;
-use crate::run::Run;
+use crate::sorted_run::SortedRun;
 use crate::storage::{Layer, ManifestName, delete_all};
 
 /// Asks the catalog whether a generation is still the shard's newest, and fails with `Superseded`
@@ -38,7 +38,7 @@ pub struct Owner {
 }
 
 pub struct Ownership {
-    held: HeldTenure,
+    held: HeldOwnerEpoch,
     confirm: Confirm,
     /// The manifest that it started from.
     inherited: Option<ManifestName>,
@@ -50,13 +50,13 @@ struct Ledger {
     /// Layers that may exist, and are either in the snapshot or never will be again. Those of a
     /// job under way are entered when it ends.
     layers: HashMap<LayerId, Arc<Layer>>,
-    /// The manifests of this tenure that may exist, ascending.
+    /// The manifests of this owner epoch that may exist, ascending.
     manifests: Vec<ManifestName>,
     /// Whether the last of them is known to exist and to match the snapshot.
     is_current: bool,
-    /// How far each hold of this tenure goes that may exist.
+    /// How far each hold of this owner epoch goes that may exist.
     holds: BTreeSet<Lsn>,
-    /// Whether earlier tenures' orphans were collected.
+    /// Whether earlier owner epochs' orphans were collected.
     is_swept: bool,
     /// What ingest has stored and the catalog has not been told of. Merges add nothing.
     unreported_bytes: u64,
@@ -77,11 +77,11 @@ impl Core {
     ) -> Result<Owner> {
         let _publishing = self.publishing.lock().await;
         // Before the listing, which must see all that an earlier user of the generation did.
-        let held = self.shared.tenures.begin(self.home, generation)?;
+        let held = self.shared.owner_epochs.begin(self.home, generation)?;
         let newest = self.home.newest_manifest(&self.shared.objects, None).await?;
-        let present = self.snapshot().ownership.as_ref().map(|ownership| ownership.tenure());
-        let stored = newest.as_ref().map(|(name, _)| name.tenure);
-        if let Some(later) = present.max(stored).filter(|other| *other >= held.tenure) {
+        let present = self.snapshot().ownership.as_ref().map(|ownership| ownership.owner_epoch());
+        let stored = newest.as_ref().map(|(name, _)| name.owner_epoch);
+        if let Some(later) = present.max(stored).filter(|other| *other >= held.owner_epoch) {
             return Err(Error::superseded(format_args!(
                 "generation {generation} cannot own {}, which generation {} has owned",
                 self.home, later.generation
@@ -115,8 +115,8 @@ impl Core {
 }
 
 impl Ownership {
-    pub fn tenure(&self) -> Tenure {
-        self.held.tenure
+    pub fn owner_epoch(&self) -> OwnerEpoch {
+        self.held.owner_epoch
     }
 
     fn enter(&self, layers: impl Iterator<Item = Arc<Layer>>) {
@@ -126,7 +126,7 @@ impl Ownership {
 
 impl Owner {
     pub fn generation(&self) -> Generation {
-        self.ownership.tenure().generation
+        self.ownership.owner_epoch().generation
     }
 
     /// Uploads all that is ingested. Returns the position up to which the log may be trimmed.
@@ -207,7 +207,7 @@ impl Owner {
         self.upload_spilled().await
     }
 
-    /// Keeps successors from sweeping this tenure's objects until they have uploaded up to `upto`.
+    /// Keeps successors from sweeping this owner epoch's objects until they have uploaded up to `upto`.
     /// It needs no catalog.
     ///
     /// The proof: a successor puts a manifest and then lists what to sweep, and this puts the hold and
@@ -217,14 +217,14 @@ impl Owner {
         self.ownership.ledger.lock().holds.insert(upto);
         shared.objects.put(&self.hold_path(upto), Bytes::new().into()).await.map_err(classify)?;
         let newest = home.newest_manifest_name(&shared.objects).await?;
-        if newest.is_some_and(|name| name.tenure > self.ownership.tenure()) {
+        if newest.is_some_and(|name| name.owner_epoch > self.ownership.owner_epoch()) {
             self.resign();
         }
         self.snapshot().map(drop)
     }
 
     fn hold_path(&self, upto: Lsn) -> Path {
-        self.core.home.hold_path(self.ownership.tenure(), "hold", upto)
+        self.core.home.hold_path(self.ownership.owner_epoch(), "hold", upto)
     }
 
     fn resign(&self) {
@@ -250,7 +250,7 @@ impl Owner {
             }
             self.update(|snapshot| {
                 if snapshot.spilled.first().is_some_and(|first| Arc::ptr_eq(first, &run)) {
-                    let original = Some(snapshot.spilled.remove(0)).filter(|_| is_kept);
+                    let original = Some(snapshot.spilled.remove(0)).filter(|_| keeps_originals);
                     uploads.append_to(snapshot, run.after, run.upto, original);
                 }
             })?;
@@ -258,7 +258,7 @@ impl Owner {
         Ok(())
     }
 
-    /// Returns a snapshot whose stored part is what this tenure's newest manifest says.
+    /// Returns a snapshot whose stored part is what this owner epoch's newest manifest says.
     ///
     /// Even an owner that changed nothing writes one. Otherwise a predecessor could still add a
     /// manifest that ranks above the one on which this owner let the log be trimmed.
@@ -274,7 +274,7 @@ impl Owner {
                 return Ok(snapshot.clone());
             }
             let sequence = ledger.manifests.last().map_or(0, |last| last.sequence + 1);
-            let name = ManifestName { tenure: self.ownership.tenure(), sequence };
+            let name = ManifestName { owner_epoch: self.ownership.owner_epoch(), sequence };
             ledger.manifests.push(name);
             (snapshot.clone(), name)
         };
@@ -306,16 +306,16 @@ impl Owner {
 
     /// Deletes `unlisted`, older manifests and orphans. The manifest of `confirmed` needs none.
     ///
-    /// The proof: that manifest was put before the catalog confirmed this tenure, so every successor
+    /// The proof: that manifest was put before the catalog confirmed this owner epoch, so every successor
     /// starts from it or a later one, and those add only layers that are uploaded afterwards or by
-    /// jobs still under way. The listing of orphans may miss objects, but names none of this tenure.
+    /// jobs still under way. The listing of orphans may miss objects, but names none of this owner epoch.
     async fn collect(
         &self,
         confirmed: &Snapshot,
         unlisted: HashMap<LayerId, Arc<Layer>>,
     ) -> Result<()> {
         let Core { home, shared, .. } = &*self.core;
-        let (tenure, uploaded) = (self.ownership.tenure(), confirmed.stored_upto);
+        let (owner_epoch, uploaded) = (self.ownership.owner_epoch(), confirmed.stored_upto);
         let (mut manifests, holds, is_swept) = {
             let ledger = self.ownership.ledger.lock();
             let holds = Vec::from_iter(ledger.holds.range(..=uploaded).copied());
@@ -328,7 +328,7 @@ impl Owner {
             let inherited = self.ownership.inherited;
             let orphans;
             (orphans, sweeps_all) =
-                home.objects_before(&shared.objects, tenure, uploaded, inherited).await?;
+                home.objects_before(&shared.objects, owner_epoch, uploaded, inherited).await?;
             paths.extend(orphans);
             for layer in confirmed.stored.iter().flat_map(|run| &run.layers) {
                 paths.remove(&layer.path());
@@ -359,7 +359,7 @@ impl Uploads {
     pub async fn put(&mut self, record: LayerRecord, bytes: Bytes, is_hot: bool) -> Result<()> {
         let Owner { core, ownership } = &self.owner;
         self.owner.snapshot()?;
-        let record = LayerRecord { tenure: ownership.tenure(), ..record };
+        let record = LayerRecord { owner_epoch: ownership.owner_epoch(), ..record };
         let layer = Layer::stored(core.home, record);
         self.layers.push(layer.clone());
         layer.put(&core.shared.objects, bytes.clone()).await?;
@@ -376,21 +376,21 @@ impl Uploads {
         snapshot: &mut Snapshot,
         after: Lsn,
         upto: Lsn,
-        original: Option<Arc<Run>>,
+        original: Option<Arc<SortedRun>>,
     ) {
         if let Some(run) = self.run(after, upto) {
             self.owner.ownership.ledger.lock().unreported_bytes += run.bytes;
             snapshot.stored.push(run);
         }
         let held = self.layers.iter().map(|layer| Layer::held(layer.home, layer.record.clone()));
-        let copy = original.unwrap_or_else(|| Run::new(after, upto, held.collect()));
+        let copy = original.unwrap_or_else(|| SortedRun::new(after, upto, held.collect()));
         snapshot.unconfirmed.push(copy);
         snapshot.stored_upto = upto;
     }
 
     /// The layers as a run, if there are any. Every `put` must have succeeded.
-    pub fn run(&self, after: Lsn, upto: Lsn) -> Option<Arc<Run>> {
-        (!self.layers.is_empty()).then(|| Run::new(after, upto, self.layers.clone()))
+    pub fn run(&self, after: Lsn, upto: Lsn) -> Option<Arc<SortedRun>> {
+        (!self.layers.is_empty()).then(|| SortedRun::new(after, upto, self.layers.clone()))
     }
 }
 

@@ -11,7 +11,7 @@ use crate::metrics::METRICS;
 use crate::storage::{Home, Layer, ManifestName};
 
 /// How often a salvage may fall short through no fault of the manifest.
-const SETBACKS_MAX: u32 = 3;
+const CLOCK_STEPS_MAX: u32 = 3;
 
 /// An attempt to upload as far as a deposed owner's manifest goes.
 struct Attempt {
@@ -29,13 +29,14 @@ impl Core {
     /// Leaves a manifest alone unless it goes further than `position`.
     pub(super) async fn refresh_beyond(&self, position: Lsn) -> Result<()> {
         let _publishing = self.publishing.lock().await;
-        let (known, tenure) = {
+        let (known, owner_epoch) = {
             let snapshot = self.snapshot();
-            (snapshot.manifest, snapshot.ownership.as_ref().map(|it| it.tenure()))
+            (snapshot.manifest, snapshot.ownership.as_ref().map(|it| it.owner_epoch()))
         };
         let newest = self.home.newest_manifest(&self.shared.objects, known).await?;
         // An owner is ahead of every manifest but a successor's.
-        let news = newest.filter(|(name, _)| Some(*name) > known && Some(name.tenure) > tenure);
+        let news =
+            newest.filter(|(name, _)| Some(*name) > known && Some(name.owner_epoch) > owner_epoch);
         if news.as_ref().is_some_and(|(_, manifest)| manifest.position > position) {
             self.adopt(Snapshot::new(&self.shared, self.home, self.start, news)?, None).await?;
         }
@@ -47,7 +48,7 @@ impl Core {
         mut uploaded: Lsn,
         upload: impl Fn() -> Upload,
     ) -> Result<Lsn> {
-        let (mut useless, mut setbacks) = (Vec::new(), 0);
+        let (mut useless, mut clock_steps) = (Vec::new(), 0);
         loop {
             let losses = self.local_losses.load(Relaxed);
             let Some(attempt) = self.adopt_nearest(uploaded, &useless).await? else {
@@ -61,8 +62,8 @@ impl Core {
                 useless.push(attempt.manifest);
                 continue;
             }
-            setbacks += 1;
-            if setbacks == SETBACKS_MAX {
+            clock_steps += 1;
+            if clock_steps == CLOCK_STEPS_MAX {
                 return Err(Error::unavailable(format_args!(
                     "{} is stored up to {}, but this server's copies of it keep being damaged",
                     self.home, attempt.reach
@@ -129,7 +130,8 @@ impl Core {
 
     fn needs(&self, layer: &Layer) -> bool {
         let is_it = |other: &Arc<Layer>| {
-            (other.record.id, other.record.tenure) == (layer.record.id, layer.record.tenure)
+            (other.record.id, other.record.owner_epoch)
+                == (layer.record.id, layer.record.owner_epoch)
         };
         let snapshot = self.snapshot();
         snapshot.runs().chain(&snapshot.unconfirmed).any(|run| run.layers.iter().any(is_it))

@@ -7,7 +7,7 @@ use silt_base::{Error, Lsn, Result, Retention};
 use super::{Core, Ownership};
 use crate::format::{Manifest, Survey};
 use crate::memtable::Memtable;
-use crate::run::Run;
+use crate::sorted_run::SortedRun;
 use crate::storage::{Home, ManifestName};
 use crate::store::Shared;
 
@@ -18,15 +18,15 @@ use crate::store::Shared;
 #[derive(Clone)]
 pub struct Snapshot {
     /// Runs in object storage: those of `manifest`, and an owner's work since.
-    pub stored: Vec<Arc<Run>>,
+    pub stored: Vec<Arc<SortedRun>>,
     pub stored_upto: Lsn,
     /// The position of the last manifest that was adopted, or written and confirmed.
     pub published_upto: Lsn,
     /// The last stored runs until they are confirmed, in a form that no successor sweeps: as their local
     /// originals, or under a hold. No read uses them. If there are any, they go up to `stored_upto` with no gap.
-    pub unconfirmed: Vec<Arc<Run>>,
+    pub unconfirmed: Vec<Arc<SortedRun>>,
     /// Runs on the local disk.
-    pub spilled: Vec<Arc<Run>>,
+    pub spilled: Vec<Arc<SortedRun>>,
     /// Memtables that wait to be flushed.
     pub frozen: Vec<Arc<Memtable>>,
     pub open: Arc<Memtable>,
@@ -56,7 +56,11 @@ impl Snapshot {
             )));
         }
         Ok(Self {
-            stored: manifest.runs.into_iter().map(|run| Run::from_record(home, run)).collect(),
+            stored: manifest
+                .runs
+                .into_iter()
+                .map(|run| SortedRun::from_record(home, run))
+                .collect(),
             stored_upto: manifest.position,
             published_upto: manifest.position,
             unconfirmed: Vec::new(),
@@ -86,7 +90,7 @@ impl Snapshot {
     }
 
     /// Newest first.
-    pub fn runs(&self) -> impl Iterator<Item = &Arc<Run>> {
+    pub fn runs(&self) -> impl Iterator<Item = &Arc<SortedRun>> {
         self.spilled.iter().rev().chain(self.stored.iter().rev())
     }
 

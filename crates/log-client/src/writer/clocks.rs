@@ -59,8 +59,7 @@ impl Clocks {
         let others = || self.acceptors.values().map(|it| it.most).max();
         let before =
             old.map(|it| it.most).or_else(|| others().filter(|_| self.acceptors.len() > 1));
-        if before.is_some_and(|most| most + CLOCK_TOLERANCE < least)
-        {
+        if before.is_some_and(|most| most + CLOCK_TOLERANCE < least) {
             self.leapt_at = answered;
             // After a freeze the host's clock was behind, though it may have been put right since.
             self.behind_through = self.behind_through.max(self.shown.map(|it| it + UNSEEN_MAX));

@@ -77,9 +77,7 @@ impl Links {
         }
         // Every append and heartbeat tells the saved position too.
         let is_announcement = matches!(envelope.request.action, Action::Commit { .. });
-        if is_announcement
-            && announcements.len() >= UNANSWERED_MAX
-        {
+        if is_announcement && announcements.len() >= UNANSWERED_MAX {
             return;
         }
         if let Some(sender) = &*sender.lock() {

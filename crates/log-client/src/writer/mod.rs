@@ -13,7 +13,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use silt_base::{Error, Lsn, Result, Term, planted};
-use silt_consensus::{Goal, Room};
+use silt_consensus::{Backpressure, Goal};
 use tokio::sync::oneshot;
 
 use self::link::Links;
@@ -64,8 +64,8 @@ impl Writer {
             membership.ok_or_else(|| Error::invalid("the timeline has no acceptors"))?;
         // The writer's own connections open while the election runs on the shared ones.
         let links = Links::open(log, &membership);
-        let (conclusion, errand) = log.run(Goal::Lead, membership).await?;
-        let proposer = errand.into_proposer(options.patience, now());
+        let (conclusion, operation) = log.run(Goal::Lead, membership).await?;
+        let proposer = operation.into_proposer(options.patience, now());
         let proposer =
             proposer.ok_or_else(|| Error::internal("an election ended without a writer"))?;
         let shared = Shared::start(log.clone(), proposer, links);
@@ -88,7 +88,7 @@ impl Writer {
             let pause = state.paced_until.saturating_sub(now());
             if state.proposer.end().since(state.proposer.saved()) >= self.0.unsaved_bytes_max {
                 shared.progressed.wait(&mut state);
-            } else if !pause.is_zero() && state.proposer.room() != Room::Plenty {
+            } else if !pause.is_zero() && state.proposer.room() != Backpressure::Plenty {
                 shared.progressed.wait_for(&mut state, pause);
             } else {
                 break;
@@ -97,7 +97,7 @@ impl Writer {
         if state.proposer.failure().is_some_and(is_hidden) {
             return Ok(state.proposer.end() + run.len() as u64);
         }
-        if let Room::Low { bytes_per_second } = state.proposer.room() {
+        if let Backpressure::Low { bytes_per_second } = state.proposer.room() {
             let seconds = run.len() as f64 / bytes_per_second.max(1) as f64;
             state.paced_until = now() + Duration::from_secs_f64(seconds);
         }
@@ -162,7 +162,7 @@ impl Writer {
 
     /// False if a majority has answered and too few of them take more log.
     pub fn has_room(&self) -> bool {
-        self.shared().state.lock().proposer.room() != Room::Full
+        self.shared().state.lock().proposer.room() != Backpressure::Full
     }
 
     pub fn term(&self) -> Term {

@@ -16,7 +16,7 @@ use rustix::fs::{
 use rustix::io::Errno;
 
 use crate::identity::CLUSTER_OBJECT;
-use crate::litter::is_staging;
+use crate::staging_files::is_staging;
 
 /// Both before the umask.
 const FILE_MODE: Mode = Mode::from_raw_mode(0o666);

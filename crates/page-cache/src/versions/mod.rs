@@ -74,7 +74,7 @@ pub struct Version {
 
 /// Where a slot may come from, when none is free.
 #[derive(Clone, Copy, Debug)]
-pub struct Room {
+pub struct Capacity {
     pub slots_max: u32,
     /// Whether a current version may be evicted. Superseded ones always may.
     pub may_evict: bool,
@@ -164,7 +164,7 @@ impl Versions {
     }
 
     /// A slot to write a page to. It must come back by [`Self::insert`] or [`Self::release`].
-    pub fn take_slot(&mut self, room: Room) -> Option<u32> {
+    pub fn take_slot(&mut self, room: Capacity) -> Option<u32> {
         if self.free.is_empty() && self.slots < room.slots_max {
             self.slots += 1;
             return Some(self.slots - 1);

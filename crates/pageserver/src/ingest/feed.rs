@@ -15,7 +15,7 @@ use silt_log_client::Log;
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::Workshop;
+use super::IngestPool;
 use super::follower::Follower;
 use crate::metrics::METRICS;
 use crate::tenants::Tenant;
@@ -36,7 +36,7 @@ enum State {
 }
 
 pub(crate) struct Feed {
-    pub(super) workshop: Arc<Workshop>,
+    pub(super) pool: Arc<IngestPool>,
     pub(super) tenant: Arc<Tenant>,
     pub(super) layers: Timeline,
     parent: Option<Arc<Feed>>,
@@ -57,14 +57,14 @@ pub(crate) struct Feed {
 impl Feed {
     /// Starts nothing yet. Dropping the guard ends whatever has been started.
     pub fn new(
-        workshop: &Arc<Workshop>,
+        pool: &Arc<IngestPool>,
         tenant: &Arc<Tenant>,
         layers: &Timeline,
         parent: Option<Arc<Feed>>,
     ) -> (Arc<Self>, DropGuard) {
         let stop = CancellationToken::new();
         let feed = Self {
-            workshop: Arc::clone(workshop),
+            pool: Arc::clone(pool),
             tenant: Arc::clone(tenant),
             layers: layers.clone(),
             parent,
@@ -106,9 +106,7 @@ impl Feed {
 
     pub(super) fn log(&self, membership: Option<Membership>) -> Log {
         let (name, start) = (self.layers.name(), self.layers.start());
-        self.workshop
-            .acceptors
-            .log(name.tenant, &TimelineSpec { id: name.timeline, start, membership })
+        self.pool.acceptors.log(name.tenant, &TimelineSpec { id: name.timeline, start, membership })
     }
 
     pub fn has_failed(&self) -> bool {
@@ -184,7 +182,7 @@ impl Feed {
         });
         if must_start {
             let following = Arc::clone(self).follow();
-            self.workshop.spawn(self.stop.clone().run_until_cancelled_owned(following));
+            self.pool.spawn(self.stop.clone().run_until_cancelled_owned(following));
         }
     }
 

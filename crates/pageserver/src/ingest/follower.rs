@@ -10,8 +10,8 @@ use silt_base::{Error, ErrorKind, Lsn, Membership, Result};
 use silt_log_client::Reader;
 
 use super::Feed;
+use super::budget::{Fetched, Share};
 use super::decoder::Decoder;
-use super::room::{Fetched, Share};
 
 /// A follower that is level lets log gather for this long, unless a call needs it. Otherwise every
 /// commit would wake it, and an acceptor for it.
@@ -61,7 +61,7 @@ impl<'a> Follower<'a> {
                 }
                 _ = membership.changed() => return Err(Error::conflict("the acceptors changed")),
                 Some(fetched) = async { ahead.take() } => fetched,
-                fetched = tenant.log_room.fetch(&mut reader, self.feed.wanted()) => fetched?,
+                fetched = tenant.ingest_budget.fetch(&mut reader, self.feed.wanted()) => fetched?,
             };
             let log = std::mem::take(&mut fetched.log);
             self.feed.known_commit.fetch_max(reader.known_commit().0, Relaxed);
@@ -70,7 +70,8 @@ impl<'a> Follower<'a> {
                 self.inquire();
             } else if !log.is_empty() {
                 let ingest = decoder.ingest(log);
-                (large_record, ahead) = read_during(&tenant.log_room, &mut reader, ingest).await?;
+                (large_record, ahead) =
+                    read_during(&tenant.ingest_budget, &mut reader, ingest).await?;
             }
             drop(fetched);
             if let Some(record) = large_record {
@@ -91,7 +92,7 @@ impl<'a> Follower<'a> {
         if membership.is_none() {
             return Err(Error::unavailable("it is not known to have had a writer"));
         }
-        Ok(self.feed.log(membership).reader(from, self.feed.workshop.objects.clone()))
+        Ok(self.feed.log(membership).reader(from, self.feed.pool.objects.clone()))
     }
 
     /// Prepares to follow again after `error`, or gives up.
@@ -136,9 +137,9 @@ impl<'a> Follower<'a> {
         }
         self.last_inquiry = Some(Instant::now());
         let feed = Arc::clone(self.feed);
-        self.feed.workshop.spawn(async move {
+        self.feed.pool.spawn(async move {
             let name = feed.layers.name();
-            let control = feed.workshop.control.with_timeout(INQUIRY_INTERVAL);
+            let control = feed.pool.control.with_timeout(INQUIRY_INTERVAL);
             if let Ok(membership) = control.membership(name.tenant, name.timeline).await {
                 feed.learn(membership.as_ref());
             }

@@ -2,15 +2,15 @@
 //!
 //! A [`Feed`] is where calls wait for a position. The first that has to wait starts a `Follower`,
 //! which reads the log from then on, and hands it to a `Decoder`. All of that runs in the
-//! [`Workshop`].
+//! [`IngestPool`].
 
+mod budget;
 mod decoder;
 mod feed;
 mod follower;
-mod room;
 
+pub(crate) use budget::{IngestBudget, Share};
 pub(crate) use feed::Feed;
-pub(crate) use room::{Room, Share};
 use silt_base::Result;
 use silt_base::runtimes::Background;
 use silt_log_client::Acceptors;
@@ -21,24 +21,24 @@ use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
 /// Threads for background work, so that none of it delays a read, and where it finds the log.
-pub(crate) struct Workshop {
+pub(crate) struct IngestPool {
     threads: Handle,
     acceptors: Acceptors,
     control: control::Client,
     pub objects: Objects,
 }
 
-impl Workshop {
+impl IngestPool {
     /// Dropping the [`Background`] stops its threads.
     pub fn start(node: &Node, objects: Objects, threads: usize) -> Result<(Self, Background)> {
         let runtime = Background::start("ingest", threads)?;
-        let workshop = Self {
+        let pool = Self {
             threads: runtime.handle().clone(),
             acceptors: Acceptors::new(node.dialer()),
             control: node.control().clone(),
             objects,
         };
-        Ok((workshop, runtime))
+        Ok((pool, runtime))
     }
 
     pub fn spawn<T: Send + 'static>(

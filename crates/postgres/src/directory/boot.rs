@@ -12,7 +12,7 @@ use silt_base::{Key, Lsn};
 use super::{Snapshot, control, path, settings};
 use crate::MAJOR_VERSION;
 use crate::key::{self, Database};
-use crate::status::Area;
+use crate::slru::Slru;
 use crate::wal::checkpoint::Checkpoint;
 use crate::wal::effect::Ending;
 use crate::wal::layout::{self, Boundary, LOG_PAGE_BYTES, SEGMENT_BYTES};
@@ -57,14 +57,14 @@ pub struct Boot {
     pub files: Vec<SmallFile>,
     /// Each open prepared transaction, with the bytes of its state.
     pub prepared: Vec<(u32, usize)>,
-    pub blueprint: Blueprint,
-    /// A `backup_label` that leads a Postgres which began from the blueprint to `run`.
+    pub postmaster_config: PostmasterConfig,
+    /// A `backup_label` that leads a Postgres which began from the postmaster configuration to `run`.
     pub label: String,
 }
 
 /// All that a postmaster needs before it first looks at its log. Nearly all branches have the same.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Blueprint {
+pub struct PostmasterConfig {
     /// For Postgres's command line.
     pub settings: Vec<(&'static str, String)>,
     /// The start of a `pg_control` whose checkpoint is no timeline's.
@@ -114,7 +114,7 @@ pub fn lay_pieces(pieces: &[(u64, Bytes)], offset: u64, buffer: &mut [u8]) {
 /// The directories that every data directory has. Each sorts after its parent.
 pub fn fixed_directories() -> BTreeSet<String> {
     let leaves = TRANSIENT_DIRECTORIES.into_iter().chain(LASTING_DIRECTORIES);
-    with_parents(leaves.chain(Area::ALL.map(Area::directory)).map(String::from))
+    with_parents(leaves.chain(Slru::ALL.map(Slru::directory)).map(String::from))
 }
 
 fn with_parents(leaves: impl Iterator<Item = String>) -> BTreeSet<String> {
@@ -166,7 +166,7 @@ impl Snapshot {
             ),
             files,
             prepared: self.keys(key::PREPARED).map(|(key, it)| (key.object, it.len())).collect(),
-            blueprint: Blueprint {
+            postmaster_config: PostmasterConfig {
                 settings: pinned.into_iter().chain(self.implied_settings()).collect(),
                 control_file: control::encode(&control, &Checkpoint::placeholder()),
             },

@@ -6,7 +6,7 @@ use silt_base::{Key, KeyRange};
 
 use crate::key::{self, Database};
 use crate::page::{PAGE_BYTES, header};
-use crate::status::SEGMENT_PAGES;
+use crate::slru::SEGMENT_PAGES;
 use crate::{Fork, PageId, state};
 
 /// Postgres's `FirstNormalObjectId`.
@@ -71,19 +71,19 @@ mod tests {
     use silt_base::Change;
 
     use super::*;
-    use crate::status::Area;
+    use crate::slru::Slru;
 
     #[test]
     fn no_truncation_of_an_slru_is_taken_for_written_pages() {
-        for area in Area::ALL {
-            let segment = area.entries_per_segment();
+        for slru in Slru::ALL {
+            let segment = slru.entries_per_segment();
             for (oldest, newest) in [(0, 0), (segment, segment), (9 * segment, 7 * segment)] {
-                for change in area.segments(oldest, newest).erase_rest() {
+                for change in slru.segments(oldest, newest).erase_rest() {
                     let Change::Erase(range) = change else { unreachable!() };
-                    assert_eq!(written_blocks(&range), None, "{area:?}");
+                    assert_eq!(written_blocks(&range), None, "{slru:?}");
                 }
             }
-            assert_eq!(written_blocks(&(area.key(5)..=area.key(6))), Some(5..7));
+            assert_eq!(written_blocks(&(slru.key(5)..=slru.key(6))), Some(5..7));
         }
     }
 }

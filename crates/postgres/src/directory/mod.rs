@@ -8,7 +8,7 @@ pub(crate) mod path;
 pub(crate) mod settings;
 mod snapshot;
 
-pub use self::boot::{Access, Blueprint, Boot, SmallFile, fixed_directories, lay_pieces};
+pub use self::boot::{Access, Boot, PostmasterConfig, SmallFile, fixed_directories, lay_pieces};
 pub use self::export::Export;
 pub use self::forks::{StoredFork, is_index, written_blocks};
 pub use self::path::{CONTROL_FILE, RelationPath, VERSION_FILE};

@@ -9,8 +9,8 @@ use silt_base::{Error, Key, Lsn, Result};
 use super::path::{self, FILE_BLOCKS, RelationPath};
 use crate::key::{self, Database};
 use crate::page::PAGE_BYTES;
+use crate::slru::{Outcome, SEGMENT_PAGES, Slru, outcome_in, outcome_key};
 use crate::state::{self, Control, Counters, NextXid, Running};
-use crate::status::{Area, Outcome, SEGMENT_PAGES, outcome_in, outcome_key};
 use crate::store::scan_all;
 use crate::wal::{Boundary, DIRECTORIES_MAX};
 use crate::{Fork, PageId, Store, history};
@@ -116,10 +116,10 @@ impl Snapshot {
             let sizes = *sizes(numbers.start()).start()..=*sizes(numbers.end()).end();
             return relation_files(&store.scan(sizes, at, LISTED_FILES).await?);
         }
-        let Some(area) = Area::of_directory(directory) else { return Ok(Listing::default()) };
-        let present = self.counters.segments(area, self.next_xid);
+        let Some(slru) = Slru::of_directory(directory) else { return Ok(Listing::default()) };
+        let present = self.counters.segments(slru, self.next_xid);
         let segments = present.into_iter().flat_map(|present| present.iter());
-        let files = segments.filter(|it| numbers.contains(it)).map(|it| status_file(area, it));
+        let files = segments.filter(|it| numbers.contains(it)).map(|it| status_file(slru, it));
         Ok(Listing { files: files.collect(), next_number: None })
     }
 }
@@ -166,11 +166,11 @@ async fn take_aborted(
     Ok(aborted)
 }
 
-fn status_file(area: Area, segment: u32) -> PagedFile {
+fn status_file(slru: Slru, segment: u32) -> PagedFile {
     PagedFile {
         name: path::status_segment_name(segment),
         length: u64::from(SEGMENT_PAGES) * PAGE_BYTES as u64,
-        first: area.key(segment * SEGMENT_PAGES),
+        first: slru.key(segment * SEGMENT_PAGES),
     }
 }
 

@@ -11,8 +11,8 @@ use silt_base::{Context, Error, Result};
 
 use super::contents::{Contents, path_of};
 use super::sanitizer::{self, REFUSE_INIT_FORKS, SuperuserAccess};
+use super::staging::{RECOVERY_SIGNAL, ROLES, STANDBY_SIGNAL, StagingDirectory, TEMPLATE_DATABASE};
 use super::tree::Tree;
-use super::workshop::{RECOVERY_SIGNAL, ROLES, STANDBY_SIGNAL, TEMPLATE_DATABASE, Workshop};
 use super::{ADMIN_ROLE, APP_DATABASE, APP_ROLE, Sanitizer};
 use crate::RelationFile;
 use crate::directory::path::PREPARED;
@@ -47,33 +47,33 @@ pub struct Adopted {
 
 /// Also returns each privilege, secret or stray segment that was left behind.
 pub fn adopt(
-    workshop: &Workshop,
+    staging: &StagingDirectory,
     sanitizer: &mut Sanitizer,
 ) -> Result<(Vec<Adopted>, Vec<String>)> {
-    let has_data_checksums = make_startable(workshop).context("recovering the copy")?;
+    let has_data_checksums = make_startable(staging).context("recovering the copy")?;
     if has_data_checksums {
-        workshop.check_pages()?;
+        staging.check_pages()?;
     }
-    let mut removed = sanitizer.clear_catalogs(workshop)?;
+    let mut removed = sanitizer.clear_catalogs(staging)?;
 
-    let first = workshop.query(TEMPLATE_DATABASE, FIRST_SUPERUSER)?.concat();
-    let mut databases = workshop.query(TEMPLATE_DATABASE, DATABASES)?;
+    let first = staging.query(TEMPLATE_DATABASE, FIRST_SUPERUSER)?.concat();
+    let mut databases = staging.query(TEMPLATE_DATABASE, DATABASES)?;
     let mut script = ["SET search_path = pg_catalog;\n", ADOPT_CLUSTER, ROLES].join("\n");
     if !databases.iter().any(|name| name == MAINTENANCE_DATABASE) {
         script += &format!("\nCREATE DATABASE {MAINTENANCE_DATABASE} TEMPLATE template0;\n");
         databases.push(MAINTENANCE_DATABASE.into());
     }
-    workshop.execute(TEMPLATE_DATABASE, &script)?;
+    staging.execute(TEMPLATE_DATABASE, &script)?;
 
     let mut counted = Vec::new();
     for name in databases {
-        let tables = count_tables(workshop, &name).context(format_args!("database {name:?}"))?;
+        let tables = count_tables(staging, &name).context(format_args!("database {name:?}"))?;
         counted.push(Adopted { name, tables });
     }
     let heir = if first == ADMIN_ROLE { APP_ROLE } else { &first };
-    removed.extend(sanitizer.sanitize(workshop, Some(heir))?);
-    let orphans = drop_orphaned_strays(workshop)?;
-    drop_dead_secrets(workshop)?;
+    removed.extend(sanitizer.sanitize(staging, Some(heir))?);
+    let orphans = drop_orphaned_strays(staging)?;
+    drop_dead_secrets(staging)?;
     Ok((counted, removed.into_iter().map(|change| change.line).chain(orphans).collect()))
 }
 
@@ -81,10 +81,10 @@ pub fn adopt(
 /// was still being built. Returns a line for each.
 ///
 /// The sanitizer has refused a prepared transaction that would bring such a relation to light.
-fn drop_orphaned_strays(workshop: &Workshop) -> Result<Vec<String>> {
-    let (data, mut lines) = (Tree::open(&workshop.data())?, Vec::new());
+fn drop_orphaned_strays(staging: &StagingDirectory) -> Result<Vec<String>> {
+    let (data, mut lines) = (Tree::open(&staging.data())?, Vec::new());
     for stray in Contents::strays(&data).context("reading the copy")? {
-        if is_orphan(workshop, stray.relation)? {
+        if is_orphan(staging, stray.relation)? {
             let path = path_of(stray);
             data.remove(&path)?;
             lines.push(format!("{path}: a stray segment of no relation was left behind"));
@@ -94,18 +94,18 @@ fn drop_orphaned_strays(workshop: &Workshop) -> Result<Vec<String>> {
 }
 
 /// Whether no relation of its database has a file of that number, in any tablespace.
-fn is_orphan(workshop: &Workshop, file: RelationFile) -> Result<bool> {
+fn is_orphan(staging: &StagingDirectory, file: RelationFile) -> Result<bool> {
     let (first, RelationFile { database, number, .. }) = (TEMPLATE_DATABASE.as_bytes(), file);
     let named =
         format!("SELECT datname FROM pg_database WHERE oid = '{database}' AND datconnlimit <> -2");
     let name = match database {
         0 => Some(first.to_vec()),
-        _ => workshop.rows(first, "", &named)?.pop(),
+        _ => staging.rows(first, "", &named)?.pop(),
     };
     let Some(name) = name else { return Ok(true) };
     let users =
         format!("SELECT relname FROM pg_class WHERE pg_relation_filenode(oid) = '{number}'");
-    Ok(workshop.rows(&name, "", &users)?.is_empty())
+    Ok(staging.rows(&name, "", &users)?.is_empty())
 }
 
 /// A prepared transaction makes the sanitizer's `VACUUM FULL` keep the rows that held secrets, or
@@ -113,16 +113,16 @@ fn is_orphan(workshop: &Workshop, file: RelationFile) -> Result<bool> {
 ///
 /// That Postgres takes their rows for aborted. But it reads only catalogs, and the sanitizer has
 /// refused a prepared transaction that changes those.
-fn drop_dead_secrets(workshop: &Workshop) -> Result<()> {
+fn drop_dead_secrets(staging: &StagingDirectory) -> Result<()> {
     const ASIDE: &str = "pg_twophase.aside";
-    let data = Tree::open(&workshop.data())?;
+    let data = Tree::open(&staging.data())?;
     if data.names(PREPARED)?.is_empty() {
         return Ok(());
     }
     data.rename(PREPARED, ASIDE)?;
     data.make_directory(PREPARED)?;
-    for database in workshop.rows(TEMPLATE_DATABASE.as_bytes(), "", sanitizer::DATABASES)? {
-        workshop.run_script(&database, &[REWRITE_SECRETS, REFUSE_INIT_FORKS].join("\n"))?;
+    for database in staging.rows(TEMPLATE_DATABASE.as_bytes(), "", sanitizer::DATABASES)? {
+        staging.run_script(&database, &[REWRITE_SECRETS, REFUSE_INIT_FORKS].join("\n"))?;
     }
     data.rename(ASIDE, PREPARED)
 }
@@ -148,8 +148,8 @@ pub fn choose_database(
 }
 
 /// Returns whether the copy's pages have checksums.
-fn make_startable(workshop: &Workshop) -> Result<bool> {
-    let data = workshop.data();
+fn make_startable(staging: &StagingDirectory) -> Result<bool> {
+    let data = staging.data();
     let was_to_follow = data.join(STANDBY_SIGNAL).try_exists()?;
     for name in LEFT_BEHIND {
         match fs::remove_file(data.join(name)) {
@@ -164,23 +164,23 @@ fn make_startable(workshop: &Workshop) -> Result<bool> {
     fs::create_dir(slots)?;
     fs::set_permissions(&data, fs::Permissions::from_mode(0o700))?;
 
-    let file = workshop.configure()?;
-    workshop.binaries.account().take(&data)?;
+    let file = staging.configure()?;
+    staging.binaries.account().take(&data)?;
     if file.is_standby || was_to_follow {
-        workshop.promote()?;
+        staging.promote()?;
     }
-    workshop.execute(TEMPLATE_DATABASE, "")?;
+    staging.execute(TEMPLATE_DATABASE, "")?;
     Ok(file.has_data_checksums)
 }
 
 /// Fails if some are not there.
-fn count_tables(workshop: &Workshop, database: &str) -> Result<u64> {
-    let missing = workshop.query(database, MISSING_FILES)?;
+fn count_tables(staging: &StagingDirectory, database: &str) -> Result<u64> {
+    let missing = staging.query(database, MISSING_FILES)?;
     if !missing.is_empty() {
         return Err(Error::invalid(format_args!(
             "the source lacks the files of some tables or indexes, such as {}",
             missing.join(", ")
         )));
     }
-    workshop.query(database, TABLE_COUNT)?.concat().parse().map_err(Error::internal)
+    staging.query(database, TABLE_COUNT)?.concat().parse().map_err(Error::internal)
 }

@@ -15,10 +15,10 @@ use crate::directory::control::ControlFile;
 use crate::directory::path::{self, FILE_BLOCKS, RelationPath};
 use crate::key::{self, Database};
 use crate::page::{HEADER_BYTES, PAGE_BYTES, header};
+use crate::slru::{SEGMENT_PAGES, Slru};
 use crate::state::{
-    CommitTime, Control, Counters, Fingerprint, Item, LastRecord, LatestCommit, Setbacks,
+    ClockSteps, CommitTime, Control, Counters, Fingerprint, Item, LastRecord, LatestCommit,
 };
-use crate::status::{Area, SEGMENT_PAGES};
 use crate::wal::layout::{self, Boundary, LOG_PAGE_BYTES, SEGMENT_BYTES};
 use crate::wal::{PREPARED_BYTES_MAX, PREPARED_TRANSACTIONS_MAX};
 use crate::{Fork, RelationFile};
@@ -88,10 +88,10 @@ impl<'a> Contents<'a> {
 
         let (mut counters, next_xid) = (file.checkpoint.counters, file.checkpoint.next_xid);
         counters.oldest_member = contents.oldest_member(&counters)?;
-        for area in Area::ALL {
-            let present = counters.segments(area, next_xid);
+        for slru in Slru::ALL {
+            let present = counters.segments(slru, next_xid);
             for segment in present.into_iter().flat_map(|present| present.iter()) {
-                contents.add_status(area, segment)?;
+                contents.add_status(slru, segment)?;
             }
         }
         let stopped = SystemTime::UNIX_EPOCH + Duration::from_secs(file.checkpoint.time);
@@ -105,7 +105,7 @@ impl<'a> Contents<'a> {
         contents.add_item(&next_xid);
         let time = CommitTime::of(stopped);
         contents.add_item(&LatestCommit { time, next_xid, last_end: Some(position) });
-        contents.add_item(&Setbacks::default());
+        contents.add_item(&ClockSteps::default());
         let boundary = Boundary { last_start, end: position };
         contents.add_item(&LastRecord::new(boundary, Some(Fingerprint::default())));
         contents.add_prepared()?;
@@ -156,16 +156,16 @@ impl<'a> Contents<'a> {
     /// half of the circle, only the files that the oldest multixact reaches count.
     fn oldest_member(&self, counters: &Counters) -> Result<u32> {
         let behind = |member: u32| counters.next_member.wrapping_sub(member);
-        let file_start = |member| member - member % Area::MultiMembers.entries_per_segment();
+        let file_start = |member| member - member % Slru::MultiMembers.entries_per_segment();
         let needed = self.first_member_in_use(counters)?.map_or(0, |it| behind(file_start(it)));
         let reach = if planted::is_on("import_takes_members_ahead") {
             u32::MAX
         } else {
             needed.max(1 << 31)
         };
-        let names = self.tree.names(Area::MultiMembers.directory())?;
+        let names = self.tree.names(Slru::MultiMembers.directory())?;
         let starts = names.iter().filter_map(|name| {
-            path::status_segment(name)?.checked_mul(Area::MultiMembers.entries_per_segment())
+            path::status_segment(name)?.checked_mul(Slru::MultiMembers.entries_per_segment())
         });
         let starts = starts.filter(|start| behind(*start) <= reach);
         Ok(starts.max_by_key(|start| behind(*start)).unwrap_or(counters.next_member))
@@ -173,8 +173,8 @@ impl<'a> Contents<'a> {
 
     /// Postgres's `find_multixact_start`, for the oldest multixact.
     fn first_member_in_use(&self, counters: &Counters) -> Result<Option<u32>> {
-        let (multi, per_file) = (counters.oldest_multi, Area::MultiOffsets.entries_per_segment());
-        let file = self.tree.file_if_present(&status_path(Area::MultiOffsets, multi / per_file))?;
+        let (multi, per_file) = (counters.oldest_multi, Slru::MultiOffsets.entries_per_segment());
+        let file = self.tree.file_if_present(&status_path(Slru::MultiOffsets, multi / per_file))?;
         let mut offset = [0; 4];
         let at = u64::from(multi % per_file) * offset.len() as u64;
         let is_read = file.is_some_and(|file| file.read_exact_at(&mut offset, at).is_ok());
@@ -183,11 +183,11 @@ impl<'a> Contents<'a> {
         Ok((is_read && multi != counters.next_multi && offset != 0).then_some(offset))
     }
 
-    fn add_status(&mut self, area: Area, segment: u32) -> Result<()> {
-        let path = status_path(area, segment);
+    fn add_status(&mut self, slru: Slru, segment: u32) -> Result<()> {
+        let path = status_path(slru, segment);
         if let Some(file) = self.tree.file_if_present(&path)? {
             let pages = count_pages(&file, &path, SEGMENT_PAGES)?;
-            self.sources.push((area.key(segment * SEGMENT_PAGES), Values::File { path, pages }));
+            self.sources.push((slru.key(segment * SEGMENT_PAGES), Values::File { path, pages }));
         }
         Ok(())
     }
@@ -331,8 +331,8 @@ pub fn path_of(file: RelationPath) -> String {
     format!("{}/{}", file.relation.directory().path(), file.name())
 }
 
-fn status_path(area: Area, segment: u32) -> String {
-    format!("{}/{}", area.directory(), path::status_segment_name(segment))
+fn status_path(slru: Slru, segment: u32) -> String {
+    format!("{}/{}", slru.directory(), path::status_segment_name(segment))
 }
 
 /// Like Postgres, this ignores the part of a page that a crash can leave at a file's end.

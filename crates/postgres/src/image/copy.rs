@@ -14,7 +14,7 @@ use rustix::fs::{Mode, OFlags};
 use silt_base::{Context, Error, Result, planted};
 
 use super::Progress;
-use super::workshop::{RECOVERY_SIGNAL, STANDBY_SIGNAL};
+use super::staging::{RECOVERY_SIGNAL, STANDBY_SIGNAL};
 use crate::directory::path::{TABLESPACES, VERSION_FILE, tablespace_path};
 
 pub const PID_FILE: &str = "postmaster.pid";

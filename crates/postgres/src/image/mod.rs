@@ -9,11 +9,11 @@ mod metapages;
 mod reference;
 mod sanitizer;
 mod source;
+mod staging;
 mod tablespaces;
 #[cfg(test)]
 mod tests;
 mod tree;
-mod workshop;
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -26,8 +26,8 @@ use silt_base::{Context, Key, Lsn, Result};
 use self::contents::{Contents, Values};
 pub use self::sanitizer::{CLOSE_DATABASES, Change, OPEN_DATABASES, Sanitizer, SuperuserAccess};
 pub use self::source::{Progress, Source};
+use self::staging::StagingDirectory;
 use self::tree::Tree;
-use self::workshop::Workshop;
 use crate::page::PAGE_BYTES;
 
 /// Owns [`APP_DATABASE`], and may create databases and roles.
@@ -53,7 +53,7 @@ pub struct DirectoryImage {
     sources: std::vec::IntoIter<(Key, Values)>,
     reading: Option<OpenFile>,
     /// Keeps a directory of our own making until it has been read.
-    workshop: Option<Arc<Workshop>>,
+    staging: Option<Arc<StagingDirectory>>,
 }
 
 struct OpenFile {
@@ -74,15 +74,15 @@ impl DirectoryImage {
             sources: contents.sources.into_iter(),
             tree,
             reading: None,
-            workshop: None,
+            staging: None,
         })
     }
 
     /// A new cluster with Silt's roles and database, made in a temporary directory.
     pub fn initdb() -> Result<Self> {
-        let workshop = Workshop::new(&std::env::temp_dir())?;
-        workshop.initdb()?;
-        Self::of_workshop(workshop)
+        let staging = StagingDirectory::new(&std::env::temp_dir())?;
+        staging.initdb()?;
+        Self::of_staging(staging)
     }
 
     /// A private copy of `source`, made under `work_directory`, with Silt's roles and without the
@@ -93,26 +93,26 @@ impl DirectoryImage {
         work_directory: &Path,
         progress: Progress,
     ) -> Result<(Self, ImportReport)> {
-        let workshop = Workshop::for_source(work_directory)?;
-        let landed = source.copy(&workshop, progress)?;
-        tablespaces::keep_inside(&workshop.data())?;
+        let staging = StagingDirectory::for_source(work_directory)?;
+        let landed = source.copy(&staging, progress)?;
+        tablespaces::keep_inside(&staging.data())?;
         let mut sanitizer = Sanitizer::new(work_directory)?;
-        let (databases, removed) = adoption::adopt(&workshop, &mut sanitizer)?;
+        let (databases, removed) = adoption::adopt(&staging, &mut sanitizer)?;
         let database = adoption::choose_database(databases, database, landed.as_deref())?;
-        Ok((Self::of_workshop(workshop)?, ImportReport { database, removed }))
+        Ok((Self::of_staging(staging)?, ImportReport { database, removed }))
     }
 
-    fn of_workshop(workshop: Workshop) -> Result<Self> {
-        let image = Self::open(&workshop.data())?;
-        Ok(Self { workshop: Some(Arc::new(workshop)), ..image })
+    fn of_staging(staging: StagingDirectory) -> Result<Self> {
+        let image = Self::open(&staging.data())?;
+        Ok(Self { staging: Some(Arc::new(staging)), ..image })
     }
 
     /// Another reader of the same image, which must not have been read from yet.
     #[must_use]
     pub fn another_reader(&self) -> Self {
         assert!(self.reading.is_none());
-        let (sources, workshop) = (self.sources.clone(), self.workshop.clone());
-        Self { sources, workshop, tree: self.tree.clone(), reading: None, ..*self }
+        let (sources, staging) = (self.sources.clone(), self.staging.clone());
+        Self { sources, staging, tree: self.tree.clone(), reading: None, ..*self }
     }
 
     /// Where the log of a timeline that forks from this image begins.

@@ -6,7 +6,7 @@ use std::path::Path;
 use silt_base::{Error, Result};
 
 use super::SuperuserAccess;
-use super::workshop::{TEMPLATE_DATABASE, Workshop};
+use super::staging::{StagingDirectory, TEMPLATE_DATABASE};
 
 pub const TRAITS: &str = include_str!("sql/traits.sql");
 const FOUNDATIONS: &str = include_str!("sql/foundations.sql");
@@ -18,7 +18,7 @@ const FIXED_OIDS: u32 = 12_000;
 pub type Extensions = BTreeMap<String, String>;
 
 pub struct Reference {
-    cluster: Workshop,
+    cluster: StagingDirectory,
     foundations: BTreeSet<String>,
     available: Vec<String>,
     scripts: HashMap<Extensions, String>,
@@ -26,7 +26,7 @@ pub struct Reference {
 
 impl Reference {
     pub fn new(work_directory: &Path) -> Result<Self> {
-        let cluster = Workshop::new(work_directory)?;
+        let cluster = StagingDirectory::new(work_directory)?;
         cluster.plain_initdb()?;
         let printed = cluster.execute(TEMPLATE_DATABASE, FOUNDATIONS)?;
         let foundations = fixed_rows(&printed);

@@ -8,7 +8,7 @@ use std::path::Path;
 use silt_base::{Context, Error, Result};
 
 use super::reference::{Reference, TRAITS};
-use super::workshop::TEMPLATE_DATABASE;
+use super::staging::TEMPLATE_DATABASE;
 
 const PARK: &str = include_str!("sql/park.sql");
 const VOUCHED: &str = include_str!("sql/vouched.sql");

@@ -1,4 +1,4 @@
-//! Copies someone's own Postgres into a workshop. The source is only ever read.
+//! Copies someone's own Postgres into a staging directory. The source is only ever read.
 
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -13,7 +13,7 @@ use silt_base::{Context, Error, Result};
 
 use super::confinement::{self, Reach};
 use super::copy::{PID_FILE, copy_data};
-use super::workshop::{self, Workshop};
+use super::staging::{self, StagingDirectory};
 use crate::MAJOR_VERSION;
 use crate::directory::control::ControlFile;
 use crate::directory::path::{CONTROL_FILE, TABLESPACES, VERSION_FILE};
@@ -44,10 +44,14 @@ impl FromStr for Source {
 
 impl Source {
     /// Returns the database that a connection to the source lands in, if it is a server.
-    pub(super) fn copy(&self, workshop: &Workshop, progress: Progress) -> Result<Option<String>> {
+    pub(super) fn copy(
+        &self,
+        staging: &StagingDirectory,
+        progress: Progress,
+    ) -> Result<Option<String>> {
         match self {
-            Self::Server(connection) => Server { connection, workshop }.copy(progress).map(Some),
-            Self::Directory(directory) => copy_directory(directory, &workshop.data(), progress)
+            Self::Server(connection) => Server { connection, staging }.copy(progress).map(Some),
+            Self::Directory(directory) => copy_directory(directory, &staging.data(), progress)
                 .context(directory.display())
                 .map(|()| None),
         }
@@ -96,13 +100,13 @@ fn stopped_control(directory: &Path) -> Result<Vec<u8>> {
 
 struct Server<'a> {
     connection: &'a str,
-    workshop: &'a Workshop,
+    staging: &'a StagingDirectory,
 }
 
 impl Server<'_> {
     fn copy(&self, progress: Progress) -> Result<String> {
         check_version(&self.ask("SHOW server_version")?)?;
-        let (data, tablespaces) = (self.workshop.data(), self.ask(TABLESPACES_QUERY)?);
+        let (data, tablespaces) = (self.staging.data(), self.ask(TABLESPACES_QUERY)?);
         // The source chooses what it answers, and an OID becomes part of a path here.
         let is_oid = |(id, _): &(&str, &str)| id.parse::<u32>().is_ok();
         let outside = || tablespaces.lines().filter_map(|line| line.split_once('|')).filter(is_oid);
@@ -116,7 +120,7 @@ impl Server<'_> {
             backup.arg(format!("--tablespace-mapping={}={}", escape(location), escape(&landing)));
         }
         // The source names the files and the links that the backup writes.
-        let root = self.workshop.root();
+        let root = self.staging.root();
         let backup = confinement::within(root, Reach::CallersFiles, || {
             backup.env("LC_ALL", "C").stderr(Stdio::piped()).spawn().context("pg_basebackup")
         })?;
@@ -138,13 +142,13 @@ impl Server<'_> {
     fn ask(&self, query: &str) -> Result<String> {
         let mut psql = self.client("psql");
         psql.args(["--no-psqlrc", "--no-align", "--tuples-only", "--command", query]);
-        Ok(workshop::run(&mut psql)?.trim_end().into())
+        Ok(staging::run(&mut psql)?.trim_end().into())
     }
 
     /// Runs as the caller, whose environment and files may hold the credentials. A URL's password
     /// is kept out of the list of processes.
     fn client(&self, program: &str) -> Command {
-        let mut command = Command::new(self.workshop.binaries.path(program));
+        let mut command = Command::new(self.staging.binaries.path(program));
         command.stdin(Stdio::null()).args(["--no-password", "--dbname"]);
         let split = || {
             let (scheme, rest) = self.connection.split_once("://")?;

@@ -6,9 +6,9 @@
 mod brin_copy;
 mod copy;
 mod files;
+mod free_space_changes;
 mod output;
 mod transactions;
-mod vacancies;
 
 use bytes::{Buf, Bytes, BytesMut};
 use silt_base::{Change, Lsn, Result, Shard};
@@ -201,8 +201,8 @@ impl Known {
         }
         match &effect {
             Effect::Files(effect) => Box::pin(self.files.apply(effect, before, output)).await?,
-            Effect::FreeSpace(vacancy) if output.holds_metadata() => {
-                self.files.note_vacancy(*vacancy, before, output).await?;
+            Effect::FreeSpace(free_space_change) if output.holds_metadata() => {
+                self.files.note_free_space_change(*free_space_change, before, output).await?;
             }
             Effect::Transactions(TransactionEffect::End(ending)) => {
                 ending.dropped().for_each(|relation| self.files.drop_relation(relation, output));

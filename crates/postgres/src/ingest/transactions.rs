@@ -3,11 +3,11 @@
 use silt_base::{Lsn, Result, Value, checksum};
 
 use super::{Before, Output};
+use crate::slru::{Outcome, Patches, Slru};
 use crate::state::{
-    self, CommitTime, CommitTimeSpan, Control, Counters, Item, LatestCommit, Misdating, NextXid,
-    Parameters, Running, Setbacks, follows,
+    self, ClockSteps, CommitTime, CommitTimeSpan, Control, Counters, Item, LatestCommit, Misdating,
+    NextXid, Parameters, Running, follows,
 };
-use crate::status::{Area, Outcome, Patches};
 use crate::wal::checkpoint::Checkpoint;
 use crate::wal::effect::{Effect, Ending, TransactionEffect};
 use crate::{Store, key};
@@ -17,14 +17,14 @@ pub struct Transactions {
     counters: Counters,
     next_xid: NextXid,
     latest_commit: LatestCommit,
-    setbacks: Setbacks,
+    clock_steps: ClockSteps,
     misdating: Misdating,
     running: Option<Running>,
 }
 
 impl Transactions {
     pub async fn read(&Before { store, at }: &Before<'_, impl Store>) -> Result<Self> {
-        let (control, counters, next_xid, latest_commit, setbacks, misdating, running) = futures::try_join!(
+        let (control, counters, next_xid, latest_commit, clock_steps, misdating, running) = futures::try_join!(
             state::read(store, at),
             state::read(store, at),
             state::read(store, at),
@@ -34,7 +34,7 @@ impl Transactions {
             state::read_if_present(store, at)
         )?;
         let misdating = misdating.unwrap_or_default();
-        Ok(Self { control, counters, next_xid, latest_commit, setbacks, misdating, running })
+        Ok(Self { control, counters, next_xid, latest_commit, clock_steps, misdating, running })
     }
 
     /// Applies one record, which transaction `xid` wrote and which ends at `end`.
@@ -42,7 +42,7 @@ impl Transactions {
         let next_xid = self.next_xid;
         self.next_xid.pass(xid);
         if let Effect::Transactions(effect) = effect {
-            let Self { control, counters, latest_commit, setbacks, misdating, .. } = *self;
+            let Self { control, counters, latest_commit, clock_steps, misdating, .. } = *self;
             self.apply_effect(effect, output);
             if let TransactionEffect::End(ending) = effect
                 && ending.outcome == Outcome::Committed
@@ -59,8 +59,8 @@ impl Transactions {
             if self.latest_commit != latest_commit {
                 output.item(&self.latest_commit);
             }
-            if self.setbacks != setbacks {
-                output.item(&self.setbacks);
+            if self.clock_steps != clock_steps {
+                output.item(&self.clock_steps);
             }
             if self.misdating != misdating {
                 output.item(&self.misdating);
@@ -88,11 +88,11 @@ impl Transactions {
             TransactionEffect::CreateMulti { multi, first_member, members } => {
                 self.create_multi(multi, first_member, members, output);
             }
-            TransactionEffect::ZeroPage(area, page) => output.push(area.zero(page)),
+            TransactionEffect::ZeroPage(slru, page) => output.push(slru.zero(page)),
             TransactionEffect::TruncateOutcomes { oldest, database } => {
                 self.next_xid.reach(oldest);
                 self.counters.advance_oldest_xid(oldest, database);
-                self.truncate(Area::Outcomes, output);
+                self.truncate(Slru::Xact, output);
             }
             TransactionEffect::TruncateCommitTimes { oldest } => {
                 self.truncate_commit_times(oldest, output)
@@ -103,8 +103,8 @@ impl Transactions {
                 }
                 self.counters.advance_oldest_multi(oldest, database);
                 self.counters.oldest_member = oldest_member;
-                self.truncate(Area::MultiOffsets, output);
-                self.truncate(Area::MultiMembers, output);
+                self.truncate(Slru::MultiOffsets, output);
+                self.truncate(Slru::MultiMembers, output);
             }
             TransactionEffect::Checkpoint { ref body, is_shutdown } => {
                 self.checkpoint(body, is_shutdown);
@@ -145,7 +145,7 @@ impl Transactions {
         let (time, latest) = (CommitTime(commit.time), self.latest_commit);
         let is_surely_later = next_xid_before > latest.next_xid
             && commit.xids().any(|xid| xid.wrapping_add(1) == next_xid_before.xid());
-        self.setbacks.note(latest.time, time, is_surely_later);
+        self.clock_steps.note(latest.time, time, is_surely_later);
         self.misdating =
             Misdating(Some(commit.clock_error.around(time)).filter(|it| *it != [time; 2]));
         if time > latest.time {
@@ -188,7 +188,7 @@ impl Transactions {
         if parameters.tracks_commit_times {
             self.counters.commit_times.get_or_insert(CommitTimeSpan { oldest: next, newest: next });
         } else if self.counters.commit_times.take().is_some() {
-            output.erase(Area::CommitTimes.range());
+            output.erase(Slru::CommitTimes.range());
         }
     }
 
@@ -199,11 +199,11 @@ impl Transactions {
         {
             span.oldest = oldest;
         }
-        self.truncate(Area::CommitTimes, output);
+        self.truncate(Slru::CommitTimes, output);
     }
 
-    fn truncate(&self, area: Area, output: &mut Output) {
-        if let Some(kept) = self.counters.segments(area, self.next_xid) {
+    fn truncate(&self, slru: Slru, output: &mut Output) {
+        if let Some(kept) = self.counters.segments(slru, self.next_xid) {
             kept.erase_rest().for_each(|change| output.push(change));
         }
     }

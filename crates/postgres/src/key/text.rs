@@ -3,7 +3,7 @@
 use silt_base::{Error, Key, Result};
 
 use super::{DATABASE, Database, FREE_SPACE, PREPARED, SIZE, STATUS};
-use crate::status::Area;
+use crate::slru::Slru;
 use crate::{Fork, PageId};
 
 /// In the order of [`Fork::ALL`].
@@ -35,7 +35,7 @@ fn parse_fields(fields: &[&str]) -> Option<Key> {
         [tablespace, id, "map"] => Some(database(tablespace, id)?.key()),
         ["pg_twophase", xid] => Some(super::prepared(xid.parse().ok()?)),
         [ref directory @ .., page] => {
-            Some(Area::of_directory(&directory.join("/"))?.key(page.parse().ok()?))
+            Some(Slru::of_directory(&directory.join("/"))?.key(page.parse().ok()?))
         }
         [] => None,
     }
@@ -45,10 +45,10 @@ fn parse_fields(fields: &[&str]) -> Option<Key> {
 pub fn describe(key: Key) -> String {
     let fork = |page: PageId| format!("{}/{}", page.relation, FORK_NAMES[page.fork as usize]);
     let Database { tablespace, id } = Database::of_key(key);
-    match (key.kind, PageId::of_key(key), Area::ALL.get(key.object as usize)) {
+    match (key.kind, PageId::of_key(key), Slru::ALL.get(key.object as usize)) {
         (Key::STRIPED | FREE_SPACE, Ok(page), _) => format!("{}/{}", fork(page), page.block),
         (SIZE, Ok(page), _) => format!("{}/size", fork(page)),
-        (STATUS, _, Some(area)) => format!("{}/{}", area.directory(), key.block),
+        (STATUS, _, Some(slru)) => format!("{}/{}", slru.directory(), key.block),
         (DATABASE, ..) => format!("{tablespace}/{id}/map"),
         (PREPARED, ..) => format!("pg_twophase/{}", key.object),
         _ => key.to_string(),

@@ -21,7 +21,7 @@ use silt_base::{Key, Lsn, Result, checksum, planted};
 use self::encoding::Encoder;
 pub use self::encoding::apply;
 use crate::page::{HEADER_BYTES, Page, header};
-use crate::{Fork, Store, status};
+use crate::{Fork, Store, slru};
 
 /// A page whose patch would be longer is not worth evicting.
 pub const PATCH_BYTES_MAX: usize = 1000;
@@ -84,7 +84,7 @@ impl Finished {
         const PAGES_MAX: usize = 16;
         let mut keys = Vec::new();
         for xid in written.into_iter().flat_map(hints::undecided_xids) {
-            let key = status::outcome_key(xid);
+            let key = slru::outcome_key(xid);
             if !keys.contains(&key) && keys.len() < PAGES_MAX {
                 keys.push(key);
             }
@@ -94,7 +94,7 @@ impl Finished {
     }
 
     fn contains(&self, xid: u32) -> bool {
-        let page = self.pages.get(&status::outcome_key(xid));
-        page.is_some_and(|page| status::outcome_in(page, xid).is_some())
+        let page = self.pages.get(&slru::outcome_key(xid));
+        page.is_some_and(|page| slru::outcome_in(page, xid).is_some())
     }
 }

@@ -2,7 +2,7 @@ use proptest::prelude::*;
 
 use super::*;
 use crate::page::{Field, LinePointer, LineState, PAGE_BYTES};
-use crate::status::{Outcome, Patches};
+use crate::slru::{Outcome, Patches};
 
 const XMIN: Field<u32> = Field::at(0);
 const CID: Field<u32> = Field::at(8);
@@ -34,7 +34,7 @@ fn finished() -> Finished {
     else {
         unreachable!("an outcome is one delta")
     };
-    Finished { pages: [(key, status::replay(None, &[(Lsn(1), delta)]).unwrap())].into() }
+    Finished { pages: [(key, slru::replay(None, &[(Lsn(1), delta)]).unwrap())].into() }
 }
 
 /// The length of the patch, and the page that it gives back.

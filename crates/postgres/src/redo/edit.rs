@@ -30,7 +30,7 @@ pub(super) enum Edit<'a> {
         end: &'a [u8],
     },
     /// Sets the page's position to the record's. The page must exist by then.
-    Stamp,
+    SetPageLsn,
     /// Writes the record's position somewhere else.
     StampAt {
         at: u16,
@@ -100,8 +100,8 @@ impl Edit<'_> {
         match self {
             Self::Initialize { special_bytes } => *page = Page::empty(special_bytes),
             Self::Restore { start, end } => restore(page, start, end, position)?,
-            Self::Stamp if page.is_new() => return Err(Error::damaged("the page is absent")),
-            Self::Stamp => page.set(header::LSN, position),
+            Self::SetPageLsn if page.is_new() => return Err(Error::damaged("the page is absent")),
+            Self::SetPageLsn => page.set(header::LSN, position),
             Self::StampAt { at } => position.store(scalar_at::<Lsn>(page, at)?),
             Self::Write { at, bytes } => page.write(at.into(), bytes)?,
             Self::SetFlags { at, flags } => update_flags(page, at, |old| old | flags)?,

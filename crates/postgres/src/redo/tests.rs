@@ -45,7 +45,7 @@ fn an_unknown_format_is_refused() {
 
 #[test]
 fn a_change_to_an_absent_page_is_an_error() {
-    let delta = delta_of([Edit::SetFlags { at: 8188, flags: 1 }, Edit::Stamp]);
+    let delta = delta_of([Edit::SetFlags { at: 8188, flags: 1 }, Edit::SetPageLsn]);
     let chain = [(Lsn(8), delta)];
     assert_eq!(replay(None, &chain).unwrap_err().kind(), ErrorKind::Damaged);
     assert!(replay(Some(Page::empty(16).bytes()), &chain).is_ok());

@@ -44,7 +44,7 @@ impl<'a> Translation<'a> {
     ) -> Result<()> {
         self.edit_unstamped(id, |delta, data| {
             describe(delta, data)?;
-            delta.push(Edit::Stamp)
+            delta.push(Edit::SetPageLsn)
         })
     }
 
@@ -70,7 +70,7 @@ impl<'a> Translation<'a> {
         self.restore(block)?;
         let delta = self.deltas.entry(block.page);
         describe(delta)?;
-        delta.push(Edit::Stamp)
+        delta.push(Edit::SetPageLsn)
     }
 
     /// The delta of a page that the record changes without naming it.

@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::status::{Area, Segments};
+use crate::slru::{Segments, Slru};
 
 /// Lower transaction ids have fixed meanings, and are skipped when the counter wraps.
 const FIRST_NORMAL_XID: u32 = 3;
@@ -86,17 +86,17 @@ impl Counters {
         }
     }
 
-    /// The files of `area` that exist. Deriving them saves a read at every start, and guarantees
+    /// The files of `slru` that exist. Deriving them saves a read at every start, and guarantees
     /// Postgres the pages of the next numbers, which it reads before it has written them.
-    pub fn segments(&self, area: Area, next_xid: NextXid) -> Option<Segments> {
-        let (oldest, next) = match area {
-            Area::Outcomes => (self.oldest_xid, next_xid.xid()),
+    pub fn segments(&self, slru: Slru, next_xid: NextXid) -> Option<Segments> {
+        let (oldest, next) = match slru {
+            Slru::Xact => (self.oldest_xid, next_xid.xid()),
             // Truncation keeps the entry before the oldest.
-            Area::MultiOffsets => (self.oldest_multi.saturating_sub(1), self.next_multi),
-            Area::MultiMembers => (self.oldest_member, self.next_member),
-            Area::CommitTimes => (self.commit_times?.oldest, next_xid.xid()),
+            Slru::MultiOffsets => (self.oldest_multi.saturating_sub(1), self.next_multi),
+            Slru::MultiMembers => (self.oldest_member, self.next_member),
+            Slru::CommitTimes => (self.commit_times?.oldest, next_xid.xid()),
         };
-        Some(area.segments(oldest, next))
+        Some(slru.segments(oldest, next))
     }
 }
 

@@ -3,10 +3,10 @@
 //! Each has a version at every position where it changes, so Postgres can start anywhere without
 //! the log. They are split by how often they change.
 
+mod clock_steps;
 mod counters;
 mod fingerprint;
 mod running;
-mod setbacks;
 
 use std::time::{Duration, SystemTime};
 
@@ -15,10 +15,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use silt_base::{Error, Key, Lsn, Result};
 
+pub use self::clock_steps::{ClockSteps, DISORDER_MAX, Setback};
 pub use self::counters::{CommitTimeSpan, Counters, NextXid, follows};
 pub use self::fingerprint::Fingerprint;
 pub use self::running::Running;
-pub use self::setbacks::{DISORDER_MAX, Setback, Setbacks};
 use crate::wal::Boundary;
 use crate::{Store, key};
 
@@ -63,7 +63,7 @@ items!(
     2 => NextXid,
     3 => LatestCommit,
     4 => LastRecord,
-    5 => Setbacks,
+    5 => ClockSteps,
     16 => Running,
     17 => Misdating
 );

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use silt_base::{Error, ErrorKind, Lsn, Result, planted};
 
 use crate::history::{last_commit_end, last_record};
-use crate::state::{self, CommitTime, Fingerprint, LastRecord, LatestCommit, Setbacks};
-use crate::status::{Area, Outcome, outcome_in, transactions_on};
+use crate::slru::{Outcome, Slru, outcome_in, transactions_on};
+use crate::state::{self, ClockSteps, CommitTime, Fingerprint, LastRecord, LatestCommit};
 use crate::store::{remainder, scan_all};
 use crate::wal::effect::TransactionEffect;
 use crate::wal::frame::Framer;
@@ -21,7 +21,12 @@ const CHECKSUM_BYTES: usize = 4;
 /// what would tell is gone or was never stored.
 ///
 /// `start` need not be kept if a commit lies between it and `at`.
-pub async fn junction(store: &impl Store, at: Lsn, start: Lsn, wal: &[u8]) -> Result<Option<Lsn>> {
+pub async fn fork_point(
+    store: &impl Store,
+    at: Lsn,
+    start: Lsn,
+    wal: &[u8],
+) -> Result<Option<Lsn>> {
     let saved = state::read::<LastRecord>(store, at).await?;
     let shared = match state::read::<LastRecord>(store, start).await {
         Err(error) if error.kind() == ErrorKind::NotKept => None,
@@ -91,11 +96,11 @@ async fn end_of_latest_commit(
 
 fn is_commit(record: &[u8]) -> bool {
     Record::decode_intact(record).is_ok_and(|record| {
-            matches!(
-                TransactionEffect::decode(&record),
-                Ok(Some(TransactionEffect::End(ending))) if ending.outcome == Outcome::Committed
-            )
-        })
+        matches!(
+            TransactionEffect::decode(&record),
+            Ok(Some(TransactionEffect::End(ending))) if ending.outcome == Outcome::Committed
+        )
+    })
 }
 
 fn has_time(record: &[u8], time: CommitTime) -> bool {
@@ -134,9 +139,7 @@ async fn has_commits_of(store: &impl Store, at: Lsn, start: Lsn, wal: &[u8]) -> 
         });
         let Ok(record) = Record::decode_intact(frame.record) else { continue };
         match TransactionEffect::decode(&record) {
-            Ok(Some(TransactionEffect::Prepare { xid, .. }))
-                if agreed.is_some() =>
-            {
+            Ok(Some(TransactionEffect::Prepare { xid, .. })) if agreed.is_some() => {
                 ended.push(key::prepared(xid));
             }
             Ok(Some(TransactionEffect::End(ending))) => {
@@ -163,7 +166,7 @@ async fn has_commits_of(store: &impl Store, at: Lsn, start: Lsn, wal: &[u8]) -> 
     });
 
     let just_before = CommitTime(latest.time.0.saturating_sub(1));
-    let is_clock_behind = state::read::<Setbacks>(store, at).await?.around(just_before).is_some();
+    let is_clock_behind = state::read::<ClockSteps>(store, at).await?.around(just_before).is_some();
     let fits = has_endings && unseen.is_empty() && last == last_record(store, at).await?;
     let fits = fits && has_outcomes_of(store, at, start, &committed).await?;
     if fits && (is_clock_behind && may_be_committed || planted::is_on("the-clock-was-behind")) {
@@ -181,7 +184,7 @@ async fn has_outcomes_of(
     committed: &BTreeSet<u32>,
 ) -> Result<bool> {
     const PAGES_PER_SCAN: usize = 256;
-    let mut unread = Some(Area::Outcomes.range());
+    let mut unread = Some(Slru::Xact.range());
     while let Some(pages) = unread {
         let batch = store.scan(pages.clone(), at, PAGES_PER_SCAN).await?;
         let keys = Vec::from_iter(batch.iter().map(|(key, _)| *key));

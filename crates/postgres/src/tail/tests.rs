@@ -4,8 +4,8 @@ use silt_base::{Change, Error, Key, KeyRange, Value};
 
 use self::Entry::{Commit, CommitOf, CommitPrepared, Other, Prepare, Rollback};
 use super::*;
+use crate::slru::{Patches, outcome_key, replay};
 use crate::state::{Item, NextXid};
-use crate::status::{Patches, outcome_key, replay};
 use crate::wal::effect::Ending;
 use crate::wal::operation::transaction;
 use crate::wal::record::{HEADER_BYTES, Header, Manager, checksum, short};
@@ -58,7 +58,7 @@ impl Timeline {
     fn of(entries: &[Entry], fingerprint: Option<Fingerprint>) -> Self {
         let mut timeline = Self { fingerprint, ..Self::default() };
         timeline.put(&LastRecord::new(Boundary { last_start: START, end: START }, fingerprint));
-        let mut setbacks = Setbacks::default();
+        let mut clock_steps = ClockSteps::default();
         let (time, last_end) = (CommitTime(SHARED), Some(START));
         let mut latest = LatestCommit { time, next_xid: NextXid(3), last_end };
         timeline.put(&latest);
@@ -87,7 +87,7 @@ impl Timeline {
             timeline.append(info, &body);
             if let Commit(time) | CommitPrepared(time) | CommitOf(_, time) = *entry {
                 let time = CommitTime(SHARED + time);
-                setbacks.note(latest.time, time, false);
+                clock_steps.note(latest.time, time, false);
                 (latest.time, latest.last_end) = (latest.time.max(time), Some(timeline.end()));
             } else if let Prepare(_) = entry {
                 let state = [&body[..], &[0; CHECKSUM_BYTES]].concat();
@@ -103,7 +103,7 @@ impl Timeline {
                 _ => {}
             }
             timeline.put(&latest);
-            timeline.put(&setbacks);
+            timeline.put(&clock_steps);
         }
         timeline
     }
@@ -113,7 +113,7 @@ impl Timeline {
         let mut timeline = Self::of(entries, None);
         let latest = block_on(state::read(&timeline, timeline.end())).unwrap();
         timeline.put(&LatestCommit { last_end: None, ..latest });
-        timeline.put(&Setbacks::default());
+        timeline.put(&ClockSteps::default());
         timeline
     }
 
@@ -172,7 +172,7 @@ fn fits(saved: &[Entry], tail: &[Entry]) -> bool {
     // A refusal keeps the tail out as well.
     match try_join(&old, tail) {
         Err(error) => assert_eq!((error.kind(), expected), (ErrorKind::NotKept, None)),
-        Ok(junction) => assert_eq!(junction, expected),
+        Ok(fork_point) => assert_eq!(fork_point, expected),
     }
     expected.is_some()
 }
@@ -183,7 +183,7 @@ fn joins(saved: &Timeline, tail: &[Entry]) -> Option<Lsn> {
 
 fn try_join(saved: &Timeline, tail: &[Entry]) -> Result<Option<Lsn>> {
     let tail = Timeline::of(&[tail, &[Commit(HOUR)]].concat(), None);
-    block_on(junction(saved, saved.end(), START, &tail.wal))
+    block_on(fork_point(saved, saved.end(), START, &tail.wal))
 }
 
 #[test]
@@ -218,8 +218,8 @@ fn an_old_tail_does_not_join_at_a_record_that_only_mentions_the_last_commit_s_ti
     let entries = [Rollback(9), Other(80), Other(8)];
     let horizon = Timeline::of(&entries[..2], None).end();
     let saved = Timeline { horizon, ..Timeline::of(&entries, None) };
-    let junction = try_join(&saved, &[Rollback(8), Prepare(0), Other(8)]);
-    assert_eq!(junction.map_err(|error| error.kind()), Err(ErrorKind::NotKept));
+    let fork_point = try_join(&saved, &[Rollback(8), Prepare(0), Other(8)]);
+    assert_eq!(fork_point.map_err(|error| error.kind()), Err(ErrorKind::NotKept));
 }
 
 #[test]
@@ -332,8 +332,8 @@ fn a_deposed_tail_with_a_slow_clock_does_not_commit_what_the_first_release_saw_r
     let mut saved = Timeline::of(&[Prepare(1), Commit(2), Rollback(XID)], None);
     let time = CommitTime(SHARED + 2);
     saved.put(&LatestCommit { time, next_xid: NextXid(3), last_end: None });
-    let junction = try_join(&saved, &[Prepare(1), Commit(2), CommitPrepared(1)]);
-    assert!(!matches!(junction, Ok(Some(_))), "the rollback is undone");
+    let fork_point = try_join(&saved, &[Prepare(1), Commit(2), CommitPrepared(1)]);
+    assert!(!matches!(fork_point, Ok(Some(_))), "the rollback is undone");
 }
 
 #[test]
@@ -361,7 +361,7 @@ fn a_true_tail_fits_the_outcomes_that_the_first_release_stored() {
     let saved = Timeline::of_first_release(&own);
     let start = Timeline::of(&own[..2], None).end();
     let rest = &saved.wal[start.since(START) as usize..];
-    assert_eq!(block_on(junction(&saved, saved.end(), start, rest)).unwrap(), Some(start));
+    assert_eq!(block_on(fork_point(&saved, saved.end(), start, rest)).unwrap(), Some(start));
 }
 
 /// An open bug: see the README's known issues.
@@ -369,8 +369,8 @@ fn a_true_tail_fits_the_outcomes_that_the_first_release_stored() {
 #[should_panic(expected = "the saved records are replaced")]
 fn a_deposed_tail_with_the_same_outcomes_does_not_replace_what_the_first_release_saved() {
     let saved = Timeline::of_first_release(&[Commit(2), Other(8), Other(16), CommitOf(8, 1)]);
-    let junction = try_join(&saved, &[Commit(2), Other(16), Other(8), CommitOf(8, 0)]);
-    assert!(!matches!(junction, Ok(Some(_))), "the saved records are replaced");
+    let fork_point = try_join(&saved, &[Commit(2), Other(16), Other(8), CommitOf(8, 0)]);
+    assert!(!matches!(fork_point, Ok(Some(_))), "the saved records are replaced");
 }
 
 #[test]

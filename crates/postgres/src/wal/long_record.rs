@@ -184,7 +184,7 @@ mod tests {
     use crate::wal::effect::{Effect, TransactionEffect};
     use crate::wal::frame::Framer;
     use crate::wal::record::Record;
-    use crate::wal::{Intake, SEGMENT_BYTES};
+    use crate::wal::{SEGMENT_BYTES, WalValidator};
 
     const START: Boundary = Boundary { last_start: Lsn(0x100_0028), end: Lsn(0x100_1FF0) };
     /// Postgres's flags for subtransactions, invalidations and a replication origin.
@@ -221,10 +221,10 @@ mod tests {
     /// Writes `log` as Postgres does, and returns the transactions that storage finds committed.
     fn committed(log: &[u8]) -> silt_base::Result<Vec<u32>> {
         const WRITE_BYTES: usize = 256 << 10;
-        let (mut intake, mut framer) = (Intake::new(START), Framer::default());
+        let (mut validator, mut framer) = (WalValidator::new(START), Framer::default());
         let (mut stored, mut xids) = (START, Vec::new());
         for (offset, part) in (0..).step_by(WRITE_BYTES).zip(log.chunks(WRITE_BYTES)) {
-            let Some(run) = intake.write(START.end + offset, part)? else { continue };
+            let Some(run) = validator.write(START.end + offset, part)? else { continue };
             assert!(run.start == stored.end && run.bytes.len() <= 64 << 20);
             while stored.end < run.end() {
                 let rest = &run.bytes[stored.end.since(run.start) as usize..];
@@ -252,7 +252,7 @@ mod tests {
     /// Writes `log` up to each of `ends`, from the start of the page on, with a clock that is wrong
     /// by more at each commit. Returns what is sent, and each commit's error in seconds.
     fn misdated(start: Boundary, log: &[u8], ends: &[usize]) -> (Vec<u8>, Vec<i64>) {
-        let (mut intake, mut sent, error) = (Intake::new(start), Vec::new(), Cell::new(0));
+        let (mut validator, mut sent, error) = (WalValidator::new(start), Vec::new(), Cell::new(0));
         let possible_times = |dated| {
             error.set(error.get() + 1);
             dated..=dated + Duration::from_secs(error.get())
@@ -260,7 +260,7 @@ mod tests {
         let mut written = start.end;
         for &end in ends {
             let from = layout::round_down(written, LOG_PAGE_BYTES).max(start.end);
-            let run = intake.write(from, &log[from.since(start.end) as usize..end]).unwrap();
+            let run = validator.write(from, &log[from.since(start.end) as usize..end]).unwrap();
             sent.extend(
                 run.into_iter().flat_map(|run| run.with_clock_errors(possible_times).bytes),
             );

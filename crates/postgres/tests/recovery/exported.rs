@@ -92,13 +92,13 @@ impl Exported {
         for segment in (start.0..=last.0).step_by(SEGMENT_BYTES as usize) {
             log.extend(fs::read(self.segment_path(Lsn(segment))).unwrap());
         }
-        let mut intake = crate::intake_at(&log, start);
+        let mut validator = crate::validator_at(&log, start);
         for (index, segment) in (0..).zip(log.chunks(8192)) {
-            if intake.end() <= last {
-                intake.write(start + index * 8192, segment).unwrap();
+            if validator.end() <= last {
+                validator.write(start + index * 8192, segment).unwrap();
             }
         }
-        log.truncate(intake.end().since(start) as usize);
+        log.truncate(validator.end().since(start) as usize);
         log.into()
     }
 

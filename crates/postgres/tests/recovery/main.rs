@@ -2,19 +2,19 @@
 
 mod exported;
 mod free_space;
-mod intake;
 mod memory;
 mod oracle;
 mod prepared;
 mod start;
 mod times;
 mod upgraded;
+mod validator;
 
 use bytes::Bytes;
 use silt_base::Lsn;
 use silt_postgres::image::DirectoryImage;
 use silt_postgres::wal::record::Header;
-use silt_postgres::wal::{Boundary, Intake};
+use silt_postgres::wal::{Boundary, WalValidator};
 
 use self::exported::Exported;
 use self::memory::Memory;
@@ -39,7 +39,7 @@ fn ingested(workload: impl FnOnce(&Exported)) -> Memory {
 }
 
 /// For a `log` that begins with a segment, at `start`.
-fn intake_at(log: &[u8], start: Lsn) -> Intake {
+fn validator_at(log: &[u8], start: Lsn) -> WalValidator {
     let last_start = Header::decode(&log[SEGMENT_HEADER_BYTES..]).unwrap().previous;
-    Intake::new(Boundary { last_start, end: start })
+    WalValidator::new(Boundary { last_start, end: start })
 }

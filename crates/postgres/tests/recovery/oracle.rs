@@ -17,8 +17,8 @@ use silt_postgres::page::PAGE_BYTES;
 use silt_postgres::wal::SEGMENT_BYTES;
 
 use crate::exported::Exported;
-use crate::intake_at;
 use crate::memory::Memory;
+use crate::validator_at;
 
 const WORKLOAD: &str = include_str!("workload.sql");
 const STATUS_DIRECTORIES: [&str; 4] =
@@ -124,10 +124,10 @@ fn files_and_counters_equal_those_of_crash_recovery() {
 #[test]
 fn so_they_do_if_every_commit_has_a_clock_error() {
     let History { image, running_control, log, .. } = History::make();
-    let (mut intake, mut marked) = (intake_at(&log, image.start), Vec::new());
+    let (mut validator, mut marked) = (validator_at(&log, image.start), Vec::new());
     for (index, segment) in (0..).zip(log.chunks(SEGMENT_BYTES as usize)) {
         let position = image.start + index * SEGMENT_BYTES;
-        let run = intake.write(position, segment).unwrap().unwrap();
+        let run = validator.write(position, segment).unwrap().unwrap();
         marked.extend(run.with_clock_errors(|dated| SystemTime::UNIX_EPOCH..=dated).bytes);
     }
     assert!(marked.len() == log.len() && marked != log);

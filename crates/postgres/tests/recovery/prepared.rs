@@ -10,13 +10,13 @@ use silt_base::{Key, KeyRange, Lsn, Result};
 use silt_postgres::directory::{Access, Boot, Export, LOADED_DIRECTORIES_MAX, Snapshot};
 use silt_postgres::image::DirectoryImage;
 use silt_postgres::wal::record::{HEADER_BYTES, Header, Manager};
-use silt_postgres::wal::{Boundary, Intake};
+use silt_postgres::wal::{Boundary, WalValidator};
 use silt_postgres::{Store, history, key};
 
 use crate::exported::Exported;
-use crate::intake::reseal;
 use crate::memory::Memory;
-use crate::{SEGMENT_HEADER_BYTES, ingested, intake_at, record};
+use crate::validator::reseal;
+use crate::{SEGMENT_HEADER_BYTES, ingested, record, validator_at};
 
 /// Counts the keys that scans pass over. In layers, an erased key costs as much as another.
 struct Counting<'a>(&'a Memory, AtomicUsize);
@@ -113,7 +113,7 @@ fn with_failed_prepare() -> (Memory, Bytes, Lsn) {
 #[test]
 fn a_plain_abort_of_a_prepared_transaction_is_refused() {
     let (memory, log, _) = with_failed_prepare();
-    let refusal = intake_at(&log, memory.start).write(memory.start, &log).err();
+    let refusal = validator_at(&log, memory.start).write(memory.start, &log).err();
     assert!(refusal.is_some_and(|error| error.to_string().contains("stays prepared")));
 }
 
@@ -132,7 +132,7 @@ fn a_branch_on_which_a_prepared_transaction_was_plainly_aborted_goes_on() {
     // What Postgres has written since lists the running transactions.
     let segment = std::fs::read(stock.segment_path(memory.start)).unwrap();
     let written = &segment[..end.since(memory.start) as usize + 1024];
-    Intake::after_boot(&boot).write(memory.start, written).unwrap().unwrap();
+    WalValidator::after_boot(&boot).write(memory.start, written).unwrap().unwrap();
     memory.ingest(&boot.run);
     let [first, last] = [0, u32::MAX].map(|xid| key::parse(&format!("pg_twophase/{xid}")).unwrap());
     assert_eq!(block_on(memory.scan(first..=last, memory.end(), 9)).unwrap().len(), 1);
@@ -169,7 +169,7 @@ fn a_transaction_that_is_prepared_after_it_was_said_to_have_ended_is_found() {
 fn a_log_that_says_that_a_prepared_transaction_has_ended_is_refused() {
     let (memory, log) =
         with_none_running("BEGIN; CREATE TABLE t (); PREPARE TRANSACTION 'p'; CHECKPOINT");
-    let refusal = intake_at(&log, memory.start).write(memory.start, &log).err();
+    let refusal = validator_at(&log, memory.start).write(memory.start, &log).err();
     assert!(refusal.is_some_and(|error| error.to_string().contains("not listed as running")));
 }
 
@@ -198,7 +198,7 @@ fn a_branch_starts_with_as_many_databases_as_it_could_create() {
         let (memory, log) = record(|stock| drop(stock.sql(sql)));
         let last_start = Header::decode(&log[SEGMENT_HEADER_BYTES..]).unwrap().previous;
         let boot = Boot { boundary: Boundary { last_start, end: memory.start }, ..boot.clone() };
-        Intake::after_boot(&boot).write(memory.start, &log)
+        WalValidator::after_boot(&boot).write(memory.start, &log)
     };
     write("CREATE TABLE t ()").unwrap();
     let refusal = write("CREATE DATABASE more STRATEGY file_copy").unwrap_err();

@@ -120,7 +120,7 @@ fn unrelated_clusters_start_from_the_same_blueprint() {
     let [one, other] = [(); 2].map(|()| {
         let memory = Memory::new(DirectoryImage::initdb().unwrap());
         let snapshot = block_on(Snapshot::read(&memory, memory.start)).unwrap();
-        snapshot.boot(Access::Write, SystemTime::now()).blueprint
+        snapshot.boot(Access::Write, SystemTime::now()).postmaster_config
     });
     assert_eq!(one, other);
 }

@@ -8,9 +8,9 @@ use silt_base::{ErrorKind, Key, KeyRange, Lsn, Result};
 use silt_postgres::wal::record::{HEADER_BYTES, Header, Manager};
 use silt_postgres::{Store, history};
 
-use crate::intake::reseal;
 use crate::memory::Memory;
-use crate::{ingested, intake_at, record};
+use crate::validator::reseal;
+use crate::{ingested, record, validator_at};
 
 const INSERT: &str = "INSERT INTO t DEFAULT VALUES;";
 const HOUR_MS: i64 = 3_600_000;
@@ -53,7 +53,7 @@ impl Restamped {
             let made = really.iter().find(|it| time(it.0) == dated).map_or(dated, |it| time(it.1));
             made.min(dated)..=made.max(dated)
         };
-        let run = intake_at(&log, memory.start).write(memory.start, &log).unwrap().unwrap();
+        let run = validator_at(&log, memory.start).write(memory.start, &log).unwrap().unwrap();
         memory.ingest(&run.with_clock_errors(possible_times).bytes);
         Self { memory, commit_ends }
     }

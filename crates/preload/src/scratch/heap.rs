@@ -2,7 +2,7 @@
 
 use std::io;
 
-use super::memory::{Carver, Guard, U32, U64, shared_struct};
+use super::memory::{BumpAllocator, Guard, U32, U64, shared_struct};
 
 /// A cell's offset in units of 16 bytes, below 2^30. Zero is no cell.
 pub type Address = u32;
@@ -30,7 +30,7 @@ pub struct Heap {
 }
 
 impl Heap {
-    pub fn new(memory: &mut Carver) -> io::Result<Self> {
+    pub fn new(memory: &mut BumpAllocator) -> io::Result<Self> {
         Ok(Self { state: memory.one()?, words: memory.array(UNITS * UNIT_WORDS)? })
     }
 

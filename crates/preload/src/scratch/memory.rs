@@ -76,12 +76,12 @@ macro_rules! shared_struct {
 pub(super) use shared_struct;
 
 /// Hands out consecutive parts of a file in memory, mapped for the life of the process.
-pub struct Carver<'a> {
+pub struct BumpAllocator<'a> {
     memory: BorrowedFd<'a>,
     offset: u64,
 }
 
-impl<'a> Carver<'a> {
+impl<'a> BumpAllocator<'a> {
     pub fn new(memory: BorrowedFd<'a>) -> Self {
         Self { memory, offset: 0 }
     }

@@ -26,7 +26,7 @@ use rustix::io::{Errno, Result};
 use silt_preload_protocol::{ControlBlock, PAGE_BYTES, PageKey, Patch, StoredFile};
 
 use self::heap::Heap;
-use self::memory::{Carver, Guard, Lock, U32, U64, shared_struct};
+use self::memory::{BumpAllocator, Guard, Lock, U32, U64, shared_struct};
 pub use self::names::FileId;
 use self::names::{Names, Record};
 use self::page_table::{BLOCKS_MAX, Entry, PageTable, PatchPlace};
@@ -85,7 +85,7 @@ pub struct Locked<'a> {
 impl Scratch {
     /// `tables` is memory of `TABLES_BYTES`, all zeros.
     pub fn new(tables: BorrowedFd, file: File, control: &'static ControlBlock) -> io::Result<Self> {
-        let memory = &mut Carver::new(tables);
+        let memory = &mut BumpAllocator::new(tables);
         let (state, names) = (memory.one()?, Names::new(memory)?);
         Ok(Self {
             state,

@@ -6,7 +6,7 @@ use std::io;
 use silt_preload_protocol::PageKey;
 
 use super::heap::Heap;
-use super::memory::{Carver, Guard, U32, U64, shared_struct};
+use super::memory::{BumpAllocator, Guard, U32, U64, shared_struct};
 
 const RECORDS_MAX: u32 = 1 << 23;
 const BUCKETS: usize = 1 << 13;
@@ -65,7 +65,7 @@ pub struct Names {
 }
 
 impl Names {
-    pub fn new(memory: &mut Carver) -> io::Result<Self> {
+    pub fn new(memory: &mut BumpAllocator) -> io::Result<Self> {
         Ok(Self { state: memory.one()?, records: memory.array(RECORDS_MAX as usize + 1)? })
     }
 

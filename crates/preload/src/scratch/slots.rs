@@ -2,7 +2,7 @@
 
 use std::io;
 
-use super::memory::{Carver, Guard, U32, U64, shared_struct};
+use super::memory::{BumpAllocator, Guard, U32, U64, shared_struct};
 
 /// 1 TiB of pages.
 pub const SLOTS_MAX: u32 = 1 << 27;
@@ -63,7 +63,7 @@ pub struct Slots {
 }
 
 impl Slots {
-    pub fn new(memory: &mut Carver) -> io::Result<Self> {
+    pub fn new(memory: &mut BumpAllocator) -> io::Result<Self> {
         Ok(Self { state: memory.one()?, slots: memory.array(SLOTS_MAX as usize)? })
     }
 

@@ -6,7 +6,7 @@
 use std::fs;
 
 use rustix::process::{Pid, getpriority_process, setpriority_process};
-use silt_base::scheduling::{Kin, Slice, set_session_niceness};
+use silt_base::scheduling::{ProcessClass, Slice, set_session_niceness};
 use silt_wire::Role;
 
 const THREAD_ADVANTAGE: i32 = 5;
@@ -24,7 +24,9 @@ pub fn raise(role: Role) {
     }
     // No commit waits for a page server, whose work is mostly for forks.
     let me = std::process::id();
-    if role != Role::PageServer && Kin::of(me).is_some_and(|kin| kin.session_leader == me) {
+    if role != Role::PageServer
+        && ProcessClass::of(me).is_some_and(|class| class.session_leader == me)
+    {
         set_session_niceness(me, SESSION_NICENESS);
     }
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use silt_base::{Lsn, Member, Membership, TenantId, TimelineId};
-use silt_consensus::{Epoch, Mark, Testimony, Uptime};
+use silt_consensus::{DiskWatermark, Epoch, RecoveryResponse, Uptime};
 
 use crate::{Protocol, Role};
 
@@ -62,7 +62,7 @@ pub struct Greeting {
 /// What an acceptor has of some timelines, for a peer whose disk may be an old copy.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Testimonies {
-    pub testimonies: Vec<(TenantId, TimelineId, Testimony)>,
+    pub testimonies: Vec<(TenantId, TimelineId, RecoveryResponse)>,
     /// Where to go on, if there are more.
     pub next: Option<(TenantId, TimelineId)>,
 }
@@ -85,10 +85,10 @@ crate::service! {
     ) -> Excerpt;
 
     /// From an acceptor: the highest marks of its latest stretches that clients have shown to this one.
-    fn marks_of(member: Member) -> Vec<Mark>;
+    fn marks_of(member: Member) -> Vec<DiskWatermark>;
 
     /// From an acceptor: the like marks of this one that clients have shown to it.
-    fn show_marks(marks: Vec<Mark>) -> ();
+    fn show_marks(marks: Vec<DiskWatermark>) -> ();
 
     /// From each acceptor to each other, again and again. See [`silt_consensus::Recovery`].
     fn greet(peer: Member, epoch: Epoch, uptimes: Vec<Uptime>) -> Greeting;

@@ -4,11 +4,11 @@
 //! role with a TLS certificate from the cluster's own authority.
 
 mod failed_logins;
-mod lobby;
+mod handshake_queue;
 mod secrets;
 mod token;
 
 pub use failed_logins::{fail_login, log_failed_login};
-pub use lobby::{Lobby, Stranger};
+pub use handshake_queue::{HandshakeQueue, Stranger};
 pub use secrets::{ClusterSecrets, Rotation, Secrets};
 pub use token::{Access, Principal, Token};

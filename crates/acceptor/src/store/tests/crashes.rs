@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use silt_base::ErrorKind;
-use silt_consensus::{Acceptor, Record, Room, Surroundings};
+use silt_consensus::{Acceptor, Backpressure, Record, RequestContext};
 
 use super::*;
 use crate::disk::Disk;
@@ -21,12 +21,12 @@ struct Expected {
 
 type Model = BTreeMap<LogId, Expected>;
 
-fn surroundings(bench: &Bench) -> Surroundings {
-    Surroundings { me: bench.store.member(), silence: Duration::ZERO, room: Room::Plenty }
+fn context(bench: &Bench) -> RequestContext {
+    RequestContext { me: bench.store.member(), silence: Duration::ZERO, room: Backpressure::Plenty }
 }
 
 fn random_task(bench: &Bench, expected: &mut Expected, random: &mut ChaCha8Rng) -> Task {
-    let status = expected.acceptor.status(&surroundings(bench));
+    let status = expected.acceptor.status(&context(bench));
     let (term, end) = (status.promised, status.end.max(START));
     let uncommitted = Lsn(random.random_range(status.commit.max(START).0..=end.0));
     let action = match random.random_range(0..40) {
@@ -50,7 +50,7 @@ fn random_task(bench: &Bench, expected: &mut Expected, random: &mut ChaCha8Rng) 
         }
     };
     let request = bench.request(action);
-    let step = expected.acceptor.handle(request.clone(), &surroundings(bench));
+    let step = expected.acceptor.handle(request.clone(), &context(bench));
     if let Some(&Record::Append { start, .. }) = step.records.last() {
         expected.log.resize(start.since(START) as usize, 0);
         expected.log.extend_from_slice(&step.bytes);
@@ -62,7 +62,7 @@ fn random_task(bench: &Bench, expected: &mut Expected, random: &mut ChaCha8Rng) 
 fn agrees(bench: &Bench, model: &Model) -> Result<bool> {
     for (&id, expected) in model {
         let (found, wanted) =
-            (bench.store.status(id, bench.now)?, expected.acceptor.status(&surroundings(bench)));
+            (bench.store.status(id, bench.now)?, expected.acceptor.status(&context(bench)));
         let hints_aside =
             Status { commit: wanted.commit, silence: wanted.silence, ..found.clone() };
         let held = found.trimmed.since(START) as usize..found.end.since(START) as usize;

@@ -14,13 +14,13 @@ fn futures_at(date: u64) -> [Bench; 2] {
 }
 
 /// The marks of `count` more appends.
-fn work(bench: &mut Bench, count: usize) -> Vec<Mark> {
+fn work(bench: &mut Bench, count: usize) -> Vec<DiskWatermark> {
     let append = |_| bench.append(log_id(0), 10).map(|_| bench.store.mark()).unwrap();
     (0..count).map(append).collect()
 }
 
 /// Has a client show `marks` to a peer, each after `pause`.
-fn show(peer: &mut Bench, marks: &[Mark], pause: Duration) {
+fn show(peer: &mut Bench, marks: &[DiskWatermark], pause: Duration) {
     for &mark in marks {
         peer.now += pause;
         let request = Request { marks: vec![mark], ..peer.request(Action::Configure) };
@@ -83,12 +83,12 @@ fn two_futures_jump_apart_although_the_date_is_behind_the_sequence() {
 fn a_mark_of_an_earlier_release_exposes_an_old_copy_and_no_other() {
     let [mut sound, _] = futures_at(200);
     let old = sound.disk.snapshot();
-    let Mark { member, sequence, .. } = work(&mut sound, 1)[0];
+    let DiskWatermark { member, sequence, .. } = work(&mut sound, 1)[0];
     let mut hasher = SipHasher24::new_with_key(&[0; 16]);
     hasher.write(&member.incarnation.0.to_le_bytes());
     hasher.write(&sequence.to_le_bytes());
     hasher.write(b"acceptor-1");
-    let mark = Mark { member, sequence, proof: hasher.finish() };
+    let mark = DiskWatermark { member, sequence, proof: hasher.finish() };
 
     assert!(Bench::open(old, Duration::from_secs(300)).unwrap().store.is_exposed_by(mark));
     let mut upgraded = sound.restart();

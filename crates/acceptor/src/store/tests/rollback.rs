@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
-use silt_consensus::{Standing, Trust};
+use silt_consensus::{RecoveryStatus, Trust};
 
 use super::*;
 
@@ -33,10 +33,10 @@ fn a_forged_mark_exposes_nothing() {
     let mark = bench.store.mark();
     for sequence in [1, mark.sequence + 1, u64::MAX] {
         assert!(bench.store.has_lost(sequence));
-        assert!(!bench.store.is_exposed_by(Mark { sequence, ..mark }));
+        assert!(!bench.store.is_exposed_by(DiskWatermark { sequence, ..mark }));
     }
     for change in 1..=0xff {
-        assert!(!bench.store.is_exposed_by(Mark { proof: mark.proof ^ change, ..mark }));
+        assert!(!bench.store.is_exposed_by(DiskWatermark { proof: mark.proof ^ change, ..mark }));
     }
 }
 
@@ -135,15 +135,16 @@ fn after_a_long_stop_no_reply_counts_until_the_witnesses_have_been_asked() {
     store.watched_until.store(u64::MAX, Ordering::Release);
     let trust = || {
         let mut status = bench.status(id);
-        status.standing = Standing { epoch: store.epoch(), ..Standing::default() };
+        status.recovery_status =
+            RecoveryStatus { epoch: store.epoch(), ..RecoveryStatus::default() };
         let asked = status.membership.clone();
-        store.stamp_standing(&mut status, &asked);
-        status.standing.trust
+        store.stamp_recovery_status(&mut status, &asked);
+        status.recovery_status.trust
     };
-    assert_eq!(trust(), Trust::Suspect);
+    assert_eq!(trust(), Trust::Recovering);
     let stop = store.unchecked_stop().unwrap();
     store.note_checked(stop - 1);
-    assert_eq!(trust(), Trust::Suspect, "they were asked before this stop");
+    assert_eq!(trust(), Trust::Recovering, "they were asked before this stop");
     store.note_checked(stop);
     assert_eq!(trust(), Trust::Current);
 }

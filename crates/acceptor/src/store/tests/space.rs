@@ -1,7 +1,7 @@
 //! What the store costs in disk, memory and I/O.
 
 use silt_base::ErrorKind;
-use silt_consensus::{Epoch, Fate, Room, Trust};
+use silt_consensus::{Backpressure, Epoch, TimelineState, Trust};
 
 use super::*;
 
@@ -50,7 +50,7 @@ fn idle_timelines_and_tombstones_cost_no_memory_and_no_io() {
 
     let mut bench = bench.restart();
     assert_eq!(bench.store.timelines_in_memory(), 0);
-    assert_eq!(bench.status(log_id(0)).fate, Fate::Deleted);
+    assert_eq!(bench.status(log_id(0)).timeline_state, TimelineState::Deleted);
     let stale_vote = Action::Vote { term: Term(1), intent: Intent::Write };
     assert_eq!(bench.ask(log_id(1), stale_vote).unwrap().outcome, Outcome::Refused);
 
@@ -73,7 +73,7 @@ fn a_disk_knows_since_when_it_has_forgotten_no_deletion() {
     bench.elect(log_id(1), START).unwrap();
     bench.wait(2 * index::TOMBSTONE_LIFE).unwrap();
     assert!(remembers(&bench));
-    assert_eq!(bench.status(log_id(0)).fate, Fate::Deleted);
+    assert_eq!(bench.status(log_id(0)).timeline_state, TimelineState::Deleted);
 
     bench.store.allow_forgetting(true);
     bench.wait(tables::IDLE_AFTER).unwrap();
@@ -119,20 +119,21 @@ fn at_the_limit_the_heaviest_tenant_is_slowed_then_refused_and_others_go_on() {
     let (mut bench, heavy, light) = (Bench::new(), log_id(0), log_id(1));
     bench.elect(heavy, START).unwrap();
     let mut was_slowed = false;
-    while bench.status(heavy).room != Room::Full {
-        was_slowed |= matches!(bench.append(heavy, 2000).unwrap().status.room, Room::Low { .. });
+    while bench.status(heavy).room != Backpressure::Full {
+        was_slowed |=
+            matches!(bench.append(heavy, 2000).unwrap().status.room, Backpressure::Low { .. });
     }
     assert!(was_slowed && bench.store.space().used < LIMIT);
     assert_eq!(bench.append(heavy, 10).unwrap().outcome, Outcome::Refused);
 
     bench.elect(light, START).unwrap();
     let reply = bench.append(light, 2000).unwrap();
-    assert_eq!((reply.outcome, reply.status.room), (Outcome::Done, Room::Plenty));
+    assert_eq!((reply.outcome, reply.status.room), (Outcome::Done, Backpressure::Plenty));
     bench.elect(heavy, bench.status(heavy).end).unwrap();
 
     bench.trim_all(heavy);
     bench.wait(CHECKPOINT_WAIT).unwrap();
-    assert_eq!(bench.append(heavy, 10).unwrap().status.room, Room::Plenty);
+    assert_eq!(bench.append(heavy, 10).unwrap().status.room, Backpressure::Plenty);
 }
 
 #[test]
@@ -249,20 +250,24 @@ fn a_full_disk_can_hear_of_a_deletion_that_it_missed() {
 
     // The benches share a name, and a first membership is testified only to its members.
     let (me, witness) = (bench.store.member(), peer.store.member());
-    let (id, testimony) = peer.store.testify(witness, log_id(0)).unwrap().testimonies.remove(0);
-    let task = bench.store.weigh(witness, id, &testimony).unwrap().unwrap();
+    let (id, recovery_response) =
+        peer.store.testify(witness, log_id(0)).unwrap().testimonies.remove(0);
+    let task = bench.store.weigh(witness, id, &recovery_response).unwrap().unwrap();
     assert_eq!(bench.perform(id, task).err().unwrap().kind(), ErrorKind::Busy);
     assert!(bench.store.note_heard(witness, bench.store.epoch()).unwrap());
     let trust = |bench: &Bench, id| {
         let both =
             Membership { generation: Generation(2), members: vec![me, witness], successors: None };
         let poll = Request::lone(me, START, both.into(), Action::Poll);
-        bench.store.poll(id, poll, bench.now).unwrap().unwrap().status.standing.trust
+        bench.store.poll(id, poll, bench.now).unwrap().unwrap().status.recovery_status.trust
     };
-    assert_eq!([trust(&bench, log_id(0)), trust(&bench, id)], [Trust::Current, Trust::Suspect]);
+    assert_eq!([trust(&bench, log_id(0)), trust(&bench, id)], [Trust::Current, Trust::Recovering]);
 
     bench.disk.set_full(false);
     bench.perform(id, bench.store.unrecorded(id).unwrap().unwrap()).unwrap();
-    assert_eq!((bench.status(id).fate, trust(&bench, id)), (Fate::Deleted, Trust::Current));
+    assert_eq!(
+        (bench.status(id).timeline_state, trust(&bench, id)),
+        (TimelineState::Deleted, Trust::Current)
+    );
     assert!(bench.store.debts().unwrap().is_empty());
 }

@@ -17,7 +17,8 @@ use super::election::Election;
 use super::peers::{News, Peers};
 use crate::quorum::{self, quorum_value};
 use crate::{
-    Fate, Intent, RUN_BYTES_MAX, Reply, Request, RequestId, Room, TermHistory, WRITER_SILENCE,
+    Backpressure, Intent, RUN_BYTES_MAX, Reply, Request, RequestId, TermHistory, TimelineState,
+    WRITER_SILENCE,
 };
 
 const HEARTBEAT: Duration = Duration::from_millis(250);
@@ -113,9 +114,9 @@ impl Proposer {
     }
 
     /// The room that a quorum of acceptors has, or plenty until a quorum has answered.
-    pub fn room(&self) -> Room {
+    pub fn room(&self) -> Backpressure {
         let room = |member: &Member| Some(self.peers.statuses().get(member)?.room);
-        quorum_value(self.membership(), self.peers.statuses(), room).unwrap_or(Room::Plenty)
+        quorum_value(self.membership(), self.peers.statuses(), room).unwrap_or(Backpressure::Plenty)
     }
 
     /// Whether an acceptor has just shown that it needs a [`Goal::CatchUp`](crate::Goal) before it
@@ -183,10 +184,10 @@ impl Proposer {
     fn obstacle(&self) -> Option<Error> {
         // Our own new term can reach acceptors only through us, so a later one is a rival's.
         let rival = self.peers.highest_adopted();
-        match self.peers.fate() {
-            Fate::Deleted => Some(Error::not_found("the timeline has been deleted")),
-            Fate::Sealed => Some(Error::superseded("the timeline has been sealed")),
-            Fate::Open => (rival > self.term()).then(|| {
+        match self.peers.timeline_state() {
+            TimelineState::Deleted => Some(Error::not_found("the timeline has been deleted")),
+            TimelineState::Sealed => Some(Error::superseded("the timeline has been sealed")),
+            TimelineState::Open => (rival > self.term()).then(|| {
                 Error::superseded(format_args!("another writer has taken over, in term {rival}"))
             }),
         }
@@ -266,7 +267,8 @@ impl Proposer {
         let unconfirmed = now >= self.lease_from + self.patience;
         let (patience, saved) = (self.patience, self.saved());
         // One full disk is enough to stall a majority that has no third member to turn to.
-        let is_full = self.peers.statuses().values().any(|status| status.room == Room::Full);
+        let is_full =
+            self.peers.statuses().values().any(|status| status.room == Backpressure::Full);
         if stalled && !unconfirmed && is_full {
             return Some(Error::busy(format_args!(
                 "the acceptors' disks are full until page servers or object storage catch up; \

@@ -5,7 +5,7 @@ use silt_base::{Lsn, Member};
 
 use super::tail::Tail;
 use crate::client::peers::Peers;
-use crate::{Action, Outcome, Reply, RequestId, Room, TermHistory};
+use crate::{Action, Backpressure, Outcome, Reply, RequestId, TermHistory};
 
 /// Sent and unacknowledged log, at most. It is all that a frozen acceptor can make the writer queue.
 const WINDOW_BYTES: u64 = 8 << 20;
@@ -107,7 +107,7 @@ impl Stream {
             }
             return;
         }
-        (self.acknowledged, self.is_full) = (status.end, status.room == Room::Full);
+        (self.acknowledged, self.is_full) = (status.end, status.room == Backpressure::Full);
         let lost = reply.outcome == Outcome::Refused;
         match self.sent {
             Some(sent) if !lost || sent <= status.end => self.sent = Some(sent.max(status.end)),

@@ -14,7 +14,7 @@ use silt_base::{Member, Membership, NodeName, planted};
 use silt_consensus::old_catalog::{Finding, generation_floor, recover};
 use silt_consensus::quorum::Statuses;
 use silt_consensus::reconfiguration::{Fleet, HandOver, Liveness, NodeView, next_step};
-use silt_consensus::{Acceptor, Action, Outcome, Request, Room, Surroundings};
+use silt_consensus::{Acceptor, Action, Backpressure, Outcome, Request, RequestContext};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use super::{is_thorough, membership};
@@ -89,8 +89,8 @@ impl Fleet for View {
     }
 }
 
-fn surroundings(node: usize) -> Surroundings {
-    Surroundings { me: member(node), silence: Duration::ZERO, room: Room::Plenty }
+fn context(node: usize) -> RequestContext {
+    RequestContext { me: member(node), silence: Duration::ZERO, room: Backpressure::Plenty }
 }
 
 impl State {
@@ -101,7 +101,7 @@ impl State {
     /// Whether the node then serves a client that knows `membership`.
     fn deliver(&mut self, membership: &Arc<Membership>, node: usize) -> bool {
         let request = Request::lone(member(node), START, membership.clone(), Action::Configure);
-        let reply = self.acceptors[node].handle(request, &surroundings(node)).reply;
+        let reply = self.acceptors[node].handle(request, &context(node)).reply;
         reply.unwrap().outcome == Outcome::Done
     }
 
@@ -164,7 +164,7 @@ impl State {
                 (self.phase, self.steps_left) = (Phase::Unexposed, steps);
             }
             Event::Search(set) => {
-                let status = |node: usize| self.acceptors[node].status(&surroundings(node));
+                let status = |node: usize| self.acceptors[node].status(&context(node));
                 let shown =
                     Statuses::from_iter(self.each_of(set).map(|it| (member(it), status(it))));
                 let Finding::Found(found) = recover(&self.catalog, &shown, generation_floor(1))

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use silt_base::{Incarnation, Lsn, Member, Membership, Term};
-use silt_consensus::quorum::{self, Mandate, Statuses};
+use silt_consensus::quorum::{self, ElectionResult, Statuses};
 use silt_consensus::{
-    Action, Epoch, Intent, Outcome, Record, Recovery, Reply, Request, Room, Surroundings,
-    TermHistory, Testimony,
+    Action, Backpressure, Epoch, Intent, Outcome, Record, Recovery, RecoveryResponse, Reply,
+    Request, RequestContext, TermHistory,
 };
 
 use super::Configuration;
@@ -103,10 +103,10 @@ impl Node {
     fn handle(&mut self, to: Member, membership: &Arc<Membership>, action: Action) -> Reply {
         let request =
             Request { from_writer: true, ..Request::lone(to, START, membership.clone(), action) };
-        let surroundings =
-            Surroundings { me: self.me, silence: Duration::ZERO, room: Room::Plenty };
+        let context =
+            RequestContext { me: self.me, silence: Duration::ZERO, room: Backpressure::Plenty };
         let before = self.live.clone();
-        let step = self.live.state.handle(request, &surroundings);
+        let step = self.live.state.handle(request, &context);
         step.records.iter().for_each(|record| self.live.store(record, &step.bytes));
         if step.records.iter().any(Record::needs_sync) {
             self.durable = None;
@@ -114,7 +114,12 @@ impl Node {
             self.durable.get_or_insert(before);
         }
         let mut reply = step.reply.unwrap();
-        self.recovery.doubt(()).qualify(&mut reply.status, self.me, &self.live.state, membership);
+        self.recovery.timeline_recovery(()).qualify(
+            &mut reply.status,
+            self.me,
+            &self.live.state,
+            membership,
+        );
         self.recovery.discharge(self.me, (), &self.live.state);
         reply
     }
@@ -184,7 +189,7 @@ impl State {
     pub fn apply(&mut self, memberships: &[Arc<Membership>], event: Event) -> Option<()> {
         match event {
             Event::Campaign { writer, knows, voters } => {
-                if let Some(Mandate { history, .. }) =
+                if let Some(ElectionResult { history, .. }) =
                     self.campaign(&memberships[knows], writer, voters)?
                 {
                     let log = self.log_before(&history);
@@ -225,10 +230,12 @@ impl State {
     /// No reply is ever on its way here, so epochs play no part.
     fn hear(&mut self, index: usize, peer: usize) {
         let (me, testifier) = (member(index), member(peer));
-        if let Some(testimony) = Testimony::of(&self.nodes[peer].live.state, me) {
+        if let Some(recovery_response) = RecoveryResponse::of(&self.nodes[peer].live.state, me) {
             let Node { recovery, live, .. } = Arc::make_mut(&mut self.nodes[index]);
-            if let Some(action) = recovery.weigh((me, testifier), (), &live.state, &testimony) {
-                self.ask(index, &testimony.membership, action);
+            if let Some(action) =
+                recovery.weigh((me, testifier), (), &live.state, &recovery_response)
+            {
+                self.ask(index, &recovery_response.membership, action);
             }
         }
         Arc::make_mut(&mut self.nodes[index]).recovery.note_heard(testifier);
@@ -247,13 +254,13 @@ impl State {
         membership: &Arc<Membership>,
         writer: usize,
         voters: usize,
-    ) -> Option<Option<Mandate>> {
+    ) -> Option<Option<ElectionResult>> {
         let (term, mut votes) = (term_of(writer), Statuses::new());
         for node in (0..self.nodes.len()).filter(|node| voters >> node & 1 == 1) {
             let reply = self.ask(node, membership, Action::Vote { term, intent: Intent::Write });
             votes.insert(member(node), (reply.outcome == Outcome::Voted).then_some(reply.status)?);
         }
-        Some(quorum::mandate(membership, term, &votes))
+        Some(quorum::election_result(membership, term, &votes))
     }
 
     fn feed(&mut self, memberships: &[Arc<Membership>], index: usize, node: usize) -> Option<()> {
@@ -329,8 +336,10 @@ impl State {
     /// Holds one more election with each set of voters, as if every writer had died.
     fn any_election_keeps_commits(&self, membership: &Arc<Membership>) -> bool {
         (1..1 << self.nodes.len()).all(|voters| {
-            let mandate = self.clone().campaign(membership, self.writers.len(), voters).flatten();
-            mandate.is_none_or(|won| self.log_before(&won.history).starts_with(&self.committed))
+            let election_result =
+                self.clone().campaign(membership, self.writers.len(), voters).flatten();
+            election_result
+                .is_none_or(|won| self.log_before(&won.history).starts_with(&self.committed))
         })
     }
 

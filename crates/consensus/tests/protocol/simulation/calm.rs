@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 use silt_base::{ErrorKind, Member, Result};
-use silt_consensus::{Action, Conclusion, Fate, Goal, Intent, Room};
+use silt_consensus::{Action, Backpressure, Goal, Intent, OperationOutcome, TimelineState};
 
 use super::storm::{SERVERS, Storm, finish_change, is_lost, random_run};
 use crate::world::{ClientId, FOREVER, Weather, World, is_being_deleted};
@@ -24,7 +24,11 @@ pub fn demand_progress(storm: &mut Storm) {
     }
     achieve(world, Goal::Head).expect("a log without a writer has a head");
     replace_lost_members(world);
-    if world.servers.iter().any(|server| server.live.state.fate() == Fate::Sealed) {
+    if world
+        .servers
+        .iter()
+        .any(|server| server.live.state.timeline_state() == TimelineState::Sealed)
+    {
         achieve(world, Goal::Seal).expect("a sealing can be finished");
         move_elsewhere(world);
         let refusal = achieve(world, Goal::Lead).expect_err("a sealed timeline has no writer");
@@ -44,12 +48,12 @@ pub fn end_faults(storm: &mut Storm) {
         if !storm.world.servers[index].is_up {
             storm.restart(index);
         }
-        storm.world.servers[index].room = Room::Plenty;
+        storm.world.servers[index].room = Backpressure::Plenty;
     }
     storm.world.run_for(AFTERMATH);
 }
 
-fn achieve(world: &mut World, goal: Goal) -> Result<Conclusion> {
+fn achieve(world: &mut World, goal: Goal) -> Result<OperationOutcome> {
     let id = world.begin(goal, 0, world.membership());
     world.run_until(FOREVER, |world| world.actors[id].result.is_some());
     world.actors[id].result.clone().unwrap()

@@ -36,7 +36,7 @@ enum Activity {
     },
     HandingOver {
         joint: Arc<Membership>,
-        errand: ClientId,
+        operation: ClientId,
     },
 }
 
@@ -69,8 +69,8 @@ impl Controller {
 
     /// Forgets all but the nodes' rows, which may be out of date.
     pub fn restart(&mut self, world: &mut World) {
-        if let Activity::HandingOver { errand, .. } = self.activity {
-            world.actors[errand].kill();
+        if let Activity::HandingOver { operation, .. } = self.activity {
+            world.actors[operation].kill();
         }
         (self.activity, self.last) = (Activity::Reading, None);
         self.view.nodes.iter_mut().for_each(|node| node.liveness = Liveness::Unsure);
@@ -83,10 +83,10 @@ impl Controller {
                 store(world, &read, next);
                 Activity::Reading
             }
-            Activity::HandingOver { joint, errand } => {
-                let actor = &mut world.actors[errand];
+            Activity::HandingOver { joint, operation } => {
+                let actor = &mut world.actors[operation];
                 if actor.is_running() && next_step(&self.view, &joint, None) == Step::HandOver {
-                    Activity::HandingOver { joint, errand }
+                    Activity::HandingOver { joint, operation }
                 } else {
                     let succeeded = matches!(actor.result, Some(Ok(_)));
                     self.last = Some(HandOver { generation: joint.generation, succeeded });
@@ -107,8 +107,8 @@ impl Controller {
         match step.membership() {
             Some(next) => Activity::Storing { read, next: next.clone() },
             None if step == Step::HandOver => {
-                let errand = world.begin(Goal::HandOver, self.site, read.clone());
-                Activity::HandingOver { joint: read, errand }
+                let operation = world.begin(Goal::HandOver, self.site, read.clone());
+                Activity::HandingOver { joint: read, operation }
             }
             None => Activity::Reading,
         }

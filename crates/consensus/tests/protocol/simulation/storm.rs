@@ -8,7 +8,7 @@ use bytes::Bytes;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use silt_base::{Generation, Lsn, Member, Membership};
-use silt_consensus::{Action, Goal, Marks, Room};
+use silt_consensus::{Action, Backpressure, Goal, Marks};
 
 use crate::world::server::{Disk, RUN_END};
 use crate::world::{ClientId, Weather, World};
@@ -298,7 +298,7 @@ impl Storm {
     pub fn fill_or_free_disk(&mut self) {
         let index = self.server();
         let room = &mut self.world.servers[index].room;
-        *room = if *room == Room::Full { Room::Plenty } else { Room::Full };
+        *room = if *room == Backpressure::Full { Backpressure::Plenty } else { Backpressure::Full };
     }
 
     pub fn trim(&mut self) {

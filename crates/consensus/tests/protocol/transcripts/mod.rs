@@ -6,7 +6,7 @@
 //!
 //! | Command | Does |
 //! |---|---|
-//! | `lead\|head\|seal\|delete\|catch-up\|hand-over CLIENT [GENERATION]` | starts an errand |
+//! | `lead\|head\|seal\|delete\|catch-up\|hand-over CLIENT [GENERATION]` | starts a quorum operation |
 //! | `append CLIENT RUN...`, `kill CLIENT` | |
 //! | `cut CLIENT ACCEPTOR...` | from now on the client reaches all but these |
 //! | `pause CLIENT TIME`, `stall ACCEPTOR TIME` | freezes a client, or a disk |
@@ -28,7 +28,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use silt_base::{Lsn, Member, Term};
-use silt_consensus::{Action, Fate, Goal, Intent, Room};
+use silt_consensus::{Action, Backpressure, Goal, Intent, TimelineState};
 
 use crate::world::server::{Disk, Server};
 use crate::world::{ClientId, World};
@@ -38,7 +38,7 @@ const SERVERS: usize = 6;
 
 struct Story {
     world: World,
-    /// Each client's name, by site, with its errand once it has begun and what it said last.
+    /// Each client's name, by site, with its quorum operation once it has begun and what it said last.
     cast: Vec<(String, Option<ClientId>, String)>,
     backups: BTreeMap<usize, Disk>,
     text: String,
@@ -122,8 +122,8 @@ impl Story {
             ("wipe", []) => world.wipe(index),
             ("copy", []) => drop(self.backups.insert(index, server.disk.clone())),
             ("restore", []) => server.disk = self.backups[&index].clone(),
-            ("fill", []) => server.room = Room::Full,
-            ("free", []) => server.room = Room::Plenty,
+            ("fill", []) => server.room = Backpressure::Full,
+            ("free", []) => server.room = Backpressure::Plenty,
             ("trim", [position]) => server.trim(Lsn(position.parse().unwrap())),
             ("stall", [time]) => {
                 world.hindrances[index].disk_stalled_until = world.now + duration(time)
@@ -179,14 +179,15 @@ impl Story {
             let log = String::from_utf8_lossy(&server.live.log[offset(status.trimmed)..]);
             let (promised, history) = (status.promised, &status.history);
             let (trimmed, commit) = (status.trimmed.0, status.commit.0);
-            let state = match status.fate {
+            let state = match status.timeline_state {
                 _ if server.live.state.is_blank() => "empty".to_owned(),
-                Fate::Deleted => "deleted".to_owned(),
+                TimelineState::Deleted => "deleted".to_owned(),
                 _ => format!(
                     "promised {promised}, history {history:?}, commit {commit}, from {trimmed} {log:?}"
                 ),
             };
-            let sealed = if status.fate == Fate::Sealed { ", sealed" } else { "" };
+            let sealed =
+                if status.timeline_state == TimelineState::Sealed { ", sealed" } else { "" };
             writeln!(self.text, "> {name}: {state}{sealed}").unwrap();
         }
     }

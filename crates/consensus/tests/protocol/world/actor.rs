@@ -1,10 +1,10 @@
-//! A client of the acceptors: an errand, and then perhaps the writer that it elected.
+//! A client of the acceptors: a quorum operation, and then perhaps the writer that it elected.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use silt_base::{Lsn, Result};
-use silt_consensus::{Client, Conclusion, Errand, Goal, Proposer, RequestId};
+use silt_consensus::{Client, Goal, OperationOutcome, Proposer, QuorumOperation, RequestId};
 
 use super::oracle::{Oracle, Past};
 use super::server::Server;
@@ -17,11 +17,11 @@ pub struct Actor {
     pub goal: Goal,
     /// Where it sits in the network.
     pub site: usize,
-    pub result: Option<Result<Conclusion>>,
+    pub result: Option<Result<OperationOutcome>>,
     pub paused_until: Duration,
     pub(super) timer_at: Option<Duration>,
     past: Past,
-    errand: Option<Errand>,
+    operation: Option<QuorumOperation>,
     pub writer: Option<Writer>,
 }
 
@@ -34,21 +34,30 @@ pub struct Writer {
 }
 
 impl Actor {
-    pub fn new(goal: Goal, errand: Errand, site: usize, past: Past) -> Self {
-        let (errand, paused_until) = (Some(errand), Duration::ZERO);
-        Self { goal, site, result: None, paused_until, timer_at: None, past, errand, writer: None }
+    pub fn new(goal: Goal, operation: QuorumOperation, site: usize, past: Past) -> Self {
+        let (operation, paused_until) = (Some(operation), Duration::ZERO);
+        Self {
+            goal,
+            site,
+            result: None,
+            paused_until,
+            timer_at: None,
+            past,
+            operation,
+            writer: None,
+        }
     }
 
     pub fn machine(&mut self) -> Option<&mut dyn Client> {
-        match (&mut self.errand, &mut self.writer) {
-            (Some(errand), _) => Some(errand),
+        match (&mut self.operation, &mut self.writer) {
+            (Some(operation), _) => Some(operation),
             (_, Some(writer)) => Some(&mut writer.proposer),
             _ => None,
         }
     }
 
     pub fn is_running(&self) -> bool {
-        self.errand.is_some() || self.is_writing()
+        self.operation.is_some() || self.is_writing()
     }
 
     pub fn is_writing(&self) -> bool {
@@ -56,18 +65,19 @@ impl Actor {
     }
 
     pub fn kill(&mut self) {
-        (self.errand, self.writer) = (None, None);
+        (self.operation, self.writer) = (None, None);
     }
 
     /// Shows the oracle whatever the machine has concluded or acknowledged.
     pub fn report(&mut self, oracle: &mut Oracle, servers: &[Server], now: Duration) {
-        if let Some(errand) = self.errand.take_if(|errand| errand.result().is_some()) {
-            self.result = errand.result().cloned();
+        if let Some(operation) = self.operation.take_if(|operation| operation.result().is_some()) {
+            self.result = operation.result().cloned();
             if let Some(Ok(conclusion)) = &self.result {
                 oracle.conclude(self.goal, conclusion.position, self.past, servers);
             }
-            self.writer =
-                errand.into_proposer(PATIENCE, now).map(|proposer| Writer::new(proposer, oracle));
+            self.writer = operation
+                .into_proposer(PATIENCE, now)
+                .map(|proposer| Writer::new(proposer, oracle));
         }
         if let Some(writer) = &mut self.writer {
             writer.report(oracle);

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use silt_base::{Generation, Incarnation, Lsn, Member, Membership};
-use silt_consensus::{Action, Errand, Goal, Reply, Request, Uptime};
+use silt_consensus::{Action, Goal, QuorumOperation, Reply, Request, Uptime};
 
 use self::actor::{Actor, PATIENCE};
 use self::oracle::Oracle;
@@ -161,8 +161,9 @@ impl World {
     }
 
     pub fn begin(&mut self, goal: Goal, site: usize, membership: Arc<Membership>) -> ClientId {
-        let errand = Errand::new(goal, START, membership, PATIENCE, self.dice.random(), self.now);
-        self.actors.push(Actor::new(goal, errand, site, self.oracle.past()));
+        let operation =
+            QuorumOperation::new(goal, START, membership, PATIENCE, self.dice.random(), self.now);
+        self.actors.push(Actor::new(goal, operation, site, self.oracle.past()));
         let id = self.actors.len() - 1;
         self.serve_client(id);
         id
@@ -189,7 +190,7 @@ impl World {
     }
 
     /// Restarts a process. If a peer or `catalog_mark` shows its disk to be old, it gives it up.
-    pub fn restart(&mut self, index: usize, catalog_mark: Option<silt_consensus::Mark>) {
+    pub fn restart(&mut self, index: usize, catalog_mark: Option<silt_consensus::DiskWatermark>) {
         let mut server = Server::boot(self.servers[index].disk.clone(), self.now);
         server.recovery = self.servers[index].recovery.clone();
         server.lost_time = self.servers[index].lost_time;
@@ -357,11 +358,11 @@ impl World {
     fn catch_up_for(&mut self, id: ClientId) {
         let actor = &self.actors[id];
         let Some(writer) = actor.writer.as_ref().filter(|_| actor.is_writing()) else { return };
-        let is_busy = writer.catch_up.is_some_and(|errand| self.actors[errand].is_running());
+        let is_busy = writer.catch_up.is_some_and(|operation| self.actors[operation].is_running());
         if !is_busy && writer.proposer.has_stranded_acceptor() {
-            let errand =
+            let operation =
                 self.begin(Goal::CatchUp, actor.site, writer.proposer.membership().clone());
-            self.actors[id].writer.as_mut().unwrap().catch_up = Some(errand);
+            self.actors[id].writer.as_mut().unwrap().catch_up = Some(operation);
         }
     }
 }

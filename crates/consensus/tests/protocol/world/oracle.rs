@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use silt_base::{Lsn, Member, Membership, Term};
 use silt_consensus::quorum::{self, Statuses};
-use silt_consensus::{Fate, Goal, Status, Trust};
+use silt_consensus::{Goal, Status, TimelineState, Trust};
 
 use super::server::{RUN_END, Replica, Server};
 use crate::{START, offset};
@@ -31,7 +31,7 @@ pub struct Past {
 }
 
 pub fn is_being_deleted(servers: &[Server]) -> bool {
-    servers.iter().any(|server| server.live.state.fate() == Fate::Deleted)
+    servers.iter().any(|server| server.live.state.timeline_state() == TimelineState::Deleted)
 }
 
 impl Oracle {
@@ -85,7 +85,7 @@ impl Oracle {
         }
     }
 
-    /// An errand that began after `past` has succeeded.
+    /// A quorum operation that began after `past` has succeeded.
     pub fn conclude(&mut self, goal: Goal, position: Lsn, past: Past, servers: &[Server]) {
         self.claim_position(position, servers);
         if matches!(goal, Goal::Head | Goal::Lead | Goal::Seal) {
@@ -126,13 +126,13 @@ impl Oracle {
                 let is_noticed = |old: &Server| {
                     let knows = |it: &Server| it.would_notice(old, now);
                     let will_hear =
-                        |it: &Server| statuses[&it.me()].standing.trust == Trust::Suspect;
+                        |it: &Server| statuses[&it.me()].recovery_status.trust == Trust::Recovering;
                     let mut voters = servers.iter().filter(|it| would_follow(&it.me()));
                     servers.iter().any(knows) && voters.any(|it| knows(it) || will_hear(it))
                 };
                 let counts = |voter: &Member| {
                     self.old_disk != Some(*voter)
-                        || statuses[voter].standing.trust == Trust::Current
+                        || statuses[voter].recovery_status.trust == Trust::Current
                             && !server(voter).is_some_and(is_noticed)
                 };
                 let elects = |list: &Vec<Member>| {

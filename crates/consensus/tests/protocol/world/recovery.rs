@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use silt_base::Member;
-use silt_consensus::{Epoch, Recovery, Request, Testimony, Uptime};
+use silt_consensus::{Epoch, Recovery, RecoveryResponse, Request, Uptime};
 
 use super::server::Server;
 use super::{Event, NOBODY, World};
@@ -32,7 +32,7 @@ enum Step {
         its_epoch: Epoch,
         our_epoch: Epoch,
         uptimes: Vec<Uptime>,
-        testimony: Option<Testimony>,
+        recovery_response: Option<RecoveryResponse>,
     },
 }
 
@@ -148,7 +148,7 @@ impl World {
                     its_epoch: server.recovery.epoch(),
                     our_epoch: server.recovery.epoch_of(me),
                     uptimes,
-                    testimony: Testimony::of(&server.disk.replica.state, me),
+                    recovery_response: RecoveryResponse::of(&server.disk.replica.state, me),
                 };
                 self.transmit(next(answer));
             }
@@ -168,7 +168,7 @@ impl World {
                     self.schedule(self.now + ROUND, Box::new(next(Step::Round)));
                 }
             }
-            Step::Answer { peer, its_epoch, our_epoch, uptimes, testimony }
+            Step::Answer { peer, its_epoch, our_epoch, uptimes, recovery_response }
                 if self.servers[suspect].is_up =>
             {
                 assert!(our_epoch >= epoch, "a peer testifies without having taken the epoch");
@@ -178,23 +178,29 @@ impl World {
                 }
                 self.take_uptimes(suspect, &uptimes);
                 if self.servers[suspect].recovery.epoch() == epoch {
-                    self.weigh(suspect, peer, its_epoch, testimony);
+                    self.weigh(suspect, peer, its_epoch, recovery_response);
                 }
             }
             Step::Question { .. } | Step::Answer { .. } => {}
         }
     }
 
-    fn weigh(&mut self, index: usize, peer: Member, epoch: Epoch, testimony: Option<Testimony>) {
+    fn weigh(
+        &mut self,
+        index: usize,
+        peer: Member,
+        epoch: Epoch,
+        recovery_response: Option<RecoveryResponse>,
+    ) {
         let (me, server) = (self.servers[index].me(), &mut self.servers[index]);
         server.recovery.note_epoch(peer, epoch);
         let state = &server.disk.replica.state;
-        if let Some(testimony) = testimony
-            && let Some(action) = server.recovery.weigh((me, peer), (), state, &testimony)
+        if let Some(recovery_response) = recovery_response
+            && let Some(action) = server.recovery.weigh((me, peer), (), state, &recovery_response)
             && self.finds_room()
         {
             // The next round finds it durable.
-            let request = Request::lone(me, START, testimony.membership, action);
+            let request = Request::lone(me, START, recovery_response.membership, action);
             return self.deliver(Event::Request(NOBODY, request));
         }
         self.servers[index].recovery.note_heard(peer);

@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use silt_base::{Generation, Lsn, Member, Membership};
 use silt_consensus::{
-    Acceptor, Action, Boot, Head, Mark, Marks, Outcome, Record, Recovery, Reply, Request, Room,
-    Status, Surroundings,
+    Acceptor, Action, Backpressure, Boot, DiskWatermark, Head, Marks, Outcome, Record, Recovery,
+    Reply, Request, RequestContext, Status,
 };
 
 use super::ClientId;
@@ -38,10 +38,10 @@ impl Replica {
     }
 
     pub fn status(&self) -> Status {
-        self.state.status(&Surroundings {
+        self.state.status(&RequestContext {
             me: member(0),
             silence: Duration::ZERO,
-            room: Room::Plenty,
+            room: Backpressure::Plenty,
         })
     }
 
@@ -79,7 +79,7 @@ pub struct Server {
     pub disk: Disk,
     pub live: Replica,
     pub is_up: bool,
-    pub room: Room,
+    pub room: Backpressure,
     pub recovery: Recovery<()>,
     /// By how much its machine has gone back.
     pub lost_time: Duration,
@@ -105,7 +105,7 @@ impl Server {
             live: disk.replica.clone(),
             disk,
             is_up: true,
-            room: Room::Plenty,
+            room: Backpressure::Plenty,
             recovery: Recovery::default(),
             lost_time: Duration::ZERO,
             boot,
@@ -131,16 +131,16 @@ impl Server {
         expected.is_some_and(|it| (it.epoch, it.least) > (peer.recovery.epoch(), peer.uptime(now)))
     }
 
-    pub fn mark(&self) -> Mark {
-        Mark { member: self.me(), sequence: self.disk.sequence, proof: 0 }
+    pub fn mark(&self) -> DiskWatermark {
+        DiskWatermark { member: self.me(), sequence: self.disk.sequence, proof: 0 }
     }
 
-    pub fn is_exposed_by(&self, mark: Mark) -> bool {
+    pub fn is_exposed_by(&self, mark: DiskWatermark) -> bool {
         self.boot.is_exposed_by(mark, self.disk.sequence)
     }
 
-    fn surroundings(&self, now: Duration) -> Surroundings {
-        Surroundings { me: self.me(), silence: now - self.heard_writer_at, room: self.room }
+    fn context(&self, now: Duration) -> RequestContext {
+        RequestContext { me: self.me(), silence: now - self.heard_writer_at, room: self.room }
     }
 
     /// A fetch gets at most `runs_per_fetch` runs.
@@ -155,15 +155,15 @@ impl Server {
             assert!(!self.is_exposed_by(mark), "an intact disk was taken for an old copy");
             self.disk.marks.note(mark);
         }
-        let (surroundings, asked) = (self.surroundings(now), request.membership.clone());
+        let (context, asked) = (self.context(now), request.membership.clone());
         // A poll is answered from the disk, so it overtakes replies that wait for a sync.
         if request.action == Action::Poll && self.needs_sync() {
-            let reply = self.disk.replica.state.handle(request, &surroundings).reply;
+            let reply = self.disk.replica.state.handle(request, &context).reply;
             let reply = reply.map(|reply| self.qualified(reply, &self.disk.replica, &asked));
             return self.ready.extend(reply.map(|reply| (from, asked, reply)));
         }
         let end = self.live.state.held().end;
-        let step = self.live.state.handle(request, &surroundings);
+        let step = self.live.state.handle(request, &context);
         if step.heard_writer {
             self.heard_writer_at = now;
         }
@@ -182,7 +182,12 @@ impl Server {
     }
 
     fn qualified(&self, mut reply: Reply, shown: &Replica, asked: &Membership) -> Reply {
-        self.recovery.doubt(()).qualify(&mut reply.status, self.me(), &shown.state, asked);
+        self.recovery.timeline_recovery(()).qualify(
+            &mut reply.status,
+            self.me(),
+            &shown.state,
+            asked,
+        );
         reply
     }
 
@@ -190,10 +195,11 @@ impl Server {
     pub fn durable_status(&self, membership: &Membership, now: Duration) -> Status {
         let Replica { state, .. } = &self.disk.replica;
         let mut status = self.disk.replica.status();
-        self.recovery.doubt(()).qualify(&mut status, self.me(), state, membership);
+        self.recovery.timeline_recovery(()).qualify(&mut status, self.me(), state, membership);
         let uptime = self.uptime(now);
         let expected = membership.everyone().filter_map(|it| self.recovery.uptimes.of(it, uptime));
-        (status.standing.uptime, status.standing.uptimes) = (uptime, expected.collect());
+        (status.recovery_status.uptime, status.recovery_status.uptimes) =
+            (uptime, expected.collect());
         status
     }
 

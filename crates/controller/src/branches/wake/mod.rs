@@ -17,7 +17,7 @@ use self::start::{Attempt, Preparation, Woken};
 use super::sanitizing::check_login;
 use super::{BranchPath, Branches, Logins};
 use crate::admission::Admitted;
-use crate::cluster::hosts::{self, Wishes};
+use crate::cluster::hosts::{self, PlacementHints};
 use crate::cluster::{Memberships, Nodes, Shards, placement, set_membership};
 use crate::computes::Computes;
 use crate::history::History;
@@ -89,7 +89,7 @@ impl Waker {
             place.as_ref()?;
             transaction.expect_absent(Slot::at(timeline.id, None));
             let slot = Slot::empty(timeline.id, None);
-            self.record_writer(transaction, timeline, slot, Wishes::default()).ok()
+            self.record_writer(transaction, timeline, slot, PlacementHints::default()).ok()
         };
         let (branch, reserved) =
             self.branches.create_with(tenant, wanted, request, reserve).await?;
@@ -184,9 +184,8 @@ impl Waker {
             let mut tried = [&avoid[..], &declined].concat();
             let has_choice = declined.len() < DECLINES_MAX && self.has_other_host(&tried);
             let shunned = if has_choice { &tried } else { &avoid };
-            let wishes = Wishes { gateway, avoid: shunned, ..Wishes::default() };
-            let (Reserved { compute, fresh }, branch) =
-                self.reserve(path, occasion, wishes).await?;
+            let hints = PlacementHints { gateway, avoid: shunned, ..PlacementHints::default() };
+            let (Reserved { compute, fresh }, branch) = self.reserve(path, occasion, hints).await?;
             let is_fresh = fresh.is_some();
             tried.push(compute.host);
             let may_decline = has_choice && self.has_other_host(&tried);
@@ -233,7 +232,8 @@ impl Waker {
     }
 
     fn has_other_host(&self, avoid: &[NodeName]) -> bool {
-        hosts::host(&self.nodes.roster(), Wishes { avoid, ..Wishes::default() }).is_ok()
+        hosts::host(&self.nodes.roster(), PlacementHints { avoid, ..PlacementHints::default() })
+            .is_ok()
     }
 
     /// The one transaction of a wake: it finds the compute, or picks a host, takes the lease and,
@@ -242,7 +242,7 @@ impl Waker {
         &self,
         path: BranchPath<'a>,
         occasion: Occasion<'_>,
-        wishes: Wishes<'_>,
+        hints: PlacementHints<'_>,
     ) -> Result<(Reserved, Woken<'a>)> {
         let reserve = self.rows.transact(|transaction| async move {
             let (branch, timeline) = match occasion {
@@ -268,7 +268,7 @@ impl Waker {
                     Err(Error::denied("the password has changed"))
                 }
                 Occasion::Login { at: Some(at), .. } => {
-                    let reserved = self.reserve_reader(&transaction, &timeline, at, wishes).await?;
+                    let reserved = self.reserve_reader(&transaction, &timeline, at, hints).await?;
                     // So that a rotation of the passwords which has listed the computes runs again.
                     if reserved.fresh.is_some() {
                         transaction.touch(&branch);
@@ -281,9 +281,9 @@ impl Waker {
                     if is_first {
                         path.audit(request, "compute.takeover").record(&transaction);
                     }
-                    self.reserve_writer(&transaction, timeline, is_first, wishes).await
+                    self.reserve_writer(&transaction, timeline, is_first, hints).await
                 }
-                _ => self.reserve_writer(&transaction, timeline, false, wishes).await,
+                _ => self.reserve_writer(&transaction, timeline, false, hints).await,
             };
             let (is_fork, is_protected) = (branch.is_fork(), branch.safeguards().is_protected);
             Ok((reserved?, Woken { path, is_fork, is_protected }))
@@ -296,7 +296,7 @@ impl Waker {
         transaction: &Transaction,
         timeline: Timeline,
         takes_over: bool,
-        wishes: Wishes<'_>,
+        hints: PlacementHints<'_>,
     ) -> Result<Reserved> {
         let keys =
             (Slot::at(timeline.id, None), Unconfirmed::at(&Tenant::at(&timeline.tenant.name)));
@@ -315,10 +315,10 @@ impl Waker {
         } else if arrival.is_some() {
             // An old catalog would have the tenant deleted, and purge these commits with it. A
             // first writer waits later, when it is announced.
-            let confirmed = Box::pin(self.history.search.witness.confirm()).await;
+            let confirmed = Box::pin(self.history.search.rollback_guard.confirm()).await;
             confirmed.context("the tenant's undelete cannot be confirmed yet")?;
         }
-        self.record_writer(transaction, timeline, slot, wishes)
+        self.record_writer(transaction, timeline, slot, hints)
     }
 
     /// Writes nothing if it fails.
@@ -327,9 +327,9 @@ impl Waker {
         transaction: &Transaction,
         mut timeline: Timeline,
         slot: Slot,
-        wishes: Wishes<'_>,
+        hints: PlacementHints<'_>,
     ) -> Result<Reserved> {
-        let compute = self.place(&timeline, wishes)?;
+        let compute = self.place(&timeline, hints)?;
         let is_first_writer = timeline.membership.is_none();
         if is_first_writer {
             let mut roster = self.nodes.roster();
@@ -348,7 +348,7 @@ impl Waker {
         transaction: &Transaction,
         timeline: &Timeline,
         at: Lsn,
-        wishes: Wishes<'_>,
+        hints: PlacementHints<'_>,
     ) -> Result<Reserved> {
         let slot = transaction.get(&Slot::at(timeline.id, Some(at))).await?;
         if let Some(compute) = slot.and_then(|slot| slot.current) {
@@ -357,7 +357,7 @@ impl Waker {
         // The password shows that a controller found `at` to be the end of a saved record, so no
         // acceptor is asked. But garbage collection may have dropped it since.
         let point = self.history.kept_point(transaction, timeline, at).await?;
-        let mut compute = self.place(timeline, wishes)?;
+        let mut compute = self.place(timeline, hints)?;
         let pin = point.pin(Holder(compute.id.0));
         compute.pin = Some(pin);
         transaction.put(&pin);
@@ -367,11 +367,11 @@ impl Waker {
         Ok(Reserved { compute, fresh: Some(self.prepare(point.timeline, false)) })
     }
 
-    fn place(&self, timeline: &Timeline, wishes: Wishes<'_>) -> Result<Compute> {
+    fn place(&self, timeline: &Timeline, hints: PlacementHints<'_>) -> Result<Compute> {
         let mut roster = self.nodes.roster();
         let fork_of = timeline.parent.map(|_| timeline.tenant.id);
         let controller = Some(self.nodes.me());
-        let host = &hosts::host(&roster, Wishes { fork_of, controller, ..wishes })?.row;
+        let host = &hosts::host(&roster, PlacementHints { fork_of, controller, ..hints })?.row;
         let compute = Compute {
             id: ComputeId::generate(),
             host: host.name,

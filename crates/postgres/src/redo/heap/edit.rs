@@ -49,8 +49,8 @@ pub enum HeapEdit<'a> {
         slot: u16,
         xmax: u32,
         flags: u16,
-        flags2: u16,
-        mover: Option<u32>,
+        infomask2: u16,
+        xvac: Option<u32>,
     },
     Prune {
         /// Pairs of a slot and its target.
@@ -70,9 +70,9 @@ pub struct NewTuple<'a> {
     pub tid: Tid,
     pub xmin: u32,
     pub xmax: u32,
-    pub flags2: u16,
+    pub infomask2: u16,
     pub flags: u16,
-    pub columns_at: u8,
+    pub hoff: u8,
     /// All that follows the fixed header.
     #[serde(with = "serde_bytes")]
     pub body: &'a [u8],
@@ -101,12 +101,12 @@ impl HeapEdit<'_> {
             Self::Lock { tid, locker } => lock(tuple::live(page, tid.slot)?, tid, locker),
             Self::LockSuccessor { slot, locker } => locker.take(tuple::live(page, slot)?),
             Self::OverwriteColumns(slot, columns) => overwrite(tuple::live(page, slot)?, columns),
-            Self::Freeze { slot, xmax, flags, flags2, mover } => {
+            Self::Freeze { slot, xmax, flags, infomask2, xvac } => {
                 let tuple = tuple::live(page, slot)?;
                 tuple::XMAX.write(tuple, xmax)?;
-                tuple::FLAGS.write(tuple, flags)?;
-                tuple::FLAGS2.write(tuple, flags2)?;
-                mover.map_or(Ok(()), |xid| tuple::MOVER.write(tuple, xid))
+                tuple::INFOMASK.write(tuple, flags)?;
+                tuple::INFOMASK2.write(tuple, infomask2)?;
+                xvac.map_or(Ok(()), |xid| tuple::XVAC.write(tuple, xid))
             }
             Self::Prune { redirected, dead, unused } => prune(page, redirected, dead, unused),
             Self::Release(slots) => {
@@ -129,10 +129,10 @@ impl NewTuple<'_> {
         let tuple = &mut page.bytes_mut()[range.start..body_at];
         tuple::XMIN.write(tuple, self.xmin)?;
         tuple::XMAX.write(tuple, self.xmax)?;
-        tuple::NEXT.write(tuple, self.tid)?;
-        tuple::FLAGS2.write(tuple, self.flags2)?;
-        tuple::FLAGS.write(tuple, self.flags)?;
-        tuple::COLUMNS_AT.write(tuple, self.columns_at)?;
+        tuple::CTID.write(tuple, self.tid)?;
+        tuple::INFOMASK2.write(tuple, self.infomask2)?;
+        tuple::INFOMASK.write(tuple, self.flags)?;
+        tuple::HOFF.write(tuple, self.hoff)?;
         tuple::reset_command(tuple)?;
         Ok(body_at)
     }
@@ -147,7 +147,7 @@ impl NewTuple<'_> {
         let old_length = tuple::columns(tuple::live(page, old_slot)?)?.len();
         let old_end = page.item_range(old_slot)?.end;
         let old_start = old_end - old_length;
-        let bitmap_bytes = usize::from(self.columns_at).checked_sub(tuple::HEADER_BYTES);
+        let bitmap_bytes = usize::from(self.hoff).checked_sub(tuple::HEADER_BYTES);
         let parts = bitmap_bytes.and_then(|bytes| self.body.split_at_checked(bytes));
         let Some((bitmap, changed)) = parts.filter(|_| prefix.max(suffix) <= old_length) else {
             return Err(Error::damaged("an update does not fit the tuple that it builds on"));

@@ -49,7 +49,7 @@ fn hint_page(page: &mut [u8; PAGE_BYTES]) -> Result<()> {
 fn hint_as_visible(row: &mut [u8]) -> Result<()> {
     let aborted_delete = if Lifetime::of(row)?.deleter != 0 { XMAX_INVALID } else { 0 };
     let inserted = |flags| if flags & XMIN_INVALID == 0 { XMIN_COMMITTED } else { 0 };
-    tuple::FLAGS.update(row, |flags| flags | inserted(flags) | aborted_delete)
+    tuple::INFOMASK.update(row, |flags| flags | inserted(flags) | aborted_delete)
 }
 
 #[cfg(test)]
@@ -65,11 +65,11 @@ mod tests {
         page.set(header::FLAGS, page_flags);
         for flags in [0, FROZEN, XMIN_INVALID] {
             let mut row = [0; tuple::HEADER_BYTES];
-            tuple::FLAGS.write(&mut row, flags).unwrap();
+            tuple::INFOMASK.write(&mut row, flags).unwrap();
             page.append_item(&row).unwrap();
         }
         restore_hints(key, page.bytes_mut());
-        [1, 2, 3].map(|slot| tuple::FLAGS.read(page.item(slot).unwrap()).unwrap())
+        [1, 2, 3].map(|slot| tuple::INFOMASK.read(page.item(slot).unwrap()).unwrap())
     }
 
     #[test]
@@ -93,10 +93,10 @@ mod tests {
             let mut row = [0; tuple::HEADER_BYTES];
             tuple::XMIN.write(&mut row, xmin).unwrap();
             tuple::XMAX.write(&mut row, xmax).unwrap();
-            tuple::FLAGS.write(&mut row, flags).unwrap();
+            tuple::INFOMASK.write(&mut row, flags).unwrap();
             page.append_item(&row).unwrap();
             restore_hints(Key::MIN, page.bytes_mut());
-            let flags = tuple::FLAGS.read(page.item(1).unwrap()).unwrap();
+            let flags = tuple::INFOMASK.read(page.item(1).unwrap()).unwrap();
             (page.get(header::PRUNE_XID), flags & XMAX_INVALID != 0)
         };
         assert_eq!(restored(0, 5, 0, XMAX_INVALID), (0, true));

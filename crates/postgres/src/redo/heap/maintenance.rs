@@ -35,14 +35,15 @@ pub fn freeze(translation: &mut Translation) -> Result<()> {
     let count = translation.main().skip(CONFLICT_XID_BYTES)?.u16()?;
     translation.edit(0, |delta, mut data| {
         for _ in 0..count {
-            let (xmax, slot, flags2, flags) = (data.u32()?, data.u16()?, data.u16()?, data.u16()?);
+            let (xmax, slot, infomask2, flags) =
+                (data.u32()?, data.u16()?, data.u16()?, data.u16()?);
             let [actions, _padding] = data.array()?;
-            let mover = if actions & INVALIDATES_MOVER != 0 {
+            let xvac = if actions & INVALIDATES_MOVER != 0 {
                 Some(0)
             } else {
                 (actions & FREEZES_MOVER != 0).then_some(FROZEN_XID)
             };
-            delta.push(HeapEdit::Freeze { slot, xmax, flags, flags2, mover })?;
+            delta.push(HeapEdit::Freeze { slot, xmax, flags, infomask2, xvac })?;
         }
         Ok(())
     })

@@ -110,7 +110,7 @@ pub fn update(translation: &mut Translation) -> Result<()> {
 /// Completes a speculative insert, whose tuple held a token in place of its link.
 pub fn confirm(translation: &mut Translation) -> Result<()> {
     let tid = Tid { block: translation.block_number(0)?, slot: translation.main().u16()? };
-    translation.edit(0, |delta, _| delta.set_in_item(tid.slot, tuple::NEXT, tid))
+    translation.edit(0, |delta, _| delta.set_in_item(tid.slot, tuple::CTID, tid))
 }
 
 pub fn lock(
@@ -151,9 +151,9 @@ fn read_tuple<'a>(
     tid: Tid,
     xmin: u32,
 ) -> Result<NewTuple<'a>> {
-    let (flags2, flags, columns_at) = (data.u16()?, data.u16()?, data.u8()?);
+    let (infomask2, flags, hoff) = (data.u16()?, data.u16()?, data.u8()?);
     let body = data.take(length.map_or(data.rest().len(), usize::from))?;
-    Ok(NewTuple { tid, xmin, xmax: 0, flags2, flags, columns_at, body })
+    Ok(NewTuple { tid, xmin, xmax: 0, infomask2, flags, hoff, body })
 }
 
 fn initialize_if_asked(translation: &mut Translation) -> Result<bool> {

@@ -10,13 +10,13 @@ pub const XMAX: Field<u32> = Field::at(4);
 /// The log does not carry command ids, so replay makes them all zero.
 const COMMAND: Field<u32> = Field::at(8);
 /// A `VACUUM FULL` from before PostgreSQL 9.0 put its transaction in the command id's place.
-pub const MOVER: Field<u32> = COMMAND;
+pub const XVAC: Field<u32> = COMMAND;
 /// The next version of the row, or the tuple itself.
-pub const NEXT: Field<Tid> = Field::at(12);
-pub const FLAGS2: Field<u16> = Field::at(18);
-pub const FLAGS: Field<u16> = Field::at(20);
+pub const CTID: Field<Tid> = Field::at(12);
+pub const INFOMASK2: Field<u16> = Field::at(18);
+pub const INFOMASK: Field<u16> = Field::at(20);
 /// Where the columns begin, past the header and the bitmap of nulls.
-pub const COLUMNS_AT: Field<u8> = Field::at(22);
+pub const HOFF: Field<u8> = Field::at(22);
 pub const HEADER_BYTES: usize = 23;
 
 const KEY_SHARE_LOCK: u16 = 0x0010;
@@ -42,7 +42,7 @@ pub struct Locker {
 }
 
 impl Locker {
-    /// Each bit of `mode`, with what it sets in [`FLAGS`] and in [`FLAGS2`].
+    /// Each bit of `mode`, with what it sets in [`INFOMASK`] and in [`INFOMASK2`].
     const MODES: [(u8, u16, u16); 5] = [
         (0x01, XMAX_IS_MULTI, 0),
         (0x02, LOCK_ONLY, 0),
@@ -54,16 +54,16 @@ impl Locker {
     /// Replaces all that the tuple says of its previous locker.
     pub fn take(self, tuple: &mut [u8]) -> Result<()> {
         let stale = LOCK_FLAGS | LOCK_ONLY | XMAX_COMMITTED | XMAX_INVALID | MOVED;
-        let mut flags = FLAGS.read(tuple)? & !stale;
-        let mut flags2 = FLAGS2.read(tuple)? & !KEYS_UPDATED;
+        let mut flags = INFOMASK.read(tuple)? & !stale;
+        let mut infomask2 = INFOMASK2.read(tuple)? & !KEYS_UPDATED;
         for (bit, first, second) in Self::MODES {
             if self.mode & bit != 0 {
                 flags |= first;
-                flags2 |= second;
+                infomask2 |= second;
             }
         }
-        FLAGS.write(tuple, flags)?;
-        FLAGS2.write(tuple, flags2)?;
+        INFOMASK.write(tuple, flags)?;
+        INFOMASK2.write(tuple, infomask2)?;
         XMAX.write(tuple, self.xmax)
     }
 }
@@ -79,7 +79,7 @@ pub struct Lifetime {
 
 impl Lifetime {
     pub fn of(tuple: &[u8]) -> Result<Self> {
-        let flags = FLAGS.read(tuple)?;
+        let flags = INFOMASK.read(tuple)?;
         let is_deleted = flags & (XMAX_INVALID | XMAX_IS_MULTI) == 0 && !is_only_locked(tuple)?;
         Ok(Self {
             xmin: XMIN.read(tuple)?,
@@ -99,28 +99,28 @@ pub fn live(page: &mut Page, slot: u16) -> Result<&mut [u8]> {
 
 /// Whether the tuple has been deleted, updated or withdrawn, whatever became of that transaction.
 pub fn may_be_deleted(tuple: &[u8]) -> Result<bool> {
-    let has_xmax = FLAGS.read(tuple)? & XMAX_INVALID == 0 && XMAX.read(tuple)? != 0;
+    let has_xmax = INFOMASK.read(tuple)? & XMAX_INVALID == 0 && XMAX.read(tuple)? != 0;
     Ok(has_xmax && !is_only_locked(tuple)? || XMIN.read(tuple)? == 0)
 }
 
 pub fn is_only_locked(tuple: &[u8]) -> Result<bool> {
-    let flags = FLAGS.read(tuple)?;
+    let flags = INFOMASK.read(tuple)?;
     Ok(flags & LOCK_ONLY != 0 || flags & LOCK_FLAGS == EXCLUSIVE_LOCK)
 }
 
 /// Points the tuple at `next`. A hot version is on the same page and in no index.
 pub fn link(tuple: &mut [u8], next: Tid, is_hot: bool) -> Result<()> {
-    FLAGS2.update(tuple, |flags| flags & !HOT_UPDATED | if is_hot { HOT_UPDATED } else { 0 })?;
-    NEXT.write(tuple, next)
+    INFOMASK2.update(tuple, |flags| flags & !HOT_UPDATED | if is_hot { HOT_UPDATED } else { 0 })?;
+    CTID.write(tuple, next)
 }
 
 pub fn reset_command(tuple: &mut [u8]) -> Result<()> {
-    FLAGS.update(tuple, |flags| flags & !COMBINED_COMMAND)?;
+    INFOMASK.update(tuple, |flags| flags & !COMBINED_COMMAND)?;
     COMMAND.write(tuple, 0)
 }
 
 /// The bytes after the header and the bitmap of nulls.
 pub fn columns(tuple: &mut [u8]) -> Result<&mut [u8]> {
-    let start = usize::from(COLUMNS_AT.read(tuple)?);
+    let start = usize::from(HOFF.read(tuple)?);
     tuple.get_mut(start..).ok_or_else(|| Error::damaged("a tuple is shorter than its header"))
 }

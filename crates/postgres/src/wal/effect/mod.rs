@@ -4,14 +4,14 @@
 //! can be ingested: applying an [`Effect`] fails only if storage does.
 
 mod files;
+mod free_space_change;
 mod transactions;
-mod vacancy;
 
 use silt_base::{Error, Result};
 
 pub use self::files::{FileEffect, Truncation};
+pub use self::free_space_change::FreeSpaceChange;
 pub use self::transactions::{Ending, INVALIDATION_BYTES, TransactionEffect};
-pub use self::vacancy::Vacancy;
 use super::record::{Manager, Record};
 
 #[derive(Debug)]
@@ -19,7 +19,7 @@ pub enum Effect<'a> {
     None,
     Files(FileEffect<'a>),
     Transactions(TransactionEffect<'a>),
-    FreeSpace(Vacancy),
+    FreeSpace(FreeSpaceChange),
 }
 
 impl<'a> Effect<'a> {
@@ -27,7 +27,7 @@ impl<'a> Effect<'a> {
         use Manager::*;
         let effect = match record.manager {
             Heap | Heap2 | Btree => {
-                return Ok(Vacancy::decode(record)?.map_or(Self::None, Self::FreeSpace));
+                return Ok(FreeSpaceChange::decode(record)?.map_or(Self::None, Self::FreeSpace));
             }
             Hash | Gin | Gist | SpGist | Brin | Sequence | Generic => Self::None,
             Standby => {

@@ -5,8 +5,8 @@ use silt_base::{Error, Lsn, Result};
 use super::unknown;
 use crate::RelationFile;
 use crate::reader::Reader;
+use crate::slru::{Outcome, Slru};
 use crate::state::Parameters;
-use crate::status::{Area, Outcome};
 use crate::wal::ClockError;
 use crate::wal::checkpoint::Checkpoint;
 use crate::wal::layout::POSTGRES_TIMELINE;
@@ -49,7 +49,7 @@ pub enum TransactionEffect<'a> {
         first_member: u32,
         members: &'a [[u8; 8]],
     },
-    ZeroPage(Area, u32),
+    ZeroPage(Slru, u32),
     TruncateOutcomes {
         oldest: u32,
         database: u32,
@@ -101,10 +101,10 @@ impl<'a> TransactionEffect<'a> {
                 transaction::PREPARE => Self::decode_prepare(record.main)?,
                 _ => Self::End(Ending::decode(record)?),
             },
-            (Clog, status::ZERO_PAGE) => Self::ZeroPage(Area::Outcomes, main.u32()?),
-            (CommitTimestamp, status::ZERO_PAGE) => Self::ZeroPage(Area::CommitTimes, main.u32()?),
-            (MultiXact, multi::ZERO_OFFSETS) => Self::ZeroPage(Area::MultiOffsets, main.u32()?),
-            (MultiXact, multi::ZERO_MEMBERS) => Self::ZeroPage(Area::MultiMembers, main.u32()?),
+            (Clog, status::ZERO_PAGE) => Self::ZeroPage(Slru::Xact, main.u32()?),
+            (CommitTimestamp, status::ZERO_PAGE) => Self::ZeroPage(Slru::CommitTimes, main.u32()?),
+            (MultiXact, multi::ZERO_OFFSETS) => Self::ZeroPage(Slru::MultiOffsets, main.u32()?),
+            (MultiXact, multi::ZERO_MEMBERS) => Self::ZeroPage(Slru::MultiMembers, main.u32()?),
             (Clog, status::TRUNCATE) => {
                 Self::TruncateOutcomes { oldest: main.skip(4)?.u32()?, database: main.u32()? }
             }

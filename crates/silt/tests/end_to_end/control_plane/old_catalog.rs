@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use silt_api::CreateTenant;
 use silt_base::ErrorKind::Unavailable;
-use silt_consensus::{Fate, Status};
+use silt_consensus::{Status, TimelineState};
 use silt_log_client::Acceptors;
 use silt_testkit::{Cluster, Credentials, until};
 use silt_wire::protocol::control;
@@ -273,7 +273,10 @@ async fn a_branch_that_only_a_former_member_remembers_does_not_open_empty() {
         statuses.len() == 3 && statuses.values().all(holds)
     };
     shop.api.remove_branch("shop", "fork", true).await.unwrap();
-    until("it is deleted", async || members_are(|it| it.fate == Fate::Deleted).await).await;
+    until("it is deleted", async || {
+        members_are(|it| it.timeline_state == TimelineState::Deleted).await
+    })
+    .await;
     let members = ["acceptor-2", "acceptor-3", "acceptor-4"];
     // A tombstone is dated by the first checkpoint after it, and dropped by one a day later.
     let mut days = 0;

@@ -80,7 +80,9 @@ async fn a_writer_that_slept_through_a_purge_revives_nothing_once_the_tombstone_
         until("it is still blank", is_blank).await;
     };
     cluster.silt("tenant delete gone --purge").await;
-    let is_deleted = async || shows(|status| status.fate == silt_consensus::Fate::Deleted).await;
+    let is_deleted = async || {
+        shows(|status| status.timeline_state == silt_consensus::TimelineState::Deleted).await
+    };
     until("it has a tombstone", is_deleted).await;
     let is_dropped = async || {
         cluster.silt(&format!("node stop {NODE}")).await;

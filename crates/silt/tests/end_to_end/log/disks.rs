@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use silt_consensus::{Action, Fate};
+use silt_consensus::{Action, TimelineState};
 use silt_testkit::{Cluster, Credentials, Session, eventually, run, until};
 use tokio::process::Command;
 
@@ -363,7 +363,7 @@ async fn a_full_acceptor_that_missed_a_deletion_counts_again_after_a_reboot() {
     let gone = Insider(Credentials::of_controller(&cluster, "gone").await);
     cluster.silt("tenant delete gone --purge").await;
     until("its log is deleted", async || {
-        gone.ask("acceptor-1", Action::Poll).await.status.fate == Fate::Deleted
+        gone.ask("acceptor-1", Action::Poll).await.status.timeline_state == TimelineState::Deleted
     })
     .await;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use silt_api::{NodeState, Timestamp};
 use silt_base::{Lsn, Member, Retention, TimelineId};
-use silt_consensus::{Action, Fate, Outcome, Reply, Request};
+use silt_consensus::{Action, Outcome, Reply, Request, TimelineState};
 use silt_testkit::{Builder, Cluster, Credentials, PATIENCE, eventually, until};
 use silt_wire::protocol::log::{Client, Envelope};
 use silt_wire::protocol::pages::Subject;
@@ -266,19 +266,19 @@ async fn a_rescue_fences_the_survivor_and_takes_no_silence_for_a_dead_writer() {
     // Its pin keeps the old timeline from being deleted.
     cluster.silt("branch create shop/fork").await;
     let insider = Insider::new(&cluster).await;
-    let fate = async || insider.ask(SURVIVOR, Action::Poll).await.status.fate;
+    let timeline_state = async || insider.ask(SURVIVOR, Action::Poll).await.status.timeline_state;
     let _writer = cluster.connect("shop/main").await;
     cluster.lose_touch_with_host("compute-1").await;
     lose_two_disks(&cluster).await;
     let refusal = cluster.try_silt("rescue shop/main --accept-loss").await;
     assert!(refusal.stderr.contains("compute-1 may still run a writer"), "{refusal:?}");
-    assert_eq!(fate().await, Fate::Open);
+    assert_eq!(timeline_state().await, TimelineState::Open);
 
     cluster.kill_node("compute-1").await;
     cluster.silt("rescue shop/main --accept-loss --switched-off compute-1").await;
     cluster.kill_node(SURVIVOR).await;
     cluster.start_node(SURVIVOR).await;
-    assert_eq!(fate().await, Fate::Sealed);
+    assert_eq!(timeline_state().await, TimelineState::Sealed);
     cluster.start_node("compute-1").await;
     assert_eq!(notes(&cluster, "main").await, ["old"]);
 }
@@ -298,8 +298,8 @@ async fn members_that_a_rescue_could_not_reach_are_fenced_when_they_return() {
     cluster.silt(&format!("rescue shop/main --accept-loss --switched-off {off}")).await;
     for node in &ACCEPTORS[..2] {
         cluster.start_node(node).await;
-        let fate = async || insider.ask(node, Action::Poll).await.status.fate;
-        until("it is fenced", async || fate().await == Fate::Sealed).await;
+        let timeline_state = async || insider.ask(node, Action::Poll).await.status.timeline_state;
+        until("it is fenced", async || timeline_state().await == TimelineState::Sealed).await;
     }
 }
 

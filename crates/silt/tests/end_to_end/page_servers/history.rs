@@ -78,9 +78,9 @@ async fn overflow_that_a_page_server_left_after_a_purge_is_deleted() {
             .push(cluster.dir().join(format!("objects/tenants/{tenant}/{timeline}/0-of-1/layers")));
     }
     // Its deletion shows that the purge has swept the timeline.
-    let leave = |home: &std::path::Path, tenure: &str| {
+    let leave = |home: &std::path::Path, owner_epoch: &str| {
         std::fs::create_dir_all(home).unwrap();
-        let path = home.join(format!("{tenure}-{:032x}", 1));
+        let path = home.join(format!("{owner_epoch}-{:032x}", 1));
         std::fs::write(&path, "a layer").map(|()| path).unwrap()
     };
     let early = leave(&homes[1], "0.0");

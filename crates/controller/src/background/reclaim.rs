@@ -1,0 +1,202 @@
+//! Returns the space of timelines and tenants that nobody can reach.
+//!
+//! The row goes last, so a crash at any step leaves the task with all that it needs to run again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt};
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+use silt_api::Timestamp;
+use silt_base::{Error, ErrorKind, Result, Shard, TenantId};
+use silt_layers::TimelineName;
+use silt_objects::{
+    Objects, StagingFiles, classify, first_members_path, first_members_prefix,
+    later_members_of_tenant, later_members_prefix, tenant_prefix, timeline_prefix,
+};
+
+use super::GcSchedule;
+use crate::cluster::{Shards, set_owners};
+use crate::computes::Computes;
+use crate::history::{self, History};
+use crate::rows::{
+    ClockUncertainties, Eras, Owners, PurgedTenant, Row, Rows, Timeline, TimelineRef, Uploads,
+    Work, WriteOff,
+};
+
+/// A merge or a cleanup under way may upload a layer after the sweep, before it finds its input gone.
+const LATE_UPLOADS_WITHIN: Duration = Duration::from_secs(60);
+
+/// Far longer than an upload stands still.
+const STAGING_FILE_AGE: Duration = Duration::from_secs(3600);
+
+pub struct Reclaimer {
+    pub rows: Rows,
+    pub history: Arc<History>,
+    pub computes: Arc<Computes>,
+    pub objects: Objects,
+    pub staging_files: StagingFiles,
+    pub shards: Arc<Shards>,
+    pub gc_schedule: GcSchedule,
+}
+
+impl Reclaimer {
+    /// Removes the timeline if it is ended and has no pins. Otherwise has it cleaned.
+    ///
+    /// A new pin on an ended timeline is made through a descendant, which holds one already. So
+    /// once there is none, there never will be.
+    pub async fn reclaim(&self, reference: TimelineRef) -> Result<()> {
+        let Some(timeline) = self.rows.get(&Timeline::at(reference)).await? else { return Ok(()) };
+        if timeline.is_ended {
+            self.computes.stop_all(timeline.id, true).await?;
+        }
+        let is_read = !self.history.is_unreachable(&timeline).await?;
+        if timeline.is_ended {
+            self.computes.forget(timeline.id, is_read).await;
+        }
+        if is_read {
+            let task = self.gc_schedule.prompt_cleanup(reference);
+            return self.rows.write(|transaction| transaction.put(&task)).await;
+        }
+        let deleted = self.history.log(&timeline).delete().await;
+        self.history.or_written_off(&timeline, deleted.map(|()| timeline.start)).await?;
+        // A page server that misses this drops the timeline once it has been idle.
+        self.shards.forget(reference.tenant, Some(timeline.id)).await.ok();
+        self.delete_uploads(&timeline).await?;
+        self.sweep(reference).await?;
+        let first_members = first_members_path(reference.tenant, reference.id);
+        match self.objects.delete(&first_members).await.map_err(classify) {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+            _ => self.remove_rows(reference).await,
+        }
+    }
+
+    /// Deletes the objects of a timeline that is unreachable, or has been reclaimed.
+    ///
+    /// A missing row does not prove that: a restored catalog lacks later timelines too. But those
+    /// still have their first members in object storage, which a reclaim deletes before the row.
+    pub async fn sweep(&self, timeline: TimelineRef) -> Result<()> {
+        let is_wanted = match self.rows.get(&Timeline::at(timeline)).await? {
+            // The task may come from a catalog that has been replaced since.
+            Some(row) => !self.history.is_unreachable(&row).await?,
+            None => self.history.search.first_members(timeline).await?.is_some(),
+        };
+        if is_wanted {
+            return Ok(());
+        }
+        self.delete_objects(&timeline_prefix(timeline.tenant, timeline.id)).await?;
+        self.delete_objects(&later_members_prefix(timeline.tenant, timeline.id)).await
+    }
+
+    /// The task is queued by the transaction that removes the tenant's last row, so nothing can
+    /// bring it back, or add a timeline to it.
+    pub async fn reclaim_tenant(&self, tenant: &PurgedTenant) -> Result<()> {
+        let id = tenant.facts.id;
+        if self.rows.first(&Timeline::of(id)).await?.is_some() {
+            return Err(Error::busy("its timelines are still being reclaimed"));
+        }
+        self.shards.forget(id, None).await.ok();
+        self.delete_objects(&tenant_prefix(id)).await?;
+        self.delete_objects(&first_members_prefix(id)).await?;
+        self.delete_objects(&later_members_of_tenant(id)).await?;
+        if tenant.owns_image {
+            silt_layers::delete_image(&self.objects, tenant.facts.image).await?;
+        }
+        let remove = self.rows.transact(|transaction| async move {
+            set_owners(&transaction, transaction.get(&Owners::at(id)).await?.as_ref(), None);
+            transaction.delete(ClockUncertainties::at(Some(id)));
+            Ok(())
+        });
+        remove.await
+    }
+
+    /// Deletes the overflow of timelines that are gone. A page server overflows when it is cut off
+    /// from the catalog, so it may do so at any time after a purge, and then crash.
+    ///
+    /// A mistake would lose nothing: no WAL is trimmed on the strength of overflow.
+    pub async fn sweep_overflow(&self) -> Result<()> {
+        // One listing of all tenants' objects may not fit in memory, and any file could fail it.
+        let top = self.objects.list_with_delimiter(Some(&"tenants".into())).await;
+        let mut outcome = Ok(());
+        for folder in top.map_err(classify)?.common_prefixes {
+            if let Some(tenant) = folder.filename().and_then(|name| name.parse().ok()) {
+                outcome = outcome.and(self.sweep_overflow_of(tenant).await);
+            }
+        }
+        outcome
+    }
+
+    async fn sweep_overflow_of(&self, tenant: TenantId) -> Result<()> {
+        for (id, path) in silt_layers::overflow_of(&self.objects, tenant).await? {
+            if self.rows.get(&Timeline::at(TimelineRef { tenant, id })).await?.is_none() {
+                match self.objects.delete(&path).await.map_err(classify) {
+                    Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+                    _ => {}
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Manifests must go before their layers, or work that is still under way would report damage.
+    async fn delete_uploads(&self, timeline: &Timeline) -> Result<()> {
+        if self.rows.get(&Uploads::at(timeline.id)).await?.is_none() {
+            return Ok(());
+        }
+        for shard in Shard::all(timeline.tenant.shard_count) {
+            let name = TimelineName { tenant: timeline.tenant.id, timeline: timeline.id, shard };
+            silt_layers::delete_timeline(&self.objects, name).await?;
+        }
+        Ok(())
+    }
+
+    async fn remove_rows(&self, reference: TimelineRef) -> Result<()> {
+        let remove = self.rows.transact(|transaction| async move {
+            let Some(timeline) = transaction.get(&Timeline::at(reference)).await? else {
+                return Ok(());
+            };
+            transaction.delete(timeline.key());
+            transaction.delete(WriteOff::at(timeline.id));
+            transaction.delete(Eras::at(timeline.id));
+            if transaction.get(&Uploads::at(timeline.id)).await?.is_some() {
+                transaction.delete(Uploads::at(timeline.id));
+                self.gc_schedule.cancel(&transaction, reference).await?;
+                transaction.put(&Work::Sweep(reference).at(Timestamp::now() + LATE_UPLOADS_WITHIN));
+            }
+            timeline.seats().for_each(|seat| transaction.delete(seat.key()));
+            match timeline.pin() {
+                Some(pin) => history::release_pin(&transaction, reference.tenant, pin).await,
+                None => Ok(()),
+            }
+        });
+        remove.await
+    }
+
+    /// An empty listing proves that nothing is left, since only the cluster's store gives one.
+    async fn delete_objects(&self, prefix: &Path) -> Result<()> {
+        let paths = self.objects.list(Some(prefix)).map_ok(|object| object.location).boxed();
+        let mut deletions = self.objects.delete_stream(paths);
+        while let Some(deletion) = deletions.next().await {
+            match deletion.map_err(classify) {
+                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+                _ => {}
+            }
+        }
+        self.staging_files.collect(prefix, Duration::ZERO).await
+    }
+
+    /// Clears up after uploads that were killed, in timelines that live on.
+    pub async fn collect_staging_files(&self) {
+        loop {
+            for prefix in ["images", "tenants"] {
+                if let Err(error) =
+                    self.staging_files.collect(&prefix.into(), STAGING_FILE_AGE).await
+                {
+                    tracing::warn!(%error, "cannot tidy the object storage");
+                }
+            }
+            tokio::time::sleep(STAGING_FILE_AGE).await;
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Makes an old catalog the true one, once an operator has given the newest up.
+
+use futures::TryStreamExt;
+use silt_base::{Membership, Result};
+use silt_consensus::old_catalog::{generation_floor, skip_past};
+
+use super::deadlines;
+use crate::rows::{
+    Edition, Key, LostEdition, Owners, Raises, Row, Rows, Timeline, Transaction, Work,
+};
+
+const ROWS_AT_ONCE: usize = 32;
+
+/// Several controllers may run it side by side, or one again after a crash. So each step can be
+/// repeated, and none writes anything once the first controller has finished and is serving.
+pub struct CatalogRestore {
+    pub rows: Rows,
+    pub lost: u64,
+}
+
+impl CatalogRestore {
+    /// Generations that the lost catalog gave out are passed over.
+    ///
+    /// Any timeline may have had a first writer or other acceptors since, so each is doubted until
+    /// [`crate::cluster::WalSearch`] has found its WAL.
+    pub async fn run(&self) -> Result<()> {
+        tracing::warn!(edition = self.lost, "going on with an old catalog, as told");
+        let floor = generation_floor(self.lost);
+        let skip = self.rewrite(|transaction, mut owners: Owners| {
+            for owner in &mut owners.shards {
+                // A second skip would use up the generations of a later loss.
+                if owner.generation != floor {
+                    owner.generation = skip_past(owner.generation, floor);
+                }
+            }
+            transaction.put(&owners);
+        });
+        skip.await?;
+        let unverified_generation = self.rewrite(|transaction, row: Timeline| {
+            if row.membership.is_some() || !row.is_ended {
+                let membership = row.membership.clone().or(Some(Membership::UNKNOWN));
+                transaction.put(&Work::FinishMove(row.reference()).now());
+                transaction.put(&Timeline {
+                    membership,
+                    unverified_generation: Some(floor),
+                    ..row
+                });
+            }
+        });
+        unverified_generation.await?;
+        deadlines::lift_all(self).await?;
+        let finish = self.rows.transact(|transaction| async move {
+            if !self.is_finished(&transaction).await? {
+                transaction.put(&LostEdition(self.lost));
+                transaction.put(&Edition(self.lost));
+                transaction.put(&Raises::since(self.lost + 1));
+            }
+            Ok(())
+        });
+        finish.await
+    }
+
+    /// Changes each row of a table, in a transaction of its own.
+    pub(super) async fn rewrite<R: Row + Sync + 'static>(
+        &self,
+        change: impl Fn(&Transaction, R) + Sync,
+    ) -> Result<()> {
+        let change = &change;
+        let rewrite_one = |stale: R| async move {
+            let key = &stale.key();
+            let rewrite = self.rows.transact(|transaction| async move {
+                let read = tokio::try_join!(transaction.get(key), self.is_finished(&transaction));
+                if let (Some(row), false) = read? {
+                    change(&transaction, row);
+                }
+                Ok(())
+            });
+            rewrite.await
+        };
+        self.rows.scan(Key::all()).try_for_each_concurrent(ROWS_AT_ONCE, rewrite_one).await
+    }
+
+    async fn is_finished(&self, transaction: &Transaction) -> Result<bool> {
+        let last = transaction.get(&Key::<LostEdition>::all()).await?;
+        Ok(last.is_some_and(|LostEdition(last)| last == self.lost))
+    }
+}

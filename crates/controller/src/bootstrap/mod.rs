@@ -1,0 +1,199 @@
+//! What a cluster makes once: the tie between its catalog and its object storage, and the image of
+//! an empty database.
+
+mod catalog_restore;
+mod deadlines;
+mod rollback_guard;
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use silt_base::{Error, ErrorKind, ImageId, Result};
+use silt_layers::ImageWriter;
+use silt_objects::Objects;
+use silt_postgres::image::DirectoryImage;
+use silt_wire::Node;
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+pub use self::catalog_restore::CatalogRestore;
+pub use self::rollback_guard::CatalogRollbackGuard;
+use crate::cluster::Nodes;
+use crate::rows::{Cluster, ClusterId, Founder, Image, Key, Rows};
+
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const IMAGE_PATIENCE: Duration = Duration::from_secs(30);
+/// How long, and how often, a controller looks for the mark that a new cluster's founder is making.
+const MARK_PATIENCE: Duration = Duration::from_secs(3);
+const MARK_PAUSE: Duration = Duration::from_millis(20);
+
+pub struct Bootstrap {
+    node: Node,
+    rows: Rows,
+    objects: Objects,
+    nodes: Arc<Nodes>,
+    pub rollback_guard: CatalogRollbackGuard,
+    /// Set once object storage is known to be marked with it.
+    cluster_id: OnceLock<u128>,
+    /// The image once there is one, or why the last attempt to lay the foundation failed.
+    image: watch::Sender<Option<Result<Image>>>,
+}
+
+impl Bootstrap {
+    pub fn new(
+        node: Node,
+        rows: Rows,
+        objects: Objects,
+        nodes: Arc<Nodes>,
+        rollback_guard: CatalogRollbackGuard,
+    ) -> Self {
+        let (cluster_id, image) = Default::default();
+        Self { node, rows: rows.unguarded(), objects, nodes, rollback_guard, cluster_id, image }
+    }
+
+    pub fn cluster_id(&self) -> Option<u128> {
+        self.cluster_id.get().copied()
+    }
+
+    pub fn is_laid(&self) -> bool {
+        matches!(*self.image.borrow(), Some(Ok(_)))
+    }
+
+    pub async fn empty_image(&self) -> Result<Image> {
+        let mut image = self.image.subscribe();
+        tokio::time::timeout(IMAGE_PATIENCE, image.wait_for(Option::is_some)).await.ok();
+        let image = image.borrow().clone();
+        image.unwrap_or_else(|| Err(Error::unavailable("the cluster is still being set up")))
+    }
+
+    /// Opens the catalog for use, or says why it cannot be opened now.
+    pub async fn check_catalog(&self) -> Result<()> {
+        let check = async {
+            self.check_objects(self.update_cluster(None).await?).await?;
+            self.rollback_guard.vouch().await?;
+            // Whoever uses the catalog takes a node that the roster lacks for gone.
+            self.nodes.learn(self.rows.all(Key::all()).await?);
+            Ok(())
+        };
+        let verdict = check.await;
+        self.rows.set_trust(verdict.clone());
+        verdict
+    }
+
+    /// Goes on from a first check of the catalog, and returns only if it must not be used.
+    pub async fn uphold(&self, checked: Result<()>) -> Error {
+        let error = match self.lay(checked).await {
+            Ok(()) => self.rollback_guard.watch().await,
+            Err(error) => error,
+        };
+        self.rows.set_trust(Err(error.clone()));
+        error
+    }
+
+    /// Keeps trying, and fails only if the catalog is not the one that the objects belong to.
+    async fn lay(&self, mut checked: Result<()>) -> Result<()> {
+        loop {
+            let outcome = match &checked {
+                Ok(()) => self.ensure_image().await,
+                Err(error) => Err(error.clone()),
+            };
+            self.image.send_replace(Some(outcome.clone()));
+            match outcome {
+                Err(error) if !is_refusal(&error) => {
+                    tracing::warn!(%error, "cannot set up the cluster yet");
+                    tokio::time::sleep(RETRY_PAUSE).await;
+                }
+                outcome => return outcome.map(drop),
+            }
+            if checked.is_err() {
+                checked = self.check_catalog().await;
+            }
+        }
+    }
+
+    pub(crate) async fn ensure_image(&self) -> Result<Image> {
+        let cluster = self.update_cluster(None).await?;
+        if let Some(image) = cluster.current_image() {
+            return Ok(image);
+        }
+        let own = self.write_empty_image().await?;
+        let chosen = self.update_cluster(Some(own)).await?.current_image().unwrap_or(own);
+        if chosen != own {
+            silt_layers::delete_image(&self.objects, own.id).await?;
+        }
+        Ok(chosen)
+    }
+
+    /// Makes the cluster's row if there is none, and gives it `image` if it has no current one.
+    async fn update_cluster(&self, image: Option<Image>) -> Result<Cluster> {
+        let update = self.rows.transact(|transaction| async move {
+            let cluster = match transaction.get(&Key::<Cluster>::all()).await? {
+                Some(cluster) if cluster.current_image().is_some() || image.is_none() => {
+                    return Ok(cluster);
+                }
+                Some(cluster) => Cluster::new(cluster.id, image),
+                None => {
+                    transaction.put(&Founder(self.node.name()));
+                    Cluster::new(ClusterId(rand::random()), image)
+                }
+            };
+            transaction.put(&cluster);
+            Ok(cluster)
+        });
+        update.await
+    }
+
+    /// An unmarked store may be an empty mount point. So a cluster marks one store, once: through
+    /// the controller that made its row, and before it has stored anything.
+    async fn check_objects(&self, cluster: Cluster) -> Result<()> {
+        let (ClusterId(id), is_new) = (cluster.id, cluster.empty_image.is_none());
+        self.node.learn_cluster_id(id);
+        let founder = self.rows.get(&Key::<Founder>::all()).await?;
+        let is_founder = founder.is_none_or(|Founder(name)| name == self.node.name());
+        let deadline = Instant::now() + MARK_PATIENCE;
+        let outcome = loop {
+            if is_new && is_founder {
+                break silt_objects::claim(&self.objects, id).await;
+            }
+            match silt_objects::check_identity(&self.objects, Some(id)).await {
+                Err(_) if is_new && Instant::now() < deadline => {
+                    tokio::time::sleep(MARK_PAUSE).await;
+                }
+                outcome => break outcome,
+            }
+        };
+        match outcome {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                Err(Error::unavailable(format_args!(
+                    "this is not the object storage of cluster {id:032x}: {error}. Mount it, or \
+                     check --object-store"
+                )))
+            }
+            Err(error) if error.kind() == ErrorKind::Conflict => Err(Error::conflict(
+                "the object storage belongs to another catalog: restore that catalog, check \
+                 --etcd and --etcd-namespace, or give an empty --object-store",
+            )),
+            outcome => outcome.inspect(|()| _ = self.cluster_id.set(id)),
+        }
+    }
+
+    async fn write_empty_image(&self) -> Result<Image> {
+        let (objects, runtime) = (self.objects.clone(), tokio::runtime::Handle::current());
+        let write = tokio::task::spawn_blocking(move || {
+            let directory = DirectoryImage::initdb()?;
+            let image = Image { id: ImageId::generate(), position: directory.position() };
+            let mut writer = ImageWriter::new(objects, image.id);
+            for entry in directory {
+                let (key, value) = entry?;
+                runtime.block_on(writer.put(key, &value))?;
+            }
+            runtime.block_on(writer.finish(image.position)).map(|()| image)
+        });
+        write.await.map_err(Error::internal)?
+    }
+}
+
+/// Whether the catalog is another cluster's, or an old or damaged copy. No retry mends that.
+pub fn is_refusal(error: &Error) -> bool {
+    matches!(error.kind(), ErrorKind::Conflict | ErrorKind::Damaged)
+}

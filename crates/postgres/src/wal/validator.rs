@@ -1,0 +1,219 @@
+//! Turns Postgres's writes to its segments into runs of whole records that storage can take.
+//!
+//! Postgres writes whole pages. It writes the last one again as it fills, while other backends are
+//! still copying records into it, so a flaw there is only a record that is not finished yet.
+
+use std::ops::RangeInclusive;
+use std::time::SystemTime;
+
+use bytes::{Buf, Bytes, BytesMut};
+use silt_base::{Context, Error, Lsn, Result};
+
+use super::directories::Directories;
+use super::effect::{Effect, TransactionEffect};
+use super::frame::Framer;
+use super::layout::{self, Boundary, LOG_PAGE_BYTES, SEGMENT_BYTES};
+use super::long_record::{self, Attempt};
+use super::prepares::Prepares;
+use super::record::Record;
+use super::{ClockError, waiting};
+use crate::directory::Boot;
+use crate::redo::Translator;
+use crate::slru::Outcome;
+use crate::state::CommitTime;
+
+/// A stretch of log, of at most 64 MiB, that begins and ends at a record's end.
+#[derive(Clone, Debug)]
+pub struct RecordBatch {
+    pub start: Lsn,
+    pub bytes: Bytes,
+    /// Whether Postgres's write may return only after a majority has flushed this run.
+    pub must_wait: bool,
+    /// The end of the record before each commit, and the commit's date.
+    commits: Vec<(Lsn, CommitTime)>,
+}
+
+impl RecordBatch {
+    pub fn end(&self) -> Lsn {
+        self.start + self.bytes.len() as u64
+    }
+
+    pub fn has_commits(&self) -> bool {
+        !self.commits.is_empty()
+    }
+
+    /// `possible_times` says when a commit with some date may have been made, and the commit's
+    /// record gets that as its [`ClockError`].
+    #[must_use]
+    pub fn with_clock_errors(
+        self,
+        possible_times: impl Fn(SystemTime) -> RangeInclusive<SystemTime>,
+    ) -> Self {
+        let mut log = BytesMut::from(self.bytes);
+        for &(after, dated) in &self.commits {
+            let error = ClockError::covering(dated, possible_times(dated.to_system_time()));
+            if error != ClockError::default() {
+                error.note_in(&mut log[after.since(self.start) as usize..], after);
+            }
+        }
+        Self { bytes: log.freeze(), ..self }
+    }
+}
+
+/// The log of one running Postgres.
+pub struct WalValidator {
+    accepted: Boundary,
+    /// The latest that Postgres has written from `accepted.end` on.
+    tail: BytesMut,
+    framer: Framer,
+    translator: Translator,
+    prepares: Prepares,
+    directories: Directories,
+    /// The last record that was shortened, and so begins later than Postgres thinks.
+    moved: Option<Moved>,
+}
+
+#[derive(Clone, Copy)]
+struct Moved {
+    from: Lsn,
+    to: Lsn,
+}
+
+impl WalValidator {
+    pub fn new(after: Boundary) -> Self {
+        let (framer, translator, prepares, directories, tail) = Default::default();
+        Self { accepted: after, tail, framer, translator, prepares, directories, moved: None }
+    }
+
+    /// For the Postgres that starts from `boot`.
+    pub fn after_boot(boot: &Boot) -> Self {
+        let mut validator = Self::new(boot.boundary);
+        boot.prepared.iter().for_each(|&(xid, bytes)| validator.prepares.inherit(xid, bytes));
+        validator.directories = Directories::inherit(boot.directory_keys.iter().copied());
+        validator
+    }
+
+    /// The state of the prepared transactions that are open.
+    pub fn prepared_bytes(&self) -> usize {
+        self.prepares.open_bytes()
+    }
+
+    /// The end of the last run.
+    pub fn end(&self) -> Lsn {
+        self.accepted.end
+    }
+
+    /// Takes one write to one segment, and returns the records that it completes.
+    ///
+    /// An error means that the write must fail and this Postgres be discarded.
+    pub fn write(&mut self, position: Lsn, bytes: &[u8]) -> Result<Option<RecordBatch>> {
+        self.absorb(position, bytes)?;
+        let last_byte = Lsn((position + bytes.len() as u64).0.saturating_sub(1));
+        let settled = layout::round_down(last_byte, LOG_PAGE_BYTES);
+
+        let (start, mut boundary, mut must_wait) = (self.accepted.end, self.accepted, false);
+        let mut commits = Vec::new();
+        loop {
+            let log = &mut self.tail[boundary.end.since(start) as usize..];
+            let named = Moved::original(self.moved, boundary.last_start);
+            let frame = match self.framer.frame(log, boundary.end, Some(named)) {
+                Ok(Some(frame)) => frame,
+                Err(flaw) if flaw.reach <= settled => {
+                    match long_record::shorten(log, boundary, named, settled) {
+                        Attempt::Moved(to) => {
+                            let from = layout::skip_header(boundary.end);
+                            self.moved =
+                                Some(Moved { from: Moved::original(self.moved, from), to });
+                            continue;
+                        }
+                        Attempt::TooEarly => break,
+                        Attempt::Impossible => return Err(flaw.error),
+                    }
+                }
+                Ok(None) | Err(_) => break,
+            };
+            let Boundary { last_start, end } = frame.boundary;
+            let (is_awaited, effect) = check(frame.record, &mut self.translator)
+                .context(format_args!("refusing the log record at {last_start}"))?;
+            must_wait |= is_awaited;
+            commits.extend(commit_time(&effect).map(|dated| (boundary.end, dated)));
+            match effect {
+                Effect::Transactions(TransactionEffect::Prepare { xid, .. }) => {
+                    let raw = &log[..end.since(boundary.end) as usize];
+                    self.prepares.keep(xid, boundary.end, raw)?;
+                }
+                Effect::Transactions(TransactionEffect::End(ending)) if ending.was_prepared => {
+                    self.prepares.end(ending.xid);
+                }
+                Effect::Transactions(TransactionEffect::End(ending)) => {
+                    self.prepares.check_plain_end(ending.xid)?;
+                }
+                Effect::Transactions(TransactionEffect::Checkpoint { body, .. }) => {
+                    self.prepares.note_checkpoint(body.redo);
+                }
+                Effect::Transactions(TransactionEffect::Running { xids, .. }) => {
+                    self.prepares.check_running(xids.iter().copied().map(u32::from_le_bytes))?;
+                }
+                Effect::Files(effect) => self.directories.follow(&effect)?,
+                _ => {}
+            }
+            if named != boundary.last_start {
+                long_record::relink(&mut self.tail[boundary.end.since(start) as usize..], boundary);
+            }
+            boundary = Boundary { last_start, end };
+        }
+
+        self.accepted = boundary;
+        // A copy, so that a short run does not hold on to the pages around it.
+        let bytes = Bytes::copy_from_slice(&self.tail[..boundary.end.since(start) as usize]);
+        self.tail.advance(bytes.len());
+        if bytes.len() as u64 > SEGMENT_BYTES {
+            // Gives back the room that a giant record took.
+            self.tail = BytesMut::from(&self.tail[..]);
+        }
+        Ok((!bytes.is_empty()).then_some(RecordBatch { start, bytes, must_wait, commits }))
+    }
+
+    /// Answers a read of a segment by the running Postgres. It finds page headers and the records
+    /// of its prepared transactions, which is all that it looks for, and otherwise zeros.
+    pub fn read(&self, position: Lsn, buffer: &mut [u8]) {
+        self.prepares.read(position, buffer);
+    }
+
+    fn absorb(&mut self, position: Lsn, bytes: &[u8]) -> Result<()> {
+        let offset = position.since(self.accepted.end) as usize;
+        if offset > self.tail.len() || bytes.len() as u64 > SEGMENT_BYTES {
+            return Err(Error::invalid(format_args!(
+                "a write of {} bytes at {position} does not continue the log from {}",
+                bytes.len(),
+                self.accepted.end
+            )));
+        }
+        let new = bytes.get(self.accepted.end.since(position) as usize..).unwrap_or_default();
+        let (again, more) = new.split_at(new.len().min(self.tail.len() - offset));
+        self.tail[offset..][..again.len()].copy_from_slice(again);
+        self.tail.extend_from_slice(more);
+        Ok(())
+    }
+}
+
+impl Moved {
+    /// Where Postgres thinks that the record at `start` begins.
+    fn original(moved: Option<Self>, start: Lsn) -> Lsn {
+        moved.filter(|moved| moved.to == start).map_or(start, |moved| moved.from)
+    }
+}
+
+fn commit_time(effect: &Effect) -> Option<CommitTime> {
+    let Effect::Transactions(TransactionEffect::End(ending)) = effect else { return None };
+    (ending.outcome == Outcome::Committed).then_some(CommitTime(ending.time))
+}
+
+/// Does all of ingest's decoding, so that no acknowledged record can fail there. Says whether
+/// the record must be waited for, and what it means.
+fn check<'a>(bytes: &'a [u8], translator: &mut Translator) -> Result<(bool, Effect<'a>)> {
+    let record = Record::decode_intact(bytes)?;
+    let effect = Effect::decode(&record)?;
+    drop(translator.translate(&record)?);
+    Ok((waiting::must_wait(&record), effect))
+}
