@@ -43,8 +43,6 @@ pub enum Isolation {
     Namespaces,
     /// Landlock denies what namespaces would hide.
     Landlock,
-    /// Only the permissions of files and processes apply.
-    SeccompOnly,
 }
 
 /// Whom a sandbox runs as.
@@ -91,7 +89,6 @@ impl Protection {
         let scopes_signals = self.isolation == Isolation::Landlock
             && landlock_version() >= LANDLOCK_WITH_SIGNAL_SCOPE;
         let gaps = [
-            (self.isolation == Isolation::SeccompOnly, "files and processes are NOT hidden"),
             (is_exposed && shares_user && !scopes_signals, "signals are NOT confined"),
             (is_exposed, "disk use is limited only per file"),
             (lacks("memory"), "memory is limited only per process"),
@@ -112,7 +109,6 @@ impl fmt::Display for Protection {
             (Isolation::Namespaces, User::Host) => "user namespaces, seccomp",
             (Isolation::Namespaces, _) => "namespaces, seccomp",
             (Isolation::Landlock, _) => "Landlock, seccomp",
-            (Isolation::SeccompOnly, _) => "seccomp only",
         })?;
         if self.user == User::Unique {
             formatter.write_str(", a user id each")?;

@@ -26,6 +26,12 @@ use crate::protection::{Isolation, Limits, Protection, User};
 use crate::protocol::{self, Message, Plan, Report};
 use crate::sandbox::{Lifetime, Owner, Sandbox};
 
+/// Without either, a tenant with a shell could read and write all that the host's user can.
+const NO_ISOLATION: &str = "neither namespaces nor Landlock can hide this machine's files from a \
+    compute. Run the host as root outside a container, or allow user namespaces, or use Linux 5.13 \
+    or later with `landlock` in the kernel's `lsm=` and its calls allowed by any seccomp profile. \
+    The last attempt failed";
+
 /// What to run in a sandbox. Its standard input and output are `/dev/null`.
 #[derive(Debug, Default)]
 pub struct Spec {
@@ -72,7 +78,7 @@ impl Protection {
 
 impl Sandboxes {
     /// Takes over `root`, removing all that is in it, and picks the strongest protection with
-    /// which a trial sandbox starts.
+    /// which a trial sandbox starts. Fails if none does.
     pub async fn open(root: &Path, limits: Limits) -> Result<Self> {
         Self::open_at_most(root, limits, Isolation::Namespaces).await
     }
@@ -111,7 +117,7 @@ impl Sandboxes {
                 tracing::debug!(?isolation, ?user, %failure, "this kind of sandbox is not allowed");
             }
         }
-        Err(failure)
+        Err(failure.context(NO_ISOLATION))
     }
 
     async fn try_out(
@@ -256,7 +262,7 @@ fn host_groups() -> &'static Groups {
 
 /// From the strongest to the weakest. Root comes last as a user, since it owns system files.
 fn candidates() -> impl Iterator<Item = (Isolation, User)> {
-    let isolations = [Isolation::Namespaces, Isolation::Landlock, Isolation::SeccompOnly];
+    let isolations = [Isolation::Namespaces, Isolation::Landlock];
     let is_root = rustix::process::geteuid().is_root();
     let switched = isolations.into_iter().flat_map(|it| [(it, User::Unique), (it, User::Nobody)]);
     switched.filter(move |_| is_root).chain(isolations.map(|it| (it, User::Host)))

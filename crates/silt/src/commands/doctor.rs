@@ -56,7 +56,7 @@ pub async fn run(context: &Context) -> Result<()> {
         Check::new(
             "sandbox",
             protection.as_ref().map(drop).map_err(Error::clone),
-            "use a kernel with seccomp, and for a stronger sandbox with namespaces or Landlock",
+            "use a kernel with seccomp, and with namespaces or Landlock",
         ),
         Check::new("directory", has_room(&context.local_dir), "set SILT_DIR to another place"),
         Check::new(

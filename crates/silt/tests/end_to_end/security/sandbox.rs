@@ -198,3 +198,28 @@ async fn a_compute_works_within_a_gibibyte() {
     session.execute("create table rows as select generate_series(1, 100000) n").await;
     assert_eq!(session.number("select count(distinct n) from rows").await, 100_000);
 }
+
+#[tokio::test]
+async fn a_host_with_neither_namespaces_nor_landlock_refuses_to_start() {
+    use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
+
+    let cluster = Cluster::start_embedded().await;
+    cluster.silt("node stop compute-1").await;
+    let commands = ["node start compute-1", "doctor"].map(|line| cluster.command(line));
+    // This thread and its children see a kernel that has neither.
+    let without_either = std::thread::spawn(move || {
+        let calls = [libc::SYS_unshare, libc::SYS_mount, libc::SYS_landlock_create_ruleset];
+        let calls = calls.map(|call| (call, Vec::new())).into();
+        let absent = SeccompAction::Errno(libc::ENOSYS as u32);
+        let architecture = std::env::consts::ARCH.try_into().unwrap();
+        let filter = SeccompFilter::new(calls, SeccompAction::Allow, absent, architecture).unwrap();
+        seccompiler::apply_filter(&BpfProgram::try_from(filter).unwrap()).unwrap();
+        commands.map(|command| command.into_std().output().unwrap())
+    });
+    for output in without_either.join().unwrap() {
+        let printed = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(!output.status.success(), "{printed}");
+        assert!(printed.contains("neither namespaces nor Landlock"), "{printed}");
+        assert!(printed.contains("`landlock` in the kernel's `lsm=`"), "{printed}");
+    }
+}
