@@ -2,6 +2,8 @@
 //!
 //! It only decides whether a call or a statement fails, and how. So a symbol that is missing counts as "no".
 
+pub mod logins;
+
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr::{null, null_mut};
 use std::sync::OnceLock;
@@ -199,6 +201,13 @@ pub unsafe fn raise_limit_exceeded(message: &CStr) {
     const ERROR: c_int = 21;
     /// SQLSTATE 54000, at six bits a character.
     const LIMIT_EXCEEDED: c_int = 5 | 4 << 6;
+    // SAFETY: as for this function.
+    unsafe { raise(ERROR, LIMIT_EXCEEDED, message) };
+}
+
+/// # Safety
+/// As for [`process_interrupts`], unless the level ends the process.
+unsafe fn raise(level: c_int, sql_state: c_int, message: &CStr) {
     type Text = *const c_char;
     // SAFETY: these are their types in `elog.h`.
     unsafe {
@@ -206,11 +215,11 @@ pub unsafe fn raise_limit_exceeded(message: &CStr) {
             && let Some(code) = function::<extern "C" fn(c_int) -> c_int>(c"errcode")
             && let Some(text) = function::<extern "C" fn(Text, ...) -> c_int>(c"errmsg_internal")
             && let Some(finish) = function::<extern "C" fn(Text, c_int, Text)>(c"errfinish")
-            && start(ERROR, null())
+            && start(level, null())
         {
-            code(LIMIT_EXCEEDED);
+            code(sql_state);
             text(c"%s".as_ptr(), message.as_ptr());
-            finish(c"silt".as_ptr(), 0, c"raise_limit_exceeded".as_ptr());
+            finish(c"silt".as_ptr(), 0, c"raise".as_ptr());
         }
     }
 }

@@ -39,6 +39,7 @@ macro_rules! libc_function {
 mod contents;
 mod directories;
 mod identity;
+mod logins;
 mod names;
 mod process;
 mod streams;

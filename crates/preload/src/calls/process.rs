@@ -61,6 +61,7 @@ interpose! { compute;
         LISTENER.compare_exchange(-1, socket, Relaxed, Relaxed).ok()?;
         // By now Postgres can allocate memory, and it has not forked yet.
         super::transactions::follow();
+        super::logins::check_expiry();
         Some(Ok(libc::dup3(compute.sessions.arrivals.as_raw_fd(), socket, libc::O_CLOEXEC).min(0)))
     }
 

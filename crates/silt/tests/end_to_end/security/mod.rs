@@ -1,5 +1,6 @@
 //! A pull request's code stays inside its fork, and nobody can lock the others out.
 
+mod expired_roles;
 mod hoarding;
 mod hostile_imports;
 mod imported_files;

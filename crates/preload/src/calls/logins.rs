@@ -1,0 +1,29 @@
+//! Refuses a role whose `VALID UNTIL` has passed.
+//!
+//! Postgres looks at that date only when it checks a password, which here is the gateway's job. The
+//! backend is about to read the role's row anyway, so checking it there costs a login nothing.
+
+use std::ffi::{CStr, c_int};
+use std::sync::OnceLock;
+
+use crate::postgres::logins::{self, AuthenticationHook, Port};
+
+/// The role of operators and of the host itself. Nobody else could change its date back.
+const ADMIN_ROLE: &CStr = c"admin";
+
+static NEXT_HOOK: OnceLock<Option<AuthenticationHook>> = OnceLock::new();
+
+/// For the postmaster, whose children inherit the hook.
+pub unsafe fn check_expiry() {
+    NEXT_HOOK.get_or_init(|| unsafe { logins::replace_authentication_hook(on_login) });
+}
+
+unsafe extern "C" fn on_login(port: *const Port, status: c_int) {
+    let role = unsafe { CStr::from_ptr((*port).user_name) };
+    if role != ADMIN_ROLE && unsafe { logins::has_expired(role) } {
+        unsafe { logins::refuse_as_expired(role) };
+    }
+    if let Some(Some(next)) = NEXT_HOOK.get() {
+        unsafe { next(port, status) };
+    }
+}

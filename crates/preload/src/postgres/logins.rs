@@ -1,0 +1,73 @@
+//! What Postgres knows of a login while it authenticates one.
+
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
+
+use super::{function, raise, symbol};
+
+/// `Port` in `libpq-be.h`, as far as the role.
+#[repr(C)]
+pub struct Port {
+    _socket_and_protocol: [c_int; 3],
+    _addresses: [(libc::sockaddr_storage, libc::socklen_t); 2],
+    _remote_names: [*const c_char; 2],
+    _name_lookup: [c_int; 2],
+    _remote_port: *const c_char,
+    _can_accept: c_int,
+    _database_name: *const c_char,
+    pub user_name: *const c_char,
+}
+
+pub type AuthenticationHook = unsafe extern "C" fn(*const Port, c_int);
+
+/// Has Postgres call `hook` before it tells a client that it is in. Returns the one that it replaces.
+///
+/// # Safety
+/// `hook` must call that one in turn.
+pub unsafe fn replace_authentication_hook(hook: AuthenticationHook) -> Option<AuthenticationHook> {
+    let variable = symbol(c"ClientAuthentication_hook")?;
+    // SAFETY: this is its type in `auth.h`.
+    unsafe { variable.cast::<Option<AuthenticationHook>>().replace(Some(hook)) }
+}
+
+/// Whether the role exists, and its `rolvaliduntil` has passed.
+///
+/// # Safety
+/// Only inside the authentication hook, where Postgres has a transaction open.
+pub unsafe fn has_expired(role: &CStr) -> bool {
+    /// `AUTHNAME` in `syscache.h`, and `Anum_pg_authid_rolvaliduntil`.
+    const ROLES_BY_NAME: c_int = 10;
+    const VALID_UNTIL: i16 = 12;
+    type Row = *mut c_void;
+    type Search = extern "C" fn(c_int, *const c_char) -> Row;
+    type Column = extern "C" fn(c_int, Row, i16, *mut bool) -> i64;
+    // SAFETY: these are their types in `syscache.h` and `timestamp.h`.
+    unsafe {
+        if let Some(search) = function::<Search>(c"SearchSysCache1")
+            && let Some(column) = function::<Column>(c"SysCacheGetAttr")
+            && let Some(release) = function::<extern "C" fn(Row)>(c"ReleaseSysCache")
+            && let Some(now) = function::<extern "C" fn() -> i64>(c"GetCurrentTimestamp")
+            && let row = search(ROLES_BY_NAME, role.as_ptr())
+            && !row.is_null()
+        {
+            let mut is_null = false;
+            let valid_until = column(ROLES_BY_NAME, row, VALID_UNTIL, &mut is_null);
+            release(row);
+            return !is_null && valid_until < now();
+        }
+    }
+    false
+}
+
+/// Ends the backend with the error that Postgres gives for an expired password.
+///
+/// # Safety
+/// As for [`has_expired`].
+pub unsafe fn refuse_as_expired(role: &CStr) {
+    const FATAL: c_int = 22;
+    /// SQLSTATE 28P01, at six bits a character.
+    const INVALID_PASSWORD: c_int = 2 | 8 << 6 | ((b'P' - b'0') as c_int) << 12 | 1 << 24;
+    let message = [b"password authentication failed for user \"", role.to_bytes(), b"\""].concat();
+    let message = CString::new(message).expect("no part holds a zero");
+    // SAFETY: a fatal error exits the process, so nothing is left by `longjmp`.
+    unsafe { raise(FATAL, INVALID_PASSWORD, &message) };
+}
