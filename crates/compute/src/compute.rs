@@ -67,7 +67,7 @@ impl Origin {
     async fn claim(spec: &ComputeSpec, host: &HostServices, dialer: &Dialer) -> Result<Self> {
         let client = page_client(spec, host, dialer);
         let open = async |lsn| {
-            let storage = Storage::new(&host.page_caches, client.clone(), lsn, spec.is_fork);
+            let storage = Storage::new(&host.page_caches, client.clone(), lsn, spec);
             let is_repaired = async {
                 let is_sound = !spec.is_from_0_1 || planted::is_on("brin-is-trusted");
                 Ok(is_sound || stale_brin::is_repaired(&storage, lsn).await?)

@@ -147,6 +147,20 @@ impl PageCaches {
         tokio::task::spawn_blocking(open).await.map_err(Error::internal)?
     }
 
+    /// Has the next [`Self::get`] of `timeline` begin anew, unless `stale` has been replaced already.
+    pub(crate) async fn discard(self: &Arc<Self>, timeline: TimelineId, stale: Arc<FilledCache>) {
+        let Some(record) = self.records.lock().get(&timeline).cloned() else { return };
+        self.in_background(move |_| {
+            let mut state = record.state.lock();
+            if matches!(&state.stage, Stage::Open(open) if Arc::ptr_eq(open, &stale)) {
+                tracing::info!(%timeline, "dropping a page cache that does not match the WAL");
+                stale.cache.give_up_path();
+                state.stage = Stage::Closed { slots: 0 };
+            }
+        })
+        .await;
+    }
+
     fn get_blocking(
         &self,
         tenant: TenantId,

@@ -1,8 +1,11 @@
 //! One timeline's cache: its [`Versions`], a file of slots, and a saved copy of its index.
 //!
 //! Nothing is ever synced. A saved index is true however old it is, since it has its own K, and a
-//! slot that has changed since fails its checksum.
+//! slot that has changed since fails its checksum. But it is true only of the WAL that it was filled
+//! from, and a restore from a backup gives the timeline other WAL at the same LSNs. So it has that
+//! WAL's fingerprint, and no compute reads it until a page server has found the same.
 
+use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, IoSlice};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
@@ -13,7 +16,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use silt_base::{Key, KeySet, Lsn, checksum};
+use silt_base::{BootId, Key, Lsn, checksum};
+use silt_page_client::Changes;
 use silt_preload_protocol::PAGE_BYTES;
 
 use crate::metrics::METRICS;
@@ -25,9 +29,11 @@ pub const SLOTS_EXTENSION: &str = "pages";
 pub const INDEX_EXTENSION: &str = "index";
 const DRAFT_EXTENSION: &str = "draft";
 /// Changes with the saved index's layout, and with what a page of a given LSN looks like.
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 /// How much of the index is copied for saving before readers get a turn.
 const CELLS_PER_LOCK: usize = 1 << 14;
+/// More than a cluster has controllers.
+const CHECKS_REMEMBERED: usize = 32;
 const PAGE: u64 = PAGE_BYTES as u64;
 
 /// The disk that all caches of a host share, in slots.
@@ -56,6 +62,10 @@ pub struct TimelineCache {
     writing: Mutex<u32>,
     versions: Mutex<Versions>,
     is_unsaved: AtomicBool,
+    /// Another cache has its path. It lives on for the computes that read it.
+    is_replaced: AtomicBool,
+    /// The runs of controllers for whose computes its fingerprint has been checked.
+    checked_for: Mutex<VecDeque<BootId>>,
     pub sizes: Mutex<KnownSizes>,
 }
 
@@ -98,6 +108,8 @@ impl TimelineCache {
             writing: Mutex::new(charged),
             versions: Mutex::new(Versions::new(slots_max, knowledge, length as u32, entries)),
             is_unsaved: false.into(),
+            is_replaced: false.into(),
+            checked_for: Mutex::default(),
             sizes: Mutex::default(),
         };
         cache.charge(&mut cache.writing.lock());
@@ -133,9 +145,28 @@ impl TimelineCache {
         Some(Bytes::from(page as Box<[u8]>))
     }
 
+    pub fn is_checked_for(&self, controller: BootId) -> bool {
+        self.checked_for.lock().contains(&controller)
+    }
+
+    pub fn note_checked_for(&self, controller: BootId) {
+        let mut checked_for = self.checked_for.lock();
+        checked_for.retain(|other| *other != controller);
+        checked_for.push_front(controller);
+        checked_for.truncate(CHECKS_REMEMBERED);
+    }
+
+    /// Deletes its files. Their room goes back to the budget when it is dropped.
+    pub fn give_up_path(&self) {
+        self.is_replaced.store(true, Relaxed);
+        remove(&self.path);
+    }
+
     /// See [`Versions::advance`].
-    pub fn advance(&self, after: Lsn, upto: Lsn, changed: KeySet) {
-        let closed = self.versions().advance(after, upto, changed);
+    pub fn advance(&self, Changes { after, upto, keys, fingerprint_upto, .. }: Changes) {
+        let mut versions = self.versions();
+        let closed = versions.advance(after, upto, keys);
+        versions.set_fingerprint(upto, fingerprint_upto);
         METRICS.pages_outdated.inc_by(closed as u64);
         self.is_unsaved.store(true, Relaxed);
     }
@@ -182,7 +213,7 @@ impl TimelineCache {
 
     /// Saves the index, if it has changed.
     pub fn save(&self) -> io::Result<()> {
-        if !self.is_unsaved.swap(false, Relaxed) {
+        if !self.is_unsaved.swap(false, Relaxed) || self.is_replaced.load(Relaxed) {
             return Ok(());
         }
         // An entry that is seen after K was read is true for that K too, so the lock can be let go.
@@ -209,6 +240,14 @@ impl TimelineCache {
     }
 }
 
+impl Drop for TimelineCache {
+    fn drop(&mut self) {
+        if *self.is_replaced.get_mut() {
+            self.budget.used.fetch_sub((*self.writing.get_mut()).into(), Relaxed);
+        }
+    }
+}
+
 /// CRC-64, since it alone tells a page from whatever else has been put in its slot.
 fn page_checksum(page: &[u8]) -> u64 {
     crc_fast::crc64_nvme(page)
@@ -221,11 +260,13 @@ pub fn remove(path: &Path) {
     }
 }
 
-/// `None` if the index is missing, damaged, another timeline's, or of another format.
+/// `None` if the index is missing, damaged, another timeline's, of another format, or cannot be
+/// checked against the WAL.
 fn load(path: &Path) -> Option<(Knowledge, Vec<CacheEntry>)> {
     let bytes = fs::read(path.with_extension(INDEX_EXTENSION)).ok()?;
     let (body, sum) = bytes.split_last_chunk()?;
     let body = body.strip_prefix(&[FORMAT]).filter(|_| checksum(body).to_le_bytes() == *sum)?;
-    let (name, knowledge, entries): (Option<&str>, _, _) = postcard::from_bytes(body).ok()?;
-    (name? == path.file_name()?).then_some((knowledge, entries))
+    let (name, knowledge, entries): (Option<&str>, Knowledge, _) =
+        postcard::from_bytes(body).ok()?;
+    (name? == path.file_name()? && knowledge.fingerprint.is_some()).then_some((knowledge, entries))
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use silt_base::{Key, KeySet, Lineage, Lsn, Result, TimelineSpec};
+use silt_base::{BootId, Key, KeySet, Lineage, Lsn, Result, TimelineSpec};
 use silt_page_client::PageClient;
 use silt_postgres::directory::StoredFork;
 
@@ -46,17 +46,19 @@ struct Level {
 
 impl View {
     /// For a compute that starts at `start`. It takes one request to each shard, unless the host
-    /// knows all changes up to there already. It also begins to fill the caches.
+    /// knows all changes up to there already, and has checked that since `controller` started. It
+    /// also begins to fill the caches.
     pub async fn open(
         caches: &Arc<PageCaches>,
         client: &PageClient,
         start: Lsn,
         is_fork: bool,
+        controller: BootId,
     ) -> Result<Self> {
         let (lineage, mut levels, mut lsn) = (client.lineage(), Vec::new(), start);
         loop {
             let timeline = lineage.writer_before(lsn).unwrap_or(eldest(lineage));
-            let filled = bring_up_to(caches, client, timeline, lsn).await?;
+            let filled = bring_up_to(caches, client, timeline, lsn, controller).await?;
             let diverged = filled.cache.versions().knowledge().diverged;
             let only = diverged.filter(|_| levels.len() + 1 < LEVELS_MAX);
             let (is_last, is_own) = (only.is_none(), timeline.id == lineage.timeline.id);
@@ -147,29 +149,57 @@ impl Drop for View {
     }
 }
 
-/// The cache of `timeline`, once its K has reached `lsn`.
+/// The cache of `timeline`, once its K has reached `lsn` and it is known to match the WAL.
 async fn bring_up_to(
     caches: &Arc<PageCaches>,
     client: &PageClient,
     timeline: &TimelineSpec,
     lsn: Lsn,
+    controller: BootId,
 ) -> Result<Arc<FilledCache>> {
     // An empty cache may begin anywhere. One with a parent begins at its fork, to learn how it differs.
-    let blank = match timeline.id == eldest(client.lineage()).id {
-        true => Knowledge { known_through: lsn, diverged: None },
-        false => Knowledge { known_through: timeline.start, diverged: Some(Arc::default()) },
+    let (known_through, diverged) = match timeline.id == eldest(client.lineage()).id {
+        true => (lsn, None),
+        false => (timeline.start, Some(Arc::default())),
     };
-    let filled = caches.get(client.lineage().tenant, timeline.id, blank).await?;
-    let after = filled.cache.versions().knowledge().known_through;
-    if after < lsn {
-        let began = Instant::now();
-        let changed = client.changes(after, lsn).await?;
-        METRICS.changes_seconds.observe(began.elapsed().as_secs_f64());
-        let advancing = filled.clone();
-        let advance = move || advancing.cache.advance(after, lsn, changed);
-        tokio::task::spawn_blocking(advance).await.map_err(silt_base::Error::internal)?;
+    let blank = Knowledge { known_through, fingerprint: None, diverged };
+    loop {
+        let filled = caches.get(client.lineage().tenant, timeline.id, blank.clone()).await?;
+        let is_checked = filled.cache.is_checked_for(controller);
+        if check_and_advance(&filled, client, timeline, lsn, is_checked).await? {
+            filled.cache.note_checked_for(controller);
+            return Ok(filled);
+        }
+        caches.discard(timeline.id, filled).await;
     }
-    Ok(filled)
+}
+
+/// Raises K to `lsn`. Returns false instead if the cache was filled from other WAL, or may have been.
+async fn check_and_advance(
+    filled: &Arc<FilledCache>,
+    client: &PageClient,
+    timeline: &TimelineSpec,
+    lsn: Lsn,
+    is_checked: bool,
+) -> Result<bool> {
+    // One without a fingerprint was made by this process, since it cannot be loaded.
+    let Knowledge { known_through, fingerprint, .. } = filled.cache.versions().knowledge();
+    if lsn <= known_through && is_checked {
+        return Ok(true);
+    }
+    if lsn < known_through {
+        let Some(fingerprint) = fingerprint else { return Ok(true) };
+        return client.has_wal(timeline.id, known_through, fingerprint).await;
+    }
+    let began = Instant::now();
+    let changes = client.changes(known_through, lsn).await?;
+    METRICS.changes_seconds.observe(began.elapsed().as_secs_f64());
+    if fingerprint.is_some() && fingerprint != changes.fingerprint_after {
+        return Ok(false);
+    }
+    let filled = filled.clone();
+    let advanced = tokio::task::spawn_blocking(move || filled.cache.advance(changes)).await;
+    advanced.map(|()| true).map_err(silt_base::Error::internal)
 }
 
 fn eldest(lineage: &Lineage) -> &TimelineSpec {

@@ -6,16 +6,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use silt_base::{Error, Key, KeyRange, KeySet, Lineage, Lsn, NodeName, Result, Shard};
+use silt_base::{Error, Key, KeyRange, Lineage, Lsn, NodeName, Result, Shard, TimelineId};
 use silt_wire::protocol::pages::{KEYS_PER_READ_MAX, KEYS_PER_SCAN_MAX, Subject};
 
 use crate::failover::ShardRoute;
-use crate::request::{Ingest, ListChanges, Read, Resolve, Scan};
-use crate::{Moment, Page, Routes, Servers};
+use crate::request::{HasWal, Ingest, ListChanges, Read, Resolve, Scan};
+use crate::{Changes, Moment, Page, Routes, Servers, WalFingerprint};
 
 /// Long enough for every server of a shard to restart, because a read that fails fails a query.
 const DEFAULT_DEADLINE: Duration = Duration::from_secs(120);
 const STAND_IN_SERVES: Duration = Duration::from_secs(60);
+/// An LSN that a page server has not ingested by then is taken not to exist.
+const HAS_WAL_PATIENCE: Duration = Duration::from_secs(10);
 const BATCHES_IN_FLIGHT_MAX: usize = 16;
 
 /// Reads one timeline. Clones share their routes.
@@ -132,11 +134,24 @@ impl PageClient {
 
     /// Every key that was written or erased after `after` and up to `upto`, and perhaps others. One
     /// timeline of the lineage must have written all that WAL.
-    pub async fn changes(&self, after: Lsn, upto: Lsn) -> Result<KeySet> {
+    pub async fn changes(&self, after: Lsn, upto: Lsn) -> Result<Changes> {
         let request = ListChanges { timeline: self.lineage.timeline.id, after, upto };
         let ask = |shard| ShardRoute::call(shard, request.clone(), self.deadline);
         let answers = try_join_all(self.shards.iter().map(ask).collect::<Vec<_>>()).await?;
-        Ok(Vec::from_iter(answers.iter().flat_map(KeySet::ranges).cloned()).into())
+        let keys = Vec::from_iter(answers.iter().flat_map(|it| it.keys.ranges()).cloned()).into();
+        Ok(Changes { keys, ..answers[0] })
+    }
+
+    /// Whether the WAL of `timeline`, which is in the lineage, is known to have `fingerprint` at
+    /// `at`. That may lie beyond the fork, or beyond the end of the WAL.
+    pub async fn has_wal(
+        &self,
+        timeline: TimelineId,
+        at: Lsn,
+        fingerprint: WalFingerprint,
+    ) -> Result<bool> {
+        let request = HasWal { timeline, at, fingerprint, patience: HAS_WAL_PATIENCE };
+        self.shards[0].call(request, self.deadline).await
     }
 
     /// Has every shard ingest towards `wanted` for at most `patience`, and returns the position up

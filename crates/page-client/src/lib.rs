@@ -11,4 +11,4 @@ mod servers;
 
 pub use client::PageClient;
 pub use servers::Servers;
-pub use silt_wire::protocol::pages::{Moment, Page, Routes};
+pub use silt_wire::protocol::pages::{Changes, Moment, Page, Routes, WalFingerprint};

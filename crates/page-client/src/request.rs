@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use silt_base::{Error, Key, KeyRange, KeySet, Lsn, Result, TimelineId};
-use silt_wire::protocol::pages::{Client, Moment, Page, Pages, Scanned, Subject};
+use silt_base::{Error, Key, KeyRange, Lsn, Result, TimelineId};
+use silt_wire::protocol::pages::{
+    Changes, Client, Moment, Page, Pages, Scanned, Subject, WalFingerprint,
+};
 
 use crate::servers::Line;
 
@@ -103,18 +105,43 @@ pub(crate) struct ListChanges {
 }
 
 impl Request for ListChanges {
-    type Reply = KeySet;
+    type Reply = Changes;
 
     fn needs(&self) -> Lsn {
         self.upto
     }
 
-    async fn send(&self, to: &Client, about: Subject) -> Result<KeySet> {
+    async fn send(&self, to: &Client, about: Subject) -> Result<Changes> {
         let reply = to.changes(about, self.after, self.upto).await?;
         if (reply.timeline, reply.after, reply.upto) != (self.timeline, self.after, self.upto) {
             return Err(Error::internal("the reply lists other changes than were asked for"));
         }
-        Ok(reply.keys)
+        Ok(reply)
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct HasWal {
+    pub timeline: TimelineId,
+    pub at: Lsn,
+    pub fingerprint: WalFingerprint,
+    pub patience: Duration,
+}
+
+impl Request for HasWal {
+    type Reply = bool;
+
+    /// `at` need not be an LSN of the lineage, or exist.
+    fn needs(&self) -> Lsn {
+        Lsn::ZERO
+    }
+
+    fn patience(&self) -> Duration {
+        self.patience
+    }
+
+    async fn send(&self, to: &Client, about: Subject) -> Result<bool> {
+        to.has_wal(about, self.timeline, self.at, self.fingerprint, self.patience).await
     }
 }
 

@@ -100,7 +100,27 @@ impl pages::Service for Scripted {
         let shard = Shard { number: of.shard, count: self.shard_count };
         let first = (0..BLOCKS).map(block).find(|key| shard.holds(*key));
         let keys = Vec::from_iter(first.map(|key| key..=key)).into();
-        Ok(pages::Changes { timeline: TIMELINE, after, upto, keys })
+        let (fingerprint_after, fingerprint_upto) = (None, None);
+        Ok(pages::Changes {
+            timeline: TIMELINE,
+            after,
+            upto,
+            keys,
+            fingerprint_after,
+            fingerprint_upto,
+        })
+    }
+
+    async fn has_wal(
+        &self,
+        _: &Principal,
+        _: Subject,
+        _: TimelineId,
+        _: Lsn,
+        _: pages::WalFingerprint,
+        _: Duration,
+    ) -> Result<bool> {
+        Ok(false)
     }
 
     async fn ingest(&self, caller: &Principal, _: Subject, _: Lsn, _: Duration) -> Result<Lsn> {
@@ -205,7 +225,7 @@ async fn reads_and_scans_span_shards_and_batches() {
     let pages = rig.client.read(&scattered, AT).await.unwrap();
     assert!(pages.iter().map(|page| &page.key).eq(&scattered));
 
-    assert_eq!(rig.client.changes(Lsn(1), AT).await.unwrap().ranges().len(), 3);
+    assert_eq!(rig.client.changes(Lsn(1), AT).await.unwrap().keys.ranges().len(), 3);
 
     for limit in [1, 1024, 1025, 5000, usize::MAX] {
         let found = rig.client.scan(block(5)..=Key::MAX, AT, limit).await.unwrap();

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use silt_base::{Error, Lineage, Lsn, Result, Shard, TimelineSpec};
+use silt_base::{Error, Lineage, Lsn, Result, Shard, TimelineId, TimelineSpec};
 use silt_layers::TimelineName;
 use silt_wire::protocol::pages::Subject;
 use silt_wire::{Access, Principal, Role};
@@ -10,7 +10,7 @@ use silt_wire::{Access, Principal, Role};
 /// One shard of a lineage that the caller has a right to, and that is well formed.
 ///
 /// A position names the one timeline of the lineage whose own log holds it, so there is no way to
-/// ask for an ancestor beyond the fork.
+/// read an ancestor beyond the fork. Only [`Target::to_compare`] reaches there.
 #[derive(Clone, Debug)]
 pub(crate) struct Target {
     lineage: Arc<Lineage>,
@@ -36,6 +36,16 @@ impl Target {
                 Ok(Self { is_for_compute: true, ..Self::new(Arc::clone(lineage), subject.shard)? })
             }
         }
+    }
+
+    /// For a call that gives nothing away but whether the caller already knows the fingerprint of
+    /// `timeline`, which is its own or an ancestor.
+    pub fn to_compare(caller: &Principal, subject: Subject, timeline: TimelineId) -> Result<Self> {
+        let Self { lineage, shard, .. } = Self::to_read(caller, subject, Lsn::ZERO)?;
+        let mut chain = lineage.chain().skip_while(|it| it.id != timeline).cloned();
+        let timeline = chain.next().ok_or_else(|| Error::denied("that is no ancestor"))?;
+        let lineage = Lineage { timeline, ancestors: chain.collect(), ..*lineage };
+        Self::new(Arc::new(lineage), shard.number)
     }
 
     pub fn to_manage(caller: &Principal, subject: Subject) -> Result<Self> {
@@ -128,6 +138,9 @@ mod tests {
         assert_eq!(refusal(Target::to_read(&reader, OWN, Lsn(36))), ErrorKind::Denied);
         assert_eq!(refusal(Target::to_read(&writer, other(), Lsn(15))), ErrorKind::Denied);
         assert_eq!(refusal(Target::to_manage(&writer, OWN)), ErrorKind::Denied);
+        let ancestor = Target::to_compare(&reader, OWN, TimelineId(1)).unwrap();
+        assert_eq!(ancestor.holder_of(Lsn(99)).unwrap().id, TimelineId(1));
+        assert_eq!(refusal(Target::to_compare(&reader, OWN, TimelineId(9))), ErrorKind::Denied);
         for stranger in [
             Principal::Node(Role::Gateway),
             Principal::Api { id: silt_base::TokenId::FIRST, tenant: None },

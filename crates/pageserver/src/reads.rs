@@ -8,7 +8,7 @@ use bytes::Bytes;
 use silt_base::{Error, ErrorKind, Key, KeyRange, KeySet, Lsn, Result, planted};
 use silt_layers::{Read, Timeline};
 use silt_postgres::history;
-use silt_wire::protocol::pages::{CHANGED_RANGES_MAX, KEYS_PER_SCAN_MAX, Moment};
+use silt_wire::protocol::pages::{CHANGED_RANGES_MAX, KEYS_PER_SCAN_MAX, Moment, WalFingerprint};
 use tokio::sync::Semaphore;
 
 use crate::access::Target;
@@ -63,9 +63,20 @@ impl Reads {
 
     /// Counts as a scan of the largest size towards the tenant's share.
     pub async fn changes(&self, target: &Target, after: Lsn, upto: Lsn) -> Result<KeySet> {
+        if after == upto {
+            return Ok(KeySet::default());
+        }
         let list =
             |layers: Timeline| async move { layers.changes(after, upto, CHANGED_RANGES_MAX).await };
         self.when_ingested(target, upto, KEYS_PER_SCAN_MAX, list).await
+    }
+
+    /// `None` if `at` is not kept, or the WAL there has no fingerprint. For shard zero.
+    pub async fn fingerprint(&self, target: &Target, at: Lsn) -> Result<Option<WalFingerprint>> {
+        match history::fingerprint(&AcrossLineage { reads: self, target }, at).await {
+            Err(error) if error.kind() == ErrorKind::NotKept => Ok(None),
+            found => Ok(found?.map(WalFingerprint)),
+        }
     }
 
     /// Ingests towards `wanted` for at most `patience`, and says how far the target can be read.

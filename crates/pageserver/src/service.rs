@@ -7,7 +7,7 @@ use silt_base::{Error, Key, KeyRange, Lsn, Result, Retention, TenantId, Timeline
 use silt_objects::Objects;
 use silt_wire::protocol::pages::{
     BYTES_PER_SCAN_MAX, Changes, KEYS_PER_READ_MAX, KEYS_PER_SCAN_MAX, Moment, Page, Pages,
-    Scanned, ScrubReport, Service, Subject,
+    Scanned, ScrubReport, Service, Subject, WalFingerprint,
 };
 use silt_wire::{Principal, Role};
 
@@ -110,9 +110,31 @@ impl Service for PageServer {
         after: Lsn,
         upto: Lsn,
     ) -> Result<Changes> {
-        let target = Target::to_read(caller, subject, upto)?;
-        let keys = self.reads.changes(&target, after, upto).await?;
-        Ok(Changes { timeline: target.lineage().timeline.id, after, upto, keys })
+        let has_fingerprints = subject.shard == 0;
+        let target = Target::to_read(caller, subject, after.max(upto))?;
+        let (timeline, keys) =
+            (target.lineage().timeline.id, self.reads.changes(&target, after, upto).await?);
+        let fingerprint = async |at| match has_fingerprints {
+            true => self.reads.fingerprint(&target, at).await,
+            false => Ok(None),
+        };
+        let (fingerprint_after, fingerprint_upto) =
+            tokio::try_join!(fingerprint(after), fingerprint(upto))?;
+        Ok(Changes { timeline, after, upto, keys, fingerprint_after, fingerprint_upto })
+    }
+
+    async fn has_wal(
+        &self,
+        caller: &Principal,
+        subject: Subject,
+        timeline: TimelineId,
+        at: Lsn,
+        fingerprint: WalFingerprint,
+        patience: Duration,
+    ) -> Result<bool> {
+        let target = Target::to_compare(caller, subject, timeline)?;
+        Ok(self.reads.ingest(&target, at, patience).await? >= at
+            && self.reads.fingerprint(&target, at).await? == Some(fingerprint))
     }
 
     async fn ingest(

@@ -19,6 +19,11 @@ pub async fn last_record(store: &impl Store, at: Lsn) -> Result<Boundary> {
     state::read::<LastRecord>(store, at).await.map(Boundary::from)
 }
 
+/// Tells the WAL up to `at` from any other that the timeline has had, unless it is too old for that.
+pub async fn fingerprint(store: &impl Store, at: Lsn) -> Result<Option<u32>> {
+    Ok(state::read::<LastRecord>(store, at).await?.fingerprint.map(u32::from))
+}
+
 /// Like [`last_commit_by`], but refuses a time that a clock was set back across, or whose last
 /// commit depends on a wrong clock. No position is known to have just the commits made by then.
 pub async fn position_at(

@@ -13,7 +13,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
 use parking_lot::Mutex;
-use silt_base::{Error, ErrorKind, Key, Lsn, Result};
+use silt_base::{BootId, Error, ErrorKind, Key, Lsn, Result};
 use silt_page_cache::{Fetched, PageCaches, Sizes, View};
 use silt_page_client::{Page, PageClient};
 use silt_preload_protocol::PREFETCHED_PAGES_MAX;
@@ -64,6 +64,7 @@ impl Inherited {
         client: PageClient,
         start: Lsn,
         is_fork: bool,
+        controller: BootId,
     ) -> Arc<Self> {
         let inherited = Arc::new(Self {
             client,
@@ -78,7 +79,7 @@ impl Inherited {
         let (this, caches) = (inherited.clone(), caches.clone());
         inherited.spawn(async move {
             for seconds in VIEW_RETRY_PAUSES {
-                match View::open(&caches, &this.client, start, is_fork).await {
+                match View::open(&caches, &this.client, start, is_fork, controller).await {
                     Ok(view) => return this.take_up(view).await,
                     Err(error) => tracing::warn!(%error, "a compute has no page cache yet"),
                 }

@@ -22,6 +22,7 @@ use silt_postgres::page::{PAGE_BYTES, Page};
 use silt_postgres::redo::restore_hints;
 use silt_postgres::{Sequences, Store, patch, stale_brin};
 use silt_preload_protocol::{PageKey, Patch, StoredFiles};
+use silt_wire::protocol::compute::ComputeSpec;
 use tokio::sync::watch;
 
 pub use self::eviction::judge_evictions;
@@ -51,11 +52,18 @@ impl Storage {
         caches: &Arc<PageCaches>,
         client: PageClient,
         started_at: Lsn,
-        is_fork: bool,
+        spec: &ComputeSpec,
     ) -> Self {
+        let ComputeSpec { is_fork, controller_boot, .. } = *spec;
         Self {
             sequences: Sequences::new(client.lineage().image_lsn()),
-            inherited: Inherited::open(caches, client.clone(), started_at, is_fork),
+            inherited: Inherited::open(
+                caches,
+                client.clone(),
+                started_at,
+                is_fork,
+                controller_boot,
+            ),
             client,
             started_at,
             floor: watch::Sender::new(started_at),

@@ -6,6 +6,7 @@
 //! > An entry's checksum is that of its page at every LSN in `from..=until`, and if the entry is
 //! > open, at every LSN in `from..=K` too.
 //!
+//! - No `until` is beyond K, so the cache is true for any WAL that has its fingerprint at K.
 //! - K only rises, and [`Versions::advance`] closes the entries of all that changed before it does.
 //! - A page that was read before K is open only if the history shows no change since.
 //! - The cache is read only at an LSN that K has reached. An entry that is found is true at that LSN,
@@ -25,6 +26,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use silt_base::{Key, KeyRange, KeySet, Lsn, planted};
+use silt_page_client::WalFingerprint;
 use silt_preload_protocol::PageKey;
 
 use self::history::History;
@@ -43,6 +45,7 @@ const DIVERGED_RANGES_MAX: usize = 1 << 14;
 pub struct Versions {
     table: Table,
     history: History,
+    fingerprint: Option<WalFingerprint>,
     diverged: Option<Arc<KeySet>>,
     /// The key and `from` of entries that were closed, the oldest first. Some may be gone.
     superseded: VecDeque<(PageKey, u64)>,
@@ -58,6 +61,8 @@ pub struct Versions {
 pub struct Knowledge {
     /// K.
     pub known_through: Lsn,
+    /// Of the WAL at K. `None` until a page server has said, or if that WAL has none.
+    pub fingerprint: Option<WalFingerprint>,
     /// Has every key that the timeline has changed up to K. `None` if they are too many, or if it
     /// has no parent.
     pub diverged: Option<Arc<KeySet>>,
@@ -81,16 +86,21 @@ pub struct Capacity {
 }
 
 impl Versions {
-    /// `entries` must keep the invariant for `knowledge`. Any beyond `slots` are left out.
+    /// `entries` must be true, and begin at or before K. Any beyond `slots` are left out.
     pub fn new(
         slots_max: u32,
-        Knowledge { known_through, diverged }: Knowledge,
+        Knowledge { known_through, fingerprint, diverged }: Knowledge,
         slots: u32,
-        entries: Vec<CacheEntry>,
+        mut entries: Vec<CacheEntry>,
     ) -> Self {
+        // K may have risen while they were being saved.
+        for entry in entries.iter_mut().filter(|entry| entry.until > known_through.0) {
+            (entry.until, entry.is_open) = (known_through.0, true);
+        }
         let (table, history) = (Table::new(slots_max as usize), History::new(known_through));
         let (superseded, free) = Default::default();
-        let mut versions = Self { table, history, diverged, superseded, slots, free, hand: 0 };
+        let mut versions =
+            Self { table, history, fingerprint, diverged, superseded, slots, free, hand: 0 };
         versions.table.reserve(entries.len());
         versions.refill(entries);
         versions
@@ -102,7 +112,8 @@ impl Versions {
     }
 
     pub fn knowledge(&self) -> Knowledge {
-        Knowledge { known_through: self.history.known_through(), diverged: self.diverged.clone() }
+        let (known_through, diverged) = (self.history.known_through(), self.diverged.clone());
+        Knowledge { known_through, fingerprint: self.fingerprint, diverged }
     }
 
     /// How long the file is, in slots.
@@ -129,12 +140,12 @@ impl Versions {
         if upto <= known_through {
             return 0;
         }
+        self.fingerprint = None;
         let mut outdated = self.table.entries_of(&changed);
-        outdated.retain(|(_, entry)| entry.is_open && entry.until < upto.0);
+        outdated.retain(|(_, entry)| entry.is_open);
         let last = if planted::is_on("changed-page-is-closed-late") { upto } else { known_through };
         for &(cell, entry) in &outdated {
-            let until = entry.until.max(last.0);
-            self.table.replace(cell, CacheEntry { until, is_open: false, ..entry });
+            self.table.replace(cell, CacheEntry { until: last.0, is_open: false, ..entry });
             self.superseded.push_back((entry.key, entry.from));
         }
         self.trim_superseded();
@@ -146,6 +157,13 @@ impl Versions {
         }
         self.history.push(upto, changed);
         outdated.len()
+    }
+
+    /// Notes the WAL's fingerprint at `lsn`, if that is still K.
+    pub fn set_fingerprint(&mut self, lsn: Lsn, fingerprint: Option<WalFingerprint>) {
+        if lsn == self.history.known_through() {
+            self.fingerprint = fingerprint;
+        }
     }
 
     /// If the cache has this version, notes what is new about it and returns true.
@@ -240,7 +258,7 @@ impl Versions {
     fn entry_for(&self, Version { key, from, until, checksum }: Version, slot: u32) -> CacheEntry {
         let known_through = self.history.known_through();
         assert!(from <= until.min(known_through), "{from} to {until}, at {known_through}");
-        let until = self.history.extend(key, until);
+        let until = self.history.extend(key, until).min(known_through);
         let is_open = until >= known_through;
         CacheEntry { key: page_key(key), from: from.0, until: until.0, is_open, slot, checksum }
     }

@@ -13,6 +13,12 @@ use crate::wal::record::{Header, Manager};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fingerprint([u8; 4]);
 
+impl From<Fingerprint> for u32 {
+    fn from(fingerprint: Fingerprint) -> Self {
+        Self::from_le_bytes(fingerprint.0)
+    }
+}
+
 impl Fingerprint {
     /// As of the intact `record`. One that was unknown `before` it is known from the next commit on.
     pub fn after(before: Option<Self>, record: &[u8]) -> Option<Self> {

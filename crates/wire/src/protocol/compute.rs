@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use silt_base::{ComputeId, Lineage, Lsn, NodeName, Result, TenantId, TimelineId, planted};
+use silt_base::{BootId, ComputeId, Lineage, Lsn, NodeName, Result, TenantId, TimelineId, planted};
 
 use super::pages::Routes;
 use crate::transport::handover::Ticket;
@@ -32,6 +32,9 @@ pub struct ComputeSpec {
     pub is_first_writer: bool,
     /// Silt 0.1 made the tenant, and may have left BRIN indexes that miss rows.
     pub is_from_0_1: bool,
+    /// The run of the controller's process. None outlasts a restore from a backup, so a cache that
+    /// has been checked against the WAL for one run needs no second check for it.
+    pub controller_boot: BootId,
     pub routes: Routes,
     /// For each shard, a server to read from at first, because the owner is busy.
     pub stand_ins: Vec<Option<NodeName>>,

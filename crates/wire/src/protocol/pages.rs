@@ -57,6 +57,10 @@ pub struct Scanned {
     pub is_last: bool,
 }
 
+/// Tells a timeline's WAL up to an LSN from other WAL that it had there before a restore.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WalFingerprint(pub u32);
+
 /// The keys that changed between two LSNs. Like [`Pages`], it names the request that it answers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Changes {
@@ -64,6 +68,9 @@ pub struct Changes {
     pub after: Lsn,
     pub upto: Lsn,
     pub keys: KeySet,
+    /// Only shard zero gives these two, and only if the LSN is kept and its WAL has a fingerprint.
+    pub fingerprint_after: Option<WalFingerprint>,
+    pub fingerprint_upto: Option<WalFingerprint>,
 }
 
 /// A point in a timeline's history, as a user names it.
@@ -138,4 +145,15 @@ crate::service! {
     /// Every key of this shard that was written or erased after `after` and up to `upto`, and
     /// perhaps others. One timeline of the lineage must have written all that WAL. Waits as `read`.
     fn changes(subject: Subject, after: Lsn, upto: Lsn) -> Changes;
+
+    /// Whether the WAL of `timeline`, which is in the lineage, has `fingerprint` at `at`. That may
+    /// lie beyond the fork, so the answer is only yes or no. It is no if `at` is not kept, or not
+    /// ingested within `patience`. Asked of shard zero.
+    fn has_wal(
+        subject: Subject,
+        timeline: TimelineId,
+        at: Lsn,
+        fingerprint: WalFingerprint,
+        patience: Duration,
+    ) -> bool;
 }

@@ -1,8 +1,9 @@
 //! Has a host start a compute that the catalog has recorded, or finds it running.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
-use silt_base::{Error, ErrorKind, Result, planted};
+use silt_base::{BootId, Error, ErrorKind, Result, planted};
 use silt_wire::protocol::compute::{ComputeInfo, ComputeSpec};
 use silt_wire::protocol::pages::Routes;
 use silt_wire::{Access, Principal};
@@ -11,6 +12,8 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{BranchPath, Waker};
 use crate::history::Ancestry;
 use crate::rows::{Compute, Timeline};
+
+static BOOT: LazyLock<BootId> = LazyLock::new(BootId::generate);
 
 const PAUSE: Duration = Duration::from_millis(50);
 
@@ -169,6 +172,7 @@ impl Waker {
             may_decline,
             is_first_writer,
             is_from_0_1: ancestry.is_from_0_1(),
+            controller_boot: *BOOT,
             routes,
             stand_ins,
             token,

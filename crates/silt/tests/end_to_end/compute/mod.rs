@@ -12,6 +12,7 @@ mod local_state;
 mod page_cache;
 mod patches;
 mod postgres_state;
+mod restored_cluster;
 mod scans;
 mod scratch;
 mod warm_starts;

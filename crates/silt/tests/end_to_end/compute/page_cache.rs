@@ -116,6 +116,19 @@ async fn the_cache_outlives_its_host_and_damage_to_it_costs_only_reads() {
 }
 
 #[tokio::test]
+async fn a_fork_from_before_the_end_of_the_cache_may_be_its_first_reader_after_a_restart() {
+    let (cluster, main) = warm_cluster().await;
+    main.execute("UPDATE t SET n = 1 WHERE id % 100 = 0").await;
+    assert_eq!(fork_and_scan(&cluster, "later", "main").await.0, 30);
+    cluster.silt("compute stop shop/first").await;
+    cluster.silt("branch create shop/early --from first").await;
+    cluster.silt(&format!("node stop {HOST}")).await;
+    cluster.start_node(HOST).await;
+    let (sum, fetched) = scan(&cluster, "early").await;
+    assert!(sum == 0 && fetched < PAGES / 3, "{sum}, {fetched}");
+}
+
+#[tokio::test]
 async fn an_eviction_empties_the_cache_and_a_deleted_tenant_leaves_none() {
     let (cluster, _main) = warm_cluster().await;
     let api = cluster.api().await;
