@@ -16,6 +16,7 @@ if [ "${1:-}" = --tests ]; then
     prometheus                                            # promtool, for the alerts
     postgresql-15-postgis-3 postgresql-15-postgis-3-scripts # an extension with its own indexes
     etcd-server openssl python3-psycopg python3-pytest    # other tests and scripts
+    xz-utils                                              # the directories of old releases
   )
   # Node.js from elsewhere brings its own npm, and conflicts with Debian's.
   command -v npm >/dev/null || PACKAGES+=(npm)

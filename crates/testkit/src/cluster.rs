@@ -13,7 +13,7 @@ use silt_base::Lsn;
 use tempfile::TempDir;
 use tokio::process::Command;
 
-use crate::files::forget_boot;
+use crate::files::{forget_boot, unpack_cluster};
 use crate::{
     Etcd, Outcome, S3, Session, files_under, own_loopback, postgres_program, run, send_signal,
     until,
@@ -26,6 +26,7 @@ pub struct Builder {
     settings: BTreeMap<String, String>,
     arguments: String,
     is_distributed: bool,
+    archive: Option<PathBuf>,
 }
 
 impl Builder {
@@ -38,6 +39,11 @@ impl Builder {
     /// Never adds etcd, S3 or a second controller, for a test that sets these up or depends on them.
     pub fn embedded(self) -> Self {
         Self { is_distributed: false, ..self }
+    }
+
+    /// Starts on the packed directory of an embedded cluster, moved to an address of its own.
+    pub fn unpacked_from(self, archive: PathBuf) -> Self {
+        Self { archive: Some(archive), ..self.embedded() }
     }
 
     /// Sets one of the nodes' options by its variable, such as `SILT_SCRATCH_LIMIT`.
@@ -73,7 +79,11 @@ impl Builder {
         }
         let cluster = Cluster { services, dir, janitor };
 
-        let up = format!("up --detach --address {} {}", own_loopback(), self.arguments);
+        let address = own_loopback();
+        if let Some(archive) = &self.archive {
+            unpack_cluster(archive, cluster.dir(), address).await;
+        }
+        let up = format!("up --detach --address {address} {}", self.arguments);
         run(cluster.command(&up).envs(self.settings)).await.success();
         cluster
     }
@@ -90,7 +100,12 @@ pub struct Cluster {
 impl Cluster {
     pub fn builder() -> Builder {
         let is_distributed = std::env::var_os("TEST_DISTRIBUTED").is_some();
-        Builder { settings: BTreeMap::new(), arguments: String::new(), is_distributed }
+        Builder {
+            settings: BTreeMap::new(),
+            arguments: String::new(),
+            is_distributed,
+            archive: None,
+        }
     }
 
     pub async fn start() -> Self {

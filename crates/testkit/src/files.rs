@@ -1,6 +1,11 @@
 //! Looks at directories that running nodes may be changing.
 
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
+
+use tokio::process::Command;
+
+use crate::run;
 
 /// Every file at or below `path`, which need not exist.
 pub fn files_under(path: &Path) -> Vec<PathBuf> {
@@ -23,5 +28,22 @@ pub(crate) fn forget_boot(dir: &Path) {
     let files = std::fs::read_dir("/dev/shm").into_iter().flatten().flatten();
     for file in files.filter(|file| file.file_name().to_string_lossy().contains(&place)) {
         std::fs::remove_file(file.path()).ok();
+    }
+}
+
+/// Unpacks a cluster's directory into `dir`, and has its nodes listen on `address`.
+pub(crate) async fn unpack_cluster(archive: &Path, dir: &Path, address: Ipv4Addr) {
+    let mut tar = Command::new("tar");
+    run(tar.args(["--extract", "--no-same-owner", "--file"]).arg(archive).current_dir(dir))
+        .await
+        .success();
+    let plan = std::fs::read_to_string(dir.join("cluster.toml")).unwrap();
+    let former = plan.lines().find_map(|line| line.strip_prefix("address = ")).unwrap();
+    for file in files_under(dir) {
+        if file.ends_with("cluster.toml") || file.ends_with("nodes.toml") {
+            let text = std::fs::read_to_string(&file).unwrap();
+            let text = text.replace(former.trim_matches('"'), &address.to_string());
+            std::fs::write(file, text).unwrap();
+        }
     }
 }

@@ -10,3 +10,4 @@ mod page_servers;
 mod ports;
 mod security;
 mod tools;
+mod upgrades;

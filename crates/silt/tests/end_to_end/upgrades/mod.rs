@@ -1,0 +1,4 @@
+//! Directories that real releases wrote, packed by `scripts/record-release.py`.
+
+mod old_data;
+mod release;
