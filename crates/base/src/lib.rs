@@ -4,6 +4,7 @@
 //! and [`planted`] bugs. Nothing here knows about Postgres.
 
 mod change;
+mod cluster_version;
 mod error;
 mod fair_share;
 mod id;
@@ -20,6 +21,7 @@ pub mod scheduling;
 mod size;
 
 pub use change::{Change, Replay, Value};
+pub use cluster_version::ClusterVersion;
 pub use error::{Context, Error, ErrorKind, Result};
 pub use fair_share::{FairShare, Place};
 pub use id::{

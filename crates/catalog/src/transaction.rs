@@ -53,6 +53,12 @@ impl Transaction {
         self.writes.lock().insert(key, Some(value));
     }
 
+    /// Puts `value` in place of an entry that was read elsewhere, as if this transaction had read it.
+    pub fn replace(&self, entry: Entry, value: Vec<u8>) {
+        self.put(entry.key.clone(), value);
+        self.reads.lock().entry(entry.key.clone()).or_insert(Some(entry));
+    }
+
     pub fn delete(&self, key: String) {
         self.writes.lock().insert(key, None);
     }

@@ -16,6 +16,7 @@
 //! | `upkeep` | uploads, cleanup, reclaiming, healing, scrubs, the queue of tasks |
 //! | `cluster` | liveness, placement, shards' owners, logs' members |
 //! | `bootstrap` | the catalog's tie to object storage, and the empty database |
+//! | `migrations`, `legacy` | the cluster version, and what earlier releases stored |
 //! | `rows` | the catalog's tables |
 
 mod admission;
@@ -28,7 +29,9 @@ mod computes;
 mod controller;
 mod history;
 mod http;
+mod legacy;
 mod metrics;
+mod migrations;
 mod options;
 mod rows;
 mod service;
@@ -75,6 +78,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
             nodes.keep_in_sync(),
             controller.rows.keep_counting_time(),
             controller.history.clocks.keep_comparing(),
+            migrations::in_background(&controller),
             healer.run(),
             worker.run(),
             figures

@@ -70,7 +70,7 @@ impl Tokens {
             return Err(Error::invalid("a forks-only token needs a tenant"));
         }
         let expires_at = ttl_seconds.map(|ttl| Timestamp::now() + Duration::from_secs(ttl));
-        let limits = Some(TokenLimits { is_forks_only: *is_forks_only, expires_at });
+        let limits = TokenLimits { is_forks_only: *is_forks_only, expires_at };
         if note.chars().count() > NOTE_LENGTH_MAX {
             return Err(Error::invalid(format_args!(
                 "a note has at most {NOTE_LENGTH_MAX} letters"
@@ -112,8 +112,14 @@ impl Tokens {
             }
             let token = if id == TokenId::FIRST {
                 let (note, created_at) = (String::new(), Timestamp::now());
-                let token =
-                    Token { id, tenant: None, note, created_at, is_revoked: true, limits: None };
+                let token = Token {
+                    id,
+                    tenant: None,
+                    note,
+                    created_at,
+                    is_revoked: true,
+                    limits: TokenLimits::default(),
+                };
                 transaction.put(&token);
                 token
             } else {

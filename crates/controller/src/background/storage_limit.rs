@@ -31,7 +31,7 @@ pub struct StorageLimits {
 /// True with a chance in proportion to the `bytes` that were just stored. That needs no count that
 /// all of a tenant's uploads would have to share. WAL is no measure: one record can copy a database.
 pub fn is_check_due(tenant: &Tenant, bytes: u64) -> bool {
-    let chance = bytes as f64 * CHECKS_PER_LIMIT / tenant.policy().storage_bytes_max as f64;
+    let chance = bytes as f64 * CHECKS_PER_LIMIT / tenant.policy.storage_bytes_max as f64;
     rand::random::<f64>() < chance
 }
 
@@ -44,25 +44,25 @@ impl StorageLimits {
         else {
             return Ok(());
         };
-        let (limit, tenant) = (tenant.policy().storage_bytes_max, &tenant);
+        let (limit, tenant) = (tenant.policy.storage_bytes_max, &tenant);
         let overuse = self.measure(facts, limit).await?;
         let record = self.rows.transact(|transaction| async move {
             let mut now = tenant.check_alive(&transaction).await?;
             // Whoever changed the limit has queued another check.
-            if now.policy().storage_bytes_max == limit && now.policy().overuse != overuse {
-                now.policy_mut().overuse = overuse;
+            if now.policy.storage_bytes_max == limit && now.policy.overuse != overuse {
+                now.policy.overuse = overuse;
                 transaction.put_settings(&now);
                 let entry = AuditEntry::new(None, "tenant.storage-limit", &facts.name).of(facts);
                 entry.with_detail(overuse.consequence()).record(&transaction);
             }
-            if now.policy().overuse != Overuse::None {
+            if now.policy.overuse != Overuse::None {
                 let again = Work::CheckStorage(facts.clone());
                 transaction.put(&again.within(self.gc_schedule.period_min, Timestamp::now()));
             }
             Ok(now)
         });
         let tenant = &record.await?;
-        if tenant.policy().overuse == Overuse::None {
+        if tenant.policy.overuse == Overuse::None {
             return Ok(());
         }
         let stop = |branch: Branch| async move {

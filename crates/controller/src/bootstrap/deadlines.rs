@@ -32,8 +32,8 @@ pub async fn lift_all(catalog_restore: &CatalogRestore) -> Result<()> {
         .await?;
     catalog_restore
         .rewrite(|transaction, mut tenant: Tenant| {
-            if tenant.policy().purge_at.is_some() {
-                tenant.policy_mut().purge_at = Some(never);
+            if tenant.policy.purge_at.is_some() {
+                tenant.policy.purge_at = Some(never);
                 transaction.put(&tenant);
             }
         })

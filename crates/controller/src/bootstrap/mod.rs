@@ -20,6 +20,7 @@ pub use self::catalog_restore::CatalogRestore;
 pub use self::rollback_guard::CatalogRollbackGuard;
 use crate::cluster::Nodes;
 use crate::rows::{Cluster, ClusterId, Founder, Image, Key, Rows};
+use crate::{legacy, migrations};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const IMAGE_PATIENCE: Duration = Duration::from_secs(30);
@@ -69,6 +70,7 @@ impl Bootstrap {
     /// Opens the catalog for use, or says why it cannot be opened now.
     pub async fn check_catalog(&self) -> Result<()> {
         let check = async {
+            self.migrate().await?;
             self.check_objects(self.update_cluster(None).await?).await?;
             self.rollback_guard.vouch().await?;
             // Whoever uses the catalog takes a node that the roster lacks for gone.
@@ -78,6 +80,17 @@ impl Bootstrap {
         let verdict = check.await;
         self.rows.set_trust(verdict.clone());
         verdict
+    }
+
+    async fn migrate(&self) -> Result<()> {
+        if let Some(cluster) = legacy::rows::unconverted_cluster(self.rows.raw()).await? {
+            // A wrong --etcd-namespace must not upgrade another cluster. One with no image is empty.
+            if cluster.empty_image.is_some() {
+                self.check_objects(cluster).await?;
+            }
+            legacy::rows::begin(self.rows.raw()).await?;
+        }
+        migrations::before_opening(&self.rows).await
     }
 
     /// Goes on from a first check of the catalog, and returns only if it must not be used.
@@ -134,6 +147,7 @@ impl Bootstrap {
                 Some(cluster) => Cluster::new(cluster.id, image),
                 None => {
                     transaction.put(&Founder(self.node.name()));
+                    transaction.put(&migrations::version_of_a_new_cluster());
                     Cluster::new(ClusterId(rand::random()), image)
                 }
             };
@@ -148,11 +162,11 @@ impl Bootstrap {
     async fn check_objects(&self, cluster: Cluster) -> Result<()> {
         let (ClusterId(id), is_new) = (cluster.id, cluster.empty_image.is_none());
         self.node.learn_cluster_id(id);
-        let founder = self.rows.get(&Key::<Founder>::all()).await?;
-        let is_founder = founder.is_none_or(|Founder(name)| name == self.node.name());
+        let is_me = |Founder(name)| name == self.node.name();
+        let may_claim = is_new && self.rows.get(&Key::all()).await?.is_none_or(is_me);
         let deadline = Instant::now() + MARK_PATIENCE;
         let outcome = loop {
-            if is_new && is_founder {
+            if may_claim {
                 break silt_objects::claim(&self.objects, id).await;
             }
             match silt_objects::check_identity(&self.objects, Some(id)).await {

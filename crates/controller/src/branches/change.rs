@@ -57,7 +57,7 @@ impl Branches {
                 request.caller.require_access(&branch)?;
                 let orphaned = branch.parent.as_ref().map_or(", and it has no parent", |_| "");
                 check_unprotected(path, &branch, &format!("reset{orphaned}"))?;
-                if branch.safeguards().was_protected {
+                if branch.safeguards.was_protected {
                     self.quota.grant(path.tenant, request.caller).await?;
                 }
                 let (parent, timeline) = self.open_parent(&transaction, path, &branch).await?;
@@ -232,7 +232,7 @@ impl Branches {
     ) -> Result<bool> {
         let is_tail_unwanted = match branch.change {
             Some(Change::Delete) => true,
-            Some(Change::Replace { keep_as: None, .. }) => !branch.safeguards().was_protected,
+            Some(Change::Replace { keep_as: None, .. }) => !branch.safeguards.was_protected,
             _ => false,
         };
         if is_tail_unwanted {
@@ -242,7 +242,7 @@ impl Branches {
         let is_purged = |tenant: Tenant| {
             tenant.facts.id == old.tenant.id
                 && tenant.is_being_deleted
-                && tenant.policy().purge_at.is_none()
+                && tenant.policy.purge_at.is_none()
         };
         let deleted = transaction.get(&DeletedTenant::at(&old.tenant)).await?;
         let named = transaction.get(&Tenant::at(&old.tenant.name)).await?;
@@ -277,7 +277,7 @@ impl Branches {
                         );
                     }
                     None => {
-                        let is_kept = branch.safeguards().was_protected;
+                        let is_kept = branch.safeguards.was_protected;
                         let purge_at = self.purge_time(&old.tenant, is_kept).await?;
                         let former =
                             Branch { id: BranchId::generate(), salt: rand::random(), ..former };
@@ -450,9 +450,9 @@ fn record_restore(
 ) {
     // Or a restore would be a way to put production's latest writes where they can be purged.
     let is_long_lived = branch.is_worth_keeping(clock);
-    let safeguards = Safeguards { is_protected: false, is_long_lived, ..branch.safeguards() };
+    let safeguards = Safeguards { is_protected: false, is_long_lived, ..branch.safeguards };
     transaction.put(&Branch {
-        stored_safeguards: Some(safeguards),
+        safeguards,
         label: None,
         name: keep_as.to_owned(),
         id: BranchId::generate(),

@@ -188,7 +188,7 @@ impl Branches {
                 dated_early_by: now.cluster.since(created_at),
                 ..new_branch(&wanted.name, &child, created_at)
             };
-            branch.safeguards_mut().is_by_forks_only = request.caller.is_forks_only;
+            branch.safeguards.is_by_forks_only = request.caller.is_forks_only;
             put_branch(&transaction, &branch);
             transaction.put(&Receipt::new(request));
             let detail = format_args!("from {} at {}", from.name, point.position);
@@ -257,7 +257,7 @@ pub fn new_branch(name: &str, timeline: &Timeline, created_at: Timestamp) -> Bra
         time_to_live: None,
         dated_early_by: Duration::ZERO,
         change: None,
-        stored_safeguards: Some(Safeguards::default()),
+        safeguards: Safeguards::default(),
         label: None,
         continues: None,
     }
@@ -268,7 +268,7 @@ pub fn tail_name(rescued: TimelineId) -> String {
 }
 
 fn put_branch(transaction: &Transaction, branch: &Branch) {
-    assert!(!(branch.safeguards().is_protected && branch.expires_at.is_some()));
+    assert!(!(branch.safeguards.is_protected && branch.expires_at.is_some()));
     transaction.put(branch);
     expiry(branch).inspect(|task| transaction.put(task));
 }

@@ -20,7 +20,7 @@ impl Branches {
         request.caller.require_whole_tenant()?;
         let action = if is_protected { "branch.protect" } else { "branch.unprotect" };
         let change = |branch: &mut Branch| {
-            let safeguards = branch.safeguards_mut();
+            let safeguards = &mut branch.safeguards;
             safeguards.is_protected = is_protected;
             safeguards.was_protected |= is_protected;
             branch.expires_at.take_if(|_| is_protected);
@@ -39,7 +39,7 @@ impl Branches {
         let mut told = None;
         // Another controller may tell it of a later change first.
         while let Some(branch) = self.rows.get(&Branch::at(tenant, name)).await?
-            && let is_protected = branch.safeguards().is_protected
+            && let is_protected = branch.safeguards.is_protected
             && told.replace(is_protected) != Some(is_protected)
             && let Some(writer) = self.computes.writer(branch.timeline).await?
         {
@@ -63,7 +63,7 @@ impl Branches {
                 check_room_to_keep(path, &timeline)?;
             }
             // Or a time to live of a second would be a way to delete it beyond recall.
-            branch.safeguards_mut().is_long_lived = branch.is_worth_keeping(self.rows.clock());
+            branch.safeguards.is_long_lived = branch.is_worth_keeping(self.rows.clock());
             branch.expires_at = time_to_live.map(|ttl| Timestamp::now() + ttl);
             branch.time_to_live = time_to_live;
             Ok(branch.expires_at.map_or("never expires".into(), |due| format!("expires at {due}")))
@@ -87,7 +87,7 @@ impl Branches {
             if Receipt::find(&transaction, request).await?.is_none() {
                 expiry(&branch).inspect(|task| transaction.delete(task.key()));
                 let detail = change(&mut branch)?;
-                assert!(!(branch.safeguards().is_protected && branch.expires_at.is_some()));
+                assert!(!(branch.safeguards.is_protected && branch.expires_at.is_some()));
                 transaction.put_settings(&branch);
                 expiry(&branch).iter().chain(task).for_each(|task| transaction.put(task));
                 transaction.put(&Receipt::new(request));
@@ -101,7 +101,7 @@ impl Branches {
 
 /// `what` completes "it cannot be".
 pub(super) fn check_unprotected(path: BranchPath<'_>, branch: &Branch, what: &str) -> Result<()> {
-    match branch.safeguards().is_protected {
+    match branch.safeguards.is_protected {
         true => Err(Error::conflict(format_args!(
             "{path} is protected, so it cannot be {what}; see `silt branch unprotect`"
         ))),

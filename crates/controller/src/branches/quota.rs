@@ -44,7 +44,7 @@ impl BranchQuota {
     }
 
     pub async fn grant(&self, tenant: &Tenant, caller: Caller) -> Result<Grant> {
-        let (id, whole) = (tenant.facts.id, tenant.policy().branches_max);
+        let (id, whole) = (tenant.facts.id, tenant.policy.branches_max);
         let limit = if caller.is_forks_only { whole - whole / RESERVED_PART } else { whole };
         let new = Account { allowance: limit / UNCOUNTED_PART, under_way: Grant::default() };
         let new = || Ok::<_, Error>(Arc::new(Mutex::new(new)));

@@ -53,7 +53,7 @@ impl Branches {
         let raise = self.rows.transact(|transaction| async move {
             let mut tenant = tenant.check_alive(&transaction).await?;
             if transaction.get(key).await?.is_none_or(|timeline| timeline.is_sanitized(None)) {
-                tenant.policy_mut().sanitizing = Sanitizing::InDoubt;
+                tenant.policy.sanitizing = Sanitizing::InDoubt;
                 transaction.put_settings(&tenant);
             }
             Ok(())
@@ -64,7 +64,7 @@ impl Branches {
     /// Comes before the doubt ends. A branch that this misses was examined, or undeleted in doubt.
     pub async fn close_deleted_if_in_doubt(&self, tenant: &Tenant) -> Result<()> {
         let now = |transaction| async move { tenant.check_alive(&transaction).await };
-        if self.rows.transact(now).await?.policy().sanitizing != Sanitizing::InDoubt {
+        if self.rows.transact(now).await?.policy.sanitizing != Sanitizing::InDoubt {
             return Ok(());
         }
         for deleted in &self.rows.all(DeletedBranch::starting(tenant.facts.id, "")).await? {
@@ -103,7 +103,7 @@ pub(super) async fn check_login(
     role: &str,
     at: Option<Lsn>,
 ) -> Result<Result<()>> {
-    if tenant.policy().sanitized != Sanitized::InPart
+    if tenant.policy.sanitized != Sanitized::InPart
         || role == Login::ADMIN_ROLE
         || history::row_of(transaction, branch.timeline_ref()).await?.is_sanitized(at)
     {

@@ -51,7 +51,7 @@ impl Branches {
                 return Err(taken(target).context("give it another name"));
             }
             remove(&transaction, &deleted);
-            if tenant.policy().sanitizing == Sanitizing::InDoubt {
+            if tenant.policy.sanitizing == Sanitizing::InDoubt {
                 sanitizing::close(&transaction, &deleted.branch).await?;
             }
             let origin = deleted.branch.origin_of(deleted.sealed);
@@ -107,7 +107,7 @@ impl Branches {
             return Ok(());
         };
         let owner = self.rows.tenant_until_purged(&timeline.tenant).await?;
-        let window = owner.map(|it| it.policy().undelete_window).unwrap_or_default();
+        let window = owner.map(|it| it.policy.undelete_window).unwrap_or_default();
         if !self.rows.clock().is_purge_due(seen.deleted_at, seen.purge_at, window)? {
             return Ok(());
         }

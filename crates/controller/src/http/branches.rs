@@ -241,7 +241,7 @@ pub fn show_to(
 fn show(tenant: &Tenant, branch: rows::Branch) -> Branch {
     Branch {
         tenant: tenant.facts.name.clone(),
-        protected: branch.safeguards().is_protected,
+        protected: branch.safeguards.is_protected,
         label: branch.label,
         name: branch.name,
         timeline: branch.timeline,

@@ -118,7 +118,7 @@ async fn evict_tenant(State(controller): State<Shared>, on: OnTenant) -> Reply<D
 }
 
 pub fn show(tenant: rows::Tenant) -> Tenant {
-    let policy = tenant.policy();
+    let policy = tenant.policy;
     Tenant {
         undelete_seconds: policy.undelete_window.as_secs(),
         needs_sanitizing: !matches!(policy.sanitized, Sanitized::Always | Sanitized::InPart),

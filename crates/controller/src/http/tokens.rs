@@ -70,7 +70,7 @@ async fn revoke_token(
 
 fn show(token: rows::Token) -> Token {
     let rows::Token { id, tenant, note, created_at, limits, .. } = token;
-    let rows::TokenLimits { is_forks_only: forks_only, expires_at } = limits.unwrap_or_default();
+    let rows::TokenLimits { is_forks_only: forks_only, expires_at } = limits;
     Token {
         id: id.to_string(),
         tenant: tenant.map(|(_, name)| name),

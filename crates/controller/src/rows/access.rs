@@ -25,9 +25,7 @@ pub struct Token {
     pub note: String,
     pub created_at: Timestamp,
     pub is_revoked: bool,
-    /// Tokens of Silt 0.1 stop short of this field.
-    #[serde(deserialize_with = "silt_base::appended_field")]
-    pub limits: Option<TokenLimits>,
+    pub limits: TokenLimits,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -44,7 +42,7 @@ impl Token {
     /// The token's limits. `transaction` then commits only while it is not revoked.
     pub async fn check_in_force(transaction: &Transaction, id: TokenId) -> Result<TokenLimits> {
         match transaction.get(&Self::at(id)).await? {
-            Some(Self { is_revoked: false, limits, .. }) => Ok(limits.unwrap_or_default()),
+            Some(Self { is_revoked: false, limits, .. }) => Ok(limits),
             None if id == TokenId::FIRST => Ok(TokenLimits::default()),
             _ => Err(Error::denied("the token was revoked")),
         }
@@ -57,8 +55,6 @@ impl Token {
 
 impl Row for Token {
     const TABLE: &str = "token";
-    /// Silt 0.1 would take a forks-only or expired token for a full one.
-    const FORMAT: u8 = 3;
 
     fn key(&self) -> Key<Self> {
         Self::at(self.id)
@@ -110,7 +106,7 @@ impl Caller {
     /// Fails unless the caller may change the branch and have its URLs. Protecting a fork takes it
     /// away from forks-only tokens for good.
     pub fn require_access(self, branch: &Branch) -> Result<()> {
-        let safeguards = branch.safeguards();
+        let safeguards = branch.safeguards;
         match !self.is_forks_only || safeguards.is_by_forks_only && !safeguards.was_protected {
             true => Ok(()),
             false => Err(Error::denied(format_args!(
@@ -123,7 +119,7 @@ impl Caller {
     /// Production must survive a tenant's leaked token, which can unprotect and delete it.
     pub fn require_right_to_purge(self, branch: &Branch) -> Result<()> {
         self.require_access(branch)?;
-        match branch.safeguards().was_protected {
+        match branch.safeguards.was_protected {
             true => self.require_operator().context("purging a branch that was ever protected"),
             false => Ok(()),
         }
@@ -179,10 +175,8 @@ pub struct Receipt {
     pub written_at: Timestamp,
     /// A name that the request made up, which its repeats must give too.
     pub made: Option<String>,
-    /// Receipts of Silt 0.1 stop short of this field.
-    #[serde(deserialize_with = "silt_base::appended_field")]
+    /// The digest of the request's body.
     pub body: Option<[u8; 16]>,
-    #[serde(deserialize_with = "silt_base::appended_field")]
     pub refusal: Option<Error>,
 }
 
@@ -251,19 +245,5 @@ impl Row for Receipt {
 
     fn key(&self) -> Key<Self> {
         Self::at(self.request)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::super::{FORMAT_VERSION, decode};
-    use super::*;
-
-    #[test]
-    fn a_receipt_of_the_first_release_is_read() {
-        let old = (7_u128, Timestamp(8), Some("made"));
-        let value = postcard::to_extend(&old, vec![FORMAT_VERSION]).unwrap();
-        let receipt = decode::<Receipt>(&value).unwrap();
-        assert_eq!((receipt.request, receipt.made.as_deref(), receipt.body), (7, old.2, None));
     }
 }

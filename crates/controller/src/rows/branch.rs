@@ -44,19 +44,13 @@ pub struct Branch {
     pub expires_at: Option<Timestamp>,
     /// While set, the timeline may be sealed at any moment, and no writer may start on it.
     pub change: Option<Change>,
-    /// Branches of Silt 0.1 stop short of this field, so read it with [`Branch::safeguards`].
-    #[serde(deserialize_with = "silt_base::appended_field")]
-    pub stored_safeguards: Option<Safeguards>,
-    #[serde(deserialize_with = "silt_base::appended_field")]
+    pub safeguards: Safeguards,
     pub label: Option<String>,
     /// Set by an undelete. Read it with [`Branch::origin_of`].
-    #[serde(deserialize_with = "silt_base::appended_field")]
     pub continues: Option<Continuation>,
     /// How far ahead `expires_at` was when it was set. Earlier versions did not record that.
-    #[serde(deserialize_with = "silt_base::appended_field")]
     pub time_to_live: Option<Duration>,
     /// How far `created_at` is before the cluster's time then, since a controller's clock was behind.
-    #[serde(deserialize_with = "silt_base::appended_field")]
     pub dated_early_by: Duration,
 }
 
@@ -132,25 +126,12 @@ impl Branch {
 
     /// Whether it goes on writing when the tenant's other branches have used up its storage.
     pub fn is_production(&self) -> bool {
-        !self.is_fork() || self.safeguards().is_protected
-    }
-
-    /// A `main` of Silt 0.1 counts as protected, unless it had been given a time to live.
-    pub fn safeguards(&self) -> Safeguards {
-        self.stored_safeguards.unwrap_or_else(|| match self.name == FIRST_BRANCH {
-            true => Safeguards { is_protected: self.expires_at.is_none(), ..Safeguards::PROTECTED },
-            false => Safeguards::default(),
-        })
-    }
-
-    pub fn safeguards_mut(&mut self) -> &mut Safeguards {
-        let present = self.safeguards();
-        self.stored_safeguards.insert(present)
+        !self.is_fork() || self.safeguards.is_protected
     }
 
     /// Whether a deletion keeps it for a while.
     pub fn is_worth_keeping(&self, clock: &Clock) -> bool {
-        let Safeguards { was_protected, is_long_lived, .. } = self.safeguards();
+        let Safeguards { was_protected, is_long_lived, .. } = self.safeguards;
         let is_old = clock.may_be_older(self.created_at, LONG_LIFE);
         was_protected || is_long_lived || is_old && self.expires_at.is_none()
     }

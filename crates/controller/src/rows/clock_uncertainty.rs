@@ -34,6 +34,7 @@ pub struct ClockUncertainties {
     /// `None` for those that concern every tenant.
     tenant: Option<TenantId>,
     /// In order, and apart. Never forgotten, only merged.
+    #[serde(rename = "intervals")]
     doubts: Vec<ClockUncertainty>,
 }
 

@@ -14,9 +14,8 @@ pub struct Cluster {
     pub id: ClusterId,
     /// What new tenants fork from.
     pub empty_image: Option<Image>,
-    /// The [`EMPTY_IMAGE_REVISION`] that made it. Older rows stop short of this field.
-    #[serde(deserialize_with = "silt_base::appended_field")]
-    pub empty_image_revision: Option<u32>,
+    /// The [`EMPTY_IMAGE_REVISION`] that made it.
+    pub empty_image_revision: u32,
 }
 
 /// Rises when new tenants must no longer fork from an image that was made before. Such an image
@@ -25,11 +24,11 @@ const EMPTY_IMAGE_REVISION: u32 = 1;
 
 impl Cluster {
     pub fn new(id: ClusterId, empty_image: Option<Image>) -> Self {
-        Self { id, empty_image, empty_image_revision: Some(EMPTY_IMAGE_REVISION) }
+        Self { id, empty_image, empty_image_revision: EMPTY_IMAGE_REVISION }
     }
 
     pub fn current_image(&self) -> Option<Image> {
-        self.empty_image.filter(|_| self.empty_image_revision >= Some(EMPTY_IMAGE_REVISION))
+        self.empty_image.filter(|_| self.empty_image_revision >= EMPTY_IMAGE_REVISION)
     }
 }
 

@@ -21,7 +21,6 @@ pub struct Eras {
     /// In the order in which they ended.
     eras: Vec<Era>,
     /// In the same order.
-    #[serde(deserialize_with = "silt_base::appended_field")]
     margins: Vec<Margin>,
 }
 
@@ -204,7 +203,6 @@ fn joined(one: &Range<Timestamp>, other: &Range<Timestamp>) -> Range<Timestamp> 
 
 impl Row for Eras {
     const TABLE: &str = "eras";
-    const FORMAT: u8 = 3;
 
     fn key(&self) -> Key<Self> {
         Self::at(self.timeline)

@@ -56,6 +56,11 @@ impl Rows {
         Self { is_guarded: false, ..self.clone() }
     }
 
+    /// The stored bytes, for a migration whose rows are not of today's types. Nothing guards them.
+    pub fn raw(&self) -> &Catalog {
+        &self.catalog
+    }
+
     /// For the path of a run. A transaction's first attempt works on guessed rows, so it waits for
     /// etcd only once: to commit, or to find all its rows current. After a wrong guess it runs again
     /// on real reads. Its body must therefore do nothing with a stale row that cannot be undone.

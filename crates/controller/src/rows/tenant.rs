@@ -12,6 +12,7 @@ use super::{Key, Row, Transaction};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Image {
     pub id: ImageId,
+    #[serde(rename = "lsn")]
     pub position: Lsn,
 }
 
@@ -35,9 +36,7 @@ pub struct Tenant {
     pub created_at: Timestamp,
     /// Once set, no branch is made or woken. The row goes once its writers are fenced.
     pub is_being_deleted: bool,
-    /// Tenants of Silt 0.1 stop short of this field, so read it with [`Tenant::policy`].
-    #[serde(deserialize_with = "silt_base::appended_field")]
-    pub stored_policy: Option<Policy>,
+    pub policy: Policy,
 }
 
 /// A tenant's limits, and how its deletions are kept.
@@ -52,7 +51,6 @@ pub struct Policy {
     /// While the tenant is being deleted: until when it is kept, or `None` for a purge.
     pub purge_at: Option<Timestamp>,
     pub sanitized: Sanitized,
-    #[serde(deserialize_with = "silt_base::appended_field")]
     pub sanitizing: Sanitizing,
 }
 
@@ -79,13 +77,11 @@ impl Sanitizing {
     }
 }
 
-/// Which rules have closed a tenant's ways to a superuser. The first two were stored as a `bool`.
+/// Whether a tenant's ways to a superuser have been closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Sanitized {
-    ByEarlierRules,
+    /// Or only by rules that are out of date.
     Never,
-    /// Either of the next two, by a release that did not record which.
-    Undated,
     /// It was made under the present rules.
     Always,
     /// By `silt tenant sanitize`, and only where [`super::Timeline::sanitized_from`] says so.
@@ -126,17 +122,16 @@ impl Overuse {
     }
 }
 
-/// A [`Tenant`] as Silt 0.1 stored it inside a task, where no field can be appended.
+/// What it takes to remove the objects of a [`Tenant`] whose row has gone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PurgedTenant {
     pub facts: TenantFacts,
     pub owns_image: bool,
-    unused: (String, Duration, Timestamp, bool),
 }
 
 impl From<Tenant> for PurgedTenant {
     fn from(Tenant { facts, owns_image, .. }: Tenant) -> Self {
-        Self { facts, owns_image, unused: Default::default() }
+        Self { facts, owns_image }
     }
 }
 
@@ -152,24 +147,15 @@ impl Tenant {
             .ok_or_else(|| Self::not_found(&self.facts.name))
     }
 
-    pub fn policy(&self) -> Policy {
-        self.stored_policy.unwrap_or(Policy { sanitized: Sanitized::Never, ..Policy::default() })
-    }
-
-    pub fn policy_mut(&mut self) -> &mut Policy {
-        let present = self.policy();
-        self.stored_policy.insert(present)
-    }
-
     /// Until when something that is deleted now is kept, if it is kept at all.
     pub fn purge_time_from_now(&self) -> Option<Timestamp> {
-        let window = self.policy().undelete_window;
+        let window = self.policy.undelete_window;
         (!window.is_zero()).then(|| Timestamp::now() + window)
     }
 
     /// Fails if the limit on stored bytes stops a branch that `is_production`, or one that is not.
     pub fn check_room_to_write(&self, is_production: bool) -> Result<()> {
-        let Policy { overuse, storage_bytes_max, .. } = self.policy();
+        let Policy { overuse, storage_bytes_max, .. } = self.policy;
         if overuse == Overuse::None || overuse == Overuse::ByForks && is_production {
             return Ok(());
         }

@@ -42,14 +42,11 @@ pub struct Timeline {
     /// off, or a [`super::Work::Seal`] is queued.
     pub is_ended: bool,
     /// The WAL through `start` was saved by then. `None` if Silt 0.1 made the timeline.
-    #[serde(deserialize_with = "silt_base::appended_field")]
     pub created_at: Option<Timestamp>,
     /// Set while a lost catalog may have changed `membership`. That used only lower generations.
-    #[serde(deserialize_with = "silt_base::appended_field")]
     pub unverified_generation: Option<Generation>,
     /// Its states from this position on have no known way to a superuser. The position may lie in an
     /// ancestor, and is never beyond the head. `None` if that is known of no state.
-    #[serde(deserialize_with = "silt_base::appended_field")]
     pub sanitized_from: Option<Lsn>,
 }
 
@@ -158,11 +155,12 @@ impl Row for Timeline {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pin {
     pub timeline: TimelineId,
+    #[serde(rename = "lsn")]
     pub position: Lsn,
     pub holder: Holder,
     /// The term that wrote the WAL just before `position`, or zero if that is unknown. By it a rescue
     /// knows a survivor's tail for the WAL that the holder needs.
-    #[serde(deserialize_with = "silt_base::appended_field")]
+    #[serde(rename = "term")]
     pub author: Term,
 }
 
@@ -207,7 +205,6 @@ pub struct Uploads {
     pub cleaned: Option<(Lsn, usize)>,
     /// The age of the WAL below the horizon, whose records no longer tell it. Set with the horizon,
     /// or else by the first upload after Silt 0.1's.
-    #[serde(deserialize_with = "silt_base::appended_field")]
     pub aged: Option<Milestone>,
 }
 
@@ -296,10 +293,9 @@ pub struct WriteOff {
     /// Committed, and uploaded by every shard unless nobody can reach the timeline.
     pub end: Lsn,
     /// A fork that has a survivor's tail as its own WAL, until a branch has been moved to it.
-    #[serde(deserialize_with = "silt_base::appended_field")]
+    #[serde(rename = "rescued_timeline")]
     pub heir: Option<TimelineId>,
     /// Where that tail ended.
-    #[serde(deserialize_with = "silt_base::appended_field")]
     pub tail_end: Option<Lsn>,
 }
 

@@ -40,10 +40,10 @@ impl Tenants {
             let Some(mut tenant) = tenant else { return Ok(None) };
             let purge_at = match tenant.is_being_deleted {
                 _ if purge => None,
-                true => tenant.policy().purge_at,
+                true => tenant.policy.purge_at,
                 false => tenant.purge_time_from_now(),
             };
-            (tenant.is_being_deleted, tenant.policy_mut().purge_at) = (true, purge_at);
+            (tenant.is_being_deleted, tenant.policy.purge_at) = (true, purge_at);
             transaction.put(&tenant);
             transaction.put(&Work::FinishTenantDeletion(tenant.facts.clone()).backstop());
             let made = purge_at.map(|time| time.to_string());
@@ -72,7 +72,7 @@ impl Tenants {
     pub async fn finish_deletion(&self, facts: &TenantFacts) -> Result<()> {
         let is_marked = |tenant: &Tenant| tenant.facts.id == facts.id && tenant.is_being_deleted;
         let marked = self.rows.get(&Tenant::at(&facts.name)).await?.filter(is_marked);
-        let Some(purge_at) = marked.map(|tenant| tenant.policy().purge_at) else { return Ok(()) };
+        let Some(purge_at) = marked.map(|tenant| tenant.policy.purge_at) else { return Ok(()) };
         if purge_at.is_some() {
             let fence = |branch| async move { self.branches.suspend_with_tenant(&branch).await };
             let branches = self.rows.scan(Branch::of(facts.id));
@@ -82,7 +82,7 @@ impl Tenants {
         }
         let finish = self.rows.transact(|transaction| async move {
             let tenant = transaction.get(&Tenant::at(&facts.name)).await?.filter(is_marked);
-            let Some(tenant) = tenant.filter(|it| it.policy().purge_at == purge_at) else {
+            let Some(tenant) = tenant.filter(|it| it.policy.purge_at == purge_at) else {
                 return Ok(());
             };
             transaction.delete(tenant.key());
@@ -130,7 +130,7 @@ impl Tenants {
             transaction.delete(deleted.key());
             transaction.delete(deleted.purge_task().key());
             let mut tenant = Tenant { is_being_deleted: false, ..deleted.tenant };
-            tenant.policy_mut().purge_at = None;
+            tenant.policy.purge_at = None;
             transaction.put(&tenant);
             transaction.put(&Work::CheckStorage(tenant.facts.clone()).now());
             transaction.put(&Receipt::new(request));
@@ -184,7 +184,7 @@ impl Tenants {
         let begin = self.rows.transact(|transaction| async move {
             let Some(deleted) = transaction.get(key).await? else { return Ok(false) };
             let DeletedTenant { deleted_at, purge_at, .. } = deleted;
-            let (clock, window) = (self.rows.clock(), deleted.tenant.policy().undelete_window);
+            let (clock, window) = (self.rows.clock(), deleted.tenant.policy.undelete_window);
             if deleted.is_being_purged || !clock.is_purge_due(deleted_at, purge_at, window)? {
                 return Ok(deleted.is_being_purged);
             }

@@ -104,7 +104,7 @@ impl Tenants {
             let timeline = Timeline::first(tenant.facts.clone(), origin.image().position);
             set_owners(&transaction, None, Some(&owners));
             let first = new_branch(FIRST_BRANCH, &timeline, tenant.created_at);
-            transaction.put(&Branch { stored_safeguards: Some(Safeguards::PROTECTED), ..first });
+            transaction.put(&Branch { safeguards: Safeguards::PROTECTED, ..first });
             transaction.put(&timeline);
             transaction.put(tenant);
             transaction.put(&Receipt::new(request));
@@ -146,15 +146,15 @@ fn apply_settings(transaction: &Transaction, tenant: &mut Tenant, wanted: &Updat
         changes.push(format!("history {}", format_duration(history)));
     }
     if let Some(window) = wanted.undelete_seconds.map(Duration::from_secs) {
-        tenant.policy_mut().undelete_window = window;
+        tenant.policy.undelete_window = window;
         changes.push(format!("undelete for {}", format_duration(window)));
     }
     if let Some(limit) = wanted.branches_max {
-        tenant.policy_mut().branches_max = limit;
+        tenant.policy.branches_max = limit;
         changes.push(format!("at most {limit} branches"));
     }
     if let Some(limit) = wanted.storage_bytes_max {
-        let policy = tenant.policy_mut();
+        let policy = &mut tenant.policy;
         if limit > policy.storage_bytes_max {
             policy.overuse = Overuse::None;
         }
@@ -163,12 +163,12 @@ fn apply_settings(transaction: &Transaction, tenant: &mut Tenant, wanted: &Updat
         changes.push(format!("at most {limit} bytes"));
     }
     if let Some(step) = wanted.sanitizing {
-        let policy = tenant.policy_mut();
+        let policy = &mut tenant.policy;
         policy.sanitizing = policy.sanitizing.after(step);
         changes.push(format!("sanitizing {}", if step == Begun { "begun" } else { "ended" }));
     }
     if wanted.sanitized {
-        tenant.policy_mut().sanitized = Sanitized::InPart;
+        tenant.policy.sanitized = Sanitized::InPart;
         changes.push("sanitized".into());
     }
     changes.join(", ")
@@ -198,7 +198,7 @@ fn new_tenant(wanted: &CreateTenant, origin: Origin) -> Result<Tenant> {
         history: wanted.history_seconds.map_or(HISTORY_DEFAULT, Duration::from_secs),
         created_at: Timestamp::now(),
         is_being_deleted: false,
-        stored_policy: Some(Policy::default()),
+        policy: Policy::default(),
     })
 }
 

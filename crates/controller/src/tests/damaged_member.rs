@@ -16,7 +16,7 @@ use crate::rows::{Node, RequestId};
 use crate::tokens::Certainty;
 
 /// From a row's key to the end of its value, in etcd's file.
-const RECORD_BYTES_MAX: usize = 200;
+const RECORD_BYTES_MAX: usize = 500;
 
 async fn until_it_serves(member: &Etcd) {
     let endpoints = vec![member.url().to_owned()];
@@ -87,7 +87,7 @@ async fn a_damaged_member_revives_no_password() {
         let path = BranchPath { tenant, name: FIRST_BRANCH };
         let branch = controller.branches.rotate_passwords(path, RequestId::new(2)).await.unwrap();
         new.get_or_init(|| controller.logins.password(&branch, "app", None).unwrap());
-        postcard::to_stdvec(&branch.salt).unwrap()
+        crate::rows::encode(&branch.salt).split_off(1)
     };
     let (fixture, _members) = lose_write(key, rotate).await;
     let (gateway, login) = (Principal::Node(Role::Gateway), || "app.shop.main".parse().unwrap());

@@ -99,6 +99,10 @@ impl Fixture {
         controller(self.controller.node.clone(), &self.catalog, &self.objects)
     }
 
+    pub fn with_another_controller(self) -> Self {
+        Self { controller: self.another_controller(), ..self }
+    }
+
     /// Another controller, which has been told to go on with `backup`.
     pub async fn accept(&self, backup: &[Entry]) -> Controller {
         let Controller { rows, bootstrap, .. } = &self.controller;

@@ -8,6 +8,7 @@ mod faulty_store;
 mod fixture;
 mod half_working;
 mod interruptions;
+mod migrations;
 mod object_storage;
 mod old_catalog;
 mod old_restores;
@@ -16,6 +17,7 @@ mod round_trips;
 mod safeguards;
 mod second_opinions;
 mod stand_ins;
+mod stored_names;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};

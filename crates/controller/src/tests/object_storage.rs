@@ -34,9 +34,7 @@ async fn new_tenants_do_not_fork_from_the_image_of_an_earlier_release() {
     let Controller { rows, bootstrap, .. } = &fixture.controller;
     let cluster = rows.get(&Key::<Cluster>::all()).await.unwrap().unwrap();
     let earlier = Image { id: fixture.tenant.facts.image, position: START };
-    fixture
-        .put(&Cluster { empty_image: Some(earlier), empty_image_revision: None, ..cluster })
-        .await;
+    fixture.put(&Cluster { empty_image: Some(earlier), empty_image_revision: 0, ..cluster }).await;
     let image = bootstrap.ensure_image().await.unwrap();
     assert_ne!(image, earlier);
     assert_eq!(bootstrap.ensure_image().await.unwrap(), image);

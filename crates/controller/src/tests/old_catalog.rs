@@ -85,7 +85,7 @@ async fn an_old_catalog_expires_no_branch_whose_time_to_live_was_lifted() {
 /// Makes a deadline of any time so far due.
 async fn with_no_undelete_window() -> Fixture {
     let mut fixture = Fixture::new().await;
-    fixture.tenant.policy_mut().undelete_window = Duration::ZERO;
+    fixture.tenant.policy.undelete_window = Duration::ZERO;
     fixture.put(&fixture.tenant).await;
     fixture
 }

@@ -17,10 +17,7 @@ async fn a_time_that_a_reset_by_the_first_release_dropped_is_refused() {
     let wanted = CreateBranch::fork("work", FIRST_BRANCH);
     let work = controller.branches.create(tenant, &wanted, RequestId::new(2)).await.unwrap();
     let timeline = controller.branches.timeline(BranchPath { tenant, name: "work" }).await.unwrap();
-    // That release's row ended before the last field.
-    let mut bytes = postcard::to_stdvec(&Timeline { created_at: None, ..timeline }).unwrap();
-    bytes.pop();
-    let timeline: Timeline = postcard::from_bytes(&bytes).unwrap();
+    let timeline = Timeline { created_at: None, ..timeline };
     let ago = |minutes: u64| Timestamp::now() - Duration::from_secs(60 * minutes);
     let work = Branch { created_at: ago(30), moment: ago(10), ..work };
     fixture.put(&work).await;

@@ -10,24 +10,10 @@ use silt_wire::{Access, Principal, Role};
 use super::fixture::{Fixture, kind};
 use crate::branches::BranchPath;
 use crate::history;
-use crate::rows::{AuditEntry, Branch, Key, RequestId, Sanitized, Tenant};
+use crate::rows::{AuditEntry, Branch, Key, Policy, RequestId, Sanitized, Tenant};
 
 fn request() -> RequestId {
     RequestId::new(rand::random())
-}
-
-#[tokio::test]
-async fn a_main_of_the_first_release_is_protected() {
-    let fixture = Fixture::new().await;
-    let Fixture { controller, tenant, .. } = &fixture;
-    let path = BranchPath { tenant, name: FIRST_BRANCH };
-    let main = controller.branches.get(path).await.unwrap();
-    // That release's row ended before the last four fields.
-    let mut bytes = postcard::to_stdvec(&Branch { stored_safeguards: None, ..main }).unwrap();
-    bytes.truncate(bytes.len() - 4);
-    fixture.put(&postcard::from_bytes::<Branch>(&bytes).unwrap()).await;
-    let deleted = controller.branches.delete(path, false, request()).await;
-    assert_eq!(kind(deleted), Some(ErrorKind::Conflict));
 }
 
 #[tokio::test]
@@ -109,11 +95,12 @@ async fn the_repeat_of_a_purge_spares_a_later_branch_of_that_name() {
 #[tokio::test]
 async fn an_import_of_the_first_release_needs_sanitizing_until_that_is_recorded() {
     let fixture = Fixture::new().await;
-    fixture.put(&Tenant { owns_image: true, stored_policy: None, ..fixture.tenant.clone() }).await;
+    let policy = Policy { sanitized: Sanitized::Never, ..Policy::default() };
+    fixture.put(&Tenant { owns_image: true, policy, ..fixture.tenant.clone() }).await;
     for sanitized in [false, true] {
         let wanted = UpdateTenant { branches_max: Some(5), sanitized, ..Default::default() };
         let updated = fixture.controller.tenants.update(&fixture.tenant, &wanted, request()).await;
-        assert_eq!(updated.unwrap().policy().sanitized == Sanitized::InPart, sanitized);
+        assert_eq!(updated.unwrap().policy.sanitized == Sanitized::InPart, sanitized);
     }
 }
 

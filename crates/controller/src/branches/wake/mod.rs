@@ -285,7 +285,7 @@ impl Waker {
                 }
                 _ => self.reserve_writer(&transaction, timeline, false, hints).await,
             };
-            let (is_fork, is_protected) = (branch.is_fork(), branch.safeguards().is_protected);
+            let (is_fork, is_protected) = (branch.is_fork(), branch.safeguards.is_protected);
             Ok((reserved?, Woken { path, is_fork, is_protected }))
         });
         reserve.await

@@ -1,5 +1,6 @@
 //! What a time shows, and which moments a branch no longer has.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use silt_api::{At, CreateBranch, CreateTenant, RestoreBranch, Timestamp, UpdateTenant, UrlQuery};
@@ -74,8 +75,6 @@ impl Shop {
     }
 
     async fn forget_tables(&self, tables: &[&str]) {
-        /// An `Option`'s tag, and this century's microseconds as a varint.
-        const CREATED_AT_BYTES: usize = 9;
         self.cluster.kill_node(CONTROLLER).await;
         {
             let file = self.cluster.dir_of(CONTROLLER).join("catalog.redb");
@@ -87,7 +86,13 @@ impl Shop {
                 }
             }
             for row in catalog.range("timeline/", "", 100).await.unwrap() {
-                edit.put(row.key, row.value[..row.value.len() - CREATED_AT_BYTES].to_vec());
+                let (format, body) = row.value.split_at(1);
+                let mut fields: BTreeMap<String, ciborium::Value> =
+                    ciborium::from_reader(body).unwrap();
+                fields.remove("created_at").and(fields.remove("sanitized_from")).unwrap();
+                let mut value = format.to_vec();
+                ciborium::into_writer(&fields, &mut value).unwrap();
+                edit.put(row.key, value);
             }
             assert!(edit.commit().await.unwrap());
         }

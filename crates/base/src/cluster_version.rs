@@ -1,0 +1,41 @@
+//! The number that says which formats a cluster may use. `docs/upgrading.md` explains it.
+
+use std::fmt;
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result};
+
+/// The catalog holds it, and it rises only once every node supports the next. A node writes a
+/// format only if the cluster's version includes it, so every other node can read it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ClusterVersion(pub u32);
+
+impl ClusterVersion {
+    /// Catalog rows are CBOR. The releases before it stored no version, and count as zero.
+    pub const TAGGED_ROWS: Self = Self(1);
+
+    /// The versions at which this program can be a node.
+    pub const SUPPORTED: RangeInclusive<Self> = Self::TAGGED_ROWS..=Self::TAGGED_ROWS;
+
+    /// Fails with `Conflict` unless a program that supports `range` can join a cluster at `self`.
+    pub fn check_within(self, range: &RangeInclusive<Self>) -> Result<()> {
+        let (oldest, newest) = (*range.start(), *range.end());
+        let remedy = match self {
+            _ if self > newest => "run the newer release of Silt that upgraded the cluster",
+            _ if self < oldest => "first upgrade the cluster with an earlier release of Silt",
+            _ => return Ok(()),
+        };
+        Err(Error::conflict(format_args!(
+            "the cluster is at version {self}, and this program supports versions {oldest} to \
+             {newest}: {remedy}. See docs/upgrading.md"
+        )))
+    }
+}
+
+impl fmt::Display for ClusterVersion {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}

@@ -1,0 +1,3 @@
+//! What only the data of releases without a cluster version needs.
+
+pub mod rows;

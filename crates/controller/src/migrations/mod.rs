@@ -1,0 +1,95 @@
+//! Brings what an earlier release stored up to date, once.
+//!
+//! The catalog's [`Version`] row names the steps that are finished. A step is recorded only after it
+//! has returned, so it must be safe to run again after a crash, and on two controllers at once, one
+//! of which may already be serving. A new cluster starts with every step recorded.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all};
+use silt_base::{ClusterVersion, Context, Error, Result};
+
+use crate::rows::{Key, Rows, Version};
+use crate::{Controller, legacy};
+
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+/// Run in this order when a controller starts, while nothing else can use the catalog. The rollback
+/// guard has not looked at it yet, so it may be an old copy: these steps change nothing but rows.
+const BEFORE_OPENING: &[Step<Rows>] = &[Step {
+    name: "tagged-rows",
+    version: ClusterVersion::TAGGED_ROWS,
+    run: |rows| legacy::rows::convert_all(rows.raw()).boxed(),
+}];
+
+/// Run side by side by the leading controller while the cluster serves, each until it succeeds.
+const IN_BACKGROUND: &[Step<Controller>] = &[];
+
+struct Step<With> {
+    /// Stored in the catalog, so it never changes.
+    name: &'static str,
+    /// The step is due once the cluster is at this version.
+    version: ClusterVersion,
+    run: for<'a> fn(&'a With) -> BoxFuture<'a, Result<()>>,
+}
+
+impl<With> Step<With> {
+    fn is_due(&self, stored: &Version) -> bool {
+        self.version <= stored.cluster && !stored.migrated.contains(self.name)
+    }
+
+    async fn run_and_record(&self, with: &With, rows: &Rows) -> Result<()> {
+        (self.run)(with).await.context(format_args!("the migration {}", self.name))?;
+        let record = rows.transact(|transaction| async move {
+            let mut stored = transaction.get(&Key::<Version>::all()).await?.ok_or_else(missing)?;
+            stored.migrated.insert(self.name.into());
+            transaction.put(&stored);
+            Ok(())
+        });
+        record.await.inspect(|()| tracing::info!(step = self.name, "finished a migration"))
+    }
+}
+
+/// A new cluster has nothing to migrate.
+pub fn version_of_a_new_cluster() -> Version {
+    let before_opening = BEFORE_OPENING.iter().map(|step| step.name);
+    let steps = before_opening.chain(IN_BACKGROUND.iter().map(|step| step.name));
+    Version::new(*ClusterVersion::SUPPORTED.end(), steps)
+}
+
+/// Refuses a cluster whose version this program does not support, and otherwise leaves every row
+/// readable. `rows` must be unguarded.
+pub async fn before_opening(rows: &Rows) -> Result<()> {
+    let Some(stored) = rows.get(&Key::<Version>::all()).await? else { return Ok(()) };
+    stored.cluster.check_within(&ClusterVersion::SUPPORTED)?;
+    for step in BEFORE_OPENING.iter().filter(|step| step.is_due(&stored)) {
+        step.run_and_record(rows, rows).await?;
+    }
+    Ok(())
+}
+
+/// Returns once every step that this program knows is finished.
+pub async fn in_background(controller: &Controller) {
+    let rows = &controller.rows;
+    let attempt = async |step: &Step<Controller>| {
+        let stored = rows.get(&Key::<Version>::all()).await?.ok_or_else(missing)?;
+        if step.is_due(&stored) && controller.nodes.is_leader() {
+            return step.run_and_record(controller, rows).await.map(|()| true);
+        }
+        Ok(stored.migrated.contains(step.name))
+    };
+    let finish = async |step| loop {
+        match attempt(step).await {
+            Ok(true) => return,
+            Ok(false) => {}
+            Err(error) => tracing::warn!(%error, "cannot finish a migration yet"),
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
+    };
+    join_all(IN_BACKGROUND.iter().map(finish)).await;
+}
+
+fn missing() -> Error {
+    Error::damaged("the catalog has no cluster version")
+}

@@ -1,0 +1,37 @@
+//! A row's value: a format byte, and then CBOR.
+//!
+//! CBOR stores the names of fields and variants, so those are a stored format, and their order is
+//! not. `stored.txt` pins them, and CONTRIBUTING.md says how to add one.
+
+use std::fmt::Display;
+
+use serde::Serialize;
+use silt_base::{Error, Result};
+
+use super::Row;
+
+/// Lower numbers were postcard, which [`crate::legacy::rows`] migrates.
+const FORMAT: u8 = 4;
+
+pub fn encode(row: &impl Serialize) -> Vec<u8> {
+    let mut value = vec![FORMAT];
+    ciborium::into_writer(row, &mut value).expect("a row is plain data");
+    value
+}
+
+/// Skips the fields that it does not know, which a newer node may have written.
+pub fn decode<R: Row>(value: &[u8]) -> Result<R> {
+    let damaged = |why: &dyn Display| Error::damaged(format!("a {} row {why}", R::TABLE));
+    match value.split_first() {
+        Some((&FORMAT, mut body)) => match ciborium::from_reader(&mut body) {
+            Ok(row) if body.is_empty() => Ok(row),
+            Ok(_) => Err(damaged(&"has bytes after its end")),
+            Err(error) => Err(damaged(&format_args!("cannot be read: {error}"))),
+        },
+        Some((..FORMAT, _)) => Err(damaged(
+            &"is from an earlier release; if the catalog was restored, restart every controller",
+        )),
+        Some((format, _)) => Err(damaged(&format_args!("has the unknown format {format}"))),
+        None => Err(damaged(&"is empty")),
+    }
+}
