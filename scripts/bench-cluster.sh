@@ -17,7 +17,7 @@
 #   --secrets DIRECTORY
 #   --data DIRECTORY     [/var/tmp/silt-bench]
 #   --logs DIRECTORY     [logs, in that one]
-#   --object-latency 20ms    if the network does not put object storage that far away [0s]
+#   --object-latency TIME    added to each request; give 0s if the network is that slow already [20ms]
 #   --network-device NAME    whose bytes are counted [all]
 #
 # SILT is the binary that runs the nodes, and BENCH the one that measures them, if that is another.
@@ -38,7 +38,7 @@ fail() {
   exit 2
 }
 
-declare -A option=([data]=/var/tmp/silt-bench [object-latency]=0s [network-device]='.*')
+declare -A option=([data]=/var/tmp/silt-bench [object-latency]=20ms [network-device]='.*')
 while [[ ${1:-} == --* ]]; do
   [[ ${1#--} =~ ^(control|acceptors|pageservers|compute|objects|secrets|data|logs|object-latency|network-device)$ ]] ||
     fail "There is no option $1. The top of this file lists them."

@@ -4,8 +4,8 @@
 #
 # SILT is the binary that runs the cluster, and BENCH the one that measures it, if that is another.
 # WORK_DIR is where the cluster is kept, if not /var/tmp.
-# With OBJECT_LATENCY=20ms, object storage is the test S3 server, that far away. It needs
-# `cargo build --release -p silt-test-s3`.
+# Object storage is the test S3 server, OBJECT_LATENCY away [20ms]; set that to nothing for a directory.
+# Build both with `cargo build --release -p silt -p silt-test-s3`.
 set -euo pipefail
 
 SILT=${SILT:-$(dirname "$0")/../target/release/silt}
@@ -18,7 +18,8 @@ work=$(mktemp -d -p "${WORK_DIR:-/var/tmp}")
 chmod a+x "$work"
 export SILT_DIR=$work/cluster
 trap '"$SILT" down >&2; [ -z "${s3:-}" ] || kill "$s3"; rm -rf "$work"' EXIT
-if [ -n "${OBJECT_LATENCY:-}" ]; then
+OBJECT_LATENCY=${OBJECT_LATENCY-20ms}
+if [ -n "$OBJECT_LATENCY" ]; then
   exec {settings}< <(exec "$TEST_S3" "$work/s3" --listen 127.0.0.1:0 --latency "$OBJECT_LATENCY")
   s3=$!
   for _ in 1 2 3 4; do read -r setting <&"$settings" && export "${setting?}"; done
