@@ -1,5 +1,7 @@
 //! One acceptor's rules for one timeline.
 
+mod invariants;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -229,7 +231,7 @@ impl Acceptor {
     pub fn trim(&mut self, position: Lsn) -> Option<Record> {
         let position = position.min(self.commit);
         let record = (position > self.trimmed).then_some(Record::Trim { position })?;
-        self.apply(&record);
+        self.advance(&record);
         Some(record)
     }
 
@@ -245,7 +247,7 @@ impl Acceptor {
         if self.membership.includes(me) || self.held().is_empty() || uploaded < needed {
             return None;
         }
-        self.apply(&Record::Leave);
+        self.advance(&Record::Leave);
         Some(Record::Leave)
     }
 
@@ -276,7 +278,7 @@ struct Turn<'a> {
 
 impl Turn<'_> {
     fn record(&mut self, record: Record) {
-        self.state.apply(&record);
+        self.state.advance(&record);
         self.step.records.push(record);
     }
 

@@ -24,6 +24,8 @@ pub struct SortedRun {
 
 impl SortedRun {
     pub fn new(after: Lsn, upto: Lsn, layers: Vec<Arc<Layer>>) -> Arc<Self> {
+        assert!(after <= upto);
+        assert!(layers.is_sorted_by(|left, right| left.record.last <= right.record.first));
         let bytes = layers.iter().map(|layer| layer.record.bytes()).sum();
         let (claim, is_damaged) = Default::default();
         Arc::new(Self { after, upto, layers, bytes, claim, is_damaged })

@@ -39,12 +39,18 @@ impl Extents {
         self.list.is_empty()
     }
 
+    /// From the first extent's start to the last one's end.
+    pub fn covered(&self) -> Option<Range<Lsn>> {
+        Some(self.list.front()?.log.start..self.list.back()?.log.end)
+    }
+
     /// The extents that hold log at or after `position`.
     pub fn from(&self, position: Lsn) -> impl Iterator<Item = &Extent> {
         self.list.range(self.list.partition_point(|extent| extent.log.end <= position)..)
     }
 
     pub fn append(&mut self, new: Extent) {
+        assert!(!new.log.is_empty(), "an extent holds some WAL");
         let may_grow = std::mem::replace(&mut self.last_may_grow, true);
         if let Some(last) = self.list.back_mut() {
             assert_eq!(last.log.end, new.log.start, "log is appended at its end");
@@ -79,8 +85,8 @@ impl Extents {
 
     /// Reads `new.log`, as far as it is held, from `new.span` from now on.
     pub fn replace(&mut self, new: Extent) {
-        let (Some(first), Some(last)) = (self.list.front(), self.list.back()) else { return };
-        let log = clip(&new.log, &(first.log.start..last.log.end));
+        let Some(covered) = self.covered() else { return };
+        let log = clip(&new.log, &covered);
         if log.is_empty() {
             return;
         }
@@ -90,6 +96,7 @@ impl Extents {
         self.list.push_back(Extent { log, ..new });
         self.list.append(&mut after.list);
         self.last_may_grow = false;
+        assert_eq!(self.covered(), Some(covered), "a rewrite neither adds nor drops WAL");
     }
 }
 

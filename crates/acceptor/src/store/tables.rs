@@ -163,6 +163,8 @@ impl Tables {
             }
             _ => timeline.extents.keep(timeline.acceptor.held()),
         }
+        let held = Some(timeline.acceptor.held()).filter(|held| !held.is_empty());
+        assert_eq!(timeline.extents.covered(), held, "extents cover just the WAL that is held");
         changes.send_replace(());
 
         let after = timeline.usage();

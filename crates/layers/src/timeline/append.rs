@@ -79,6 +79,7 @@ impl Core {
         stream::iter(keys).map(Ok).try_for_each_concurrent(KEYS_AT_ONCE, settle_key).await?;
         let mut contents = memtable.contents.write();
         contents.unsettled.clear();
+        assert!([memtable.after, contents.ingested, contents.written].is_sorted());
         contents.ingested = contents.written;
         contents.recharge();
         drop(contents);

@@ -321,6 +321,7 @@ impl Core {
         let mut current = self.snapshot.write();
         let mut next = Snapshot::clone(&current);
         let outcome = change(&mut next);
+        next.assert_ordered();
         self.announce(&next);
         let replaced = std::mem::replace(&mut *current, Arc::new(next));
         // Freeing a memtable takes a while, and reads should not wait for it.

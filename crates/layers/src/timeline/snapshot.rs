@@ -84,6 +84,16 @@ impl Snapshot {
         }
     }
 
+    /// Panics if two parts overlap, since a read would then replay some records twice.
+    pub fn assert_ordered(&self) {
+        let bounds = |run: &Arc<SortedRun>| [run.after, run.upto];
+        let stored = self.stored.iter().flat_map(bounds).chain([self.stored_upto]);
+        let spilled = self.spilled.iter().flat_map(bounds);
+        let memtables = self.frozen.iter().chain([&self.open]).map(|memtable| memtable.after);
+        assert!(stored.chain(spilled).chain(memtables).is_sorted(), "runs overlap");
+        assert!(self.published_upto <= self.stored_upto, "published what is not stored");
+    }
+
     /// Newest first.
     pub fn memtables(&self) -> impl Iterator<Item = &Arc<Memtable>> {
         std::iter::once(&self.open).chain(self.frozen.iter().rev())

@@ -187,10 +187,20 @@ impl Proposer {
         match self.peers.timeline_state() {
             TimelineState::Deleted => Some(Error::not_found("the timeline has been deleted")),
             TimelineState::Sealed => Some(Error::superseded("the timeline has been sealed")),
-            TimelineState::Open => (rival > self.term()).then(|| {
-                Error::superseded(format_args!("another writer has taken over, in term {rival}"))
-            }),
+            TimelineState::Open if rival > self.term() => Some(Error::superseded(format_args!(
+                "another writer has taken over, in term {rival}"
+            ))),
+            TimelineState::Open => self
+                .is_outrun()
+                .then(|| Error::superseded("this writer's machine has gone back to a snapshot")),
         }
+    }
+
+    /// Whether an acceptor has WAL of our term that we have not written. It would take whatever we
+    /// append there for a repeat, and acknowledge it.
+    fn is_outrun(&self) -> bool {
+        let mut statuses = self.peers.statuses().values();
+        statuses.any(|status| status.history.term() == self.term() && status.end > self.end())
     }
 
     fn take_answer(&mut self, reply: &Reply, now: Duration) {
@@ -222,6 +232,7 @@ impl Proposer {
         let needed = self.streams.values().map(Stream::acknowledged).fold(self.saved(), Lsn::min);
         let oldest_kept = Lsn(self.saved().0.saturating_sub(self.laggard_bytes));
         self.source.tail.release(needed.max(oldest_kept));
+        assert!([self.source.tail.start(), self.saved(), self.end()].is_sorted());
     }
 
     fn advance_confirmed(&mut self) {
