@@ -17,7 +17,7 @@ use crate::health::peers::{self, Pings};
 use crate::health::{Check, Health, probe_disk};
 use crate::protocol::control::{self, Heartbeat, NodeStatus};
 use crate::security::HandshakeQueue;
-use crate::transport::Greeter;
+use crate::transport::{Greeter, Versions};
 use crate::{Dialer, Directory, Incoming, Role, Secrets};
 
 const BACKLOG: u32 = 4096;
@@ -98,7 +98,13 @@ impl Node {
         let node = Self(Arc::new(Inner {
             address: advertised(listener.local_addr()?, &options)?,
             boot: BootId::generate(),
-            greeter: Greeter { name: options.name, role, secrets, tls: tls.map(Into::into) },
+            greeter: Greeter {
+                name: options.name,
+                role,
+                secrets,
+                tls: tls.map(Into::into),
+                versions: Versions::SUPPORTED,
+            },
             listener: Mutex::new(Some(listener)),
             controllers: Controllers::new(options.name, role, &options.controllers, &dialer),
             cluster_id: ClusterId::stored_in(options.dir.join("cluster-id")),

@@ -5,8 +5,8 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use silt_base::{
-    ComputeId, Error, ErrorKind, ImageId, Lineage, Lsn, NodeName, Result, TenantId, TimelineId,
-    TimelineSpec,
+    ComputeId, Error, ErrorKind, Generation, ImageId, Incarnation, Lineage, Lsn, Member,
+    Membership, NodeName, Result, TenantId, TimelineId, TimelineSpec,
 };
 use silt_wire::security::ClusterSecrets;
 use silt_wire::transport::read_message;
@@ -16,6 +16,7 @@ use silt_wire::{
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+#[allow(dead_code, reason = "not all that `service!` makes is used here")]
 mod echo {
     use super::*;
 
@@ -149,7 +150,11 @@ async fn a_stranger_may_not_send_a_long_greeting_but_a_deep_lineage_gets_in() {
     let refusal = read_message::<Result<()>>(&mut socket).await.unwrap().unwrap_err();
     assert!(refusal.to_string().contains("too large"), "{refusal}");
 
-    let timeline = TimelineSpec { id: TimelineId::generate(), start: Lsn::MAX, membership: None };
+    let node = "n".repeat(32).parse().unwrap();
+    let members = vec![Member { node, incarnation: Incarnation::generate() }; 3];
+    let successors = Some(members.clone());
+    let membership = Some(Membership { generation: Generation(1), members, successors });
+    let timeline = TimelineSpec { id: TimelineId::generate(), start: Lsn::MAX, membership };
     let (tenant, ancestors) = (TenantId::generate(), vec![timeline.clone(); 2000]);
     let lineage = Lineage { tenant, shard_count: 1, timeline, ancestors, image: ImageId(0) };
     let compute = Principal::Compute {

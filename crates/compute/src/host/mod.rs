@@ -18,7 +18,7 @@ use silt_page_cache::PageCaches;
 use silt_page_client::Servers;
 use silt_wire::protocol::compute::{self, ComputeInfo, ComputeSpec};
 use silt_wire::transport::lanes::Lanes;
-use silt_wire::transport::{read_message, write_message};
+use silt_wire::transport::{Tagged, read_message, write_message};
 use silt_wire::{Access, Incoming, Node, Principal, Role};
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -107,7 +107,7 @@ impl Host {
 
     async fn attach(&self, Incoming { principal, mut stream, .. }: Incoming) -> Result<()> {
         let wanted = timeout(GREETING_TIMEOUT, read_message(&mut stream)).await;
-        let (id, request) = wanted.map_err(Error::unavailable)??;
+        let (id, Tagged(request)) = wanted.map_err(Error::unavailable)??;
         match principal.require(&[Role::Gateway]).and_then(|()| self.roster.lock().find(id)) {
             Ok(entry) => attach::attach(&entry, request, stream, &self.lanes).await,
             Err(error) => write_message(&mut stream, &Err::<(), _>(error)).await,

@@ -158,7 +158,7 @@ impl Connection {
     }
 
     async fn connect_and_listen(&self) -> Result<()> {
-        let stream = self.log.dialer.dial(self.node, WRITER_PROTOCOL).await?;
+        let stream = self.log.dialer.dial(self.node, WRITER_PROTOCOL).await?.stream;
         let (sender, mut replies): (_, Receiver<DatedReply>) = channel(stream);
         *self.sender.lock() = Some(sender.clone());
         let has_missed_requests = self.writer.initialized();

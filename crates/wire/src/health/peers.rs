@@ -5,11 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use silt_base::{NodeName, Result};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Check, ClockReading, Health};
-use crate::transport::{Peer, calls};
+use crate::transport::calls::{self, Call};
+use crate::transport::{Encoding, Peer};
 use crate::{Dialer, Incoming, Protocol, Role};
 
 /// No role's own protocols count this far.
@@ -20,13 +22,23 @@ const PING_TIMEOUT: Duration = Duration::from_secs(3);
 /// Each new compute opens connections of its own, and an old one does not show that this works.
 const PINGS_PER_CONNECTION: u32 = 20;
 
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ping {}
+
+impl Call for Ping {
+    const NAME: &str = "ping";
+    const ENCODING: Encoding = Encoding::Tagged;
+    type Answer = ClockReading;
+}
+
 pub(crate) fn is_ping(incoming: &Incoming) -> bool {
     incoming.protocol.number == PROTOCOL_NUMBER && incoming.principal.require(&Role::ALL).is_ok()
 }
 
 pub(crate) async fn answer(incoming: Incoming, health: &Health) {
-    calls::serve(incoming.stream, |(), reply| {
-        reply.with(std::future::ready(Ok(health.clock.lock().read())))
+    calls::serve(incoming.stream, |request| match request.name() {
+        Ping::NAME => request.answer(|Ping {}| std::future::ready(Ok(health.clock.lock().read()))),
+        _ => request.refuse_as_unknown(),
     })
     .await;
 }
@@ -41,7 +53,7 @@ pub async fn read_clock(
     dialer
         .caller(node, Protocol { role, number: PROTOCOL_NUMBER })
         .with_timeout(timeout)
-        .call(&())
+        .call(&Ping {})
         .await
 }
 
@@ -84,7 +96,7 @@ impl Pings {
             let kept = proven.lock().take().filter(|(_, pings)| *pings < PINGS_PER_CONNECTION);
             let ((caller, pings), proven) = (kept.unwrap_or_else(connect), proven.clone());
             async move {
-                caller.with_timeout(PING_TIMEOUT).call::<ClockReading>(&()).await?;
+                caller.with_timeout(PING_TIMEOUT).call(&Ping {}).await?;
                 *proven.lock() = Some((caller, pings + 1));
                 Ok(())
             }

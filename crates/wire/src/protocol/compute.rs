@@ -9,7 +9,7 @@ use silt_base::{BootId, ComputeId, Lineage, Lsn, NodeName, Result, TenantId, Tim
 
 use super::pages::Routes;
 use crate::transport::handover::Ticket;
-use crate::transport::{is_local, read_message, write_message};
+use crate::transport::{Tagged, is_local, read_message, write_message};
 use crate::{Access, Dialer, Protocol, Role, Stream, Token};
 
 /// All that a host needs to run a compute without asking a controller again.
@@ -88,7 +88,7 @@ crate::service! {
 
 /// A gateway's connection to one Postgres backend.
 ///
-/// The gateway sends a [`ComputeId`] and a [`SessionRequest`], and the host answers with a
+/// The gateway sends a [`ComputeId`] and a tagged [`SessionRequest`], and the host answers with a
 /// `Result<Option<Ticket>>`, which is `NotFound` if that compute is over. Without a ticket, the
 /// stream then carries Postgres's own protocol, from the answer to the request's packet on.
 ///
@@ -123,8 +123,8 @@ pub async fn open_session(
     compute: ComputeId,
     mut request: SessionRequest,
 ) -> Result<Result<Session>> {
-    let mut stream = dialer.with_spares().dial(host, SESSION).await?;
+    let mut stream = dialer.with_spares().dial(host, SESSION).await?.stream;
     request.wants_ticket &= is_local(&stream) && !planted::is_on("host-seems-remote");
-    write_message(&mut stream, &(compute, request)).await?;
+    write_message(&mut stream, &(compute, Tagged(request))).await?;
     Ok(read_message::<Result<_>>(&mut stream).await?.map(|ticket| Session { stream, ticket }))
 }

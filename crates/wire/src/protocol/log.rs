@@ -71,7 +71,7 @@ crate::service! {
     Protocol { role: Role::Acceptor, number: 0 };
 
     /// One request outside a writer's channel. Some actions have no reply.
-    fn step(envelope: Envelope) -> Option<silt_consensus::Reply>;
+    fn step(envelope: Envelope) -> Option<silt_consensus::Reply> as Compact;
 
     /// About [`silt_consensus::BATCH_BYTES`] of committed log, and never more than `bytes_max`. If
     /// none after `from` is known to be committed, waits for some for at most `patience`.
@@ -82,7 +82,7 @@ crate::service! {
         from: Lsn,
         bytes_max: usize,
         patience: Duration,
-    ) -> Excerpt;
+    ) -> Excerpt as Compact;
 
     /// From an acceptor: the highest marks of its latest stretches that clients have shown to this one.
     fn marks_of(member: Member) -> Vec<DiskWatermark>;

@@ -4,3 +4,6 @@ pub mod compute;
 pub mod control;
 pub mod log;
 pub mod pages;
+
+#[cfg(test)]
+mod formats;

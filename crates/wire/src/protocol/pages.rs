@@ -108,11 +108,11 @@ crate::service! {
     /// The values of `keys` at `at`, in order. Waits for ingest, or fails; never stale.
     ///
     /// With `caller_caches` the server spends none of its own cache on the values.
-    fn read(subject: Subject, at: Lsn, keys: Vec<Key>, caller_caches: bool) -> Pages;
+    fn read(subject: Subject, at: Lsn, keys: Vec<Key>, caller_caches: bool) -> Pages as Compact;
 
     /// The first `limit` keys of `range` that this shard holds and that exist at `at`, or as many
     /// of them as fit in [`BYTES_PER_SCAN_MAX`].
-    fn scan(subject: Subject, at: Lsn, range: KeyRange, limit: u32) -> Scanned;
+    fn scan(subject: Subject, at: Lsn, range: KeyRange, limit: u32) -> Scanned as Compact;
 
     /// Ingests towards `wanted` for at most `patience`, and says how far ingest has come.
     /// That is a position of an ancestor while one of them is behind.
@@ -144,7 +144,7 @@ crate::service! {
 
     /// Every key of this shard that was written or erased after `after` and up to `upto`, and
     /// perhaps others. One timeline of the lineage must have written all that WAL. Waits as `read`.
-    fn changes(subject: Subject, after: Lsn, upto: Lsn) -> Changes;
+    fn changes(subject: Subject, after: Lsn, upto: Lsn) -> Changes as Compact;
 
     /// Whether the WAL of `timeline`, which is in the lineage, has `fingerprint` at `at`. That may
     /// lie beyond the fork, so the answer is only yes or no. It is no if `at` is not kept, or not

@@ -11,8 +11,8 @@ use super::connection_failed;
 pub(super) const HEADER_BYTES: usize = 8;
 /// Room for the largest run of log, 64 MiB, and what travels with it.
 pub(super) const MESSAGE_BYTES_MAX: usize = 80 << 20;
-/// For messages outside a channel. A deep lineage fits.
-const GREETING_BYTES_MAX: usize = 1 << 20;
+/// For messages outside a channel. The token of the deepest lineage fits.
+const GREETING_BYTES_MAX: usize = 2 << 20;
 
 pub(super) fn encode(message: &impl Serialize, into: &mut BytesMut) -> Result<()> {
     let start = into.len();
@@ -69,13 +69,13 @@ pub async fn write_message(
 
 /// Reads one small message from a bare stream, and not a byte more.
 pub async fn read_message<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> Result<T> {
-    read_within(stream, GREETING_BYTES_MAX).await
+    decode(&read_within(stream, GREETING_BYTES_MAX).await?)
 }
 
-pub(super) async fn read_within<T: DeserializeOwned>(
+pub(super) async fn read_within(
     stream: &mut (impl AsyncRead + Unpin),
     length_max: usize,
-) -> Result<T> {
+) -> Result<Vec<u8>> {
     let mut header = [0; HEADER_BYTES];
     stream.read_exact(&mut header).await.map_err(connection_failed)?;
     let header = Header::parse(header, length_max)?;
@@ -83,5 +83,5 @@ pub(super) async fn read_within<T: DeserializeOwned>(
     let mut body = Vec::with_capacity(header.length.min(4096));
     stream.take(header.length as u64).read_to_end(&mut body).await.map_err(connection_failed)?;
     header.check(&body)?;
-    decode(&body)
+    Ok(body)
 }

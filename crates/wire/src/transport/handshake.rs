@@ -1,4 +1,5 @@
-//! Opening a connection: TLS, then a greeting that names the protocol and carries a token.
+//! Opening a connection: TLS, then a greeting that offers versions, names the protocol and carries
+//! a token.
 
 use std::collections::{HashMap, HashSet};
 use std::fmt;
@@ -6,32 +7,26 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use silt_base::metrics::{self, Counter};
-use silt_base::{Context, Error, NodeName, Result};
+use silt_base::{Context, NodeName, Result};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::rustls::ClientConfig;
 use tokio_rustls::rustls::client::Resumption;
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_rustls::{TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
 use super::calls::Caller;
-use super::frame::read_within;
+use super::greeting::{Greeting, STRANGER_BYTES_MAX, Sequel};
 use super::lanes::socket_of;
-use super::spares::{self, Destination, Spares};
-use super::{connection_failed, lanes, read_message, write_message};
-use crate::security::Stranger;
-use crate::{Directory, Principal, Role, Secrets, Token};
+use super::spares::{Destination, Spares};
+use super::versions::warn_of_mismatch;
+use super::{Protocol, Version, Versions, connection_failed, lanes, read_message, write_message};
+use crate::{Directory, Secrets, Token};
 
-/// Raised with every change to a message that an older node would misread.
-const VERSION: u32 = 9;
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
-const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
-/// The most that a client may send before it has shown a token.
-const STRANGER_BYTES_MAX: usize = 8 << 10;
 /// A longer token, which a deep lineage makes, follows the greeting.
 const GREETING_TOKEN_BYTES_MAX: usize = STRANGER_BYTES_MAX / 2;
 /// A connection whose peer acknowledges nothing for this long is closed, so that a healed
@@ -56,34 +51,10 @@ pub(crate) fn is_local(stream: &Stream) -> bool {
     ends.is_some_and(|(own, peer)| peer.ip() == own.ip() || peer.ip().is_loopback())
 }
 
-/// What a connection is for. One port serves all the protocols of a role.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Protocol {
-    /// The role that serves it.
-    pub role: Role,
-    /// Tells apart the protocols of that role.
-    pub number: u8,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Greeting {
-    version: u32,
-    protocol: Protocol,
-    /// Whom the client believes it has reached, since an address can pass to another node.
-    expected: Option<NodeName>,
-    token: Token,
-    sequel: Sequel,
-}
-
-/// What follows a greeting. If anything does, the greeting's token is that of the client's node.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-enum Sequel {
-    Nothing,
-    /// A long token, at once.
-    Token,
-    /// The connection is a spare. When it is put to use, a second greeting names its protocol and
-    /// its credentials. That one gets no answer, and a refusal only closes the connection.
-    Greeting,
+/// A connection that a server has admitted.
+pub struct Outgoing {
+    pub version: Version,
+    pub stream: Stream,
 }
 
 /// Whom to dial.
@@ -116,6 +87,7 @@ pub(super) struct Identity {
     tls: Option<Arc<Connectors>>,
     token: Arc<Mutex<Token>>,
     node_token: Token,
+    versions: Versions,
     spares: Arc<Spares>,
     first_dials: Option<Arc<FirstDials>>,
 }
@@ -153,8 +125,17 @@ impl Dialer {
         let tls = tls.map(|config| Arc::new(Connectors { config, by_address: Mutex::default() }));
         let node_token = secrets.token().clone();
         let (token, spares) = (Arc::new(node_token.clone().into()), Arc::default());
-        let identity = Identity { directory, tls, token, node_token, spares, first_dials: None };
+        let (versions, first_dials) = (Versions::SUPPORTED, None);
+        let identity =
+            Identity { directory, tls, token, node_token, versions, spares, first_dials };
         Ok(Self { identity, callers: Arc::default() })
+    }
+
+    /// A dialer as another release would have it.
+    #[cfg(test)]
+    pub(super) fn speaking(mut self, versions: Versions) -> Self {
+        self.identity.versions = versions;
+        self
     }
 
     /// A dialer with other credentials, and so with connections of its own.
@@ -187,7 +168,7 @@ impl Dialer {
         &self.identity.directory
     }
 
-    pub async fn dial(&self, node: NodeName, protocol: Protocol) -> Result<Stream> {
+    pub async fn dial(&self, node: NodeName, protocol: Protocol) -> Result<Outgoing> {
         self.identity.dial(&Peer::Named(node), protocol).await
     }
 
@@ -213,7 +194,7 @@ impl Identity {
         self.token.lock().clone()
     }
 
-    pub async fn dial(&self, peer: &Peer, protocol: Protocol) -> Result<Stream> {
+    pub async fn dial(&self, peer: &Peer, protocol: Protocol) -> Result<Outgoing> {
         let (address, expected) = match peer {
             Peer::Named(name) => (self.directory.address_of(*name)?, Some(*name)),
             Peer::At(address) => (address.clone(), None),
@@ -221,7 +202,8 @@ impl Identity {
         let greeting = |sequel| {
             let token =
                 if sequel == Sequel::Nothing { self.token() } else { self.node_token.clone() };
-            Greeting { version: VERSION, protocol, expected, token, sequel }
+            let Versions { oldest, newest } = self.versions;
+            Greeting { newest, protocol, expected, token, sequel, oldest }
         };
         if let Some(first_dials) = &self.first_dials
             && first_dials.made.lock().insert((peer.clone(), protocol))
@@ -230,10 +212,10 @@ impl Identity {
             let spare = self.spares.take(&destination);
             let replacement = self.clone().open_spare(destination, greeting(Sequel::Greeting));
             first_dials.runtime.spawn(replacement);
-            if let Some(mut stream) = spare
-                && put_to_use(&mut stream, &greeting(Sequel::Nothing)).await.is_ok()
+            if let Some(mut spare) = spare
+                && put_to_use(&mut spare.stream, &greeting(Sequel::Nothing)).await.is_ok()
             {
-                return Ok(stream);
+                return Ok(spare);
             }
             SPARES_MISSED.inc();
         }
@@ -246,12 +228,12 @@ impl Identity {
     async fn open_spare(self, destination: Destination, greeting: Greeting) {
         sleep(REPLACEMENT_PAUSE).await;
         let began = Instant::now();
-        if let Ok(Ok(stream)) = timeout(DIAL_TIMEOUT, self.open(&destination.0, greeting)).await {
-            self.spares.put(destination, stream, began);
+        if let Ok(Ok(spare)) = timeout(DIAL_TIMEOUT, self.open(&destination.0, greeting)).await {
+            self.spares.put(destination, spare, began);
         }
     }
 
-    async fn open(&self, address: &str, greeting: Greeting) -> Result<Stream> {
+    async fn open(&self, address: &str, greeting: Greeting) -> Result<Outgoing> {
         let socket = TcpStream::connect(address).await.map_err(connection_failed)?;
         keep_alive(&socket).map_err(connection_failed)?;
         limit_silence(&socket, greeting.protocol).map_err(connection_failed)?;
@@ -267,10 +249,13 @@ impl Identity {
         if greeting.sequel == Sequel::Token {
             write_message(&mut stream, &self.token()).await?;
         }
-        match read_message::<Result<()>>(&mut stream).await? {
-            Ok(()) => Ok(stream),
-            // Such as another protocol version. It says nothing of the request that was to follow.
-            Err(refusal) if !refusal.may_be_local() => Err(connection_failed(refusal)),
+        match read_message::<Result<Version>>(&mut stream).await? {
+            Ok(version) => Ok(Outgoing { version, stream }),
+            // No version in common. That says nothing of the request that was to follow.
+            Err(refusal) if !refusal.may_be_local() => {
+                warn_of_mismatch(address, &refusal);
+                Err(connection_failed(refusal))
+            }
             Err(refusal) => Err(refusal),
         }
     }
@@ -291,87 +276,7 @@ pub fn keep_alive(socket: &TcpStream) -> std::io::Result<()> {
 
 /// Bounds the wait for a peer to take what was sent. A relayed session has no such bound, since a
 /// busy backend or a slow client may rightly leave its input unread for hours.
-fn limit_silence(socket: &TcpStream, protocol: Protocol) -> std::io::Result<()> {
+pub(super) fn limit_silence(socket: &TcpStream, protocol: Protocol) -> std::io::Result<()> {
     let limit = (protocol != crate::protocol::compute::SESSION).then_some(SILENCE_MAX);
     SockRef::from(socket).set_tcp_user_timeout(limit)
-}
-
-/// A connection from a node or compute of this cluster. What it may do is up to its handler.
-pub struct Incoming {
-    pub protocol: Protocol,
-    pub principal: Principal,
-    pub stream: Stream,
-}
-
-/// The server's side of the handshake.
-pub(crate) struct Greeter {
-    pub name: NodeName,
-    pub role: Role,
-    pub secrets: Secrets,
-    pub tls: Option<TlsAcceptor>,
-}
-
-impl Greeter {
-    /// The client counts as a `stranger` until it has shown a token.
-    pub async fn accept(&self, socket: TcpStream, stranger: Stranger) -> Result<Incoming> {
-        let greeted = stranger.during(timeout(GREETING_TIMEOUT, self.greet(socket))).await?;
-        let (mut incoming, sequel) =
-            greeted.map_err(|_| connection_failed("the greeting took too long"))??;
-        if sequel == Sequel::Greeting {
-            let second = timeout(spares::KEPT_FOR, read_message(&mut incoming.stream)).await;
-            let second = second.map_err(|_| connection_failed("a spare was never used"))??;
-            (incoming.protocol, incoming.principal) = self.admit(&second)?;
-        }
-        limit_silence(socket_of(&incoming.stream), incoming.protocol).map_err(connection_failed)?;
-        Ok(incoming)
-    }
-
-    async fn greet(&self, socket: TcpStream) -> Result<(Incoming, Sequel)> {
-        keep_alive(&socket).map_err(connection_failed)?;
-        let mut stream = match &self.tls {
-            None => Either::Left(socket),
-            Some(tls) => {
-                Either::Right(Box::new(tls.accept(socket).await.map_err(connection_failed)?.into()))
-            }
-        };
-        let admitted = self.hear(&mut stream).await;
-        write_message(&mut stream, &admitted.as_ref().map(drop)).await?;
-        let (protocol, principal, sequel) = admitted?;
-        Ok((Incoming { protocol, principal, stream }, sequel))
-    }
-
-    async fn hear(&self, stream: &mut Stream) -> Result<(Protocol, Principal, Sequel)> {
-        let mut greeting: Greeting = read_within(stream, STRANGER_BYTES_MAX).await?;
-        if greeting.sequel == Sequel::Token {
-            self.admit(&greeting)?;
-            greeting.token = read_message(stream).await?;
-        }
-        let (protocol, principal) = self.admit(&greeting)?;
-        // Servers limit a compute's connections only once they are in use.
-        if greeting.sequel == Sequel::Greeting && !matches!(principal, Principal::Node(_)) {
-            return Err(Error::denied("only a node may keep spare connections"));
-        }
-        Ok((protocol, principal, greeting.sequel))
-    }
-
-    fn admit(&self, greeting: &Greeting) -> Result<(Protocol, Principal)> {
-        if greeting.version != VERSION {
-            return Err(Error::invalid(format_args!(
-                "this node speaks version {VERSION} of the protocol, not {}",
-                greeting.version
-            )));
-        }
-        let principal = self.secrets.verify(&greeting.token)?;
-        if !matches!(principal, Principal::Node(_) | Principal::Compute { .. }) {
-            return Err(Error::denied("this port is only for the cluster's own nodes"));
-        }
-        if greeting.protocol.role != self.role || greeting.expected.is_some_and(|n| n != self.name)
-        {
-            return Err(Error::unavailable(format_args!(
-                "its address now belongs to {}",
-                self.name
-            )));
-        }
-        Ok((greeting.protocol, principal))
-    }
 }

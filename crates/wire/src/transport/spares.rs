@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, ReadBuf};
 
-use super::Stream;
+use super::Outgoing;
 use crate::Role;
 
 /// How long a server keeps a spare connection.
@@ -29,16 +29,16 @@ pub(super) type Destination = (String, Role);
 pub(super) struct Spares(Mutex<HashMap<Destination, VecDeque<Spare>>>);
 
 struct Spare {
-    stream: Stream,
+    connection: Outgoing,
     opened_at: Instant,
 }
 
 impl Spares {
     /// The oldest connection that is still open.
-    pub fn take(&self, destination: &Destination) -> Option<Stream> {
+    pub fn take(&self, destination: &Destination) -> Option<Outgoing> {
         let mut all = self.0.lock();
         let spares = all.get_mut(destination)?;
-        let usable = |mut spare: Spare| spare.is_usable().then_some(spare.stream);
+        let usable = |mut spare: Spare| spare.is_usable().then_some(spare.connection);
         std::iter::from_fn(|| spares.pop_front()).find_map(usable)
     }
 
@@ -47,12 +47,12 @@ impl Spares {
     }
 
     /// Also forgets the peers that have not been dialled for long.
-    pub fn put(&self, destination: Destination, stream: Stream, opened_at: Instant) {
+    pub fn put(&self, destination: Destination, connection: Outgoing, opened_at: Instant) {
         let mut all = self.0.lock();
         all.retain(|_, spares| spares.back().is_some_and(|it| it.opened_at.elapsed() < USED_FOR));
         let spares = all.entry(destination).or_default();
         if spares.len() < SPARES_MAX {
-            spares.push_back(Spare { stream, opened_at });
+            spares.push_back(Spare { connection, opened_at });
         }
     }
 }
@@ -62,6 +62,8 @@ impl Spare {
     fn is_usable(&mut self) -> bool {
         let (context, byte) = (&mut Context::from_waker(Waker::noop()), &mut [0]);
         self.opened_at.elapsed() < USED_FOR
-            && Pin::new(&mut self.stream).poll_read(context, &mut ReadBuf::new(byte)).is_pending()
+            && Pin::new(&mut self.connection.stream)
+                .poll_read(context, &mut ReadBuf::new(byte))
+                .is_pending()
     }
 }

@@ -107,7 +107,7 @@ async fn abuse_every_protocol(cluster: &Cluster) {
     for protocol in calls.into_iter().chain([log::WRITER_PROTOCOL, compute::SESSION]) {
         let node = dialer.directory().nodes_of(protocol.role)[0];
         for abuse in [Abuse::Noise, Abuse::Flood(HUGE_LENGTH)] {
-            abuse.inflict(dialer.dial(node, protocol).await.unwrap(), node.as_str()).await;
+            abuse.inflict(dialer.dial(node, protocol).await.unwrap().stream, node.as_str()).await;
         }
     }
 }

@@ -1,7 +1,11 @@
 //! Calls with replies, many at once over one channel.
 //!
-//! A request travels as `(id, request)` and its reply as `(id, Result<reply>)`. Ids are never
-//! reused on a connection, so a late reply cannot be taken for another's.
+//! A request travels as `(id, name, arguments)` and its reply as `(id, Result<answer>)`. Only the
+//! arguments and the answer are in the call's own encoding, so a node can refuse a call that it does
+//! not know. Ids are never reused on a connection, so a late reply cannot be taken for another's.
+
+mod declare;
+mod server;
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
@@ -10,133 +14,18 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use silt_base::{Context, Error, Result};
-use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::sync::{oneshot, watch};
 
+pub use self::declare::{Call, CallVisitor};
+pub use self::server::{Request, serve};
 use super::handshake::Identity;
-use super::messages::backlog_of_all;
-use super::{Peer, Protocol, Receiver, Sender, Stream, channel, connection_failed, frame};
+use super::{Outgoing, Peer, Protocol, Receiver, Sender, Version, channel, connection_failed};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// Longer than a controller takes to find that it cannot reach the catalog, and shorter than it
 /// waits for a quorum of acceptors.
 const SLOW_FAILURE: Duration = Duration::from_secs(8);
-/// A server stops reading a connection that has this many calls running, or this much unsent.
-const RUNNING_CALLS_MAX: usize = 1024;
-const UNSENT_BYTES_MAX: usize = 8 << 20;
-/// Calls that were running by then still end. Past this much unsent, their answers are dropped.
-const HOARDED_BYTES_MAX: usize = 64 << 20;
-/// Once all connections together have this much unsent, each may have only a ration.
-const HOARDED_BY_ALL_MAX: usize = 128 << 20;
-const RATION_BYTES: usize = 1 << 20;
-
-/// Declares a protocol's calls: a `Client` that makes them, a `Service` trait that answers them,
-/// and `serve`, which connects that trait to an [`Incoming`](crate::Incoming).
-///
-/// A call's number is its place in the list, so add new calls at the end.
-#[macro_export]
-macro_rules! service {
-    ($protocol:expr; $($(#[$doc:meta])* fn $call:ident($($name:ident: $type:ty),* $(,)?) -> $reply:ty;)*) => {
-        pub const PROTOCOL: $crate::Protocol = $protocol;
-
-        #[allow(non_camel_case_types, clippy::large_enum_variant)]
-        #[derive(serde::Serialize, serde::Deserialize)]
-        enum Request {
-            $($call { $($name: $type),* },)*
-        }
-
-        /// Makes this protocol's calls. Clones share a connection, which reopens when needed.
-        #[derive(Clone)]
-        pub struct Client(pub(crate) $crate::transport::calls::Caller);
-
-        impl Client {
-            pub fn new(dialer: &$crate::Dialer, node: silt_base::NodeName) -> Self {
-                Self(dialer.caller(node, PROTOCOL))
-            }
-
-            /// The same client with another limit on each call's time.
-            #[must_use]
-            pub fn with_timeout(&self, timeout: std::time::Duration) -> Self {
-                Self(self.0.with_timeout(timeout))
-            }
-
-            $($(#[$doc])*
-            pub async fn $call(&self, $($name: $type),*) -> silt_base::Result<$reply> {
-                self.0.call(&Request::$call { $($name),* }).await
-            })*
-        }
-
-        /// Answers this protocol's calls. Each method must check what `caller` is allowed.
-        pub trait Service: Send + Sync + 'static {
-            $($(#[$doc])*
-            fn $call(&self, caller: &$crate::Principal, $($name: $type),*)
-                -> impl Future<Output = silt_base::Result<$reply>> + Send;)*
-        }
-
-        /// Answers calls until the connection ends. A call that has begun runs to its end.
-        pub async fn serve(incoming: $crate::Incoming, service: std::sync::Arc<impl Service>) {
-            let caller = std::sync::Arc::new(incoming.principal);
-            $crate::transport::calls::serve(incoming.stream, |request, reply| {
-                let (service, caller) = (service.clone(), caller.clone());
-                match request {
-                    $(Request::$call { $($name),* } => {
-                        reply.with(async move { service.$call(&caller, $($name),*).await })
-                    })*
-                }
-            })
-            .await
-        }
-    };
-}
-
-/// The right and the duty to answer one call.
-pub struct Reply {
-    id: u64,
-    sender: Sender<()>,
-    _running: tokio::sync::OwnedSemaphorePermit,
-}
-
-impl Reply {
-    pub fn with<T: Serialize>(self, answer: impl Future<Output = Result<T>> + Send + 'static) {
-        tokio::spawn(async move {
-            let reply = self;
-            let mut answer = answer.await;
-            if reply.sender.queued_bytes() > hoard_allowed() {
-                answer = Err(Error::unavailable("earlier answers have not been read yet"));
-            }
-            if let Err(error) = reply.sender.send_beside_others(&(reply.id, answer)) {
-                // An oversized answer becomes an error. On a closed connection this fails too.
-                let _ = reply.sender.send_any(&(reply.id, Err::<(), _>(error)));
-            }
-        });
-    }
-}
-
-fn hoard_allowed() -> usize {
-    if backlog_of_all() > HOARDED_BY_ALL_MAX { RATION_BYTES } else { HOARDED_BYTES_MAX }
-}
-
-pub async fn serve<Request: DeserializeOwned>(stream: Stream, answer: impl Fn(Request, Reply)) {
-    let (sender, mut requests) = channel::<(), (u64, Request)>(stream);
-    let _close_if_cancelled = Closer(&sender);
-    let running = Arc::new(Semaphore::new(RUNNING_CALLS_MAX));
-    while let Ok((id, request)) = requests.receive().await {
-        let Ok(_running) = running.clone().acquire_owned().await else { return };
-        sender.queue_below(UNSENT_BYTES_MAX).await;
-        answer(request, Reply { id, sender: sender.clone(), _running });
-    }
-}
-
-/// Frees the answers that are queued, which a caller that does not read would otherwise keep.
-struct Closer<'a>(&'a Sender<()>);
-
-impl Drop for Closer<'_> {
-    fn drop(&mut self) {
-        self.0.close();
-    }
-}
 
 /// Makes calls to one peer, or to whichever of several equal peers answers.
 #[derive(Clone)]
@@ -184,11 +73,16 @@ impl Caller {
         self.route.suspects.borrow().len() == self.route.peers.len()
     }
 
+    /// The version that is agreed with the peer that is asked first. It connects if need be.
+    pub async fn version(&self) -> Result<Version> {
+        Ok(self.route.connection(self.route.preferred.load(Ordering::Relaxed)).await?.version)
+    }
+
     /// Tries each peer at most once, until one gives an answer that the others would give too.
     ///
     /// A refusal is returned as such only if no peer was unavailable, since that one might have
     /// answered. A failure that took long is not repeated elsewhere, which would double the wait.
-    pub async fn call<T: DeserializeOwned>(&self, request: &impl Serialize) -> Result<T> {
+    pub async fn call<C: Call>(&self, request: &C) -> Result<C::Answer> {
         let count = self.route.peers.len();
         let first = self.route.preferred.load(Ordering::Relaxed);
         let mut unasked = Vec::from_iter((first..first + count).map(|index| index % count));
@@ -222,21 +116,27 @@ impl Caller {
                 failure = Some(error);
             }
         }
-        Err(failure.unwrap_or_else(|| Error::unavailable("there is no node to ask")))
+        Err(failure.unwrap_or_else(no_peer))
     }
 
     /// The inner result is the peer's own answer.
-    async fn attempt<T: DeserializeOwned>(
-        &self,
-        index: usize,
-        request: &impl Serialize,
-    ) -> Result<Result<T>> {
+    async fn attempt<C: Call>(&self, index: usize, request: &C) -> Result<Result<C::Answer>> {
         let attempt = tokio::time::timeout(self.timeout, self.route.call(index, request)).await;
         let peer = &self.route.peers[index].0;
-        frame::decode(
-            &attempt.unwrap_or_else(|_| Err(connection_failed("no answer")).context(peer))?,
-        )
+        let reply =
+            attempt.unwrap_or_else(|_| Err(connection_failed("no answer")).context(peer))?;
+        match postcard::take_from_bytes::<Result<()>>(&reply).map_err(connection_failed)? {
+            (Ok(()), answer) => C::ENCODING
+                .decode(answer)
+                .map(Ok)
+                .context(format_args!("{peer}: cannot read the answer to `{}`", C::NAME)),
+            (Err(error), _) => Ok(Err(error)),
+        }
     }
+}
+
+fn no_peer() -> Error {
+    Error::unavailable("there is no node to ask")
 }
 
 impl Route {
@@ -260,19 +160,20 @@ impl Route {
         connection_failed("it is silent or unfit").context(&self.peers[index].0)
     }
 
-    async fn call(&self, index: usize, request: &impl Serialize) -> Result<Bytes> {
-        let (peer, slot) = &self.peers[index];
-        let connection = {
-            let mut slot = slot.lock().await;
-            match &*slot {
-                Some(open) if !open.sender.is_closed() => open.clone(),
-                _ => {
-                    let stream = self.identity.dial(peer, self.protocol).await?;
-                    slot.insert(Arc::new(Connection::new(stream))).clone()
-                }
+    async fn call(&self, index: usize, request: &impl Call) -> Result<Bytes> {
+        self.connection(index).await?.call(request).await.context(&self.peers[index].0)
+    }
+
+    async fn connection(&self, index: usize) -> Result<Arc<Connection>> {
+        let (peer, slot) = self.peers.get(index).ok_or_else(no_peer)?;
+        let mut slot = slot.lock().await;
+        match &*slot {
+            Some(open) if !open.sender.is_closed() => Ok(open.clone()),
+            _ => {
+                let opened = self.identity.dial(peer, self.protocol).await?;
+                Ok(slot.insert(Arc::new(Connection::new(opened))).clone())
             }
-        };
-        connection.call(request).await.context(peer)
+        }
     }
 }
 
@@ -283,19 +184,21 @@ struct Waiting {
 }
 
 struct Connection {
+    version: Version,
     sender: Sender<()>,
     waiting: Arc<Mutex<Waiting>>,
 }
 
 impl Connection {
-    fn new(stream: Stream) -> Self {
+    fn new(Outgoing { version, stream }: Outgoing) -> Self {
         let (sender, receiver) = channel(stream);
         let waiting = Arc::<Mutex<Waiting>>::default();
         tokio::spawn(deliver_replies(receiver, waiting.clone()));
-        Self { sender, waiting }
+        Self { version, sender, waiting }
     }
 
-    async fn call(&self, request: &impl Serialize) -> Result<Bytes> {
+    async fn call<C: Call>(&self, request: &C) -> Result<Bytes> {
+        let arguments = C::ENCODING.encode(request)?;
         let (deliver, reply) = oneshot::channel();
         let id = {
             let mut waiting = self.waiting.lock();
@@ -305,7 +208,7 @@ impl Connection {
             id
         };
         let _forget_if_cancelled = Waiter { id, waiting: &self.waiting };
-        self.sender.send_any(&(id, request))?;
+        self.sender.send_any(&(id, C::NAME, arguments))?;
         reply.await.map_err(|_| connection_failed("it was closed"))
     }
 }

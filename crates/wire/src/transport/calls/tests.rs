@@ -1,6 +1,19 @@
 //! Calls over real sockets, to peers that misbehave.
 
+use serde::{Deserialize, Serialize};
+
+use super::server::{HOARDED_BY_ALL_MAX, HOARDED_BYTES_MAX};
 use super::*;
+use crate::transport::{Encoding, Stream, frame};
+
+#[derive(Serialize, Deserialize)]
+struct Fetch;
+
+impl Call for Fetch {
+    const NAME: &str = "fetch";
+    const ENCODING: Encoding = Encoding::Compact;
+    type Answer = Bytes;
+}
 
 const ANSWER_BYTES: usize = 1 << 20;
 const CALLS: usize = 4 * HOARDED_BYTES_MAX / ANSWER_BYTES;
@@ -12,15 +25,15 @@ async fn hoarder() -> Stream {
     let (mut caller, server) = (Stream::Left(caller), listener.accept().await.unwrap().0);
     let all_running = Arc::new(tokio::sync::Barrier::new(CALLS + 1));
     let barrier = all_running.clone();
-    tokio::spawn(serve(Stream::Left(server), move |(), reply| {
+    tokio::spawn(serve(Stream::Left(server), move |request| {
         let barrier = barrier.clone();
-        reply.with(async move {
+        request.answer(|Fetch| async move {
             barrier.wait().await;
             Ok(Bytes::from(vec![0; ANSWER_BYTES]))
         });
     }));
     for id in 0..CALLS as u64 {
-        frame::write_message(&mut caller, &(id, ())).await.unwrap();
+        frame::write_message(&mut caller, &(id, Fetch::NAME)).await.unwrap();
     }
     all_running.wait().await;
     caller
@@ -32,31 +45,36 @@ async fn a_failure_that_may_be_one_peer_s_own_is_not_the_answer() {
     use crate::{Node, NodeOptions, Role};
 
     let (secrets, dir) = (ClusterSecrets::generate(&[]).unwrap(), tempfile::tempdir().unwrap());
-    let start = |answer: Result<()>| {
+    let start = |answer: Result<Bytes>| {
         let options = NodeOptions::on_loopback("peer".parse().unwrap(), dir.path().into());
         let node = Node::start(Role::Controller, options, secrets.of(Role::Controller)).unwrap();
         let server = node.clone();
         tokio::spawn(async move {
             let handle = move |incoming: crate::Incoming| {
                 let answer = answer.clone();
-                serve(incoming.stream, move |(), to| to.with(std::future::ready(answer.clone())))
+                serve(incoming.stream, move |request| {
+                    request.answer(|Fetch| std::future::ready(answer.clone()))
+                })
             };
             server.serve(handle).await
         });
         node
     };
-    let ask = async |answers: [Result<()>; 2]| {
+    let ask = async |answers: [Result<Bytes>; 2]| {
         let nodes = answers.map(start);
         let peers = nodes.iter().map(|node| Peer::At(node.address().into())).collect();
         let protocol = Protocol { role: Role::Controller, number: 0 };
-        nodes[0].dialer().caller_of_any(peers, protocol).call::<()>(&()).await
+        nodes[0].dialer().caller_of_any(peers, protocol).call(&Fetch).await
     };
     let [away, denied] = [Error::unavailable("no catalog"), Error::denied("old secrets")];
     for error in [away.clone(), denied.clone(), Error::internal("a bad disk")] {
-        assert_eq!(ask([Err(error), Ok(())]).await, Ok(()));
+        assert_eq!(ask([Err(error), Ok(Bytes::new())]).await, Ok(Bytes::new()));
     }
     assert_eq!(ask([Err(away.clone()), Err(denied)]).await, Err(away));
-    assert_eq!(ask([Err(Error::not_found("gone")), Ok(())]).await, Err(Error::not_found("gone")));
+    assert_eq!(
+        ask([Err(Error::not_found("gone")), Ok(Bytes::new())]).await,
+        Err(Error::not_found("gone"))
+    );
 }
 
 #[tokio::test]
