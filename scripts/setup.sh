@@ -15,6 +15,8 @@ if [ "${1:-}" = --tests ]; then
     chromium chromium-driver python3-selenium             # the console
     prometheus                                            # promtool, for the alerts
     postgresql-15-postgis-3 postgresql-15-postgis-3-scripts # an extension with its own indexes
+    python3-asyncpg python3-psycopg2 python3-sqlalchemy   # drivers
+    default-jdk-headless libpostgresql-jdbc-java          # and the one for Java
     etcd-server openssl python3-psycopg python3-pytest    # other tests and scripts
     xz-utils                                              # the directories of old releases
   )

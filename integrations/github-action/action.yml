@@ -11,7 +11,7 @@ inputs:
     description: An API token for the tenant, best a forks-only one
     required: true
   authority:
-    description: The cluster's authority.pem, as text, if the runner does not trust it already
+    description: The cluster's authority.pem, as text, if the runner does not trust it already. Later steps get it in PGSSLROOTCERT and NODE_EXTRA_CA_CERTS
     default: ""
   tenant:
     description: The tenant
@@ -25,6 +25,9 @@ inputs:
   ttl-seconds:
     description: Delete a new branch after this long, even if no workflow does
     default: "1209600"
+  driver:
+    description: Who will read the URL; libpq, node-postgres, asyncpg, sqlalchemy, sqlalchemy-psycopg, sqlalchemy-asyncpg or jdbc
+    default: libpq
 outputs:
   database-url:
     description: The branch's Postgres URL, after create or reset
@@ -40,6 +43,7 @@ runs:
         SILT_URL: ${{ inputs.url }}
         SILT_TOKEN: ${{ inputs.token }}
         AUTHORITY: ${{ inputs.authority }}
+        DRIVER: ${{ inputs.driver }}
         TENANT: ${{ inputs.tenant }}
         BRANCH: ${{ inputs.branch }}
         FROM: ${{ inputs.from }}

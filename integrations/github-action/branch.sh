@@ -64,13 +64,34 @@ create() {
   exists || { echo "::error::$refusal"; exit 1; }
 }
 
+# Leaves the authority in a file for the job's later steps. Node.js keeps what it trusted before.
+pass_on_authority() {
+  local kept
+  kept=$(mktemp -d "${RUNNER_TEMP:-/tmp}/silt-authority-XXXXXX")
+  authority_file=$kept/authority.pem
+  cp "$work/authority.pem" "$authority_file"
+  cp "$work/authority.pem" "$kept/node.pem"
+  [ ! -r "${NODE_EXTRA_CA_CERTS:-}" ] || cat "$NODE_EXTRA_CA_CERTS" >>"$kept/node.pem"
+  chmod -R a+rX "$kept"
+  printf '%s\n' "PGSSLROOTCERT=$authority_file" "NODE_EXTRA_CA_CERTS=$kept/node.pem" >>"${GITHUB_ENV:-/dev/null}"
+}
+
 # The URL comes from the same reply as the label, so it cannot be another branch's.
 publish_url() {
-  local url password
+  local url password authority_file=
   require_ours
   url=$(jq -er .url "$work/reply") || { echo "::error::this token gets no URL for $TENANT/$name"; exit 1; }
   password=${url%%@*}
-  echo "::add-mask::${password##*:}"
+  password=${password##*:}
+  echo "::add-mask::$password"
+  [ -z "${AUTHORITY:-}" ] || pass_on_authority
+  if [ "${DRIVER:-libpq}" != libpq ]; then
+    call none GET "$branches/$name/url" --get --data-urlencode "driver=$DRIVER" \
+      ${authority_file:+--data-urlencode "authority_file=$authority_file"}
+    url=$(jq -er .url "$work/reply")
+    # No other branch has this password.
+    [[ $url == *"$password"* ]] || { echo "::error::$TENANT/$name changed meanwhile; try again"; exit 1; }
+  fi
   echo "database-url=$url" >>"$GITHUB_OUTPUT"
 }
 

@@ -195,7 +195,7 @@ of the correctness review by their harm. A new file needs no line here.
 - [A gateway waited for ever for a silent backend](greeting-without-a-timeout.md)
 - [A killed `silt run` left its fork](killed-run-left-its-fork.md)
 - [An interrupted `silt up` left nodes running](interrupted-up-left-nodes.md)
-- [Some drivers cannot read a URL with two gateways](two-gateways-and-one-host-drivers.md) (in part open)
+- [Some drivers cannot read a URL with two gateways](two-gateways-and-one-host-drivers.md)
 - [A page server's cache filled its own disk for good](disk-cache-filled-the-disk.md)
 - [Writes stopped while no controller answered](merges-waited-for-the-catalog.md)
 - [A spill disk that is smaller than one flush stops ingest](spill-disk-below-one-flush.md)

@@ -1,6 +1,6 @@
 # Some drivers cannot read a URL with two gateways
 
-**Open** for node-postgres, and for SQLAlchemy.
+**Mended** by giving each driver [a URL of its own](../../docs/drivers.md), since no one URL suits all.
 
 **Seen.** With several gateways and no `--gateway-address`, node-postgres fails with "Invalid URL". SQLAlchemy and asyncpg failed too.
 
@@ -9,9 +9,9 @@
 | Driver | Reason | Now |
 |---|---|---|
 | asyncpg 0.32 | It reads the list, but sends `connect_timeout` to the server as a setting | Gateways drop that |
-| SQLAlchemy 2.1, with psycopg 2 or 3 | It takes all after the first colon for the port | Open |
-| SQLAlchemy with asyncpg | It also passes on the URL's settings as arguments, which asyncpg refuses, like `sslmode` | Open |
-| node-postgres 8.23 | It has one host and one port | Open |
+| SQLAlchemy 2.1, with psycopg 2 or 3 | It takes all after the first colon for the port | `?host=A,B&port=1,2` |
+| SQLAlchemy with asyncpg | It also passes on the URL's settings as arguments, which asyncpg refuses, like `sslmode` | asyncpg's own URL, in `dsn` |
+| node-postgres 8.23 | It has one host and one port | The first gateway |
 
 **Why no URL suits node-postgres.** It passes one host and one port to one `connect`. So a URL that it can use outlives a gateway only if that host is
 a balancer or a name with several addresses. Only an operator can make those, and `--gateway-address` takes either.
@@ -30,7 +30,7 @@ a balancer or a name with several addresses. Only an operator can make those, an
 take `PGPORT` for a host without a port. With that set to another port they connected as before, through the second gateway alone, and failed once it died.
 Postgres.js had outlived either. A clear error is better than a failover that is lost unseen.
 
-**Tests.** `a_driver_may_send_the_urls_connect_timeout_to_the_server` and `every_gateway_is_listed_with_its_port`. The drivers themselves were run by hand,
-with each gateway dead in turn. `the_url_of_a_cluster_with_two_gateways_suits_a_driver_for_one_host` is expected to fail.
+**Tests.** `a_driver_may_send_the_urls_connect_timeout_to_the_server` and `every_gateway_is_listed_with_its_port`. `tls::drivers` runs the drivers themselves,
+with each gateway dead in turn.
 
 **Cost.** asyncpg has no timeout for each host, so it gets past a dead gateway but not a frozen one.

@@ -3,9 +3,11 @@
 //! A controller serves the OpenAPI document that is generated from these types at `/openapi.json`.
 
 mod client;
+mod driver;
 mod types;
 
 pub use client::{Client, ClientOptions, Download};
+pub use driver::{Driver, DriverQuery, PostgresUrl};
 pub use types::*;
 
 /// The header that makes a request safe to repeat. For an hour, a repeat of a request that took

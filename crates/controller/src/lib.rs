@@ -61,6 +61,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
         Err(error) if bootstrap::is_refusal(&error) => return Err(error),
         checked => checked,
     };
+    let tls = silt_wire::security::PublicTls::start(&node, &options.public_tls)?;
     let (listener, address) = node.bind_public(options.http_listen)?;
     node.update_status(|status| status.public_address = Some(address));
 
@@ -90,7 +91,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     tokio::select! {
         stopped = calls => stopped,
         error = controller.bootstrap.uphold(checked) => Err(error),
-        () = silt_wire::http::serve(node.clone(), listener, http::router(controller.clone())) => Ok(()),
+        () = silt_wire::http::serve(node.clone(), listener, tls, http::router(controller.clone())) => Ok(()),
         () = background => Ok(()),
     }
 }

@@ -9,6 +9,7 @@ use silt_base::{Context, Result};
 use silt_catalog::{Catalog, EtcdOptions, EtcdTls};
 use silt_postgres::directory::LOADED_DIRECTORIES_MAX;
 use silt_wire::NodeOptions;
+use silt_wire::security::PublicTlsOptions;
 
 const CATALOG_FILE: &str = "catalog.redb";
 
@@ -17,6 +18,8 @@ pub struct Options {
     /// Where to serve the HTTP API
     #[arg(long, env = "SILT_HTTP_LISTEN", default_value = "127.0.0.1:0")]
     pub http_listen: SocketAddr,
+    #[command(flatten)]
+    pub public_tls: PublicTlsOptions,
     /// The client URL of every member of etcd [default: a catalog in this node's directory, for one controller]
     #[arg(long, env = "SILT_ETCD", value_delimiter = ',')]
     pub etcd: Vec<String>,

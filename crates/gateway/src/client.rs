@@ -8,8 +8,8 @@ use silt_base::{Error, Result};
 use silt_wire::Stream;
 use silt_wire::protocol::compute::SessionRequest;
 use silt_wire::protocol::control::Login;
-use silt_wire::security::{Stranger, fail_login};
-use tokio::io::AsyncReadExt;
+use silt_wire::security::{Identity, Stranger, fail_login};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::either::Either;
@@ -44,17 +44,26 @@ pub async fn serve(gateway: Arc<Gateway>, socket: TcpStream, stranger: Stranger)
 /// `None` if the client was refused, or only came to cancel a query.
 async fn log_in(gateway: &Gateway, socket: TcpStream) -> Option<(Stream, Credential, Startup)> {
     let (peer, deadline) = (socket.peer_addr().ok()?, Instant::now() + LOGIN_TIMEOUT);
-    let (mut client, opening) = timeout_at(deadline, secure(gateway, socket)).await.ok()?.ok()?;
+    let identity = gateway.tls.current();
+    let (mut client, opening) =
+        timeout_at(deadline, secure(identity.as_deref(), socket)).await.ok()?.ok()?;
     let error = match opening {
         Ok(Opening::Startup(mut startup)) => {
-            match timeout_at(deadline, authenticate(gateway, peer, &mut client, &mut startup)).await
-            {
+            let binding = identity.as_deref().map(Identity::channel_binding);
+            let login = authenticate(gateway, peer, binding, &mut client, &mut startup);
+            match timeout_at(deadline, login).await {
                 Ok(Ok(credential)) => return Some((client, credential, startup)),
                 Ok(Err(error)) => error,
                 Err(_) => Error::denied("the login took too long"),
             }
         }
-        Ok(Opening::Cancel(key)) => cancel(gateway, key).await.err()?,
+        Ok(Opening::Cancel(key)) => match cancel(gateway, key).await {
+            Ok(()) => {
+                hang_up(client, &[]).await;
+                return None;
+            }
+            Err(error) => error,
+        },
         Ok(Opening::Tls | Opening::Gss) => malformed(),
         Err(error) => error,
     };
@@ -62,24 +71,36 @@ async fn log_in(gateway: &Gateway, socket: TcpStream) -> Option<(Stream, Credent
     None
 }
 
-async fn refuse(mut client: Stream, error: &Error) {
+async fn refuse(client: Stream, error: &Error) {
     METRICS.refusals.inc();
     tracing::debug!(%error, "refused a client");
-    let _ = timeout(FAREWELL_TIMEOUT, send(&mut client, &Message::refusal(error).encode())).await;
+    hang_up(client, &Message::refusal(error).encode()).await;
+}
+
+/// Without TLS's `close_notify`, a client takes the end for a failure, even of a cancel that worked.
+async fn hang_up(mut client: Stream, last_words: &[u8]) {
+    let farewell = async {
+        client.write_all(last_words).await?;
+        client.shutdown().await
+    };
+    let _ = timeout(FAREWELL_TIMEOUT, farewell).await;
 }
 
 /// Answers the client's requests for encryption, and reads the packet that follows them.
-async fn secure(gateway: &Gateway, mut socket: TcpStream) -> Result<(Stream, Result<Opening>)> {
+async fn secure(
+    identity: Option<&Identity>,
+    mut socket: TcpStream,
+) -> Result<(Stream, Result<Opening>)> {
     silt_wire::transport::keep_alive(&socket)?;
     let mut opening = Opening::read(&mut socket).await;
     if opening == Ok(Opening::Gss) {
         send(&mut socket, b"N").await?;
         opening = Opening::read(&mut socket).await;
     }
-    let mut client = match (&opening, gateway.node.tls()) {
-        (Ok(Opening::Tls), Some(tls)) => {
+    let mut client = match (&opening, identity) {
+        (Ok(Opening::Tls), Some(identity)) => {
             send(&mut socket, b"S").await?;
-            Either::Right(Box::new(tls.accept(socket).await?.into()))
+            Either::Right(Box::new(identity.acceptor().accept(socket).await?.into()))
         }
         (Ok(Opening::Tls), None) => {
             send(&mut socket, b"N").await?;
@@ -99,14 +120,16 @@ async fn secure(gateway: &Gateway, mut socket: TcpStream) -> Result<(Stream, Res
 async fn authenticate(
     gateway: &Gateway,
     peer: SocketAddr,
+    binding: Option<&[u8]>,
     client: &mut Stream,
     startup: &mut Startup,
 ) -> Result<Credential> {
     let login: Login = startup.get("user")?.parse()?;
     startup.set("user", &login.role);
-    // A URL with two gateways has this setting of libpq's. asyncpg sends it on, as it does any that
-    // it does not know, and Postgres would refuse it.
+    // A URL can have these settings of libpq's. asyncpg sends them on, as it does any that it does
+    // not know, and Postgres would refuse them.
     startup.remove("connect_timeout");
+    startup.remove("channel_binding");
     if login.role == Login::ADMIN_ROLE {
         let own = startup.get("options")?;
         startup.set("options", &format!("{ADMIN_OPTIONS} {own}"));
@@ -115,7 +138,7 @@ async fn authenticate(
         send(client, &fallback.encode()).await?;
     }
     // The password is fetched and salted while the client does its own salting.
-    let challenge = async { (challenge(gateway, client).await, Instant::now()) };
+    let challenge = async { (challenge(gateway, binding, client).await, Instant::now()) };
     let ((proof, presented), credential) =
         tokio::join!(challenge, gateway.router.credential(&login));
     let (exchange, proof) = proof?;
@@ -145,19 +168,26 @@ async fn authenticate(
     Ok(credential)
 }
 
-async fn challenge(gateway: &Gateway, client: &mut Stream) -> Result<(scram::Exchange, String)> {
-    let offer = format!("{}\0\0", scram::MECHANISM);
+async fn challenge(
+    gateway: &Gateway,
+    binding: Option<&[u8]>,
+    client: &mut Stream,
+) -> Result<(scram::Exchange, String)> {
+    let offer = format!("{}\0\0", scram::mechanisms(binding).join("\0"));
     let choice = ask(client, Message::sasl(SaslStep::Offer, &offer)).await?;
     // The mechanism's name ends in a zero, and a length precedes the client's first message.
-    let first = choice.body.strip_prefix(scram::MECHANISM.as_bytes());
-    let first = first.and_then(|rest| str::from_utf8(rest.get(1 + size_of::<u32>()..)?).ok());
-    let exchange = scram::Exchange::begin(
-        first.ok_or_else(malformed)?,
-        gateway.router.salt(),
-        &scram::new_nonce(),
-    )?;
+    let parse = || {
+        let (mechanism, rest) = choice.body.split_at(choice.body.iter().position(|&it| it == 0)?);
+        let first = rest.get(1 + size_of::<u32>()..)?;
+        str::from_utf8(mechanism).ok().zip(str::from_utf8(first).ok())
+    };
+    let (mechanism, first) = parse().ok_or_else(malformed)?;
+    let (salt, nonce) = (gateway.router.salt(), scram::new_nonce());
+    let exchange = scram::Exchange::begin(mechanism, first, binding, salt, &nonce)?;
     let proof = ask(client, Message::sasl(SaslStep::Challenge, exchange.challenge())).await?;
-    Ok((exchange, String::from_utf8_lossy(&proof.body).into_owned()))
+    let proof = String::from_utf8_lossy(&proof.body).into_owned();
+    exchange.check_binding(&proof)?;
+    Ok((exchange, proof))
 }
 
 async fn ask(client: &mut Stream, question: Message) -> Result<Message> {

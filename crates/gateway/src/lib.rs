@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use silt_base::metrics::{self, Counter, Gauge, Histogram};
 use silt_base::{FairShare, Result};
-use silt_wire::security::HandshakeQueue;
+use silt_wire::security::{HandshakeQueue, PublicTls, PublicTlsOptions};
 use silt_wire::transport::lanes::{LaneOptions, Lanes};
 use silt_wire::{Node, accept_patiently};
 
@@ -39,11 +39,14 @@ pub struct Options {
     #[arg(value_parser = humantime::parse_duration)]
     pub remember_logins_for: Duration,
     #[command(flatten)]
+    pub public_tls: PublicTlsOptions,
+    #[command(flatten)]
     pub lanes: LaneOptions,
 }
 
 struct Gateway {
     node: Node,
+    tls: PublicTls,
     router: Router,
     cancel_keys: CancelKeys,
     /// By tenant. Operators have as many again, so that they can always get in.
@@ -75,12 +78,14 @@ static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
 });
 
 pub async fn run(node: Node, options: Options) -> Result<()> {
+    let tls = PublicTls::start(&node, &options.public_tls)?;
     let (listener, address) = node.bind_public(options.postgres_listen)?;
     node.update_status(|status| {
         status.public_address = Some(address);
         status.capacity = Some(options.sessions_max as u64);
     });
     let gateway = Arc::new(Gateway {
+        tls,
         router: Router::new(node.clone(), options.remember_logins_for),
         cancel_keys: CancelKeys::default(),
         sessions: FairShare::new(options.sessions_max),

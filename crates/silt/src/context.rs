@@ -42,9 +42,14 @@ impl Context {
             None => self.local()?.client_options()?,
         };
         options.token = variable("SILT_TOKEN").or(options.token);
-        options.ca_file = variable("SILT_CA_FILE").map(PathBuf::from).or(options.ca_file);
+        options.ca_file = ca_file().or(options.ca_file);
         Ok(options)
     }
+}
+
+/// The authorities that the user trusts for controllers and gateways.
+pub fn ca_file() -> Option<PathBuf> {
+    variable("SILT_CA_FILE").map(PathBuf::from)
 }
 
 fn variable(name: &str) -> Option<String> {

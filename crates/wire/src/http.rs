@@ -1,4 +1,4 @@
-//! Serves HTTP on a node's further ports, with the node's TLS and with limits on strangers.
+//! Serves HTTP on a node's further ports, with TLS and with limits on strangers.
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
@@ -21,7 +21,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio_util::either::Either;
 use tokio_util::sync::CancellationToken;
 
-use crate::security::{HandshakeQueue, Stranger};
+use crate::security::{HandshakeQueue, PublicTls, Stranger};
 use crate::transport::keep_alive;
 use crate::{Node, Principal, Token, accept_patiently};
 
@@ -54,12 +54,12 @@ impl Connection {
 }
 
 /// Answers requests until the node stops.
-pub async fn serve(node: Node, listener: TcpListener, router: Router) {
+pub async fn serve(node: Node, listener: TcpListener, tls: PublicTls, router: Router) {
     let mut handshakes = HandshakeQueue::default();
     let accept = async {
         loop {
             let socket = accept_patiently(&listener).await;
-            let connection = admit(node.clone(), socket, router.clone(), handshakes.enter().await);
+            let connection = admit(tls.clone(), socket, router.clone(), handshakes.enter().await);
             tokio::spawn(async move {
                 if let Err(error) = connection.await {
                     tracing::debug!(%error, "an HTTP connection failed");
@@ -70,7 +70,12 @@ pub async fn serve(node: Node, listener: TcpListener, router: Router) {
     node.stopping().run_until_cancelled(accept).await;
 }
 
-async fn admit(node: Node, socket: TcpStream, router: Router, stranger: Stranger) -> Result<()> {
+async fn admit(
+    tls: PublicTls,
+    socket: TcpStream,
+    router: Router,
+    stranger: Stranger,
+) -> Result<()> {
     let (peer, admitted) = (socket.peer_addr()?, CancellationToken::new());
     let connection = Connection { peer, admitted: admitted.clone(), place: Arc::default() };
     let service = TowerToHyperService::new(router);
@@ -78,7 +83,7 @@ async fn admit(node: Node, socket: TcpStream, router: Router, stranger: Stranger
         request.extensions_mut().insert(connection.clone());
         service.call(request)
     });
-    let mut answering = pin!(answer(&node, socket, service));
+    let mut answering = pin!(answer(&tls, socket, service));
     match stranger.during(admitted.run_until_cancelled(&mut answering)).await? {
         Some(ended) => ended,
         None => answering.await,
@@ -86,15 +91,16 @@ async fn admit(node: Node, socket: TcpStream, router: Router, stranger: Stranger
 }
 
 async fn answer(
-    node: &Node,
+    tls: &PublicTls,
     socket: TcpStream,
     service: impl HttpService<Incoming, ResBody = Body, Error = Infallible>,
 ) -> Result<()> {
     keep_alive(&socket)?;
-    let stream = match node.tls() {
+    let stream = match tls.current() {
         None => Either::Left(socket),
-        Some(tls) => {
-            let secured = tokio::time::timeout(TLS_TIMEOUT, tls.accept(socket)).await;
+        Some(identity) => {
+            let secured =
+                tokio::time::timeout(TLS_TIMEOUT, identity.acceptor().accept(socket)).await;
             Either::Right(secured.map_err(Error::unavailable)??)
         }
     };

@@ -94,7 +94,7 @@ impl Node {
         let listener = bind(options.listen, &options)?;
         let directory = Directory::stored_in(options.dir.join("nodes.toml"));
         let dialer = Dialer::new(directory, &secrets, !options.plaintext)?;
-        let tls = (!options.plaintext).then(|| secrets.tls_server()).transpose()?;
+        let tls = (!options.plaintext).then(|| secrets.identity()).transpose()?;
         let node = Self(Arc::new(Inner {
             address: advertised(listener.local_addr()?, &options)?,
             boot: BootId::generate(),
@@ -102,7 +102,7 @@ impl Node {
                 name: options.name,
                 role,
                 secrets,
-                tls: tls.map(Into::into),
+                tls: tls.map(|it| it.acceptor()),
                 versions: Versions::SUPPORTED,
             },
             listener: Mutex::new(Some(listener)),

@@ -12,11 +12,18 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 
 static CONNECTOR: OnceLock<MakeRustlsConnect> = OnceLock::new();
 
-/// Lets every later session of this process reach gateways that `authority` vouches for.
-pub fn trust(authority: &Path) -> Result<()> {
-    let certificate = CertificateDer::from_pem_file(authority).map_err(Error::invalid);
+/// Lets every later session of this process reach gateways that one of the `authorities` in this
+/// file vouches for, or else one of the system's.
+pub fn trust(authorities: Option<&Path>) -> Result<()> {
+    let certificates = match authorities {
+        Some(file) => CertificateDer::pem_file_iter(file)
+            .and_then(Iterator::collect)
+            .map_err(Error::invalid)
+            .context(file.display())?,
+        None => rustls_native_certs::load_native_certs().certs,
+    };
     let mut roots = RootCertStore::empty();
-    roots.add(certificate.context(authority.display())?).map_err(Error::invalid)?;
+    roots.add_parsable_certificates(certificates);
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let builder =
         ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();

@@ -14,6 +14,9 @@ const PASSWORD_BYTES: usize = 16;
 /// Without it, libpq waits for minutes for a gateway that has lost power, and for ever for one that
 /// is frozen. It bounds the wait for a wake too, but the next gateway joins that wake.
 const FAILOVER_SETTING: &str = "connect_timeout=5";
+/// Channel binding ties the login to the certificate that the client sees, so only a server that
+/// knows the password passes. Unlike `verify-full` it needs no file, so the URL works anywhere.
+const TLS_SETTINGS: &str = "sslmode=require&channel_binding=require";
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'_').remove(b'-');
 
 pub struct Logins {
@@ -64,7 +67,7 @@ impl Logins {
         let Password(password) = self.password(branch, role, at)?;
         let (gateways, database) =
             (self.gateways(branch, host)?, utf8_percent_encode(&tenant.database, ESCAPED));
-        let tls = self.node.tls().map(|_| "sslmode=require");
+        let tls = self.node.tls().map(|_| TLS_SETTINGS);
         let failover = gateways.contains(',').then_some(FAILOVER_SETTING);
         let settings = Vec::from_iter(tls.into_iter().chain(failover)).join("&");
         let url = format!("postgresql://{login}:{password}@{gateways}/{database}?{settings}");

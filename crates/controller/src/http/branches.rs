@@ -5,8 +5,9 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use silt_api::{
-    AtQuery, Branch, BranchUrl, CreateBranch, DeleteQuery, Deletion, Done, List, ListQuery,
-    Position, RestoreBranch, Restored, SanitizedBranch, UpdateBranch, UrlQuery,
+    AtQuery, Branch, BranchUrl, CreateBranch, DeleteQuery, Deletion, Done, DriverQuery, List,
+    ListQuery, Position, PostgresUrl, RestoreBranch, Restored, SanitizedBranch, UpdateBranch,
+    UrlQuery,
 };
 use silt_wire::protocol::control::Login;
 use utoipa_axum::routes;
@@ -186,14 +187,15 @@ async fn record_sanitized(
 
 /// Gives a Postgres URL for a branch, or for a read-only view of its past.
 #[utoipa::path(get, path = "/v1/tenants/{tenant}/branches/{branch}/url", tag = "branches",
-    params(TenantName, BranchName, UrlQuery), responses((status = OK, body = BranchUrl)))]
+    params(TenantName, BranchName, UrlQuery, DriverQuery), responses((status = OK, body = BranchUrl)))]
 async fn get_url(
     State(controller): State<Shared>,
     on: OnGuessedTenant,
     Path(named): Path<BranchName>,
     Query(query): Query<UrlQuery>,
+    Query(form): Query<DriverQuery>,
 ) -> Reply<BranchUrl> {
-    let (controller, name) = (&controller, &named.branch);
+    let (controller, name, form) = (&controller, &named.branch, &form);
     let get = on.run(controller, &(), |tenant, request| async move {
         let (caller, path) = (request.caller, BranchPath { tenant: &tenant, name });
         let role = match query.admin {
@@ -210,7 +212,9 @@ async fn get_url(
             (controller.branches.get_for(caller, path).await?, None)
         };
         caller.require_access(&branch)?;
-        Ok(BranchUrl { url: controller.logins.url(&tenant, &branch, role, position)?, position })
+        let url = controller.logins.url(&tenant, &branch, role, position)?;
+        let url = PostgresUrl::parse(&url)?.for_driver(form.driver, form.authority_file.as_deref());
+        Ok(BranchUrl { url, position })
     });
     Ok(Json(get.await?))
 }

@@ -23,7 +23,8 @@ pub(super) async fn serve_on(controller: Arc<Controller>) -> Client {
     let node = controller.node.clone();
     let (listener, address) = node.bind_public(([127, 0, 0, 1], 0).into()).unwrap();
     let token = node.secrets().sign(&Principal::Api { id: TokenId::FIRST, tenant: None }).unwrap();
-    tokio::spawn(silt_wire::http::serve(node, listener, http::router(controller)));
+    let tls = silt_wire::security::PublicTls::of_cluster(&node).unwrap();
+    tokio::spawn(silt_wire::http::serve(node, listener, tls, http::router(controller)));
     let options = ClientOptions::new(&format!("http://{address}"));
     Client::new(ClientOptions { token: Some(token.reveal().into()), ..options }).unwrap()
 }

@@ -7,7 +7,10 @@ use silt_wire::security::ClusterSecrets;
 use crate::context::Context;
 
 pub async fn run(benchmark: Benchmark, context: &Context) -> Result<()> {
-    context.client_options()?.ca_file.as_deref().map(silt_bench::trust).transpose()?;
+    let options = context.client_options()?;
+    if options.urls.iter().any(|url| url.starts_with("https:")) {
+        silt_bench::trust(options.ca_file.as_deref())?;
+    }
     let cluster = Cluster::new(context.client()?, local_nodes(context)?)
         .with_credentials(credentials(context)?)
         .with_monitors(monitors(context)?);

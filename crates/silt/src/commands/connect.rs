@@ -1,17 +1,17 @@
 //! `silt url`, `silt psql` and `silt lsn`.
 
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::Command;
 
-use silt_api::{BranchUrl, UrlQuery};
+use silt_api::{BranchUrl, Driver, PostgresUrl, UrlQuery};
 use silt_base::{Error, Result};
 
 use super::arguments::BranchAt;
 use crate::context::Context;
 
 #[derive(clap::Args)]
-#[command(after_help = "With --at the URL is read-only, and always shows that moment.")]
-pub struct Url {
+struct Login {
     #[command(flatten)]
     branch: BranchAt,
     /// As the superuser; for operators
@@ -19,15 +19,30 @@ pub struct Url {
     admin: bool,
 }
 
-impl Url {
+impl Login {
     async fn fetch(&self, context: &Context) -> Result<BranchUrl> {
         let BranchAt { path, at } = &self.branch;
         let which = UrlQuery { at: *at, admin: self.admin };
         context.client()?.url(&path.tenant, &path.branch, which).await
     }
+}
 
+#[derive(clap::Args)]
+#[command(after_help = "With --at the URL is read-only, and always shows that moment.")]
+pub struct Url {
+    #[command(flatten)]
+    login: Login,
+    /// Who will read the URL; with TLS, it may then name the file in SILT_CA_FILE
+    #[arg(long, value_enum, default_value_t)]
+    driver: Driver,
+}
+
+impl Url {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let url = self.fetch(context).await?;
+        let mut url = self.login.fetch(context).await?;
+        let authority = context.client_options()?.ca_file.map(std::path::absolute).transpose()?;
+        let authority = authority.as_deref().map(Path::to_string_lossy);
+        url.url = PostgresUrl::parse(&url.url)?.for_driver(self.driver, authority.as_deref());
         context.output.show(&url, &url.url)
     }
 }
@@ -36,7 +51,7 @@ impl Url {
 #[command(after_help = "Example: silt psql shop/main -- -c 'select count(*) from orders'")]
 pub struct Psql {
     #[command(flatten)]
-    url: Url,
+    login: Login,
     /// Passed on to psql
     #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
     arguments: Vec<String>,
@@ -44,7 +59,7 @@ pub struct Psql {
 
 impl Psql {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let url = self.url.fetch(context).await?.url;
+        let url = self.login.fetch(context).await?.url;
         let failure = postgres_client("psql", &url).args(self.arguments).exec();
         Err(Error::internal(format_args!("run psql: {failure}")))
     }

@@ -4,7 +4,6 @@ mod arguments;
 mod audit;
 mod bench;
 mod branch;
-mod branch_url;
 mod cluster;
 mod compute;
 mod connect;

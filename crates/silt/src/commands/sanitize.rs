@@ -5,12 +5,11 @@ use std::io::{Seek, Write};
 
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use serde_json::json;
-use silt_api::{Branch, SanitizedBranch, SanitizingStep, UpdateTenant, UrlQuery};
+use silt_api::{Branch, PostgresUrl, SanitizedBranch, SanitizingStep, UpdateTenant, UrlQuery};
 use silt_base::{Context as _, Error, ErrorKind, Result};
 use silt_postgres::image::{CLOSE_DATABASES, OPEN_DATABASES, Sanitizer, SuperuserAccess};
 use tokio::task::spawn_blocking;
 
-use super::branch_url::BranchUrl;
 use super::connect::postgres_client;
 use crate::context::Context;
 
@@ -120,7 +119,7 @@ impl Sanitize {
 
 /// Returns this run's changes, and whether the past has something harmful that the present has not.
 fn sanitize_branch(sanitizer: &mut Sanitizer, url: &str) -> Result<(Vec<String>, bool)> {
-    let branch = RunningBranch(BranchUrl::parse(url)?);
+    let branch = RunningBranch(PostgresUrl::parse(url)?);
     psql(url, &[CLOSE_DATABASES, OPEN_DATABASES].concat())?;
     let mut sanitize = || {
         let (mut changes, mut was_harmful) = (Vec::new(), false);
@@ -143,7 +142,7 @@ fn sanitize_branch(sanitizer: &mut Sanitizer, url: &str) -> Result<(Vec<String>,
     changes
 }
 
-struct RunningBranch<'a>(BranchUrl<'a>);
+struct RunningBranch<'a>(PostgresUrl<'a>);
 
 impl SuperuserAccess for RunningBranch<'_> {
     fn run_script(&self, database: &[u8], script: &str) -> Result<String> {

@@ -85,7 +85,7 @@ impl LocalCluster {
         let cluster =
             Self { dir: dir.to_owned(), plan, _claims: claims, children: Mutex::default() };
         if !cluster.secrets_dir().exists() {
-            let names = [cluster.plan.address.to_string(), "localhost".to_owned()];
+            let names = [cluster.plan.address.to_string()];
             ClusterSecrets::generate(&names)?.store(&cluster.secrets_dir())?;
         }
         cluster.store_plan()?;
@@ -159,19 +159,24 @@ impl LocalCluster {
         let mut options = ClientOptions::new(&self.url());
         let token = fs::read_to_string(self.token_file()).context(self.token_file().display())?;
         options.token = Some(token);
-        options.ca_file =
-            self.plan.tls.then(|| self.secrets_dir().join(ClusterSecrets::AUTHORITY_FILE));
+        options.ca_file = if self.plan.settings.contains_key("SILT_PUBLIC_CERTIFICATE") {
+            crate::context::ca_file()
+        } else {
+            self.plan.tls.then(|| self.secrets_dir().join(ClusterSecrets::AUTHORITY_FILE))
+        };
         Ok(options)
     }
 
     /// Starts those of `nodes` that are not running, and returns once all of them serve.
     pub async fn start(&self, nodes: &[LocalNode]) -> Result<()> {
         try_join_all(nodes.iter().map(|node| self.start_process(node))).await?;
-        let joined = tokio::time::timeout(JOIN_PATIENCE, self.until_joined(nodes)).await;
-        joined.map_err(|_| Error::unavailable("the nodes run, but no controller lists them all"))?
+        let mut failure = Error::unavailable("no controller lists them all");
+        let joined =
+            tokio::time::timeout(JOIN_PATIENCE, self.until_joined(nodes, &mut failure)).await;
+        joined.map_err(|_| failure.context("the nodes run, but have not joined"))?
     }
 
-    async fn until_joined(&self, nodes: &[LocalNode]) -> Result<()> {
+    async fn until_joined(&self, nodes: &[LocalNode], last_failure: &mut Error) -> Result<()> {
         let is_up = |node: &LocalNode| self.process_of(node).is_some();
         let mut client = None;
         loop {
@@ -187,7 +192,9 @@ impl LocalCluster {
             let listed = match client.retrying_for(Duration::ZERO).nodes().await {
                 // The first token has been revoked, say. The nodes serve, and no more can be known.
                 Err(error) if !error.is_retryable() => return Ok(()),
-                listed => listed.unwrap_or_default(),
+                listed => {
+                    listed.inspect_err(|error| *last_failure = error.clone()).unwrap_or_default()
+                }
             };
             let has_joined = |node: &LocalNode| {
                 listed.iter().any(|entry| entry.name == node.name && entry.state != NodeState::Down)

@@ -11,6 +11,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use silt_base::{Result, metrics};
 use silt_wire::health::{Check, Severity};
+use silt_wire::security::PublicTls;
 use silt_wire::{Node, Principal, http};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -18,7 +19,9 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 pub fn start(node: &Node, address: SocketAddr) -> Result<()> {
     let (listener, _) = node.bind_public(address)?;
     let router = Router::new().route("/health", get(health)).route("/metrics", get(all_metrics));
-    tokio::spawn(http::serve(node.clone(), listener, router.with_state(node.clone())));
+    // Monitoring systems ask for `node.silt`, which only the cluster's own certificate has.
+    let tls = PublicTls::of_cluster(node)?;
+    tokio::spawn(http::serve(node.clone(), listener, tls, router.with_state(node.clone())));
     Ok(())
 }
 

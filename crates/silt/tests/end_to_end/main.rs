@@ -9,5 +9,6 @@ mod log;
 mod page_servers;
 mod ports;
 mod security;
+mod tls;
 mod tools;
 mod upgrades;

@@ -5,10 +5,12 @@
 
 mod failed_logins;
 mod handshake_queue;
+mod public_tls;
 mod secrets;
 mod token;
 
 pub use failed_logins::{fail_login, log_failed_login};
 pub use handshake_queue::{HandshakeQueue, Stranger};
+pub use public_tls::{Identity, PublicTls, PublicTlsOptions};
 pub use secrets::{ClusterSecrets, Rotation, Secrets};
 pub use token::{Access, Principal, Token};

@@ -1,11 +1,14 @@
 //! What the command under `silt run` can see: its fork, and no way to anything else of Silt's.
 
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::process::Command;
 
 use rustix::process::{DumpableBehavior, set_dumpable_behavior};
-use silt_base::{Error, Result};
-
-use crate::commands::branch_url::BranchUrl;
+use silt_api::{Driver, PostgresUrl};
+use silt_base::{Context, Error, Result};
+use tempfile::NamedTempFile;
 
 /// The variables of libpq that would lead to another server, or that hold its secrets.
 const OTHER_SERVERS: [&str; 8] = [
@@ -19,8 +22,16 @@ const OTHER_SERVERS: [&str; 8] = [
     "PGCHANNELBINDING",
 ];
 
-/// Aims `command` at `url`, and leaves out every variable of Silt's own.
-pub fn give_only_the_fork(command: &mut Command, url: &str) -> Result<()> {
+const NODE_AUTHORITIES: &str = "NODE_EXTRA_CA_CERTS";
+
+/// Aims `command` at `url`, and leaves out every variable of Silt's own. Returns the files that it
+/// will read, which last until they are dropped.
+pub fn give_only_the_fork(
+    command: &mut Command,
+    url: &str,
+    driver: Driver,
+    authority: Option<&Path>,
+) -> Result<Vec<NamedTempFile>> {
     let own = std::env::vars_os().map(|(name, _)| name);
     for name in own.filter(|name| name.as_encoded_bytes().starts_with(b"SILT_")) {
         command.env_remove(name);
@@ -28,8 +39,28 @@ pub fn give_only_the_fork(command: &mut Command, url: &str) -> Result<()> {
     for name in OTHER_SERVERS {
         command.env_remove(name);
     }
-    command.env("DATABASE_URL", url).envs(BranchUrl::parse(url)?.variables());
-    Ok(())
+    let url = PostgresUrl::parse(url)?;
+    let mut files = Vec::new();
+    if let Some(authority) = authority.filter(|_| url.uses_tls()) {
+        let ours = fs::read(authority).context(authority.display())?;
+        // Node.js takes one such file, and itself goes on without one that it cannot read.
+        let theirs = std::env::var_os(NODE_AUTHORITIES).and_then(|path| fs::read(path).ok());
+        let both = [&ours[..], b"\n", &theirs.unwrap_or_default()].concat();
+        files = vec![public_file(&ours)?, public_file(&both)?];
+        command.env("PGSSLROOTCERT", files[0].path()).env(NODE_AUTHORITIES, files[1].path());
+    }
+    let authority = files.first().map(|file| file.path().to_string_lossy());
+    command.env("DATABASE_URL", url.for_driver(driver, authority.as_deref()));
+    command.envs(url.variables(driver));
+    Ok(files)
+}
+
+/// The original may lie beside the cluster's secrets, where a command that changes user cannot look.
+fn public_file(content: &[u8]) -> Result<NamedTempFile> {
+    let file = tempfile::Builder::new().prefix("silt-authority-").suffix(".pem").tempfile()?;
+    fs::write(&file, content)?;
+    fs::set_permissions(&file, Permissions::from_mode(0o644))?;
+    Ok(file)
 }
 
 /// The command runs as the same user, and so could read this process's environment and memory

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, getpgrp, kill_process};
 use rustix::termios::tcgetpgrp;
-use silt_api::{Client, CreateBranch, UpdateBranch};
+use silt_api::{Client, CreateBranch, Driver, UpdateBranch};
 use silt_base::{Context as _, Error, ErrorKind, Result};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
@@ -35,11 +35,15 @@ const SIGNAL_EXIT_BASE: i32 = 128;
 #[command(
     after_help = "The command gets the fork's URL in DATABASE_URL, the same in PGHOST, PGPORT, PGUSER,\n\
                         PGPASSWORD and PGDATABASE, and its name in SILT_BRANCH. It gets no token.\n\
+                        With TLS, PGSSLROOTCERT and NODE_EXTRA_CA_CERTS name a copy of SILT_CA_FILE.\n\
                         Example: silt run shop/main -- sh -c './migrate && pytest'"
 )]
 pub struct Run {
     #[command(flatten)]
     parent: BranchAt,
+    /// Who will read DATABASE_URL
+    #[arg(long, value_enum, default_value_t)]
+    driver: Driver,
     /// The program and its arguments; its exit code becomes that of `silt run`
     #[arg(last = true, required = true)]
     command: Vec<String>,
@@ -47,7 +51,7 @@ pub struct Run {
 
 impl Run {
     pub async fn run(self, context: &Context) -> Result<ExitCode> {
-        let client = context.client()?;
+        let (client, authority) = (context.client()?, context.client_options()?.ca_file);
         let BranchAt { path: parent, at } = self.parent;
         let branch = format!("run-{:016x}", rand::random::<u64>());
         let request = CreateBranch {
@@ -71,7 +75,8 @@ impl Run {
 
         let mut command = Command::new(&self.command[0]);
         command.args(&self.command[1..]);
-        give_only_the_fork(command.as_std_mut(), &url)?;
+        let _files =
+            give_only_the_fork(command.as_std_mut(), &url, self.driver, authority.as_deref())?;
         command.env("SILT_BRANCH", fork.to_string());
         let status = supervise(command, &client, &fork).await.context(&self.command[0]);
 

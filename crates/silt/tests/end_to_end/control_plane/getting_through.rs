@@ -116,16 +116,6 @@ async fn a_driver_may_send_the_urls_connect_timeout_to_the_server() {
     assert_eq!(session.number("select 7").await, 7);
 }
 
-/// node-postgres parses a URL by the same standard as this library.
-#[tokio::test]
-#[should_panic(expected = "a driver for one host cannot read it: InvalidPort")]
-async fn the_url_of_a_cluster_with_two_gateways_suits_a_driver_for_one_host() {
-    let cluster = Cluster::builder().arguments("--gateways 2").start().await;
-    cluster.silt("tenant create shop").await;
-    let url = cluster.url("shop/main").await;
-    reqwest::Url::parse(&url).expect("a driver for one host cannot read it");
-}
-
 #[tokio::test]
 async fn a_relayed_session_ends_when_its_host_freezes() {
     let cluster = Cluster::builder().arguments("--tls").start().await;

@@ -9,11 +9,14 @@ fn read(file: &str) -> String {
 
 /// Runs `prelude` and then a document's `sh` blocks, as one script, and returns what they printed.
 async fn follow(prelude: &str, document: &str) -> String {
+    follow_on(Cluster::start_embedded().await, prelude, document).await
+}
+
+async fn follow_on(cluster: Cluster, prelude: &str, document: &str) -> String {
     let text = read(document);
     let blocks = text.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap());
     let script = format!("{prelude}\n{}", blocks.collect::<String>());
 
-    let cluster = Cluster::start_embedded().await;
     let binaries = Cluster::binary().parent().unwrap().display().to_string();
     let mut bash = Command::new("bash");
     bash.args(["-euo", "pipefail", "-c", &script]).current_dir(cluster.dir());
@@ -46,13 +49,24 @@ async fn protecting_and_undeleting() {
 
 #[tokio::test]
 async fn the_examples_for_python_and_node() {
+    run_the_examples(Cluster::start_embedded().await, "").await;
+}
+
+#[tokio::test]
+async fn the_examples_with_tls_and_two_gateways() {
+    let cluster = Cluster::builder().embedded().arguments("--tls --gateways 2").start().await;
+    run_the_examples(cluster, "export SILT_CA_FILE=$SILT_DIR/secrets/authority.pem").await;
+}
+
+async fn run_the_examples(cluster: Cluster, setup: &str) {
     let prelude = format!(
         "cp -r '{}' . && silt tenant create demo
          silt psql demo/main -c 'create table reviews as select generate_series(1, 100) as id'
+         {setup}
          trap 'silt branch list demo' EXIT",
         repository_file("examples").display()
     );
-    let printed = follow(&prelude, "examples/README.md").await;
+    let printed = follow_on(cluster, &prelude, "examples/README.md").await;
     assert!(printed.contains("4 passed") && printed.contains("pass 1"), "{printed}");
     let branches = printed.rsplit("EXPIRES\n").next().unwrap();
     assert_eq!(branches.lines().count(), 1, "a fork was left: {branches}");

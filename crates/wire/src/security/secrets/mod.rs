@@ -11,16 +11,19 @@ use std::sync::Arc;
 use aws_lc_rs::hmac;
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair as _};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
-use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use rcgen::{
+    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
+    KeyPair, KeyUsagePurpose,
+};
 use serde::{Deserialize, Serialize};
 use silt_base::{Context, Error, Result, TokenId};
 use tokio_rustls::rustls::crypto::{self, CryptoProvider};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
+use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
 pub use self::rotation::Rotation;
-use super::{Principal, Token};
+use super::{Identity, Principal, Token};
 use crate::Role;
 
 const NAME_BYTES: usize = 6;
@@ -98,14 +101,9 @@ impl Secrets {
         std::iter::once(self.authority.as_str()).chain(other)
     }
 
-    pub fn tls_server(&self) -> Result<Arc<ServerConfig>> {
-        let key = PrivateKeyDer::from_pem_slice(self.private_key.as_bytes());
-        let config = ServerConfig::builder_with_provider(provider())
-            .with_safe_default_protocol_versions()
-            .map_err(Error::internal)?
-            .with_no_client_auth()
-            .with_single_cert(vec![certificate(&self.certificate)?], key.map_err(Error::invalid)?);
-        Ok(Arc::new(config.map_err(Error::invalid)?))
+    /// This role's certificate and key.
+    pub fn identity(&self) -> Result<Identity> {
+        Identity::from_pem(self.certificate.as_bytes(), self.private_key.as_bytes())
     }
 
     pub fn tls_client(&self) -> Result<Arc<ClientConfig>> {
@@ -130,7 +128,7 @@ fn seed(encoded: Option<&String>) -> Result<Vec<u8>> {
     BASE64.decode(encoded).map_err(Error::invalid)
 }
 
-fn provider() -> Arc<CryptoProvider> {
+pub(super) fn provider() -> Arc<CryptoProvider> {
     Arc::new(crypto::aws_lc_rs::default_provider())
 }
 
@@ -166,9 +164,13 @@ impl ClusterSecrets {
                 vec![Secrets::server_name(role).to_str().into_owned(), "node.silt".to_owned()];
             if matches!(role, Role::Controller | Role::Gateway) {
                 names.extend_from_slice(public_names);
+                // Given an address, older releases of node-postgres check for this name instead.
+                if public_names.iter().any(|name| name.parse::<std::net::IpAddr>().is_ok()) {
+                    names.push("localhost".to_owned());
+                }
             }
             let key = KeyPair::generate().map_err(Error::internal)?;
-            let certificate = CertificateParams::new(names)
+            let certificate = server_parameters(role, names)
                 .and_then(|params| params.signed_by(&key, &authority))
                 .map_err(Error::invalid)?;
             let secrets = Secrets {
@@ -223,10 +225,22 @@ impl ClusterSecrets {
     }
 }
 
+/// With the extensions of RFC 5280 that strict verification demands, as Python's does from 3.13 on.
+fn server_parameters(role: Role, names: Vec<String>) -> Result<CertificateParams, rcgen::Error> {
+    let mut params = CertificateParams::new(names)?;
+    params.distinguished_name.push(DnType::CommonName, format!("Silt {role}"));
+    params.is_ca = IsCa::ExplicitNoCa;
+    params.use_authority_key_identifier_extension = true;
+    params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+    params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+    Ok(params)
+}
+
 /// Each has a name of its own, since clients that trust two pick one by its name.
 fn new_authority(unique: &[u8]) -> Result<CertifiedIssuer<'static, KeyPair>, rcgen::Error> {
     let mut params = CertificateParams::default();
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
     let name = format!("Silt cluster authority {}", BASE64.encode(&unique[..NAME_BYTES]));
     params.distinguished_name.push(DnType::CommonName, name);
     CertifiedIssuer::self_signed(params, KeyPair::generate()?)

@@ -1,0 +1,183 @@
+//! A branch's URL in the syntax of each driver.
+//!
+//! The default URL is libpq's, and proves the gateway by channel binding, so it needs no file. A
+//! driver that cannot do that must check the certificate, and be told of its authority.
+
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use serde::{Deserialize, Serialize};
+use silt_base::{Error, Result};
+use utoipa::{IntoParams, ToSchema};
+
+const ESCAPED: &AsciiSet =
+    &NON_ALPHANUMERIC.remove(b'_').remove(b'-').remove(b'.').remove(b'/').remove(b',');
+/// asyncpg reads a file of authorities or none, so it is pointed at the system's.
+const SYSTEM_AUTHORITIES: &str = "/etc/ssl/certs/ca-certificates.crt";
+/// Without this, the JDBC driver looks only in `~/.postgresql`.
+const JAVA_AUTHORITIES: &str = "sslfactory=org.postgresql.ssl.DefaultJavaSSLFactory";
+
+/// Who will read a URL.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, clap::ValueEnum,
+)]
+#[serde(rename_all = "kebab-case")]
+pub enum Driver {
+    /// psql, psycopg, Ruby's pg, PHP, rust-postgres
+    #[default]
+    Libpq,
+    /// Names one gateway
+    NodePostgres,
+    /// Also for other drivers that read libpq's URLs but have no channel binding
+    Asyncpg,
+    /// With its default driver
+    Sqlalchemy,
+    /// With psycopg 3
+    SqlalchemyPsycopg,
+    /// With asyncpg
+    SqlalchemyAsyncpg,
+    /// PostgreSQL's own driver for Java
+    Jdbc,
+}
+
+/// The form in which to return a URL.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct DriverQuery {
+    /// `libpq` unless given.
+    #[serde(default)]
+    #[param(inline)]
+    pub driver: Driver,
+    /// With TLS, the path of the gateways' authority where the driver runs. Unless given, a driver
+    /// that checks certificates trusts its system's authorities.
+    pub authority_file: Option<String>,
+}
+
+/// `postgresql://user:password@host:port,host:port/database?settings`, still percent-encoded. URL
+/// libraries do not accept its list of gateways.
+#[derive(Clone, Copy)]
+pub struct PostgresUrl<'a> {
+    user: &'a str,
+    password: &'a str,
+    gateways: &'a str,
+    database: &'a str,
+    settings: &'a str,
+}
+
+impl<'a> PostgresUrl<'a> {
+    /// Takes a URL in the default form apart.
+    pub fn parse(url: &'a str) -> Result<Self> {
+        let parts = || {
+            let (credentials, place) = url.strip_prefix("postgresql://")?.split_once('@')?;
+            let ((user, password), (gateways, rest)) =
+                (credentials.split_once(':')?, place.split_once('/')?);
+            let (database, settings) = rest.split_once('?').unwrap_or((rest, ""));
+            Some(Self { user, password, gateways, database, settings })
+        };
+        parts().ok_or_else(|| Error::internal("the controller gave a URL of an unknown form"))
+    }
+
+    pub fn uses_tls(&self) -> bool {
+        self.setting("sslmode").is_some()
+    }
+
+    /// The URL of another of the branch's databases, whose name is percent-encoded.
+    pub fn with_database(&self, database: &str) -> String {
+        PostgresUrl { database, ..*self }.write("postgresql", [self.settings.to_owned()])
+    }
+
+    /// The URL as `driver` takes it. `authority_file` is as in [`DriverQuery`].
+    pub fn for_driver(&self, driver: Driver, authority_file: Option<&str>) -> String {
+        let Self { user, password, gateways, database, settings } = *self;
+        let authority = |path| format!("sslrootcert={}", escape(path));
+        let verification = |trust: Option<String>| {
+            ["sslmode=verify-full".to_owned()].into_iter().chain(trust).filter(|_| self.uses_tls())
+        };
+        // SQLAlchemy reads one host before the slash, and hands the settings to its driver.
+        let with_gateways_as_settings = |scheme| {
+            let (hosts, ports) = self.hosts_and_ports();
+            let place = format!("host={}&port={ports}", escape(&hosts));
+            Self { gateways: "", ..*self }.write(scheme, [place, settings.to_owned()])
+        };
+        match driver {
+            Driver::Libpq => self.with_database(database),
+            Driver::NodePostgres => self
+                .seen_by(driver)
+                .write("postgresql", verification(authority_file.map(authority))),
+            Driver::Asyncpg => {
+                let trust = authority(authority_file.unwrap_or(SYSTEM_AUTHORITIES));
+                self.write("postgresql", verification(Some(trust)))
+            }
+            Driver::Sqlalchemy => with_gateways_as_settings("postgresql"),
+            Driver::SqlalchemyPsycopg => with_gateways_as_settings("postgresql+psycopg"),
+            // asyncpg has no argument for the authority but its own URL.
+            Driver::SqlalchemyAsyncpg => {
+                let inner = self.for_driver(Driver::Asyncpg, authority_file);
+                format!("postgresql+asyncpg:///?dsn={}", escape(&inner))
+            }
+            Driver::Jdbc => {
+                let trust = authority_file.map_or(JAVA_AUTHORITIES.to_owned(), authority);
+                let timeout = self.setting("connect_timeout");
+                let settings = [format!("user={user}&password={password}")]
+                    .into_iter()
+                    .chain(verification(Some(trust)))
+                    .chain(timeout.map(|seconds| format!("connectTimeout={seconds}")));
+                format!("jdbc:postgresql://{gateways}/{database}{}", query(settings))
+            }
+        }
+    }
+
+    /// The variables that lead libpq, and `driver` if it reads them, to the same place.
+    pub fn variables(&self, driver: Driver) -> Vec<(&'static str, String)> {
+        let (hosts, ports) = self.seen_by(driver).hosts_and_ports();
+        let decoded = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
+        let place = [
+            ("PGHOST", hosts),
+            ("PGPORT", ports),
+            ("PGUSER", decoded(self.user)),
+            ("PGPASSWORD", decoded(self.password)),
+            ("PGDATABASE", decoded(self.database)),
+        ];
+        let settings = [
+            ("PGSSLMODE", "sslmode"),
+            ("PGCHANNELBINDING", "channel_binding"),
+            ("PGCONNECT_TIMEOUT", "connect_timeout"),
+        ]
+        .map(|(variable, name)| Some((variable, self.setting(name)?.to_owned())));
+        place.into_iter().chain(settings.into_iter().flatten()).collect()
+    }
+
+    /// With only as many gateways as `driver` can take.
+    fn seen_by(&self, driver: Driver) -> Self {
+        match (driver, self.gateways.split_once(',')) {
+            (Driver::NodePostgres, Some((first, _))) => Self { gateways: first, ..*self },
+            _ => *self,
+        }
+    }
+
+    /// Two lists, each separated by commas.
+    fn hosts_and_ports(&self) -> (String, String) {
+        let split = |gateway: &'a str| match gateway.rsplit_once(':') {
+            Some((host, port)) if !port.ends_with(']') => (host.trim_matches(['[', ']']), port),
+            _ => (gateway.trim_matches(['[', ']']), "5432"),
+        };
+        let (hosts, ports): (Vec<_>, Vec<_>) = self.gateways.split(',').map(split).unzip();
+        (hosts.join(","), ports.join(","))
+    }
+
+    fn setting(&self, name: &str) -> Option<&'a str> {
+        self.settings.split('&').find_map(|setting| setting.strip_prefix(name)?.strip_prefix('='))
+    }
+
+    fn write(&self, scheme: &str, settings: impl IntoIterator<Item = String>) -> String {
+        let Self { user, password, gateways, database, .. } = self;
+        format!("{scheme}://{user}:{password}@{gateways}/{database}{}", query(settings))
+    }
+}
+
+fn query(settings: impl IntoIterator<Item = String>) -> String {
+    let settings = Vec::from_iter(settings.into_iter().filter(|setting| !setting.is_empty()));
+    if settings.is_empty() { String::new() } else { format!("?{}", settings.join("&")) }
+}
+
+fn escape(text: &str) -> String {
+    utf8_percent_encode(text, ESCAPED).to_string()
+}
