@@ -91,6 +91,8 @@ impl<'a> PostgresUrl<'a> {
         let verification = |trust: Option<String>| {
             ["sslmode=verify-full".to_owned()].into_iter().chain(trust).filter(|_| self.uses_tls())
         };
+        let for_asyncpg =
+            verification(Some(authority(authority_file.unwrap_or(SYSTEM_AUTHORITIES))));
         // SQLAlchemy reads one host before the slash, and hands the settings to its driver.
         let with_gateways_as_settings = |scheme| {
             let (hosts, ports) = self.hosts_and_ports();
@@ -102,16 +104,15 @@ impl<'a> PostgresUrl<'a> {
             Driver::NodePostgres => self
                 .seen_by(driver)
                 .write("postgresql", verification(authority_file.map(authority))),
-            Driver::Asyncpg => {
-                let trust = authority(authority_file.unwrap_or(SYSTEM_AUTHORITIES));
-                self.write("postgresql", verification(Some(trust)))
-            }
+            Driver::Asyncpg => self.write("postgresql", for_asyncpg),
             Driver::Sqlalchemy => with_gateways_as_settings("postgresql"),
             Driver::SqlalchemyPsycopg => with_gateways_as_settings("postgresql+psycopg"),
-            // asyncpg has no argument for the authority but its own URL.
+            // asyncpg has no argument for the authority but its own URL. The password stays outside
+            // that, where SQLAlchemy knows to hide it from logs.
             Driver::SqlalchemyAsyncpg => {
-                let inner = self.for_driver(Driver::Asyncpg, authority_file);
-                format!("postgresql+asyncpg:///?dsn={}", escape(&inner))
+                let inner = format!("postgresql://{gateways}{}", query(for_asyncpg));
+                Self { gateways: "", ..*self }
+                    .write("postgresql+asyncpg", [format!("dsn={}", escape(&inner))])
             }
             Driver::Jdbc => {
                 let trust = authority_file.map_or(JAVA_AUTHORITIES.to_owned(), authority);

@@ -34,7 +34,9 @@ fn monitors(context: &Context) -> Result<Option<Monitors>> {
     let Some(secrets) = credentials(context)?.filter(|_| !urls.is_empty()) else { return Ok(None) };
     let token_file = secrets.directory.join(ClusterSecrets::MONITOR_TOKEN_FILE);
     let token = std::fs::read_to_string(&token_file).context(token_file.display())?;
-    Monitors::new(urls, token.trim(), context.client_options()?.ca_file.as_deref()).map(Some)
+    // Monitoring ports keep the cluster's certificate, whatever users are shown.
+    let authority = secrets.directory.join(ClusterSecrets::AUTHORITY_FILE);
+    Monitors::new(urls, token.trim(), secrets.uses_tls.then_some(&authority)).map(Some)
 }
 
 fn credentials(context: &Context) -> Result<Option<Credentials>> {

@@ -14,7 +14,7 @@ const PUBLIC_NODES: [&str; 2] = ["controller-1", "gateway-1"];
 
 /// What `openssl` says of a public port, if its certificate passes with these options.
 async fn handshake(cluster: &Cluster, node: &str, options: &str) -> Option<String> {
-    let address = public_address(cluster, node).await;
+    let address = public_address(cluster, node);
     let mut client = Command::new("openssl");
     client.args(["s_client", "-brief", "-verify_return_error", "-connect", &address]);
     client.args(["-verify_ip", address.split(':').next().unwrap()]).args(options.split(' '));
@@ -56,7 +56,7 @@ impl OperatorsCluster {
         let cluster = Cluster::builder().embedded().arguments("--tls").start().await;
         cluster.silt("tenant create shop").await;
         let (url, authority) = (cluster.url("shop/main").await, Authority::new().await);
-        let host = public_address(&cluster, "gateway-1").await.split(':').next().unwrap().into();
+        let host = public_address(&cluster, "gateway-1").split(':').next().unwrap().into();
         let this = Self { cluster, authority, host, url };
         this.authority.issue("first", &this.host, ECDSA, "").await;
         this.install("first.pem", "first.key");
@@ -103,6 +103,7 @@ async fn an_operators_certificate_is_renewed_without_an_outage() {
     assert!(it.presents("first").await);
     let job = ["psql", "-XAtc", "select 6 * 7", "sslmode=verify-full"];
     assert_eq!(run(it.silt("run shop/main --").args(job)).await.success(), "42");
+    run(&mut it.silt("bench pr-run --runs 2")).await.success();
     let mut session = postgres_program("psql");
     session.args(["-XAt", &it.url]).stdin(Stdio::piped()).stdout(Stdio::piped());
     let mut session = session.kill_on_drop(true).spawn().unwrap();

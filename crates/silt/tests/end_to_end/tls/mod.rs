@@ -72,7 +72,7 @@ async fn cluster_with_tls(arguments: &str) -> Cluster {
 }
 
 /// The `host:port` at which users reach a node.
-async fn public_address(cluster: &Cluster, node: &str) -> String {
+fn public_address(cluster: &Cluster, node: &str) -> String {
     let plan = fs::read_to_string(cluster.dir().join("cluster.toml")).unwrap();
     let plan: toml::Table = plan.parse().unwrap();
     let nodes = plan["nodes"].as_array().unwrap();
@@ -82,7 +82,7 @@ async fn public_address(cluster: &Cluster, node: &str) -> String {
 
 /// A connection to `gateway-1` that has just finished its TLS handshake.
 async fn connect_to_gateway(cluster: &Cluster) -> TlsStream<TcpStream> {
-    let mut socket = TcpStream::connect(public_address(cluster, "gateway-1").await).await.unwrap();
+    let mut socket = TcpStream::connect(public_address(cluster, "gateway-1")).await.unwrap();
     socket.write_all(&TLS_REQUEST).await.unwrap();
     assert_eq!(socket.read_u8().await.unwrap(), b'S');
     let secrets = Secrets::load(&cluster.dir().join("secrets"), Role::Gateway).unwrap();
