@@ -183,6 +183,7 @@ impl Acceptor {
             commit: self.commit,
             end: self.end,
             silence: context.silence,
+            asynchronous_commit: Lsn::ZERO,
             room: context.room,
             recovery_status: RecoveryStatus::default(),
         }

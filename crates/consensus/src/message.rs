@@ -39,6 +39,8 @@ pub struct Request {
     pub marks: Vec<DiskWatermark>,
     /// Whether the client is a writer, as opposed to someone who reads or repairs its log.
     pub from_writer: bool,
+    /// From a writer: the end of the last commit that returns without waiting to be saved.
+    pub asynchronous_commit: Lsn,
     pub action: Action,
 }
 
@@ -46,7 +48,8 @@ impl Request {
     /// The only request of a client that is no writer and has seen nothing before.
     pub fn lone(to: Member, start: Lsn, membership: Arc<Membership>, action: Action) -> Self {
         let (id, marks) = (RequestId::FIRST, Vec::new());
-        Self { id, to, start, membership, marks, from_writer: false, action }
+        let asynchronous_commit = Lsn::ZERO;
+        Self { id, to, start, membership, marks, from_writer: false, asynchronous_commit, action }
     }
 }
 
@@ -132,6 +135,9 @@ pub struct Status {
     pub end: Lsn,
     /// How long ago a writer was last heard.
     pub silence: Duration,
+    /// The furthest [`Request::asynchronous_commit`] of that writer. The server sets it, and keeps it
+    /// only in memory: it is [`Lsn::MAX`] if that has lost it.
+    pub asynchronous_commit: Lsn,
     pub room: Backpressure,
     /// The server sets it, with [`crate::TimelineRecovery::qualify`].
     pub recovery_status: RecoveryStatus,

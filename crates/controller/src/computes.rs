@@ -20,6 +20,9 @@ use crate::rows::{self, Compute, Key, Row, Rows, Slot, Transaction};
 
 /// For calls that a live host answers at once.
 const PROMPT_ANSWER: Duration = Duration::from_secs(2);
+/// A fork waits this long for a word from its parent's host.
+const SILENT_AFTER: Duration = Duration::from_millis(750);
+const SILENCE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A compute that its host has not heard of by now was recorded by a controller that then failed.
 const START_WITHIN: Duration = Duration::from_secs(60);
 
@@ -50,6 +53,28 @@ impl Computes {
     pub async fn inspect(&self, compute: &Compute) -> Result<ComputeInfo> {
         let host = self.host(compute).with_timeout(PROMPT_ANSWER);
         self.nodes.unless_down(compute.host, host.inspect(compute.id)).await
+    }
+
+    /// Has the writer of `timeline` save the commits that returned without waiting for that. It
+    /// succeeds without them if that compute is over, or its host is silent.
+    pub async fn save_commits(&self, timeline: TimelineId) -> Result<()> {
+        let Some(writer) = self.writer(timeline).await? else { return Ok(()) };
+        let host = self.host(&writer);
+        // A flush may be slow on a host that is well, so silence is judged by another call.
+        let until_silent = async {
+            let host = self.host(&writer).with_timeout(SILENT_AFTER);
+            loop {
+                tokio::time::sleep(SILENCE_CHECK_INTERVAL).await;
+                if host.inspect(writer.id).await.is_err() {
+                    return;
+                }
+            }
+        };
+        let saved = tokio::select! {
+            saved = self.nodes.unless_down(writer.host, host.save_commits(writer.id)) => saved,
+            () = until_silent => Ok(()),
+        };
+        saved.or_else(|error| if error.kind() == ErrorKind::Busy { Err(error) } else { Ok(()) })
     }
 
     /// Tells a compute's host whether its branch is protected.

@@ -155,16 +155,22 @@ impl Shared {
             search.clone(),
         ));
         let clocks = Arc::new(Clocks::new(rows.clone(), nodes.clone(), dialer.clone()));
+        let computes = Arc::new(Computes::new(
+            rows.clone(),
+            nodes.clone(),
+            shards.clone(),
+            clocks.clone(),
+            dialer,
+        ));
         let history = Arc::new(History::new(
             rows.clone(),
             shards.clone(),
-            clocks.clone(),
+            clocks,
+            computes.clone(),
             acceptors,
             servers,
             search,
         ));
-        let computes =
-            Arc::new(Computes::new(rows.clone(), nodes.clone(), shards.clone(), clocks, dialer));
         let branches =
             Arc::new(Branches::new(rows.clone(), nodes.clone(), history.clone(), computes.clone()));
         Self {

@@ -12,7 +12,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 pub use census::Census;
-pub use log::{Acceptors, Log};
+pub use log::{Acceptors, Head, Log};
 pub use reader::Reader;
 use tokio::time::Instant;
 pub use writer::{Writer, WriterOptions};

@@ -53,6 +53,15 @@ impl Acceptors {
     }
 }
 
+/// Where a log ends for now.
+#[derive(Clone, Copy, Debug)]
+pub struct Head {
+    /// With the term that wrote up to there.
+    pub saved: TermLsn,
+    /// Its writer may have let a later commit return, without waiting for it to be saved.
+    pub lacks_asynchronous_commits: bool,
+}
+
 /// One timeline's log. Without a membership it is empty.
 ///
 /// Clones share the membership, which follows what acceptors say. Once the timeline is deleted,
@@ -103,9 +112,9 @@ impl Log {
         Ok(self.achieve(Goal::Head).await?.position)
     }
 
-    /// Like [`Self::head`], with the term that wrote up to there.
-    pub async fn head_with_author(&self) -> Result<TermLsn> {
-        self.landmark_after(Goal::Head).await
+    /// Like [`Self::head`], with what else the acceptors have said.
+    pub async fn head_in_detail(&self) -> Result<Head> {
+        self.end_after(Goal::Head).await
     }
 
     /// Like [`Self::head`], but fails as `Superseded` if the log was sealed before the call.
@@ -128,7 +137,7 @@ impl Log {
 
     /// Like [`Self::seal`], with the term that wrote up to the end.
     pub async fn seal_with_author(&self) -> Result<TermLsn> {
-        self.landmark_after(Goal::Seal).await
+        Ok(self.end_after(Goal::Seal).await?.saved)
     }
 
     /// Fences every writer for good and discards the log, on a majority at least.
@@ -314,12 +323,14 @@ impl Log {
         }
     }
 
-    async fn landmark_after(&self, goal: Goal) -> Result<TermLsn> {
-        let Some(membership) = self.membership() else { return Ok(self.start.into()) };
+    async fn end_after(&self, goal: Goal) -> Result<Head> {
+        let Some(membership) = self.membership() else {
+            return Ok(Head { saved: self.start.into(), lacks_asynchronous_commits: false });
+        };
         let (OperationOutcome { position, .. }, operation) = self.run(goal, membership).await?;
-        Ok(Some(operation.term_lsn())
-            .filter(|it| it.position == position)
-            .unwrap_or(position.into()))
+        let with_author = Some(operation.term_lsn()).filter(|it| it.position == position);
+        let lacks_asynchronous_commits = operation.lacks_asynchronous_commits();
+        Ok(Head { saved: with_author.unwrap_or(position.into()), lacks_asynchronous_commits })
     }
 
     pub(crate) async fn run(

@@ -50,6 +50,9 @@ pub struct Fields {
     pub prepared_room: AtomicU64,
     /// From the library: how much of that room the transactions that are being prepared will take.
     pub preparing_bytes: AtomicU64,
+    /// From the library: where the last commit under `synchronous_commit=off` ends. It is stored
+    /// before that commit returns.
+    pub asynchronous_commit: Padded<AtomicU64>,
     /// From the library: how many pages the scratch file holds.
     pub scratch_pages: Padded<AtomicU32>,
     pub sessions: [Padded<SessionSlot>; SESSIONS_MAX],

@@ -31,7 +31,7 @@ pub struct Compute {
     pub limits: Limits,
     wal: Wal,
     readiness: Readiness,
-    control: &'static ControlBlock,
+    pub control: &'static ControlBlock,
     data_directory: String,
     /// Every stand-in descriptor is a copy of this one.
     stand_in: OwnedFd,

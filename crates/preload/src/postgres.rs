@@ -1,6 +1,7 @@
 //! The little that the library asks of Postgres itself, through the symbols that extensions use.
 //!
-//! It only decides whether a call or a statement fails, and how. So a symbol that is missing counts as "no".
+//! It only decides whether a call or a statement fails, and what a fork waits for. So a
+//! symbol that is missing counts as "no".
 
 pub mod logins;
 
@@ -88,6 +89,17 @@ pub fn has_transaction_id() -> bool {
     // SAFETY: this is its type in `xact.h`, and it only reads a field.
     let get = GET.get_or_init(|| unsafe { function(c"GetCurrentTransactionIdIfAny") });
     get.is_some_and(|get| get() != 0)
+}
+
+/// Where the commit that this process has just made ends, if it did not wait for a flush because
+/// of `synchronous_commit`. Settings of the transaction still hold while its callbacks run.
+pub fn asynchronous_commit_end() -> Option<u64> {
+    const OFF: c_int = 0;
+    static ADDRESSES: OnceLock<Option<[usize; 2]>> = OnceLock::new();
+    let find = || Some([symbol(c"synchronous_commit")?, symbol(c"XactLastCommitEnd")?]);
+    let [setting, end] = (*ADDRESSES.get_or_init(|| find().map(|it| it.map(|it| it as usize))))?;
+    // SAFETY: these are their types in `xact.h` and `xlog.h`.
+    unsafe { ((setting as *const c_int).read() == OFF).then(|| (end as *const u64).read()) }
 }
 
 pub type ObjectHook = unsafe extern "C" fn(c_int, u32, u32, c_int, *mut c_void);

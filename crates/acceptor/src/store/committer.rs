@@ -344,8 +344,10 @@ impl Committer {
         if let Some(witness) = tables.boot_witness.as_ref().filter(|_| self.needs_sync) {
             witness.advance(tables.summary.identity.sequence())?;
         }
-        for (&id, _) in self.drafts.iter().filter(|(_, draft)| draft.heard_writer) {
-            tables.resident(id, now)?.heard_writer = Some(now);
+        for (&id, draft) in self.drafts.iter().filter(|(_, draft)| draft.heard_writer) {
+            let resident = tables.resident(id, now)?;
+            resident.heard_writer = Some(now);
+            resident.asynchronous_commit = draft.asynchronous_commit;
         }
         for mark in self.new_marks.drain(..) {
             let replaced = tables.summary.witnessed.replaced_by(mark);

@@ -38,7 +38,7 @@ pub use reclaimer::Reclaimer;
 pub use room::Space;
 use serde::{Deserialize, Serialize};
 use silt_base::{
-    Error, Incarnation, Lsn, Member, Membership, NodeName, Result, TenantId, TimelineId,
+    Error, Incarnation, Lsn, Member, Membership, NodeName, Result, TenantId, Term, TimelineId,
     TimelineSpec, planted,
 };
 use silt_consensus::{
@@ -92,14 +92,22 @@ struct Draft {
     /// The room for log that a node copies from another member.
     room_for_repairs: Backpressure,
     heard_writer: bool,
+    /// As in a [`Resident`].
+    asynchronous_commit: (Term, Lsn),
     timeline_recovery: TimelineRecovery,
 }
 
 impl Draft {
     fn handle(&mut self, request: Request, context: &RequestContext) -> Step {
         let asked = request.membership.clone();
+        let told = request.asynchronous_commit;
         let mut step = self.acceptor.handle(request, context);
         if let Some(reply) = &mut step.reply {
+            if step.heard_writer {
+                let told = (reply.status.promised, told);
+                self.asynchronous_commit = self.asynchronous_commit.max(told);
+            }
+            reply.status.asynchronous_commit = self.asynchronous_commit.1;
             self.timeline_recovery.qualify(&mut reply.status, context.me, &self.acceptor, &asked);
         }
         step
@@ -326,6 +334,7 @@ impl Store {
             takes_uncommitted: space.takes_uncommitted(own.uncommitted, tenant.uncommitted),
             room_for_repairs,
             heard_writer: false,
+            asynchronous_commit: resident.asynchronous_commit,
             timeline_recovery,
         })
     }

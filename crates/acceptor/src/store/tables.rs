@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use silt_base::{Member, Result, TenantId};
+use silt_base::{Lsn, Member, Result, TenantId, Term};
 use silt_consensus::{Acceptor, Record, Recovery, WRITER_SILENCE};
 use tokio::sync::watch;
 
@@ -28,6 +28,8 @@ pub(super) const IDLE_AFTER: Duration = WRITER_SILENCE.saturating_mul(2);
 pub struct Resident {
     pub timeline: Timeline,
     pub heard_writer: Option<Instant>,
+    /// The furthest that writers have told of, and in which term.
+    pub asynchronous_commit: (Term, Lsn),
     pub holding_since: Instant,
     pub changes: watch::Sender<()>,
     used: Instant,
@@ -36,7 +38,17 @@ pub struct Resident {
 impl Resident {
     fn new(timeline: Timeline, now: Instant) -> Box<Self> {
         let changes = watch::Sender::new(());
-        Box::new(Self { timeline, heard_writer: None, holding_since: now, changes, used: now })
+        // The last process may have been told of any. The writer's next request replaces this.
+        let is_blank = timeline.acceptor.committed().end == Lsn::ZERO;
+        let asynchronous_commit = (Term(0), if is_blank { Lsn::ZERO } else { Lsn::MAX });
+        Box::new(Self {
+            timeline,
+            heard_writer: None,
+            asynchronous_commit,
+            holding_since: now,
+            changes,
+            used: now,
+        })
     }
 }
 

@@ -236,6 +236,13 @@ impl compute::Service for Calls {
         Ok(())
     }
 
+    async fn save_commits(&self, caller: &Principal, id: ComputeId) -> Result<()> {
+        caller.require(&[Role::Controller])?;
+        let entry = self.0.roster.lock().find(id)?;
+        let compute = entry.started().await?;
+        compute.wal.save_asynchronous_commits(|| compute.sessions.connect_host()).await
+    }
+
     async fn forget(&self, caller: &Principal, timeline: TimelineId, is_read: bool) -> Result<()> {
         caller.require(&[Role::Controller])?;
         if !is_read {

@@ -1,5 +1,6 @@
 //! Turns Postgres's WAL into commits on a quorum of acceptors, and has that quorum confirm its term.
 
+mod asynchronous;
 mod large_records;
 mod read_index;
 mod receiver;
@@ -95,6 +96,7 @@ impl Wal {
 
     /// Returns once a quorum, asked after this call began, has confirmed the term.
     pub async fn confirm(&self) -> Result<()> {
+        self.announce_asynchronous_commit();
         self.end_on_failure(self.termination.guard(self.role.confirm()).await?)
     }
 

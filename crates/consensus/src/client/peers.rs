@@ -15,6 +15,8 @@ use crate::{Action, DiskWatermark, Marks, Outcome, Reply, Request, RequestId, Ti
 pub(super) struct Peers {
     start: Lsn,
     from_writer: bool,
+    /// For every request from now on.
+    pub asynchronous_commit: Lsn,
     membership: Arc<Membership>,
     /// The first request made under `membership`.
     first_id: RequestId,
@@ -41,6 +43,7 @@ impl Peers {
         Self {
             start,
             from_writer,
+            asynchronous_commit: Lsn::ZERO,
             membership,
             first_id: RequestId::FIRST,
             next_id: RequestId::FIRST,
@@ -99,8 +102,17 @@ impl Peers {
         self.next_id = id.next();
         let marks = self.membership.everyone().filter_map(|member| self.marks.of(member)).collect();
         let (start, from_writer) = (self.start, self.from_writer);
-        let membership = self.membership.clone();
-        self.outbox.push(Request { id, to, start, membership, marks, from_writer, action });
+        let (membership, asynchronous_commit) = (self.membership.clone(), self.asynchronous_commit);
+        self.outbox.push(Request {
+            id,
+            to,
+            start,
+            membership,
+            marks,
+            from_writer,
+            asynchronous_commit,
+            action,
+        });
         id
     }
 

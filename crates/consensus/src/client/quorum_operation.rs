@@ -139,6 +139,12 @@ impl QuorumOperation {
         histories.find(|it| it.term() >= term).map_or(position.into(), |it| it.term_lsn(position))
     }
 
+    /// Whether a writer that is still heard may have let a commit return that is not saved yet.
+    pub fn lacks_asynchronous_commits(&self) -> bool {
+        let heard = self.peers.statuses().values().filter(|it| it.silence < WRITER_SILENCE);
+        heard.map(|status| status.asynchronous_commit).any(|end| end > self.saved.position)
+    }
+
     /// The furthest fate that any member has shown. A quorum has been heard once there is a head.
     pub fn timeline_state(&self) -> TimelineState {
         self.peers.timeline_state()

@@ -132,6 +132,10 @@ impl Branches {
 
     /// `branch` has its change recorded, and `old` is its timeline as of then or later.
     pub(super) async fn seal_and_move(&self, branch: &Branch, old: &Timeline) -> Result<()> {
+        // The state that lives on should have its asynchronous commits too, but fencing comes first.
+        if keeps_old_state(branch) {
+            Box::pin(self.computes.save_commits(old.id)).await.ok();
+        }
         // A compute that cannot be stopped is fenced all the same, and is stopped on reclaiming.
         let end = self.computes.kill_while_sealing(old.id, self.seal(old)).await;
         let overrun = match (&branch.change, &end) {
@@ -230,12 +234,7 @@ impl Branches {
         branch: &Branch,
         old: &Timeline,
     ) -> Result<bool> {
-        let is_tail_unwanted = match branch.change {
-            Some(Change::Delete) => true,
-            Some(Change::Replace { keep_as: None, .. }) => !branch.safeguards.was_protected,
-            _ => false,
-        };
-        if is_tail_unwanted {
+        if !keeps_old_state(branch) {
             return Ok(true);
         }
         // Otherwise only if the tenant cannot come back.
@@ -397,6 +396,15 @@ impl Branches {
             return Err(Error::conflict(format_args!("the parent of {path}, {name}, was deleted")));
         }
         self.open(transaction, parent).await
+    }
+}
+
+/// Whether the branch's change leaves a branch at the end of its present timeline.
+fn keeps_old_state(branch: &Branch) -> bool {
+    match branch.change {
+        Some(Change::Delete) => false,
+        Some(Change::Replace { keep_as: None, .. }) => branch.safeguards.was_protected,
+        _ => true,
     }
 }
 

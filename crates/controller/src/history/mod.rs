@@ -25,6 +25,7 @@ use silt_wire::protocol::pages::Moment;
 pub use times::window;
 
 use crate::cluster::{Clocks, Shards, WalSearch};
+use crate::computes::Computes;
 use crate::rows::{Holder, Pin, Row, Rows, Timeline, TimelineRef, Transaction, Uploads, WriteOff};
 
 /// How long to wait for a majority of acceptors. Longer than settling a log takes.
@@ -70,6 +71,7 @@ pub struct History {
     rows: Rows,
     shards: Arc<Shards>,
     pub clocks: Arc<Clocks>,
+    computes: Arc<Computes>,
     acceptors: Acceptors,
     servers: Servers,
     pub search: Arc<WalSearch>,
@@ -82,6 +84,7 @@ impl History {
         rows: Rows,
         shards: Arc<Shards>,
         clocks: Arc<Clocks>,
+        computes: Arc<Computes>,
         acceptors: Acceptors,
         servers: Servers,
         search: Arc<WalSearch>,
@@ -90,6 +93,7 @@ impl History {
             rows,
             shards,
             clocks,
+            computes,
             acceptors,
             servers,
             search,
@@ -99,6 +103,18 @@ impl History {
 
     pub fn log(&self, timeline: &Timeline) -> Log {
         self.acceptors.log(timeline.tenant.id, &timeline.spec()).with_patience(LOG_PATIENCE)
+    }
+
+    /// Includes every commit that has returned. Those under `synchronous_commit=off` are left out
+    /// only if their compute is over, or its host is silent.
+    pub async fn head(&self, timeline: &Timeline) -> Result<TermLsn> {
+        let log = self.log(timeline);
+        let head = log.head_in_detail().await?;
+        if !head.lacks_asynchronous_commits {
+            return Ok(head.saved);
+        }
+        Box::pin(self.computes.save_commits(timeline.id)).await?;
+        Ok(log.head_in_detail().await?.saved)
     }
 
     /// `answer` is the acceptors' word on where the log ends. If they gave none and an operator has
@@ -188,7 +204,7 @@ impl History {
         }
         let mut point = match at {
             None => {
-                let TermLsn { position, author } = self.log(timeline).head_with_author().await?;
+                let TermLsn { position, author } = self.head(timeline).await?;
                 let point = self.kept_point(transaction, timeline, position).await?;
                 return Ok(Point { author: author.max(point.author), ..point });
             }
@@ -315,7 +331,7 @@ impl History {
         let head = tokio::select! {
             Some(saved) = known => return Ok(saved),
             Some(saved) = ingested => return Ok(saved),
-            head = log.head() => head?,
+            head = self.head(timeline) => head?.position,
         };
         if head < position {
             return Err(Error::invalid(format_args!(

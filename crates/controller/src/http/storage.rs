@@ -68,7 +68,7 @@ async fn clean_branch(State(controller): State<Shared>, on: OnBranch) -> Reply<C
 }
 
 async fn upload(controller: &Shared, timeline: &Timeline) -> Result<Uploaded> {
-    let head = controller.history.log(timeline).head().await;
+    let head = controller.history.head(timeline).await.map(|head| head.position);
     let head = controller.history.or_written_off(timeline, head).await?;
     Ok(Uploaded { lsn: controller.uploader.upload(timeline, head).await? })
 }

@@ -145,6 +145,11 @@ impl Writer {
         outcome.await.map_err(Error::internal)?.map(|()| self.saved())
     }
 
+    /// See [`silt_consensus::Proposer::note_asynchronous_commit`].
+    pub fn note_asynchronous_commit(&self, end: Lsn) {
+        self.shared().state.lock().proposer.note_asynchronous_commit(end);
+    }
+
     /// See [`Log::outage`]. The writer goes on regardless.
     pub async fn outage(&self, patience: Duration) -> Error {
         let log = &self.shared().log;

@@ -3,12 +3,14 @@
 
 use std::ffi::{c_int, c_void};
 use std::sync::OnceLock;
+use std::sync::atomic::Ordering::SeqCst;
 
 use super::COMPUTE;
 use crate::limits::{DROP_BYTES, SUBTRANSACTION_BYTES};
 use crate::postgres::{self, ObjectHook};
 
 /// Of `XactEvent` and `SubXactEvent`, in `xact.h`. All up to `PREPARE` end the transaction.
+const COMMIT: c_int = 0;
 const PREPARE: c_int = 4;
 const PRE_COMMIT: c_int = 5;
 const PRE_PREPARE: c_int = 7;
@@ -28,6 +30,12 @@ pub unsafe fn follow() {
 
 unsafe extern "C" fn on_transaction(event: c_int, _: *mut c_void) {
     let Some(compute) = COMPUTE.get() else { return };
+    if event == COMMIT
+        && postgres::has_transaction_id()
+        && let Some(end) = postgres::asynchronous_commit_end()
+    {
+        compute.control.asynchronous_commit.fetch_max(end, SeqCst);
+    }
     if event <= PREPARE {
         compute.limits.end_transaction();
     } else if event == PRE_COMMIT

@@ -72,6 +72,9 @@ crate::service! {
     /// Fails with `NotFound` if the compute is not running.
     fn inspect(id: ComputeId) -> ComputeInfo;
 
+    /// Returns once every commit that has returned is saved, those that did not wait for that too.
+    fn save_commits(id: ComputeId) -> ();
+
     /// Deletes what the host keeps between computes for a timeline that will never run again.
     /// Its cached pages stay if it `is_read` through descendants.
     fn forget(timeline: TimelineId, is_read: bool) -> ();

@@ -146,6 +146,12 @@ impl Proposer {
         Ok(self.end())
     }
 
+    /// Has every later request say that a commit which ends at `end` returns before it is saved. So
+    /// a quorum knows that once the next probe is confirmed.
+    pub fn note_asynchronous_commit(&mut self, end: Lsn) {
+        self.peers.asynchronous_commit = self.peers.asynchronous_commit.max(end);
+    }
+
     /// Asks every acceptor now. The answers are in once [`Self::confirmed`] reaches the result.
     pub fn probe(&mut self) -> RequestId {
         let first = self.peers.next_id();

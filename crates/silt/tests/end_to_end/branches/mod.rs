@@ -1,5 +1,6 @@
 //! How data gets into a branch and out of it: forks, imports and exports.
 
+mod asynchronous_commits;
 mod forks;
 mod import_export;
 mod import_sources;

@@ -1,0 +1,61 @@
+//! Gets commits under `synchronous_commit=off` into the forks that are made after they return.
+//!
+//! No reply leaves Postgres before a quorum has confirmed the term. That round tells the acceptors
+//! where the last such commit ends, so whoever asks them for the head learns whether it lacks one.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use silt_base::{Error, Lsn, Result};
+use tokio::net::UnixStream;
+use tokio::time::{sleep, timeout};
+
+use super::Wal;
+use crate::postmaster::AdminSession;
+
+/// Postgres may be hostile, and name a commit that it never writes.
+const SAVE_TIMEOUT: Duration = Duration::from_secs(5);
+const SAVED_CHECK_INTERVAL: Duration = Duration::from_millis(2);
+
+impl Wal {
+    pub(super) fn announce_asynchronous_commit(&self) {
+        let end = self.asynchronous_commit();
+        if let Some(writer) = self.writer().filter(|_| end > Lsn::ZERO) {
+            writer.note_asynchronous_commit(end);
+        }
+    }
+
+    /// Returns once every commit that has returned is saved. `connect` gives a socket to a new backend.
+    pub async fn save_asynchronous_commits(
+        &self,
+        connect: impl Fn() -> Result<UnixStream>,
+    ) -> Result<()> {
+        let (writer, end) = (self.writable()?, self.asynchronous_commit());
+        let saved = async {
+            while writer.saved() < end {
+                sleep(SAVED_CHECK_INTERVAL).await;
+            }
+        };
+        // This only saves time. Postgres's WAL writer gets there too, within 600 ms by default.
+        let hurry = async {
+            if let Err(error) = async { AdminSession::open(connect).await?.flush_wal().await }.await
+            {
+                tracing::debug!(%error, "cannot have Postgres flush its WAL");
+            }
+            std::future::pending().await
+        };
+        let save = async {
+            tokio::select! {
+                biased;
+                () = saved => {}
+                () = hurry => {}
+            }
+        };
+        let late = |_| Error::busy("its asynchronous commits are not saved yet: retry later");
+        self.termination.guard(timeout(SAVE_TIMEOUT, save)).await?.map_err(late)
+    }
+
+    fn asynchronous_commit(&self) -> Lsn {
+        Lsn(self.control.asynchronous_commit.load(SeqCst))
+    }
+}
