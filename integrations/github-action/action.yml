@@ -23,7 +23,7 @@ inputs:
     description: The branch to fork
     default: main
   ttl-seconds:
-    description: Delete a new branch after this long, even if no workflow does
+    description: Delete the branch this long after its last create or reset, even if no workflow does
     default: "1209600"
   driver:
     description: Who will read the URL; libpq, node-postgres, asyncpg, sqlalchemy, sqlalchemy-psycopg, sqlalchemy-asyncpg or jdbc

@@ -76,6 +76,11 @@ pass_on_authority() {
   printf '%s\n' "PGSSLROOTCERT=$authority_file" "NODE_EXTRA_CA_CERTS=$kept/node.pem" >>"${GITHUB_ENV:-/dev/null}"
 }
 
+# A pull request that is still pushed to keeps its branch. A reset renews it by itself.
+renew() {
+  call not_found PATCH "$branches/$name" --json "$(jq -n --argjson ttl "$TTL_SECONDS" '{ttl_seconds: $ttl}')"
+}
+
 # The URL comes from the same reply as the label, so it cannot be another branch's.
 publish_url() {
   local url password authority_file=
@@ -97,7 +102,7 @@ publish_url() {
 
 case "$ACTION" in
 create)
-  exists || create
+  { exists && require_ours && renew; } || create
   publish_url
   ;;
 reset)

@@ -17,7 +17,7 @@ use silt_api::{BRANCH_NAME_LENGTH_MAX, RestoreBranch, Timestamp, check_branch_na
 use silt_base::{Context, Error, ErrorKind, Lsn, Member, Result, TenantId, TimelineId};
 use silt_consensus::{TermLsn, TimelineState};
 
-use super::protection::check_unprotected;
+use super::protection::{check_unprotected, renew};
 use super::{BranchPath, Branches, delete_branch, put_branch, taken};
 use crate::cluster::placement;
 use crate::history::{self, Point};
@@ -287,6 +287,7 @@ impl Branches {
                     }
                 }
                 eras.inherit(transaction, &new);
+                renew(transaction, &mut branch, now.own);
                 put_branch(transaction, &branch);
             }
             // The old timeline keeps its history window, as after a restore.
@@ -459,7 +460,11 @@ fn record_restore(
     // Or a restore would be a way to put production's latest writes where they can be purged.
     let is_long_lived = branch.is_worth_keeping(clock);
     let safeguards = Safeguards { is_protected: false, is_long_lived, ..branch.safeguards };
+    // The state before gets the whole time to live too, or it might be gone before anyone looks.
+    let expires_at = branch.deadline().map(|(due, life)| due.max(now.own + life));
     transaction.put(&Branch {
+        expires_at,
+        time_to_live: branch.deadline().map(|(_, life)| life),
         safeguards,
         label: None,
         name: keep_as.to_owned(),

@@ -7,7 +7,7 @@ use silt_base::{Error, Result, TenantId};
 
 use super::delete::check_room_to_keep;
 use super::{BranchPath, Branches, expiry};
-use crate::rows::{Branch, Receipt, RequestId, Row, Task, Work};
+use crate::rows::{Branch, Receipt, RequestId, Row, Task, Transaction, Work};
 
 impl Branches {
     /// Protecting a branch also removes its time to live.
@@ -97,6 +97,14 @@ impl Branches {
         });
         update.await
     }
+}
+
+/// Has a branch that expires live as long from `now` as it was last given. The caller puts the row.
+pub(super) fn renew(transaction: &Transaction, branch: &mut Branch, now: Timestamp) {
+    let Some((due, life)) = branch.deadline() else { return };
+    expiry(branch).inspect(|task| transaction.delete(task.key()));
+    // A clock that is behind must not shorten its life.
+    (branch.expires_at, branch.time_to_live) = (Some(due.max(now + life)), Some(life));
 }
 
 /// `what` completes "it cannot be".

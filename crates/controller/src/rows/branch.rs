@@ -143,8 +143,14 @@ impl Branch {
 
     /// Fails as [`Clock::has_come`] does.
     pub fn has_expired(&self, clock: &Clock) -> Result<bool> {
-        let Some(due) = self.expires_at else { return Ok(false) };
-        clock.has_come(due, self.time_to_live.unwrap_or(due.since(self.created_at)))
+        self.deadline().map_or(Ok(false), |(due, life)| clock.has_come(due, life))
+    }
+
+    /// When it expires, and the time to live that it was given. That is its whole life where an
+    /// earlier version has not recorded it.
+    pub fn deadline(&self) -> Option<(Timestamp, Duration)> {
+        let due = self.expires_at?;
+        Some((due, self.time_to_live.unwrap_or(due.since(self.created_at))))
     }
 
     pub fn timeline_ref(&self) -> TimelineRef {

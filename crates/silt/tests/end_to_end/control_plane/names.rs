@@ -165,3 +165,30 @@ async fn a_deleted_branch_leaves_no_statistics_on_its_compute_host() {
     silt_testkit::until("its statistics are gone", async || !has_file(work)).await;
     assert!(has_file(main));
 }
+
+#[tokio::test]
+async fn a_reset_and_a_restore_start_the_time_to_live_again() {
+    let (shop, hour) = (Shop::start().await, std::time::Duration::from_secs(3600));
+    let deadline = async |name| shop.api.branch("shop", name).await.unwrap().expires_at;
+    shop.cluster.silt("branch create shop/pr --ttl 1h").await;
+    let restore =
+        format!("branch restore shop/pr --keep-as old --at {}", shop.write("pr", 1).await);
+    for (command, renewed) in [(&*restore, &["pr", "old"][..]), ("branch reset shop/pr", &["pr"])] {
+        let before = silt_api::Timestamp::now();
+        shop.cluster.silt(command).await;
+        for name in renewed {
+            let due = deadline(name).await.unwrap();
+            assert!(before + hour <= due && due <= silt_api::Timestamp::now() + hour, "{name}");
+        }
+    }
+
+    // A time to live that has been lifted does not come back, and one that is renewed still ends.
+    for command in ["protect", "unprotect", "reset"] {
+        shop.cluster.silt(&format!("branch {command} shop/pr")).await;
+    }
+    assert_eq!(deadline("pr").await, None);
+    shop.cluster.silt("branch create shop/brief --ttl 5s").await;
+    shop.api.reset_branch("shop", "brief").await.ok();
+    silt_testkit::until("it expires", async || shop.api.branch("shop", "brief").await.is_err())
+        .await;
+}

@@ -41,8 +41,13 @@ async fn the_github_action_creates_resets_and_deletes() {
 
     let url = url_after("reset").await;
     Session::connect(&url).await.execute("delete from reviews").await;
-    assert_eq!((url_after("create").await, count(&url).await), (url.clone(), 0));
-    assert_eq!((url_after("reset").await, count(&url).await), (url.clone(), 100));
+    let api = cluster.api().await;
+    let deadline = async || api.branch("demo", "pr-7").await.unwrap().expires_at.unwrap();
+    for (action, reviews) in [("create", 0), ("reset", 100)] {
+        let before = deadline().await;
+        assert_eq!((url_after(action).await, count(&url).await), (url.clone(), reviews));
+        assert!(deadline().await > before, "{action} has not renewed the branch");
+    }
     for _ in 0..2 {
         action("delete", "demo").await.success();
     }
