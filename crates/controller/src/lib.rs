@@ -81,6 +81,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
             controller.history.clocks.keep_comparing(),
             migrations::in_background(&controller),
             healer.run(),
+            healer.keep_zones_apart(),
             worker.run(),
             figures
         );

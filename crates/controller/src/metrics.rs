@@ -23,6 +23,7 @@ pub struct Metrics {
     pub acceptors_down: Gauge,
     pub nodes_unhealthy: Gauge,
     pub may_be_cut_off: Gauge,
+    pub timelines_in_too_few_zones: Gauge,
 }
 
 impl Metrics {
@@ -32,6 +33,8 @@ impl Metrics {
             node.update_status(|status| {
                 status.figures.insert("logs_moved".into(), self.memberships_changed.get());
                 status.figures.insert("shards_moved".into(), self.shards_moved.get());
+                let crowded = self.timelines_in_too_few_zones.get() as u64;
+                status.figures.insert("timelines_in_too_few_zones".into(), crowded);
             });
             tokio::time::sleep(Heartbeat::INTERVAL).await;
         }
@@ -57,6 +60,10 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
         wake_seconds: seconds("wake_seconds", "Time to find or start a compute"),
         shards_moved: counter("shards_moved", "Shards given to another page server"),
         memberships_changed: counter("memberships_changed", "Logs moved to other acceptors"),
+        timelines_in_too_few_zones: gauge(
+            "timelines_in_too_few_zones",
+            "Timelines whose acceptors could be in more zones, counted up to 1000 by the leader",
+        ),
         tasks_done: counter("tasks_done", "Queued tasks that ran to their end"),
         tasks_failed: counter("tasks_failed", "Queued tasks that failed and were put off"),
         nodes_down: gauge("nodes_down", "Nodes that are silent"),

@@ -24,7 +24,7 @@ const BUSY_INTERVAL: Duration = Duration::from_millis(500);
 /// Another controller, with an old view, may have given a seat to a disk that is no more.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// A move that is cut short keeps what it has copied, and goes on at the next attempt.
-const MOVE_DEADLINE: Duration = Duration::from_secs(120);
+pub(super) const MOVE_DEADLINE: Duration = Duration::from_secs(120);
 /// A fork that has had no session for this long is not between two steps of a run.
 const PAUSE_IN_A_RUN: Duration = Duration::from_secs(10);
 const MOVES_AT_ONCE: usize = 32;

@@ -11,6 +11,7 @@ mod running;
 mod storage_limit;
 mod uploads;
 mod worker;
+mod zones;
 
 use std::time::Duration;
 

@@ -164,7 +164,7 @@ impl Reclaimer {
                 self.gc_schedule.cancel(&transaction, reference).await?;
                 transaction.put(&Work::Sweep(reference).at(Timestamp::now() + LATE_UPLOADS_WITHIN));
             }
-            timeline.seats().for_each(|seat| transaction.delete(seat.key()));
+            crate::cluster::unindex(&transaction, &timeline);
             match timeline.pin() {
                 Some(pin) => history::release_pin(&transaction, reference.tenant, pin).await,
                 None => Ok(()),

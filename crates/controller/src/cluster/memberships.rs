@@ -9,14 +9,16 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use silt_base::{Error, Member, Membership, Result};
+use silt_consensus::old_catalog::is_recovered;
 use silt_consensus::reconfiguration::{HandOver, Step, next_step};
 use silt_log_client::{Acceptors, Log};
 
-use super::roster::Known;
+use super::roster::{Known, Roster};
 use super::{Nodes, WalSearch, placement};
 use crate::metrics::METRICS;
 use crate::rows::{
-    AcceptedDisk, MemberIndex, Pin, Row, Rows, Timeline, TimelineRef, Transaction, Work, WriteOff,
+    AcceptedDisk, Crowded, MemberIndex, Pin, Row, Rows, Timeline, TimelineRef, Transaction, Work,
+    WriteOff,
 };
 
 const RECONSIDER_INTERVAL: Duration = Duration::from_millis(100);
@@ -70,6 +72,38 @@ impl Memberships {
             }
         }
         Ok(())
+    }
+
+    /// Moves one of the timeline's members to a zone that has none, if that can be done now.
+    pub async fn spread(&self, timeline: TimelineRef) -> Result<()> {
+        let plan = |row: &Timeline| {
+            let now = row.membership.clone().filter(|now| now.successors.is_none())?;
+            let successors = Some(placement::spread(&self.nodes.roster(), &now.members)?);
+            Some(Membership { generation: now.generation.next(), successors, ..now })
+        };
+        let row = self.reachable(timeline).await?;
+        let Some(row) = row.filter(|row| plan(row).is_some()) else { return Ok(()) };
+        self.search.check_current(&row).await?;
+        self.search.settle(timeline).await?;
+        let begin = self.rows.transact(|transaction| async move {
+            let (row, write_off) = (Timeline::at(timeline), WriteOff::at(timeline.id));
+            let rows = tokio::try_join!(transaction.get(&row), transaction.get(&write_off))?;
+            let (Some(mut row), None) = rows else { return Ok(()) };
+            row.check_membership_verified()?;
+            let Some(joint) = plan(&row) else { return Ok(()) };
+            let mut roster = self.nodes.roster();
+            joint.successors.iter().flatten().for_each(|member| roster.count_placed(member.node));
+            set_membership(&transaction, &roster, &mut row, joint);
+            transaction.put(&Work::FinishMove(timeline).backstop());
+            Ok(())
+        });
+        begin.await?;
+        self.repair(timeline).await?;
+        let members = |row: Timeline| row.membership.map(|it| it.members);
+        match self.reachable(timeline).await?.and_then(members) == members(row) {
+            true => Err(Error::unavailable(format_args!("the WAL of {timeline} has not moved"))),
+            false => Ok(()),
+        }
     }
 
     /// Finds out which acceptors' disks are no stand-ins, for choosing a timeline's first members.
@@ -202,7 +236,7 @@ impl Memberships {
                 Step::Rest | Step::Wait | Step::HandOver => {}
             }
             if let Some(next) = step.membership() {
-                set_membership(&transaction, &mut row, next.clone());
+                set_membership(&transaction, &self.nodes.roster(), &mut row, next.clone());
             }
             Ok(Some((step, before, row)))
         });
@@ -212,6 +246,11 @@ impl Memberships {
     fn propose(&self, now: &Membership, last: Option<HandOver>) -> Step {
         let mut roster = self.nodes.roster();
         let step = next_step(&*roster, now, last);
+        // A joint membership needs more acceptors than the old one, so it is not left standing.
+        if step == Step::Wait && is_optional(&roster, now) {
+            let (generation, members) = (now.generation.next(), now.members.clone());
+            return Step::Abandon(Membership { generation, members, successors: None });
+        }
         if let Step::Begin(joint) = &step {
             joint.successors.iter().flatten().for_each(|member| roster.count_placed(member.node));
         }
@@ -237,11 +276,27 @@ impl Memberships {
                 tokio::time::sleep(RECONSIDER_INTERVAL).await;
             }
         };
+        let hand_over = async {
+            log.hand_over().await?;
+            // A majority of the successors is enough for safety, but no reason to give up a good copy.
+            let is_optional = is_optional(&self.nodes.roster(), joint);
+            match !is_optional || log.catch_up().await? {
+                true => Ok(()),
+                false => Err(Error::unavailable("an acceptor has not caught up")),
+            }
+        };
         tokio::select! {
-            outcome = log.hand_over() => outcome,
+            outcome = hand_over => outcome,
             () = unwanted => Err(Error::unavailable("an acceptor went away during the hand-over")),
         }
     }
+}
+
+/// Whether the membership is joint, and its old members could just as well stay.
+fn is_optional(roster: &Roster, joint: &Membership) -> bool {
+    joint.successors.is_some()
+        && !is_recovered(joint)
+        && placement::are_all_well(roster, &joint.members)
 }
 
 fn lacks_members(timeline: TimelineRef) -> Error {
@@ -251,10 +306,33 @@ fn lacks_members(timeline: TimelineRef) -> Error {
     ))
 }
 
-/// Stores a timeline's new membership, and keeps the index by acceptor in step.
-pub fn set_membership(transaction: &Transaction, timeline: &mut Timeline, membership: Membership) {
-    timeline.seats().for_each(|seat| transaction.delete(seat.key()));
+/// Stores a timeline's new membership, and keeps the indexes by acceptor and by zones in step.
+pub fn set_membership(
+    transaction: &Transaction,
+    roster: &Roster,
+    timeline: &mut Timeline,
+    membership: Membership,
+) {
+    unindex(transaction, timeline);
     timeline.membership = Some(membership);
     timeline.seats().for_each(|seat| transaction.put(&seat));
+    crowding(roster, timeline).inspect(|row| transaction.put(row));
     transaction.put(timeline);
+}
+
+/// Takes the timeline out of both indexes.
+pub fn unindex(transaction: &Transaction, timeline: &Timeline) {
+    timeline.seats().for_each(|seat| transaction.delete(seat.key()));
+    // Zones may have been renamed since it was entered.
+    let members = timeline.membership.as_ref().map_or(0, |it| it.members.len());
+    for zones in 1..members as u32 {
+        transaction.delete(Crowded { zones, timeline: timeline.reference() }.key());
+    }
+}
+
+/// The row that the timeline should have, if some of its members share a zone.
+pub fn crowding(roster: &Roster, timeline: &Timeline) -> Option<Crowded> {
+    let members = &timeline.membership.as_ref()?.members;
+    let zones = placement::zone_count(roster, members.iter().map(|member| member.node));
+    (zones < members.len()).then(|| Crowded { zones: zones as u32, timeline: timeline.reference() })
 }

@@ -20,7 +20,7 @@ mod wal_search;
 
 pub use clocks::Clocks;
 pub use marks::Marks;
-pub use memberships::{Memberships, set_membership};
+pub use memberships::{Memberships, crowding, set_membership, unindex};
 pub use nodes::Nodes;
 pub use shards::{Shards, set_owners};
 pub use wal_search::WalSearch;

@@ -3,6 +3,8 @@
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
+
 use silt_base::{Error, Member, Membership, NodeName, Result, TenantId};
 use silt_consensus::reconfiguration::{self, Fleet, Liveness, NodeView};
 use silt_wire::Role;
@@ -11,7 +13,7 @@ use super::roster::{Health, Known, Roster};
 use crate::rows::Owner;
 
 /// The acceptors of one timeline.
-const MEMBERS: usize = 3;
+pub const MEMBERS: usize = 3;
 /// The page servers that a compute is told of for each shard.
 const ROUTE_LENGTH: usize = 3;
 /// A shard leaves for a newer page server only if its owner carries twice as much and this more.
@@ -131,6 +133,33 @@ pub fn may_be_replaced(roster: &Roster, member: Member) -> bool {
     let fit =
         roster.of(Role::Acceptor).filter(|node| node.health == Health::Up && node.takes_work());
     is_retired(roster, member) && fit.count() >= MEMBERS
+}
+
+/// How many zones `nodes` are in. One that has no zone, or has been removed, shares with none.
+pub fn zone_count(roster: &Roster, nodes: impl IntoIterator<Item = NodeName>) -> usize {
+    let zone = |node| roster.get(node).and_then(|it| it.row.zone.as_ref()).ok_or(node);
+    BTreeSet::from_iter(nodes.into_iter().map(zone)).len()
+}
+
+/// Whether all of `members` are up, on their own disks, and staying.
+pub fn are_all_well(roster: &Roster, members: &[Member]) -> bool {
+    let is_up = |it: &Member| roster.get(it.node).is_some_and(|node| node.health == Health::Up);
+    members.iter().all(|member| is_up(member) && !is_retired(roster, *member))
+}
+
+/// `members` in one more zone: the busiest of those that share a zone gives way. Nothing forces such
+/// a move, so it is made only while every acceptor that takes part is well.
+pub fn spread(roster: &Roster, members: &[Member]) -> Option<Vec<Member>> {
+    let nodes = Vec::from_iter(members.iter().map(|member| member.node));
+    let known = nodes.iter().filter_map(|node| roster.get(*node));
+    let leaver = known.filter(|it| same_zone(roster, it, &nodes) > 1).max_by_key(|it| it.load())?;
+    let joiner = best_acceptor(roster, members, |node| {
+        let is_fit = node.health == Health::Up && node.takes_work();
+        is_fit && node.doubtful_disk().is_none() && same_zone(roster, node, &nodes) == 0
+    })?;
+    let joiner = joiner.row.member()?;
+    let successors = members.iter().map(|it| if it.node == leaver.row.name { joiner } else { *it });
+    are_all_well(roster, members).then(|| successors.collect())
 }
 
 /// An owner for a shard whose siblings are owned by `siblings`.

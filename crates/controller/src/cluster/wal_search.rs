@@ -233,7 +233,9 @@ impl WalSearch {
                 transaction.put(&Work::FinishMove(row.reference()).now());
             }
             match found {
-                Some(found) => set_membership(&transaction, &mut row, found.clone()),
+                Some(found) => {
+                    set_membership(&transaction, &self.nodes.roster(), &mut row, found.clone())
+                }
                 None => transaction.put(&Timeline { membership: None, ..row }),
             }
             Ok(true)

@@ -20,6 +20,7 @@ mod timeline;
 mod transfer;
 mod unconfirmed;
 mod version;
+mod zones;
 
 use std::fmt::{self, Display};
 use std::marker::PhantomData;
@@ -44,6 +45,7 @@ pub use timeline::*;
 pub use transfer::*;
 pub use unconfirmed::*;
 pub use version::Version;
+pub use zones::*;
 
 /// A row holds all the parts of its own key, so a scan never has to parse one.
 pub trait Row: Serialize + DeserializeOwned + Send {

@@ -2,7 +2,7 @@
 
 use silt_api::NodeState;
 use silt_base::{Membership, MountedPath, Term};
-use silt_consensus::reconfiguration::Step;
+use silt_consensus::reconfiguration::{HandOver, Step};
 use silt_testkit::eventually;
 
 use super::*;
@@ -23,7 +23,9 @@ async fn seat(fixture: &Fixture, members: [Member; 3]) -> TimelineRef {
     let mut row = fixture.main.child(START);
     let membership =
         Membership { generation: Generation(1), members: members.into(), successors: None };
-    let write = |transaction: &_| set_membership(transaction, &mut row, membership);
+    let write = |transaction: &_| {
+        set_membership(transaction, &fixture.controller.nodes.roster(), &mut row, membership)
+    };
     fixture.controller.rows.write(write).await.unwrap();
     row.reference()
 }
@@ -44,6 +46,20 @@ async fn a_stranded_timeline_keeps_no_other_from_an_acceptor_that_is_beyond_doub
     fixture.controller.nodes.roster().count_placed(e.node);
     let Some((Step::Begin(joint), ..)) = step().await.unwrap() else { panic!("no move begins") };
     assert_eq!(joint.successors.unwrap(), [a, b, e]);
+}
+
+#[tokio::test]
+async fn a_move_that_nothing_forces_is_abandoned_when_its_hand_over_fails() {
+    let fixture = Fixture::new().await;
+    let Controller { rows, nodes, healer, .. } = &fixture.controller;
+    let [a, b, c, d] = ["a", "b", "c", "d"].map(|node| disk(node, 1));
+    let (generation, mut row) = (Generation(2), fixture.main.child(START));
+    let joint = Membership { generation, members: vec![a, b, c], successors: Some(vec![a, b, d]) };
+    rows.write(|it| set_membership(it, &nodes.roster(), &mut row, joint)).await.unwrap();
+    [a, b, c, d].into_iter().for_each(|disk| serve(&fixture, disk));
+    let failed = Some(HandOver { generation, succeeded: false });
+    let (step, ..) = healer.memberships.take_step(row.reference(), failed).await.unwrap().unwrap();
+    assert!(matches!(&step, Step::Abandon(it) if it.members == [a, b, c]), "{step:?}");
 }
 
 /// Ends the timeline but for one pin, as a fork of it or the right to undelete it would hold.

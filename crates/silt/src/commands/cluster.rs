@@ -169,6 +169,13 @@ pub async fn status(context: &Context) -> Result<()> {
         text.extend(problem.iter().map(|problem| format!("\n{name} is unhealthy: {problem}")));
         text.extend(waiting.iter().map(|waiting| format!("\nSome branches wait: {waiting}")));
     }
+    let crowded = nodes.iter().filter_map(|node| node.load.get("timelines_in_too_few_zones")).max();
+    text.extend(crowded.filter(|count| **count > 0).map(|count| {
+        format!(
+            "\nSome branches (at least {count}) have two acceptors in one zone, and would stop \
+             without it. They move by themselves while their acceptors and another zone are up."
+        )
+    }));
     context.output.show(&json!({ "url": url, "nodes": nodes }), text)
 }
 

@@ -360,14 +360,14 @@ impl Rescuer {
             {
                 let point = self.history.kept_point(&transaction, &row, *start).await?;
                 let mut fork = Timeline { id: *id, ..point.timeline.child(*start) };
-                set_membership(&transaction, &mut fork, members.clone());
+                set_membership(&transaction, &self.nodes.roster(), &mut fork, members.clone());
                 transaction.put(&point.pin(Holder(id.0)));
                 if heir.is_some_and(|it| it.is_aside) {
                     self.branches.name_tail(&transaction, row.id, &fork).await?;
                 }
             }
             // Its WAL will never move, so it must not keep a survivor from being drained.
-            row.seats().for_each(|seat| transaction.delete(seat.key()));
+            crate::cluster::unindex(&transaction, &row);
             let (heir, tail_end) =
                 heir.filter(|it| !it.is_aside).map(|it| (it.spec.id, it.end)).unzip();
             transaction.put(&WriteOff { timeline: row.id, end, heir, tail_end });

@@ -336,7 +336,7 @@ impl Waker {
             let members = placement::members(&roster)?;
             members.iter().for_each(|member| roster.count_placed(member.node));
             let first = Membership { generation: Generation(1), members, successors: None };
-            set_membership(transaction, &mut timeline, first);
+            set_membership(transaction, &roster, &mut timeline, first);
         }
         transaction.put(&compute);
         transaction.put(&Slot { current: Some(compute.clone()), ..slot });

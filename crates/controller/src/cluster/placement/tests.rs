@@ -150,3 +150,21 @@ fn a_server_that_was_drained_or_silent_takes_load_again() {
         assert_eq!(reliever(&roster, owner, &[]), Some(name("back")));
     }
 }
+
+#[test]
+fn members_are_spread_over_one_more_zone_only_while_all_are_well() {
+    let loads = [("a1", 1), ("a2", 7), ("a3", 0), ("b1", 5), ("c1", 9), ("c2", 8)];
+    let mut roster = roster_of(Role::Acceptor, &loads);
+    let member = |node| roster.get(name(node)).unwrap().row.member().unwrap();
+    let [crowded, apart] = [["a1", "a2", "b1"], ["a1", "c1", "b1"]].map(|it| it.map(member));
+    assert_eq!(names(&spread(&roster, &crowded).unwrap()), ["a1", "c2", "b1"]);
+    assert_eq!(spread(&roster, &apart), None);
+
+    hear(&mut roster, Role::Acceptor, "c2", |node| node.row.is_draining = true);
+    assert_eq!(names(&spread(&roster, &crowded).unwrap()), ["a1", "c1", "b1"]);
+    hear(&mut roster, Role::Acceptor, "b1", |node| node.health = Health::Down);
+    assert_eq!(spread(&roster, &crowded), None);
+    hear(&mut roster, Role::Acceptor, "b1", |node| node.health = Health::Up);
+    hear(&mut roster, Role::Acceptor, "c1", |node| node.health = Health::Down);
+    assert_eq!(spread(&roster, &crowded), None);
+}

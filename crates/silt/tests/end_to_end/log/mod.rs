@@ -13,3 +13,4 @@ mod space;
 mod survivors;
 mod tails;
 mod volumes;
+mod zones;
