@@ -24,6 +24,8 @@ controller restarts, since no restore leaves a controller running.
   passes any check at K. Entries now end at K.
 - A fork's credentials end at the fork, and K may be later. `has_wal` therefore answers only yes or no.
 - Page servers were already safe. Their cache is keyed by a layer's random id, not by an object's name.
+- Postgres's statistics are kept with the saved LSN, and dropped by a compute that starts before it. They have no fingerprint, since the host
+  would have to ask a page server at each stop. If another host has taken the new WAL past that LSN they are stale counts, as on any host that a branch returns to.
 
 ## Cost
 

@@ -157,7 +157,7 @@ impl Compute {
             wal,
             postmaster,
         };
-        let earlier = || host.statistics.load(spec.lineage.timeline.id);
+        let earlier = || host.statistics.load(spec.lineage.timeline.id, compute.storage.started_at);
         let (postmaster_config, statistics) =
             (boot.postmaster_config.clone(), compute.wal.writer().and_then(|_| earlier()));
         compute.postmaster.bind(boot, statistics, spec.is_fork).await?;
@@ -298,7 +298,9 @@ impl Compute {
             && let Ok(file) = self.postmaster.statistics()
         {
             let timeline = self.lineage.timeline.id;
-            let stored = tokio::task::spawn_blocking(move || shelf.store(timeline, file)).await;
+            let saved = self.wal.writer().map_or(Lsn::MAX, Writer::saved);
+            let stored =
+                tokio::task::spawn_blocking(move || shelf.store(timeline, saved, file)).await;
             if let Ok(Err(error)) = stored {
                 tracing::warn!(compute = self.label, %error, "cannot keep its statistics");
             }

@@ -3,6 +3,9 @@
 //! Autovacuum goes by these counts, so it would never visit a branch that sleeps before they reach
 //! its thresholds. They are hints, kept on this host's disk without a flush: one that is stale or
 //! lost moves a vacuum, and Postgres itself discards a file that is cut short or of another format.
+//!
+//! A file begins with the LSN that was saved when it was written. A compute that starts before
+//! that has had its WAL restored from a backup, and the counts are of work that was undone.
 
 use std::fs::{self, DirBuilder};
 use std::io::{self, Read};
@@ -10,7 +13,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 
 use parking_lot::Mutex;
-use silt_base::{Context, Result, TimelineId};
+use silt_base::{Context, Lsn, Result, TimelineId};
 
 /// Enough for some 50,000 tables and indexes.
 const FILE_BYTES_MAX: u64 = 16 << 20;
@@ -32,13 +35,20 @@ impl Statistics {
         Ok(Self { directory, bytes_max, written_since_trim: Mutex::new(bytes_max) })
     }
 
-    pub fn load(&self, timeline: TimelineId) -> Option<Vec<u8>> {
-        fs::read(self.directory.join(timeline.to_string())).ok()
+    /// For a compute that begins at `start`.
+    pub fn load(&self, timeline: TimelineId, start: Lsn) -> Option<Vec<u8>> {
+        let bytes = fs::read(self.directory.join(timeline.to_string())).ok()?;
+        let (saved, file) = bytes.split_first_chunk()?;
+        if Lsn(u64::from_be_bytes(*saved)) > start {
+            self.forget(timeline);
+            return None;
+        }
+        Some(file.to_vec())
     }
 
     /// An empty `file` is one that Postgres did not get to write, and changes nothing.
-    pub fn store(&self, timeline: TimelineId, file: impl Read) -> io::Result<()> {
-        let mut bytes = Vec::new();
+    pub fn store(&self, timeline: TimelineId, saved: Lsn, file: impl Read) -> io::Result<()> {
+        let mut bytes = saved.0.to_be_bytes().to_vec();
         let length = file.take(FILE_BYTES_MAX).read_to_end(&mut bytes)? as u64;
         if !(1..FILE_BYTES_MAX).contains(&length) {
             return Ok(());
@@ -88,15 +98,24 @@ mod tests {
     #[test]
     fn the_oldest_go_first_and_an_empty_file_replaces_nothing() {
         let directory = tempfile::tempdir().unwrap();
-        let shelf = Statistics::open(directory.path().into(), 8).unwrap();
+        let shelf = Statistics::open(directory.path().into(), 24).unwrap();
         let [old, recent, new] = [3, 1, 2].map(TimelineId);
-        shelf.store(old, &b"old"[..]).unwrap();
+        shelf.store(old, Lsn(1), &b"old"[..]).unwrap();
         let file = fs::File::open(directory.path().join(old.to_string())).unwrap();
         file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
         for (timeline, bytes) in [(recent, "abc"), (new, "def"), (new, "")] {
-            shelf.store(timeline, bytes.as_bytes()).unwrap();
+            shelf.store(timeline, Lsn(1), bytes.as_bytes()).unwrap();
         }
-        let kept = [old, recent, new].map(|timeline| shelf.load(timeline));
+        let kept = [old, recent, new].map(|timeline| shelf.load(timeline, Lsn(1)));
         assert_eq!(kept, [None, Some("abc".into()), Some("def".into())]);
+    }
+
+    #[test]
+    fn counts_from_beyond_the_end_of_the_wal_are_dropped_for_good() {
+        let directory = tempfile::tempdir().unwrap();
+        let (shelf, id) = (Statistics::open(directory.path().into(), 99).unwrap(), TimelineId(1));
+        shelf.store(id, Lsn(20), &b"counts"[..]).unwrap();
+        let loaded = [20, 19, 30].map(|start| shelf.load(id, Lsn(start)));
+        assert_eq!(loaded, [Some("counts".into()), None, None]);
     }
 }
