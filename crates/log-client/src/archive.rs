@@ -1,6 +1,7 @@
 //! Committed log that acceptors have moved to object storage because page servers were behind.
 //!
-//! An object is named `<start>-<end>` in hexadecimal, and both are records' ends. Committed log is
+//! An object's label is `<start>-<end>` in hexadecimal, and both are records' ends. The end ranks
+//! it, so what is kept [sorts before](newest_first) what was discarded. Committed log is
 //! the same whoever holds it, so several acceptors may upload overlapping objects.
 //!
 //! | Bytes | Field (little-endian) |
@@ -15,11 +16,10 @@
 use std::ops::Range;
 
 use bytes::{BufMut, Bytes};
-use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
 use silt_base::{Context, Error, ErrorKind, Lsn, Result, TenantId, TimelineId, checksum};
-use silt_objects::{Objects, classify, make_durable, timeline_prefix};
+use silt_objects::{Objects, classify, delete_all, make_durable, newest_first, timeline_prefix};
 
 const MAGIC: &[u8; 8] = b"SILT-LOG";
 const VERSION: u32 = 1;
@@ -47,9 +47,9 @@ pub async fn reach(
     from: Lsn,
 ) -> Result<Lsn> {
     let mut reached = from;
-    for range in list(objects, tenant, timeline).await? {
+    for (range, path) in list(objects, tenant, timeline).await? {
         if range.contains(&reached) {
-            match make_durable(objects, &path(tenant, timeline, &range)).await {
+            match make_durable(objects, &path).await {
                 Ok(()) => reached = range.end,
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 Err(error) => return Err(error),
@@ -67,15 +67,9 @@ pub async fn discard_before(
     timeline: TimelineId,
     position: Lsn,
 ) -> Result<()> {
-    for range in list(objects, tenant, timeline).await? {
-        if range.end <= position {
-            match objects.delete(&path(tenant, timeline, &range)).await.map_err(classify) {
-                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
-                _ => {}
-            }
-        }
-    }
-    Ok(())
+    let listed = list(objects, tenant, timeline).await?.into_iter();
+    let old = listed.filter(|(range, _)| range.end <= position);
+    delete_all(objects, old.map(|(_, path)| path).collect()).await
 }
 
 /// The stretches of log in the archive, by ascending start.
@@ -83,23 +77,21 @@ pub(crate) async fn list(
     objects: &Objects,
     tenant: TenantId,
     timeline: TimelineId,
-) -> Result<Vec<Range<Lsn>>> {
-    let listing = objects.list(Some(&prefix(tenant, timeline)));
-    let ranges = listing.try_filter_map(|object| async move { Ok(range_of(&object.location)) });
-    let mut ranges: Vec<_> = ranges.try_collect().await.map_err(classify)?;
-    ranges.sort_unstable_by_key(|range| range.start);
-    Ok(ranges)
+) -> Result<Vec<(Range<Lsn>, Path)>> {
+    let paths = silt_objects::list(objects, &prefix(tenant, timeline)).await?.into_iter();
+    let mut found = Vec::from_iter(paths.filter_map(|path| Some((range_of(&path)?, path))));
+    found.sort_unstable_by_key(|(range, _)| range.start);
+    Ok(found)
 }
 
 /// The log in one listed object.
 pub(crate) async fn get(
     objects: &Objects,
-    tenant: TenantId,
     timeline: TimelineId,
     range: &Range<Lsn>,
+    path: &Path,
 ) -> Result<Bytes> {
-    let path = path(tenant, timeline, range);
-    let object = objects.get(&path).await.map_err(classify)?.bytes().await.map_err(classify)?;
+    let object = objects.get(path).await.map_err(classify)?.bytes().await.map_err(classify)?;
     decode(timeline, range, object).context(path)
 }
 
@@ -130,12 +122,13 @@ fn prefix(tenant: TenantId, timeline: TimelineId) -> Path {
 }
 
 fn path(tenant: TenantId, timeline: TimelineId, range: &Range<Lsn>) -> Path {
-    prefix(tenant, timeline).join(format!("{:016X}-{:016X}", range.start.0, range.end.0))
+    let label = format!("{:016X}-{:016X}", range.start.0, range.end.0);
+    prefix(tenant, timeline).join(newest_first::name(&[range.end.0], label))
 }
 
 fn range_of(path: &Path) -> Option<Range<Lsn>> {
     let position = |digits| u64::from_str_radix(digits, 16).ok().map(Lsn);
-    let (start, end) = path.filename()?.split_once('-')?;
+    let (start, end) = newest_first::label(path).split_once('-')?;
     Some(position(start)?..position(end)?)
 }
 
@@ -161,7 +154,33 @@ mod tests {
 
         discard_before(&objects, TENANT, TIMELINE, Lsn(24)).await.unwrap();
         let left = list(&objects, TENANT, TIMELINE).await.unwrap();
+        let left = Vec::from_iter(left.into_iter().map(|(range, _)| range));
         assert_eq!(left, [Lsn(15)..Lsn(25), Lsn(30)..Lsn(35)]);
+    }
+
+    #[tokio::test]
+    async fn discarded_objects_hide_none_that_is_kept_in_a_bucket_with_versioning() {
+        let objects: Objects = Arc::new(silt_test_s3::QuirkyStore::with_versioning(5));
+        for start in (10..200).step_by(10) {
+            put(&objects, TENANT, TIMELINE, Lsn(start), vec![7; 10].into()).await.unwrap();
+            discard_before(&objects, TENANT, TIMELINE, Lsn(start)).await.unwrap();
+            assert_eq!(reach(&objects, TENANT, TIMELINE, Lsn(start)).await, Ok(Lsn(start + 10)));
+        }
+    }
+
+    #[tokio::test]
+    async fn an_object_of_an_earlier_release_is_read_and_discarded() {
+        let objects: Objects = Arc::new(InMemory::new());
+        let range = Lsn(10)..Lsn(20);
+        let old = prefix(TENANT, TIMELINE).join("000000000000000A-0000000000000014");
+        put(&objects, TENANT, TIMELINE, range.start, vec![7; 10].into()).await.unwrap();
+        objects.rename(&path(TENANT, TIMELINE, &range), &old).await.unwrap();
+        put(&objects, TENANT, TIMELINE, range.end, vec![8; 10].into()).await.unwrap();
+        assert_eq!(reach(&objects, TENANT, TIMELINE, range.start).await, Ok(Lsn(30)));
+        let (range, listed) = list(&objects, TENANT, TIMELINE).await.unwrap().remove(0);
+        assert_eq!(get(&objects, TIMELINE, &range, &listed).await.unwrap(), vec![7; 10]);
+        discard_before(&objects, TENANT, TIMELINE, range.end).await.unwrap();
+        objects.head(&old).await.unwrap_err();
     }
 
     #[tokio::test]

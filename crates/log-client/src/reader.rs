@@ -36,7 +36,7 @@ pub struct Reader {
     /// The acceptor that delivered last.
     favourite: Option<NodeName>,
     /// What the archive held when it was last listed.
-    archived: Vec<Range<Lsn>>,
+    archived: Vec<(Range<Lsn>, object_store::path::Path)>,
     /// The search for the head that [`Self::have_commit_proven`] last began.
     proof: Option<AbortOnDropHandle<Result<Lsn>>>,
 }
@@ -149,15 +149,17 @@ impl Reader {
 
     /// Tries each listed object that holds the position. Overlapping ones cover for a bad one.
     async fn read_listed(&mut self) -> Result<Option<Bytes>> {
-        let (Log { tenant, timeline, .. }, position) = (&self.log, self.position);
+        let (Log { timeline, .. }, position) = (&self.log, self.position);
         let mut failure = None;
-        for range in self.archived.iter().rev().filter(|range| range.contains(&position)) {
+        for (range, path) in
+            self.archived.iter().rev().filter(|(range, _)| range.contains(&position))
+        {
             let length = range.end.since(range.start) as usize;
             if length > self.bytes_max {
                 self.withheld = length;
                 return Ok(Some(Bytes::new()));
             }
-            match archive::get(&self.objects, *tenant, *timeline, range).await {
+            match archive::get(&self.objects, *timeline, range, path).await {
                 Ok(log) => return Ok(Some(log.slice(position.since(range.start) as usize..))),
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 Err(error) => failure = Some(error),

@@ -10,7 +10,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt};
+use object_store::aws::AmazonS3;
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
+use object_store::prefix::PrefixStore;
 use object_store::{
     CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
     ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
@@ -19,7 +22,7 @@ use tokio::sync::OnceCell;
 
 use crate::directory::SyncFolder;
 use crate::identity::{Access, Guard, is_mark, read_mark};
-use crate::{Objects, failure, unsupported};
+use crate::{Objects, failure, newest_first, unsupported};
 
 /// How often a put is sent while its object is not found afterwards.
 const PUTS_MAX: usize = 3;
@@ -29,6 +32,8 @@ type Listing = BoxStream<'static, Result<ObjectMeta>>;
 #[derive(Clone, Debug)]
 pub(crate) struct Bucket {
     objects: Objects,
+    /// The client and the prefix behind `objects`, which cannot limit a listing.
+    s3: Option<(AmazonS3, Path)>,
     guard: Guard,
     /// Set once a put was admitted. Until then none is sent, to spare another cluster's store.
     was_admitted: Arc<OnceCell<()>>,
@@ -36,7 +41,12 @@ pub(crate) struct Bucket {
 
 impl Bucket {
     pub fn new(objects: Objects, guard: Guard) -> Self {
-        Self { objects, guard, was_admitted: Arc::default() }
+        Self { objects, s3: None, guard, was_admitted: Arc::default() }
+    }
+
+    pub fn in_s3(client: AmazonS3, root: Path, guard: Guard) -> Self {
+        let objects = Arc::new(PrefixStore::new(client.clone(), root.clone()));
+        Self { s3: Some((client, root)), ..Self::new(objects, guard) }
     }
 
     async fn admit(self, access: Access) -> Result<()> {
@@ -52,14 +62,41 @@ impl Bucket {
             }
             Err(Error::NotFound { .. }) => Ok(false),
             // Not every server gives the same bytes the same tag, and some proxies break HEAD.
-            _ => Ok(self.objects.get(path).await?.bytes().await? == Bytes::from(bytes.clone())),
+            _ => self.has_bytes(path, bytes).await,
         }
+    }
+
+    async fn has_bytes(&self, path: &Path, bytes: &PutPayload) -> Result<bool> {
+        Ok(self.objects.get(path).await?.bytes().await? == Bytes::from(bytes.clone()))
     }
 
     /// Ends `listing` with an error, unless the store then has the mark.
     fn admit_listing(&self, listing: Listing) -> Listing {
         let verdict = self.clone().admit(Access::Read).map_ok(|()| stream::empty());
         listing.chain(verdict.try_flatten_stream()).boxed()
+    }
+}
+
+/// The first `count` objects of a folder. The server is not made to look any further.
+async fn list_first(
+    (client, root): (AmazonS3, Path),
+    folder: Path,
+    count: usize,
+) -> Result<Listing> {
+    let prefix = format!("{}/", Path::from_iter(root.parts().chain(folder.parts())));
+    let (mut found, mut page_token) = (Vec::new(), None);
+    loop {
+        let max_keys = Some(count - found.len());
+        let options = PaginatedListOptions { max_keys, page_token, ..Default::default() };
+        let page = client.list_paginated(Some(&prefix), options).await?;
+        found.extend(page.result.objects.into_iter().map(|object| {
+            let location = object.location.parts().skip(root.parts().count()).collect();
+            Ok(ObjectMeta { location, ..object })
+        }));
+        page_token = page.page_token;
+        if page_token.is_none() || found.len() >= count {
+            return Ok(stream::iter(found).boxed());
+        }
     }
 }
 
@@ -86,7 +123,14 @@ impl ObjectStore for Bucket {
             // Only after the mark, or one spell on another server could cover the put and this.
             let is_borne_out = match &put {
                 Ok(put) => self.holds(path, &bytes, put).await,
-                Err(Error::AlreadyExists { .. }) => self.objects.get(path).await.map(|_| true),
+                Err(Error::AlreadyExists { .. }) => match self.has_bytes(path, &bytes).await {
+                    // The client repeats a put whose answer was an error, even if it was applied.
+                    Ok(true) => {
+                        let extensions = Default::default();
+                        return Ok(PutResult { e_tag: None, version: None, extensions });
+                    }
+                    other => other.map(|_| true),
+                },
                 Err(_) => return put,
             };
             match is_borne_out {
@@ -134,7 +178,12 @@ impl ObjectStore for Bucket {
     }
 
     fn list_with_offset(&self, prefix: Option<&Path>, offset: &Path) -> Listing {
-        self.admit_listing(self.objects.list_with_offset(prefix, offset))
+        self.admit_listing(match (&self.s3, prefix, newest_first::limit_in(offset)) {
+            (Some(s3), Some(folder), Some(count)) => {
+                list_first(s3.clone(), folder.clone(), count).try_flatten_stream().boxed()
+            }
+            _ => self.objects.list_with_offset(prefix, offset),
+        })
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {

@@ -56,6 +56,11 @@ pub(crate) fn is_mark(path: &Path) -> bool {
 ///
 /// An empty mount point is unmarked too, so only a cluster that has stored nothing yet may do this.
 pub async fn claim(objects: &Objects, cluster_id: u128) -> Result<()> {
+    // The store has yet to show that it honors the put's condition.
+    match check_identity(objects, Some(cluster_id)).await {
+        Err(error) if error.kind() == ErrorKind::NotFound => {}
+        verdict => return verdict,
+    }
     let (path, mark) = (Path::from(CLUSTER_OBJECT), mark(cluster_id));
     match objects.put_opts(&path, mark.into(), PutMode::Create.into()).await.map_err(classify) {
         Err(error) if error.kind() == ErrorKind::Conflict => {

@@ -5,6 +5,7 @@
 //!
 //! - A put that succeeded is durable, in the store that has the cluster's mark.
 //! - "Not found", a listing and a deletion are that store's, and never an empty mount point's.
+//! - Creating an object that already has the same bytes succeeds in S3, where requests are retried.
 //! - An object that is listed or read may be that of a put which is failing, and may vanish again.
 //!   Only [`make_durable`] proves that another node's put will last.
 //!
@@ -13,6 +14,7 @@
 //! | Prefix | Holds | Written by |
 //! |---|---|---|
 //! | `cluster`, `catalog-editions/` | which catalog the store belongs to | controllers |
+//! | `conditional-put-probe` | nothing: creating it again must fail | controllers |
 //! | `first-members/<tenant>/<timeline>` | the acceptors of a timeline's first writer | controllers |
 //! | `later-members/<tenant>/<timeline>/<generation>` | how a change of its acceptors ended | controllers |
 //! | `acceptors/<name>` | its address | that acceptor |
@@ -22,9 +24,11 @@
 
 pub mod addresses;
 mod bucket;
+mod conditional_puts;
 mod directory;
 mod hedge;
 mod identity;
+pub mod newest_first;
 mod staging_files;
 #[cfg(test)]
 mod tests;
@@ -33,13 +37,14 @@ use std::error::Error as _;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path;
-use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, GetOptions, ObjectStore, RetryConfig};
 use silt_base::{Context, Error, ImageId, Result, TenantId, TimelineId};
 
 use self::bucket::Bucket;
+pub use self::conditional_puts::check_conditional_puts;
 use self::directory::{Directory, SyncFolder};
 pub use self::hedge::Hedge;
 use self::identity::Guard;
@@ -62,7 +67,7 @@ pub fn open_for_cluster(
     check_settings(location)?;
     let guard = Guard::new(location, cluster_id);
     Ok(match location.strip_prefix(S3_SCHEME) {
-        Some(bucket) => Arc::new(Bucket::new(open_s3(bucket)?, guard)),
+        Some(bucket) => Arc::new(open_s3(bucket, guard)?),
         None => Arc::new(Directory::new(location, Some(guard))),
     })
 }
@@ -80,7 +85,28 @@ pub async fn make_durable(objects: &Objects, path: &Path) -> Result<()> {
     objects.get_opts(path, options).await.map(drop).map_err(classify)
 }
 
-fn open_s3(bucket_and_prefix: &str) -> Result<Objects> {
+/// Every object under `prefix`, in no order.
+///
+/// A bucket with versioning may leave out what follows many deleted names. Where that would do
+/// harm, see [`newest_first`].
+pub async fn list(objects: &Objects, prefix: &Path) -> Result<Vec<Path>> {
+    let listing = objects.list(Some(prefix)).map_ok(|object| object.location);
+    listing.try_collect().await.map_err(classify)
+}
+
+/// Deletes those of `paths` that exist.
+pub async fn delete_all(objects: &Objects, paths: Vec<Path>) -> Result<()> {
+    let mut outcomes = objects.delete_stream(stream::iter(paths).map(Ok).boxed());
+    while let Some(outcome) = outcomes.next().await {
+        match outcome {
+            Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+            Err(error) => return Err(classify(error)),
+        }
+    }
+    Ok(())
+}
+
+fn open_s3(bucket_and_prefix: &str, guard: Guard) -> Result<Bucket> {
     let (bucket, prefix) = bucket_and_prefix.split_once('/').unwrap_or((bucket_and_prefix, ""));
     // Callers have deadlines and retries of their own, so give up much sooner than the default.
     let retry = RetryConfig {
@@ -89,7 +115,7 @@ fn open_s3(bucket_and_prefix: &str) -> Result<Objects> {
         ..Default::default()
     };
     let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
-    Ok(Arc::new(PrefixStore::new(builder.build().map_err(Error::invalid)?, prefix)))
+    Ok(Bucket::in_s3(builder.build().map_err(Error::invalid)?, prefix.into(), guard))
 }
 
 /// Finds, without any I/O, the mistakes in S3's settings that would fail every request.

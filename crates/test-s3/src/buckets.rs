@@ -149,8 +149,10 @@ impl S3 for Buckets {
         let after = request.input.continuation_token.or(request.input.start_after);
         entries.retain(|(key, _)| Some(key) > after.as_ref());
         entries.sort_by(|(one, _), (other, _)| one.cmp(other));
-        let is_truncated = entries.len() > LISTING_ENTRIES_MAX;
-        entries.truncate(LISTING_ENTRIES_MAX);
+        let wanted = request.input.max_keys.and_then(|count| usize::try_from(count).ok());
+        let count = wanted.unwrap_or(usize::MAX).min(LISTING_ENTRIES_MAX);
+        let is_truncated = entries.len() > count;
+        entries.truncate(count);
 
         let mut page = ListObjectsV2Output {
             is_truncated: Some(is_truncated),

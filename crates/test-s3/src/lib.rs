@@ -6,6 +6,7 @@
 
 mod buckets;
 mod meter;
+mod quirks;
 
 use std::convert::Infallible;
 use std::io;
@@ -23,6 +24,7 @@ use tokio::net::TcpListener;
 
 use buckets::Buckets;
 use meter::Meter;
+pub use quirks::QuirkyStore;
 
 /// Both the access key and the secret key.
 pub const KEY: &str = "silt-test";

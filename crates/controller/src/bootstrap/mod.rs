@@ -3,6 +3,7 @@
 
 mod catalog_restore;
 mod deadlines;
+mod edition_copies;
 mod rollback_guard;
 
 use std::sync::{Arc, OnceLock};
@@ -91,6 +92,17 @@ impl Bootstrap {
             legacy::rows::begin(self.rows.raw()).await?;
         }
         migrations::before_opening(&self.rows).await
+    }
+
+    /// A store that takes no puts is let through, since it takes a controller to make room in it.
+    async fn check_conditional_puts(&self) -> Result<()> {
+        match silt_objects::check_conditional_puts(&self.objects).await {
+            Err(error) if error.is_retryable() => {
+                tracing::warn!(%error, "cannot test the object storage's conditional puts");
+                Ok(())
+            }
+            verdict => verdict,
+        }
     }
 
     /// Goes on from a first check of the catalog, and returns only if it must not be used.
@@ -187,7 +199,8 @@ impl Bootstrap {
                 "the object storage belongs to another catalog: restore that catalog, check \
                  --etcd and --etcd-namespace, or give an empty --object-store",
             )),
-            outcome => outcome.inspect(|()| _ = self.cluster_id.set(id)),
+            Err(error) => Err(error),
+            Ok(()) => self.check_conditional_puts().await.inspect(|()| _ = self.cluster_id.set(id)),
         }
     }
 

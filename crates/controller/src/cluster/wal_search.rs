@@ -178,6 +178,7 @@ impl WalSearch {
         if uploads.is_some_and(|it| it.shards.iter().any(|lsn| *lsn > timeline.start)) {
             return Ok(true);
         }
+        // Deleted names hide no folder's first object, and manifests and WAL sort newest first.
         let mut objects =
             self.objects.list(Some(&timeline_prefix(timeline.tenant.id, timeline.id)));
         Ok(promptly(objects.try_next()).await?.is_some())

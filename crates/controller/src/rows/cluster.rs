@@ -52,19 +52,6 @@ impl Row for Founder {
     }
 }
 
-/// The random ids of controllers' latest starts, oldest first. They tell the catalog from another
-/// that goes back to the same backup. Each is here before it is in object storage.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Starts(pub Vec<u64>);
-
-impl Row for Starts {
-    const TABLE: &str = "starts";
-
-    fn key(&self) -> Key<Self> {
-        Key::all()
-    }
-}
-
 /// Rises soon after every change to the catalog, and so tells it from an old copy of itself.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Edition(pub u64);

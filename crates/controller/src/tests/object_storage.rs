@@ -39,3 +39,19 @@ async fn new_tenants_do_not_fork_from_the_image_of_an_earlier_release() {
     assert_ne!(image, earlier);
     assert_eq!(bootstrap.ensure_image().await.unwrap(), image);
 }
+
+#[tokio::test]
+async fn a_store_that_ignores_conditions_is_refused_and_keeps_its_mark() {
+    let store = Arc::new(silt_test_s3::QuirkyStore::default());
+    let fixture = Fixture::with_objects(store.clone()).await;
+    store.ignore_conditions();
+    let refusal = fixture.another_controller().bootstrap.check_catalog().await.unwrap_err();
+    assert!(crate::bootstrap::is_refusal(&refusal), "{refusal}");
+    assert!(refusal.to_string().contains("ignores conditional puts"), "{refusal}");
+
+    let objects: Objects = store;
+    assert_eq!(kind(silt_objects::claim(&objects, 7).await), Some(ErrorKind::Conflict));
+    silt_objects::check_identity(&objects, fixture.controller.bootstrap.cluster_id())
+        .await
+        .unwrap();
+}

@@ -10,7 +10,7 @@ use silt_objects::{first_members_path, timeline_prefix};
 
 use super::faulty_store::FaultyStore;
 use super::*;
-use crate::rows::{Branch, DeletedBranch, DeletedTenant, Edition, Key, Raises, Starts, WriteOff};
+use crate::rows::{Branch, DeletedBranch, DeletedTenant, Edition, Key, Raises, WriteOff};
 
 #[tokio::test]
 async fn a_put_that_lands_late_does_not_let_an_old_catalog_pass() {
@@ -178,11 +178,9 @@ async fn a_copy_that_passes_for_current_ends_a_change_of_members_as_the_lost_cat
         let lost = end(is_finished).await;
         assert_eq!(lost.members, if is_finished { heirs } else { members });
         let edition = fixture.controller.rows.get(&Key::<Edition>::all()).await.unwrap().unwrap();
-        let starts = fixture.controller.rows.get(&Key::<Starts>::all()).await.unwrap().unwrap();
         let raises = fixture.controller.rows.get(&Key::<Raises>::all()).await.unwrap().unwrap();
         fixture.restore(&backup).await;
         fixture.put(&edition).await;
-        fixture.put(&starts).await;
         fixture.put(&raises).await;
         assert_eq!(end(!is_finished).await, lost);
     }

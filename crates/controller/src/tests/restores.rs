@@ -1,6 +1,5 @@
 //! Catalogs that are restored twice, at a bad moment, or while object storage is full.
 
-use futures::TryStreamExt;
 use silt_base::ImageId;
 use silt_testkit::until;
 
@@ -165,24 +164,64 @@ async fn nor_does_it_pass_if_a_controller_slept_through_the_outage_and_the_first
 
 #[tokio::test]
 async fn an_edition_that_an_earlier_release_has_copied_still_counts() {
-    let (fixture, store) = on_faulty_store().await;
-    store.put(&"catalog-editions/100".into(), "".into()).await.unwrap();
-    assert_eq!(lost_edition(&fixture).await, 100);
-    accept(&fixture).await;
-    fixture.another_controller().bootstrap.check_catalog().await.unwrap();
+    let names =
+        ["catalog-edition/controller-1", "catalog-editions/100", "catalog-editions/100-7-1"];
+    for name in names {
+        let (fixture, store) = on_faulty_store().await;
+        let objects: Objects = store;
+        let own = silt_objects::list(&objects, &"catalog-editions".into()).await.unwrap();
+        silt_objects::delete_all(&objects, own).await.unwrap();
+        for path in [name, "catalog-editions/99", "catalog-editions/start-7"] {
+            objects.put(&path.into(), "100".into()).await.unwrap();
+        }
+        let backup = fixture.back_up().await;
+        assert_eq!(lost_edition(&fixture).await, 100);
+        accept(&fixture).await;
+        fixture.another_controller().bootstrap.check_catalog().await.unwrap();
+        fixture.restore(&backup).await;
+        assert_eq!(lost_edition(&fixture).await, 102);
+    }
+}
+
+#[tokio::test]
+async fn deleted_copies_hide_no_edition_in_a_bucket_with_versioning() {
+    let store = Arc::new(silt_test_s3::QuirkyStore::with_versioning(5));
+    let fixture = Fixture::with_objects(store.clone()).await;
+    let rollback_guard = &fixture.controller.bootstrap.rollback_guard;
+    let raise_and_delete = async {
+        until("many copies are deleted", async || {
+            rollback_guard.confirm().await.unwrap();
+            store.deleted_names() > 30
+        })
+        .await;
+    };
+    tokio::select! {
+        error = rollback_guard.watch() => panic!("{error}"),
+        () = raise_and_delete => {}
+    }
+    let backup = fixture.back_up().await;
+    rollback_guard.confirm().await.unwrap();
+    let Edition(newest) = fixture.controller.rows.get(&Key::all()).await.unwrap().unwrap();
+    fixture.restore(&backup).await;
+    assert_eq!(lost_edition(&fixture).await, newest);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 3)]
-async fn controllers_that_start_side_by_side_are_not_refused_and_their_starts_do_not_pile_up() {
+async fn controllers_that_start_side_by_side_are_not_refused_and_their_copies_do_not_pile_up() {
     let objects: Objects = Arc::new(InMemory::new());
     let fixture = Fixture::with_objects(objects.clone()).await;
     let start = async || fixture.another_controller().bootstrap.check_catalog().await;
     for _ in 0..10 {
         tokio::try_join!(start(), start(), start()).unwrap();
     }
-    start().await.unwrap();
-    let all: Vec<_> = objects.list(None).try_collect().await.unwrap();
-    assert_eq!(all.iter().filter(|it| it.location.as_ref().contains("start-")).count(), 1);
+    let last = fixture.another_controller();
+    last.bootstrap.check_catalog().await.unwrap();
+    let folder = "catalog-editions".into();
+    let are_few = async || silt_objects::list(&objects, &folder).await.unwrap().len() < 10;
+    tokio::select! {
+        error = last.bootstrap.rollback_guard.watch() => panic!("{error}"),
+        () = until("the others' copies are deleted", are_few) => {}
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 3)]

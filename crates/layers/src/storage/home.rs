@@ -1,7 +1,7 @@
 //! The names of objects, and the requests that concern all objects of one shard or image.
 //!
 //! ```text
-//! <home>/manifests/<generation>.<serial>-<sequence>
+//! <home>/manifests/0-<rank>-<generation>.<serial>-<sequence>
 //! <home>/layers/<generation>.<serial>-<layer id>
 //! <home>/layers/<generation>.<serial>-<anything>-upto-<LSN>
 //! ```
@@ -10,16 +10,18 @@
 //! is one too, since a reader that has adopted it has no copy of its own any more. It also holds
 //! what it has inherited of that WAL. One that is damaged may go any distance.
 //!
+//! A manifest's rank makes [the newest sort first](newest_first). An image has just one, with no rank.
+//!
 //! No name ever holds two different contents, so a request that lands late changes nothing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::fmt;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutMode};
 use silt_base::{Context, Error, ErrorKind, ImageId, Lsn, Result, Shard, TenantId, TimelineId};
-use silt_objects::{Objects, classify};
+use silt_objects::{Objects, classify, delete_all, list, newest_first};
 
 use crate::format::{LayerId, LayerRecord, Manifest, OwnerEpoch};
 
@@ -27,6 +29,8 @@ use crate::format::{LayerId, LayerRecord, Manifest, OwnerEpoch};
 const LISTINGS_MAX: usize = 8;
 /// What precedes the LSN in the name of a hold.
 const HOLD: &str = "-upto-";
+/// Sorts after every layer and hold, so a listing that shows it is whole.
+const END_OF_LAYERS: &str = "end";
 
 /// One shard of one timeline.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -57,6 +61,8 @@ struct Beyond {
 pub struct ManifestName {
     pub owner_epoch: OwnerEpoch,
     pub sequence: u64,
+    /// An earlier release wrote it. The next owner's first upload replaces it.
+    pub is_unranked: bool,
 }
 
 impl Home {
@@ -82,8 +88,31 @@ impl Home {
     }
 
     pub fn manifest_path(self, name: ManifestName) -> Path {
-        let ManifestName { owner_epoch, sequence } = name;
-        self.prefix().join("manifests").join(format!("{owner_epoch}-{sequence}"))
+        let ManifestName { owner_epoch, sequence, is_unranked } = name;
+        let label = format!("{owner_epoch}-{sequence}");
+        let rank = [owner_epoch.generation.0, owner_epoch.serial, sequence];
+        let is_plain = is_unranked || matches!(self, Self::Image(_));
+        self.manifests().join(if is_plain { label } else { newest_first::name(&rank, label) })
+    }
+
+    fn manifests(self) -> Path {
+        self.prefix().join("manifests")
+    }
+
+    /// Lists again past the oldest owner epoch that it has found, since one epoch's deleted
+    /// manifests may be enough to hide those of the epochs before.
+    async fn manifest_names(self, objects: &Objects) -> Result<BTreeSet<ManifestName>> {
+        let (folder, mut names) = (self.manifests(), BTreeSet::new());
+        let mut paths = list(objects, &folder).await?;
+        loop {
+            let found = paths.iter().filter_map(ManifestName::parse);
+            let oldest = found.filter(|name| names.insert(*name) && !name.is_unranked).min();
+            let Some(ManifestName { owner_epoch, .. }) = oldest else { return Ok(names) };
+            let offset =
+                newest_first::past(&folder, &[owner_epoch.generation.0, owner_epoch.serial]);
+            let rest = objects.list_with_offset(Some(&folder), &offset).map_ok(|it| it.location);
+            paths = rest.try_collect().await.map_err(classify)?;
+        }
     }
 
     /// Fails with [`ErrorKind::Conflict`] if the name is taken.
@@ -125,7 +154,7 @@ impl Home {
     }
 
     pub async fn newest_manifest_name(self, objects: &Objects) -> Result<Option<ManifestName>> {
-        let paths = list(objects, &self.prefix().join("manifests")).await?;
+        let paths = newest_first::newest(objects, &self.manifests(), 1).await?;
         Ok(paths.iter().filter_map(ManifestName::parse).max())
     }
 
@@ -136,24 +165,41 @@ impl Home {
         delete_all(objects, vec![path]).await
     }
 
-    /// The objects of those owner epochs before `owner_epoch` that have no hold beyond `uploaded`, and whether
-    /// that is all of them. The manifest `inherited` is known to go no further.
+    /// The objects of those owner epochs before `owner_epoch` that have no hold beyond `uploaded`,
+    /// less those that are `used`, and whether that is all that a sweep can find. The manifest
+    /// `inherited` is known to go no further.
     pub async fn objects_before(
         self,
         objects: &Objects,
         owner_epoch: OwnerEpoch,
         uploaded: Lsn,
         inherited: Option<ManifestName>,
+        used: &HashSet<Path>,
     ) -> Result<(Vec<Path>, bool)> {
-        let mut paths = list(objects, &self.prefix()).await?;
-        paths.retain(|path| split_name(path).is_some_and(|(writer, _)| writer < owner_epoch));
+        let is_unused = |path: &Path| {
+            !used.contains(path) && split_name(path).is_some_and(|(writer, _)| writer < owner_epoch)
+        };
+        let folder = self.prefix().join("layers");
+        let end = folder.clone().join(END_OF_LAYERS);
+        let mut paths = list(objects, &folder).await?;
+        // A listing that is cut short could show a layer, and not the hold that keeps it.
+        if paths.iter().any(is_unused) {
+            objects.put(&end, "".into()).await.map_err(classify)?;
+            paths = list(objects, &folder).await?;
+            if !paths.contains(&end) {
+                tracing::warn!("the listing of {folder} is cut short, so unused layers stay");
+                paths = vec![end.clone()];
+            }
+        }
+        paths.retain(|path| *path == end || is_unused(path));
+        let mut manifests = self.manifest_names(objects).await?;
+        manifests.retain(|name| name.owner_epoch < owner_epoch);
+        paths.extend(manifests.iter().map(|name| self.manifest_path(*name)));
         let holder = |(writer, rest): (OwnerEpoch, &str)| {
             (Lsn(rest.split_once(HOLD)?.1.parse().ok()?) > uploaded).then_some(writer)
         };
         let mut holders =
             BTreeSet::from_iter(paths.iter().filter_map(split_name).filter_map(holder));
-        let folder = self.prefix().join("manifests");
-        let manifests = paths.iter().filter(|path| path.prefix_matches(&folder));
         let Beyond { sound, damaged } =
             self.beyond(objects, manifests, uploaded, inherited.as_slice()).await?;
         for (name, manifest) in &sound {
@@ -169,7 +215,7 @@ impl Home {
             tracing::warn!("{path} is damaged, so its writer's unused layers stay");
             holders.insert(name.owner_epoch);
         }
-        paths.retain(|path| split_name(path).is_some_and(|(writer, _)| !holders.contains(&writer)));
+        paths.retain(|path| split_name(path).is_none_or(|(writer, _)| !holders.contains(&writer)));
         Ok((paths, holders.is_empty()))
     }
 
@@ -180,22 +226,20 @@ impl Home {
         position: Lsn,
         except: &[ManifestName],
     ) -> Result<Vec<(ManifestName, Manifest)>> {
-        let paths = list(objects, &self.prefix().join("manifests")).await?;
-        Ok(self.beyond(objects, &paths, position, except).await?.sound)
+        let names = self.manifest_names(objects).await?;
+        Ok(self.beyond(objects, names, position, except).await?.sound)
     }
 
     async fn beyond(
         self,
         objects: &Objects,
-        manifests: impl IntoIterator<Item = &Path>,
+        mut names: BTreeSet<ManifestName>,
         position: Lsn,
         except: &[ManifestName],
     ) -> Result<Beyond> {
-        let mut names = Vec::from_iter(manifests.into_iter().filter_map(ManifestName::parse));
         names.retain(|name| !except.contains(name));
-        names.sort_unstable();
         let mut found = Beyond::default();
-        while let Some(name) = names.pop() {
+        while let Some(name) = names.pop_last() {
             match self.manifest(objects, name).await {
                 Ok(manifest) => {
                     names.retain(|earlier| earlier.owner_epoch != name.owner_epoch);
@@ -211,7 +255,7 @@ impl Home {
 
     /// Deletes the manifests first, so that an interruption leaves none that lacks its layers.
     pub async fn delete(self, objects: &Objects) -> Result<()> {
-        delete_all(objects, list(objects, &self.prefix().join("manifests")).await?).await?;
+        delete_all(objects, list(objects, &self.manifests()).await?).await?;
         delete_all(objects, list(objects, &self.prefix()).await?).await
     }
 }
@@ -219,7 +263,8 @@ impl Home {
 impl ManifestName {
     fn parse(path: &Path) -> Option<Self> {
         let (owner_epoch, sequence) = split_name(path)?;
-        Some(Self { owner_epoch, sequence: sequence.parse().ok()? })
+        let is_unranked = !newest_first::is_ranked(path);
+        Some(Self { owner_epoch, sequence: sequence.parse().ok()?, is_unranked })
     }
 }
 
@@ -247,25 +292,8 @@ pub async fn overflow_of(objects: &Objects, tenant: TenantId) -> Result<Vec<(Tim
 }
 
 fn split_name(path: &Path) -> Option<(OwnerEpoch, &str)> {
-    let (owner_epoch, rest) = path.filename()?.split_once('-')?;
+    let (owner_epoch, rest) = newest_first::label(path).split_once('-')?;
     Some((OwnerEpoch::parse(owner_epoch)?, rest))
-}
-
-async fn list(objects: &Objects, prefix: &Path) -> Result<Vec<Path>> {
-    let listing = objects.list(Some(prefix)).map_ok(|object| object.location);
-    listing.try_collect().await.map_err(classify)
-}
-
-/// Deletes those of `paths` that exist.
-pub async fn delete_all(objects: &Objects, paths: Vec<Path>) -> Result<()> {
-    let mut outcomes = objects.delete_stream(stream::iter(paths).map(Ok).boxed());
-    while let Some(outcome) = outcomes.next().await {
-        match outcome {
-            Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
-            Err(error) => return Err(classify(error)),
-        }
-    }
-    Ok(())
 }
 
 impl fmt::Display for TimelineName {

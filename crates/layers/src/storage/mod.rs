@@ -10,6 +10,7 @@ mod layer;
 mod spill;
 
 pub use cache::{Cache, Item, Part, Reuse, VersionName};
-pub use home::{Home, ManifestName, TimelineName, delete_all, layers_of, overflow_of};
+pub use home::{Home, ManifestName, TimelineName, layers_of, overflow_of};
 pub use layer::Layer;
+pub use silt_objects::delete_all;
 pub use spill::Spill;

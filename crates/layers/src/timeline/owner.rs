@@ -274,7 +274,8 @@ impl Owner {
                 return Ok(snapshot.clone());
             }
             let sequence = ledger.manifests.last().map_or(0, |last| last.sequence + 1);
-            let name = ManifestName { owner_epoch: self.ownership.owner_epoch(), sequence };
+            let owner_epoch = self.ownership.owner_epoch();
+            let name = ManifestName { owner_epoch, sequence, is_unranked: false };
             ledger.manifests.push(name);
             (snapshot.clone(), name)
         };
@@ -326,13 +327,13 @@ impl Owner {
         let mut sweeps_all = false;
         if !is_swept {
             let inherited = self.ownership.inherited;
+            let used = confirmed.stored.iter().flat_map(|run| &run.layers);
+            let used = used.map(|layer| layer.path()).collect();
+            let found =
+                home.objects_before(&shared.objects, owner_epoch, uploaded, inherited, &used);
             let orphans;
-            (orphans, sweeps_all) =
-                home.objects_before(&shared.objects, owner_epoch, uploaded, inherited).await?;
+            (orphans, sweeps_all) = found.await?;
             paths.extend(orphans);
-            for layer in confirmed.stored.iter().flat_map(|run| &run.layers) {
-                paths.remove(&layer.path());
-            }
         }
         paths.extend(manifests.iter().map(|name| home.manifest_path(*name)));
         paths.extend(holds.iter().map(|upto| self.hold_path(*upto)));

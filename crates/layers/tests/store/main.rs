@@ -14,3 +14,4 @@ mod reads;
 mod salvage;
 mod small_disk;
 mod support;
+mod versioning;

@@ -33,7 +33,7 @@ async fn a_damaged_manifest_does_not_hide_a_deposed_owner_s_earlier_ones() {
     write_pages(&former, SHARED, 2).await;
     deposed.upload().await.unwrap_err();
     first.cut_after(0);
-    let last = world.list("manifests").await.pop().unwrap();
+    let last = world.list("-1.1-1").await.remove(0);
     world.objects.put(&last.location, "damaged".into()).await.unwrap();
     successor.upload().await.unwrap();
 
@@ -77,7 +77,7 @@ async fn a_sweep_spares_what_a_deposed_owner_has_inherited_from_a_manifest_that_
         let successor = third.own(&third.root(name(1)).await).await;
         write_pages(&eldest, SHARED, 1).await;
         deposed.upload().await.unwrap_err();
-        let lost = world.list("manifests/1.").await.remove(0).location;
+        let lost = world.list("-1.1-0").await.remove(0).location;
         // Its listing is slow, so it starts from that manifest.
         drop(heir);
         let heir = second.root(name(1)).await;
@@ -107,7 +107,7 @@ async fn a_sweep_spares_what_a_reader_has_adopted_from_a_manifest_that_is_damage
     let head = write_pages(&former, SHARED, 1).await;
     deposed.upload().await.unwrap_err();
     let reader = third.root(name(1)).await;
-    let damaged = world.list("manifests/1.").await.remove(0).location;
+    let damaged = world.list("-1.1-0").await.remove(0).location;
     world.objects.put(&damaged, "damaged".into()).await.unwrap();
     successor.upload().await.unwrap();
 

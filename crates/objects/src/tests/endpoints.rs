@@ -181,8 +181,15 @@ async fn a_put_is_checked_even_where_heads_are_refused() {
         endpoint.refuses_heads.store(true, Relaxed);
         assert_eq!(put(&objects, mode).await, Ok(()));
         assert!(endpoint.holds("ours").await, "a confirmed put is lost");
+        endpoint.own.put(&PATH.into(), "past".into()).await.unwrap();
         assert_eq!(put(&objects, PutMode::Create).await, Err(ErrorKind::Conflict));
     }
+}
+
+#[tokio::test]
+async fn a_put_that_meets_its_own_first_attempt_succeeds() {
+    let (_, objects) = Endpoint::new(&[AfterPut("ours")]).await;
+    assert_eq!(put(&objects, PutMode::Create).await, Ok(()));
 }
 
 /// An open bug: see the README's known issues.

@@ -17,6 +17,8 @@ use crate::rows::{Cluster, Version, decode, encode};
 
 const CLUSTER: &str = "cluster/";
 const VERSION: &str = "version/";
+/// No longer used.
+const STARTS: &str = "starts/";
 /// An old controller reads the first when it starts and the second twice a second. It exits if it
 /// finds either in a format that it does not know.
 const READ_BY_OLD_CONTROLLERS: [&str; 2] = [CLUSTER, "edition/"];
@@ -47,6 +49,7 @@ pub async fn begin(catalog: &Catalog) -> Result<()> {
             let old = transaction.get(key).await?.unwrap_or_default();
             convert(key, &old)?.into_iter().for_each(|new| transaction.put(key.into(), new));
         }
+        transaction.delete(STARTS.into());
         transaction.put(VERSION.into(), encode(&Version::new(ClusterVersion::TAGGED_ROWS, [])));
         transaction.commit().await?;
     }

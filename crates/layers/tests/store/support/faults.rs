@@ -118,10 +118,19 @@ impl ObjectStore for Link {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.list_with_offset(prefix, &Path::default())
+    }
+
+    fn list_with_offset(
+        &self,
+        prefix: Option<&Path>,
+        offset: &Path,
+    ) -> BoxStream<'static, Result<ObjectMeta>> {
         self.faults.lock().lists += 1;
-        let (link, prefix) = (self.clone(), prefix.cloned());
-        let listing =
-            async move { link.request(async { link.objects.list(prefix.as_ref()) }).await };
+        let (link, prefix, offset) = (self.clone(), prefix.cloned(), offset.clone());
+        let listing = async move {
+            link.request(async { link.objects.list_with_offset(prefix.as_ref(), &offset) }).await
+        };
         stream::once(listing).try_flatten().boxed()
     }
 

@@ -128,7 +128,11 @@ pub struct Node {
 impl World {
     /// A world whose image holds `contents`, which are in the order of their keys.
     pub async fn with_image(contents: impl IntoIterator<Item = (Key, Bytes)>) -> Self {
-        let world = Self { objects: Arc::new(InMemory::new()), generations: Arc::default() };
+        Self::on(Arc::new(InMemory::new()), contents).await
+    }
+
+    pub async fn on(objects: Objects, contents: impl IntoIterator<Item = (Key, Bytes)>) -> Self {
+        let world = Self { objects, generations: Arc::default() };
         let mut writer = ImageWriter::with_tuning(world.objects.clone(), IMAGE, small_tuning());
         for (key, value) in contents {
             writer.put(key, &value).await.unwrap();
