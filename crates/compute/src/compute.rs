@@ -25,17 +25,16 @@ use tokio_util::sync::CancellationToken;
 
 use crate::metrics::METRICS;
 use crate::options::Options;
-use crate::postmaster::{AdminSession, Endpoints, Postmaster, Roles, Spares, Statistics};
+use crate::postmaster::{Endpoints, Postmaster, Roles, Spares, Statistics};
 use crate::repair::Repair;
 use crate::requests::Requests;
 use crate::scratch_disk::{Allotment, Disk};
 use crate::session::Sessions;
+use crate::stop::CleanStop;
 use crate::storage::{self, Storage};
 use crate::termination::Termination;
 use crate::wal::{self, LargeRecordLimiter, Role, Wal, until_room};
 
-const SAVE_TIMEOUT: Duration = Duration::from_secs(10);
-const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 const VACUUM_CHECK: Duration = Duration::from_secs(5);
 /// The idle timeout after a [`Repair`] that failed, which the next compute tries again.
 const REPAIR_RETRY_PAUSE: Duration = Duration::from_secs(5);
@@ -115,12 +114,14 @@ pub struct Compute {
     /// How its [`Repair`] ended, if it needs one. No client is admitted before this is set.
     pub repaired: SetOnce<Result<()>>,
     postmaster: Arc<Postmaster>,
+    requests: Arc<Requests>,
     allotment: Mutex<Allotment>,
 }
 
 impl Compute {
     /// Replays and copies nothing: Postgres finds WAL that ends in a shutdown checkpoint.
-    /// `dialer` bears the compute's credentials.
+    /// `dialer` bears the compute's credentials. It gives up when `closing` ends, unless its
+    /// checkpoint has taken over unlogged data, which only its own stop can save again.
     pub async fn start(
         spec: &ComputeSpec,
         host: &HostServices,
@@ -128,9 +129,27 @@ impl Compute {
         closing: Termination,
         elected: &SetOnce<Writer>,
     ) -> Result<Arc<Self>> {
-        let Origin { role, storage, snapshot, boot, needs_repair } =
-            Origin::claim(spec, host, dialer).await?;
-        role.writer().map(|writer| elected.set(writer.clone()));
+        let origin = closing.interrupt(Origin::claim(spec, host, dialer)).await??;
+        let writer = origin.role.writer().cloned();
+        writer.clone().map(|writer| elected.set(writer));
+        let has_unlogged_data = origin.snapshot.has_unlogged_data();
+        let checkpoint = origin.boot.boundary.end;
+        let launch = Self::launch(spec, host, origin, closing.clone());
+        let compute = match writer.filter(|_| has_unlogged_data) {
+            // Changes to that data need no WAL, so no client may come while a crash could still
+            // lose the checkpoint, and bring the saved data back.
+            Some(writer) => tokio::try_join!(launch, writer.wait_saved(checkpoint))?.0,
+            None => closing.interrupt(launch).await??,
+        };
+        Ok(compute.begin_background_work())
+    }
+
+    async fn launch(
+        spec: &ComputeSpec,
+        host: &HostServices,
+        Origin { role, storage, snapshot, boot, needs_repair }: Origin,
+        closing: Termination,
+    ) -> Result<Self> {
         let (postmaster, endpoints) = host.spares.take(&boot.postmaster_config).await?;
         let (postmaster, tenant) = (Arc::new(postmaster), spec.lineage.tenant);
         let termination = &postmaster.termination;
@@ -156,6 +175,7 @@ impl Compute {
             storage,
             wal,
             postmaster,
+            requests,
         };
         let earlier = || host.statistics.load(spec.lineage.timeline.id, compute.storage.started_at);
         let (postmaster_config, statistics) =
@@ -163,24 +183,19 @@ impl Compute {
         compute.postmaster.bind(boot, statistics, spec.is_fork).await?;
         compute.set_protected(spec.is_protected);
         compute.share_disk();
-        compute.serve(endpoints, &requests, host)?;
+        compute.serve(endpoints, host)?;
         compute.postmaster.ready().await?;
-        requests.note_start();
+        compute.requests.note_start();
         host.spares.restock(&postmaster_config);
         compute.ready_at = Instant::now();
-        Ok(compute.begin_background_work())
+        Ok(compute)
     }
 
     /// Answers the library, which lets Postgres go on with its start.
-    fn serve(
-        &self,
-        endpoints: Endpoints,
-        requests: &Arc<Requests>,
-        host: &HostServices,
-    ) -> Result<()> {
+    fn serve(&self, endpoints: Endpoints, host: &HostServices) -> Result<()> {
         let Endpoints { channels, evictions, wal: wal_socket } = endpoints;
         let (storage, wal, termination) = (&self.storage, &self.wal, self.termination());
-        termination.spawn(requests.clone().open_channels(channels));
+        termination.spawn(self.requests.clone().open_channels(channels));
         let scratch = self.postmaster.scratch.clone();
         termination.spawn(storage::judge_evictions(
             storage.clone(),
@@ -273,30 +288,13 @@ impl Compute {
         }
     }
 
-    /// Saves the commits that `synchronous_commit=off` has left in Postgres's memory. Then shuts
-    /// Postgres down, to get its statistics. That flushes its WAL too, if the host could not log
-    /// in. The sessions must be closing.
+    /// Stops a writer cleanly, and keeps its statistics. The sessions must be closing.
     pub async fn wind_down(&self, shelf: Arc<Statistics>) {
-        if self.wal.writer().is_none() {
-            return;
-        }
-        let save = async {
-            self.sessions.cut_off().await;
-            self.admin_session().await?.flush_wal().await?;
-            self.wal.save().await
-        };
-        let saved = self.termination().guard(timeout(SAVE_TIMEOUT, save)).await;
-        let saved = saved.and_then(|saved| saved.map_err(Error::unavailable)?);
-        if let Err(error) = saved {
-            tracing::warn!(compute = self.label, %error, "asynchronous commits may be unsaved");
-            if self.termination().check().is_err() {
-                return;
-            }
-        }
-        self.postmaster.shut_down();
-        if timeout(SHUTDOWN_TIMEOUT, self.termination().ended()).await.is_ok()
-            && let Ok(file) = self.postmaster.statistics()
-        {
+        let Some(clean_stop) = self.clean_stop() else { return };
+        if let Err(error) = clean_stop.run().await {
+            let has_unlogged_data = clean_stop.has_unlogged_data();
+            tracing::warn!(compute = self.label, %error, has_unlogged_data, "its stop is a crash");
+        } else if let Ok(file) = self.postmaster.statistics() {
             let timeline = self.lineage.timeline.id;
             let saved = self.wal.writer().map_or(Lsn::MAX, Writer::saved);
             let stored =
@@ -305,6 +303,26 @@ impl Compute {
                 tracing::warn!(compute = self.label, %error, "cannot keep its statistics");
             }
         }
+    }
+
+    /// `None` for a read-only compute.
+    fn clean_stop(&self) -> Option<CleanStop<'_>> {
+        let Self { label, wal, storage, sessions, requests, postmaster, .. } = self;
+        Some(CleanStop {
+            writer: wal.writer()?,
+            label,
+            wal,
+            storage,
+            sessions,
+            requests,
+            postmaster,
+        })
+    }
+
+    /// Whether it could stop now and lose no unlogged data.
+    pub async fn can_stop_cleanly(&self) -> bool {
+        OptionFuture::from(self.clean_stop().as_ref().map(CleanStop::is_possible)).await
+            != Some(false)
     }
 
     /// Ends the compute. Returns once it can neither answer a client nor write WAL.
@@ -328,10 +346,6 @@ impl Compute {
         self.postmaster.cleared().await;
     }
 
-    async fn admin_session(&self) -> Result<AdminSession> {
-        AdminSession::open(|| self.sessions.connect_host()).await
-    }
-
     async fn repair(self: Arc<Self>) {
         let repair = Repair { name: &self.label, storage: &self.storage, sessions: &self.sessions };
         self.repaired.set(repair.run().await).ok();
@@ -346,7 +360,9 @@ impl Compute {
         };
         while self.sessions.closing.check().is_ok() {
             sleep(limit.saturating_sub(self.sessions.idle_for())).await;
-            if self.sessions.idle_for() >= limit && self.is_vacuuming().await {
+            if self.sessions.idle_for() < limit {
+                continue;
+            } else if !self.can_stop_cleanly().await || self.is_vacuuming().await {
                 sleep(VACUUM_CHECK).await;
             } else {
                 self.sessions.close_if_idle(limit);
@@ -356,7 +372,7 @@ impl Compute {
 
     /// A vacuum that takes longer than the idle timeout would otherwise never finish.
     async fn is_vacuuming(&self) -> bool {
-        let ask = async { self.admin_session().await?.is_vacuuming().await };
+        let ask = async { self.sessions.open_admin().await?.is_vacuuming().await };
         self.wal.writer().is_some() && matches!(timeout(VACUUM_CHECK, ask).await, Ok(Ok(true)))
     }
 }

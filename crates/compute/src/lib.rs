@@ -14,6 +14,7 @@
 //! | `host` | answers the controller, and admits and owns the computes |
 //! | `compute` | joins the parts of one compute |
 //! | `repair` | keeps clients from the BRIN indexes that Silt 0.1 may have left stale |
+//! | `stop` | shuts Postgres down, and saves unlogged relations and sequences |
 //! | `session` | hands a client's socket to Postgres, and has the last word on it |
 //! | `requests` | answers the library that is preloaded into Postgres |
 //! | `storage` | reads pages at the compute's read LSN, and judges which may be evicted |
@@ -33,6 +34,7 @@ mod repair;
 mod requests;
 mod scratch_disk;
 mod session;
+mod stop;
 mod storage;
 mod termination;
 mod wal;

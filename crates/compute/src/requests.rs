@@ -13,12 +13,12 @@ use std::time::Duration;
 use silt_base::{Error, Lsn, Result};
 use silt_postgres::directory::Snapshot;
 use silt_preload_protocol::{
-    MESSAGE_BYTES_MAX, PAGES_PER_READ_MAX, PREFETCHED_PAGES_MAX, ReplyHeader, Request, decode,
-    encode,
+    LEFTOVERS_MAX, Leftover, MESSAGE_BYTES_MAX, PAGES_PER_READ_MAX, PREFETCHED_PAGES_MAX,
+    ReplyHeader, Request, decode, encode,
 };
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::{Mutex, Semaphore, mpsc};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::postmaster::MessageSocket;
@@ -42,11 +42,13 @@ const ABANDONED_AFTER_MIN: Duration = Duration::from_millis(500);
 const TIMEOUT_GRACE: Duration = Duration::from_secs(2);
 
 type Channel = BufReader<UnixStream>;
+type Leftovers = Vec<(String, Leftover)>;
 
 pub struct Requests {
     storage: Arc<Storage>,
     wal: Arc<Wal>,
-    snapshot: Snapshot,
+    pub snapshot: Snapshot,
+    leftovers: (mpsc::Sender<Leftovers>, Mutex<mpsc::Receiver<Leftovers>>),
     large: Semaphore,
     /// A listing can take 30 MiB, so there is one at a time.
     listing: Mutex<()>,
@@ -71,7 +73,9 @@ impl Requests {
         termination: Termination,
     ) -> Self {
         let (large, listing) = (Semaphore::new(LARGE_REQUESTS_MAX), Mutex::default());
+        let (sender, receiver) = mpsc::channel(1);
         Self {
+            leftovers: (sender, Mutex::new(receiver)),
             storage,
             wal,
             snapshot,
@@ -86,6 +90,11 @@ impl Requests {
     /// Postgres accepts connections, so it can live with a read that fails.
     pub fn note_start(&self) {
         self.has_started.store(true, Relaxed);
+    }
+
+    /// The next list of a postmaster that has shut down. The last is empty.
+    pub async fn next_leftovers(&self) -> Leftovers {
+        self.leftovers.1.lock().await.recv().await.expect("it holds the sender too")
     }
 
     /// Gives a channel to each process that asks on `socket`, and serves it.
@@ -185,8 +194,14 @@ impl Requests {
                 reply(channel, &[]).await;
             }
             Request::CancelKey(key) => on_cancel_key(key),
+            Request::Leftovers(list) if list.len() <= LEFTOVERS_MAX => {
+                self.leftovers.0.send(list).await.map_err(Error::internal)?;
+            }
             Request::Fail(reason) => return Err(failure(&reason)),
-            Request::ReadPages { .. } | Request::ReadEvicted { .. } | Request::ReadWal { .. } => {
+            Request::ReadPages { .. }
+            | Request::ReadEvicted { .. }
+            | Request::ReadWal { .. }
+            | Request::Leftovers(_) => {
                 return Err(malformed());
             }
         }

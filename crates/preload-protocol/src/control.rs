@@ -27,6 +27,10 @@ pub struct Fields {
     pub answers_freely: AtomicU32,
     /// From the host: nonzero once Postgres accepts connections.
     pub is_ready: AtomicU32,
+    /// From the host: nonzero once it has told Postgres to shut down, and wants its leftovers.
+    pub is_stopping: AtomicU32,
+    /// From the library: nonzero once it has seen an unlogged relation.
+    pub has_unlogged_relations: AtomicU32,
     /// From the host: the most pages that the scratch file may hold.
     pub scratch_limit: AtomicU32,
     /// From the host: evict pages while more than this many could be evicted.

@@ -11,6 +11,8 @@ pub const PAGES_PER_READ_MAX: u32 = 64;
 pub const PREFETCHED_PAGES_MAX: u32 = 2048;
 /// The most pages that one list offers for eviction.
 pub const CANDIDATES_MAX: usize = 64;
+/// The most that one [`Request::Leftovers`] lists.
+pub const LEFTOVERS_MAX: usize = 64;
 /// No request, session or list is longer.
 pub const MESSAGE_BYTES_MAX: usize = 96 << 10;
 
@@ -52,6 +54,9 @@ pub enum Request {
     ConfirmTerm,
     /// The body of the `BackendKeyData` message of the channel's session.
     CancelKey(Vec<u8>),
+    /// From a postmaster that was told to stop, as it exits: up to [`LEFTOVERS_MAX`], each with its
+    /// file's path. An empty list is the last, and the postmaster then waits to be killed.
+    Leftovers(Vec<(String, Leftover)>),
     /// The compute cannot go on, for this reason.
     Fail(String),
 }
@@ -81,6 +86,28 @@ pub struct StoredFile {
     pub name: String,
     pub blocks: u32,
     pub first: PageKey,
+    /// Whether it is an unlogged relation that was reset, and has the pages of its init fork.
+    pub is_reset: bool,
+}
+
+/// Something that a clean shutdown has left in a file, and that the WAL may lack.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Leftover {
+    /// A file of an unlogged relation that has changed. All but its init fork come together.
+    UnloggedFile { blocks: u32 },
+    /// A page of such a file that has changed. `block` is within the file.
+    UnloggedPage { block: u32, source: PageSource },
+    /// A logged relation has just this page, which has changed. It may be a sequence.
+    OnlyPage(PageSource),
+}
+
+/// Where the host finds a page of a [`Leftover`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PageSource {
+    Zeros,
+    Scratch { slot: u32, checksum: u32 },
+    Evicted(Patch),
+    InitFork(PageKey),
 }
 
 /// Comes with two descriptors: the client's socket, and the channel for its backend. The session

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use rustix::fs::{Access, Mode, OFlags};
 use rustix::io::{Errno, Result, fcntl_dupfd_cloexec};
-use silt_preload_protocol::{ControlBlock, Inherited, Request};
+use silt_preload_protocol::{ControlBlock, Inherited, LEFTOVERS_MAX, Request};
 
 use crate::descriptors::{self, Descriptor, Target};
 use crate::files::Files;
 use crate::limits::{DROP_BYTES, Limits};
-use crate::link::Link;
+use crate::link::{Channel, Link};
 use crate::path::{
     self, Directory, Kind, NOTIFICATIONS, PagedPath, WAL_DIRECTORY, WAL_SEGMENT_BYTES,
 };
@@ -199,6 +199,28 @@ impl Compute {
         if self.control.is_ready.load(Acquire) == 0 {
             self.readiness.report_if_ready();
         }
+    }
+
+    /// For the postmaster as it exits. If the host has stopped it, this does not return, since the
+    /// scratch goes when Postgres does.
+    pub fn report_leftovers(&self) {
+        if self.control.is_stopping.load(Acquire) == 0 {
+            return;
+        }
+        let send = |list| self.files.host.send(&Request::Leftovers(list));
+        // A list that is lost must not be followed by the last.
+        let send = |list| send(list).unwrap_or_else(|_| crate::link::exit());
+        let mut list = Vec::new();
+        self.files.leftovers(|path, leftover| {
+            if list.len() == LEFTOVERS_MAX {
+                send(std::mem::take(&mut list));
+            }
+            list.push((path.to_owned(), leftover));
+        });
+        if !list.is_empty() {
+            send(list);
+        }
+        drop(Channel::receive(send(Vec::new())));
     }
 
     /// Returns once a quorum of acceptors has every record that Postgres may tell a client of.

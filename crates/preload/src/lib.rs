@@ -7,7 +7,7 @@
 //! | `calls` | the functions that Postgres calls in place of libc's |
 //! | `descriptors` | what each of this process's stand-in descriptors stands for |
 //! | `path` | which paths the library answers for |
-//! | `files` | paged files: those of storage, with the scratch laid over them |
+//! | `files` | paged files: those of storage, with the scratch laid over them, and what a shutdown leaves in them |
 //! | `scratch` | written pages and the tables of files, which all of Postgres's processes share |
 //! | `wal` | writes and flushes of the WAL |
 //! | `session` | a client's socket, which comes from the host instead of a listener |

@@ -104,10 +104,21 @@ impl<'a> PagedPath<'a> {
         Some(Self { whole, directory, kind, number })
     }
 
+    /// The path of its relation's first file, unless it is of none or of a temporary one.
+    pub fn relation(&self) -> Option<String> {
+        let is_relation = Directory::of(self.directory) == Some(Directory::Database);
+        self.number.filter(|_| is_relation).map(|number| format!("{}/{number}", self.directory))
+    }
+
     /// Whether this is the first file of the main fork of a relation that is not temporary.
     pub fn begins_relation(&self) -> bool {
         self.kind == Kind::Logged && decimal(&self.whole[self.directory.len() + 1..]).is_some()
     }
+}
+
+/// Only an unlogged relation has an init fork.
+pub fn is_init_fork(path: &str) -> bool {
+    path.ends_with("_init")
 }
 
 /// Whether Postgres writes a database's `pg_internal.init` at `path`, and then renames it.

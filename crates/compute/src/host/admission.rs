@@ -205,7 +205,7 @@ impl Admission {
             displacing.not_before = Some(Instant::now() + pause);
             return;
         }
-        make_room(&running);
+        make_room(&running).await;
         let tenants = self.line.tenants_waiting_for(DISPLACE_AFTER);
         if !tenants.is_empty() && Some(Instant::now()) >= displacing.not_before {
             let (victims, holdings): (Vec<_>, Vec<_>) =
@@ -321,9 +321,11 @@ fn count_against(
 }
 
 /// Stops the compute that has been idle longest, unless one is stopping already.
-fn make_room(running: &[Arc<Compute>]) {
+async fn make_room(running: &[Arc<Compute>]) {
     if running.iter().all(|it| it.sessions.closing.check().is_ok())
         && let Some(idlest) = running.iter().max_by_key(|compute| compute.sessions.idle_for())
+        && idlest.sessions.idle_for() >= IDLE_ENOUGH_TO_YIELD
+        && idlest.can_stop_cleanly().await
     {
         idlest.sessions.close_if_idle(IDLE_ENOUGH_TO_YIELD);
     }

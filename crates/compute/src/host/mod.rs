@@ -120,8 +120,8 @@ impl Host {
         let dialer = self.services.dialer.with_token(spec.token.clone()).with_spares();
         let start = async {
             let running = || self.roster.lock().running();
-            let place =
-                self.admission.admit(spec.lineage.tenant, spec.may_decline, running).await?;
+            let admit = self.admission.admit(spec.lineage.tenant, spec.may_decline, running);
+            let place = entry.closing.interrupt(admit).await??;
             Ok((
                 place,
                 Compute::start(
@@ -135,7 +135,11 @@ impl Host {
             ))
         };
         // A compute that has started is kept alive by its own chores, until it is ended.
-        let started = entry.closing.interrupt(start).await.flatten();
+        let started = tokio::select! {
+            biased;
+            started = start => started,
+            () = entry.killed.cancelled() => Err(entry.closing.ended().await),
+        };
         let reason = match started {
             Ok((place, compute)) => {
                 METRICS.start_seconds.observe(began.elapsed().as_secs_f64());

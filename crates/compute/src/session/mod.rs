@@ -17,7 +17,7 @@ use tokio::net::UnixStream;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::postmaster::Postmaster;
+use crate::postmaster::{AdminSession, Postmaster};
 use crate::requests::{self, Requests};
 use crate::termination::Termination;
 
@@ -95,6 +95,10 @@ impl Sessions {
     /// A socket to a new backend, for the host's own questions.
     pub fn connect_host(self: &Arc<Self>) -> Result<UnixStream> {
         self.admit(Owner::Host)?.connect()
+    }
+
+    pub async fn open_admin(self: &Arc<Self>) -> Result<AdminSession> {
+        AdminSession::open(|| self.connect_host()).await
     }
 
     fn admit(self: &Arc<Self>, owner: Owner) -> Result<Session> {

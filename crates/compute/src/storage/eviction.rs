@@ -119,16 +119,17 @@ async fn judge(
 /// Leaves out a page whose slot has been used again since it was offered.
 fn read_scratch(scratch: &File, candidates: &[Candidate]) -> Vec<Written> {
     let read = |(index, candidate): (usize, &Candidate)| {
-        let (key, mut page) = (keys::of_block(&candidate.path, candidate.block)?, Page::ZEROED);
-        let offset = u64::from(candidate.slot) * PAGE_BYTES as u64;
-        scratch.read_exact_at(page.bytes_mut(), offset).ok()?;
+        let key = keys::of_block(&candidate.path, candidate.block)?;
+        let page = read_slot(scratch, candidate.slot, candidate.checksum)?;
         let floor = page.get(header::LSN).max(Lsn(candidate.flushed_lsn));
-        (checksum(page.bytes()) == candidate.checksum).then_some(Written {
-            index,
-            key,
-            page,
-            floor,
-        })
+        Some(Written { index, key, page, floor })
     };
     candidates.iter().enumerate().filter_map(read).collect()
+}
+
+/// The page in a slot of the scratch file, if it has this checksum.
+pub fn read_slot(scratch: &File, slot: u32, expected: u32) -> Option<Page> {
+    let mut page = Page::ZEROED;
+    scratch.read_exact_at(page.bytes_mut(), u64::from(slot) * PAGE_BYTES as u64).ok()?;
+    (checksum(page.bytes()) == expected).then_some(page)
 }

@@ -14,6 +14,11 @@ pub fn of_block(path: &str, block: u32) -> Option<Key> {
     matches!(file.fork, Fork::Main | Fork::Visibility).then_some(key)
 }
 
-pub fn stored_file(PagedFile { name, length, first }: PagedFile) -> StoredFile {
-    StoredFile { name, blocks: (length / PAGE_BYTES as u64) as u32, first: page_key(first) }
+pub fn stored_file(PagedFile { name, length, first, is_reset }: PagedFile) -> StoredFile {
+    StoredFile {
+        name,
+        blocks: (length / PAGE_BYTES as u64) as u32,
+        first: page_key(first),
+        is_reset,
+    }
 }

@@ -25,7 +25,7 @@ use silt_preload_protocol::{PageKey, Patch, StoredFiles};
 use silt_wire::protocol::compute::ComputeSpec;
 use tokio::sync::watch;
 
-pub use self::eviction::judge_evictions;
+pub use self::eviction::{judge_evictions, read_slot};
 pub use self::follower::follow;
 use self::inherited::Inherited;
 use crate::metrics::METRICS;

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use silt_base::{Error, Lsn, Result, planted};
 use silt_log_client::Writer;
 use silt_postgres::directory::{Boot, lay_pieces};
-use silt_postgres::wal::{RecordBatch, WalValidator};
+use silt_postgres::wal::{Boundary, RecordBatch, WalValidator};
 use silt_preload_protocol::ControlBlock;
 
 pub use self::large_records::LargeRecordLimiter;
@@ -84,6 +84,18 @@ impl Wal {
     /// Waits until all that Postgres has written so far is saved.
     pub async fn save(&self) -> Result<()> {
         self.writable()?.wait_saved(self.end()).await
+    }
+
+    /// Call it before Postgres is told to shut down.
+    pub fn expect_shutdown(&self) {
+        self.validator.lock().expect_shutdown();
+    }
+
+    /// The end of its shutdown checkpoint, after which only the host can append. Fails unless the
+    /// writer has been given that.
+    pub fn end_at_shutdown(&self) -> Result<Boundary> {
+        let shutdown = self.validator.lock().shutdown().filter(|it| it.end == self.end());
+        shutdown.ok_or_else(|| Error::unavailable("Postgres ended without a shutdown checkpoint"))
     }
 
     /// Postgres reads back only its first checkpoint and its prepared transactions.

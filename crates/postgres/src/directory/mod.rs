@@ -7,9 +7,11 @@ mod forks;
 pub(crate) mod path;
 pub(crate) mod settings;
 mod snapshot;
+mod stop_log;
 
 pub use self::boot::{Access, Boot, PostmasterConfig, SmallFile, fixed_directories, lay_pieces};
 pub use self::export::Export;
 pub use self::forks::{StoredFork, is_index, written_blocks};
 pub use self::path::{CONTROL_FILE, RelationPath, VERSION_FILE};
 pub use self::snapshot::{LOADED_DIRECTORIES_MAX, Listing, PagedFile, Snapshot};
+pub use self::stop_log::StopLog;

@@ -10,7 +10,7 @@ use super::path::{self, FILE_BLOCKS, RelationPath};
 use crate::key::{self, Database};
 use crate::page::PAGE_BYTES;
 use crate::slru::{Outcome, SEGMENT_PAGES, Slru, outcome_in, outcome_key};
-use crate::state::{self, Control, Counters, NextXid, Running};
+use crate::state::{self, CleanStop, Control, Counters, NextXid, Running};
 use crate::store::scan_all;
 use crate::wal::{Boundary, DIRECTORIES_MAX};
 use crate::{Fork, PageId, Store, history};
@@ -33,6 +33,8 @@ pub struct Snapshot {
     /// Those that have aborted and still have their state, as earlier releases allowed. Postgres
     /// would drop them without logging it. They are not in `skeleton`.
     pub(super) stale_prepared: Vec<u32>,
+    /// If a clean stop has saved unlogged relations just here, the epoch of those that count.
+    pub(super) unlogged_epoch: Option<Lsn>,
 }
 
 /// A file whose pages are consecutive keys. An absent key is a page of zeros.
@@ -42,6 +44,8 @@ pub struct PagedFile {
     pub name: String,
     pub length: u64,
     pub first: Key,
+    /// Whether it is the main fork of an unlogged relation, and shows the keys of the init fork.
+    pub is_reset: bool,
 }
 
 /// A part of a directory. It has at most 165,000 files, whatever the WAL says: an SLRU has fewer,
@@ -70,12 +74,13 @@ impl Snapshot {
 
     /// The same for a timeline with at most `directories_max` databases and tablespaces.
     pub async fn read_up_to(store: &impl Store, at: Lsn, directories_max: usize) -> Result<Self> {
-        let (control, last_record, counters, next_xid, running, mut skeleton) = futures::try_join!(
+        let (control, last_record, counters, next_xid, running, stop, mut skeleton) = futures::try_join!(
             state::read(store, at),
             history::last_record(store, at),
             state::read(store, at),
             state::read(store, at),
             state::read_if_present(store, at),
+            state::read_if_present::<CleanStop>(store, at),
             store.scan(key::DIRECTORIES, at, directories_max + 1)
         )?;
         if skeleton.len() > directories_max {
@@ -88,7 +93,16 @@ impl Snapshot {
         let mut prepared = prepared_transactions(store, at, running, next_xid).await?;
         let stale_prepared = take_aborted(store, at, &mut prepared).await?;
         skeleton.extend(prepared);
-        Ok(Self { last_record, control, counters, next_xid, skeleton, stale_prepared })
+        let unlogged_epoch = stop.filter(|it| it.end == last_record.end).map(|it| it.epoch);
+        Ok(Self {
+            last_record,
+            control,
+            counters,
+            next_xid,
+            skeleton,
+            stale_prepared,
+            unlogged_epoch,
+        })
     }
 
     /// All that [`Self::list`] needs. The rest can take hundreds of megabytes.
@@ -114,7 +128,10 @@ impl Snapshot {
         if let Some(database) = Database::of_path(directory).filter(|_| !numbers.is_empty()) {
             let sizes = |number: &u32| database.relation(*number).range(key::SIZE);
             let sizes = *sizes(numbers.start()).start()..=*sizes(numbers.end()).end();
-            return relation_files(&store.scan(sizes, at, LISTED_FILES).await?);
+            return relation_files(
+                &store.scan(sizes, at, LISTED_FILES).await?,
+                self.unlogged_epoch,
+            );
         }
         let Some(slru) = Slru::of_directory(directory) else { return Ok(Listing::default()) };
         let present = self.counters.segments(slru, self.next_xid);
@@ -171,11 +188,12 @@ fn status_file(slru: Slru, segment: u32) -> PagedFile {
         name: path::status_segment_name(segment),
         length: u64::from(SEGMENT_PAGES) * PAGE_BYTES as u64,
         first: slru.key(segment * SEGMENT_PAGES),
+        is_reset: false,
     }
 }
 
 /// The first files of the forks whose sizes a scan for [`LISTED_FILES`] keys has found.
-fn relation_files(sizes: &[(Key, Bytes)]) -> Result<Listing> {
+fn relation_files(sizes: &[(Key, Bytes)], unlogged_epoch: Option<Lsn>) -> Result<Listing> {
     let may_lack_forks = sizes.get(LISTED_FILES - 1).map(|(last, _)| last.object);
     let mut files = Vec::new();
     for forks in sizes.chunk_by(|(one, _), (other, _)| one.object == other.object) {
@@ -183,8 +201,15 @@ fn relation_files(sizes: &[(Key, Bytes)]) -> Result<Listing> {
         if files.len() >= LISTED_FILES || Some(number) == may_lack_forks {
             return Ok(Listing { files, next_number: Some(number) });
         }
-        // Every start resets an unlogged relation, as a crash would. Its init fork sorts last.
-        let init = forks.last().filter(|(key, _)| key.part == Fork::Init as u8);
+        let epoch_key = Database::of_key(forks[0].0).relation(number).epoch_key();
+        let (forks, is_saved) = match forks.split_last() {
+            Some(((key, epoch), forks)) if *key == epoch_key => {
+                (forks, unlogged_epoch.is_some_and(|it| **epoch == it.0.to_le_bytes()))
+            }
+            _ => (forks, false),
+        };
+        // Any other unlogged relation is reset, as by a crash. The init fork sorts last.
+        let init = forks.last().filter(|(key, _)| key.part == Fork::Init as u8 && !is_saved);
         for (key, size) in init.map_or(forks, std::slice::from_ref) {
             let (stored, blocks) = (PageId::of_key(*key)?, state::decode_size(size)?);
             files.extend(fork_files(stored, stored.fork, blocks));
@@ -204,6 +229,7 @@ fn fork_files(stored: PageId, fork: Fork, blocks: u32) -> impl Iterator<Item = P
             name: RelationPath { relation: stored.relation, fork, segment }.name(),
             length: u64::from((blocks - block).min(FILE_BLOCKS)) * PAGE_BYTES as u64,
             first: PageId { block, ..stored }.key(),
+            is_reset: fork != stored.fork,
         }
     })
 }

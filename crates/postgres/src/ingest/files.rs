@@ -111,6 +111,25 @@ impl Files {
         self.map_pages.retain(|key, _| !relation.range(key::FREE_SPACE).contains(key));
     }
 
+    /// Gives a fork its length, or with `None` removes it.
+    pub fn resize(
+        &mut self,
+        relation: RelationFile,
+        fork: Fork,
+        blocks: Option<u32>,
+        output: &mut Output,
+    ) {
+        let gone = relation.page(fork, blocks.unwrap_or(0)).onwards();
+        self.map_pages.retain(|key, _| !gone.contains(key));
+        output.erase(gone);
+        self.sizes.remove(&(relation, fork));
+        let size = relation.size_key(fork);
+        match blocks {
+            Some(blocks) => output.image(size, &blocks.to_le_bytes()),
+            None => output.erase(size..=size),
+        }
+    }
+
     fn drop_database(&mut self, database: Database, output: &mut Output) {
         output.erase(database.range(key::DATABASE));
         self.erase_everywhere(|kind| database.range(kind), output);

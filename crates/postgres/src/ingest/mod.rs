@@ -4,6 +4,7 @@
 //! what the store holds, so any page server can take over at any record and write the same.
 
 mod brin_copy;
+mod clean_stop;
 mod copy;
 mod files;
 mod free_space_changes;
@@ -204,6 +205,7 @@ impl Known {
             Effect::FreeSpace(free_space_change) if output.holds_metadata() => {
                 self.files.note_free_space_change(*free_space_change, before, output).await?;
             }
+            Effect::CleanStop(record) => clean_stop::apply(record, end, &mut self.files, output),
             Effect::Transactions(TransactionEffect::End(ending)) => {
                 ending.dropped().for_each(|relation| self.files.drop_relation(relation, output));
             }

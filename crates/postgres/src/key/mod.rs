@@ -6,8 +6,9 @@
 //! | striped | database | relation | 4 | a stripe's first | the shape of a copied BRIN index's range map |
 //! | free space | database | relation | fork | block | a page of a free-space map |
 //! | size | database | relation | fork | | the fork's length in blocks |
+//! | size | database | relation | 4 | | the epoch in which an unlogged relation was last saved |
 //! | status | | area | | page | a page of transaction status |
-//! | state | | item | | | counters, settings, the last record, commit times, running transactions |
+//! | state | | item | | | counters, settings, the last record, commit times, running transactions, the last clean stop |
 //! | tablespace | | tablespace | | | nothing |
 //! | database | database | | | | the relation map, if the directory has one |
 //! | prepared | | transaction | | | its two-phase file |
@@ -78,6 +79,11 @@ impl RelationFile {
 
     pub(crate) fn size_key(self, fork: Fork) -> Key {
         Key { kind: SIZE, ..self.page(fork, 0).key() }
+    }
+
+    /// It follows the sizes, so that a listing finds it. Its part is that of no fork.
+    pub(crate) fn epoch_key(self) -> Key {
+        Key { part: Fork::ALL.len() as u8, ..self.size_key(Fork::Main) }
     }
 
     /// A key on the shard that holds `stripe` of this relation. Its part is that of no fork.

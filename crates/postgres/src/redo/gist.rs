@@ -10,7 +10,7 @@ use super::edit::Edit;
 use super::index_tuple;
 use super::slots::Slots;
 use super::translation::Translation;
-use crate::page::{Field, HEADER_BYTES, NO_BLOCK, PAGE_BYTES};
+use crate::page::{Field, HEADER_BYTES, NO_BLOCK, PAGE_BYTES, Page, header};
 
 const SPECIAL_BYTES: u8 = 16;
 const SPECIAL: usize = PAGE_BYTES - SPECIAL_BYTES as usize;
@@ -36,6 +36,17 @@ const REUSE_PAGE: u8 = 0x20;
 const SPLIT: u8 = 0x30;
 const DELETE_PAGE: u8 = 0x60;
 const ADVANCE_POSITION: u8 = 0x70;
+
+/// Makes a page of an unlogged index look as if its build had written it. Scans notice splits by
+/// comparing such pages' LSNs, which come from a counter that starts again with each compute.
+pub fn forget_fake_lsns(page: &mut Page) {
+    /// `GistBuildLSN`, which is below the counter's first value.
+    const BUILD_LSN: Lsn = Lsn(1);
+    if usize::from(page.get(header::SPECIAL)) == SPECIAL && page.get(PAGE_KIND) == GIST_PAGE {
+        page.set(header::LSN, BUILD_LSN);
+        page.set(SPLIT_POSITION, Lsn::ZERO);
+    }
+}
 
 pub(super) fn translate(translation: &mut Translation) -> Result<()> {
     match translation.record.operation {

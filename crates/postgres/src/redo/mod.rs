@@ -14,7 +14,7 @@ mod delta;
 mod edit;
 mod generic;
 mod gin;
-mod gist;
+pub(crate) mod gist;
 mod hash;
 pub(crate) mod heap;
 mod index_tuple;

@@ -19,7 +19,7 @@ use self::catalog::Increments;
 use crate::key::Database;
 use crate::page::{Field, Page, header};
 use crate::redo::{heap::tuple, sequence};
-use crate::{Fork, Store};
+use crate::{Fork, PageId, Store};
 
 /// `FormData_pg_sequence_data`.
 const LAST_VALUE: Field<u64> = Field::at(0);
@@ -68,8 +68,7 @@ impl Sequences {
     }
 
     fn if_behind(&self, key: Key, bytes: &[u8]) -> Option<Box<Page>> {
-        let is_first_page = (key.kind, key.part, key.block) == (Key::STRIPED, Fork::Main as u8, 0);
-        if !is_first_page || !sequence::is_sequence(bytes) || planted::is_on("sequence-log-count") {
+        if !is_sequence(key, bytes) || planted::is_on("sequence-log-count") {
             return None;
         }
         let mut page = Box::new(Page::from_bytes(bytes).ok()?);
@@ -88,6 +87,19 @@ impl Sequences {
         *self.cached.lock().unwrap() = Some((database, increments));
         Ok(increment)
     }
+}
+
+/// Prepares a page that Postgres has written at its shutdown for storage, and returns whether it is
+/// a sequence's. Its value is exact. With no `log_cnt` left, the next `nextval` writes WAL, as it does
+/// after any restart.
+pub fn make_exact(id: PageId, page: &mut Page) -> bool {
+    is_sequence(id.key(), page.bytes())
+        && columns(page).and_then(|columns| LOG_CNT.write(columns, 0)).is_ok()
+}
+
+fn is_sequence(key: Key, page: &[u8]) -> bool {
+    (key.kind, key.part, key.block) == (Key::STRIPED, Fork::Main as u8, 0)
+        && sequence::is_sequence(page)
 }
 
 /// Gives the page what `nextval` would have logged. Postgres never lets `log_cnt` reach past a

@@ -65,6 +65,7 @@ items!(
     4 => LastRecord,
     5 => ClockSteps,
     16 => Running,
+    24 => CleanStop,
     17 => Misdating
 );
 
@@ -162,6 +163,18 @@ impl From<LastRecord> for Boundary {
     fn from(record: LastRecord) -> Self {
         Self { last_start: Lsn(record.end.saturating_sub(record.length)), end: Lsn(record.end) }
     }
+}
+
+/// The last clean stop that saved unlogged relations. It counts only while `end` is the end of the
+/// last record, so the checkpoint with which the next compute starts voids it. It can be absent.
+///
+/// An *epoch* is a series of computes with no crash between them, and is named by the LSN at which
+/// the first started. Each relation is saved with its epoch. Those of any other have been through a
+/// crash since, and are reset, whatever pages storage still has of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CleanStop {
+    pub epoch: Lsn,
+    pub end: Lsn,
 }
 
 /// The length of a fork in blocks, as it is stored.

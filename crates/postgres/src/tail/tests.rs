@@ -8,7 +8,7 @@ use crate::slru::{Patches, outcome_key, replay};
 use crate::state::{Item, NextXid};
 use crate::wal::effect::Ending;
 use crate::wal::operation::transaction;
-use crate::wal::record::{HEADER_BYTES, Header, Manager, checksum, short};
+use crate::wal::record::{HEADER_BYTES, Header, Manager, checksum, plain};
 use crate::wal::{Boundary, layout};
 
 const START: Lsn = Lsn(layout::SEGMENT_BYTES + 8000);
@@ -40,7 +40,7 @@ fn ending_of(xid: u32, time: i64) -> Vec<u8> {
 fn preparation(time: i64) -> Vec<u8> {
     let header = [0x57F9_4534, 82, XID, 0].map(u32::to_le_bytes);
     let state = [header.as_flattened(), &(SHARED + time).to_le_bytes(), &[0; 54]].concat();
-    short(Manager::Transaction, transaction::PREPARE, Lsn::ZERO, &state).split_off(HEADER_BYTES)
+    plain(Manager::Transaction, transaction::PREPARE, Lsn::ZERO, &state).split_off(HEADER_BYTES)
 }
 
 /// The WAL of some entries, and what ingest stores of them.
@@ -66,7 +66,7 @@ impl Timeline {
             let body = match *entry {
                 Commit(time) => {
                     let main = &(SHARED + time).to_le_bytes().repeat(10)[..78];
-                    short(Manager::Transaction, transaction::COMMIT, Lsn::ZERO, main)
+                    plain(Manager::Transaction, transaction::COMMIT, Lsn::ZERO, main)
                         .split_off(HEADER_BYTES)
                 }
                 Prepare(time) => preparation(time),

@@ -90,6 +90,6 @@ impl Checkpoint {
 
     /// The record of a clean shutdown, to follow the record that begins at `last_start`.
     pub fn shutdown_record(&self, last_start: Lsn) -> Vec<u8> {
-        record::short(Manager::Xlog, xlog::SHUTDOWN_CHECKPOINT, last_start, &self.encode())
+        record::plain(Manager::Xlog, xlog::SHUTDOWN_CHECKPOINT, last_start, &self.encode())
     }
 }

@@ -14,6 +14,8 @@ pub mod xlog {
     pub const FULL_PAGE_WRITES: u8 = 0x80;
     pub const HINT_IMAGE: u8 = 0xA0;
     pub const IMAGE: u8 = 0xB0;
+    /// Silt's own. Postgres does not use this number.
+    pub const CLEAN_STOP: u8 = 0xC0;
 }
 
 pub mod transaction {

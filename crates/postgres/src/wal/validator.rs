@@ -71,6 +71,16 @@ pub struct WalValidator {
     directories: Directories,
     /// The last record that was shortened, and so begins later than Postgres thinks.
     moved: Option<Moved>,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Running,
+    /// Postgres has been told to shut down.
+    Stopping,
+    /// It has written its shutdown checkpoint. What follows that is the host's to write.
+    ShutDown,
 }
 
 #[derive(Clone, Copy)]
@@ -82,7 +92,8 @@ struct Moved {
 impl WalValidator {
     pub fn new(after: Boundary) -> Self {
         let (framer, translator, prepares, directories, tail) = Default::default();
-        Self { accepted: after, tail, framer, translator, prepares, directories, moved: None }
+        let (moved, phase) = (None, Phase::Running);
+        Self { accepted: after, tail, framer, translator, prepares, directories, moved, phase }
     }
 
     /// For the Postgres that starts from `boot`.
@@ -101,6 +112,17 @@ impl WalValidator {
     /// The end of the last run.
     pub fn end(&self) -> Lsn {
         self.accepted.end
+    }
+
+    /// Makes the next shutdown checkpoint the last record. It is not waited for: the host waits for
+    /// it together with its own records.
+    pub fn expect_shutdown(&mut self) {
+        self.phase = Phase::Stopping;
+    }
+
+    /// Where that checkpoint ends, once it has come.
+    pub fn shutdown(&self) -> Option<Boundary> {
+        (self.phase == Phase::ShutDown).then_some(self.accepted)
     }
 
     /// Takes one write to one segment, and returns the records that it completes.
@@ -135,7 +157,13 @@ impl WalValidator {
             let Boundary { last_start, end } = frame.boundary;
             let (is_awaited, effect) = check(frame.record, &mut self.translator)
                 .context(format_args!("refusing the log record at {last_start}"))?;
-            must_wait |= is_awaited;
+            if self.phase == Phase::ShutDown || matches!(effect, Effect::CleanStop(_)) {
+                return Err(Error::invalid("only the host may write the records of a clean stop"));
+            } else if self.phase == Phase::Stopping && is_shutdown(&effect) {
+                self.phase = Phase::ShutDown;
+            } else {
+                must_wait |= is_awaited;
+            }
             commits.extend(commit_time(&effect).map(|dated| (boundary.end, dated)));
             match effect {
                 Effect::Transactions(TransactionEffect::Prepare { xid, .. }) => {
@@ -202,6 +230,10 @@ impl Moved {
     fn original(moved: Option<Self>, start: Lsn) -> Lsn {
         moved.filter(|moved| moved.to == start).map_or(start, |moved| moved.from)
     }
+}
+
+fn is_shutdown(effect: &Effect) -> bool {
+    matches!(effect, Effect::Transactions(TransactionEffect::Checkpoint { is_shutdown: true, .. }))
 }
 
 fn commit_time(effect: &Effect) -> Option<CommitTime> {

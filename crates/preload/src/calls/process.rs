@@ -18,6 +18,8 @@ use crate::shared_buffers;
 
 /// The postmaster's listening socket, which has become a copy of the host's socket for sessions.
 static LISTENER: AtomicI32 = AtomicI32::new(-1);
+/// Its process id.
+static POSTMASTER: AtomicI32 = AtomicI32::new(0);
 
 #[used]
 #[unsafe(link_section = ".init_array")]
@@ -41,6 +43,17 @@ extern "C" fn start() {
         }
     }
     unsafe { libc::pthread_atfork(None, None, Some(after_fork)) };
+    POSTMASTER.store(unsafe { libc::getpid() }, Relaxed);
+    unsafe { libc::atexit(before_exit) };
+}
+
+/// The postmaster exits last, when all buffers are written.
+extern "C" fn before_exit() {
+    if let Some(compute) = COMPUTE.get()
+        && unsafe { libc::getpid() } == POSTMASTER.load(Relaxed)
+    {
+        compute.report_leftovers();
+    }
 }
 
 fn inherit(which: Inherited) -> io::Result<OwnedFd> {

@@ -7,6 +7,7 @@
 //! before then. So the answer holds at whatever LSN the host reads, and a removed file never
 //! comes back.
 
+mod leftovers;
 mod open_file;
 mod read_ahead;
 #[cfg(test)]

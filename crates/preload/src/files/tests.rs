@@ -58,7 +58,8 @@ impl ModelHost {
 impl Host for ModelHost {
     fn list_files(&self, _: &str, numbers: RangeInclusive<u32>) -> Result<Vec<StoredFile>> {
         let first = PageKey { fork: 1, block: 0 };
-        let file = StoredFile { name: "20000".into(), blocks: INHERITED_BLOCKS, first };
+        let file =
+            StoredFile { name: "20000".into(), blocks: INHERITED_BLOCKS, first, is_reset: false };
         Ok(Vec::from_iter(numbers.contains(&20_000).then_some(file)))
     }
 

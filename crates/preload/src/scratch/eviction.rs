@@ -244,10 +244,12 @@ impl Locked<'_> {
     fn carry_out(&self, slot: u32, verdict: Verdict) -> List {
         let owner = self.scratch.slots.get(slot);
         let (record, block) = (self.scratch.names.record_at(owner.file.get()), owner.block.get());
+        // A reset file inherits other pages than those that the host has compared with.
+        let is_inherited = block < record.inherited_blocks.get() && record.is_reset.get() == 0;
         let entry = match verdict {
             Verdict::Retry => return List::Evictable,
             Verdict::Keep => None,
-            Verdict::Unchanged if block < record.inherited_blocks.get() => Some(Entry::Unwritten),
+            Verdict::Unchanged if is_inherited => Some(Entry::Unwritten),
             Verdict::Unchanged => self.evicted_entry(&Patch::default()),
             Verdict::Evict(patch) => self.evicted_entry(&patch),
         };

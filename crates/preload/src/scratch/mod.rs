@@ -20,6 +20,7 @@ use std::fs::File;
 use std::io;
 use std::os::fd::BorrowedFd;
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::{Errno, Result};
@@ -32,7 +33,7 @@ use self::names::{Names, Record};
 use self::page_table::{BLOCKS_MAX, Entry, PageTable, PatchPlace};
 use self::slots::{List, Slots};
 use crate::host::{Host, Page};
-use crate::path::Kind;
+use crate::path::{self, Kind};
 
 const PAGE: u64 = PAGE_BYTES as u64;
 const WRITE_COUNTERS: usize = 1 << 12;
@@ -229,6 +230,9 @@ impl Locked<'_> {
 
     /// Adds an empty file, which must not exist.
     pub fn create(&self, path: &str) -> Result<FileId> {
+        if path::is_init_fork(path) {
+            self.scratch.control.has_unlogged_relations.store(1, Relaxed);
+        }
         self.scratch.names.insert(&self.guard, &self.scratch.heap, path).ok_or(Errno::NOSPC)
     }
 
@@ -238,7 +242,19 @@ impl Locked<'_> {
         record.set_first_key(&self.guard, stored.first);
         record.inherited_blocks.set(stored.blocks);
         record.length.set(u64::from(stored.blocks) * PAGE);
+        record.is_reset.set(stored.is_reset.into());
+        record.is_intact.set(1);
         Ok(())
+    }
+
+    /// Whether the compute has made, written or truncated the file.
+    pub fn is_changed(&self, file: FileId) -> bool {
+        self.record(file).is_ok_and(|it| it.is_intact.get() == 0 || it.root.get() != 0)
+    }
+
+    /// Whether the file's [`Location::Inherited`] pages are those of its init fork.
+    pub fn is_reset(&self, file: FileId) -> bool {
+        self.record(file).is_ok_and(|it| it.is_reset.get() != 0)
     }
 
     pub fn path(&self, file: FileId) -> Result<String> {
@@ -284,6 +300,7 @@ impl Locked<'_> {
         let blocks = u32::try_from(length.div_ceil(PAGE)).ok().filter(|&it| it <= BLOCKS_MAX);
         let blocks = blocks.ok_or(Errno::FBIG)?;
         record.length.set(length);
+        record.is_intact.set(0);
         record.inherited_blocks.update(|inherited| inherited.min(blocks));
         self.table(record).truncate(blocks, |entry| {
             if let Some(slot) = self.forget(entry) {
@@ -309,7 +326,7 @@ impl Locked<'_> {
     fn move_slot(&self, slot: u32, list: List) {
         let Scratch { slots, control, .. } = self.scratch;
         slots.move_to(&self.guard, slot, list);
-        control.scratch_pages.store(slots.used(), std::sync::atomic::Ordering::Relaxed);
+        control.scratch_pages.store(slots.used(), Relaxed);
     }
 
     /// Postgres does not read or write a file that it has removed.

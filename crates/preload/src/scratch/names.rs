@@ -32,6 +32,10 @@ shared_struct! {
         /// How many of the pages that the branch had at the start no truncation has touched. Only they
         /// are read from storage, so a truncated page never comes back.
         pub inherited_blocks: U32,
+        /// Nonzero if those are an init fork's, and not the pages that storage has under its name.
+        pub is_reset: U32,
+        /// Nonzero if the branch had it at the start, and it has not been truncated since.
+        pub is_intact: U32,
         first_block: U32,
         fork: [U64; 2],
     }

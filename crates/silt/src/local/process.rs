@@ -18,6 +18,8 @@ use crate::serve::{PidFile, Process};
 const START_PATIENCE: Duration = Duration::from_secs(60);
 /// After this long a node that was asked to stop is killed, which loses nothing that was saved.
 const STOP_PATIENCE: Duration = Duration::from_secs(15);
+/// A compute host saves unlogged tables first, and gives up on that after ten minutes.
+const HOST_STOP_PATIENCE: Duration = Duration::from_secs(11 * 60);
 const KILL_PATIENCE: Duration = Duration::from_secs(60);
 const LOG_LINES_QUOTED: usize = 5;
 const MOUNTS: &str = "/proc/self/mounts";
@@ -134,7 +136,8 @@ impl LocalCluster {
 
     /// Returns once the node's process is gone, and its directory is free to be moved or removed.
     pub async fn stop_process(&self, node: &LocalNode, at_once: bool) -> Result<()> {
-        let gentle = (&[Signal::TERM, Signal::CONT][..], STOP_PATIENCE);
+        let patience = if node.role == Role::Compute { HOST_STOP_PATIENCE } else { STOP_PATIENCE };
+        let gentle = (&[Signal::TERM, Signal::CONT][..], patience);
         let forceful = (&[Signal::KILL][..], KILL_PATIENCE);
         for (signals, patience) in [gentle, forceful].into_iter().skip(usize::from(at_once)) {
             let Some(process) = self.process_of(node) else { return Ok(()) };

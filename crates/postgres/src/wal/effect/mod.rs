@@ -3,15 +3,18 @@
 //! Decoding needs no state, so a compute runs it before it acknowledges a record. Whatever decodes
 //! can be ingested: applying an [`Effect`] fails only if storage does.
 
+mod clean_stop;
 mod files;
 mod free_space_change;
 mod transactions;
 
 use silt_base::{Error, Result};
 
+pub use self::clean_stop::{PageImage, StopRecord, UNLOGGED_FORKS};
 pub use self::files::{FileEffect, Truncation};
 pub use self::free_space_change::FreeSpaceChange;
 pub use self::transactions::{Ending, INVALIDATION_BYTES, TransactionEffect};
+use super::operation::xlog;
 use super::record::{Manager, Record};
 
 #[derive(Debug)]
@@ -20,6 +23,7 @@ pub enum Effect<'a> {
     Files(FileEffect<'a>),
     Transactions(TransactionEffect<'a>),
     FreeSpace(FreeSpaceChange),
+    CleanStop(StopRecord),
 }
 
 impl<'a> Effect<'a> {
@@ -37,6 +41,9 @@ impl<'a> Effect<'a> {
             ReplicationOrigin | LogicalMessage => Self::None,
             Storage | Database | Tablespace | RelationMap => {
                 Self::Files(FileEffect::decode(record)?)
+            }
+            Xlog if record.operation == xlog::CLEAN_STOP => {
+                Self::CleanStop(StopRecord::decode(record)?)
             }
             Xlog | Transaction | Clog | CommitTimestamp | MultiXact => {
                 TransactionEffect::decode(record)?.map_or(Self::None, Self::Transactions)

@@ -250,7 +250,7 @@ impl<'a> Ending<'a> {
         let time = 0_i64.to_le_bytes();
         let main = [&time[..], &HAS_PREPARED_XID.to_le_bytes(), &xid.to_le_bytes()].concat();
         let info = transaction::ABORT_PREPARED | transaction::HAS_FLAGS;
-        record::short(Manager::Transaction, info, last_start, &main)
+        record::plain(Manager::Transaction, info, last_start, &main)
     }
 
     /// Reads the main data of a commit that has flags, up to the count of its invalidation messages.

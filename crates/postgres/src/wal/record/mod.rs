@@ -45,8 +45,11 @@ pub struct Header {
 }
 
 /// A record of no transaction that has only `main`, to follow the one that begins at `previous`.
-pub(crate) fn short(manager: Manager, info: u8, previous: Lsn, main: &[u8]) -> Vec<u8> {
-    let directory = [directory::TAG_MAIN_SHORT, u8::try_from(main.len()).expect("it is short")];
+pub(crate) fn plain(manager: Manager, info: u8, previous: Lsn, main: &[u8]) -> Vec<u8> {
+    let directory = match u8::try_from(main.len()) {
+        Ok(length) => vec![directory::TAG_MAIN_SHORT, length],
+        Err(_) => [&[TAG_MAIN_LONG][..], &(main.len() as u32).to_le_bytes()].concat(),
+    };
     let length = (HEADER_BYTES + directory.len() + main.len()) as u32;
     let header = Header { length, xid: 0, previous, info, manager: manager as u8, checksum: 0 };
     let mut record = [&header.encode()[..], &directory, main].concat();

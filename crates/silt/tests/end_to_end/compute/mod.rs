@@ -2,6 +2,7 @@
 
 mod abuse;
 mod admission;
+mod clean_stops;
 mod copies;
 mod extensions;
 mod host;

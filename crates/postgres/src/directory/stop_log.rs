@@ -1,0 +1,121 @@
+//! The WAL that saves what a clean shutdown leaves in Postgres's files only: unlogged relations, and
+//! the exact values of sequences.
+//!
+//! Any prefix of it is safe. A sequence's page is true by itself, since Postgres has gone. Unlogged
+//! relations count only once the marker follows, and only while that is the last record.
+
+use bytes::Bytes;
+use silt_base::Lsn;
+
+use super::path::FILE_BLOCKS;
+use super::{RelationPath, Snapshot};
+use crate::page::{PAGE_BYTES, Page};
+use crate::redo::gist;
+use crate::wal::Boundary;
+use crate::wal::effect::{PageImage, StopRecord, UNLOGGED_FORKS};
+use crate::wal::layout;
+use crate::{Fork, PageId, RelationFile, sequences};
+
+/// Builds that WAL for one compute.
+pub struct StopLog {
+    system_identifier: u64,
+    epoch: Lsn,
+    /// Whether storage has, or is being given, any relation of that epoch.
+    has_unlogged: bool,
+    /// The end of `run`.
+    boundary: Boundary,
+    run: Vec<u8>,
+    /// The relation whose files are being named, and the lengths of its forks so far.
+    relation: Option<(RelationFile, [Option<u32>; 3])>,
+}
+
+impl Snapshot {
+    /// Whether a clean stop has left unlogged relations here. The next record empties them.
+    pub fn has_unlogged_data(&self) -> bool {
+        self.unlogged_epoch.is_some()
+    }
+
+    /// For the compute that started from this snapshot, and whose WAL ends at `shutdown`.
+    pub fn stop_log(&self, shutdown: Boundary) -> StopLog {
+        StopLog {
+            system_identifier: self.control.system_identifier,
+            epoch: self.unlogged_epoch.unwrap_or(self.position()),
+            has_unlogged: self.has_unlogged_data(),
+            boundary: shutdown,
+            run: Vec::new(),
+            relation: None,
+        }
+    }
+}
+
+impl StopLog {
+    /// Names a file of an unlogged relation that has changed. All of its files but the init fork's
+    /// must be named, before any of another relation.
+    pub fn unlogged_file(&mut self, file: RelationPath, blocks: u32) {
+        if self.relation.is_some_and(|(relation, _)| relation != file.relation) {
+            self.end_relation();
+        }
+        let (_, lengths) = self.relation.get_or_insert((file.relation, [None; 3]));
+        // A truncation leaves empty files behind.
+        let end = match blocks {
+            0 => 0,
+            _ => file.segment.saturating_mul(FILE_BLOCKS).saturating_add(blocks),
+        };
+        if let Some(index) = UNLOGGED_FORKS.iter().position(|fork| *fork == file.fork) {
+            lengths[index] = lengths[index].max(Some(end));
+        }
+    }
+
+    /// Saves a page of such a file, which storage may lack.
+    pub fn unlogged_page(&mut self, id: PageId, mut page: Page) {
+        if id.fork == Fork::Main {
+            gist::forget_fake_lsns(&mut page);
+            sequences::make_exact(id, &mut page);
+        }
+        self.push_page(id, &page);
+    }
+
+    /// Saves a page of a logged relation if it is a sequence's.
+    pub fn logged_page(&mut self, id: PageId, mut page: Page) {
+        if sequences::make_exact(id, &mut page) {
+            self.push_page(id, &page);
+        }
+    }
+
+    /// The records since the last call.
+    pub fn take_run(&mut self) -> Bytes {
+        std::mem::take(&mut self.run).into()
+    }
+
+    /// The last records. Call it only once every change has been named.
+    pub fn finish(mut self) -> Bytes {
+        self.end_relation();
+        if self.has_unlogged {
+            self.push(&StopRecord::Marker { epoch: self.epoch });
+        }
+        self.take_run()
+    }
+
+    fn end_relation(&mut self) {
+        if let Some((relation, blocks)) = self.relation.take() {
+            self.has_unlogged = true;
+            self.push(&StopRecord::Relation { relation, blocks, epoch: self.epoch });
+        }
+    }
+
+    fn push_page(&mut self, PageId { relation, fork, block }: PageId, page: &Page) {
+        let image = PageImage(Box::<[u8; PAGE_BYTES]>::new(*page.bytes()));
+        // No fork is long enough to have the last number, which ingest would refuse.
+        if block != crate::page::NO_BLOCK {
+            self.push(&StopRecord::Page { relation, fork, block, image });
+        }
+    }
+
+    fn push(&mut self, record: &StopRecord) {
+        let Boundary { last_start, end } = self.boundary;
+        let log = layout::lay_out(&record.encode(last_start), end, self.system_identifier);
+        self.boundary =
+            Boundary { last_start: layout::skip_header(end), end: end + log.len() as u64 };
+        self.run.extend(log);
+    }
+}
