@@ -65,6 +65,8 @@ pub enum Step {
     Delete { branch: String },
     /// Stops a branch's compute cleanly.
     Stop { branch: String },
+    /// Like `Stop`, and checks a fork of the stopped branch before that wakes.
+    StopAndFork { branch: String },
     /// Kills a branch's compute. It must follow a commit that wrote.
     Kill { branch: String },
     /// Like `Kill`, while Silt alone runs a statement that changes nothing visible.
@@ -181,6 +183,7 @@ impl Display for Step {
             Self::Restore { mark, point } => write!(out, "restore {mark} {point}"),
             Self::Reset { branch, mark } => write!(out, "reset {branch} {mark}"),
             Self::Delete { branch } => write!(out, "delete {branch}"),
+            Self::StopAndFork { branch } => write!(out, "stop-and-fork {branch}"),
             Self::Stop { branch } => write!(out, "stop {branch}"),
             Self::Kill { branch } => write!(out, "kill {branch}"),
             Self::Interrupt { after_ms, statement } => {
@@ -223,6 +226,7 @@ impl FromStr for Step {
             ["restore", mark, point] => Self::Restore { mark: mark.into(), point: point.parse()? },
             ["reset", branch, mark] => Self::Reset { branch: branch.into(), mark: mark.into() },
             ["delete", branch] => Self::Delete { branch: branch.into() },
+            ["stop-and-fork", branch] => Self::StopAndFork { branch: branch.into() },
             ["stop", branch] => Self::Stop { branch: branch.into() },
             ["kill", branch] => Self::Kill { branch: branch.into() },
             ["interrupt", after_ms, ..] => {

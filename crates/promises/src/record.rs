@@ -135,6 +135,7 @@ pub enum Operation {
         has_succeeded: bool,
     },
     Page(Page),
+    Nap(Nap),
     /// The position that Silt gave for a time after the commit of `write` and before that of `next`.
     Time {
         write: WriteId,
@@ -264,6 +265,22 @@ pub struct Page {
     /// The position in the page's header.
     pub stamp: Lsn,
     pub checksum: u32,
+}
+
+/// A compute was stopped, and the next one was started. The span covers both reads.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Nap {
+    pub was_killed: bool,
+    pub before: Unlogged,
+    pub after: Unlogged,
+}
+
+/// An unlogged table as a query saw it, and the value that the query drew from a logged sequence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unlogged {
+    pub rows: u64,
+    pub sum: u64,
+    pub next_value: u64,
 }
 
 /// A call of the log's own interface. Each entry is [`LogStep::ENTRY_BYTES`] long.

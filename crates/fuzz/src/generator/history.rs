@@ -165,7 +165,8 @@ impl Generator<'_, '_> {
     pub(super) async fn restart(&mut self) -> Result<()> {
         let branch = self.branch.clone();
         match self.dice.below(10) {
-            0..4 => self.step(Step::Stop { branch }).await?,
+            0 => self.step(Step::StopAndFork { branch }).await?,
+            1..4 => self.step(Step::Stop { branch }).await?,
             4..6 => {
                 self.commit().await?;
                 self.step(Step::Kill { branch }).await?;

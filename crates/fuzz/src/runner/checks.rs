@@ -88,6 +88,9 @@ impl Checker<'_> {
         for relation in &relations {
             if let [table, "r" | "m", ..] = relation[..] {
                 self.table(table).await?;
+                if relation[2] == "u" {
+                    self.tally.add("unlogged tables checked");
+                }
             }
         }
         self.force_plans().await?;

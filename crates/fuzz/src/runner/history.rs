@@ -6,6 +6,7 @@ use silt_base::{Error, Lsn, Result};
 
 use super::pair::Pair;
 use super::reference::Reference;
+use super::sequences::After;
 use super::sizes::Sizes;
 use super::{Runner, checks, named, sequences};
 use crate::schema::{CONTROL_DATABASE, TENANT};
@@ -39,7 +40,7 @@ impl Mark {
         let mut reference = self.snapshot.copy()?;
         reference.start()?;
         let pair = Pair { url, reference, is_read_only };
-        sequences::align(&pair).await?;
+        sequences::align(&pair, After::Crash).await?;
         if self.first == self.last || !matches!(point, Point::Lsn(1..)) {
             self.sizes.check(&pair).await?;
         }
@@ -92,6 +93,18 @@ impl Runner<'_> {
         let url = self.silt(&format!("url {TENANT}/{} {}", mark.branch, mark.at(point))).await?;
         let pair = mark.pair_with(point, url, true).await?;
         checks::check(&pair, salt, &mut self.tally).await
+    }
+
+    /// Checks a fork of a branch that has been stopped cleanly, like its reference.
+    pub(super) async fn fork_stopped(&mut self, branch: &str) -> Result<()> {
+        self.silt(&format!("branch create {TENANT}/asleep --from {branch}")).await?;
+        let url = self.silt(&format!("url {TENANT}/asleep")).await?;
+        let mut reference = named(&self.branches, branch)?.reference.copy()?;
+        reference.start()?;
+        let pair = Pair { url, reference, is_read_only: false };
+        sequences::align(&pair, After::CleanStop).await?;
+        checks::check(&pair, self.steps, &mut self.tally).await?;
+        self.silt(&format!("branch delete {TENANT}/asleep --purge")).await.map(drop)
     }
 
     /// Gives a branch that Silt has just put at a mark its reference.

@@ -23,6 +23,7 @@ use self::connection::Answer;
 use self::history::Mark;
 use self::pair::{Pair, Session};
 use self::reference::Reference;
+use self::sequences::After;
 use self::sizes::Sizes;
 use crate::profiles::Profile;
 use crate::schema::{CONTROL_DATABASE, TENANT};
@@ -118,7 +119,8 @@ impl<'a> Runner<'a> {
                 self.forget_sessions(&branch);
                 self.branches.remove(&branch);
             }
-            Step::Stop { branch } => self.stop(&branch).await?,
+            Step::Stop { branch } => self.stop(&branch, false).await?,
+            Step::StopAndFork { branch } => self.stop(&branch, true).await?,
             Step::Kill { branch } => self.kill(&branch).await?,
             Step::Interrupt { after_ms, statement } => self.interrupt(after_ms, statement).await?,
             Step::KillHost => {
@@ -168,7 +170,7 @@ impl<'a> Runner<'a> {
         Ok(expectations.iter().all(|expectation| expectation.answer.is_success()))
     }
 
-    async fn stop(&mut self, branch: &str) -> Result<()> {
+    async fn stop(&mut self, branch: &str, forks: bool) -> Result<()> {
         let admin_url = self.silt(&format!("url {TENANT}/{branch} --admin")).await?;
         let pair = named(&self.branches, branch)?;
         let sizes = Sizes::read(pair).await?;
@@ -176,7 +178,13 @@ impl<'a> Runner<'a> {
         let read_at = control.value("select pg_current_wal_insert_lsn()").await?;
         drop(control);
         self.silt(&format!("compute stop {TENANT}/{branch}")).await?;
-        self.follow_restart(branch).await?;
+        self.forget_sessions(branch);
+        self.reference_of(branch)?.stop()?;
+        if forks {
+            self.fork_stopped(branch).await?;
+        }
+        self.reference_of(branch)?.start()?;
+        sequences::align(&self.branches[branch], After::CleanStop).await?;
         sizes.check_after_exits(&self.branches[branch], &admin_url, &read_at).await
     }
 
@@ -210,12 +218,15 @@ impl<'a> Runner<'a> {
         Ok(&self.sessions[id])
     }
 
-    /// Brings the reference to where a branch should be, now that its compute has ended.
+    /// Brings the reference to where a branch should be, now that its compute has crashed.
     async fn follow_restart(&mut self, branch: &str) -> Result<()> {
-        let pair = self.branches.get_mut(branch).ok_or_else(|| unknown(branch))?;
-        pair.reference.restart().await?;
+        self.reference_of(branch)?.restart().await?;
         self.forget_sessions(branch);
-        sequences::align(&self.branches[branch]).await
+        sequences::align(&self.branches[branch], After::Crash).await
+    }
+
+    fn reference_of(&mut self, branch: &str) -> Result<&mut Reference> {
+        Ok(&mut self.branches.get_mut(branch).ok_or_else(|| unknown(branch))?.reference)
     }
 
     fn forget_sessions(&mut self, branch: &str) {

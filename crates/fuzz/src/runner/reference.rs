@@ -1,7 +1,7 @@
 //! The stock Postgres that stands beside each branch.
 //!
 //! The reference is the writer's own pages, never what recovery makes of its WAL, since recovery
-//! can share a fault with Silt's replay. So a copy or a restart follows a checkpoint: nothing is
+//! can share a fault with Silt's replay. So a copy or a crash follows a checkpoint: nothing is
 //! replayed, open transactions abort, prepared ones stay, and unlogged tables become empty.
 
 use std::path::Path;
@@ -62,7 +62,7 @@ impl Reference {
         self.copy()
     }
 
-    /// A stopped copy of a snapshot.
+    /// A stopped copy of a snapshot, or of a stopped server.
     pub fn copy(&self) -> Result<Self> {
         let parent = self.0.root().parent().expect("it was made in a directory");
         let copy = Stock::new_in(parent, self.0.binaries().clone())?;
@@ -70,7 +70,12 @@ impl Reference {
         Ok(Self(copy))
     }
 
-    /// Does what the end of a compute should do.
+    /// Does what a compute's clean stop should do.
+    pub fn stop(&mut self) -> Result<()> {
+        self.0.stop()
+    }
+
+    /// Does what any other end of a compute should do, and starts again.
     pub async fn restart(&mut self) -> Result<()> {
         self.checkpoint().await?;
         self.0.crash();

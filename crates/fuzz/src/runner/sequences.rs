@@ -1,4 +1,4 @@
-//! Sequences may skip ahead when a compute starts, as after a crash. They may never go back.
+//! Sequences may skip ahead after a crash, and not after a clean stop. They may never go back.
 
 use silt_base::{Error, Result};
 
@@ -9,19 +9,27 @@ use crate::schema::CONTROL_DATABASE;
 /// Postgres's `SEQ_LOG_VALS`: how many values beyond the cached ones a WAL record reserves.
 const VALUES_LOGGED_AHEAD: i64 = 32;
 
+/// What came before a compute's start.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum After {
+    CleanStop,
+    /// Or a fork of a running compute.
+    Crash,
+}
+
 /// Checks every sequence of a compute that has just started, and moves the reference's to match.
 /// Silt's are only read, since writing one would log it anew and hide a fault.
-pub async fn align(pair: &Pair) -> Result<()> {
+pub async fn align(pair: &Pair, after: After) -> Result<()> {
     let control = pair.connect(CONTROL_DATABASE).await?;
-    align_database(pair, &control).await?;
+    align_database(pair, &control, after).await?;
     for database in control.rows(DATABASES).await? {
         let session = pair.connect(&database).await?;
-        align_database(pair, &session).await.map_err(|error| error.context(database))?;
+        align_database(pair, &session, after).await.map_err(|error| error.context(database))?;
     }
     Ok(())
 }
 
-async fn align_database(pair: &Pair, session: &Session) -> Result<()> {
+async fn align_database(pair: &Pair, session: &Session, after: After) -> Result<()> {
     let list = "select relname, relpersistence, seqincrement, seqcache \
         from pg_sequence join pg_class on oid = seqrelid where relpersistence <> 't'";
     for row in session.rows(list).await? {
@@ -40,6 +48,8 @@ async fn align_database(pair: &Pair, session: &Session) -> Result<()> {
             "is out of step"
         } else if skipped < 0 {
             "went back"
+        } else if skipped > 0 && after == After::CleanStop {
+            "skipped at a clean stop"
         } else if skipped > VALUES_LOGGED_AHEAD + cache {
             "skipped more than a crash would"
         } else {

@@ -5,6 +5,7 @@ mod chains;
 mod coverage;
 mod endings;
 mod log;
+mod naps;
 mod outages;
 mod pages;
 mod panics;
@@ -35,6 +36,7 @@ pub enum Promise {
     ExactBranches,
     MajorityOrNothing,
     HistoryIsKept,
+    CleanStopsKeep,
     NoTrespass,
     ServiceReturns,
     NodesLast,
@@ -95,6 +97,7 @@ fn judge(events: &[Event], faults: &[Fault]) -> Verdict {
     pages::judge(events, &chains, &mut verdict);
     times::judge(events, &chains, &mut verdict);
     log::judge(events, &mut verdict);
+    naps::judge(events, faults, &mut verdict);
     outages::judge(events, faults, &mut verdict);
     refusals::judge(events, &chains, faults, &mut verdict);
     coverage::judge(events, &mut verdict);

@@ -18,6 +18,7 @@ impl Promise {
             Self::ExactBranches => "promise 4, branches are exact",
             Self::MajorityOrNothing => "promise 5, no commit without a majority",
             Self::HistoryIsKept => "the history window is kept",
+            Self::CleanStopsKeep => "only a clean stop keeps unlogged rows",
             Self::NoTrespass => "old passwords and read-only URLs write nothing",
             Self::ServiceReturns => "service returns",
             Self::NodesLast => "no node panics or ends by itself",

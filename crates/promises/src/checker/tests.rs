@@ -343,3 +343,21 @@ fn a_controller_that_is_cut_from_hosts_stops_no_wake_for_long() {
     Story::new().after(SECOND, refused()).breaks_under(&cut, &[]);
     Story::new().after(11 * SECOND, refused()).breaks_under(&cut, &[ServiceReturns]);
 }
+
+#[test]
+fn only_a_fault_lets_a_clean_stop_lose_unlogged_rows_and_nothing_excuses_stale_ones() {
+    let nap = |was_killed, rows, next_value| {
+        let before = Unlogged { rows: 5, sum: 5, next_value: 7 };
+        let after = Unlogged { rows, sum: rows, next_value };
+        Story::new().then(Operation::Nap(Nap { was_killed, before, after }))
+    };
+    let (fault, broken) = ([always(FaultKind::Slow)], [CleanStopsKeep]);
+    nap(false, 5, 8).breaks_under(&[], &[]);
+    nap(true, 0, 34).breaks_under(&[], &[]);
+    nap(false, 0, 34).breaks_under(&fault, &[]);
+    nap(false, 0, 34).breaks_under(&[], &broken);
+    nap(false, 5, 34).breaks_under(&[], &broken);
+    nap(true, 5, 8).breaks_under(&[], &broken);
+    nap(true, 4, 8).breaks_under(&fault, &broken);
+    nap(true, 0, 7).breaks_under(&fault, &broken);
+}

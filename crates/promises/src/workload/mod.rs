@@ -5,6 +5,7 @@ mod history;
 mod lane_writer;
 mod log;
 mod migrations;
+mod naps;
 mod passwords;
 mod recovery;
 mod repeats;
@@ -104,6 +105,7 @@ impl Workload {
         }
         workload.spawn(SMALLEST_TENANT, Client::repeat_requests);
         workload.spawn(SMALLEST_TENANT, Client::truncate_often);
+        workload.spawn(SMALLEST_TENANT, Client::take_naps);
         Ok(workload)
     }
 
