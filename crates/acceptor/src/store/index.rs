@@ -1,5 +1,7 @@
 //! Every timeline's state as of one position of the journal, in a B-tree on the same disk.
 
+mod legacy;
+
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -20,7 +22,7 @@ use crate::disk::{Disk, File, space_error};
 use crate::journal::{Layout, Position};
 
 /// The version of all that is on the disk: the index, the journal and its entries.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 const NAME: &str = "index";
 const UNFINISHED: &str = "unfinished-index";
 const BALLAST: &str = "ballast";
@@ -43,9 +45,6 @@ const TOMBSTONES: TableDefinition<(u64, u128, u128), ()> = TableDefinition::new(
 /// A tombstone's life before the last time that one was dropped. It only rises. The tombstone's own
 /// date would not do, since a clock that was behind may have given it that.
 const FORGOTTEN: TableDefinition<(), u64> = TableDefinition::new("forgotten");
-/// The summary that was stored with [`FORGOTTEN`]. Any other is from an earlier release, and those
-/// drop tombstones without a note.
-const NOTED_WITH: TableDefinition<(), &[u8]> = TableDefinition::new("noted-with");
 
 /// When a checkpoint is made, and whether it may drop tombstones that have lived their life.
 #[derive(Clone, Copy)]
@@ -62,21 +61,6 @@ pub struct Summary {
     /// The state reflects exactly the entries before this.
     pub position: Position,
     pub witnessed: Witnessed,
-}
-
-impl Summary {
-    /// Earlier marks come last. Earlier releases neither write nor read them.
-    fn encode(&self) -> Vec<u8> {
-        encode(&(self, &self.witnessed.earlier))
-    }
-
-    pub(super) fn decode(bytes: &[u8]) -> Result<Self> {
-        let mut summary: Self = decode(bytes)?;
-        if let Ok((_, earlier)) = decode::<(Self, _)>(bytes) {
-            summary.witnessed.earlier = earlier;
-        }
-        Ok(summary)
-    }
 }
 
 pub struct Index {
@@ -105,25 +89,40 @@ impl Index {
     }
 
     /// Checks every page first: a flipped bit that hid a timeline would undo its votes.
-    pub fn open(disk: Arc<dyn Disk>) -> Result<(Self, Summary)> {
+    ///
+    /// An earlier release's disk is converted before the journal can get an entry that the release
+    /// would misread. From then on that release refuses the disk.
+    pub fn open(disk: Arc<dyn Disk>, unix_time: Duration) -> Result<(Self, Summary)> {
         let file = disk.open(NAME)?;
         let ballast = disk.open(BALLAST).or_else(|_| disk.create(BALLAST))?;
         let database = Some(open_database(file.clone())?).into();
         let (has_ballast, forgotten) = Default::default();
         let index = Self { disk, file, ballast, has_ballast, forgotten, database };
         index.restore_ballast()?;
-        let (version, summary) = index.read(|reading| {
-            let version = reading.open_table(VERSION)?.get(())?.map(|found| found.value());
-            Ok((version, reading.open_table(SUMMARY)?.get(())?.map(|found| found.value().to_vec())))
-        })?;
+        match index.read(|reading| version_in(&reading))? {
+            Some(FORMAT) => {}
+            Some(legacy::FORMAT) => {
+                let summary = legacy::decode_summary(&index.stored_summary()?)?;
+                index.commit(|database| legacy::convert(database, &summary, unix_time))?;
+            }
+            Some(other) => {
+                return Err(Error::invalid(format_args!(
+                    "the disk has format {other}, which is too new or too old for this release"
+                )));
+            }
+            None => return Err(Error::damaged("the index has no version")),
+        }
         let forgotten = index.forgotten_through()?.unwrap_or_default();
         index.forgotten.store(forgotten.as_secs(), Ordering::SeqCst);
-        match version {
-            Some(FORMAT) | None => Ok((index, Summary::decode(&summary.unwrap_or_default())?)),
-            Some(other) => Err(Error::invalid(format_args!(
-                "the disk has format {other}, and this version reads only {FORMAT}"
-            ))),
-        }
+        let summary = decode(&index.stored_summary()?)?;
+        Ok((index, summary))
+    }
+
+    fn stored_summary(&self) -> Result<Vec<u8>> {
+        self.read(|reading| {
+            let summary = reading.open_table(SUMMARY)?;
+            Ok(summary.get(())?.map(|found| found.value().to_vec()).unwrap_or_default())
+        })
     }
 
     pub fn get(&self, id: LogId) -> Result<Option<Timeline>> {
@@ -136,13 +135,10 @@ impl Index {
     /// The time after which every tombstone is still here. Unknown until the first checkpoint.
     pub fn forgotten_through(&self) -> Result<Option<Duration>> {
         self.read(|reading| {
-            let noted_with = match reading.open_table(NOTED_WITH) {
-                Err(redb::TableError::TableDoesNotExist(_)) => return Ok(None),
-                table => table?,
-            };
-            let is_complete = is_note_complete(&noted_with, &reading.open_table(SUMMARY)?)?;
-            let note = reading.open_table(FORGOTTEN)?.get(())?.map(|found| found.value());
-            Ok(note.filter(|_| is_complete).map(Duration::from_secs))
+            Ok(reading
+                .open_table(FORGOTTEN)?
+                .get(())?
+                .map(|found| Duration::from_secs(found.value())))
         })
     }
 
@@ -180,10 +176,13 @@ impl Index {
         timelines: &[(LogId, Timeline)],
         occasion: Occasion,
     ) -> Result<()> {
+        self.commit(|database| write(database, summary, timelines, Some(occasion), &self.forgotten))
+    }
+
+    /// Gives up the ballast if the disk is too full for `transaction`.
+    fn commit(&self, transaction: impl Fn(&Database) -> Result<(), redb::Error>) -> Result<()> {
         let attempt = || {
-            let stored = self.with(|database| {
-                write(database, summary, timelines, Some(occasion), &self.forgotten)
-            });
+            let stored = self.with(&transaction);
             if is_busy(&stored) {
                 self.reopen()?;
             }
@@ -196,12 +195,6 @@ impl Index {
             stored = attempt();
         }
         stored.and(self.restore_ballast())
-    }
-
-    /// Stores a summary as an earlier release does, without a note.
-    #[cfg(test)]
-    pub fn store_without_note(&self, summary: &Summary) -> Result<()> {
-        self.with(|database| write(database, summary, &[], None, &self.forgotten))
     }
 
     /// Whether there is room for it to grow once more.
@@ -262,19 +255,15 @@ fn write(
     let writing = database.begin_write()?;
     {
         writing.open_table(VERSION)?.insert((), FORMAT)?;
-        let (mut summaries, summary) = (writing.open_table(SUMMARY)?, summary.encode());
+        writing.open_table(SUMMARY)?.insert((), &*encode(summary))?;
+        let mut forgotten = writing.open_table(FORGOTTEN)?;
         let mut timelines = writing.open_table(TIMELINES)?;
         let mut holding = writing.open_table(HOLDING)?;
         let mut tombstones = writing.open_table(TOMBSTONES)?;
         let unix_time = occasion.map_or(Duration::ZERO, |it| it.unix_time);
         if let Some(Occasion { may_forget, .. }) = occasion {
             let expiry = unix_time.saturating_sub(TOMBSTONE_LIFE).as_secs();
-            let mut forgotten = writing.open_table(FORGOTTEN)?;
-            let mut noted_with = writing.open_table(NOTED_WITH)?;
-            let mut latest = forgotten.get(())?.map_or(0, |found| found.value());
-            if !is_note_complete(&noted_with, &summaries)? {
-                latest = latest.max(expiry);
-            }
+            let mut latest = forgotten.get(())?.map_or(expiry, |found| found.value());
             let count = if may_forget { TOMBSTONES_DROPPED_AT_ONCE } else { 0 };
             for row in tombstones.extract_if(..(expiry, 0, 0), |_, ()| true)?.take(count) {
                 let (_, tenant, timeline) = row?.0.value();
@@ -283,10 +272,8 @@ fn write(
                 latest = latest.max(expiry);
             }
             forgotten.insert((), latest)?;
-            noted_with.insert((), &*summary)?;
             known_forgotten.fetch_max(latest, Ordering::SeqCst);
         }
-        summaries.insert((), &*summary)?;
         for &(id, ref timeline) in changed {
             timelines.insert(key(id), &*encode(timeline))?;
             if timeline.is_holding() {
@@ -302,12 +289,8 @@ fn write(
     Ok(writing.commit()?)
 }
 
-fn is_note_complete<Table: ReadableTable<(), &'static [u8]>>(
-    noted_with: &Table,
-    summaries: &Table,
-) -> Result<bool, redb::Error> {
-    let both = noted_with.get(())?.zip(summaries.get(())?);
-    Ok(both.is_some_and(|(then, now)| then.value() == now.value()))
+fn version_in(reading: &redb::ReadTransaction) -> Result<Option<u32>, redb::Error> {
+    Ok(reading.open_table(VERSION)?.get(())?.map(|found| found.value()))
 }
 
 fn is_busy(result: &Result<()>) -> bool {

@@ -150,7 +150,7 @@ impl Store {
         if is_new {
             create(&disk, node, limit)?;
         }
-        let (index, summary) = Index::open(disk.clone())?;
+        let (index, summary) = Index::open(disk.clone(), unix_time)?;
         let me = summary.identity.member();
         if me.node != node {
             return Err(Error::invalid(format_args!("this disk belongs to {}", me.node)));

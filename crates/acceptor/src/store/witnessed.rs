@@ -25,9 +25,8 @@ const PAUSES_MAX: usize = 16;
 pub struct Witnessed {
     /// The highest, which may be of a former incarnation.
     latest: BTreeMap<NodeName, DiskWatermark>,
-    /// In rising order, and below `latest`. The index stores them where earlier releases do not look.
-    #[serde(skip)]
-    pub(super) earlier: BTreeMap<NodeName, Vec<DiskWatermark>>,
+    /// In rising order, and below `latest`.
+    earlier: BTreeMap<NodeName, Vec<DiskWatermark>>,
 }
 
 impl Witnessed {

@@ -1,7 +1,6 @@
 //! Old copies of the disk.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
 use silt_consensus::{RecoveryStatus, Trust};
@@ -64,13 +63,6 @@ fn the_marks_that_a_peer_has_jumped_over_survive_crashes_and_checkpoints() {
         assert_eq!(bench.store.witnessed(peer.node), marks);
         bench.reclaimer.checkpoint(bench.now).unwrap();
     }
-
-    let summary = bench.store.tables.lock().summary.clone();
-    let Summary { layout, identity, position, .. } = summary;
-    let latest = BTreeMap::from([(peer.node, marks[1])]);
-    let of_an_earlier_release = index::encode(&(layout, identity, position, latest));
-    let summary = Summary::decode(&of_an_earlier_release).unwrap();
-    assert!(summary.witnessed.of(peer.node).eq([marks[1]]));
 }
 
 #[test]

@@ -98,23 +98,6 @@ fn a_tombstone_that_a_slow_clock_dated_is_not_forgotten_unnoticed() {
 }
 
 #[test]
-fn a_disk_that_an_earlier_release_has_used_meanwhile_may_have_forgotten_deletions() {
-    let mut bench = Bench::new();
-    let before = bench.unix_time + index::TOMBSTONE_LIFE;
-    bench.wait(tables::IDLE_AFTER).unwrap();
-    let bench = bench.restart();
-    assert!(bench.store.remembers_deletions_since(before).unwrap());
-    let summary = bench.store.tables.lock().summary.clone();
-    bench.store.index.store_without_note(&summary).unwrap();
-
-    let mut bench = Bench::open(bench.kill().0, before + 2 * index::TOMBSTONE_LIFE).unwrap();
-    assert!(!bench.store.remembers_deletions_since(before).unwrap());
-    bench.wait(tables::IDLE_AFTER).unwrap();
-    assert!(!bench.store.remembers_deletions_since(before).unwrap());
-    assert!(bench.store.remembers_deletions_since(bench.unix_time).unwrap());
-}
-
-#[test]
 fn at_the_limit_the_heaviest_tenant_is_slowed_then_refused_and_others_go_on() {
     let (mut bench, heavy, light) = (Bench::new(), log_id(0), log_id(1));
     bench.elect(heavy, START).unwrap();
