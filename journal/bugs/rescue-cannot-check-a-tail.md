@@ -18,3 +18,5 @@ survivor's tail also began before the history window, or the branch's clock was 
 cannot be compared. Two writers' WALs can differ there and leave all that was stored of them alike: `an_earlier_release_may_have_stored_the_same_of_two_writers`.
 To replay the rest on the wrong pages would corrupt them. So the rescue refuses, until the operator stops that acceptor and names it in `--switched-off`
 (`a_rescue_gives_up_a_tail_that_it_cannot_check_only_when_told_to`). `a_rescue_keeps_a_tail_whose_start_an_earlier_release_let_expire` is expected to fail.
+
+**Since then,** [the upgrade uploads such WAL](../upgrade-uploads-old-wal.md), and the tests that were expected to fail are gone.

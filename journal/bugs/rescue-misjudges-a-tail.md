@@ -31,3 +31,5 @@ Its other records may differ, and no earlier release's summary shows that. To se
 in the usual case that the tail is the true one: `a_rescue_keeps_an_old_tail_after_wal_that_an_earlier_release_ingested` and six unit tests then failed.
 A fix is possible in principle: ingest the tail on a fork, and compare all that it changes with the saved timeline. That was not tried.
 `a_deposed_tail_with_the_same_outcomes_does_not_replace_what_the_first_release_saved` is expected to fail.
+
+**Since then,** [the upgrade uploads such WAL](../upgrade-uploads-old-wal.md), and the tests that were expected to fail are gone.

@@ -20,3 +20,5 @@ writers. The WAL is then uploaded before the fork is made. What a survivor's own
 writer was deposed, and its successor wrote up to the pin on the two lost disks alone; in the other it was not. The catalog, object storage
 and the survivor end up the same, and to keep the tail would give the first run's fork wrong pages.
 `a_rescue_keeps_a_fork_that_an_earlier_release_made_in_the_tail` is expected to fail.
+
+**Since then,** [the upgrade uploads such WAL](../upgrade-uploads-old-wal.md), and the tests that were expected to fail are gone.

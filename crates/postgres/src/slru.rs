@@ -146,12 +146,6 @@ pub fn outcome_in(page: &[u8], xid: u32) -> Option<Outcome> {
     [Outcome::Committed, Outcome::Aborted].into_iter().find(|outcome| *outcome as u8 == bits)
 }
 
-/// Those whose outcomes are on the page of `pg_xact` that has this key.
-pub(crate) fn transactions_on(page: Key) -> impl Iterator<Item = u32> {
-    let count = Slru::Xact.entries_per_page();
-    page.block.checked_mul(count).into_iter().flat_map(move |first| first..=first + (count - 1))
-}
-
 /// How many transactions a page of `pg_xact` shows as committed.
 pub(crate) fn commits_on(page: &[u8]) -> u32 {
     page.iter().map(|byte| (byte & !(byte >> 1) & 0b0101_0101).count_ones()).sum()

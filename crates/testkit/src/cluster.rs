@@ -27,6 +27,7 @@ pub struct Builder {
     arguments: String,
     is_distributed: bool,
     archive: Option<PathBuf>,
+    absent: Vec<String>,
 }
 
 impl Builder {
@@ -44,6 +45,11 @@ impl Builder {
     /// Starts on the packed directory of an embedded cluster, moved to an address of its own.
     pub fn unpacked_from(self, archive: PathBuf) -> Self {
         Self { archive: Some(archive), ..self.embedded() }
+    }
+
+    /// Leaves these nodes of an [unpacked](Self::unpacked_from) cluster stopped.
+    pub fn without_starting(self, nodes: &[&str]) -> Self {
+        Self { absent: nodes.iter().map(ToString::to_string).collect(), ..self }
     }
 
     /// Sets one of the nodes' options by its variable, such as `SILT_SCRATCH_LIMIT`.
@@ -81,7 +87,13 @@ impl Builder {
 
         let address = own_loopback();
         if let Some(archive) = &self.archive {
-            unpack_cluster(archive, cluster.dir(), address).await;
+            let nodes = unpack_cluster(archive, cluster.dir(), address, &self.settings).await;
+            if !self.absent.is_empty() {
+                for node in nodes.iter().filter(|node| !self.absent.contains(node)) {
+                    cluster.start_node(node).await;
+                }
+                return cluster;
+            }
         }
         let up = format!("up --detach --address {address} {}", self.arguments);
         run(cluster.command(&up).envs(self.settings)).await.success();
@@ -105,6 +117,7 @@ impl Cluster {
             arguments: String::new(),
             is_distributed,
             archive: None,
+            absent: Vec::new(),
         }
     }
 

@@ -1,5 +1,6 @@
 //! Looks at directories that running nodes may be changing.
 
+use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 
@@ -31,19 +32,33 @@ pub(crate) fn forget_boot(dir: &Path) {
     }
 }
 
-/// Unpacks a cluster's directory into `dir`, and has its nodes listen on `address`.
-pub(crate) async fn unpack_cluster(archive: &Path, dir: &Path, address: Ipv4Addr) {
+/// Unpacks a cluster's directory into `dir`, and has its nodes listen on `address`, with `settings`.
+/// Returns their names, controllers first.
+pub(crate) async fn unpack_cluster(
+    archive: &Path,
+    dir: &Path,
+    address: Ipv4Addr,
+    settings: &BTreeMap<String, String>,
+) -> Vec<String> {
     let mut tar = Command::new("tar");
     run(tar.args(["--extract", "--no-same-owner", "--file"]).arg(archive).current_dir(dir))
         .await
         .success();
     let plan = std::fs::read_to_string(dir.join("cluster.toml")).unwrap();
     let former = plan.lines().find_map(|line| line.strip_prefix("address = ")).unwrap();
+    let settings =
+        String::from_iter(settings.iter().map(|(name, it)| format!("{name} = {it:?}\n")));
     for file in files_under(dir) {
         if file.ends_with("cluster.toml") || file.ends_with("nodes.toml") {
             let text = std::fs::read_to_string(&file).unwrap();
             let text = text.replace(former.trim_matches('"'), &address.to_string());
-            std::fs::write(file, text).unwrap();
+            std::fs::write(file, text.replace("[settings]\n", &format!("[settings]\n{settings}")))
+                .unwrap();
         }
     }
+    for folder in ["logs", "run"] {
+        std::fs::create_dir(dir.join(folder)).unwrap();
+    }
+    let names = plan.lines().filter_map(|line| line.strip_prefix("name = "));
+    names.map(|name| name.trim_matches('"').to_owned()).collect()
 }

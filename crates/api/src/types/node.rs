@@ -4,6 +4,11 @@ use serde::{Deserialize, Serialize};
 use silt_base::{NodeName, TimelineId};
 use utoipa::ToSchema;
 
+/// In a controller's [`Node::load`]: the steps of an upgrade that are not finished.
+pub const MIGRATIONS_PENDING: &str = "migrations_pending";
+/// In the leading controller's [`Node::load`]: the timelines whose WAL an upgrade has yet to upload.
+pub const TIMELINES_TO_UPLOAD: &str = "timelines_to_upload";
+
 /// Declares an enum whose variants are single words, the same in JSON and on a terminal.
 macro_rules! words {
     ($(#[$doc:meta])* $name:ident { $($(#[$about:meta])* $variant:ident,)* }) => {

@@ -32,7 +32,7 @@ pub use worker::Worker;
 const LONG_CALL: Duration = Duration::from_secs(6 * 3600);
 
 /// Gives up on background work that is stuck, so that it frees its place and is tried again.
-async fn within<T>(deadline: Duration, work: impl Future<Output = Result<T>>) -> Result<T> {
+pub async fn within<T>(deadline: Duration, work: impl Future<Output = Result<T>>) -> Result<T> {
     let late = |_| Error::unavailable(format_args!("it was not done within {deadline:?}"));
     tokio::time::timeout(deadline, work).await.map_err(late)?
 }

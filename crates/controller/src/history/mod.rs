@@ -63,7 +63,8 @@ impl Point {
     }
 
     pub fn pin(&self, holder: Holder) -> Pin {
-        Pin { timeline: self.timeline.id, position: self.position, holder, author: self.author }
+        let author = if planted::is_on("forks-need-no-proof") { Term(0) } else { self.author };
+        Pin { timeline: self.timeline.id, position: self.position, holder, author }
     }
 }
 
@@ -264,10 +265,8 @@ impl History {
         }
         // A fork of an unwritten fork may outlive the pin that has the author.
         let own = match timeline.pin().filter(|pin| pin.position == position) {
-            Some(pin) if !planted::is_on("forks-need-no-proof") => {
-                self.rows.get(&pin.key()).await?
-            }
-            _ => None,
+            Some(pin) => self.rows.get(&pin.key()).await?,
+            None => None,
         };
         Ok(Point { timeline: holder, position, author: own.map_or(Term(0), |pin| pin.author) })
     }

@@ -153,6 +153,11 @@ async fn show(controller: &Shared, node: Known) -> Result<Node> {
         let count = tokio::time::timeout(CATALOG_PATIENCE, count).await.ok().and_then(Result::ok);
         load.extend(count.map(|count| ("timelines_on_other_disks".into(), count as u64)));
     }
+    if node.row.role == Role::Controller {
+        let count = crate::migrations::count_pending(&controller.rows);
+        let count = tokio::time::timeout(CATALOG_PATIENCE, count).await.ok().and_then(Result::ok);
+        load.extend(count.map(|count| (silt_api::MIGRATIONS_PENDING.into(), count as u64)));
+    }
     let crate::rows::Node { name, zone, address, .. } = node.row;
     let protection = node.status.protection;
     Ok(Node { name, role, state, problem, waiting, protection, zone, address, load })

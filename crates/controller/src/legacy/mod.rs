@@ -1,3 +1,4 @@
 //! What only the data of releases without a cluster version needs.
 
 pub mod rows;
+pub mod wal;

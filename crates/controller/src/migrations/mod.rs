@@ -24,7 +24,11 @@ const BEFORE_OPENING: &[Step<Rows>] = &[Step {
 }];
 
 /// Run side by side by the leading controller while the cluster serves, each until it succeeds.
-const IN_BACKGROUND: &[Step<Controller>] = &[];
+const IN_BACKGROUND: &[Step<Controller>] = &[Step {
+    name: "earlier-wal",
+    version: ClusterVersion::TAGGED_ROWS,
+    run: |controller| legacy::wal::upload_all(controller).boxed(),
+}];
 
 struct Step<With> {
     /// Stored in the catalog, so it never changes.
@@ -88,6 +92,12 @@ pub async fn in_background(controller: &Controller) {
         tokio::time::sleep(RETRY_PAUSE).await;
     };
     join_all(IN_BACKGROUND.iter().map(finish)).await;
+}
+
+/// How many of the steps that run in the background are due and not finished.
+pub async fn count_pending(rows: &Rows) -> Result<usize> {
+    let stored = rows.get(&Key::<Version>::all()).await?.ok_or_else(missing)?;
+    Ok(IN_BACKGROUND.iter().filter(|step| step.is_due(&stored)).count())
 }
 
 fn missing() -> Error {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde_json::json;
-use silt_api::Client;
+use silt_api::{Client, MIGRATIONS_PENDING, TIMELINES_TO_UPLOAD};
 use silt_base::{Error, NodeName, Result};
 
 use crate::context::Context;
@@ -176,7 +176,18 @@ pub async fn status(context: &Context) -> Result<()> {
              without it. They move by themselves while their acceptors and another zone are up."
         )
     }));
+    text.extend(unfinished_upgrade(&nodes));
     context.output.show(&json!({ "url": url, "nodes": nodes }), text)
+}
+
+fn unfinished_upgrade(nodes: &[NodeStatus]) -> Option<String> {
+    let figure =
+        |name| nodes.iter().filter_map(|node| node.load.get(name)).max().filter(|&&n| n > 0);
+    figure(MIGRATIONS_PENDING)?;
+    let detail = figure(TIMELINES_TO_UPLOAD).map(|count| {
+        format!(": the earlier release's WAL of {count} timelines is not uploaded yet")
+    });
+    Some(format!("\nThe upgrade is not finished{}", detail.unwrap_or_default()))
 }
 
 async fn local_status(cluster: &LocalCluster, client: Option<Client>) -> Vec<NodeStatus> {

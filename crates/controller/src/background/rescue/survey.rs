@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use silt_api::Stranded;
-use silt_base::{Error, ErrorKind, Lsn, Member, NodeName, Result, Shard, TimelineId};
+use silt_base::{Error, ErrorKind, Lsn, Member, NodeName, Result, Shard, Term, TimelineId};
 use silt_consensus::{Status, TermLsn};
 use silt_log_client::{Census, archive};
 use silt_postgres::history::last_commit_time;
@@ -223,37 +223,43 @@ impl Rescuer {
     }
 
     /// From where the branch may go on with the donor's WAL. Nowhere if that would drop a commit, as
-    /// it does if the donor's writer was deposed. `NotKept` if that cannot be told, and the pages at
-    /// the tail's start have expired.
+    /// it does if the donor's writer was deposed. If that cannot be told, the tail is set aside.
+    /// `NotKept` if the pages at its start, which that takes, have expired.
     pub(super) async fn fork_point(
         &self,
         timeline: &Timeline,
         survey: &Survey,
     ) -> Result<Option<TailForkPoint>> {
-        let donor = survey.donor().filter(|_| !timeline.is_ended);
-        let Some((donor, status)) = donor else { return Ok(None) };
-        if status.commit == survey.end {
-            return Ok(Some(TailForkPoint { at: status.commit, is_aside: false }));
-        }
-        let wal = self.history.log(timeline).fetch_tail(donor, status).await?.concat();
-        let pages = self.history.pages(timeline).await?;
-        let fork_point = match tail::fork_point(&pages, survey.end, status.commit, &wal).await {
-            Ok(Some(at)) if at < timeline.horizon => Err(Error::not_kept("its start has expired")),
-            Err(error)
-                if error.kind() == ErrorKind::NotKept && status.commit >= timeline.horizon =>
-            {
-                Ok(Some(TailForkPoint { at: status.commit, is_aside: true }))
+        let Some((donor, status)) = survey.donor() else { return Ok(None) };
+        let joined = Ok(Some(TailForkPoint { at: survey.end, is_aside: false }));
+        let doubt = if timeline.is_ended {
+            // Only a pin's holder reads on here, and a pin with an author has had its say.
+            let pins = self.rows.all(Pin::on(timeline.id)).await?;
+            if !pins.iter().any(|pin| pin.position > survey.end && pin.author == Term(0)) {
+                return Ok(None);
             }
-            fork_point => fork_point.map(|at| at.map(|at| TailForkPoint { at, is_aside: false })),
+            Error::not_kept("an earlier release made a fork within it")
+        } else if status.commit == survey.end {
+            return joined;
+        } else {
+            let wal = self.history.log(timeline).fetch_tail(donor, status).await?.concat();
+            let pages = self.history.pages(timeline).await?;
+            match tail::matches(&pages, survey.end, status.commit, &wal).await {
+                Ok(true) if survey.end < timeline.horizon => Error::not_kept("it has expired"),
+                Ok(true) => return joined,
+                Ok(false) => return Ok(None),
+                Err(error) if error.kind() == ErrorKind::NotKept => error,
+                Err(error) => return Err(error),
+            }
         };
-        fork_point.map_err(|error| match error.kind() {
-            ErrorKind::NotKept => error.context(format_args!(
-                "{node} may have the last commits. To give them up, stop it and add \
-                 --switched-off {node}. Its WAL cannot be checked",
-                node = donor.node
-            )),
-            _ => error,
-        })
+        if status.commit >= timeline.horizon {
+            return Ok(Some(TailForkPoint { at: status.commit, is_aside: true }));
+        }
+        Err(doubt.context(format_args!(
+            "{node} may have the last commits. To give them up, stop it and add \
+             --switched-off {node}. Its WAL cannot be checked",
+            node = donor.node
+        )))
     }
 }
 

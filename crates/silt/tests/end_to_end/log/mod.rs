@@ -7,7 +7,7 @@ mod durability;
 mod ledger;
 mod members;
 mod neighbours;
-mod rescue;
+pub mod rescue;
 mod resumed;
 mod space;
 mod survivors;

@@ -14,7 +14,7 @@ const SERVERS: [&str; 2] = ["pageserver-1", "pageserver-2"];
 const LOST: [&str; 2] = ["acceptor-1", "acceptor-2"];
 
 /// Starts the nodes on empty directories, and keeps their disks as `NODE.disk`.
-pub(super) async fn lose_two_disks(cluster: &Cluster) {
+pub async fn lose_two_disks(cluster: &Cluster) {
     for node in LOST {
         cluster.kill_node(node).await;
     }

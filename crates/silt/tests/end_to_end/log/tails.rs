@@ -18,13 +18,20 @@ use super::survivors::{
 
 const SERVERS: [&str; 2] = ["pageserver-1", "pageserver-2"];
 
-/// Runs `commands`, in which `HEAD` is the LSN after the note `late`. Then only the survivor has that
-/// note, and does not know it to be committed. Returns the cluster after its rescue.
+/// Returns the cluster after its rescue.
 async fn rescue_after(later_writers: usize, commands: &str) -> Cluster {
-    rescue_on(shop().await, later_writers, commands).await
+    let cluster = strand_after(shop().await, later_writers, commands).await;
+    let listed: Vec<Stranded> = serde_json::from_value(cluster.json("rescue").await).unwrap();
+    let are_kept = listed.iter().all(|timeline| timeline.readers_beyond == 0);
+    assert!(are_kept, "a fork lies beyond the WAL that is kept: {listed:?}");
+    cluster.silt("rescue shop --accept-loss").await;
+    restart_page_servers(&cluster).await;
+    cluster
 }
 
-async fn rescue_on(cluster: Cluster, later_writers: usize, commands: &str) -> Cluster {
+/// Runs `commands`, in which `HEAD` is the LSN after the note `late`. Then only the survivor has that
+/// note, and does not know it to be committed.
+async fn strand_after(cluster: Cluster, later_writers: usize, commands: &str) -> Cluster {
     let (insider, start) = (Insider::new(&cluster).await, cluster.lsn("shop/main").await);
     insider.until_committed_on(SURVIVOR, start).await;
     cluster.kill_node(SURVIVOR).await;
@@ -54,11 +61,6 @@ async fn rescue_on(cluster: Cluster, later_writers: usize, commands: &str) -> Cl
     for action in [Action::Adopt { history, sealed: false }, append] {
         assert_eq!(insider.ask(SURVIVOR, action).await.outcome, Outcome::Done);
     }
-    let listed: Vec<Stranded> = serde_json::from_value(cluster.json("rescue").await).unwrap();
-    let are_kept = listed.iter().all(|timeline| timeline.readers_beyond == 0);
-    assert!(are_kept, "a fork lies beyond the WAL that is kept: {listed:?}");
-    cluster.silt("rescue shop --accept-loss").await;
-    restart_page_servers(&cluster).await;
     cluster
 }
 
@@ -100,11 +102,16 @@ async fn a_rescue_keeps_a_fork_of_an_unwritten_fork_that_was_deleted() {
     assert_all_is_kept(&rescue_after(0, commands).await, "fork").await;
 }
 
+/// An earlier release's pins name no author, so nothing proves the tail committed.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a fork lies beyond the WAL that is kept")]
-async fn a_rescue_keeps_a_fork_that_an_earlier_release_made_in_the_tail() {
+async fn the_tail_of_an_ended_timeline_is_set_aside_if_an_earlier_release_s_fork_lies_in_it() {
+    let commands = "branch restore shop/main --at HEAD --keep-as before";
     let cluster = shop_as_if("forks-need-no-proof").await;
-    rescue_on(cluster, 2, "branch create shop/fork --at HEAD").await;
+    let tail = format!("tail-{}", Insider::new(&cluster).await.0.lineage.timeline.id);
+    let cluster = strand_after(cluster, 0, commands).await;
+    cluster.silt("rescue shop --accept-loss").await;
+    restart_page_servers(&cluster).await;
+    assert_eq!(notes(&cluster, &tail).await, ["old", "late"]);
 }
 
 async fn shop_as_if(planted: &str) -> Cluster {
@@ -125,15 +132,8 @@ async fn strand_an_earlier_release() -> Cluster {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_rescue_keeps_an_old_tail_after_wal_that_an_earlier_release_ingested() {
-    let cluster = strand(shop_as_if("ingested-by-an-earlier-release").await, Tail::Expired).await;
-    cluster.silt("rescue shop/main --accept-loss").await;
-    assert_eq!(notes(&cluster, "main").await, ["old", "first", "last"]);
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn a_tail_that_cannot_be_checked_gets_a_branch_of_its_own() {
-    let cluster = shop_as_if("ingested-by-an-earlier-release,the-clock-was-behind").await;
+    let cluster = shop_as_if("ingested-by-an-earlier-release").await;
     let cluster = strand(cluster, Tail::Overlapping).await;
     let tail = &format!("tail-{}", stranded_main(&cluster).await.timeline);
     until("it is named", async || cluster.silt("rescue").await.contains(tail)).await;
@@ -156,14 +156,6 @@ async fn a_rescue_gives_up_a_tail_that_it_cannot_check_only_when_told_to() {
     cluster.silt("rescue shop/main --accept-loss --switched-off acceptor-3").await;
     cluster.connect("shop/main").await.execute("commit prepared 'first'").await;
     assert_eq!(notes(&cluster, "main").await, ["old", "first"]);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "Its WAL cannot be checked")]
-async fn a_rescue_keeps_a_tail_whose_start_an_earlier_release_let_expire() {
-    let cluster = strand_an_earlier_release().await;
-    cluster.silt("rescue shop/main --accept-loss").await;
-    assert_eq!(notes(&cluster, "main").await, ["old", "last"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

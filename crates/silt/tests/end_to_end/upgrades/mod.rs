@@ -1,4 +1,5 @@
 //! Directories that real releases wrote, packed by `scripts/record-release.py`.
 
 mod old_data;
+mod old_wal;
 mod release;
