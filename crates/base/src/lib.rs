@@ -1,7 +1,7 @@
 //! The vocabulary that every part of Silt shares: ids, positions, keys, lineages and errors.
 //!
-//! Beside it are a few services that every process needs: [`metrics`], [`runtimes`], [`scheduling`]
-//! and [`planted`] bugs. Nothing here knows about Postgres.
+//! Beside it are a few services that every process needs: [`metrics`], [`waits`], [`runtimes`],
+//! [`scheduling`] and [`planted`] bugs. Nothing here knows about Postgres.
 
 mod change;
 mod cluster_version;
@@ -19,6 +19,7 @@ pub mod planted;
 pub mod runtimes;
 pub mod scheduling;
 mod size;
+pub mod waits;
 
 pub use change::{Change, Replay, Value};
 pub use cluster_version::ClusterVersion;

@@ -104,14 +104,6 @@ impl Catalog {
         Transaction::new(self.clone(), matches!(*self.0, Backend::Etcd(_)))
     }
 
-    /// How many requests to etcd have been made one after another. Those side by side count once.
-    pub fn waits(&self) -> u64 {
-        match &*self.0 {
-            Backend::Embedded(_) => 0,
-            Backend::Etcd(store) => store.waits(),
-        }
-    }
-
     async fn guess(&self, key: &str) -> Result<Option<Entry>> {
         match &*self.0 {
             Backend::Embedded(store) => store.get(key),

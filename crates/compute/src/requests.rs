@@ -10,6 +10,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use silt_base::waits::{self, On};
 use silt_base::{Error, Lsn, Result};
 use silt_postgres::directory::Snapshot;
 use silt_preload_protocol::{
@@ -112,7 +113,7 @@ impl Requests {
             let _ = socket.send(&[0], &[theirs.as_fd()]).await;
             let requests = self.clone();
             self.termination.spawn(async move {
-                requests.serve(ours, drop).await;
+                waits::operation("postgres_worker", requests.serve(ours, drop)).await;
                 drop(place);
             });
         }
@@ -265,6 +266,7 @@ async fn unless_abandoned<T>(channel: &mut Channel, work: impl Future<Output = T
 
 /// A process that has gone is noticed at the next read.
 async fn reply(channel: &mut Channel, body: &[&[u8]]) {
+    waits::add(On::Host);
     let header = (body.iter().map(|part| part.len()).sum::<usize>() as u32).to_le_bytes();
     let parts = std::iter::once(&header[..]).chain(body.iter().copied());
     let mut parts = Vec::from_iter(parts.map(IoSlice::new));

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use silt_base::{Error, Result};
+use silt_base::{Error, Result, waits};
 use silt_wire::Stream;
 use silt_wire::protocol::compute::SessionRequest;
 use silt_wire::protocol::control::Login;
@@ -28,11 +28,16 @@ const LOGGED_NAME_LENGTH_MAX: usize = 300;
 const ADMIN_OPTIONS: &str = r#"-c search_path="$user",\ public"#;
 
 pub async fn serve(gateway: Arc<Gateway>, socket: TcpStream, stranger: Stranger) {
-    let Ok(Some((client, credential, startup))) = stranger.during(log_in(&gateway, socket)).await
-    else {
+    let open = async {
+        let (client, credential, startup) =
+            stranger.during(log_in(&gateway, socket)).await.ok()??;
+        let attached = Attached::start(&gateway, &client, &credential, &startup).await;
+        Some((client, credential, attached))
+    };
+    let Some((client, credential, attached)) = waits::operation("login", open).await else {
         return;
     };
-    match Attached::start(&gateway, &client, &credential, &startup).await {
+    match attached {
         Ok(session) => tokio::select! {
             () = session.run(client) => {}
             never = gateway.router.keep_confirmed(&credential.login) => match never {},

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use silt_base::{Error, ErrorKind, Result};
+use silt_base::{Error, ErrorKind, Result, waits};
 use silt_wire::Node;
 use silt_wire::protocol::compute::{Session, SessionRequest, open_session};
 use silt_wire::protocol::control::{Login, Lookup, Password, Placement};
@@ -184,7 +184,7 @@ impl Router {
             };
             let answer = tokio::select! {
                 answer = self.ask_host(placement, request) => answer,
-                moved = self.until_moved(proven, placement) => Err(moved?),
+                moved = waits::uncounted(self.until_moved(proven, placement)) => Err(moved?),
             };
             match answer {
                 Ok(Ok(session)) => {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
+use silt_base::waits::{self, On, Wait, Waits};
 use silt_base::{
     Context, Error, ErrorKind, Lsn, Member, Membership, NodeName, Result, TenantId, TimelineId,
     TimelineSpec,
@@ -208,7 +209,7 @@ impl Log {
             let mut replies = self.poll_everyone(&membership);
             let mut heard = Statuses::new();
             while !quorum::is_reached(&membership, &heard, |_| true)
-                && let Some(reply) = replies.next().await
+                && let Some(reply) = waits::uncounted(replies.next()).await
             {
                 let Some(Reply { from, status, .. }) = reply else { continue };
                 saved = saved.max(Some(status.commit));
@@ -309,7 +310,7 @@ impl Log {
                 self.envelope(Request::lone(to, self.start, membership.clone(), action.clone()));
             let client = self.client(to.node, COURTESY_TIMEOUT);
             async move {
-                let reply = client.step(envelope).await.ok()?.map(dated);
+                let reply = waits::on(On::Quorum, client.step(envelope)).await.ok()?.map(dated);
                 reply.filter(|reply| reply.outcome != Outcome::Stranger)
             }
         };
@@ -348,16 +349,21 @@ impl Log {
         );
         let (replies, mut inbox) = mpsc::channel(QUEUED_REPLIES_MAX);
         let mut refusing = BTreeSet::new();
+        let (wait, mut rounds) = (Wait::begin(), 0);
         loop {
             for request in operation.take_requests() {
-                self.send(request, replies.clone());
+                self.send(request, rounds + 1, replies.clone());
             }
             if let Some(result) = operation.result() {
                 self.learn(operation.membership());
+                wait.end(Waits::default().plus(rounds, On::Quorum));
                 return Ok((result.clone()?, operation));
             }
             match tokio::time::timeout_at(instant(operation.wake_at()), inbox.recv()).await {
-                Ok(Some(Ok(reply))) => operation.receive(reply, now()),
+                Ok(Some(Ok((round, reply)))) => {
+                    rounds = rounds.max(round);
+                    operation.receive(reply, now());
+                }
                 // One acceptor may have old secrets. The others can do without it.
                 Ok(Some(Err((node, refusal)))) => {
                     refusing.insert(node);
@@ -373,7 +379,13 @@ impl Log {
 
     /// Calls on a task of its own, so that the slowest acceptor gets the request even if the
     /// quorum operation is over by then. Of failures, only a refusal of our credentials is passed on.
-    fn send(&self, request: Request, replies: mpsc::Sender<Result<Reply, (NodeName, Error)>>) {
+    /// The reply comes with its `round`, which is one more than that of any reply before the request.
+    fn send(
+        &self,
+        request: Request,
+        round: u64,
+        replies: mpsc::Sender<Result<(u64, Reply), (NodeName, Error)>>,
+    ) {
         let node = request.to.node;
         let client = self.client(node, CALL_TIMEOUT);
         let envelope = self.envelope(request);
@@ -382,7 +394,10 @@ impl Log {
                 Some(Err(error)) if error.kind() != ErrorKind::Denied => {
                     tracing::debug!(%error, "an acceptor did not answer");
                 }
-                Some(answer) => drop(replies.send(answer.map_err(|it| (node, it))).await),
+                Some(answer) => {
+                    let answer = answer.map(|reply| (round, reply)).map_err(|it| (node, it));
+                    drop(replies.send(answer).await);
+                }
                 None => {}
             }
         });

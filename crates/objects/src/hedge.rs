@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::{Either, select};
 use silt_base::Result;
+use silt_base::waits::{self, Wait};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
@@ -43,11 +44,14 @@ impl Hedge {
             let _place = self.places.acquire().await;
             second.await
         };
-        let answer = match select(pin!(first), pin!(second)).await {
-            Either::Left((answer, _)) => answer?,
-            Either::Right((Ok(answer), _)) => answer,
-            Either::Right((Err(_), first)) => first.await?,
+        let wait = Wait::begin();
+        let (first, second) = (pin!(waits::apart(first)), pin!(waits::apart(second)));
+        let (answer, took) = match select(first, second).await {
+            Either::Right(((Err(_), _), first)) => first.await,
+            Either::Left((winner, _)) | Either::Right((winner, _)) => winner,
         };
+        wait.end(took);
+        let answer = answer?;
         // The cap keeps one outage from switching hedging off. A lost update does no harm.
         let micros = started.elapsed().min(2 * delay).as_micros() as u64;
         let mean = self.mean_micros.load(Relaxed);

@@ -25,6 +25,7 @@
 pub mod addresses;
 mod bucket;
 mod conditional_puts;
+mod counted;
 mod directory;
 mod hedge;
 mod identity;
@@ -115,6 +116,7 @@ fn open_s3(bucket_and_prefix: &str, guard: Guard) -> Result<Bucket> {
         ..Default::default()
     };
     let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
+    let builder = builder.with_http_connector(counted::Connector);
     Ok(Bucket::in_s3(builder.build().map_err(Error::invalid)?, prefix.into(), guard))
 }
 

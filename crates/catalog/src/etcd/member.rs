@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use etcd_client::{Client, ConnectOptions, GetOptions, KeyValue, KvClient, ResponseHeader, Txn};
 use parking_lot::Mutex;
+use silt_base::waits::{self, On};
 use silt_base::{Error, Result};
 
 use super::seal::unseal;
@@ -98,7 +99,7 @@ impl Member {
 }
 
 async fn patiently<T>(request: impl Future<Output = Result<T, etcd_client::Error>>) -> Result<T> {
-    match tokio::time::timeout(REQUEST_TIMEOUT, request).await {
+    match tokio::time::timeout(REQUEST_TIMEOUT, waits::on(On::Catalog, request)).await {
         Ok(Ok(reply)) => Ok(reply),
         Ok(Err(etcd_client::Error::GRpcStatus(status))) => Err(unavailable(status.message())),
         Ok(Err(error)) => Err(unavailable(error)),

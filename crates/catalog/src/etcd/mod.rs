@@ -4,7 +4,6 @@ mod member;
 mod members;
 mod seal;
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use etcd_client::{
@@ -46,7 +45,6 @@ pub struct Etcd {
     namespace: String,
     /// What was last seen under the keys that have been guessed. Any of it may be stale.
     guesses: Cache<String, Option<Entry>>,
-    waits: AtomicU64,
 }
 
 impl Etcd {
@@ -70,7 +68,7 @@ impl Etcd {
             members.push(Member::connect(url, settings.clone(), &namespace).await?);
         }
         let (members, guesses) = (Members::new(members), Cache::new(GUESSES_MAX));
-        Ok(Self { members, namespace, guesses, waits: AtomicU64::new(0) })
+        Ok(Self { members, namespace, guesses })
     }
 
     pub fn can_confirm(&self) -> bool {
@@ -78,13 +76,13 @@ impl Etcd {
     }
 
     pub async fn get(&self, key: &str) -> Result<Option<Entry>> {
-        let entry = self.count(self.members.read(self.query(key))).await?.pop();
+        let entry = self.members.read(self.query(key)).await?.pop();
         self.correct_guess(key, || entry.clone());
         Ok(entry)
     }
 
     pub async fn get_unconfirmed(&self, key: &str) -> Result<Option<Entry>> {
-        let entry = self.count(self.members.read_unconfirmed(self.query(key))).await?.pop();
+        let entry = self.members.read_unconfirmed(self.query(key)).await?.pop();
         self.correct_guess(key, || entry.clone());
         Ok(entry)
     }
@@ -93,7 +91,7 @@ impl Etcd {
         if let Some(guess) = self.guesses.get(key) {
             return Ok(guess);
         }
-        let entry = self.count(self.members.read_stale(self.query(key))).await?.pop();
+        let entry = self.members.read_stale(self.query(key)).await?.pop();
         self.remember(key, entry.clone());
         Ok(entry)
     }
@@ -108,25 +106,13 @@ impl Etcd {
         }
     }
 
-    pub fn waits(&self) -> u64 {
-        self.waits.load(Relaxed)
-    }
-
-    /// A logical clock: requests that run side by side advance it by one between them.
-    async fn count<T>(&self, request: impl Future<Output = T>) -> T {
-        let before = self.waits();
-        let answer = request.await;
-        self.waits.fetch_max(before + 1, Relaxed);
-        answer
-    }
-
     pub async fn range(&self, prefix: &str, start: &str, limit: usize) -> Result<Vec<Entry>> {
         // No UTF-8 text holds this byte, so it sorts after every key with the prefix.
         let mut end = self.stored_key(prefix);
         end.push(0xFF);
         let limit = i64::try_from(limit).unwrap_or(i64::MAX);
         let options = GetOptions::new().with_range(end).with_limit(limit);
-        self.count(self.members.read(Query { options, ..self.query(start) })).await
+        self.members.read(Query { options, ..self.query(start) }).await
     }
 
     pub async fn commit(&self, commit: Commit) -> Result<bool> {
@@ -150,7 +136,7 @@ impl Etcd {
             Some(Entry { key: key.clone(), value: value.clone()?, revision })
         };
         let (probe, written) = (self.query(key), Vec::from_iter(entry(key, value)));
-        let is_applied = self.count(self.members.commit(request, probe, written)).await?;
+        let is_applied = self.members.commit(request, probe, written).await?;
         for (key, value) in commit.writes.iter().filter(|_| is_applied) {
             self.correct_guess(key, || entry(key, value));
         }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use silt_base::{ComputeId, Error, ErrorKind, Result, TenantId, TimelineId};
+use silt_base::{ComputeId, Error, ErrorKind, Result, TenantId, TimelineId, waits};
 use silt_page_cache::PageCaches;
 use silt_page_client::Servers;
 use silt_wire::protocol::compute::{self, ComputeInfo, ComputeSpec};
@@ -99,7 +99,7 @@ impl Host {
         if incoming.protocol == compute::PROTOCOL {
             compute::serve(incoming, Arc::new(Calls(self))).await;
         } else if incoming.protocol == compute::SESSION
-            && let Err(error) = self.attach(incoming).await
+            && let Err(error) = waits::operation("attach", self.attach(incoming)).await
         {
             tracing::debug!(%error, "a session failed");
         }
@@ -137,7 +137,7 @@ impl Host {
         // A compute that has started is kept alive by its own chores, until it is ended.
         let started = tokio::select! {
             biased;
-            started = start => started,
+            started = waits::operation("compute_start", start) => started,
             () = entry.killed.cancelled() => Err(entry.closing.ended().await),
         };
         let reason = match started {

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rustix::net::{SendFlags, Shutdown};
-use silt_base::{Error, Result};
+use silt_base::{Error, Result, waits};
 use silt_preload_protocol::{NewSession, SESSIONS_MAX, monotonic_nanos};
 use tokio::net::UnixStream;
 use tokio::sync::watch;
@@ -156,7 +156,7 @@ impl Session {
             let session = NewSession { slot: self.slot as u32, startup_packet };
             postmaster.hand_over(&session, client.as_fd(), theirs.as_fd()).await?;
             drop(theirs);
-            requests.serve(channel, on_cancel_key).await;
+            waits::operation("postgres_session", requests.serve(channel, on_cancel_key)).await;
             Ok(())
         };
         // A backend may hold locks that others need, so its channel is served until it has gone.

@@ -13,6 +13,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
 use parking_lot::Mutex;
+use silt_base::waits::{self, On};
 use silt_base::{BootId, Error, ErrorKind, Key, Lsn, Result};
 use silt_page_cache::{Fetched, PageCaches, Sizes, View};
 use silt_page_client::{Page, PageClient};
@@ -109,6 +110,9 @@ impl Inherited {
         }
         let lacking = keys.iter().zip(&cached).filter(|(_, page)| page.is_none());
         let lacking = Vec::from_iter(lacking.map(|(key, _)| *key));
+        if !lacking.is_empty() {
+            waits::add(On::Node);
+        }
         let room = self.read_room.clone().acquire_many_owned(lacking.len() as u32).await;
         let places = {
             let mut in_flight = self.in_flight.lock();

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use rustix::net::SendFlags;
 use silt_base::scheduling::Slice;
+use silt_base::waits::{self, On};
 use silt_base::{Context, Error, Lsn, Result};
 use silt_preload_protocol::monotonic_nanos;
 use silt_preload_protocol::wal::{Header, WRITE_BYTES_MAX};
@@ -56,7 +57,7 @@ pub fn receive(wal: Arc<Wal>, socket: UnixStream, turns: Turns, slice: Slice) ->
         slice.give_to(None);
         let runtime = receiver.runtime.clone();
         let _inside = runtime.enter();
-        let ended = receiver.run();
+        let ended = waits::blocking_operation("postgres_wal", || receiver.run());
         let _ = receiver.wal.end_on_failure(ended);
     };
     std::thread::Builder::new().name("wal".into()).spawn(run).map(drop).context("start a thread")
@@ -136,6 +137,7 @@ impl Receiver {
 
     /// Has the reply sent by whichever thread learns that a quorum has the awaited records.
     fn flush(&mut self) -> Result<()> {
+        waits::add(On::Host);
         let (wal, socket, end) = (self.wal.clone(), self.socket.clone(), self.wal.end());
         let reply = move || {
             let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
@@ -144,6 +146,7 @@ impl Receiver {
         let Some(Awaited { end, sent_at }) = self.awaited.take() else {
             return self.wal.termination.check().map(|()| reply());
         };
+        waits::add(On::Quorum);
         self.wal.writable()?.when_saved(end, move |saved| {
             if wal.end_on_failure(saved).is_ok() {
                 reply();

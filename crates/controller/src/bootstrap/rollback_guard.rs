@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use silt_base::waits::{self, Wait, Waits};
 use silt_base::{Error, ErrorKind, Result};
 use silt_objects::Objects;
 use tokio::sync::{Mutex, watch};
@@ -53,8 +54,8 @@ struct Seen {
     commits: u64,
     /// How many raises this controller has tried to commit.
     attempts: u64,
-    /// When the last raise began, and how it ended.
-    last_raise: Option<(Instant, Result<()>)>,
+    /// When the last raise began, how it ended, and what it waited for.
+    last_raise: Option<(Instant, Result<()>, Waits)>,
 }
 
 impl CatalogRollbackGuard {
@@ -100,15 +101,21 @@ impl CatalogRollbackGuard {
         let confirm = async move {
             let mut seen = rollback_guard.seen.clone().lock_owned().await;
             match &seen.last_raise {
-                Some((began, outcome)) if *began > asked => outcome.clone(),
+                Some((began, outcome, took)) if *began > asked => Ok((outcome.clone(), *took)),
                 // In a task of its own, since others count on it even if this caller gives up.
-                _ => tokio::spawn(async move { rollback_guard.raise(&mut seen).await })
-                    .await
-                    .map_err(Error::internal)?,
+                _ => {
+                    tokio::spawn(waits::apart(async move { rollback_guard.raise(&mut seen).await }))
+                        .await
+                        .map_err(Error::internal)
+                }
             }
         };
+        let wait = Wait::begin();
         let outcome = tokio::time::timeout(CONFIRM_PATIENCE, confirm).await;
-        outcome.map_err(|_| Error::unavailable("object storage does not answer"))?
+        let (outcome, took) =
+            outcome.map_err(|_| Error::unavailable("object storage does not answer"))??;
+        wait.end(took);
+        outcome
     }
 
     /// Returns once a catalog that lacks any commit of this controller's so far would be refused.
@@ -172,8 +179,9 @@ impl CatalogRollbackGuard {
 
     async fn raise(&self, seen: &mut Seen) -> Result<()> {
         let began = Instant::now();
-        let outcome = self.raise_and_copy(seen).await;
-        seen.last_raise = Some((began, outcome.clone()));
+        let (outcome, took) = waits::apart(self.raise_and_copy(seen)).await;
+        waits::add(took);
+        seen.last_raise = Some((began, outcome.clone(), took));
         outcome
     }
 

@@ -18,7 +18,7 @@ mod transfers;
 use std::sync::Arc;
 use std::time::Instant;
 
-use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::extract::{DefaultBodyLimit, MatchedPath, Request, State};
 use axum::http::StatusCode;
 use axum::http::header::CONNECTION;
 use axum::middleware::{self, Next};
@@ -26,7 +26,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use silt_api::{Failure, List, ListQuery};
-use silt_base::{Error, ErrorKind};
+use silt_base::{Error, ErrorKind, waits};
 use tracing::Instrument;
 use utoipa::openapi::request_body::RequestBody;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
@@ -99,6 +99,7 @@ pub fn router(controller: Shared) -> Router {
     };
     let confirm = middleware::from_fn_with_state(controller.clone(), confirmation::confirm_changes);
     api.route_layer(confirm)
+        .route_layer(middleware::from_fn(count_waits))
         .route("/openapi.json", get(async move || document))
         .route("/health", get(health))
         .merge(console::routes())
@@ -164,6 +165,13 @@ async fn observe(request: Request, next: Next) -> Response {
     response.headers_mut().insert(REQUEST_ID, id.parse().expect("digits"));
     METRICS.request_seconds.observe(began.elapsed().as_secs_f64());
     response
+}
+
+/// Clients choose the method, so only the API's own become labels.
+async fn count_waits(path: MatchedPath, request: Request, next: Next) -> Response {
+    let known = ["GET", "POST", "PATCH", "DELETE"].into_iter().find(|it| request.method() == it);
+    let name = format!("{}:{}", known.unwrap_or("other"), path.as_str());
+    waits::operation(&name, next.run(request)).await
 }
 
 /// One page of a table whose keys end in a name. `show` may leave rows out.

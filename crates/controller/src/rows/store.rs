@@ -78,11 +78,6 @@ impl Rows {
         self.trust.verdict.send_modify(|present| *present = verdict);
     }
 
-    #[cfg(test)]
-    pub fn waits(&self) -> u64 {
-        self.catalog.waits()
-    }
-
     pub fn commits(&self) -> u64 {
         self.trust.commits.load(Ordering::SeqCst)
     }

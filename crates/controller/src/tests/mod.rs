@@ -13,7 +13,6 @@ mod object_storage;
 mod old_catalog;
 mod old_restores;
 mod restores;
-mod round_trips;
 mod safeguards;
 mod second_opinions;
 mod stand_ins;

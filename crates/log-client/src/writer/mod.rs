@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use silt_base::waits::{self, On};
 use silt_base::{Error, Lsn, Result, Term, planted};
 use silt_consensus::{Backpressure, Goal};
 use tokio::sync::oneshot;
@@ -129,7 +130,7 @@ impl Writer {
     pub async fn wait_saved(&self, position: Lsn) -> Result<()> {
         let (done, outcome) = oneshot::channel();
         self.when_saved(position, |result| drop(done.send(result)));
-        outcome.await.map_err(Error::internal)?
+        waits::on(On::Quorum, outcome).await.map_err(Error::internal)?
     }
 
     /// Waits for a majority, asked now, to confirm that no other writer has been elected. Returns
@@ -142,7 +143,7 @@ impl Writer {
             state.awaiting_confirmation.push(probe, Box::new(|result| drop(done.send(result))));
             self.shared().carry_out(state);
         }
-        outcome.await.map_err(Error::internal)?.map(|()| self.saved())
+        waits::on(On::Quorum, outcome).await.map_err(Error::internal)?.map(|()| self.saved())
     }
 
     /// See [`silt_consensus::Proposer::note_asynchronous_commit`].

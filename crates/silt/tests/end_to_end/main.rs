@@ -5,6 +5,7 @@
 mod branches;
 mod compute;
 mod control_plane;
+mod costs;
 mod log;
 mod page_servers;
 mod ports;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use silt_base::waits::{self, On};
 use silt_base::{BootId, ComputeId, Lineage, Lsn, NodeName, Result, TenantId, TimelineId, planted};
 
 use super::pages::Routes;
@@ -129,5 +130,6 @@ pub async fn open_session(
     let mut stream = dialer.with_spares().dial(host, SESSION).await?.stream;
     request.wants_ticket &= is_local(&stream) && !planted::is_on("host-seems-remote");
     write_message(&mut stream, &(compute, Tagged(request))).await?;
-    Ok(read_message::<Result<_>>(&mut stream).await?.map(|ticket| Session { stream, ticket }))
+    let answer = waits::on(On::Node, read_message::<Result<_>>(&mut stream)).await?;
+    Ok(answer.map(|ticket| Session { stream, ticket }))
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use silt_api::{CreateBranch, Timestamp};
 use silt_base::{
-    ComputeId, Context, Error, ErrorKind, Generation, Lsn, Membership, NodeName, Result,
+    ComputeId, Context, Error, ErrorKind, Generation, Lsn, Membership, NodeName, Result, waits,
 };
 use silt_wire::Secrets;
 use silt_wire::protocol::compute::ComputeInfo;
@@ -99,7 +99,8 @@ impl Waker {
         tokio::spawn(async move {
             let path = BranchPath { tenant: &tenant, name: &name };
             let branch = Woken { path, is_fork: true, is_protected: false };
-            match waker.reach(branch, &compute, fresh, waker.has_other_host(&[host])).await {
+            let start = waker.reach(branch, &compute, fresh, waker.has_other_host(&[host]));
+            match waits::operation("start_ahead", start).await {
                 Ok(Attempt::Running(_)) => waker.nodes.roster().note_start(host, &[]),
                 Ok(
                     Attempt::Refused(error)

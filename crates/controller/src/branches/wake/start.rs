@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use silt_base::waits::{self, Waits};
 use silt_base::{BootId, Error, ErrorKind, Result, planted};
 use silt_wire::protocol::compute::{ComputeInfo, ComputeSpec};
 use silt_wire::protocol::pages::Routes;
@@ -19,7 +20,7 @@ const PAUSE: Duration = Duration::from_millis(50);
 
 /// What a host must be told of a timeline. It is read while the compute's rows are committed.
 pub(super) struct Preparation {
-    reads: AbortOnDropHandle<Result<(Ancestry, Routes)>>,
+    reads: AbortOnDropHandle<(Result<(Ancestry, Routes)>, Waits)>,
     timeline: Timeline,
     is_first_writer: bool,
 }
@@ -48,10 +49,10 @@ impl Waker {
     pub(super) fn prepare(&self, timeline: Timeline, is_first_writer: bool) -> Preparation {
         let (history, shards) = (self.history.clone(), self.shards.clone());
         let row = timeline.clone();
-        let reads = tokio::spawn(async move {
+        let reads = tokio::spawn(waits::apart(async move {
             let routes = shards.routes(timeline.tenant.id);
             tokio::try_join!(history.ancestry(&timeline), routes)
-        });
+        }));
         Preparation { reads: AbortOnDropHandle::new(reads), timeline: row, is_first_writer }
     }
 
@@ -150,7 +151,9 @@ impl Waker {
         Preparation { reads, is_first_writer, .. }: Preparation,
         may_decline: bool,
     ) -> Result<ComputeSpec> {
-        let (id, (ancestry, routes)) = (compute.id, reads.await.map_err(Error::internal)??);
+        let (read, took) = reads.await.map_err(Error::internal)?;
+        waits::add(took);
+        let (id, (ancestry, routes)) = (compute.id, read?);
         let lineage = ancestry.lineage();
         let access = compute.read_only_at().map_or(Access::Write, Access::ReadAt);
         let hours_old = if planted::is_on("hours-pass-at-once") { 13 } else { 0 };

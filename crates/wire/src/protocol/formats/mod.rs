@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use serde_reflection::{
     ContainerFormat, Format, FormatHolder, Named, Registry, Tracer, TracerConfig, VariantFormat,
 };
+use silt_base::waits::Waits;
 use silt_base::{ComputeId, Error, ErrorKind};
 
 use super::{compute, control, log, pages};
@@ -176,6 +177,7 @@ fn messages_keep_their_layout() {
     let Listings { mut compact, mut tagged, .. } = all;
     compact.add_message::<Greeting>("greeting");
     compact.add_message::<Version>("greeting's answer");
+    compact.add_message::<Waits>("any reply's waits");
     compact.add_message::<Error>("any refusal");
     compact.add_message::<log::Envelope>("writer's request");
     compact.add_message::<log::DatedReply>("writer's reply");

@@ -11,7 +11,7 @@ pub trait Call: Serialize + DeserializeOwned {
     const NAME: &str;
     /// Of both the arguments and the answer.
     const ENCODING: Encoding;
-    type Answer: Serialize + DeserializeOwned;
+    type Answer: Serialize + DeserializeOwned + 'static;
 }
 
 /// Is shown each call of a protocol.

@@ -1,8 +1,9 @@
 //! Calls with replies, many at once over one channel.
 //!
-//! A request travels as `(id, name, arguments)` and its reply as `(id, Result<answer>)`. Only the
-//! arguments and the answer are in the call's own encoding, so a node can refuse a call that it does
-//! not know. Ids are never reused on a connection, so a late reply cannot be taken for another's.
+//! A request travels as `(id, name, arguments)` and its reply as `(id, waits, Result<answer>)`,
+//! with what the server has waited for. Only the arguments and the answer are in the call's own
+//! encoding, so a node can refuse a call that it does not know. Ids are never reused on a
+//! connection, so a late reply cannot be taken for another's.
 
 mod declare;
 mod server;
@@ -14,6 +15,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use silt_base::waits::{On, Wait, Waits};
 use silt_base::{Context, Error, Result};
 use tokio::sync::{oneshot, watch};
 
@@ -121,16 +123,20 @@ impl Caller {
 
     /// The inner result is the peer's own answer.
     async fn attempt<C: Call>(&self, index: usize, request: &C) -> Result<Result<C::Answer>> {
+        let wait = Wait::begin();
         let attempt = tokio::time::timeout(self.timeout, self.route.call(index, request)).await;
         let peer = &self.route.peers[index].0;
         let reply =
             attempt.unwrap_or_else(|_| Err(connection_failed("no answer")).context(peer))?;
-        match postcard::take_from_bytes::<Result<()>>(&reply).map_err(connection_failed)? {
-            (Ok(()), answer) => C::ENCODING
+        let ((waits, outcome), answer) =
+            postcard::take_from_bytes::<(Waits, Result<()>)>(&reply).map_err(connection_failed)?;
+        wait.end(waits.plus(1, On::Node));
+        match outcome {
+            Ok(()) => C::ENCODING
                 .decode(answer)
                 .map(Ok)
                 .context(format_args!("{peer}: cannot read the answer to `{}`", C::NAME)),
-            (Err(error), _) => Ok(Err(error)),
+            Err(error) => Ok(Err(error)),
         }
     }
 }

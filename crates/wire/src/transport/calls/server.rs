@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use serde::Serialize;
+use silt_base::waits::{self, Waits};
 use silt_base::{Error, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -47,11 +49,10 @@ impl<'a> Request<'a> {
         };
         match arguments {
             Ok(arguments) => {
-                let (reply, answer) = (self.reply, work(arguments));
-                tokio::spawn(async move {
-                    let answer = answer.await;
-                    reply.send(answer.and_then(|answer| C::ENCODING.encode(answer)));
-                });
+                let reply = self.reply;
+                tokio::spawn(waits::apart(work(arguments)).map(|(answer, waits)| {
+                    reply.send(waits, answer.and_then(|answer| C::ENCODING.encode(answer)));
+                }));
             }
             Err(error) => {
                 self.reply.refuse(error.context(format_args!("cannot read the call `{}`", C::NAME)))
@@ -76,18 +77,18 @@ struct Reply {
 }
 
 impl Reply {
-    fn send(self, mut answer: Result<impl Serialize>) {
+    fn send(self, waits: Waits, mut answer: Result<impl Serialize>) {
         if self.sender.queued_bytes() > hoard_allowed() {
             answer = Err(Error::unavailable("earlier answers have not been read yet"));
         }
-        if let Err(error) = self.sender.send_beside_others(&(self.id, answer)) {
+        if let Err(error) = self.sender.send_beside_others(&(self.id, waits, answer)) {
             // An oversized answer becomes an error. On a closed connection this fails too.
             self.refuse(error);
         }
     }
 
     fn refuse(self, error: Error) {
-        let _ = self.sender.send_any(&(self.id, Err::<(), _>(error)));
+        let _ = self.sender.send_any(&(self.id, Waits::default(), Err::<(), _>(error)));
     }
 }
 

@@ -85,10 +85,10 @@ async fn callers_that_do_not_read_pin_only_so_much_memory() {
     }
     let mut answered_in_all = 0;
     for caller in callers {
-        let (_sender, mut replies) = channel::<(), (u64, Result<Bytes>)>(caller);
+        let (_sender, mut replies) = channel::<(), (u64, Waits, Result<Bytes>)>(caller);
         let mut answered = 0;
         for _ in 0..CALLS {
-            answered += usize::from(replies.receive().await.unwrap().1.is_ok());
+            answered += usize::from(replies.receive().await.unwrap().2.is_ok());
         }
         assert!((1..CALLS / 2).contains(&answered), "{answered} of {CALLS}");
         answered_in_all += answered;

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use silt_base::waits::Waits;
 use silt_base::{Error, ErrorKind, Lsn, Result, TenantId};
 
 use super::*;
@@ -168,7 +169,7 @@ async fn deep_huge_and_broken_arguments_fail_only_their_call() {
         (vec![0xA0], "missing field `from`"),
     ] {
         let reply = raw.exchange(&(1_u64, "report", Bytes::from(arguments))).await;
-        let (_, answer): (u64, Result<()>) = postcard::from_bytes(&reply).unwrap();
+        let (.., answer): (u64, Waits, Result<()>) = postcard::from_bytes(&reply).unwrap();
         let refusal = answer.unwrap_err().to_string();
         assert!(refusal.contains(reason), "{refusal}");
     }
@@ -194,9 +195,9 @@ async fn calls_and_replies_keep_their_bytes() {
         assert!(greeting.starts_with(b"\x0A\0\0\x01\x06server") && greeting.ends_with(b"\0\x0A"));
         answers.send_any(&[0_u8, 10]).unwrap();
         let exchanges: [(&[u8], &[u8]); 3] = [
-            (b"\0\x06report\x09\xA1\x64from\x19\x01\x2C", b"\0\0\x08\xA1\x63end\x19\x01\x2C"),
-            (b"\x01\x04read\xAC\x02", b"\x01\0\x04page"),
-            (b"\x02\x04stop\x0D\xA1\x64mode\x66Gentle", b"\x02\x01\x05\x02no"),
+            (b"\0\x06report\x09\xA1\x64from\x19\x01\x2C", b"\0\0\0\x08\xA1\x63end\x19\x01\x2C"),
+            (b"\x01\x04read\xAC\x02", b"\x01\0\0\x04page"),
+            (b"\x02\x04stop\x0D\xA1\x64mode\x66Gentle", b"\x02\0\x01\x05\x02no"),
         ];
         for (request, reply) in exchanges {
             assert_eq!(calls.receive_encoded().await.unwrap(), request);

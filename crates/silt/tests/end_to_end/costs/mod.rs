@@ -1,0 +1,121 @@
+//! What each step of a run waits for, counted on a cluster with TLS, S3 and three members of etcd.
+
+mod meter;
+mod psql;
+
+use silt_api::{CreateBranch, CreateTenant};
+use silt_testkit::until;
+
+use self::meter::{Meter, Row};
+use self::psql::Psql;
+
+/// Round trips one after another. Lower a number when you save one. Raising one needs a reason in
+/// `docs/fault-model.md`.
+///
+/// `quorum` is a majority of acceptors, `catalog` etcd, `objects` S3, and `node` one other node.
+/// `host` counts the requests that Postgres makes of its compute host; those of a new Postgres
+/// depend on its major version. Blank lines let changes to different rows merge.
+#[rustfmt::skip]
+const COSTS: &[Row] = &[
+    //                                       quorum catalog objects node host
+    ("a tenant's first fork",               [     0,      9,      7,   0,   0]),
+
+    ("a fork",                              [     1,      5,      5,   0,   0]),
+
+    ("a first connection",                  [     5,      8,      7,   6,  54]),
+
+    ("a select",                            [     1,      0,      0,   0,   1]),
+
+    ("an answer of 64 kB",                  [     8,      0,      0,   0,   8]),
+
+    ("a select of a page that is cached",   [     1,      0,      0,   0,   2]),
+
+    ("a commit",                            [     3,      0,      0,   0,   2]),
+
+    ("a transaction of four statements",    [     6,      0,      0,   0,   5]),
+
+    ("a drop",                              [     3,      8,      5,   1,   0]),
+
+    ("a started fork, to its first answer", [     7,     10,     10,   5,  59]),
+];
+
+const SCHEMA: &str = "
+    CREATE TABLE items AS SELECT generate_series(1, 5000) AS id;
+    CREATE TABLE orders (id int);
+    INSERT INTO orders VALUES (0);
+    VACUUM (FREEZE, ANALYZE);";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_step_of_a_run_waits_for_just_what_the_table_says() {
+    let mut meter = Meter::start(COSTS).await;
+    meter.cluster.silt("tenant create shop").await;
+    let mut main = Psql::connect(&meter.cluster.url("shop/main").await).await;
+    main.run(SCHEMA).await;
+    for run in 0.. {
+        first_fork(&mut meter, &format!("new-{run}")).await;
+        ordinary_fork(&mut meter, &format!("ordinary-{run}")).await;
+        started_fork(&mut meter, &format!("started-{run}")).await;
+        if meter.is_settled() {
+            break;
+        }
+    }
+    meter.check();
+}
+
+/// The controller has not cached any of the rows.
+async fn first_fork(meter: &mut Meter, tenant: &str) {
+    let (api, wanted) = (meter.cluster.api().await, CreateBranch::fork("first", "main"));
+    api.create_tenant(&CreateTenant::named(tenant)).await.unwrap();
+    meter.count("a tenant's first fork", api.create_branch(tenant, &wanted)).await.unwrap();
+}
+
+async fn ordinary_fork(meter: &mut Meter, name: &str) {
+    let (api, wanted) = (meter.cluster.api().await, CreateBranch::fork(name, "main"));
+    let fork = meter.count("a fork", api.create_branch("shop", &wanted)).await.unwrap();
+    let mut psql = meter.count("a first connection", Psql::connect(&fork.url.unwrap())).await;
+
+    // Each is done once before it is counted, so that Postgres has the catalog's pages for it.
+    let select = "SELECT 1;";
+    psql.run(select).await;
+    assert_eq!(meter.count("a select", psql.run(select)).await, ["1"]);
+
+    let long = "SELECT repeat('x', 1000) FROM generate_series(1, 64);";
+    psql.run(long).await;
+    assert_eq!(meter.count("an answer of 64 kB", psql.run(long)).await.len(), 64);
+
+    // The host has the page from the forks before this one, and this Postgres has not read it.
+    let page = |block: u32| format!("SELECT id FROM items WHERE ctid = '({block},1)';");
+    psql.run(&page(0)).await;
+    let found = meter.count("a select of a page that is cached", psql.run(&page(10))).await;
+    assert_eq!(found, ["2261"]);
+
+    let insert = "INSERT INTO orders VALUES (1);";
+    psql.run(insert).await;
+    meter.count("a commit", psql.run(insert)).await;
+    let transaction = format!("BEGIN; {insert} {insert} COMMIT;");
+    meter.count("a transaction of four statements", psql.run(&transaction)).await;
+    assert_eq!(psql.run("SELECT count(*) FROM orders;").await, ["5"]);
+
+    psql.close().await;
+    api.delete_branch("shop", name).await.unwrap();
+}
+
+/// As `silt run` makes and drops it.
+async fn started_fork(meter: &mut Meter, name: &str) {
+    let (api, monitors) = (meter.cluster.api().await, meter.monitors.clone());
+    let fork = CreateBranch::fork(name, "main");
+    let wanted = CreateBranch { start: true, ttl_seconds: Some(600), ..fork };
+    let starts = monitors.ended("start_ahead").await;
+    let to_first_answer = async {
+        let fork = api.create_branch("shop", &wanted).await.unwrap();
+        // Or the login would race with the start, and might repeat some of it.
+        until("it has started", async || monitors.ended("start_ahead").await > starts).await;
+        let mut psql = Psql::connect(&fork.url.unwrap()).await;
+        assert_eq!(psql.run("SELECT 1;").await, ["1"]);
+        psql
+    };
+    let mut psql = meter.count("a started fork, to its first answer", to_first_answer).await;
+    psql.run("INSERT INTO orders VALUES (1);").await;
+    psql.close().await;
+    meter.count("a drop", api.delete_branch("shop", name)).await.unwrap();
+}
