@@ -114,6 +114,19 @@ async fn the_tail_of_an_ended_timeline_is_set_aside_if_an_earlier_release_s_fork
     assert_eq!(notes(&cluster, &tail).await, ["old", "late"]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fork_that_an_earlier_release_made_in_the_tail_is_listed_and_can_be_made_again() {
+    let cluster = shop_as_if("forks-need-no-proof").await;
+    let cluster = strand_after(cluster, 0, "branch create shop/fork").await;
+    let at = cluster.lsn("shop/fork").await;
+    assert_eq!(stranded_main(&cluster).await.readers_beyond, 1);
+    cluster.silt("rescue shop --accept-loss").await;
+    cluster.silt(&format!("branch create shop/again --at {at}")).await;
+    for branch in ["main", "again"] {
+        assert_eq!(notes(&cluster, branch).await, ["old", "late"]);
+    }
+}
+
 async fn shop_as_if(planted: &str) -> Cluster {
     let others = std::env::var("SILT_PLANTED_BUG").unwrap_or_default();
     shop_on(Cluster::builder().setting("SILT_PLANTED_BUG", format!("{planted},{others}"))).await
