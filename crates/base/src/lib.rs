@@ -41,13 +41,3 @@ pub use size::parse_size;
 pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
 }
-
-/// Reads the last field of a postcard record that was stored without it at first. Use it with
-/// `#[serde(deserialize_with)]`, and only where a checksum covers the record.
-pub fn appended_field<'de, D, T>(source: D) -> std::result::Result<T, D::Error>
-where
-    D: serde::Deserializer<'de>,
-    T: serde::Deserialize<'de> + Default,
-{
-    Ok(serde::Deserialize::deserialize(source).unwrap_or_default())
-}

@@ -13,7 +13,7 @@
 //! |---|---|
 //! | `host` | answers the controller, and admits and owns the computes |
 //! | `compute` | joins the parts of one compute |
-//! | `repair` | keeps clients from the BRIN indexes that Silt 0.1 may have left stale |
+//! | `legacy` | keeps clients from the BRIN indexes that Silt 0.1 may have left stale |
 //! | `stop` | shuts Postgres down, and saves unlogged relations and sequences |
 //! | `session` | hands a client's socket to Postgres, and has the last word on it |
 //! | `requests` | answers the library that is preloaded into Postgres |
@@ -26,11 +26,11 @@
 
 mod compute;
 mod host;
+mod legacy;
 mod limits;
 mod metrics;
 mod options;
 mod postmaster;
-mod repair;
 mod requests;
 mod scratch_disk;
 mod session;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use silt_api::At;
 use silt_base::{Error, Lsn, Result};
 use silt_postgres::directory::Export;
-use silt_postgres::stale_brin;
+use silt_postgres::legacy::stale_brin;
 use tokio::sync::mpsc;
 
 use super::{Leases, STALL_MAX, Transfers};

@@ -19,6 +19,7 @@ pub use self::clock_steps::{ClockSteps, DISORDER_MAX, Setback};
 pub use self::counters::{CommitTimeSpan, Counters, NextXid, follows};
 pub use self::fingerprint::Fingerprint;
 pub use self::running::Running;
+use crate::legacy::short_items;
 use crate::wal::Boundary;
 use crate::{Store, key};
 
@@ -33,6 +34,15 @@ pub trait Item: Serialize + DeserializeOwned {
     fn encode(&self) -> Bytes {
         postcard::to_stdvec(self).expect("plain data can be encoded").into()
     }
+
+    fn decode(value: &[u8]) -> Option<Self> {
+        decode_exactly(value).or_else(|| decode_exactly(&short_items::complete(Self::KEY, value)?))
+    }
+}
+
+pub(crate) fn decode_exactly<T: DeserializeOwned>(value: &[u8]) -> Option<T> {
+    let (item, rest) = postcard::take_from_bytes(value).ok()?;
+    rest.is_empty().then_some(item)
 }
 
 pub async fn read<T: Item>(store: &impl Store, at: Lsn) -> Result<T> {
@@ -46,7 +56,7 @@ pub async fn read_if_present<T: Item>(store: &impl Store, at: Lsn) -> Result<Opt
     if T::KEY == Control::KEY && bytes.first() != Some(&FORMAT) {
         return Err(damaged("is in a format that this version of Silt does not know"));
     }
-    postcard::from_bytes(&bytes).map(Some).map_err(|_| damaged("is malformed"))
+    T::decode(&bytes).map(Some).ok_or_else(|| damaged("is malformed"))
 }
 
 macro_rules! items {
@@ -112,9 +122,8 @@ pub struct LatestCommit {
     pub time: CommitTime,
     /// As of that commit. No transaction from this one on had written log by then.
     pub next_xid: NextXid,
-    /// The end of the last commit record, which need not be the one with the latest time. Values
-    /// that Silt 0.1 wrote stop short of this field.
-    #[serde(deserialize_with = "silt_base::appended_field")]
+    /// The end of the last commit record, which need not be the one with the latest time. `None` in
+    /// values that Silt 0.1 wrote.
     pub last_end: Option<Lsn>,
 }
 
@@ -149,7 +158,6 @@ pub struct LastRecord {
     end: u64,
     length: u64,
     /// `None` if an earlier release ingested the last commit, or any record since.
-    #[serde(deserialize_with = "silt_base::appended_field")]
     pub fingerprint: Option<Fingerprint>,
 }
 

@@ -184,12 +184,6 @@ fn a_tail_does_not_fit_if_only_its_last_records_do() {
 }
 
 #[test]
-fn the_last_record_of_an_earlier_release_has_no_fingerprint() {
-    let old: LastRecord = postcard::from_bytes(&[100, 40]).unwrap();
-    assert_eq!((Boundary::from(old).last_start, old.fingerprint), (Lsn(60), None));
-}
-
-#[test]
 fn a_tail_fits_the_wal_that_it_continues() {
     let saved = [Other(150), Commit(2), Commit(1), Prepare(3), Other(9000)];
     assert!((1..=saved.len()).all(|count| fits(&saved[..count], &saved)));

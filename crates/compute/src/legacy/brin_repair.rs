@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use silt_base::{Context, Error, Result};
 use silt_postgres::image::{CLOSE_DATABASES, OPEN_DATABASES};
-use silt_postgres::stale_brin;
+use silt_postgres::legacy::stale_brin;
 use tokio::time::timeout;
 use tokio_postgres::Row;
 use tokio_postgres::types::FromSql;
