@@ -18,6 +18,7 @@ use crate::branches::{Branches, Logins, Waker};
 use crate::cluster::{Clocks, Marks, Memberships, Nodes, Shards, WalSearch};
 use crate::computes::Computes;
 use crate::history::History;
+use crate::migrations::VersionKeeper;
 use crate::rows::Rows;
 use crate::tenants::Tenants;
 use crate::tokens::Tokens;
@@ -31,6 +32,7 @@ pub struct Controller {
     pub tokens: Tokens,
     pub audit_log: AuditLog,
     pub marks: Marks,
+    pub version: VersionKeeper,
     pub nodes: Arc<Nodes>,
     pub shards: Arc<Shards>,
     pub history: Arc<History>,
@@ -100,6 +102,7 @@ impl Controller {
                 secrets: node.secrets().clone(),
             },
             audit_log: from_shared!(shared, AuditLog { rows, objects }),
+            version: VersionKeeper::new(shared.rows.clone()),
             marks: Marks::new(shared.rows.clone()),
             transfers: shared.transfers(options),
             waker: shared.waker(&node, logins.clone()),

@@ -79,6 +79,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
             nodes.keep_in_sync(),
             controller.rows.keep_counting_time(),
             controller.history.clocks.keep_comparing(),
+            controller.version.run(),
             migrations::in_background(&controller),
             healer.run(),
             healer.keep_zones_apart(),

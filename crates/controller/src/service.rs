@@ -35,6 +35,7 @@ impl Service for Controller {
         });
         Ok(HeartbeatReply {
             directory: self.nodes.directory_news(known_directory),
+            cluster_version: self.version.current(),
             cluster_id: self.bootstrap.cluster_id(),
             is_controller_fit: self.is_fit(),
             is_taken_out,

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use silt_base::{NodeName, Result, checksum};
+use silt_base::{ClusterVersion, Error, NodeName, Result, checksum};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -31,6 +31,8 @@ pub struct Controllers {
     /// The one that gets this node's calls while it is fit.
     home: usize,
     cluster_id: watch::Sender<Option<u128>>,
+    /// The highest that any controller has told.
+    cluster_version: watch::Sender<Option<ClusterVersion>>,
     /// Whether each controller that answers keeps work from this node.
     verdicts: Mutex<BTreeMap<usize, bool>>,
 }
@@ -43,13 +45,14 @@ impl Controllers {
         let lot = if role == Role::Acceptor { 0 } else { checksum(name.as_str().as_bytes()) };
         let home = lot as usize % addresses.len().max(1);
         client.0.prefer(home);
-        let (cluster_id, verdicts) = Default::default();
+        let (cluster_id, cluster_version, verdicts) = Default::default();
         Self {
             addresses: addresses.into(),
             dialer: dialer.clone(),
             client,
             home,
             cluster_id,
+            cluster_version,
             verdicts,
         }
     }
@@ -66,6 +69,24 @@ impl Controllers {
     /// What the cluster's object storage is marked with, once a controller has said so.
     pub fn cluster_id(&self) -> watch::Receiver<Option<u128>> {
         self.cluster_id.subscribe()
+    }
+
+    /// A node writes a format only once this includes it. `None` until a controller has answered.
+    pub fn cluster_version(&self) -> Option<ClusterVersion> {
+        *self.cluster_version.borrow()
+    }
+
+    /// Returns once a controller has told of a version that this program does not support.
+    pub async fn until_version_is_unsupported(&self) -> Error {
+        let mut changes = self.cluster_version.subscribe();
+        loop {
+            let check =
+                self.cluster_version().map(|it| it.check_within(&ClusterVersion::SUPPORTED));
+            if let Some(Err(refusal)) = check {
+                return refusal;
+            }
+            changes.changed().await.expect("the sender is in `self`");
+        }
     }
 
     pub(crate) fn have_taken_us_out(&self) -> bool {
@@ -135,6 +156,9 @@ impl Controllers {
             self.client.0.prefer(index);
         }
         self.verdicts.lock().insert(index, reply.is_taken_out);
+        self.cluster_version.send_if_modified(|known| {
+            std::mem::replace(known, reply.cluster_version.max(*known)) < reply.cluster_version
+        });
         if let Some(id) = reply.cluster_id {
             self.cluster_id.send_if_modified(|known| known.replace(id) != Some(id));
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use silt_base::{BootId, Context, Error, NodeName, Result};
+use silt_base::{BootId, ClusterVersion, Context, Error, NodeName, Result};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -309,6 +309,7 @@ impl Node {
             address: self.0.address.clone(),
             zone: self.options().zone.clone(),
             boot: self.boot(),
+            cluster_versions: ClusterVersion::SUPPORTED,
             is_serving,
             status: self.status(),
         }

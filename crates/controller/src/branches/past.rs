@@ -55,7 +55,7 @@ impl Branches {
             Some(At::Time(time)) => time < branch.moment && point.position <= branch.forked_at,
         };
         if let Some(At::Time(time)) = at {
-            self.history.check_old_restores(branch, timeline, time, &point).await?;
+            self.history.check_gaps(transaction, timeline, time, point.position).await?;
         }
         let Some((id, name)) = branch.parent.as_ref().filter(|_| is_before_fork) else {
             return Ok(point);

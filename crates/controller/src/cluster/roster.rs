@@ -276,6 +276,7 @@ pub mod tests {
             address: String::new(),
             zone: Some(node[..1].to_owned()),
             boot: BootId(1),
+            cluster_versions: silt_base::ClusterVersion::SUPPORTED,
             is_serving: true,
             status: NodeStatus { incarnation: Some(Incarnation(1)), ..NodeStatus::default() },
         }

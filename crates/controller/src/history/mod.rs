@@ -1,7 +1,7 @@
 //! A timeline's past: its lineage, its head, the moments that users name, and the pins on them.
 
 mod ancestry;
-mod old_restores;
+mod gaps;
 mod pages;
 mod pins;
 mod times;

@@ -1,4 +1,5 @@
 //! What only the data of releases without a cluster version needs.
 
+pub mod restores;
 pub mod rows;
 pub mod wal;

@@ -4,12 +4,15 @@
 //! has returned, so it must be safe to run again after a crash, and on two controllers at once, one
 //! of which may already be serving. A new cluster starts with every step recorded.
 
+mod version;
+
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use silt_base::{ClusterVersion, Context, Error, Result};
 
+pub use self::version::VersionKeeper;
 use crate::rows::{Key, Rows, Version};
 use crate::{Controller, legacy};
 
@@ -17,11 +20,18 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// Run in this order when a controller starts, while nothing else can use the catalog. The rollback
 /// guard has not looked at it yet, so it may be an old copy: these steps change nothing but rows.
-const BEFORE_OPENING: &[Step<Rows>] = &[Step {
-    name: "tagged-rows",
-    version: ClusterVersion::TAGGED_ROWS,
-    run: |rows| legacy::rows::convert_all(rows.raw()).boxed(),
-}];
+const BEFORE_OPENING: &[Step<Rows>] = &[
+    Step {
+        name: "tagged-rows",
+        version: ClusterVersion::TAGGED_ROWS,
+        run: |rows| legacy::rows::convert_all(rows.raw()).boxed(),
+    },
+    Step {
+        name: legacy::restores::STEP,
+        version: ClusterVersion::TAGGED_ROWS,
+        run: |rows| legacy::restores::record_eras(rows).boxed(),
+    },
+];
 
 /// Run side by side by the leading controller while the cluster serves, each until it succeeds.
 const IN_BACKGROUND: &[Step<Controller>] = &[Step {
@@ -98,6 +108,11 @@ pub async fn in_background(controller: &Controller) {
 pub async fn count_pending(rows: &Rows) -> Result<usize> {
     let stored = rows.get(&Key::<Version>::all()).await?.ok_or_else(missing)?;
     Ok(IN_BACKGROUND.iter().filter(|step| step.is_due(&stored)).count())
+}
+
+fn has_steps_due(stored: &Version) -> bool {
+    BEFORE_OPENING.iter().any(|step| step.is_due(stored))
+        || IN_BACKGROUND.iter().any(|step| step.is_due(stored))
 }
 
 fn missing() -> Error {

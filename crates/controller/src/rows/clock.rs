@@ -78,6 +78,11 @@ impl ClockRecord {
         }
     }
 
+    /// When the count began.
+    pub fn first_reading(&self) -> Option<Timestamp> {
+        self.earliest_since(0).map(|first| Timestamp(first.max(0) as u64))
+    }
+
     /// The earliest that a clock has read since the count was `since`.
     fn earliest_since(&self, since: i64) -> Option<i64> {
         let recent = self.stretches.iter().filter(|it| it.to >= since);
@@ -128,14 +133,6 @@ impl Clock {
             let expected = latest.wall + latest.at.elapsed();
             micros(expected.since(Timestamp::now())) <= PRECISION
         })
-    }
-
-    /// When the count began. Silt 0.1 kept none.
-    pub fn first_reading(&self) -> Result<Timestamp> {
-        let first = self.latest.lock().as_ref().and_then(|latest| latest.record.earliest_since(0));
-        let first =
-            first.ok_or_else(|| Error::unavailable("the time has not been recorded yet"))?;
-        Ok(Timestamp(first.max(0) as u64))
     }
 
     /// Whatever was stamped at or before the result is at least `age` old, whichever clock is wrong.

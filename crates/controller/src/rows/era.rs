@@ -14,7 +14,7 @@ use super::{Branch, BranchId, Key, Row, Timeline, TimelineRef, Transaction};
 /// Beyond this many, the two oldest eras become one whose commits count as dropped. So do margins.
 const ERAS_MAX: usize = 64;
 
-/// The row exists only if there is an era.
+/// The row exists only if there is an era or a gap.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Eras {
     timeline: TimelineId,
@@ -22,6 +22,28 @@ pub struct Eras {
     eras: Vec<Era>,
     /// In the same order.
     margins: Vec<Margin>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gaps: Vec<Gap>,
+}
+
+/// A place where the lineage leaves a timeline of Silt 0.1, which may have had an era there and
+/// recorded none. It lasts from that timeline's last commit in the lineage to the lineage's next.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Gap {
+    /// The gap lies within these.
+    pub times: Range<Timestamp>,
+    /// The lineage has that timeline's WAL `after` one LSN and `through` another.
+    pub after: Lsn,
+    pub through: Lsn,
+    /// A branch that had more of it. Only for people.
+    pub keeper: Option<PreviousHistory>,
+}
+
+impl Gap {
+    /// Whether `time` is in the gap if no later commit follows `commit` on its timeline.
+    pub fn may_hold(&self, time: Timestamp, commit: Lsn) -> bool {
+        self.times.contains(&time) && self.after < commit && commit <= self.through
+    }
 }
 
 /// A time during which the branch's commits went to a timeline that its lineage has since left.
@@ -97,7 +119,16 @@ impl Eras {
 
     pub async fn of(transaction: &Transaction, timeline: TimelineId) -> Result<Self> {
         let stored = transaction.get(&Self::at(timeline)).await?;
-        Ok(stored.unwrap_or(Self { timeline, eras: Vec::new(), margins: Vec::new() }))
+        Ok(stored.unwrap_or(Self::none(timeline)))
+    }
+
+    fn none(timeline: TimelineId) -> Self {
+        Self { timeline, eras: Vec::new(), margins: Vec::new(), gaps: Vec::new() }
+    }
+
+    /// Adds eras that ended before those that are here.
+    pub fn prepend(&mut self, earlier: Vec<Era>) {
+        self.eras.splice(..0, earlier);
     }
 
     /// The era that `time` lies in. That of a reset overlaps those inherited from the parent, and
@@ -159,7 +190,7 @@ impl Eras {
 
     /// Stores these eras as `heir`'s.
     pub fn inherit(self, transaction: &Transaction, heir: &Timeline) {
-        if !self.eras.is_empty() {
+        if !self.eras.is_empty() || !self.gaps.is_empty() {
             transaction.put(&self.passed_to(heir.id, heir.start));
         }
     }
@@ -172,7 +203,7 @@ impl Eras {
     }
 
     fn passed_to(self, timeline: TimelineId, start: Lsn) -> Self {
-        let Self { mut eras, mut margins, .. } = self;
+        let Self { mut eras, mut margins, mut gaps, .. } = self;
         for era in &mut eras {
             era.shared_through = era.shared_through.map(|shared| shared.min(start));
         }
@@ -193,7 +224,11 @@ impl Eras {
             let own_after = oldest.own_after.max(margins[0].own_after);
             margins[0] = Margin { times, own_after, left: None };
         }
-        Self { timeline, eras, margins }
+        gaps.retain(|gap| gap.after < start);
+        for gap in &mut gaps {
+            gap.through = gap.through.min(start);
+        }
+        Self { timeline, eras, margins, gaps }
     }
 }
 
@@ -215,7 +250,7 @@ mod tests {
 
     #[test]
     fn beyond_the_limit_the_oldest_eras_share_less_and_no_time_is_forgotten() {
-        let mut eras = Eras { timeline: TimelineId(0), eras: Vec::new(), margins: Vec::new() };
+        let mut eras = Eras::none(TimelineId(0));
         for number in 1..=100 {
             let (until, start) = (Timestamp(10 * number), Lsn(number));
             eras.end(

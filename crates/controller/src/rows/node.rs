@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use silt_api::Timestamp;
-use silt_base::{BootId, Incarnation, Member, MountedPath, NodeName};
+use silt_base::{BootId, ClusterVersion, Incarnation, Member, MountedPath, NodeName};
 use silt_wire::Role;
 use silt_wire::protocol::control::Heartbeat;
 
@@ -21,6 +21,9 @@ pub struct Node {
     pub boot: BootId,
     pub booted_at: Timestamp,
     pub is_draining: bool,
+    /// Zero if the node has not been heard since the cluster had no version.
+    #[serde(default)]
+    pub newest_cluster_version: ClusterVersion,
 }
 
 impl Node {
@@ -43,6 +46,7 @@ impl Node {
             boot: heartbeat.boot,
             booted_at: now,
             is_draining: false,
+            newest_cluster_version: *heartbeat.cluster_versions.end(),
         };
         said.over(before)
     }

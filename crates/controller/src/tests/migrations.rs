@@ -9,18 +9,21 @@ use std::task::Poll;
 use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
-use silt_api::FIRST_BRANCH;
+use silt_api::{FIRST_BRANCH, Timestamp};
 use silt_base::{ClusterVersion, ErrorKind, Result, Term};
 use silt_catalog::{Catalog, TRANSACTION_KEYS_MAX};
 use silt_objects::Objects;
+use silt_testkit::until;
+use silt_wire::protocol::control::{Heartbeat, serve};
+use silt_wire::{NodeOptions, Role};
 use tempfile::TempDir;
 
-use super::fixture::{Fixture, kind};
+use super::fixture::{Fixture, heartbeat, kind, name};
 use super::stored_names::{includes, rewrite, tree};
 use crate::branches::BranchPath;
 use crate::legacy::rows::{begin, convert, unconverted_cluster};
-use crate::migrations;
-use crate::rows::{Compute, Edition, Key, RequestId, Rows, Sanitized, Version, decode};
+use crate::rows::{Compute, Edition, Key, Node, RequestId, Rows, Sanitized, Version, decode};
+use crate::{Controller, migrations};
 
 type Dump = BTreeMap<String, Vec<u8>>;
 
@@ -139,7 +142,6 @@ async fn a_migration_that_is_killed_at_any_step_completes_at_the_next_start() {
     let (catalog, _dir) = catalog_of(&old).await;
     migrate(&catalog).await.unwrap();
     let expected = dump(&catalog).await;
-    assert_eq!(expected.len(), old.len() + 1);
     assert!(old.iter().all(|(key, old)| convert(key, old).unwrap().unwrap() == expected[key]));
 
     let mut were_partly_converted = 0;
@@ -240,4 +242,49 @@ async fn a_cluster_that_is_too_new_is_refused_and_left_alone() {
         crate::bootstrap::is_refusal(&refusal) && refusal.to_string().contains("newer release")
     );
     assert_eq!(fixture.back_up().await, before);
+}
+
+#[tokio::test]
+async fn the_version_rises_one_at_a_time_once_every_node_supports_it_and_its_steps_are_finished() {
+    let fixture = Fixture::new().await;
+    let Controller { nodes, rows, version, .. } = &fixture.controller;
+    let present = *ClusterVersion::SUPPORTED.end();
+    let [next, newest] = [1, 2].map(|more| ClusterVersion(present.0 + more));
+    let upgrade = async |role, name| {
+        let cluster_versions = present..=newest;
+        nodes.hear(&Heartbeat { cluster_versions, ..heartbeat(role, name) }).unwrap();
+        nodes.sync().await.unwrap();
+    };
+    let advance = async || version.advance(newest).await.map(|()| version.current().unwrap());
+    fixture.put(&Node::heard(None, &heartbeat(Role::Acceptor, "down"), Timestamp::now())).await;
+    upgrade(Role::PageServer, "first").await;
+    assert_eq!(advance().await, Ok(present));
+
+    upgrade(Role::Acceptor, "down").await;
+    let finished = rows.get(&Key::<Version>::all()).await.unwrap().unwrap();
+    fixture.put(&Version::new(present, [])).await;
+    assert_eq!(advance().await, Ok(present));
+    fixture.put(&finished).await;
+    assert_eq!([advance().await, advance().await, advance().await], [next, newest, newest].map(Ok));
+}
+
+#[tokio::test]
+async fn a_node_learns_from_its_heartbeats_that_the_cluster_is_too_new_for_it() {
+    let (fixture, dir) = (Fixture::new().await, TempDir::new().unwrap());
+    let controller = Arc::new(fixture.another_controller());
+    controller.bootstrap.check_catalog().await.unwrap();
+    let (server, service) = (controller.node.clone(), controller.clone());
+    tokio::spawn(async move { server.serve(move |call| serve(call, service.clone())).await });
+    let mut options = NodeOptions::on_loopback(name("gateway"), dir.path().into());
+    options.controllers = vec![controller.node.address().into()];
+    let node = silt_wire::Node::start(Role::Gateway, options, fixture.secrets.of(Role::Gateway));
+    let (node, present) = (node.unwrap(), *ClusterVersion::SUPPORTED.end());
+
+    controller.version.advance(present).await.unwrap();
+    until("it is told", async || node.controllers().cluster_version() == Some(present)).await;
+    let mut refusal = pin!(node.controllers().until_version_is_unsupported());
+    assert!(futures::poll!(&mut refusal).is_pending());
+    fixture.put(&Version::new(ClusterVersion(present.0 + 1), [])).await;
+    controller.version.advance(present).await.unwrap();
+    assert!(refusal.await.to_string().contains("newer release"));
 }

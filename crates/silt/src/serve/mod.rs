@@ -115,6 +115,7 @@ impl<RoleOptions: clap::Args> Settings<RoleOptions> {
         tokio::select! {
             stopped = run(node.clone(), self.role) => stopped,
             failed = announce => failed,
+            refusal = node.controllers().until_version_is_unsupported() => Err(refusal),
             Some(refusal) = OptionFuture::from(check) => Err(refusal),
         }
     }

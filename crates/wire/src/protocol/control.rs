@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -9,8 +10,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use silt_base::{
-    BootId, ComputeId, Error, FairShare, Generation, Incarnation, Lineage, Lsn, Member, Membership,
-    MountedPath, NodeName, Place, Result, Shard, TenantId, TimelineId, checksum,
+    BootId, ClusterVersion, ComputeId, Error, FairShare, Generation, Incarnation, Lineage, Lsn,
+    Member, Membership, MountedPath, NodeName, Place, Result, Shard, TenantId, TimelineId,
+    checksum,
 };
 
 use super::pages::Routes;
@@ -25,6 +27,8 @@ pub struct Heartbeat {
     pub zone: Option<String>,
     /// Differs for each run of the process.
     pub boot: BootId,
+    /// The versions of a cluster in which the node can run.
+    pub cluster_versions: RangeInclusive<ClusterVersion>,
     /// False while the node is starting.
     pub is_serving: bool,
     pub status: NodeStatus,
@@ -70,6 +74,8 @@ pub struct HeartbeatReply {
     pub directory: Option<DirectoryNews>,
     /// What the cluster's object storage is marked with, once the controller has checked that.
     pub cluster_id: Option<u128>,
+    /// Once the controller has read it.
+    pub cluster_version: Option<ClusterVersion>,
     /// Whether the controller itself can do its work. Calls go to one that can.
     pub is_controller_fit: bool,
     /// Whether the controller keeps new work from the node: it is unhealthy, or a draining gateway.

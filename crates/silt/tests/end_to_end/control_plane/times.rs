@@ -85,11 +85,16 @@ impl Shop {
                     edit.delete(row.key);
                 }
             }
-            for row in catalog.range("timeline/", "", 100).await.unwrap() {
+            let timelines = catalog.range("timeline/", "", 100).await.unwrap();
+            for row in timelines.into_iter().chain(catalog.get("version/").await.unwrap()) {
                 let (format, body) = row.value.split_at(1);
                 let mut fields: BTreeMap<String, ciborium::Value> =
                     ciborium::from_reader(body).unwrap();
-                fields.remove("created_at").and(fields.remove("sanitized_from")).unwrap();
+                fields.retain(|name, _| name != "created_at" && name != "sanitized_from");
+                // So that the migrations run.
+                fields
+                    .entry("migrated".into())
+                    .and_modify(|steps| *steps = ciborium::Value::Array(vec![]));
                 let mut value = format.to_vec();
                 ciborium::into_writer(&fields, &mut value).unwrap();
                 edit.put(row.key, value);
@@ -310,20 +315,23 @@ async fn a_time_that_a_restore_by_the_first_release_left_behind_is_refused() {
     shop.forget_eras().await;
 
     for branch in ["main", "child"] {
-        for (at, shown) in [(first, "1"), (restored, "1"), (fourth, "1,4")] {
-            assert_eq!(shop.shown(branch, at).await.unwrap(), shown);
+        assert_eq!(shop.shown(branch, fourth).await.unwrap(), "1,4");
+        // Another restore may have come and gone between the two commits.
+        for at in [first, restored] {
+            assert_eq!(shop.shown_by_refusal(branch, at, NotKept).await, "1");
         }
     }
     for branch in ["main", "child", "early"] {
         assert_fails(shop.shown(branch, third).await, NotKept, "shop/old has it");
     }
     assert_eq!(shop.shown("early", now()).await.unwrap(), "1");
-    assert_eq!(shop.shown("old", third).await.unwrap(), "1,2,3");
+    assert_eq!(shop.shown("old", second).await.unwrap(), "1,2");
+    assert_eq!(shop.shown_by_refusal("old", third, NotKept).await, "1,2,3");
     shop.api.remove_branch("shop", "old", true).await.unwrap();
     for at in [second, third] {
         assert_fails(shop.shown("main", at).await, NotKept, "deleted");
     }
-    assert_eq!(shop.shown("main", first).await.unwrap(), "1");
+    assert_eq!(shop.shown_by_refusal("main", first, NotKept).await, "1");
 }
 
 #[tokio::test]
@@ -339,7 +347,7 @@ async fn what_the_first_release_left_behind_stays_refused_after_more_restores() 
     for branch in ["main", "child", "old"] {
         assert_fails(shop.shown(branch, second).await, NotKept, "shop/older has it");
     }
-    assert_eq!(shop.shown("older", second).await.unwrap(), "1,2");
+    assert_eq!(shop.shown_by_refusal("older", second, NotKept).await, "1,2");
 }
 
 #[tokio::test]
