@@ -22,13 +22,14 @@ a listing has it with no further read, and an untouched relation costs a stop no
 ## Traps
 
 - **GiST's fake LSNs.** Keeping the counter in `pg_control` does not work: a spare reads that file before it has a branch, and Postgres resets the counter
-  after a start from a backup label. So saved pages get the LSNs of a new index.
+  after a start from a backup label. So saved pages get the LSNs of a new index. Without that, an insert after the restart never returned.
 - **`XLOG_FPI` would not do.** Its replay stamps the page with the record's LSN, and ingest takes a lone BRIN image for part of a copied database.
 - **Eviction compares with storage's page**, which after a crash is a stale one. "Unchanged" then sent the next read to the init fork, whose pages a reset file
   inherits. Never evicting unlogged pages would be simpler, but a scan that sets hints on a saved table larger than the scratch would then fill it.
 - **A sequence is saved without `log_cnt`**, or the first 32 values after a start would need no WAL, and a crash would repeat them.
 - **The start's checkpoint must be saved before any client comes**, since a change to unlogged rows waits for no WAL. That wait runs beside Postgres's start.
-- **A stop that arrives during such a start** lets it finish, and then saves. Giving up would be a crash.
+- **A stop that arrives during such a start** lets it finish, and then saves. Giving up would be a crash. That alone was not enough: a test with a stop
+  20 ms into the start lost the rows, because the controller kills a compute whose start it hears has failed. The host now answers only once the stop is over.
 
 ## Cost
 

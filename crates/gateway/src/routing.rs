@@ -197,7 +197,11 @@ impl Router {
                 // The compute is there, so waking the branch again would only find it again.
                 Ok(Err(refusal)) if refusal.kind() != ErrorKind::NotFound => return Err(refusal),
                 Ok(Err(_)) | Err(_) if was_named => continue,
-                Ok(Err(error)) | Err(error) if Instant::now() > deadline => return Err(error),
+                Ok(Err(error)) | Err(error) if Instant::now() > deadline => {
+                    // A compute that takes long to stop is no sign that the branch is missing.
+                    let is_stopping = error.kind() == ErrorKind::NotFound;
+                    return Err(if is_stopping { Error::unavailable(error) } else { error });
+                }
                 Ok(Err(error)) | Err(error) => tracing::debug!(%error, "cannot reach a compute"),
             }
             if !std::mem::take(&mut is_first) {

@@ -208,6 +208,10 @@ impl compute::Service for Calls {
             tokio::spawn(self.0.clone().tend(spec, entry.clone()));
         }
         let compute = entry.started().await?;
+        if entry.closing.check().is_err() {
+            // A controller kills a compute whose start has failed, which would cut its stop short.
+            entry.silenced.cancelled().await;
+        }
         compute.termination().check().and(entry.closing.check()).map_err(session::over)?;
         Ok(compute.info())
     }

@@ -5,6 +5,8 @@ use std::time::Duration;
 use rustix::process::Signal;
 use silt_postgres::Stock;
 use silt_testkit::{Cluster, Session, eventually, send_signal, until};
+use tokio_postgres::NoTls;
+use tokio_postgres::error::SqlState;
 
 use super::compute_of;
 
@@ -246,6 +248,8 @@ async fn a_reset_relation_keeps_an_evicted_page_that_equals_the_one_from_before_
     let fill = "insert into jobs (n) select generate_series(1, 1000)";
     session.execute(JOBS).await;
     session.execute("create sequence invoices; create table ballast (filler text)").await;
+    // Both fills begin from the init fork, and so give the index the same metapage.
+    killed(&cluster).await.execute(fill).await;
     stopped(&cluster).await;
 
     let session = killed(&cluster).await;
@@ -320,8 +324,29 @@ async fn a_slow_shutdown_loses_no_unlogged_rows_and_holds_up_no_deletion() {
 
     let (postmaster, mut stop) = begin_slow_stop("main").await;
     // Longer than the host waits for its own login, and then for a Postgres without such rows.
-    tokio::time::sleep(Duration::from_secs(15)).await;
+    let (slowness, url) =
+        (tokio::time::sleep(Duration::from_secs(15)), cluster.url("shop/main").await);
+    let (refused, ()) = tokio::join!(tokio_postgres::connect(&url, NoTls), slowness);
+    assert_eq!(refused.err().unwrap().code(), Some(&SqlState::CANNOT_CONNECT_NOW));
     send_signal(postmaster, Signal::CONT);
     assert!(stop.wait().await.unwrap().success());
     assert_eq!(cluster.connect("shop/main").await.number(COUNT).await, 1000);
+}
+
+#[tokio::test]
+async fn a_stop_that_comes_during_a_start_keeps_unlogged_rows() {
+    // Without a spare, most of a start comes after its checkpoint.
+    let cluster = Cluster::builder().setting("SILT_SPARE_COMPUTES", 0).start().await;
+    cluster.create_tenant("shop").await.execute(JOBS).await;
+    let (api, url) = (cluster.api().await, cluster.url("shop/main").await);
+    let stop = async || api.stop_compute("shop", "main", Default::default()).await.unwrap();
+    for delay in [0, 5, 10, 20, 30, 50, 80, 120, 200] {
+        stop().await;
+        let stop_soon = async {
+            tokio::time::sleep(Duration::from_millis(delay)).await;
+            stop().await;
+        };
+        drop(tokio::join!(Session::try_connect(&url), stop_soon));
+        assert_eq!(Session::connect(&url).await.number(COUNT).await, 1000, "after {delay} ms");
+    }
 }
