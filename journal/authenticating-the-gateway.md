@@ -14,6 +14,10 @@ unawares. But it cannot tell those logins from ones that have checked the author
 would not refuse. So it drops the setting, and such drivers get a URL of their own with `verify-full`. No one URL suits all:
 [the attempts](bugs/two-gateways-and-one-host-drivers.md).
 
+One URL can make asyncpg fail closed and leave libpq as it is: in `sslmode=verify-full&ssl=true`, only libpq takes the second for `sslmode=require`.
+That was not tried, since rust-postgres knows neither setting, and asyncpg without a file would stop working. With neither binding nor an authority,
+a driver has nothing by which to know a server.
+
 The forms are made from the default URL by one function in `silt-api`. The controller and the commands both call it, so `silt run --driver` makes no further request.
 
 **The hash** for `tls-server-end-point` is that of the certificate's own signature, which RSA-PSS keeps in its parameters. Ed25519 has none, and libpq

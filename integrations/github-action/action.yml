@@ -11,7 +11,7 @@ inputs:
     description: An API token for the tenant, best a forks-only one
     required: true
   authority:
-    description: The cluster's authority.pem, as text, if the runner does not trust it already. Later steps get it in PGSSLROOTCERT and NODE_EXTRA_CA_CERTS
+    description: The cluster's authority.pem, as text, if the runner does not trust it already. Later steps get it in authority-file and NODE_EXTRA_CA_CERTS
     default: ""
   tenant:
     description: The tenant
@@ -32,6 +32,9 @@ outputs:
   database-url:
     description: The branch's Postgres URL, after create or reset
     value: ${{ steps.branch.outputs.database-url }}
+  authority-file:
+    description: With authority, a file for PGSSLROOTCERT that lasts as long as the job
+    value: ${{ steps.branch.outputs.authority-file }}
 runs:
   using: composite
   steps:

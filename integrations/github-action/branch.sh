@@ -64,16 +64,19 @@ create() {
   exists || { echo "::error::$refusal"; exit 1; }
 }
 
-# Leaves the authority in a file for the job's later steps. Node.js keeps what it trusted before.
+# Leaves the given authority and the cluster's in a file for the job's later steps. Node.js adds them to
+# what it trusts. libpq would trust only them, for any server, so a step must ask for that itself.
 pass_on_authority() {
   local kept
   kept=$(mktemp -d "${RUNNER_TEMP:-/tmp}/silt-authority-XXXXXX")
   authority_file=$kept/authority.pem
-  cp "$work/authority.pem" "$authority_file"
-  cp "$work/authority.pem" "$kept/node.pem"
+  call none GET "$SILT_URL/v1/tenants/$TENANT/authority"
+  jq -er .pem "$work/reply" | cat "$work/authority.pem" - >"$authority_file"
+  cp "$authority_file" "$kept/node.pem"
   [ ! -r "${NODE_EXTRA_CA_CERTS:-}" ] || cat "$NODE_EXTRA_CA_CERTS" >>"$kept/node.pem"
   chmod -R a+rX "$kept"
-  printf '%s\n' "PGSSLROOTCERT=$authority_file" "NODE_EXTRA_CA_CERTS=$kept/node.pem" >>"${GITHUB_ENV:-/dev/null}"
+  echo "NODE_EXTRA_CA_CERTS=$kept/node.pem" >>"${GITHUB_ENV:-/dev/null}"
+  echo "authority-file=$authority_file" >>"$GITHUB_OUTPUT"
 }
 
 # A pull request that is still pushed to keeps its branch. A reset renews it by itself.

@@ -15,6 +15,7 @@ mod lsn;
 mod membership;
 pub mod metrics;
 mod mount;
+pub mod pem;
 pub mod planted;
 pub mod runtimes;
 pub mod scheduling;

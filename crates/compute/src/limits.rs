@@ -16,10 +16,10 @@ const _: () = assert!(DIRECTORIES_MAX + silt_preload_protocol::SESSIONS_MAX < wa
 
 pub fn announce(control: &ControlBlock) {
     let reserve = silt_sandbox::Limits::default().directory_bytes / 2;
-    let (directories, list_bytes, reserve) = match () {
+    let (directories, list_bytes, reserve) = match planted::is_on("library-has-low-limits") {
         // Lets a test reach them in seconds.
-        () if planted::is_on("library-has-low-limits") => (7, 40_000, u64::MAX),
-        () => (DIRECTORIES_MAX, RECORD_BYTES_MAX as usize - UNMEASURED_BYTES, reserve),
+        true => (7, 40_000, u64::MAX),
+        false => (DIRECTORIES_MAX, RECORD_BYTES_MAX as usize - UNMEASURED_BYTES, reserve),
     };
     control.directory_reserve_bytes.store(reserve, Relaxed);
     control.directories_max.store(directories as u64, Relaxed);

@@ -82,6 +82,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     let (listener, address) = node.bind_public(options.postgres_listen)?;
     node.update_status(|status| {
         status.public_address = Some(address);
+        status.has_public_certificate = options.public_tls.public_certificate.is_some();
         status.capacity = Some(options.sessions_max as u64);
     });
     let gateway = Arc::new(Gateway {

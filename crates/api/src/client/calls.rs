@@ -30,6 +30,10 @@ impl Client {
         self.call(Method::GET, &["nodes"], nothing).await.map(|reply: Nodes| reply.nodes)
     }
 
+    pub async fn authority(&self, tenant: &str) -> Result<Authority> {
+        self.call(Method::GET, &["tenants", tenant, "authority"], nothing).await
+    }
+
     /// Starts to empty a node. It is empty once [`Client::nodes`] shows it as drained.
     pub async fn drain_node(&self, node: &str) -> Result<Node> {
         self.call(Method::POST, &["nodes", node, "drain"], nothing).await

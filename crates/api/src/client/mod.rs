@@ -66,7 +66,9 @@ impl Client {
             .connect_timeout(CONNECT_TIMEOUT);
         if let Some(path) = &options.ca_file {
             let pem = std::fs::read(path).context(format_args!("read {}", path.display()))?;
-            http = http.tls_certs_only(Certificate::from_pem_bundle(&pem).map_err(Error::invalid)?);
+            let authorities =
+                Certificate::from_pem_bundle(silt_base::pem::normalize(&pem).as_bytes());
+            http = http.tls_certs_only(authorities.map_err(Error::invalid)?);
         } else if urls.iter().all(|url| url.scheme() == "http") {
             // Loading the system's authorities takes longer than a fork.
             http = http.tls_certs_only([]);

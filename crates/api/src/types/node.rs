@@ -72,6 +72,15 @@ pub struct Node {
     pub load: std::collections::BTreeMap<String, u64>,
 }
 
+/// What vouches for the gateways.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Authority {
+    /// The cluster's `authority.pem`.
+    pub pem: String,
+    /// False if a gateway shows an operator's certificate instead of the cluster's.
+    pub vouches_for_gateways: bool,
+}
+
 /// Every node that has joined the cluster.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Nodes {

@@ -16,10 +16,11 @@ static CONNECTOR: OnceLock<MakeRustlsConnect> = OnceLock::new();
 /// file vouches for, or else one of the system's.
 pub fn trust(authorities: Option<&Path>) -> Result<()> {
     let certificates = match authorities {
-        Some(file) => CertificateDer::pem_file_iter(file)
-            .and_then(Iterator::collect)
-            .map_err(Error::invalid)
-            .context(file.display())?,
+        Some(file) => {
+            let pem = silt_base::pem::normalize(&std::fs::read(file).context(file.display())?);
+            let all: Result<_, _> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
+            all.map_err(Error::invalid).context(file.display())?
+        }
         None => rustls_native_certs::load_native_certs().certs,
     };
     let mut roots = RootCertStore::empty();

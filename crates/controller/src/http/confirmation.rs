@@ -16,7 +16,7 @@ use crate::rows::Read;
 /// nothing that they promise, and some must work while object storage is down.
 const ACTIONS: [&str; 7] = ["start", "stop", "vouch", "evict", "scrub", "upload", "cleanup"];
 /// Likewise of reads that measure, or show how the nodes are doing. They go by what is in effect.
-const LIVE_READS: [&str; 4] = ["storage", "nodes", "held-logs", "stranded-timelines"];
+const LIVE_READS: [&str; 5] = ["storage", "authority", "nodes", "held-logs", "stranded-timelines"];
 /// Likewise of reads that lead to a branch's data. They show no settings, so they wait for none.
 const DATA_READS: [&str; 5] = ["url", "lsn", "{key}", "export", "compute"];
 

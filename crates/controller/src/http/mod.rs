@@ -1,6 +1,7 @@
 //! The HTTP API. Its OpenAPI document is generated from the handlers.
 
 mod audit;
+mod authority;
 mod branches;
 mod computes;
 mod confirmation;
@@ -86,6 +87,7 @@ pub fn router(controller: Shared) -> Router {
         .merge(branches::routes())
         .merge(deleted::routes())
         .merge(audit::routes())
+        .merge(authority::routes())
         .merge(computes::routes())
         .merge(storage::routes())
         .merge(rescue::routes())

@@ -47,6 +47,8 @@ pub struct NodeStatus {
     pub is_disk_unregistered: bool,
     /// Where users reach a gateway or a controller, as `host:port`.
     pub public_address: Option<String>,
+    /// A gateway shows users an operator's certificate, and not the cluster's.
+    pub has_public_certificate: bool,
     /// How much the node carries, in its role's own unit: computes, or timelines in memory.
     pub load: u64,
     /// The most that it will carry, if there is a limit.

@@ -2,13 +2,14 @@
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
 use std::process::Command;
 
 use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use silt_api::{Driver, PostgresUrl};
-use silt_base::{Context, Error, Result};
+use silt_base::{Error, Result};
 use tempfile::NamedTempFile;
+
+use super::trust::Trust;
 
 /// The variables of libpq that would lead to another server, or that hold its secrets.
 const OTHER_SERVERS: [&str; 8] = [
@@ -30,7 +31,7 @@ pub fn give_only_the_fork(
     command: &mut Command,
     url: &str,
     driver: Driver,
-    authority: Option<&Path>,
+    trust: Option<Trust>,
 ) -> Result<Vec<NamedTempFile>> {
     let own = std::env::vars_os().map(|(name, _)| name);
     for name in own.filter(|name| name.as_encoded_bytes().starts_with(b"SILT_")) {
@@ -40,22 +41,23 @@ pub fn give_only_the_fork(
         command.env_remove(name);
     }
     let url = PostgresUrl::parse(url)?;
-    let mut files = Vec::new();
-    if let Some(authority) = authority.filter(|_| url.uses_tls()) {
-        let ours = fs::read(authority).context(authority.display())?;
+    let (mut for_node, mut for_others) = (None, None);
+    if let Some(Trust { pem, covers_gateways }) = trust.filter(|_| url.uses_tls()) {
         // Node.js takes one such file, and itself goes on without one that it cannot read.
         let theirs = std::env::var_os(NODE_AUTHORITIES).and_then(|path| fs::read(path).ok());
-        let both = [&ours[..], b"\n", &theirs.unwrap_or_default()].concat();
-        files = vec![public_file(&ours)?, public_file(&both)?];
-        command.env("PGSSLROOTCERT", files[0].path()).env(NODE_AUTHORITIES, files[1].path());
+        let both = public_file(&[pem.as_bytes(), &theirs.unwrap_or_default()].concat())?;
+        command.env(NODE_AUTHORITIES, for_node.insert(both).path());
+        if covers_gateways {
+            command.env("PGSSLROOTCERT", for_others.insert(public_file(pem.as_bytes())?).path());
+        }
     }
-    let authority = files.first().map(|file| file.path().to_string_lossy());
+    let authority = for_others.as_ref().map(|file| file.path().to_string_lossy());
     command.env("DATABASE_URL", url.for_driver(driver, authority.as_deref()));
     command.envs(url.variables(driver));
-    Ok(files)
+    Ok(for_node.into_iter().chain(for_others).collect())
 }
 
-/// The original may lie beside the cluster's secrets, where a command that changes user cannot look.
+/// Readable even by a command that changes user.
 fn public_file(content: &[u8]) -> Result<NamedTempFile> {
     let file = tempfile::Builder::new().prefix("silt-authority-").suffix(".pem").tempfile()?;
     fs::write(&file, content)?;

@@ -4,6 +4,7 @@
 //! a small watcher that it started deletes it. If the machine dies, the fork's time to live does.
 
 mod environment;
+mod trust;
 
 use std::io::Write;
 use std::os::unix::process::ExitStatusExt;
@@ -18,6 +19,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
 
 use self::environment::{give_only_the_fork, hide_own_secrets};
+use self::trust::Trust;
 use super::arguments::{BranchAt, BranchPath};
 use crate::context::Context;
 use crate::interruption::StopRequests;
@@ -35,7 +37,7 @@ const SIGNAL_EXIT_BASE: i32 = 128;
 #[command(
     after_help = "The command gets the fork's URL in DATABASE_URL, the same in PGHOST, PGPORT, PGUSER,\n\
                         PGPASSWORD and PGDATABASE, and its name in SILT_BRANCH. It gets no token.\n\
-                        With TLS, PGSSLROOTCERT and NODE_EXTRA_CA_CERTS name a copy of SILT_CA_FILE.\n\
+                        With TLS, PGSSLROOTCERT and NODE_EXTRA_CA_CERTS name the gateways' authority.\n\
                         Example: silt run shop/main -- sh -c './migrate && pytest'"
 )]
 pub struct Run {
@@ -51,7 +53,7 @@ pub struct Run {
 
 impl Run {
     pub async fn run(self, context: &Context) -> Result<ExitCode> {
-        let (client, authority) = (context.client()?, context.client_options()?.ca_file);
+        let (client, options) = (context.client()?, context.client_options()?);
         let BranchAt { path: parent, at } = self.parent;
         let branch = format!("run-{:016x}", rand::random::<u64>());
         let request = CreateBranch {
@@ -63,7 +65,10 @@ impl Run {
         let fork = BranchPath { tenant: parent.tenant, branch };
         let mut watcher = delete_when_this_process_ends(&fork)?;
         hide_own_secrets()?;
-        let created = client.create_branch(&fork.tenant, &request).await;
+        let (created, trust) = tokio::join!(
+            client.create_branch(&fork.tenant, &request),
+            Trust::fetch(&client, &options, &fork.tenant)
+        );
         // Without an answer, the fork may still be on its way.
         if !created.as_ref().is_err_and(Error::is_retryable) {
             let _ = watcher.stdin.as_mut().expect("it is piped").write_all(b"\n").await;
@@ -75,8 +80,7 @@ impl Run {
 
         let mut command = Command::new(&self.command[0]);
         command.args(&self.command[1..]);
-        let _files =
-            give_only_the_fork(command.as_std_mut(), &url, self.driver, authority.as_deref())?;
+        let _files = give_only_the_fork(command.as_std_mut(), &url, self.driver, trust?)?;
         command.env("SILT_BRANCH", fork.to_string());
         let status = supervise(command, &client, &fork).await.context(&self.command[0]);
 

@@ -1,6 +1,7 @@
 //! The cluster's own certificates, and an operator's.
 
 use std::fs;
+use std::path::Path;
 use std::process::Stdio;
 
 use silt_testkit::{Cluster, postgres_program, run, until};
@@ -203,4 +204,80 @@ async fn an_operators_files_are_taken_in_any_usual_form_or_clearly_refused() {
         let refusal = load(chain, key).err().expect(complaint).to_string();
         assert!(refusal.contains(complaint), "{complaint}: {refusal}");
     }
+}
+
+#[tokio::test]
+async fn files_that_were_joined_or_saved_on_windows_lose_no_certificate() {
+    let it = OperatorsCluster::start().await;
+    for (name, joint) in [("joined", ""), ("marked", "\r\n\u{feff}")] {
+        it.authority.issue(name, &it.host, ECDSA, "").await;
+        let parts = ["leaf.pem", "middle.pem", &format!("{name}.key")];
+        let all = parts.map(|part| it.authority.read(part).trim().to_owned()).join(joint);
+        fs::write(it.authority.file("all.pem"), all).unwrap();
+        it.install("all.pem", &format!("{name}.key"));
+        until(&format!("{name} is served with its chain"), async || it.presents(name).await).await;
+    }
+    let root = format!("\u{feff}{}", it.authority.read("root.pem").replace('\n', "\r\n"));
+    fs::write(it.authority.file("root.pem"), root).unwrap();
+    let job = ["psql", "-XAtc", "select 6 * 7", "sslmode=verify-full"];
+    assert_eq!(run(it.silt("run shop/main --").args(job)).await.success(), "42");
+}
+
+#[tokio::test]
+async fn run_works_when_controllers_and_gateways_have_different_authorities() {
+    let cluster = cluster_with_tls("").await;
+    let (authority, api) = (Authority::new().await, cluster.api_url().await);
+    let host = public_address(&cluster, "gateway-1");
+    authority.issue("own", host.split(':').next().unwrap(), ECDSA, "").await;
+    let silt = |line: &str, trusted: &Path| {
+        let mut silt = cluster.command(line);
+        silt.env("SILT_URL", &api).env("SILT_TOKEN", cluster.secret("operator.token"));
+        silt.env("SILT_CA_FILE", trusted);
+        silt
+    };
+    let (operators, clusters) =
+        (authority.file("root.pem"), cluster.dir().join("secrets/authority.pem"));
+    // The one node that shows the operator's certificate, what the user trusts, and what libpq can demand.
+    for (node, trusted, mode) in
+        [("controller-1", &operators, "verify-full"), ("gateway-1", &clusters, "require")]
+    {
+        cluster.kill_node(node).await;
+        let mut start = cluster.command(&format!("node start {node}"));
+        start.env("SILT_PUBLIC_CERTIFICATE", authority.file("own.pem"));
+        start.env("SILT_PUBLIC_KEY_FILE", authority.file("own.key"));
+        // It trusts only the cluster's authority, so it would wait in vain for such a controller.
+        let mut starting = start.kill_on_drop(true).spawn().unwrap();
+        let options = format!("-CAfile {}", operators.display());
+        until("it serves", async || handshake(&cluster, node, &options).await.is_some()).await;
+        starting.kill().await.unwrap();
+        let job = ["psql", "-XAtc", "select 6 * 7", &format!("sslmode={mode}")];
+        until(&format!("psql connects with {node} changed"), async || {
+            run(silt("run shop/main --", trusted).args(job)).await.stdout.trim() == "42"
+        })
+        .await;
+        cluster.kill_node(node).await;
+        cluster.start_node(node).await;
+    }
+}
+
+#[tokio::test]
+async fn certificates_are_replaced_and_tokens_kept() {
+    let cluster = Cluster::builder().embedded().arguments("--tls").start().await;
+    cluster.silt("tenant create shop").await;
+    let token = cluster.silt("token create --tenant shop").await;
+    let (url, before) = (cluster.url("shop/main").await, cluster.secret("authority.pem"));
+    let host = public_address(&cluster, "gateway-1");
+    let rotate = format!("secrets rotate {}/secrets", cluster.dir().display());
+    let prepare = format!("{rotate} prepare --host {}", host.split(':').next().unwrap());
+    cluster.silt("down").await;
+    cluster.silt(&format!("{prepare} --keep-tokens")).await;
+    let refusal = run(&mut cluster.command(&prepare)).await.failure();
+    assert!(refusal.contains("another choice of --keep-tokens"), "{refusal}");
+    for step in ["switch", "retire"] {
+        cluster.silt(&format!("{rotate} {step}")).await;
+    }
+    cluster.silt("up --detach").await;
+    assert!(!cluster.secret("authority.pem").contains(&before));
+    run(cluster.command("branch list shop").env("SILT_TOKEN", token)).await.success();
+    assert_eq!(psql(&url).await.success(), "42");
 }

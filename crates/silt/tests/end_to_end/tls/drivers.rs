@@ -176,10 +176,12 @@ async fn the_github_action_passes_on_the_authority_and_takes_a_driver() {
         pairs.map(|(name, value)| (name.into(), value.into())).collect()
     };
     action("libpq").await.success();
-    for driver in ["libpq", "node-postgres"] {
+    assert!(!read(&variables).contains_key("PGSSLROOTCERT"), "it would apply to other servers");
+    for driver in ["libpq", "node-postgres", "asyncpg"] {
         let mut step = Command::new("sh");
         step.args(["-c", &job(driver)]).current_dir(cluster.dir()).envs(read(&variables));
         step.env("DATABASE_URL", &read(&outputs)["database-url"]);
+        step.env("PGSSLROOTCERT", &read(&outputs)["authority-file"]);
         assert_eq!(run(&mut step).await.success(), "42");
     }
     for (driver, _) in DRIVERS {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use aws_lc_rs::digest;
-use silt_base::{Error, Result};
+use silt_base::{Error, Result, pem};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -18,8 +18,6 @@ use x509_cert::time::Validity;
 
 use crate::security::secrets::provider;
 
-/// Editors on Windows put this first.
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 const ECDSA_WITH_SHA_1: der::oid::ObjectIdentifier =
     der::oid::ObjectIdentifier::new_unwrap("1.2.840.10045.4.1");
 
@@ -34,8 +32,8 @@ pub struct Identity {
 impl Identity {
     /// `chain` begins with the server's own certificate. One file may hold both it and the key.
     pub fn from_pem(chain: &[u8], key: &[u8]) -> Result<Self> {
-        let [chain, key] = [chain, key].map(|it| it.strip_prefix(BYTE_ORDER_MARK).unwrap_or(it));
-        let chain = CertificateDer::pem_slice_iter(chain).collect::<Result<Vec<_>, _>>();
+        let [chain, key] = [chain, key].map(pem::normalize);
+        let chain = CertificateDer::pem_slice_iter(chain.as_bytes()).collect::<Result<Vec<_>, _>>();
         let chain = chain.ok().filter(|chain| !chain.is_empty()).ok_or_else(|| {
             Error::invalid("the certificate must be whole and in PEM, from BEGIN CERTIFICATE on")
         })?;
@@ -45,7 +43,7 @@ impl Identity {
         };
         let own = chain.iter().map(parse).collect::<Result<Vec<_>>>()?.swap_remove(0);
         // The parser's own message could quote the key.
-        let key = PrivateKeyDer::from_pem_slice(key).map_err(|_| {
+        let key = PrivateKeyDer::from_pem_slice(key.as_bytes()).map_err(|_| {
             Error::invalid("the key must be in PEM and have no passphrase: see `openssl pkey`")
         })?;
         let config = ServerConfig::builder_with_provider(provider())

@@ -96,7 +96,8 @@ impl Secrets {
         hmac::sign(&key, purpose).as_ref().try_into().expect("the length of SHA-256")
     }
 
-    fn authorities(&self) -> impl Iterator<Item = &str> {
+    /// In PEM. There are two during a rotation.
+    pub fn authorities(&self) -> impl Iterator<Item = &str> {
         let other = self.also_trusted.iter().map(|other| other.authority.as_str());
         std::iter::once(self.authority.as_str()).chain(other)
     }
@@ -128,6 +129,12 @@ fn seed(encoded: Option<&String>) -> Result<Vec<u8>> {
     BASE64.decode(encoded).map_err(Error::invalid)
 }
 
+fn random<const BYTES: usize>() -> Result<[u8; BYTES]> {
+    let mut bytes = [0; BYTES];
+    aws_lc_rs::rand::fill(&mut bytes).map_err(Error::internal)?;
+    Ok(bytes)
+}
+
 pub(super) fn provider() -> Arc<CryptoProvider> {
     Arc::new(crypto::aws_lc_rs::default_provider())
 }
@@ -152,10 +159,12 @@ impl ClusterSecrets {
     /// `public_names` are the host names and addresses by which users reach gateways and
     /// controllers.
     pub fn generate(public_names: &[String]) -> Result<Self> {
-        let mut seed = [0; 32];
-        aws_lc_rs::rand::fill(&mut seed).map_err(Error::internal)?;
-        let signer = Ed25519KeyPair::from_seed_unchecked(&seed).map_err(Error::internal)?;
-        let authority = new_authority(signer.public_key().as_ref()).map_err(Error::internal)?;
+        Self::with_signing_seed(&random::<32>()?, public_names)
+    }
+
+    fn with_signing_seed(seed: &[u8], public_names: &[String]) -> Result<Self> {
+        let signer = Ed25519KeyPair::from_seed_unchecked(seed).map_err(Error::internal)?;
+        let authority = new_authority(random()?).map_err(Error::internal)?;
 
         let mut roles = BTreeMap::new();
         for role in Role::ALL {
@@ -237,11 +246,13 @@ fn server_parameters(role: Role, names: Vec<String>) -> Result<CertificateParams
 }
 
 /// Each has a name of its own, since clients that trust two pick one by its name.
-fn new_authority(unique: &[u8]) -> Result<CertifiedIssuer<'static, KeyPair>, rcgen::Error> {
+fn new_authority(
+    unique: [u8; NAME_BYTES],
+) -> Result<CertifiedIssuer<'static, KeyPair>, rcgen::Error> {
     let mut params = CertificateParams::default();
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-    let name = format!("Silt cluster authority {}", BASE64.encode(&unique[..NAME_BYTES]));
+    let name = format!("Silt cluster authority {}", BASE64.encode(unique));
     params.distinguished_name.push(DnType::CommonName, name);
     CertifiedIssuer::self_signed(params, KeyPair::generate()?)
 }

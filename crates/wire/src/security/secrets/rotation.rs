@@ -7,7 +7,7 @@ use std::path::Path;
 
 use silt_base::{Error, Result};
 
-use super::{ClusterSecrets, Secrets, Trust};
+use super::{ClusterSecrets, Secrets, Trust, seed};
 use crate::Role;
 
 /// Holds the new secrets between the first step and the second.
@@ -20,10 +20,13 @@ pub enum Rotation {
         /// A host name or address by which users reach gateways or controllers
         #[arg(long = "host", value_name = "HOST", value_delimiter = ',', required = true)]
         hosts: Vec<String>,
+        /// Replace only the certificates, so that tokens stay valid; not after a leak
+        #[arg(long)]
+        keep_tokens: bool,
     },
     /// Second: have nodes use the new secrets, and still trust the old
     Switch,
-    /// Third: stop trusting the old secrets, and all tokens that were made with them
+    /// Third: stop trusting the old secrets, and all tokens that were not kept
     Retire,
 }
 
@@ -32,16 +35,31 @@ impl Rotation {
     pub fn apply(&self, directory: &Path) -> Result<()> {
         let (mut all, next_directory) = (load(directory)?, directory.join(NEXT_DIRECTORY));
         match (self, next_directory.exists()) {
-            (Self::Prepare { hosts }, is_repeat) => {
+            (Self::Prepare { hosts, keep_tokens }, is_repeat) => {
+                let old = all.of(Role::Controller);
                 if !is_repeat {
                     if trusts_two(&all, directory) {
                         return Err(Error::conflict(
                             "the last rotation is not finished: retire its old secrets",
                         ));
                     }
-                    ClusterSecrets::generate(hosts)?.store(&next_directory)?;
+                    let next = match keep_tokens {
+                        true => ClusterSecrets::with_signing_seed(
+                            &seed(old.signing_seed.as_ref())?,
+                            hosts,
+                        ),
+                        false => ClusterSecrets::generate(hosts),
+                    };
+                    next?.store(&next_directory)?;
                 }
                 let next = load(&next_directory)?.of(Role::Controller).trust();
+                // Or an operator would believe that a leaked key is on its way out.
+                if next != old.trust() && (next.verifying_key == old.verifying_key) != *keep_tokens
+                {
+                    return Err(Error::conflict(
+                        "a rotation with another choice of --keep-tokens is under way: finish it first",
+                    ));
+                }
                 for secrets in all.roles.values_mut().filter(|it| it.trust() != next) {
                     secrets.also_trusted = Some(next.clone());
                 }
@@ -114,7 +132,8 @@ mod tests {
         ClusterSecrets::generate(&[]).unwrap().store(directory).unwrap();
         let controller = || Secrets::load(directory, Role::Controller).unwrap();
         let derived = |it: &Secrets| (it.derive(b"a").unwrap(), it.derive_for_role(b"a"));
-        let (prepare, first) = (Rotation::Prepare { hosts: Vec::new() }, controller());
+        let (prepare, first) =
+            (Rotation::Prepare { hosts: Vec::new(), keep_tokens: false }, controller());
         for _ in 0..2 {
             let outset = controller();
             assert!(Rotation::Retire.apply(directory).is_err(), "there is nothing to retire");

@@ -1,0 +1,24 @@
+//! `/v1/tenants/{tenant}/authority`
+
+use axum::Json;
+use axum::extract::State;
+use silt_api::Authority;
+use silt_wire::Role;
+use utoipa_axum::routes;
+
+use super::extract::{OnTenant, TenantName};
+use super::{Reply, Routes, Shared};
+
+pub fn routes() -> Routes {
+    Routes::new().routes(routes!(get_authority))
+}
+
+/// Gives the authority by which to check the tenant's gateways. Another may vouch for this API.
+#[utoipa::path(get, path = "/v1/tenants/{tenant}/authority", tag = "tenants", params(TenantName),
+    responses((status = OK, body = Authority)))]
+async fn get_authority(State(controller): State<Shared>, _: OnTenant) -> Reply<Authority> {
+    let pem = controller.node.secrets().authorities().collect();
+    let roster = controller.nodes.roster();
+    let vouches_for_gateways = roster.of(Role::Gateway).all(|it| !it.status.has_public_certificate);
+    Ok(Json(Authority { pem, vouches_for_gateways }))
+}
