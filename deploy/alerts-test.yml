@@ -26,6 +26,19 @@ tests:
           - exp_labels: { severity: ticket }
             exp_annotations: { summary: 1 nodes are silent }
 
+  - name: the leading controller takes no snapshot
+    interval: 1m
+    input_series:
+      - { series: 'silt_controller_catalog_snapshot_age_seconds{instance="leader"}', values: 0+60x60 }
+      - { series: 'silt_controller_catalog_snapshot_age_seconds{instance="other"}', values: 0x60 }
+    alert_rule_test:
+      - { eval_time: 30m, alertname: SiltCatalogBackupOld }
+      - eval_time: 40m
+        alertname: SiltCatalogBackupOld
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations: { summary: The catalog has had no backup for 40m 0s }
+
   - name: all acceptors vanish
     interval: 1m
     input_series:

@@ -43,6 +43,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.node }} cannot read the catalog" }
 
+      - alert: SiltCatalogBackupOld
+        expr: max(silt_controller_catalog_snapshot_age_seconds) > 30 * 60
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "The catalog has had no backup for {{ $value | humanizeDuration }}" }
+
       - alert: SiltLinksLost
         # Everyone misses a node that is down, and SiltNodeDown covers that.
         expr: silt_node_peers_unreachable > scalar(min(silt_controller_nodes_down) or vector(0))

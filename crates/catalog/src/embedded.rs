@@ -12,7 +12,7 @@ use rustix::fs::{Advice, fadvise};
 use silt_base::{Context, Error, Result};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{Commit, Entry, Revision};
+use crate::{Commit, Entry, Revision, SNAPSHOT_PAGE, abandoned};
 
 const ENTRIES: TableDefinition<&str, (u64, &[u8])> = TableDefinition::new("entries");
 const LAST_REVISION: TableDefinition<(), u64> = TableDefinition::new("last_revision");
@@ -126,6 +126,26 @@ impl Embedded {
         })
     }
 
+    pub async fn snapshot(&self, pages: mpsc::Sender<Vec<Entry>>) -> Result<()> {
+        let store = self.store.clone();
+        let send_all = move |database: &Database| {
+            let entries = database.begin_read()?.open_table(ENTRIES)?;
+            let mut page = Vec::new();
+            for pair in entries.iter()? {
+                let (key, stored) = pair?;
+                page.push(entry(key.value(), stored.value()));
+                if page.len() == SNAPSHOT_PAGE
+                    && let Err(unread) = pages.blocking_send(std::mem::take(&mut page))
+                {
+                    return Ok(Err(unread));
+                }
+            }
+            Ok(pages.blocking_send(page))
+        };
+        let sent = tokio::task::spawn_blocking(move || store.with(send_all));
+        sent.await.map_err(Error::internal)??.map_err(abandoned)
+    }
+
     pub async fn commit(&self, commit: Commit) -> Result<bool> {
         let (sender, _) = self.writer.as_ref().expect("it is taken only on drop");
         let (reply, outcome) = oneshot::channel();
@@ -211,6 +231,9 @@ fn failed(error: impl Into<redb::Error>) -> Error {
         redb::Error::Corrupted(detail) => Error::damaged(format_args!("the catalog: {detail}")),
         error @ (redb::Error::Io(_) | redb::Error::PreviousIo) => {
             Error::unavailable(format_args!("the catalog's disk: {error}"))
+        }
+        redb::Error::DatabaseAlreadyOpen => {
+            Error::conflict("another process has the catalog open: a controller, or a restore")
         }
         error => Error::internal(format_args!("the catalog: {error}")),
     }

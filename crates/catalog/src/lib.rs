@@ -14,14 +14,17 @@ use std::path::Path;
 use std::sync::Arc;
 
 use silt_base::{Error, Result};
+use tokio::sync::mpsc;
 
 pub use etcd::{EtcdOptions, EtcdTls};
-pub use transaction::Transaction;
+pub use transaction::{Transaction, batches};
 
 /// The most keys that one transaction may read, and the most that it may write: etcd's default.
 pub const TRANSACTION_KEYS_MAX: usize = 128;
 /// The most bytes that one transaction may write, with room to spare under etcd's default.
 pub const TRANSACTION_BYTES_MAX: usize = 1 << 20;
+
+const SNAPSHOT_PAGE: usize = 1000;
 
 /// Tells commits apart. A key that is deleted and put again never repeats a revision.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,6 +96,15 @@ impl Catalog {
         }
     }
 
+    /// Sends every entry as of one moment, in order, a page at a time. Commits go on meanwhile.
+    /// After a failure, the pages that were sent are not all.
+    pub async fn snapshot(&self, pages: mpsc::Sender<Vec<Entry>>) -> Result<()> {
+        match &*self.0 {
+            Backend::Embedded(store) => store.snapshot(pages).await,
+            Backend::Etcd(store) => store.snapshot(pages).await,
+        }
+    }
+
     pub fn begin(&self) -> Transaction {
         Transaction::new(self.clone(), false)
     }
@@ -135,4 +147,8 @@ impl Catalog {
             Backend::Etcd(store) => store.commit(commit).await,
         }
     }
+}
+
+fn abandoned<T>(_: mpsc::error::SendError<T>) -> Error {
+    Error::internal("nobody reads the catalog's snapshot")
 }

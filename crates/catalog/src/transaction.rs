@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use silt_base::Result;
 
-use crate::{Catalog, Commit, Entry};
+use crate::{Catalog, Commit, Entry, TRANSACTION_BYTES_MAX, TRANSACTION_KEYS_MAX};
 
 /// Collects reads and writes. Two transactions that only read the same key do not conflict.
 ///
@@ -91,4 +91,22 @@ impl Transaction {
         let checks = reads.into_iter().collect();
         self.catalog.commit(Commit { checks, writes: writes.into_iter().collect() }).await
     }
+}
+
+/// Divides writes, in order, into groups that each fit in one transaction.
+pub fn batches<T>(writes: impl IntoIterator<Item = T>, size: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
+    let (mut batches, mut bytes) = (Vec::<Vec<T>>::new(), 0);
+    for write in writes {
+        bytes += size(&write);
+        match batches.last_mut() {
+            Some(last) if last.len() < TRANSACTION_KEYS_MAX && bytes <= TRANSACTION_BYTES_MAX => {
+                last.push(write);
+            }
+            _ => {
+                bytes = size(&write);
+                batches.push(vec![write]);
+            }
+        }
+    }
+    batches
 }

@@ -139,6 +139,30 @@ async fn the_limit_on_keys_is_exact(mut store: Store) {
     assert_eq!(write(TRANSACTION_KEYS_MAX + 1).await, Err(ErrorKind::Invalid));
 }
 
+async fn a_snapshot_shows_one_moment_and_holds_up_no_commit(mut store: Store) {
+    let catalog = store.open().await;
+    let keys = Vec::from_iter((0..16_000).map(|number| format!("{number:05}")));
+    for batch in keys.chunks(TRANSACTION_KEYS_MAX) {
+        let transaction = catalog.begin();
+        batch.iter().for_each(|key| transaction.put(key.clone(), "old".into()));
+        assert!(transaction.commit().await.unwrap());
+    }
+    let (sender, mut pages) = tokio::sync::mpsc::channel(1);
+    let read = async {
+        let mut entries = Vec::new();
+        while let Some(page) = pages.recv().await {
+            entries.extend(page);
+            put(&catalog, "15999", "new").await;
+            put(&catalog, "later", "new").await;
+        }
+        entries
+    };
+    let (sent, entries) = tokio::join!(catalog.snapshot(sender), read);
+    sent.unwrap();
+    assert!(entries.iter().all(|entry| entry.value == b"old"));
+    assert!(entries.into_iter().map(|entry| entry.key).eq(keys));
+}
+
 macro_rules! on_both_stores {
     ($($test:ident),*) => {$(
         mod $test {
@@ -161,7 +185,8 @@ on_both_stores!(
     transactions_that_share_only_reads_all_commit,
     racing_increments_lose_nothing,
     commits_and_revisions_outlive_a_restart,
-    the_limit_on_keys_is_exact
+    the_limit_on_keys_is_exact,
+    a_snapshot_shows_one_moment_and_holds_up_no_commit
 );
 
 #[tokio::test]

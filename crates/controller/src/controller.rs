@@ -20,6 +20,7 @@ use crate::computes::Computes;
 use crate::history::History;
 use crate::migrations::VersionKeeper;
 use crate::rows::Rows;
+use crate::snapshots::SnapshotTaker;
 use crate::tenants::Tenants;
 use crate::tokens::Tokens;
 use crate::transfers::{Leases, Transfers};
@@ -49,6 +50,7 @@ pub struct Controller {
     pub inspector: Inspector,
     pub healer: Healer,
     pub worker: Arc<Worker>,
+    pub snapshot_taker: SnapshotTaker,
 }
 
 /// The parts that several others are built from.
@@ -112,6 +114,7 @@ impl Controller {
             inspector: from_shared!(shared, Inspector { rows, shards, history, objects }),
             healer: from_shared!(shared, Healer { rows, nodes, shards, memberships, computes }),
             worker: Arc::new(shared.worker(bootstrap.clone(), staging_files)),
+            snapshot_taker: shared.snapshot_taker(bootstrap.clone(), options),
             rows: shared.rows,
             nodes: shared.nodes,
             shards: shared.shards,
@@ -227,6 +230,11 @@ impl Shared {
             storage_limits: from_shared!(self, StorageLimits { rows, history, computes, objects, gc_schedule }),
             audit_log: from_shared!(self, AuditLog { rows, objects }),
         })
+    }
+
+    fn snapshot_taker(&self, bootstrap: Arc<Bootstrap>, options: &Options) -> SnapshotTaker {
+        let (interval, covered_until) = (options.catalog_snapshot_interval, Default::default());
+        from_shared!(self, SnapshotTaker { rows, objects, nodes; bootstrap, interval, covered_until })
     }
 
     fn reclaimer(&self, staging_files: StagingFiles) -> Reclaimer {

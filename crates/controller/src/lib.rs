@@ -15,6 +15,7 @@
 //! | `history` | lineages, heads, positions, pins |
 //! | `upkeep` | uploads, cleanup, reclaiming, healing, scrubs, the queue of tasks |
 //! | `cluster` | liveness, placement, shards' owners, logs' members |
+//! | `snapshots` | backups of the catalog, and their restore |
 //! | `bootstrap` | the catalog's tie to object storage, and the empty database |
 //! | `migrations`, `legacy` | the cluster version, and what earlier releases stored |
 //! | `rows` | the catalog's tables |
@@ -35,6 +36,7 @@ mod migrations;
 mod options;
 mod rows;
 mod service;
+pub mod snapshots;
 mod tenants;
 #[cfg(test)]
 mod tests;
@@ -44,7 +46,7 @@ mod transfers;
 use std::sync::Arc;
 
 use controller::Controller;
-pub use options::Options;
+pub use options::{CatalogOptions, Options};
 use rows::{Edition, Key};
 use silt_base::Result;
 use silt_wire::Node;
@@ -52,7 +54,8 @@ use silt_wire::health::Check;
 
 /// Serves until the node is asked to stop.
 pub async fn run(node: Node, options: Options) -> Result<()> {
-    let rows = rows::Rows::new(options.open_catalog(node.options()).await?);
+    let catalog = options.catalog.open(node.dir(), node.options().advertise.as_deref()).await?;
+    let rows = rows::Rows::new(catalog);
     let objects = silt_objects::open_for_cluster(node.object_store()?, node.cluster_id())?;
     let staging_files = silt_objects::StagingFiles::of(node.object_store()?);
     let controller =
@@ -65,7 +68,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     let (listener, address) = node.bind_public(options.http_listen)?;
     node.update_status(|status| status.public_address = Some(address));
 
-    if options.etcd.is_empty() {
+    if options.catalog.etcd.is_empty() {
         node.watch_disk();
     }
     let background = async {
@@ -81,6 +84,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
             controller.history.clocks.keep_comparing(),
             controller.version.run(),
             migrations::in_background(&controller),
+            controller.snapshot_taker.run(&node),
             healer.run(),
             healer.keep_zones_apart(),
             worker.run(),

@@ -10,6 +10,7 @@ pub struct Metrics {
     pub catalog_reads: Counter,
     pub catalog_conflicts: Counter,
     pub catalog_commit_seconds: Histogram,
+    pub catalog_snapshot_age_seconds: Gauge,
     pub request_seconds: Histogram,
     pub requests_failed: Counter,
     pub requests_refused: Counter,
@@ -50,6 +51,10 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
         catalog_reads: counter("catalog_reads", "Gets and ranges asked of the catalog"),
         catalog_conflicts: counter("catalog_conflicts", "Transactions that had to run again"),
         catalog_commit_seconds: seconds("catalog_commit_seconds", "Time to commit a transaction"),
+        catalog_snapshot_age_seconds: gauge(
+            "catalog_snapshot_age_seconds",
+            "Time since a snapshot last had every change to the catalog; 0 unless it leads",
+        ),
         request_seconds: seconds("request_seconds", "Time to answer an API request"),
         requests_failed: counter(
             "requests_failed",

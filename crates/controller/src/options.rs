@@ -8,7 +8,6 @@ use humantime::parse_duration;
 use silt_base::{Context, Result};
 use silt_catalog::{Catalog, EtcdOptions, EtcdTls};
 use silt_postgres::directory::LOADED_DIRECTORIES_MAX;
-use silt_wire::NodeOptions;
 use silt_wire::security::PublicTlsOptions;
 
 const CATALOG_FILE: &str = "catalog.redb";
@@ -20,15 +19,11 @@ pub struct Options {
     pub http_listen: SocketAddr,
     #[command(flatten)]
     pub public_tls: PublicTlsOptions,
-    /// The client URL of every member of etcd [default: a catalog in this node's directory, for one controller]
-    #[arg(long, env = "SILT_ETCD", value_delimiter = ',')]
-    pub etcd: Vec<String>,
-    /// Put before every key in etcd
-    #[arg(long, env = "SILT_ETCD_NAMESPACE", default_value = "silt/")]
-    pub etcd_namespace: String,
-    /// A directory with ca.pem, client.pem and client-key.pem, for mutual TLS with etcd
-    #[arg(long, env = "SILT_ETCD_TLS_DIR")]
-    pub etcd_tls_dir: Option<PathBuf>,
+    #[command(flatten)]
+    pub catalog: CatalogOptions,
+    /// How often the catalog, if it has changed, is copied to object storage
+    #[arg(long, env = "SILT_CATALOG_SNAPSHOT_INTERVAL", default_value = "5m", value_parser = parse_duration)]
+    pub catalog_snapshot_interval: Duration,
     /// Go on with an old copy of the catalog, because this later edition is lost; see the runbook
     #[arg(long, env = "SILT_LOST_CATALOG_EDITION")]
     pub lost_catalog_edition: Option<u64>,
@@ -53,13 +48,28 @@ pub struct Options {
     pub loaded_databases_max: u32,
 }
 
-impl Options {
-    pub(crate) async fn open_catalog(&self, node: &NodeOptions) -> Result<Catalog> {
+/// Where the catalog is.
+#[derive(Clone, Debug, clap::Args)]
+pub struct CatalogOptions {
+    /// The client URL of every member of etcd [default: a catalog in this node's directory, for one controller]
+    #[arg(long, env = "SILT_ETCD", value_delimiter = ',')]
+    pub etcd: Vec<String>,
+    /// Put before every key in etcd
+    #[arg(long, env = "SILT_ETCD_NAMESPACE", default_value = "silt/")]
+    pub etcd_namespace: String,
+    /// A directory with ca.pem, client.pem and client-key.pem, for mutual TLS with etcd
+    #[arg(long, env = "SILT_ETCD_TLS_DIR")]
+    pub etcd_tls_dir: Option<PathBuf>,
+}
+
+impl CatalogOptions {
+    /// `dir` is the controller's, and `machine` the name of the one that it runs on.
+    pub async fn open(&self, dir: &Path, machine: Option<&str>) -> Result<Catalog> {
         if self.etcd.is_empty() {
-            return Catalog::embedded(&node.dir.join(CATALOG_FILE));
+            return Catalog::embedded(&dir.join(CATALOG_FILE));
         }
         Catalog::etcd(EtcdOptions {
-            endpoints: nearest_first(&self.etcd, node.advertise.as_deref()),
+            endpoints: nearest_first(&self.etcd, machine),
             namespace: self.etcd_namespace.clone(),
             tls: self.etcd_tls_dir.as_deref().map(read_tls).transpose()?,
         })

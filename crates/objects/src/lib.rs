@@ -14,6 +14,7 @@
 //! | Prefix | Holds | Written by |
 //! |---|---|---|
 //! | `cluster`, `catalog-editions/` | which catalog the store belongs to | controllers |
+//! | `catalog-snapshots/` | backups of the catalog | controllers |
 //! | `conditional-put-probe` | nothing: creating it again must fail | controllers |
 //! | `first-members/<tenant>/<timeline>` | the acceptors of a timeline's first writer | controllers |
 //! | `later-members/<tenant>/<timeline>/<generation>` | how a change of its acceptors ended | controllers |

@@ -81,6 +81,10 @@ pub struct Authority {
     pub vouches_for_gateways: bool,
 }
 
+/// In the [`Node::load`] of the controller that leads, once there is a snapshot of the catalog: how
+/// long ago one last had every change.
+pub const CATALOG_SNAPSHOT_AGE: &str = "catalog_snapshot_age_seconds";
+
 /// Every node that has joined the cluster.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Nodes {

@@ -104,6 +104,16 @@ impl Members {
         self.conclude(poll, least)
     }
 
+    /// A revision that includes every commit from before the call. `probe` may be any query.
+    pub async fn present_revision(&self, probe: Query) -> Result<EtcdRevision> {
+        self.read(probe).await.map(|_| self.reached.load(Ordering::Relaxed))
+    }
+
+    /// What two members say of a past moment.
+    pub async fn read_at(&self, query: Query, at: EtcdRevision) -> Result<Vec<Entry>> {
+        self.conclude(self.poll(&Query { at: Some(at), ..query }, self.new_poll()).await, at)
+    }
+
     /// Whether the commit was applied. If so, a second member has shown `written` under `probe`.
     ///
     /// Never repeated here: a second attempt could take the first one's writes for a conflict.

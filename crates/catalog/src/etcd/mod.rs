@@ -2,6 +2,7 @@
 
 mod member;
 mod members;
+mod scan_range;
 mod seal;
 
 use std::time::Duration;
@@ -11,11 +12,13 @@ use etcd_client::{
 };
 use quick_cache::sync::Cache;
 use silt_base::{Error, Result};
+use tokio::sync::mpsc;
 
 use self::member::{Member, Query, REQUEST_TIMEOUT};
 use self::members::Members;
+use self::scan_range::ScanRange;
 use self::seal::seal;
-use crate::{Commit, Entry, Revision};
+use crate::{Commit, Entry, Revision, SNAPSHOT_PAGE, abandoned};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// About six for each of 40,000 tenants, at some 300 bytes each.
@@ -108,11 +111,26 @@ impl Etcd {
 
     pub async fn range(&self, prefix: &str, start: &str, limit: usize) -> Result<Vec<Entry>> {
         // No UTF-8 text holds this byte, so it sorts after every key with the prefix.
-        let mut end = self.stored_key(prefix);
-        end.push(0xFF);
+        let end = [prefix.as_bytes(), &[0xFF]].concat();
+        self.members.read(self.range_query(start.as_bytes(), &end, limit)).await
+    }
+
+    pub async fn snapshot(&self, pages: mpsc::Sender<Vec<Entry>>) -> Result<()> {
+        let at = self.members.present_revision(self.query("\0")).await?;
+        let mut next = Some(ScanRange::first());
+        while let Some(range) = next {
+            let query = self.range_query(&range.start, &range.end(), SNAPSHOT_PAGE);
+            let page = self.members.read_at(query, at).await?;
+            next = range.after(&page, page.len() == SNAPSHOT_PAGE);
+            pages.send(page).await.map_err(abandoned)?;
+        }
+        Ok(())
+    }
+
+    fn range_query(&self, start: &[u8], end: &[u8], limit: usize) -> Query {
+        let [key, end] = [start, end].map(|key| [self.namespace.as_bytes(), key].concat());
         let limit = i64::try_from(limit).unwrap_or(i64::MAX);
-        let options = GetOptions::new().with_range(end).with_limit(limit);
-        self.members.read(Query { options, ..self.query(start) }).await
+        Query { key, options: GetOptions::new().with_range(end).with_limit(limit), at: None }
     }
 
     pub async fn commit(&self, commit: Commit) -> Result<bool> {

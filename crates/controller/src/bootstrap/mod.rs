@@ -18,9 +18,10 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 pub use self::catalog_restore::CatalogRestore;
+pub use self::edition_copies::EditionCopies;
 pub use self::rollback_guard::CatalogRollbackGuard;
 use crate::cluster::Nodes;
-use crate::rows::{Cluster, ClusterId, Founder, Image, Key, Rows};
+use crate::rows::{Cluster, ClusterId, Founder, Image, Key, Restoring, Rows};
 use crate::{legacy, migrations};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -152,6 +153,12 @@ impl Bootstrap {
     /// Makes the cluster's row if there is none, and gives it `image` if it has no current one.
     async fn update_cluster(&self, image: Option<Image>) -> Result<Cluster> {
         let update = self.rows.transact(|transaction| async move {
+            if transaction.get(&Key::<Restoring>::all()).await?.is_some() {
+                return Err(Error::conflict(
+                    "a restore of the catalog is unfinished: wait for `silt catalog restore`, or \
+                     run it again",
+                ));
+            }
             let cluster = match transaction.get(&Key::<Cluster>::all()).await? {
                 Some(cluster) if cluster.current_image().is_some() || image.is_none() => {
                     return Ok(cluster);
@@ -196,8 +203,8 @@ impl Bootstrap {
                 )))
             }
             Err(error) if error.kind() == ErrorKind::Conflict => Err(Error::conflict(
-                "the object storage belongs to another catalog: restore that catalog, check \
-                 --etcd and --etcd-namespace, or give an empty --object-store",
+                "the object storage belongs to another catalog: check --etcd and --etcd-namespace, \
+                 run `silt catalog restore` if it is lost, or give an empty --object-store",
             )),
             Err(error) => Err(error),
             Ok(()) => self.check_conditional_puts().await.inspect(|()| _ = self.cluster_id.set(id)),

@@ -70,15 +70,8 @@ impl CatalogRollbackGuard {
     ///
     /// It does without puts, since it takes a controller to make room in a store that is full.
     pub async fn vouch(&self) -> Result<()> {
+        self.accept_if_lost().await?;
         let mut seen = self.seen.lock().await;
-        let listing = self.copies.list().await?;
-        seen.edition = listing.latest;
-        match self.check_against(&listing).await {
-            Err(error) if error.kind() == ErrorKind::Damaged && self.lost == Some(seen.edition) => {
-                CatalogRestore { rows: self.rows.clone(), lost: seen.edition }.run().await?;
-            }
-            verdict => verdict?,
-        }
         self.is_start_unrecorded.store(true, Ordering::SeqCst);
         match self.raise(&mut seen).await {
             Err(error) if error.kind() == ErrorKind::Unavailable => {
@@ -87,6 +80,25 @@ impl CatalogRollbackGuard {
             }
             outcome => outcome,
         }
+    }
+
+    /// Passes a current catalog, and returns true once it has made an old one current, if told to.
+    pub async fn accept_if_lost(&self) -> Result<bool> {
+        let mut seen = self.seen.lock().await;
+        let listing = self.copies.list().await?;
+        seen.edition = listing.latest;
+        match self.check_against(&listing).await {
+            Err(error) if error.kind() == ErrorKind::Damaged && self.lost == Some(seen.edition) => {
+                let restore = CatalogRestore { rows: self.rows.clone(), lost: seen.edition };
+                restore.run().await.map(|()| true)
+            }
+            verdict => verdict.map(|()| false),
+        }
+    }
+
+    /// Fails with `Damaged` if the catalog has gone back. It writes nothing.
+    pub async fn check_current(&self) -> Result<()> {
+        self.check_against(&self.copies.list().await?).await
     }
 
     /// Returns once the catalog that this controller started on would be refused.
@@ -156,7 +168,7 @@ impl CatalogRollbackGuard {
                 check(self.edition().await?, seen)?;
                 self.record().await?;
                 if listed_at.elapsed() >= LIST_INTERVAL {
-                    self.check_against(&self.copies.list().await?).await?;
+                    self.check_current().await?;
                     listed_at = Instant::now();
                     // A controller may have died before it forgot them, or had too many to note.
                     if self.rows.first(&Key::<Unconfirmed>::all()).await?.is_some() {
@@ -217,7 +229,7 @@ impl CatalogRollbackGuard {
         self.copies.put(raise).await?;
         // Of two catalogs that start together, at least one sees the other's copy here.
         if self.is_start_unrecorded.load(Ordering::SeqCst) {
-            self.check_against(&self.copies.list().await?).await?;
+            self.check_current().await?;
         }
         seen.commits = commits;
         self.is_start_unrecorded.store(false, Ordering::SeqCst);

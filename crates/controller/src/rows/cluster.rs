@@ -122,3 +122,15 @@ impl Row for LostEdition {
         Key::all()
     }
 }
+
+/// Marks a catalog that a restore has not finished filling, and names that restore.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Restoring(pub u64);
+
+impl Row for Restoring {
+    const TABLE: &str = "restoring";
+
+    fn key(&self) -> Key<Self> {
+        Key::all()
+    }
+}

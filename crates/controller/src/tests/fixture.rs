@@ -20,7 +20,7 @@ use crate::rows::{
     Edition, Image, Key, Lane, RequestId, Row, Rows, Task, Tenant, Timeline, Uploads,
 };
 use crate::tenants::Origin;
-use crate::{Controller, Options, history};
+use crate::{CatalogOptions, Controller, Options, history};
 
 pub const START: Lsn = Lsn(100);
 
@@ -82,7 +82,8 @@ impl Fixture {
         let secrets = ClusterSecrets::generate(&[]).unwrap();
         let place = NodeOptions::on_loopback(name("controller"), dir.path().into());
         let node = Node::start(Role::Controller, place, secrets.of(Role::Controller)).unwrap();
-        let catalog = Options { etcd, ..options() }.open_catalog(node.options()).await.unwrap();
+        let catalog = CatalogOptions { etcd, ..options().catalog };
+        let catalog = catalog.open(node.dir(), None).await.unwrap();
         let controller = controller(node, &catalog, &objects);
 
         controller.bootstrap.check_catalog().await.unwrap();
@@ -102,6 +103,11 @@ impl Fixture {
 
     pub fn with_another_controller(self) -> Self {
         Self { controller: self.another_controller(), ..self }
+    }
+
+    /// A controller with the same object storage, on another catalog.
+    pub fn controller_on(&self, catalog: &Catalog) -> Controller {
+        controller(self.controller.node.clone(), catalog, &self.objects)
     }
 
     /// Another controller, which has been told to go on with `backup`.

@@ -11,7 +11,7 @@ use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 use silt_api::{FIRST_BRANCH, Timestamp};
 use silt_base::{ClusterVersion, ErrorKind, Result, Term};
-use silt_catalog::{Catalog, TRANSACTION_KEYS_MAX};
+use silt_catalog::{Catalog, batches};
 use silt_objects::Objects;
 use silt_testkit::until;
 use silt_wire::protocol::control::{Heartbeat, serve};
@@ -37,17 +37,19 @@ fn parse(dump: &str) -> Dump {
     lines.map(|(value, key)| (key.into(), hex::decode(value).unwrap())).collect()
 }
 
-async fn dump(catalog: &Catalog) -> Dump {
+pub async fn dump(catalog: &Catalog) -> Dump {
     let entries = catalog.range("", "", usize::MAX).await.unwrap();
     entries.into_iter().map(|entry| (entry.key, entry.value)).collect()
 }
 
-async fn restore(catalog: &Catalog, backup: &Dump) {
+pub async fn restore(catalog: &Catalog, backup: &Dump) {
     let deletions = dump(catalog).await.into_keys().map(|key| (key, None));
     let puts = backup.iter().map(|(key, value)| (key.clone(), Some(value.clone())));
-    for writes in Vec::from_iter(deletions.chain(puts)).chunks(TRANSACTION_KEYS_MAX) {
+    let size =
+        |(key, value): &(String, Option<Vec<u8>>)| key.len() + value.as_ref().map_or(0, Vec::len);
+    for writes in batches(deletions.chain(puts), size) {
         let transaction = catalog.begin();
-        for (key, value) in writes.iter().cloned() {
+        for (key, value) in writes {
             match value {
                 Some(value) => transaction.put(key, value),
                 None => transaction.delete(key),
@@ -73,7 +75,7 @@ async fn migrate(catalog: &Catalog) -> Result<()> {
 }
 
 /// Runs `work` until it has waited `waits` times. Returns whether it finished.
-async fn kill_after(mut waits: usize, work: impl Future<Output = Result<()>>) -> bool {
+pub async fn kill_after(mut waits: usize, work: impl Future<Output = Result<()>>) -> bool {
     let mut work = pin!(work);
     let poll = poll_fn(|context| match work.as_mut().poll(context) {
         Poll::Ready(outcome) => Poll::Ready(outcome.map(|()| true)),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde_json::json;
-use silt_api::{Client, MIGRATIONS_PENDING, TIMELINES_TO_UPLOAD};
+use silt_api::{CATALOG_SNAPSHOT_AGE, Client, MIGRATIONS_PENDING, TIMELINES_TO_UPLOAD};
 use silt_base::{Error, NodeName, Result};
 
 use crate::context::Context;
@@ -177,7 +177,13 @@ pub async fn status(context: &Context) -> Result<()> {
         )
     }));
     text.extend(unfinished_upgrade(&nodes));
-    context.output.show(&json!({ "url": url, "nodes": nodes }), text)
+    let running = nodes.iter().filter(|node| node.state == "up");
+    let age = running.filter_map(|node| node.load.get(CATALOG_SNAPSHOT_AGE)).min();
+    text += &match age.map(|seconds| humantime::format_duration(Duration::from_secs(*seconds))) {
+        Some(age) => format!("\nThe catalog is backed up as of {age} ago"),
+        None => "\nNo controller reports a backup of the catalog".into(),
+    };
+    context.output.show(&json!({ "url": url, CATALOG_SNAPSHOT_AGE: age, "nodes": nodes }), text)
 }
 
 fn unfinished_upgrade(nodes: &[NodeStatus]) -> Option<String> {

@@ -4,6 +4,7 @@ mod arguments;
 mod audit;
 mod bench;
 mod branch;
+mod catalog;
 mod cluster;
 mod compute;
 mod connect;
@@ -68,6 +69,9 @@ pub enum Command {
     Scrub(storage::Scrub),
     /// List the branches that have lost two acceptors, or go on without those
     Rescue(rescue::Rescue),
+    /// List the snapshots of the catalog, or restore one
+    #[command(subcommand)]
+    Catalog(catalog::Command),
     /// Measure the cluster, checking every answer
     #[command(subcommand)]
     Bench(silt_bench::Benchmark),
@@ -113,6 +117,7 @@ impl Command {
             Self::Page(command) => command.run(context).await?,
             Self::Scrub(scrub) => scrub.run(context).await?,
             Self::Rescue(rescue) => rescue.run(context).await?,
+            Self::Catalog(command) => command.run(context).await?,
             Self::Bench(benchmark) => bench::run(benchmark, context).await?,
             Self::Token(command) => command.run(context).await?,
             Self::Audit(audit) => audit.run(context).await?,

@@ -88,6 +88,26 @@ impl LocalCluster {
         Ok(())
     }
 
+    /// This program, with the directory and the settings of the first controller.
+    pub fn command_in_place_of_controller(&self) -> Result<std::process::Command> {
+        let controller = self.plan.nodes_of(Role::Controller).next();
+        let controller =
+            controller.ok_or_else(|| Error::invalid("the cluster has no controller"))?;
+        let mut command = self.command_with_settings()?;
+        command.env("SILT_NODE_DIR", self.dir_of(controller));
+        Ok(command)
+    }
+
+    fn command_with_settings(&self) -> Result<std::process::Command> {
+        let mut command = std::process::Command::new(std::env::current_exe()?);
+        command.env("SILT_OBJECT_STORE", self.dir.join("objects"));
+        // A variable that is set now wins over the one that `silt up` was given.
+        for (name, remembered) in &self.plan.settings {
+            command.env(name, std::env::var(name).as_ref().unwrap_or(remembered));
+        }
+        Ok(command)
+    }
+
     fn command(&self, node: &LocalNode) -> Result<Command> {
         let plan = &self.plan;
         let controllers =
@@ -95,16 +115,11 @@ impl LocalCluster {
         let [for_nodes, for_users, for_monitors] =
             self.sockets_of(node).map(|socket| socket.to_string());
         let log = File::options().append(true).create(true).open(self.log_file(node))?;
-        let mut command = Command::new(std::env::current_exe()?);
+        let mut command = Command::from(self.command_with_settings()?);
         command.args(["serve", node.role.as_str(), "--name", node.name.as_str()]);
         command.arg("--dir").arg(self.dir_of(node));
         command.arg("--secrets").arg(self.secrets_dir());
         command.arg("--pid-file").arg(self.pid_file(node));
-        command.env("SILT_OBJECT_STORE", self.dir.join("objects"));
-        // A variable that is set now wins over the one that `silt up` was given.
-        for (name, remembered) in &plan.settings {
-            command.env(name, std::env::var(name).as_ref().unwrap_or(remembered));
-        }
         command
             .env_remove("SILT_TOKEN")
             .env("SILT_PLAINTEXT", (!plan.tls).to_string())

@@ -9,13 +9,21 @@ use clap::Command;
 use silt_base::{Context, Error, Result};
 use toml::{Table, Value};
 
-/// Makes the values in `silt serve`'s `--config` file the defaults of their flags.
+/// Makes the values in the `--config` file the defaults of their flags. `silt catalog` takes those
+/// of a controller.
 pub fn with_defaults_from_file(mut root: Command) -> Result<Command> {
     let Some(path) = named_file() else { return Ok(root) };
     let text = std::fs::read_to_string(&path).context(path.display())?;
-    let table = text.parse().map_err(Error::invalid).context(path.display())?;
+    let table: Table = text.parse().map_err(Error::invalid).context(path.display())?;
     if let Some(serve) = root.find_subcommand_mut("serve") {
         apply(serve, &table).context(path.display())?;
+    }
+    let controller = table.get("controller").and_then(Value::as_table);
+    let settings = Vec::from_iter(table.iter().chain(controller.into_iter().flatten()));
+    for command in
+        root.find_subcommand_mut("catalog").into_iter().flat_map(Command::get_subcommands_mut)
+    {
+        settings.iter().for_each(|(key, value)| _ = set_default(command, key, value));
     }
     Ok(root)
 }
@@ -23,7 +31,9 @@ pub fn with_defaults_from_file(mut root: Command) -> Result<Command> {
 /// The file must be found before the flags are parsed, since it can supply required ones.
 fn named_file() -> Option<PathBuf> {
     let words: Vec<_> = std::env::args_os().filter_map(|word| word.into_string().ok()).collect();
-    if words.get(1)? != "serve" {
+    if !["serve", "catalog"]
+        .contains(&words.iter().skip(1).find(|it| !it.starts_with('-'))?.as_str())
+    {
         return None;
     }
     let apart = words.windows(2).find(|pair| pair[0] == "--config").map(|pair| pair[1].as_str());

@@ -10,7 +10,7 @@ mod shapes;
 use futures::stream::{self, Stream};
 use futures::{StreamExt, TryStreamExt};
 use silt_base::{ClusterVersion, Error, Result};
-use silt_catalog::{Catalog, Entry, TRANSACTION_BYTES_MAX, TRANSACTION_KEYS_MAX};
+use silt_catalog::{Catalog, Entry};
 
 pub use self::convert::convert;
 use crate::rows::{Cluster, Version, decode, encode};
@@ -83,21 +83,7 @@ fn unconverted(catalog: &Catalog) -> impl Stream<Item = Result<Vec<Conversion>>>
 
 /// A request to etcd carries each row twice: to compare it, and to replace it.
 fn batches(page: Vec<Conversion>) -> Vec<Vec<Conversion>> {
-    let (mut batches, mut bytes) = (Vec::<Vec<_>>::new(), 0);
-    for (old, new) in page {
-        let size = 2 * old.key.len() + old.value.len() + new.len();
-        bytes += size;
-        match batches.last_mut() {
-            Some(batch) if batch.len() < TRANSACTION_KEYS_MAX && bytes <= TRANSACTION_BYTES_MAX => {
-                batch.push((old, new));
-            }
-            _ => {
-                batches.push(vec![(old, new)]);
-                bytes = size;
-            }
-        }
-    }
-    batches
+    silt_catalog::batches(page, |(old, new)| 2 * old.key.len() + old.value.len() + new.len())
 }
 
 async fn commit(catalog: &Catalog, batch: Vec<Conversion>) -> Result<()> {

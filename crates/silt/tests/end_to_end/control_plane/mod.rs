@@ -17,6 +17,7 @@ mod quotas;
 mod replicas;
 mod retention;
 mod round_trips;
+mod snapshots;
 mod times;
 mod undelete;
 

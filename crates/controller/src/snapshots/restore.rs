@@ -1,0 +1,157 @@
+//! Fills an empty catalog from a snapshot.
+//!
+//! That takes many transactions. The row [`Restoring`] is put first and deleted last, and no
+//! controller uses a catalog that has it. A restore that finds it begins again.
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::ObjectStoreExt;
+use silt_base::{Context, Error, Result};
+use silt_catalog::{Catalog, Entry, batches};
+use silt_objects::{Objects, classify};
+
+use super::{Snapshot, format};
+use crate::bootstrap::{CatalogRollbackGuard, EditionCopies};
+use crate::migrations;
+use crate::rows::{Cluster, Founder, Key, Restoring, Row, Rows, Version, encode};
+
+const TRANSACTIONS_AT_ONCE: usize = 16;
+const DELETIONS_PER_PAGE: usize = 5000;
+/// What a controller writes to an empty catalog before it finds that the objects are another's.
+const TABLES_OF_A_REFUSED_START: [&str; 3] = [Cluster::TABLE, Founder::TABLE, Version::TABLE];
+
+/// A value, or none to delete the key.
+type Write = (String, Option<Bytes>);
+
+pub struct Restored {
+    pub snapshot: Snapshot,
+    pub rows: usize,
+    /// Whether the cluster had changed the catalog after the snapshot.
+    pub has_lost_changes: bool,
+}
+
+/// Restores the snapshot called `name`, or else the newest. It writes nothing to object storage, so
+/// a catalog that is still in use elsewhere is not harmed.
+pub async fn restore(
+    catalog: &Catalog,
+    objects: &Objects,
+    name: Option<&str>,
+    accepts_loss: bool,
+) -> Result<Restored> {
+    let rows = Rows::new(catalog.clone()).unguarded();
+    check_vacant(catalog).await?;
+    let (snapshot, contents) = fetch(objects, name).await?;
+    let latest = EditionCopies::new(objects.clone()).list().await?.latest;
+    if snapshot.edition < latest && !accepts_loss {
+        return Err(Error::conflict(format_args!(
+            "the catalog has changed since this snapshot of {}, from edition {} to {latest}. Those \
+             changes would be undone: later tenants and branches are lost, and revoked tokens work \
+             again. If no newer catalog is left, read \"The catalog\" in docs/runbook.md, and add \
+             --accept-loss",
+            snapshot.taken_at(),
+            snapshot.edition
+        )));
+    }
+
+    let (marker, count) = (begin(&rows).await?, contents.len());
+    delete_all_but(catalog, &marker).await?;
+    write(catalog, &marker, contents.into_iter().map(|(key, value)| (key, Some(value)))).await?;
+    migrations::before_opening(&rows).await?;
+    let guard = CatalogRollbackGuard::new(&rows, objects.clone(), accepts_loss.then_some(latest));
+    let has_lost_changes = guard.accept_if_lost().await?;
+    write(catalog, &marker, [(marker_key(), None)].into_iter()).await?;
+    Ok(Restored { snapshot, rows: count, has_lost_changes })
+}
+
+async fn fetch(objects: &Objects, name: Option<&str>) -> Result<(Snapshot, Vec<(String, Bytes)>)> {
+    let mut stored = super::list(objects).await?.into_iter();
+    let snapshot = stored.find(|it| name.is_none_or(|name| name == it.to_string()));
+    let snapshot = snapshot.ok_or_else(|| match name {
+        Some(name) => Error::not_found(format_args!(
+            "there is no snapshot {name}: see `silt catalog snapshots`"
+        )),
+        None => Error::not_found("the object storage holds no snapshot of the catalog"),
+    })?;
+    let object = objects.get(&snapshot.path()).await.map_err(classify)?;
+    let contents = format::decode(&object.bytes().await.map_err(classify)?).map_err(|error| {
+        let next = stored.next().map(|older| format!(". The one before is --snapshot {older}"));
+        Error::damaged(format_args!("{error}{}", next.unwrap_or_default()))
+    });
+    Ok((snapshot, contents.context(format_args!("cannot restore the snapshot {snapshot}"))?))
+}
+
+fn marker_key() -> String {
+    Key::<Restoring>::all().to_string()
+}
+
+/// It judges by keys alone, so it also refuses a catalog whose rows this release cannot read.
+async fn check_vacant(catalog: &Catalog) -> Result<()> {
+    if catalog.get(&marker_key()).await?.is_some() {
+        return Ok(());
+    }
+    let first = catalog.range("", "", TABLES_OF_A_REFUSED_START.len() + 1).await?;
+    let is_left_over = |entry: &Entry| {
+        entry.key.strip_suffix('/').is_some_and(|table| TABLES_OF_A_REFUSED_START.contains(&table))
+    };
+    if first.iter().all(is_left_over) { Ok(()) } else { Err(occupied()) }
+}
+
+fn occupied() -> Error {
+    Error::conflict(
+        "there is a catalog here already, and a restore overwrites none. If it is damaged or old, \
+         stop every controller, and move catalog.redb aside or give an unused --etcd-namespace",
+    )
+}
+
+/// Takes the catalog from controllers, and from any other restore.
+async fn begin(rows: &Rows) -> Result<Restoring> {
+    let own = &Restoring(rand::random());
+    let claim = rows.transact(|transaction| async move {
+        if transaction.get(&Key::<Restoring>::all()).await?.is_none() {
+            let cluster = transaction.get(&Key::<Cluster>::all()).await?;
+            if cluster.is_some_and(|cluster| cluster.empty_image.is_some()) {
+                return Err(occupied());
+            }
+        }
+        transaction.put(own);
+        Ok(())
+    });
+    claim.await.map(|()| *own)
+}
+
+fn overtaken() -> Error {
+    Error::conflict("another restore into this catalog has begun")
+}
+
+async fn delete_all_but(catalog: &Catalog, marker: &Restoring) -> Result<()> {
+    loop {
+        let mut page = catalog.range("", "", DELETIONS_PER_PAGE).await?;
+        page.retain(|entry| entry.key != marker_key());
+        if page.is_empty() {
+            return Ok(());
+        }
+        write(catalog, marker, page.into_iter().map(|entry| (entry.key, None))).await?;
+    }
+}
+
+/// Each transaction commits only while `marker` stands, so one that lands late changes nothing.
+async fn write(
+    catalog: &Catalog,
+    marker: &Restoring,
+    writes: impl Iterator<Item = Write>,
+) -> Result<()> {
+    let commit = |batch: Vec<Write>| async move {
+        let transaction = catalog.begin();
+        let stands = transaction.get(&marker_key()).await? == Some(encode(marker));
+        for (key, value) in batch {
+            match value {
+                Some(value) => transaction.put(key, value.to_vec()),
+                None => transaction.delete(key),
+            }
+        }
+        if stands && transaction.commit().await? { Ok(()) } else { Err(overtaken()) }
+    };
+    let size = |(key, value): &Write| key.len() + value.as_ref().map_or(0, Bytes::len);
+    let commits = stream::iter(batches(writes, size)).map(commit);
+    commits.buffer_unordered(TRANSACTIONS_AT_ONCE).try_collect().await
+}
