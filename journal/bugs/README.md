@@ -112,7 +112,7 @@ of the correctness review by their harm. A new file needs no line here.
 - [The repair of BRIN indexes spared a stale one, and locked tenants out](brin-repair-gaps.md)
 - [A late page from a dropped LSN stayed in the host's cache](late-page-from-a-dropped-lsn.md)
 - [A time showed commits that a wrong clock had dated before it](time-came-twice.md)
-- [A clock that is wrong by under 0.25 s makes a time wrong by as much](small-clock-error.md) (open)
+- [A clock that is wrong by under 0.25 s makes a time wrong by as much](small-clock-error.md)
 - [A slow controller made a time show old data](era-ended-early.md)
 - [Times that 0.1's restores left behind were served](old-restores-forgotten.md)
 - [A host's wrong clock was forgotten with its writer's lease](doubt-lost-with-a-lease.md)

@@ -1,10 +1,8 @@
 # A clock that is wrong by under 0.25 s makes a time wrong by as much
 
-**Open.**
-
 **Seen** with a compute host whose clock was 0.2 s behind. A time that was noted before an `INSERT` was sent showed that commit.
 
-**Cause.** Postgres dates a commit by its host's clock, and [clocks within 0.25 s count as the same](../../docs/internals/controller.md#times).
+**Cause.** Postgres dates a commit by its host's clock, and clocks within 0.25 s counted as the same.
 
 **Failed attempt: a smaller tolerance.** We built it with 1 ms, and with none. Each run noted a time, sent an `INSERT` and looked that time up, 200 times in a row,
 on one overloaded machine with libfaketime.
@@ -29,4 +27,6 @@ That would be right by the acceptors' clocks, and refuse all times of a branch t
 Nothing can be right by the asker's clock, which is never read: the same request comes from one that is right and asks after a commit, and from one that is ahead and asks before it.
 Nor can commits be mended that are already stored without their error.
 
-**Test.** `a_host_that_is_a_fifth_of_a_second_behind_makes_no_time_show_a_later_commit` is expected to fail.
+**Fix.** [Acceptors date the WAL](../dates-from-acceptors.md), so the host's clock needs no tolerance.
+
+**Test.** `a_host_that_is_a_fifth_of_a_second_behind_makes_no_time_show_a_later_commit`.

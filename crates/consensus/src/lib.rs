@@ -6,6 +6,7 @@
 
 mod acceptor;
 mod client;
+pub mod dates;
 mod history;
 mod message;
 pub mod old_catalog;

@@ -14,7 +14,7 @@ use silt_wire::protocol::compute::{self, ComputeInfo};
 use silt_wire::protocol::control::ComputeAdvice;
 use silt_wire::{Dialer, Role};
 
-use crate::cluster::{Clocks, Nodes, Shards};
+use crate::cluster::{Nodes, Shards};
 use crate::history;
 use crate::rows::{self, Compute, Key, Row, Rows, Slot, Transaction};
 
@@ -30,19 +30,12 @@ pub struct Computes {
     rows: Rows,
     nodes: Arc<Nodes>,
     shards: Arc<Shards>,
-    clocks: Arc<Clocks>,
     dialer: Dialer,
 }
 
 impl Computes {
-    pub fn new(
-        rows: Rows,
-        nodes: Arc<Nodes>,
-        shards: Arc<Shards>,
-        clocks: Arc<Clocks>,
-        dialer: Dialer,
-    ) -> Self {
-        Self { rows, nodes, shards, clocks, dialer }
+    pub fn new(rows: Rows, nodes: Arc<Nodes>, shards: Arc<Shards>, dialer: Dialer) -> Self {
+        Self { rows, nodes, shards, dialer }
     }
 
     pub fn host(&self, compute: &Compute) -> compute::Client {
@@ -211,7 +204,6 @@ impl Computes {
 
     /// Ends the lease. A compute that still runs is told to stop by the answer to its next report.
     pub async fn record_gone(&self, compute: &Compute) -> Result<()> {
-        Box::pin(self.clocks.note_end(compute)).await?;
         self.rows.transact(|transaction| async move { remove(&transaction, compute).await }).await
     }
 

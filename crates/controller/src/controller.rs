@@ -161,13 +161,7 @@ impl Shared {
             search.clone(),
         ));
         let clocks = Arc::new(Clocks::new(rows.clone(), nodes.clone(), dialer.clone()));
-        let computes = Arc::new(Computes::new(
-            rows.clone(),
-            nodes.clone(),
-            shards.clone(),
-            clocks.clone(),
-            dialer,
-        ));
+        let computes = Arc::new(Computes::new(rows.clone(), nodes.clone(), shards.clone(), dialer));
         let history = Arc::new(History::new(
             rows.clone(),
             shards.clone(),

@@ -4,6 +4,7 @@
 
 pub mod archive;
 mod census;
+mod dates;
 mod log;
 mod reader;
 mod writer;
@@ -12,6 +13,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 pub use census::Census;
+pub use dates::{Dates, Witnesses};
 pub use log::{Acceptors, Head, Log};
 pub use reader::Reader;
 use tokio::time::Instant;

@@ -92,6 +92,10 @@ impl Log {
         Self { lanes: Some(lanes), ..self }
     }
 
+    pub fn start(&self) -> Lsn {
+        self.start
+    }
+
     pub fn membership(&self) -> Option<Arc<Membership>> {
         self.membership.lock().clone()
     }

@@ -98,8 +98,8 @@ impl Reads {
         let all = target.eldest().start..=head;
         match moment {
             Moment::Position(_) => Ok(history::last_record(store, moment.bound(head)).await?.end),
-            Moment::Time(time) => history::position_at(store, time, all).await,
-            Moment::LastCommitBy(time) => history::last_commit_by(store, time, all).await,
+            Moment::LastCommit => history::last_commit(store, all).await,
+            Moment::HostTime(time) => silt_postgres::legacy::position_at(store, time, all).await,
         }
     }
 

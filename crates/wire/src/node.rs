@@ -270,9 +270,7 @@ impl Node {
                 let (node, handle) = (self.clone(), handle.clone());
                 tokio::spawn(self.stopping().clone().run_until_cancelled_owned(async move {
                     match node.0.greeter.accept(socket, stranger).await {
-                        Ok(incoming) if peers::is_ping(&incoming) => {
-                            peers::answer(incoming, node.health()).await
-                        }
+                        Ok(incoming) if peers::is_ping(&incoming) => peers::answer(incoming).await,
                         Ok(incoming) => handle(incoming).await,
                         Err(error) => tracing::debug!(%error, "refused a connection"),
                     }

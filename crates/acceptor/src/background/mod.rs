@@ -6,6 +6,7 @@ mod offload;
 mod recovery;
 mod repair;
 mod reports;
+mod trim;
 
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
@@ -43,6 +44,7 @@ impl BackgroundTasks {
 
     /// Returns only with a reason to give up the disk.
     pub async fn run(&self) -> Result<()> {
+        let (trims, due) = tokio::sync::mpsc::channel(trim::TRIMS_AT_ONCE);
         tokio::select! {
             result = self.report_marks() => result,
             result = self.keep_asking_peers() => result,
@@ -51,7 +53,8 @@ impl BackgroundTasks {
             result = self.repair_damage() => result,
             result = self.catch_up_with_peers() => result,
             never = self.hear_peers() => never,
-            never = self.report_logs() => never,
+            never = self.report_logs(trims) => never,
+            never = self.trim_uploaded(due) => never,
             never = self.offload_when_cramped() => never,
             never = self.catch_up_laggards() => never,
             never = self.keep_tombstones_without_controllers() => never,

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use silt_base::{Error, Lsn, Result};
 use silt_log_client::archive;
 use tokio::time::{sleep, timeout};
@@ -35,9 +35,11 @@ impl BackgroundTasks {
                 sleep(TICK).await;
                 continue;
             }
+            // A timeline that has lost its majority cannot be dated, and must not hold up the others.
             let round = stream::iter(chosen)
-                .map(Ok)
-                .try_for_each_concurrent(TIMELINES_AT_ONCE, |holding| self.offload(holding));
+                .map(|holding| self.offload(holding))
+                .buffer_unordered(TIMELINES_AT_ONCE)
+                .fold(Ok(()), |all: Result<()>, one| std::future::ready(all.and(one)));
             let result = timeout(ROUND_TIMEOUT, round)
                 .await
                 .unwrap_or_else(|elapsed| Err(Error::unavailable(elapsed)));
@@ -80,7 +82,9 @@ impl BackgroundTasks {
     ///
     /// Each byte that is dropped is in an object that our own put, or [`archive::reach`], has made
     /// durable in the cluster's store.
-    async fn offload(&self, Holding { id, status, .. }: Holding) -> Result<()> {
+    async fn offload(&self, holding: Holding) -> Result<()> {
+        let Holding { id, ref status, .. } = holding;
+        self.store_dates(&holding, status.commit, Duration::ZERO).await?;
         let mut archived = status.trimmed;
         while archived < status.commit {
             archived = archive::reach(self.objects()?, id.tenant, id.timeline, archived).await?;

@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use super::BackgroundTasks;
 use crate::engine::blocking;
-use crate::store::{LogId, Task};
+use crate::store::{LogId, Now, Task};
 
 const GREETING_INTERVAL: Duration = Duration::from_millis(250);
 const GREETING_TIMEOUT: Duration = Duration::from_secs(1);
@@ -62,8 +62,9 @@ impl BackgroundTasks {
     async fn hear(&self, node: NodeName) -> Result<()> {
         let (engine, store) = (&self.engine, &self.engine.store);
         let client = |timeout| log::Client::new(self.node.dialer(), node).with_timeout(timeout);
-        let (epoch, uptimes) = (store.epoch(), store.tell_uptimes());
+        let (epoch, uptimes, asked) = (store.epoch(), store.tell_uptimes(), Now::read());
         let greeting = client(GREETING_TIMEOUT).greet(self.me(), epoch, uptimes).await?;
+        store.clock.note_peer(greeting.time, asked, Now::read());
         let peer = greeting.member;
         engine.check(store.note_epoch(peer, greeting.own_epoch))?;
         if engine.check(store.note_own_epoch(greeting.your_epoch))? {

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use silt_base::{Error, Lsn, Member, Result};
+use silt_consensus::dates::{Arrival, Stamp};
 use silt_consensus::{Action, BATCH_BYTES, Outcome, Request};
 use silt_wire::protocol::log::{self, Envelope};
 use tokio::time::{sleep, timeout};
@@ -115,7 +116,8 @@ impl BackgroundTasks {
         let client = log::Client::new(self.node.dialer(), peer.node).with_timeout(PEER_TIMEOUT);
         let rewrite = |mut bytes: Bytes, end: Lsn| {
             bytes.truncate(end.since(from) as usize);
-            (!bytes.is_empty()).then_some(Task::Rewrite { term, start: from, bytes })
+            let stamps = vec![Stamp { end: from + bytes.len() as u64, arrival: Arrival::Unknown }];
+            (!bytes.is_empty()).then_some(Task::Rewrite { term, start: from, bytes, stamps })
         };
         if from < status.commit {
             let excerpt =

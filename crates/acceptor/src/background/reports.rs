@@ -9,6 +9,7 @@ use silt_base::{Lsn, Result};
 use silt_consensus::{Action, Head, Request};
 use silt_log_client::{Acceptors, archive};
 use silt_wire::protocol::control::{LogAdvice, LogReport};
+use tokio::sync::mpsc::Sender;
 use tokio::time::sleep;
 
 use super::BackgroundTasks;
@@ -29,7 +30,7 @@ const HEAD_PATIENCE: Duration = Duration::from_secs(1);
 const FILLING_PERCENT: u64 = 25;
 
 impl BackgroundTasks {
-    pub(super) async fn report_logs(&self) -> Result<()> {
+    pub(super) async fn report_logs(&self, trims: Sender<(Holding, Lsn)>) -> Result<()> {
         let mut last_reported: HashMap<LogId, Instant> = HashMap::new();
         loop {
             sleep(TICK).await;
@@ -49,7 +50,7 @@ impl BackgroundTasks {
                 due.extend(is_due.then_some((holding, wants_upload)));
             }
             for batch in due.chunks(REPORTS_PER_CALL) {
-                if let Err(error) = self.report(batch).await {
+                if let Err(error) = self.report(batch, &trims).await {
                     tracing::debug!(%error, "cannot report logs");
                     break;
                 }
@@ -76,12 +77,21 @@ impl BackgroundTasks {
         }
     }
 
-    async fn report(&self, batch: &[(Holding, bool)]) -> Result<()> {
+    async fn report(
+        &self,
+        batch: &[(Holding, bool)],
+        trims: &Sender<(Holding, Lsn)>,
+    ) -> Result<()> {
         let reports = batch.iter().map(|(holding, wants_upload)| describe(holding, *wants_upload));
         let control = self.node.control().with_timeout(CALL_TIMEOUT);
         let advice = control.report_logs(self.me(), reports.collect()).await?;
         let checks = batch.iter().zip(advice).map(|((holding, _), advice)| async move {
             let is_safe = !matches!(advice, LogAdvice::Unknown) || self.was_deleted(holding).await;
+            if let LogAdvice::Keep { uploaded, .. } = advice
+                && uploaded.min(holding.status.commit) > holding.status.trimmed
+            {
+                trims.try_send((holding.clone(), uploaded)).ok();
+            }
             let leave = self.leave(holding, &advice).await;
             let tasks = is_safe.then(|| self.tasks_for(holding, advice));
             tasks.into_iter().flatten().chain([leave]).flatten().map(|task| (holding.id, task))
@@ -117,7 +127,7 @@ impl BackgroundTasks {
         log.is_gone().await
     }
 
-    fn tasks_for(&self, holding: &Holding, advice: LogAdvice) -> [Option<Task>; 3] {
+    fn tasks_for(&self, holding: &Holding, advice: LogAdvice) -> [Option<Task>; 2] {
         let Holding { start, ref status, offloaded, .. } = *holding;
         let request =
             |membership, action| Task::Request(Request::lone(self.me(), start, membership, action));
@@ -126,13 +136,12 @@ impl BackgroundTasks {
         };
         match advice {
             LogAdvice::Unknown => {
-                [Some(request(status.membership.clone(), Action::Delete)), forget(true), None]
+                [Some(request(status.membership.clone(), Action::Delete)), forget(true)]
             }
             LogAdvice::Keep { uploaded, membership } => {
                 let is_newer = membership.generation > status.membership.generation;
                 let configure = is_newer.then(|| request(membership.into(), Action::Configure));
-                let trim = (uploaded > status.trimmed).then_some(Task::Trim(uploaded));
-                [configure, trim, forget(uploaded >= offloaded)]
+                [configure, forget(uploaded >= offloaded)]
             }
         }
     }

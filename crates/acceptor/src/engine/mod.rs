@@ -19,6 +19,7 @@ use parking_lot::{Condvar, Mutex};
 pub use queue::LIGHT_BYTES_MAX;
 use queue::{JOB_BYTES, Queue};
 use silt_base::{Error, ErrorKind, Result, TenantId, TimelineId};
+use silt_consensus::dates::Stamp;
 use silt_wire::health::{Check, Health};
 use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::task::spawn_blocking;
@@ -153,13 +154,24 @@ impl Engine {
 
     /// Reads log without holding up the runtime. Damage is passed on as a reason to ask elsewhere.
     pub async fn read(&self, reading: Reading) -> Result<Bytes> {
-        let result = if reading.is_quick() {
-            reading.read()
-        } else {
-            let _turn = self.slow_reads.acquire().await;
-            blocking(move || reading.read()).await
-        };
+        let result = self.read_with(reading, Reading::read).await;
         result.inspect_err(|_| self.damage_seen.notify_one()).map_err(Error::unavailable)
+    }
+
+    pub async fn read_stamps(&self, reading: Reading) -> Result<Vec<Stamp>> {
+        self.read_with(reading, |reading| Ok(reading.stamps())).await
+    }
+
+    async fn read_with<T: Send + 'static>(
+        &self,
+        reading: Reading,
+        read: fn(&Reading) -> Result<T>,
+    ) -> Result<T> {
+        if reading.is_quick() {
+            return read(&reading);
+        }
+        let _turn = self.slow_reads.acquire().await;
+        blocking(move || read(&reading)).await
     }
 
     pub fn halt_on_drop(&self) -> impl Drop {

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use silt_base::Result;
-use silt_wire::protocol::log::{DatedReply, Envelope};
+use silt_consensus::Reply;
+use silt_wire::protocol::log::Envelope;
 use silt_wire::transport::lanes;
 use silt_wire::{Incoming, Sender, channel};
 use tokio::runtime::Handle;
@@ -20,7 +21,7 @@ const CONNECTION_BYTES_MAX: usize = 8 << 20;
 pub async fn serve(mut incoming: Incoming, server: Arc<Server>, runtime: Handle) -> Result<()> {
     let engine = running(&server.trusted).await?;
     lanes::adopt(&mut incoming.stream)?;
-    let (replies, mut requests) = channel::<DatedReply, Envelope>(incoming.stream);
+    let (replies, mut requests) = channel::<Reply, Envelope>(incoming.stream);
     let budget = Budget::of(CONNECTION_BYTES_MAX);
     let serving = async {
         loop {
@@ -57,18 +58,16 @@ pub async fn serve(mut incoming: Incoming, server: Arc<Server>, runtime: Handle)
 /// Sends an answer, and holds `permits` until then. The writer repeats a request that has no reply,
 /// so a failure needs no message.
 fn reply_to(
-    replies: Sender<DatedReply>,
+    replies: Sender<Reply>,
     engine: Arc<Engine>,
     runtime: Handle,
     permits: impl Send + 'static,
 ) -> impl FnOnce(Result<Answer>) + Send + 'static {
     move |answer| match answer {
-        Ok(Answer { reply: Some(reply), fetched: None }) => {
-            drop(replies.send(&DatedReply::now(reply)))
-        }
+        Ok(Answer { reply: Some(reply), fetched: None }) => drop(replies.send(&reply)),
         Ok(answer @ Answer { fetched: Some(_), .. }) => drop(runtime.spawn(async move {
             if let Ok(Some(reply)) = complete(&engine, answer).await {
-                replies.send(&DatedReply::now(reply)).ok();
+                replies.send(&reply).ok();
             }
             drop(permits);
         })),

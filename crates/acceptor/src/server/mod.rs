@@ -5,11 +5,13 @@ mod channel;
 mod claims;
 mod limits;
 
+use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use silt_base::{Error, Lsn, Member, Result, TenantId, TimelineId};
+use silt_consensus::dates::StampReport;
 use silt_consensus::{
     Action, BATCH_BYTES, DiskWatermark, Epoch, Outcome, RUN_BYTES_MAX, Reply, TimelineState, Uptime,
 };
@@ -178,6 +180,27 @@ impl log::Service for Calls {
         }
     }
 
+    async fn stamps(
+        &self,
+        caller: &Principal,
+        member: Member,
+        tenant: TenantId,
+        timeline: TimelineId,
+        wal: Range<Lsn>,
+    ) -> Result<StampReport> {
+        caller.require(&[Role::Acceptor, Role::Controller])?;
+        let (engine, id) =
+            (running_as(&self.server.trusted, member).await?, LogId { tenant, timeline });
+        let held = |status: &silt_consensus::Status| {
+            wal.start.max(status.trimmed)..wal.end.min(status.end)
+        };
+        let (status, reading) =
+            engine.check(engine.store.locate(id, BATCH_BYTES, Instant::now(), held))?;
+        let has_more = !reading.is_empty() && reading.range().end < held(&status).end;
+        let stamps = engine.read_stamps(reading).await?;
+        Ok(StampReport { status, stamps, has_more, now: SystemTime::now().into() })
+    }
+
     async fn greet(
         &self,
         caller: &Principal,
@@ -191,7 +214,7 @@ impl log::Service for Calls {
         engine.check(store.note_uptimes(&uptimes))?;
         let your_epoch = engine.check(store.note_epoch(peer, epoch))?;
         let (member, own_epoch, uptimes) = (store.member(), store.epoch(), store.tell_uptimes());
-        Ok(Greeting { member, own_epoch, your_epoch, uptimes })
+        Ok(Greeting { member, own_epoch, your_epoch, uptimes, time: SystemTime::now().into() })
     }
 
     async fn testify(

@@ -6,13 +6,14 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use silt_base::{Error, ErrorKind, Lsn, Membership, NodeName, Result, Term};
+use silt_consensus::dates::Stamp;
 use silt_consensus::{
     Acceptor, Action, BATCH_BYTES, Backpressure, DiskWatermark, Head, Outcome, Record, Reply,
     Request,
 };
 
 use super::entry::Entry;
-use super::{Draft, LogId, Reading, Store};
+use super::{Draft, LogId, Now, Reading, Store};
 use crate::journal::{Address, Batch, Journal, Priority};
 use crate::metrics::METRICS;
 
@@ -39,6 +40,7 @@ pub enum Task {
         term: Term,
         start: Lsn,
         bytes: Bytes,
+        stamps: Vec<Stamp>,
     },
     /// Does nothing but wait its turn, whatever timeline it names.
     Probe,
@@ -245,10 +247,10 @@ impl Committer {
             Task::ForgetOffloaded(position) if self.offloaded(id, now)? <= position => {
                 self.push(&Entry::Offloaded { id, position: Lsn::ZERO });
             }
-            Task::Rewrite { term, start, ref bytes }
+            Task::Rewrite { term, start, ref bytes, stamps }
                 if draft.acceptor.status(&draft.context).history.term() == term =>
             {
-                self.push(&Entry::Rewrite { id, start, bytes });
+                self.push(&Entry::Rewrite { id, start, stamps, bytes });
             }
             Task::ForgetOffloaded(_) | Task::Rewrite { .. } | Task::Probe => {}
         }
@@ -271,8 +273,13 @@ impl Committer {
         let asked = request.membership.clone();
         let step = draft.handle(request, &context);
         for record in step.records {
-            let bytes = if matches!(record, Record::Append { .. }) { &step.bytes[..] } else { &[] };
-            self.push(&Entry::Record { id, record, bytes });
+            self.push(&match record {
+                Record::Append { .. } => {
+                    let arrival = self.store.clock.arrival(Now::read());
+                    Entry::Append { id, record, arrival, bytes: &step.bytes }
+                }
+                _ => Entry::Record { id, record, bytes: &[] },
+            });
         }
         if step.heard_writer {
             (draft.heard_writer, draft.context.silence) = (true, Duration::ZERO);

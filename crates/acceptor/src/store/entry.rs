@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize, Serializer};
 use silt_base::{Error, Lsn, Result};
+use silt_consensus::dates::{Arrival, Stamp};
 use silt_consensus::{DiskWatermark, Record};
 
 use super::LogId;
@@ -14,15 +15,15 @@ pub enum Entry<'a> {
     Boot { first_sequence: u64 },
     /// How far a peer's disk was seen to have come.
     Witness(DiskWatermark),
-    /// A step of the log's rules. Only an append has bytes.
+    /// A step of the log's rules. Only an append of a release that made no stamps has bytes.
     Record {
         id: LogId,
         record: Record,
         #[serde(serialize_with = "as_bytes")]
         bytes: &'a [u8],
     },
-    /// A new copy of log that is already held, in place of one that is damaged or pins a segment.
-    Rewrite {
+    /// An [`Entry::Rewrite`] of a release that made no stamps.
+    UnstampedRewrite {
         id: LogId,
         start: Lsn,
         #[serde(serialize_with = "as_bytes")]
@@ -30,6 +31,22 @@ pub enum Entry<'a> {
     },
     /// Log below `position` may be in object storage. Zero says that none is left there.
     Offloaded { id: LogId, position: Lsn },
+    /// A [`Record::Append`], and when it came.
+    Append {
+        id: LogId,
+        record: Record,
+        arrival: Arrival,
+        #[serde(serialize_with = "as_bytes")]
+        bytes: &'a [u8],
+    },
+    /// A new copy of log that is already held, in place of one that is damaged or pins a segment.
+    Rewrite {
+        id: LogId,
+        start: Lsn,
+        stamps: Vec<Stamp>,
+        #[serde(serialize_with = "as_bytes")]
+        bytes: &'a [u8],
+    },
 }
 
 impl<'a> Entry<'a> {
@@ -41,12 +58,26 @@ impl<'a> Entry<'a> {
     pub fn log_of(&self, wanted: LogId) -> Option<(Range<Lsn>, &'a [u8])> {
         match *self {
             Self::Record { id, record: Record::Append { start, .. }, bytes }
-            | Self::Rewrite { id, start, bytes }
+            | Self::Append { id, record: Record::Append { start, .. }, bytes, .. }
+            | Self::UnstampedRewrite { id, start, bytes }
+            | Self::Rewrite { id, start, bytes, .. }
                 if id == wanted =>
             {
                 Some((start..start + bytes.len() as u64, bytes))
             }
             _ => None,
+        }
+    }
+
+    /// The stamps of the log that it carries, which ends at `end`.
+    pub fn stamps(self, end: Lsn) -> Vec<Stamp> {
+        match self {
+            Self::Append { record: Record::Append { commit, .. }, arrival, .. } => {
+                // What was committed before it came here was saved by others, at an earlier time.
+                vec![Stamp { end: commit, arrival: Arrival::Unknown }, Stamp { end, arrival }]
+            }
+            Self::Rewrite { stamps, .. } => stamps,
+            _ => vec![Stamp { end, arrival: Arrival::Unstamped }],
         }
     }
 }

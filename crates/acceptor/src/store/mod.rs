@@ -7,6 +7,7 @@
 //!   timelines leave memory, and frees segments.
 
 mod boot_witness;
+mod clock;
 mod committer;
 mod draws;
 mod entry;
@@ -27,6 +28,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+pub use clock::Now;
+use clock::StampClock;
 pub use committer::{Answer, Committer, Task};
 use entry::Entry;
 pub use identity::{Identity, MarkKey, is_same_stretch};
@@ -115,6 +118,7 @@ impl Draft {
 }
 
 pub struct Store {
+    pub clock: StampClock,
     me: Member,
     key: MarkKey,
     is_new: bool,
@@ -162,6 +166,7 @@ impl Store {
             tables.apply(Entry::decode(bytes)?, span, opened)
         })?;
         let store = Arc::new(Self {
+            clock: StampClock::default(),
             me,
             key,
             is_new,

@@ -7,6 +7,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use silt_base::{Error, Lsn, Result};
 use silt_consensus::Status;
+use silt_consensus::dates::{Arrival, Stamp};
 
 use super::entry::Entry;
 use super::extents::{Extent, clip};
@@ -84,37 +85,57 @@ impl Reading {
         let mut log = Vec::with_capacity(self.log_bytes());
         let mut scratch = Vec::new();
         for (extent, file) in &self.pieces {
-            self.read_extent(extent, &**file, &mut scratch, &mut log)?;
+            self.visit(extent, &**file, &mut scratch, |_, _, bytes| log.extend_from_slice(bytes))?;
         }
         Ok(log.into())
+    }
+
+    /// They cover all that was located. Those of damaged log are unknown.
+    pub fn stamps(&self) -> Vec<Stamp> {
+        let (mut stamps, mut scratch) = (Vec::new(), Vec::new());
+        for (extent, file) in &self.pieces {
+            let visited = self.visit(extent, &**file, &mut scratch, |entry, part, _| {
+                let mut from = part.start;
+                for Stamp { end, arrival } in entry.stamps(part.end) {
+                    let end = end.min(part.end);
+                    stamps.extend((from < end).then_some(Stamp { end, arrival }));
+                    from = from.max(end);
+                }
+            });
+            stamps.extend(
+                visited.err().map(|_| Stamp { end: extent.log.end, arrival: Arrival::Unknown }),
+            );
+        }
+        stamps
     }
 
     /// The stretches that cannot be read.
     pub fn damage(&self) -> Vec<Range<Lsn>> {
         let mut scratch = Vec::new();
         let damaged = self.pieces.iter().filter(|(extent, file)| {
-            self.read_extent(extent, &**file, &mut scratch, &mut Vec::new()).is_err()
+            self.visit(extent, &**file, &mut scratch, |_, _, _| {}).is_err()
         });
         damaged.map(|(extent, _)| extent.log.clone()).collect()
     }
 
-    fn read_extent(
+    /// Gives `take` each entry of the extent in order, with its part of the extent's log.
+    fn visit(
         &self,
         extent: &Extent,
         file: &dyn File,
         scratch: &mut Vec<u8>,
-        log: &mut Vec<u8>,
+        mut take: impl FnMut(Entry, Range<Lsn>, &[u8]),
     ) -> Result<()> {
         scratch.resize(extent.span.length as usize, 0);
         file.read(extent.span.start.offset.into(), scratch).map_err(Error::damaged)?;
         let mut next = extent.log.start;
         for entry in journal::entries(scratch, extent.span.start) {
-            let carried = Entry::decode(entry?.1)?.log_of(self.id);
-            if let Some((run, bytes)) = carried.filter(|(run, _)| run.contains(&next)) {
+            let entry = Entry::decode(entry?.1)?;
+            if let Some((run, bytes)) = entry.log_of(self.id).filter(|(run, _)| run.contains(&next))
+            {
                 let end = run.end.min(extent.log.end);
-                log.extend_from_slice(
-                    &bytes[next.since(run.start) as usize..end.since(run.start) as usize],
-                );
+                let part = &bytes[next.since(run.start) as usize..end.since(run.start) as usize];
+                take(entry, next..end, part);
                 next = end;
             }
             if next == extent.log.end {

@@ -175,8 +175,8 @@ impl Reclaimer {
                         self.store.locate(id, bytes_max, now, |_| left.clone())?;
                     // Damage is for the repair task, which finds it as well.
                     let (false, Ok(bytes)) = (reading.is_empty(), reading.read()) else { break };
-                    let term = status.history.term();
-                    tasks.push((id, Task::Rewrite { term, start: left.start, bytes }));
+                    let (term, stamps) = (status.history.term(), reading.stamps());
+                    tasks.push((id, Task::Rewrite { term, start: left.start, bytes, stamps }));
                     left.start = reading.range().end;
                 }
             }

@@ -131,8 +131,11 @@ impl Tables {
         match entry {
             Entry::Boot { first_sequence } => self.summary.identity.note_boot(first_sequence),
             Entry::Witness(mark) => drop(self.summary.witnessed.note(mark)),
-            Entry::Record { id, record, .. } => self.apply_record(id, &record, span, now)?,
-            Entry::Rewrite { id, start, bytes } => {
+            Entry::Record { id, record, .. } | Entry::Append { id, record, .. } => {
+                self.apply_record(id, &record, span, now)?
+            }
+            Entry::Rewrite { id, start, bytes, .. }
+            | Entry::UnstampedRewrite { id, start, bytes } => {
                 let log = start..start + bytes.len() as u64;
                 self.change(id, now)?.timeline.extents.replace(Extent { log, span });
             }

@@ -68,7 +68,7 @@ async fn a_compute_reaches_its_own_timeline_and_its_parent_up_to_the_fork() {
     }
 
     let stream = group.dialer_of(&writer).dial(name(0), log::WRITER_PROTOCOL).await.unwrap().stream;
-    let (requests, mut replies) = channel::<Envelope, log::DatedReply>(stream);
+    let (requests, mut replies) = channel::<Envelope, silt_consensus::Reply>(stream);
     requests.send(&parent.envelope(group.members[0], VOTE)).unwrap();
     assert!(replies.receive().await.is_err());
     assert!(group.status(0, &parent).await.unwrap().promised < Term(9));

@@ -202,7 +202,7 @@ async fn it_gets_only_a_few_connections() {
     let timeline = group.timeline();
     let connect = async |dialer: &Dialer| {
         let stream = dialer.dial(name(0), log::WRITER_PROTOCOL).await.ok()?.stream;
-        let (requests, mut replies) = channel::<Envelope, log::DatedReply>(stream);
+        let (requests, mut replies) = channel::<Envelope, silt_consensus::Reply>(stream);
         requests.send(&timeline.envelope(group.members[0], Action::Poll)).ok()?;
         replies.receive().await.ok().map(|_| (requests, replies))
     };

@@ -18,8 +18,8 @@ use silt_preload_protocol::monotonic_nanos;
 use silt_preload_protocol::wal::{Header, WRITE_BYTES_MAX};
 use tokio::runtime::Handle;
 
+use super::Wal;
 use super::large_records::{LARGE_RECORD_BYTES, Turns};
-use super::{Wal, would_hide_a_planted_bug};
 use crate::metrics::METRICS;
 
 const BUFFER_BYTES: usize = 128 << 10;
@@ -107,14 +107,8 @@ impl Receiver {
         let run = run.context("WAL was refused")?;
         self.pending_start += self.pending.len() as u64;
         self.pending.clear();
-        if let Some(mut run) = run {
+        if let Some(run) = run {
             let sent_at = monotonic_nanos();
-            if run.has_commits() && !would_hide_a_planted_bug() {
-                // Only replies to requests sent from now on show whether this machine, with all of
-                // its clocks, was frozen before those commits.
-                self.runtime.block_on(self.wal.confirm())?;
-                run = run.with_clock_errors(|dated| writer.possible_times(dated));
-            }
             let wait = || self.runtime.block_on(self.wal.termination.guard(self.turns.take()));
             let turn = (run.bytes.len() > LARGE_RECORD_BYTES).then(wait).transpose()?;
             let (end, bytes) = (run.end(), run.bytes.len() as u64);

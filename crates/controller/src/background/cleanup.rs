@@ -76,6 +76,7 @@ impl Cleaner {
         let is_news = horizon > timeline.start && uploads.cleaned != summary;
         if uploads.everywhere() > timeline.start && (is_news || is_forced) {
             self.apply(timeline, &retention).await?;
+            self.history.log(timeline).discard_dates(&retention, &self.objects).await?;
             let note = self.rows.transact(|transaction| async move {
                 if let Some(now) = transaction.get(&Uploads::at(timeline.id)).await? {
                     transaction.put(&Uploads { cleaned: summary, ..now });
@@ -114,7 +115,7 @@ impl Cleaner {
 
     /// Keeps every position that was the head within the window. The window began at `edge`.
     ///
-    /// Only the time of an upload proves WAL old. Those of commits come from a host's clock.
+    /// Only the time of an upload proves WAL old: no wall clock alone may drop history.
     async fn horizon_for(
         &self,
         timeline: &Timeline,

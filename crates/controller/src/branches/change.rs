@@ -22,9 +22,9 @@ use super::{BranchPath, Branches, delete_branch, put_branch, taken};
 use crate::cluster::placement;
 use crate::history::{self, Point};
 use crate::rows::{
-    Branch, BranchId, Change, Clock, ClockOverrun, DeletedBranch, DeletedTenant, Eras, Now,
-    PreviousHistory, Receipt, RequestId, Row, Safeguards, Tenant, TenantFacts, Timeline,
-    TimelineRef, Transaction, Work, WriteOff,
+    Branch, BranchId, Change, Clock, DeletedBranch, DeletedTenant, Eras, Now, PreviousHistory,
+    Receipt, RequestId, Row, Safeguards, Tenant, TenantFacts, Timeline, TimelineRef, Transaction,
+    Work, WriteOff,
 };
 
 /// How long a seal is tried that is expected to fail.
@@ -138,12 +138,6 @@ impl Branches {
         }
         // A compute that cannot be stopped is fenced all the same, and is stopped on reclaiming.
         let end = self.computes.kill_while_sealing(old.id, self.seal(old)).await;
-        let overrun = match (&branch.change, &end) {
-            (Some(Change::Replace { .. }), Ok(end)) => {
-                self.history.overrun(old, branch.created_at, end.position).await
-            }
-            _ => ClockOverrun::default(),
-        };
         let (end, key, rows) = (&end, &branch.key(), self.rows.speculative());
         let finish = rows.transact(|transaction| async move {
             match tokio::try_join!(transaction.get(key), transaction.prefetch(old.key()))?.0 {
@@ -156,7 +150,7 @@ impl Branches {
                         }
                         end => end.clone().context(WAITS)?,
                     };
-                    self.move_name(&transaction, now, end, overrun).await
+                    self.move_name(&transaction, now, end).await
                 }
                 _ => Ok(()),
             }
@@ -253,7 +247,6 @@ impl Branches {
         transaction: &Transaction,
         branch: Branch,
         end: TermLsn,
-        overrun: ClockOverrun,
     ) -> Result<()> {
         let mut old = history::row_of(transaction, branch.timeline_ref()).await?;
         match branch.change.clone() {
@@ -272,7 +265,6 @@ impl Branches {
                             new.start,
                             Some(PreviousHistory::of(&previous_history, &old)),
                             now,
-                            overrun,
                         );
                     }
                     None => {
@@ -283,7 +275,7 @@ impl Branches {
                         self.keep_or_drop(transaction, former, &mut old, end, purge_at).await?;
                         branch.moment = now.latest();
                         let former = Eras::of(transaction, old.id).await?;
-                        eras.drop_all_of(&branch, &former, new.start, now, overrun);
+                        eras.drop_all_of(&branch, &former, new.start, now);
                     }
                 }
                 eras.inherit(transaction, &new);

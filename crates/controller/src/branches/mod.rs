@@ -26,8 +26,8 @@ use crate::computes::Computes;
 use crate::history::{self, History};
 use crate::metrics::METRICS;
 use crate::rows::{
-    AuditEntry, Branch, BranchId, Caller, ClockOverrun, Eras, PreviousHistory, Receipt, RequestId,
-    Row, Rows, Safeguards, Task, Tenant, Timeline, Transaction, Work,
+    AuditEntry, Branch, BranchId, Caller, Eras, PreviousHistory, Receipt, RequestId, Row, Rows,
+    Safeguards, Task, Tenant, Timeline, Transaction, Work,
 };
 
 const LABEL_LENGTH_MAX: usize = 200;
@@ -175,7 +175,7 @@ impl Branches {
             // A fork of the past leaves out what its parent has done since.
             if wanted.at.is_some() {
                 let previous_history = PreviousHistory::of(&parent, &timeline);
-                eras.end(point.position, Some(previous_history), now, ClockOverrun::default());
+                eras.end(point.position, Some(previous_history), now);
             }
             let child = history::add_fork(&transaction, &point);
             eras.inherit(&transaction, &child);

@@ -11,7 +11,7 @@ use futures::future::try_join_all;
 use silt_base::{Error, Member, Membership, Result};
 use silt_consensus::old_catalog::is_recovered;
 use silt_consensus::reconfiguration::{HandOver, Step, next_step};
-use silt_log_client::{Acceptors, Log};
+use silt_log_client::{Acceptors, Log, Witnesses};
 
 use super::roster::{Known, Roster};
 use super::{Nodes, WalSearch, placement};
@@ -278,6 +278,9 @@ impl Memberships {
         };
         let hand_over = async {
             log.hand_over().await?;
+            // The successors have only copies of the WAL so far, which tell nothing of its dates.
+            let wal = log.start()..log.head().await?;
+            log.store_dates(wal, Witnesses::Majority, &self.search.objects).await?;
             // A majority of the successors is enough for safety, but no reason to give up a good copy.
             let is_optional = is_optional(&self.nodes.roster(), joint);
             match !is_optional || log.catch_up().await? {

@@ -1,7 +1,9 @@
 //! A timeline's past: its lineage, its head, the moments that users name, and the pins on them.
 
 mod ancestry;
+mod dates;
 mod gaps;
+mod legacy;
 mod pages;
 mod pins;
 mod times;
@@ -137,14 +139,11 @@ impl History {
 
     /// The time that `at` stands for, if it is a past one and can be told quickly.
     pub async fn moment(&self, point: &Point, at: Option<At>) -> Option<Timestamp> {
-        let last_commit = async {
-            let pages = self.pages(&point.timeline).await.ok()?;
-            silt_postgres::history::last_commit_time(&pages, point.position).await.ok()
-        };
         match at? {
             At::Time(time) => Some(time),
             At::Position(_) => {
-                tokio::time::timeout(MOMENT_PATIENCE, last_commit).await.ok()?.map(Into::into)
+                let time = Box::pin(self.time_of(&point.timeline, point.position));
+                tokio::time::timeout(MOMENT_PATIENCE, time).await.ok()?.ok()
             }
         }
     }
@@ -358,7 +357,7 @@ impl History {
     }
 
     /// The record's end that `moment` names, at or before `saved`. Only ingest knows where records
-    /// end and when commits were made.
+    /// end, and which are commits.
     pub async fn locate(&self, timeline: &Timeline, moment: Moment, saved: Lsn) -> Result<Lsn> {
         let first = Shard { number: 0, count: timeline.tenant.shard_count };
         let ancestry = &self.ancestry(timeline).await?;

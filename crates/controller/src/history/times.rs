@@ -1,27 +1,21 @@
-//! Turns a time into a position: the end of the last commit made at or before it.
+//! Turns a time into a position: the end of the last commit that was saved by then.
 
 use std::time::Duration;
 
 use silt_api::Timestamp;
 use silt_base::{Error, ErrorKind, Lsn, Result};
-use silt_postgres::history::last_commit_time;
 use silt_wire::protocol::pages::Moment;
 
+use super::dates::{Saved, wrong_clock};
 use super::{History, Point};
-use crate::rows::{
-    Branch, ClockOverrun, Era, Eras, PreviousHistory, Rows, Timeline, TimelineRef, Transaction,
-};
+use crate::rows::{Branch, Era, Eras, PreviousHistory, Rows, Timeline, TimelineRef, Transaction};
 
 /// How far ahead of this controller's clock a caller's may run.
 const CLOCK_SLACK: Duration = Duration::from_secs(5);
-/// A compute's clock that was further off than this has no more time refused on its account.
-const SKEW_MAX: Duration = Duration::from_secs(600);
-/// How long a restore or a reset waits for page servers to tell the times of the commits it leaves.
-const COMMIT_TIMES_PATIENCE: Duration = Duration::from_secs(3);
 
 impl History {
-    /// Like [`History::resolve`], for a time. If clocks disagreed about it, it must mean the same
-    /// point by all of them.
+    /// Like [`History::resolve`], for a time. If the cluster's time went back across it, it must mean
+    /// the same point in both passages.
     pub(super) async fn point_at(
         &self,
         transaction: &Transaction,
@@ -34,25 +28,23 @@ impl History {
         let dated = |time| Box::pin(self.point_dated(transaction, timeline, time));
         let point = dated(time).await?;
         // Only now, so that the clocks are compared after every commit that was searched.
-        for bound in Box::pin(self.clocks.bounds(timeline.tenant.id, time)).await? {
-            match dated(bound).await {
-                Ok(other) if other.position == point.position => {}
-                Err(error) if !matches!(error.kind(), ErrorKind::NotKept | ErrorKind::Invalid) => {
-                    return Err(error);
-                }
-                _ => {
-                    return Err(Error::invalid(format_args!(
-                        "{time} is ambiguous, since a clock was wrong and it may stand for {bound}; \
-                         give an LSN, such as {}, where the commits' own times put it",
-                        point.position
-                    )));
-                }
+        let Some([earlier, later]) = Box::pin(self.clocks.bounds(time)).await? else {
+            return Ok(point);
+        };
+        let position_at = async |bound| match dated(bound).await {
+            Err(error) if matches!(error.kind(), ErrorKind::NotKept | ErrorKind::Invalid) => {
+                Ok(None)
             }
+            other => other.map(|other| Some(other.position)),
+        };
+        match (position_at(earlier).await?, position_at(later).await?) {
+            both if both == (Some(point.position), Some(point.position)) => Ok(point),
+            (_, Some(latest)) => Err(wrong_clock(time, latest.max(point.position))),
+            (_, None) => Err(wrong_clock(time, self.log(timeline).head().await?)),
         }
-        Ok(point)
     }
 
-    /// The point that `time` means if commits and eras are dated rightly.
+    /// The point that `time` means if the cluster's time has not gone back.
     async fn point_dated(
         &self,
         transaction: &Transaction,
@@ -80,54 +72,10 @@ impl History {
         }
     }
 
-    /// The overhang of `timeline`, which is sealed at `end`, and whose branch was made at `began`.
-    /// If page servers cannot tell it soon, clocks count as off by [`CLOCK_SLACK`].
-    pub async fn overrun(&self, timeline: &Timeline, began: Timestamp, end: Lsn) -> ClockOverrun {
-        if end == timeline.start {
-            return ClockOverrun::default();
-        }
-        let sealed = Timestamp::now();
-        let measure = async {
-            let pages = self.pages(timeline).await?;
-            let last = Timestamp::from(last_commit_time(&pages, end).await?);
-            let until = (last >= sealed).then(|| last.min(sealed + SKEW_MAX) + CLOCK_SLACK);
-            let since = match self.locate(timeline, Moment::LastCommitBy(began.into()), end).await {
-                Ok(commit) if commit > timeline.start => {
-                    let inherited = last_commit_time(&pages, timeline.start).await;
-                    Some(inherited.map_or(began - SKEW_MAX, Timestamp::from).max(began - SKEW_MAX))
-                }
-                Err(error) if error.may_be_local() => return Err(error),
-                _ => None,
-            };
-            Ok(ClockOverrun { since, until })
-        };
-        let unknown =
-            ClockOverrun { since: Some(began - CLOCK_SLACK), until: Some(sealed + CLOCK_SLACK) };
-        let measured = tokio::time::timeout(COMMIT_TIMES_PATIENCE, measure).await;
-        measured.ok().and_then(Result::ok).unwrap_or(unknown)
-    }
-
-    /// The end of the last commit that the lineage has made by `time`.
-    pub(super) async fn commit_by(&self, timeline: &Timeline, time: Timestamp) -> Result<Lsn> {
-        let (log, moment) = (self.log(timeline), Moment::Time(time.into()));
-        let no_head = match log.head().await {
-            Ok(head) => return self.locate(timeline, moment, head).await,
-            Err(error) => error,
-        };
-        // With no majority the answer is still certain if a later commit is known to be saved.
-        let (known, ingested) =
-            tokio::join!(log.last_known_saved(Lsn::MAX), self.ingested(timeline, Lsn::MAX));
-        let saved = known.into_iter().chain(ingested).fold(timeline.start, Lsn::max);
-        match self.has_commit_after(timeline, time, saved).await? {
-            true => self.locate(timeline, moment, saved).await,
-            false => Err(no_head),
-        }
-    }
-
-    /// The same for a time within `era`.
+    /// Like [`History::commit_by`], for a time within `era`.
     async fn commit_within(&self, timeline: &Timeline, era: &Era, time: Timestamp) -> Result<Lsn> {
         let shared = self.shared_commit_by(timeline, era, time).await?;
-        // The clock of a compute that came after the era may have been behind.
+        // The controller that ended the era may have been ahead of the acceptors.
         let is_after_era = |commit| era.shared_through.is_some_and(|shared| commit > shared);
         match (shared, self.commit_by(timeline, time).await) {
             (Some(shared), Ok(commit)) if shared == commit => Ok(commit),
@@ -147,8 +95,12 @@ impl History {
         time: Timestamp,
     ) -> Result<Option<Lsn>> {
         let Some(shared) = era.shared_through else { return Ok(None) };
-        if self.has_commit_after(timeline, time, shared).await? {
-            return self.locate(timeline, Moment::Time(time.into()), shared).await.map(Some);
+        let saved = self.saved_by(timeline, time, Ok(shared)).await?;
+        let has_later_commit = saved.most < shared
+            && saved.most < self.locate(timeline, Moment::LastCommit, shared).await?
+            || saved.is_undated && self.has_commit_after(timeline, time, saved.least).await?;
+        if has_later_commit {
+            return self.last_commit_of(timeline, time, saved).await.map(Some);
         }
         // Only the timeline that was left knows when its next commit came.
         let left = era.previous_history.as_ref().map(|previous_history| previous_history.timeline);
@@ -218,24 +170,13 @@ impl History {
         let ancestry = self.ancestry(timeline).await?;
         let oldest = ancestry.oldest_kept();
         let point = self.kept_point(transaction, timeline, oldest).await?;
-        // WAL between commits has no time of its own, so the catalog must vouch for its age.
-        let was_forked = |fork: &Timeline| {
-            fork.start >= oldest && fork.created_at.is_some_and(|created| created <= time)
+        let stands_for_time = match self.saved_by(timeline, time, Ok(oldest)).await? {
+            Saved { least, is_undated: false, .. } => least == oldest,
+            Saved { least, .. } => {
+                least == oldest && self.is_undated_point_older(&ancestry, &point, time).await?
+            }
         };
-        let was_reached = ancestry.timelines().iter().any(was_forked)
-            || self.uploads(&point.timeline).await?.was_saved_by(oldest, time);
-        let stands_for_time = was_reached && !self.has_commit_after(timeline, time, oldest).await?;
         Ok(stands_for_time.then_some(point))
-    }
-
-    /// Whether a commit at or before the saved position `at` was made after `time`.
-    pub(super) async fn has_commit_after(
-        &self,
-        timeline: &Timeline,
-        time: Timestamp,
-        at: Lsn,
-    ) -> Result<bool> {
-        Ok(Timestamp::from(last_commit_time(&self.pages(timeline).await?, at).await?) > time)
     }
 }
 

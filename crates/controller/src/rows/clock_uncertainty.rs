@@ -1,4 +1,4 @@
-//! The stretches of time about which clocks disagreed.
+//! The stretches of time that the cluster's time has passed twice, or a host's clock has misdated.
 
 use std::time::Duration;
 
@@ -31,7 +31,7 @@ impl ClockUncertainty {
 /// The row exists only if there is a doubt.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClockUncertainties {
-    /// `None` for those that concern every tenant.
+    /// `None` for the cluster's time. Only earlier releases wrote a tenant's row, about its hosts.
     tenant: Option<TenantId>,
     /// In order, and apart. Never forgotten, only merged.
     #[serde(rename = "intervals")]

@@ -88,16 +88,6 @@ impl Now {
     }
 }
 
-/// How far commits that are being left behind reach beyond the times at which controllers saw
-/// their branch begin and their WAL end. They bear the times of computes' clocks.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct ClockOverrun {
-    /// Before the first of them, if that is before the branch was made.
-    pub since: Option<Timestamp>,
-    /// After the last of them, if that is still to come.
-    pub until: Option<Timestamp>,
-}
-
 /// Where the commits of an era went, and the branch that was left with them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PreviousHistory {
@@ -144,40 +134,24 @@ impl Eras {
     }
 
     /// Ends an era that the lineage shares through `shared`. With no keeper, the rest is lost.
-    pub fn end(
-        &mut self,
-        shared: Lsn,
-        previous_history: Option<PreviousHistory>,
-        now: Now,
-        overrun: ClockOverrun,
-    ) {
+    pub fn end(&mut self, shared: Lsn, previous_history: Option<PreviousHistory>, now: Now) {
         let left = previous_history.as_ref().map(|previous_history| previous_history.timeline);
         let until = now.cluster;
         self.eras.push(Era { since: None, until, shared_through: Some(shared), previous_history });
-        for (later, left) in [(now.own, left), (overrun.until.unwrap_or(until), None)] {
-            if until < later {
-                self.margins.push(Margin { times: until..later, own_after: shared, left });
-            }
+        if until < now.own {
+            self.margins.push(Margin { times: until..now.own, own_after: shared, left });
         }
     }
 
     /// Ends the era of a `branch` that is reset to `start`. That drops all since it was made, and
     /// whatever its `former` eras and margins refused around that stretch.
-    pub fn drop_all_of(
-        &mut self,
-        branch: &Branch,
-        former: &Self,
-        start: Lsn,
-        now: Now,
-        overrun: ClockOverrun,
-    ) {
+    pub fn drop_all_of(&mut self, branch: &Branch, former: &Self, start: Lsn, now: Now) {
         let began = branch.created_at + branch.dated_early_by;
         let mut dropped = began..now.cluster;
         for era in former.eras.iter().filter(|era| era.until > began) {
             dropped = joined(&dropped, &(era.since.unwrap_or(began)..era.until));
         }
-        let by_hosts = overrun.since.unwrap_or(began)..overrun.until.unwrap_or(began);
-        let mut times = joined(&joined(&dropped, &by_hosts), &(branch.created_at..now.own));
+        let mut times = joined(&dropped, &(branch.created_at..now.own));
         for margin in former.margins.iter().filter(|margin| margin.times.end >= began) {
             times = joined(&times, &margin.times);
         }
@@ -198,7 +172,7 @@ impl Eras {
     /// The same after a rescue. `heir` has all commits through `end`, even if it starts earlier,
     /// and nobody knows what was committed after that.
     pub fn rescue(mut self, transaction: &Transaction, heir: TimelineId, end: Lsn, now: Now) {
-        self.end(end, None, now, ClockOverrun::default());
+        self.end(end, None, now);
         transaction.put(&self.passed_to(heir, end));
     }
 
@@ -253,12 +227,7 @@ mod tests {
         let mut eras = Eras::none(TimelineId(0));
         for number in 1..=100 {
             let (until, start) = (Timestamp(10 * number), Lsn(number));
-            eras.end(
-                start,
-                None,
-                Now { cluster: until, own: Timestamp(until.0 + 3) },
-                ClockOverrun::default(),
-            );
+            eras.end(start, None, Now { cluster: until, own: Timestamp(until.0 + 3) });
             eras = eras.passed_to(TimelineId(number.into()), start);
         }
         let shared = |eras: &Eras, time| eras.around(Timestamp(time))?.shared_through;

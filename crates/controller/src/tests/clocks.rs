@@ -13,7 +13,7 @@ use crate::rows::LastComparison;
 
 #[tokio::test]
 async fn a_controller_that_is_slow_to_start_takes_anothers_comparison_for_no_step_back() {
-    let Fixture { controller, tenant, secrets, .. } = &Fixture::new().await;
+    let Fixture { controller, secrets, .. } = &Fixture::new().await;
     let dir = TempDir::new().unwrap();
     let place = NodeOptions::on_loopback(name("acceptor"), dir.path().into());
     let acceptor = Node::start(Role::Acceptor, place, secrets.of(Role::Acceptor)).unwrap();
@@ -31,5 +31,5 @@ async fn a_controller_that_is_slow_to_start_takes_anothers_comparison_for_no_ste
         now
     };
     let (_, time) = tokio::join!(clocks.now(), another_controller);
-    assert_eq!(clocks.bounds(tenant.facts.id, time).await.unwrap(), []);
+    assert_eq!(clocks.bounds(time).await.unwrap(), None);
 }

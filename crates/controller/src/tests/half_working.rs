@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use silt_api::{FIRST_BRANCH, Timestamp};
-use silt_base::{BootId, ComputeId, ErrorKind, TenantId};
+use silt_base::{BootId, ComputeId};
 use silt_wire::Role;
 use silt_wire::health::{Check, Symptom};
 
-use super::fixture::{Fixture, heartbeat, kind, name};
+use super::fixture::{Fixture, heartbeat, name};
 use crate::branches::{BranchPath, Occasion};
 use crate::cluster::hosts::{self, PlacementHints};
 use crate::cluster::roster::Health;
@@ -111,20 +111,6 @@ async fn a_report_that_may_be_old_ends_only_the_leases_that_it_names() {
     assert!(fixture.has_lease().await);
     computes.hear_report(host, BootId(1), &[], &[ComputeId(1)]).await.unwrap();
     assert!(!fixture.has_lease().await);
-}
-
-#[tokio::test]
-async fn no_time_is_answered_while_a_host_commits_whose_clock_no_controller_can_read() {
-    let fixture = Fixture::with_a_compute().await;
-    let clocks = &fixture.controller.history.clocks;
-    let refusal = async |tenant| kind(clocks.bounds(tenant, Timestamp::now()).await);
-    fixture.pass(10, &[GATEWAY], &[ME, OTHER]);
-    assert_eq!(refusal(fixture.tenant.facts.id).await, Some(ErrorKind::Unavailable));
-    assert_eq!(refusal(TenantId::generate()).await, None, "it has no writer there");
-    for (reaching, missing) in [(&[OTHER][..], &[ME, GATEWAY][..]), (&[], &[ME, OTHER, GATEWAY])] {
-        fixture.pass(10, reaching, missing);
-        assert_eq!(refusal(fixture.tenant.facts.id).await, None);
-    }
 }
 
 #[tokio::test]

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use silt_base::{Error, Membership, NodeName, Result};
-use silt_consensus::{Action, Request, RequestId};
-use silt_wire::protocol::log::{DatedReply, Envelope, WRITER_PROTOCOL};
+use silt_consensus::{Action, Reply, Request, RequestId};
+use silt_wire::protocol::log::{Envelope, WRITER_PROTOCOL};
 use silt_wire::{Receiver, Sender, channel};
 use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::shared::Shared;
-use crate::{Log, now};
+use crate::Log;
 
 const REDIAL_PAUSE: Duration = Duration::from_millis(100);
 /// Heartbeats are answered several times a second, so a connection this quiet is dialled again.
@@ -37,8 +37,8 @@ pub(super) struct Links {
 
 struct Link {
     sender: Arc<Mutex<Option<Sender<Envelope>>>>,
-    /// The requests that await a reply, in order, and when each was sent.
-    timed: VecDeque<(RequestId, Duration)>,
+    /// The requests that await a reply, in order.
+    unanswered: VecDeque<RequestId>,
     /// The announcements of the saved position that no later request's reply has passed.
     announcements: VecDeque<RequestId>,
     _task: AbortOnDropHandle<()>,
@@ -65,14 +65,14 @@ impl Links {
                 .retain(|&node, _| request.membership.everyone().any(|member| member.node == node));
         }
         let envelope = self.log.envelope(request);
-        let Link { sender, timed, announcements, .. } = self.link(envelope.request.to.node);
+        let Link { sender, unanswered, announcements, .. } = self.link(envelope.request.to.node);
         let is_heartbeat = match &envelope.request.action {
             Action::Append { bytes, .. } => bytes.is_empty(),
             // Each heartbeat repeats it, until the acceptor follows.
             Action::Adopt { .. } => true,
             _ => false,
         };
-        if is_heartbeat && timed.len() >= UNANSWERED_MAX {
+        if is_heartbeat && unanswered.len() >= UNANSWERED_MAX {
             return;
         }
         // Every append and heartbeat tells the saved position too.
@@ -84,24 +84,24 @@ impl Links {
             if is_announcement {
                 announcements.push_back(envelope.request.id);
             } else {
-                timed.push_back((envelope.request.id, now()));
+                unanswered.push_back(envelope.request.id);
             }
             let _ = sender.send(&envelope);
         }
     }
 
-    /// An instant before `node` got the request `id`, if that is being timed.
-    pub fn take_timed(&mut self, node: NodeName, id: RequestId) -> Option<Duration> {
-        let Link { timed, announcements, .. } = self.open.get_mut(&node)?;
-        announcements.drain(..announcements.partition_point(|sent| *sent <= id));
-        let count = timed.partition_point(|(sent, _)| *sent <= id);
-        Some(timed.drain(..count).next_back()?.1)
+    /// Replies come in order, so no earlier request of `node`'s will get one.
+    pub fn note_reply(&mut self, node: NodeName, id: RequestId) {
+        let Some(Link { unanswered, announcements, .. }) = self.open.get_mut(&node) else { return };
+        for sent in [unanswered, announcements] {
+            sent.drain(..sent.partition_point(|sent| *sent <= id));
+        }
     }
 
     /// Their replies will never come.
-    pub fn forget_timed(&mut self, node: NodeName) {
+    pub fn forget_unanswered(&mut self, node: NodeName) {
         self.open.entry(node).and_modify(|link| {
-            link.timed.clear();
+            link.unanswered.clear();
             link.announcements.clear();
         });
     }
@@ -117,7 +117,7 @@ impl Links {
             let (log, writer) = (self.log.clone(), self.writer.clone());
             let connection = Connection { log, node, writer, sender: Arc::clone(&sender) };
             let _task = AbortOnDropHandle::new(self.runtime.spawn(connection.run()));
-            Link { sender, timed: VecDeque::new(), announcements: VecDeque::new(), _task }
+            Link { sender, unanswered: VecDeque::new(), announcements: VecDeque::new(), _task }
         })
     }
 }
@@ -149,9 +149,7 @@ impl Connection {
                 broken.close();
             }
             if let Some(writer) = self.writer.get().and_then(Weak::upgrade) {
-                let mut state = writer.state.lock();
-                state.links.forget_timed(self.node);
-                state.clocks.note_lost(self.node);
+                writer.state.lock().links.forget_unanswered(self.node);
             }
             sleep(REDIAL_PAUSE).await;
         }
@@ -159,7 +157,7 @@ impl Connection {
 
     async fn connect_and_listen(&self) -> Result<()> {
         let stream = self.log.dialer.dial(self.node, WRITER_PROTOCOL).await?.stream;
-        let (sender, mut replies): (_, Receiver<DatedReply>) = channel(stream);
+        let (sender, mut replies): (_, Receiver<Reply>) = channel(stream);
         *self.sender.lock() = Some(sender.clone());
         let has_missed_requests = self.writer.initialized();
         let Some(writer) = self.writer.wait().await.upgrade() else { return Ok(()) };

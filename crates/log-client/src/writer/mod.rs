@@ -3,13 +3,11 @@
 //! A commit changes threads once on this side. The caller's thread writes the run to the sockets,
 //! and the task that reads the deciding acknowledgement runs the caller's callback.
 
-mod clocks;
 mod link;
 mod shared;
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
 use silt_base::waits::{self, On};
@@ -18,7 +16,7 @@ use silt_consensus::{Backpressure, Goal};
 use tokio::sync::oneshot;
 
 use self::link::Links;
-use self::shared::{Shared, State, is_hidden, own_clocks};
+use self::shared::{Shared, is_hidden};
 use crate::{Log, PATIENCE, now};
 
 /// How long closing waits for acceptors to confirm that they know the saved position.
@@ -105,17 +103,6 @@ impl Writer {
         let end = state.proposer.append(run, now());
         shared.carry_out(state);
         end
-    }
-
-    /// When a commit that this machine's clock has `dated`, and that is yet to be appended, may have
-    /// been made. That is just its date, unless the clock has gone back or differs from the acceptors'.
-    /// A freeze of this machine is seen only if [`Writer::confirm`] was called after the commit.
-    pub fn possible_times(&self, dated: SystemTime) -> RangeInclusive<SystemTime> {
-        if planted::is_on("times-trust-one-clock") {
-            return dated..=dated;
-        }
-        let State { proposer, clocks, .. } = &mut *self.shared().state.lock();
-        clocks.possible_times(dated, proposer.membership(), own_clocks())
     }
 
     /// Calls `done` once the log is saved up to `position`, or the writer has failed. It runs at

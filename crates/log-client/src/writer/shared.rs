@@ -2,16 +2,14 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use silt_base::{Error, ErrorKind, Lsn, NodeName, Result, planted};
-use silt_consensus::{Client, Proposer, RequestId};
-use silt_wire::protocol::log::DatedReply;
+use silt_consensus::{Client, Proposer, Reply, RequestId};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
-use super::clocks::{Clocks, Now};
 use super::link::Links;
 use crate::{Log, instant, now};
 
@@ -33,7 +31,6 @@ pub(super) struct Shared {
 pub(super) struct State {
     pub proposer: Proposer,
     pub links: Links,
-    pub clocks: Clocks,
     pub awaiting_save: Waiters<Lsn>,
     pub awaiting_confirmation: Waiters<RequestId>,
     /// The next append waits until then, if acceptors are short of room.
@@ -74,7 +71,6 @@ impl Shared {
             state: Mutex::new(State {
                 proposer,
                 links,
-                clocks: Clocks::default(),
                 awaiting_save: Waiters::default(),
                 awaiting_confirmation: Waiters::default(),
                 paced_until: Duration::ZERO,
@@ -96,14 +92,9 @@ impl Shared {
         shared
     }
 
-    pub fn receive(&self, node: NodeName, DatedReply { reply, time }: DatedReply) {
+    pub fn receive(&self, node: NodeName, reply: Reply) {
         let mut state = self.state.lock();
-        // First, so that no reply confirms the term before its clock counts.
-        let State { proposer, links, clocks, .. } = &mut *state;
-        if let Some(asked) = links.take_timed(node, reply.id) {
-            clocks.note(node, time, asked, now());
-            clocks.compare(proposer.membership(), own_clocks());
-        }
+        state.links.note_reply(node, reply.id);
         state.proposer.receive(reply, now());
         if state.proposer.has_stranded_acceptor() {
             self.acceptor_stranded.notify_one();
@@ -189,8 +180,4 @@ impl Shared {
 /// The planted bug of a writer that goes on taking and acknowledging log after it is deposed.
 pub(super) fn is_hidden(failure: &Error) -> bool {
     planted::is_on("deposed-writer-acknowledges") && failure.kind() == ErrorKind::Superseded
-}
-
-pub(super) fn own_clocks() -> Now {
-    Now { instant: now(), time: SystemTime::now() }
 }

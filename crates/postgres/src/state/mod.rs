@@ -3,7 +3,6 @@
 //! Each has a version at every position where it changes, so Postgres can start anywhere without
 //! the log. They are split by how often they change.
 
-mod clock_steps;
 mod counters;
 mod fingerprint;
 mod running;
@@ -15,11 +14,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use silt_base::{Error, Key, Lsn, Result};
 
-pub use self::clock_steps::{ClockSteps, DISORDER_MAX, Setback};
 pub use self::counters::{CommitTimeSpan, Counters, NextXid, follows};
 pub use self::fingerprint::Fingerprint;
 pub use self::running::Running;
 use crate::legacy::short_items;
+pub(crate) use crate::legacy::{ClockSteps, Misdating};
 use crate::wal::Boundary;
 use crate::{Store, key};
 
@@ -126,11 +125,6 @@ pub struct LatestCommit {
     /// values that Silt 0.1 wrote.
     pub last_end: Option<Lsn>,
 }
-
-/// The earliest and the latest time at which the last commit may have been made, if a wrong clock
-/// dated it. Commits reach the WAL in order, so that also bounds those before and after it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Misdating(pub Option<[CommitTime; 2]>);
 
 /// The time in a commit record, in microseconds since 2000.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

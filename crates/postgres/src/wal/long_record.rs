@@ -126,7 +126,7 @@ fn new_front(header: Header, window: &[u8], previous: Lsn) -> Option<(Vec<u8>, u
     Some((front, dropped))
 }
 
-pub(super) fn header_sum(header: &[u8]) -> u32 {
+fn header_sum(header: &[u8]) -> u32 {
     checksum(&header[..CHECKSUM_AT])
 }
 
@@ -147,7 +147,7 @@ fn end_of(after: Lsn, length: u32) -> Lsn {
 }
 
 /// The first `length` bytes of the record at the front of `log`, if they are settled.
-pub(super) fn read(log: &[u8], after: Lsn, length: u32, settled: Lsn) -> Option<Vec<u8>> {
+fn read(log: &[u8], after: Lsn, length: u32, settled: Lsn) -> Option<Vec<u8>> {
     let pieces = layout::pieces(after, length);
     let parts = pieces.map(|piece| &log[piece.start.since(after) as usize..][..piece.length]);
     (end_of(after, length) <= settled).then(|| Vec::from_iter(parts).concat())
@@ -155,7 +155,7 @@ pub(super) fn read(log: &[u8], after: Lsn, length: u32, settled: Lsn) -> Option<
 
 /// Overwrites the front of `log` with the first bytes of a record of `length`, and with the headers
 /// of their pages. What a segment's header has beyond a page's stays.
-pub(super) fn write(log: &mut [u8], after: Lsn, length: u32, mut bytes: &[u8]) {
+fn write(log: &mut [u8], after: Lsn, length: u32, mut bytes: &[u8]) {
     let mut put = |at: Lsn, part: &[u8]| {
         log[at.since(after) as usize..][..part.len()].copy_from_slice(part);
     };
@@ -174,17 +174,13 @@ pub(super) fn write(log: &mut [u8], after: Lsn, length: u32, mut bytes: &[u8]) {
 
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
-    use std::time::Duration;
-
     use bytes::BufMut;
 
     use super::*;
-    use crate::state::CommitTime;
+    use crate::wal::WalValidator;
     use crate::wal::effect::{Effect, TransactionEffect};
     use crate::wal::frame::Framer;
     use crate::wal::record::Record;
-    use crate::wal::{SEGMENT_BYTES, WalValidator};
 
     const START: Boundary = Boundary { last_start: Lsn(0x100_0028), end: Lsn(0x100_1FF0) };
     /// Postgres's flags for subtransactions, invalidations and a replication origin.
@@ -192,11 +188,7 @@ mod tests {
 
     /// Commits of transactions 10, 11, ... with a subtransaction and this many messages each.
     fn commits(messages: &[u32]) -> Vec<u8> {
-        commits_after(START, messages)
-    }
-
-    fn commits_after(start: Boundary, messages: &[u32]) -> Vec<u8> {
-        let (mut log, mut previous) = (Vec::new(), start.last_start);
+        let (mut log, mut previous) = (Vec::new(), START.last_start);
         for (xid, &count) in (10..).zip(messages) {
             let mut main = vec![0; 8];
             [FLAGS, 1, xid + 100, count].into_iter().for_each(|it| main.put_u32_le(it));
@@ -211,7 +203,7 @@ mod tests {
             record[..HEADER_BYTES].copy_from_slice(&header.encode());
             header.checksum = record::checksum(&record);
             record[..HEADER_BYTES].copy_from_slice(&header.encode());
-            let after = start.end + log.len() as u64;
+            let after = START.end + log.len() as u64;
             previous = layout::skip_header(after);
             log.extend(layout::lay_out(&record, after, 5));
         }
@@ -247,61 +239,6 @@ mod tests {
         let just_over = RECORD_BYTES_MAX / INVALIDATION_BYTES as u32 - 4;
         let log = commits(&[6_500_000, just_over, 2, 0]);
         assert_eq!(committed(&log).unwrap(), [10, 110, 11, 111, 12, 112, 13, 113]);
-    }
-
-    /// Writes `log` up to each of `ends`, from the start of the page on, with a clock that is wrong
-    /// by more at each commit. Returns what is sent, and each commit's error in seconds.
-    fn misdated(start: Boundary, log: &[u8], ends: &[usize]) -> (Vec<u8>, Vec<i64>) {
-        let (mut validator, mut sent, error) = (WalValidator::new(start), Vec::new(), Cell::new(0));
-        let possible_times = |dated| {
-            error.set(error.get() + 1);
-            dated..=dated + Duration::from_secs(error.get())
-        };
-        let mut written = start.end;
-        for &end in ends {
-            let from = layout::round_down(written, LOG_PAGE_BYTES).max(start.end);
-            let run = validator.write(from, &log[from.since(start.end) as usize..end]).unwrap();
-            sent.extend(
-                run.into_iter().flat_map(|run| run.with_clock_errors(possible_times).bytes),
-            );
-            written = start.end + end as u64;
-        }
-        assert_eq!(sent.len(), log.len());
-        let (mut framer, mut stored, mut errors) = (Framer::default(), start, Vec::new());
-        while stored.end < written {
-            let rest = &sent[stored.end.since(start.end) as usize..];
-            let framed = framer.frame(rest, stored.end, Some(stored.last_start));
-            let frame = framed.map_err(|flaw| flaw.error).unwrap().unwrap();
-            let record = Record::decode(frame.record).unwrap();
-            if record.manager == Manager::Transaction {
-                errors.push(record.clock_error.around(CommitTime(0))[1].0 / 1_000_000);
-            }
-            stored = frame.boundary;
-        }
-        (sent, errors)
-    }
-
-    #[test]
-    fn a_clock_error_is_noted_once_and_changes_six_bytes_wherever_the_header_is_cut() {
-        for edge in [SEGMENT_BYTES + LOG_PAGE_BYTES, 2 * SEGMENT_BYTES] {
-            for before in (0..=96).step_by(8) {
-                let start = Boundary { end: Lsn(edge - before), ..START };
-                let log = commits_after(start, &[0, 600, 1]);
-                let (sent, errors) = misdated(start, &log, &Vec::from_iter(1..=log.len()));
-                assert_eq!(errors, [1, 2, 3]);
-                assert!(
-                    sent.iter().zip(&log).filter(|(ours, theirs)| ours != theirs).count() <= 18
-                );
-                assert_eq!(sent, misdated(start, &log, &[log.len()]).0);
-            }
-        }
-    }
-
-    #[test]
-    fn so_it_is_in_a_commit_that_was_shortened_and_in_the_next() {
-        let log = commits(&[3_200_000, 1]);
-        let ends = Vec::from_iter((1..log.len()).step_by(250_001).chain([log.len()]));
-        assert_eq!(misdated(START, &log, &ends).1, [1, 2]);
     }
 
     #[test]

@@ -1,7 +1,6 @@
 //! Postgres's write-ahead log: from bytes, to records, to what they mean.
 
 pub(crate) mod checkpoint;
-mod clock_error;
 mod directories;
 pub(crate) mod effect;
 pub(crate) mod frame;
@@ -13,7 +12,6 @@ pub mod record;
 mod validator;
 mod waiting;
 
-pub use self::clock_error::ClockError;
 pub use self::directories::DIRECTORIES_MAX;
 pub use self::frame::RECORD_BYTES_MAX;
 pub use self::layout::{Boundary, SEGMENT_BYTES, segment_name, segment_start};

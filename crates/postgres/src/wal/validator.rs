@@ -3,9 +3,6 @@
 //! Postgres writes whole pages. It writes the last one again as it fills, while other backends are
 //! still copying records into it, so a flaw there is only a record that is not finished yet.
 
-use std::ops::RangeInclusive;
-use std::time::SystemTime;
-
 use bytes::{Buf, Bytes, BytesMut};
 use silt_base::{Context, Error, Lsn, Result};
 
@@ -16,11 +13,9 @@ use super::layout::{self, Boundary, LOG_PAGE_BYTES, SEGMENT_BYTES};
 use super::long_record::{self, Attempt};
 use super::prepares::Prepares;
 use super::record::Record;
-use super::{ClockError, waiting};
+use super::waiting;
 use crate::directory::Boot;
 use crate::redo::Translator;
-use crate::slru::Outcome;
-use crate::state::CommitTime;
 
 /// A stretch of log, of at most 64 MiB, that begins and ends at a record's end.
 #[derive(Clone, Debug)]
@@ -29,34 +24,11 @@ pub struct RecordBatch {
     pub bytes: Bytes,
     /// Whether Postgres's write may return only after a majority has flushed this run.
     pub must_wait: bool,
-    /// The end of the record before each commit, and the commit's date.
-    commits: Vec<(Lsn, CommitTime)>,
 }
 
 impl RecordBatch {
     pub fn end(&self) -> Lsn {
         self.start + self.bytes.len() as u64
-    }
-
-    pub fn has_commits(&self) -> bool {
-        !self.commits.is_empty()
-    }
-
-    /// `possible_times` says when a commit with some date may have been made, and the commit's
-    /// record gets that as its [`ClockError`].
-    #[must_use]
-    pub fn with_clock_errors(
-        self,
-        possible_times: impl Fn(SystemTime) -> RangeInclusive<SystemTime>,
-    ) -> Self {
-        let mut log = BytesMut::from(self.bytes);
-        for &(after, dated) in &self.commits {
-            let error = ClockError::covering(dated, possible_times(dated.to_system_time()));
-            if error != ClockError::default() {
-                error.note_in(&mut log[after.since(self.start) as usize..], after);
-            }
-        }
-        Self { bytes: log.freeze(), ..self }
     }
 }
 
@@ -134,7 +106,6 @@ impl WalValidator {
         let settled = layout::round_down(last_byte, LOG_PAGE_BYTES);
 
         let (start, mut boundary, mut must_wait) = (self.accepted.end, self.accepted, false);
-        let mut commits = Vec::new();
         loop {
             let log = &mut self.tail[boundary.end.since(start) as usize..];
             let named = Moved::original(self.moved, boundary.last_start);
@@ -164,7 +135,6 @@ impl WalValidator {
             } else {
                 must_wait |= is_awaited;
             }
-            commits.extend(commit_time(&effect).map(|dated| (boundary.end, dated)));
             match effect {
                 Effect::Transactions(TransactionEffect::Prepare { xid, .. }) => {
                     let raw = &log[..end.since(boundary.end) as usize];
@@ -199,7 +169,7 @@ impl WalValidator {
             // Gives back the room that a giant record took.
             self.tail = BytesMut::from(&self.tail[..]);
         }
-        Ok((!bytes.is_empty()).then_some(RecordBatch { start, bytes, must_wait, commits }))
+        Ok((!bytes.is_empty()).then_some(RecordBatch { start, bytes, must_wait }))
     }
 
     /// Answers a read of a segment by the running Postgres. It finds page headers and the records
@@ -234,11 +204,6 @@ impl Moved {
 
 fn is_shutdown(effect: &Effect) -> bool {
     matches!(effect, Effect::Transactions(TransactionEffect::Checkpoint { is_shutdown: true, .. }))
-}
-
-fn commit_time(effect: &Effect) -> Option<CommitTime> {
-    let Effect::Transactions(TransactionEffect::End(ending)) = effect else { return None };
-    (ending.outcome == Outcome::Committed).then_some(CommitTime(ending.time))
 }
 
 /// Does all of ingest's decoding, so that no acknowledged record can fail there. Says whether

@@ -18,7 +18,6 @@ use silt_postgres::wal::SEGMENT_BYTES;
 
 use crate::exported::Exported;
 use crate::memory::Memory;
-use crate::validator_at;
 
 const WORKLOAD: &str = include_str!("workload.sql");
 const STATUS_DIRECTORIES: [&str; 4] =
@@ -119,20 +118,6 @@ fn files_and_counters_equal_those_of_crash_recovery() {
     let count =
         std::env::var("SILT_TEST_POSITIONS").map_or(RANDOM_POSITIONS, |n| n.parse().unwrap());
     compare_with_crash_recovery(&History::make(), count);
-}
-
-#[test]
-fn so_they_do_if_every_commit_has_a_clock_error() {
-    let History { image, running_control, log, .. } = History::make();
-    let (mut validator, mut marked) = (validator_at(&log, image.start), Vec::new());
-    for (index, segment) in (0..).zip(log.chunks(SEGMENT_BYTES as usize)) {
-        let position = image.start + index * SEGMENT_BYTES;
-        let run = validator.write(position, segment).unwrap().unwrap();
-        marked.extend(run.with_clock_errors(|dated| SystemTime::UNIX_EPOCH..=dated).bytes);
-    }
-    assert!(marked.len() == log.len() && marked != log);
-    let history = History { image, running_control, log: marked.into(), marks: Vec::new() };
-    compare_with_crash_recovery(&history, 1);
 }
 
 /// At its marks, at its end, and at `count` other positions.

@@ -1,4 +1,4 @@
-//! Finding a position by its time, also after a clock was set back.
+//! Finding a position in unstamped WAL by its time, also after a clock was set back.
 
 use std::time::{Duration, SystemTime};
 
@@ -6,11 +6,11 @@ use bytes::Bytes;
 use futures::executor::block_on;
 use silt_base::{ErrorKind, Key, KeyRange, Lsn, Result};
 use silt_postgres::wal::record::{HEADER_BYTES, Header, Manager};
-use silt_postgres::{Store, history};
+use silt_postgres::{Store, history, legacy};
 
 use crate::memory::Memory;
 use crate::validator::reseal;
-use crate::{ingested, record, validator_at};
+use crate::{ingested, record};
 
 const INSERT: &str = "INSERT INTO t DEFAULT VALUES;";
 const HOUR_MS: i64 = 3_600_000;
@@ -30,7 +30,7 @@ impl Restamped {
         Self::misdated(script, times, &[])
     }
 
-    /// The host knows that the commits with some of those times were really made at others.
+    /// The host knew that the commits with some of those times were really made at others.
     fn misdated(script: &str, times: &[i64], really: &[(i64, i64)]) -> Self {
         let (mut memory, log) =
             record(|stock| drop(stock.sql(&format!("CREATE TABLE t (); {script}"))));
@@ -43,25 +43,22 @@ impl Restamped {
             let outside_page_headers = Vec::from_iter(offsets.filter(|at| at % 8192 >= 24));
             let mut bytes = Vec::from_iter(outside_page_headers.iter().map(|&at| log[at]));
             if is_commit(&bytes) {
-                restamp(&mut bytes, *times.next().expect("a time for each commit"));
+                let dated = *times.next().expect("a time for each commit");
+                let made = really.iter().find(|it| it.0 == dated).map_or(dated, |it| it.1);
+                restamp(&mut bytes, dated, made - dated);
                 outside_page_headers.into_iter().zip(bytes).for_each(|(at, byte)| log[at] = byte);
                 commit_ends.push(end);
             }
         }
         assert_eq!(times.next(), None);
-        let possible_times = |dated: SystemTime| {
-            let made = really.iter().find(|it| time(it.0) == dated).map_or(dated, |it| time(it.1));
-            made.min(dated)..=made.max(dated)
-        };
-        let run = validator_at(&log, memory.start).write(memory.start, &log).unwrap().unwrap();
-        memory.ingest(&run.with_clock_errors(possible_times).bytes);
+        memory.ingest(&log.into());
         Self { memory, commit_ends }
     }
 
     /// How many of the script's commits a time shows, or `None` if it is refused.
     fn shown_at(&self, milliseconds: i64) -> Option<usize> {
         let all = self.memory.start..=self.memory.end();
-        match block_on(history::position_at(&self.memory, time(milliseconds), all)) {
+        match block_on(legacy::position_at(&self.memory, time(milliseconds), all)) {
             Ok(found) => Some(self.commit_ends[1..].partition_point(|end| *end <= found)),
             Err(error) if error.kind() == ErrorKind::Invalid => None,
             Err(error) => panic!("{error}"),
@@ -80,12 +77,15 @@ fn is_commit(record: &[u8]) -> bool {
     manager == Manager::Transaction as u8 && [plain, prepared].contains(&(info & 0x70))
 }
 
-fn restamp(commit: &mut Vec<u8>, milliseconds: i64) {
+fn restamp(commit: &mut Vec<u8>, milliseconds: i64, error: i64) {
     commit.truncate(Header::decode(commit).unwrap().length as usize);
     // The time follows the two or five bytes that announce the record's data.
     let time_at = HEADER_BYTES + if commit[HEADER_BYTES] == 0xFF { 2 } else { 5 };
     let microseconds = (START_SINCE_2000_MS + milliseconds) * 1000;
     commit[time_at..][..8].copy_from_slice(&microseconds.to_le_bytes());
+    // The header's padding has the error's direction, and its size in units of 4 ms.
+    let direction = [1 << 15, 0, 1 << 14][(error.signum() + 1) as usize];
+    commit[18..20].copy_from_slice(&(direction | (error.unsigned_abs() as u16 / 4)).to_le_bytes());
     reseal(commit);
 }
 
@@ -99,8 +99,8 @@ fn a_time_finds_the_last_commit_and_nothing_later() {
             commits.push((before, stock.insert_position(), SystemTime::now()));
         }
     });
-    let find = |time| block_on(history::position_at(&memory, time, memory.start..=memory.end()));
-    let commit_time = |at| block_on(history::last_commit_time(&memory, at)).unwrap();
+    let find = |time| block_on(legacy::position_at(&memory, time, memory.start..=memory.end()));
+    let commit_time = |at| block_on(legacy::last_commit_time(&memory, at)).unwrap();
     let ends_a_commit = |at: Lsn| commit_time(Lsn(at.0 - 1)) < commit_time(at);
     assert!(commits.iter().all(|&(.., time)| ends_a_commit(find(time).unwrap())));
     assert_eq!(find(SystemTime::now()), find(commits[3].2));
@@ -125,10 +125,6 @@ fn a_time_that_a_clock_passed_twice_is_refused() {
     let log = Restamped::new(&INSERT.repeat(4), &[10, HOUR_MS, 30, 40]);
     let shown = [15, 35, HOUR_MS - 1, HOUR_MS].map(|at| log.shown_at(at));
     assert_eq!(shown, [Some(1), None, None, Some(4)]);
-
-    let all = log.memory.start..=log.memory.end();
-    let kept_from = block_on(history::last_commit_by(&log.memory, time(35), all));
-    assert_eq!(kept_from, Ok(log.commit_ends[1]), "cleanup errs towards keeping");
 }
 
 #[test]
@@ -190,8 +186,8 @@ fn the_last_commit_need_not_have_the_latest_time_also_in_data_of_the_first_relea
     let log = Restamped::new(&script, &[5000, 4700, 9000]);
     let all = log.memory.start..=log.memory.end();
     for (at, commit) in [(10, 0), (6000, 2), (9000, 3)] {
-        let new = block_on(history::position_at(&log.memory, time(at), all.clone()));
-        let old = block_on(history::position_at(&FirstRelease(&log.memory), time(at), all.clone()));
+        let new = block_on(legacy::position_at(&log.memory, time(at), all.clone()));
+        let old = block_on(legacy::position_at(&FirstRelease(&log.memory), time(at), all.clone()));
         assert_eq!([new.unwrap(), old.unwrap()], [log.commit_ends[commit]; 2], "at {at}");
     }
 }

@@ -16,7 +16,7 @@ const WRONG_DATA_SIGNS: [&str; 6] =
     [MISSHAPEN, ": 23505 ", ": P0003 ", ": 42P01 ", ": 42703 ", ": 42883 "];
 /// How long a node may remember that it met damage.
 const FAULT_LINGERS: Duration = Duration::from_secs(10);
-/// A commit takes its time before it takes its position, and machines' clocks differ a little.
+/// Machines' clocks differ a little.
 const STAMP_SLACK: Duration = Duration::from_secs(2);
 /// A fork's past goes with it, and a reader may race with that.
 const DELETION_SLACK: Duration = Duration::from_secs(240);

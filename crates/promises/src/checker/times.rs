@@ -1,4 +1,4 @@
-//! Checks that a time means every commit made by then, and no later one.
+//! Checks that a time means every commit saved by then, and no later one.
 
 use super::chains::Chains;
 use super::{Promise, Verdict};

@@ -143,7 +143,8 @@ impl<'a> Dealer<'a> {
             DamagedObjects | LostMount => cluster.of(Kind::Objects).collect(),
             NoMajority => cluster.of(Kind::Acceptor).skip(1).collect(),
             SkewedClock => {
-                let daters = cluster.of(Kind::Compute).chain(cluster.of(Kind::Controller));
+                let daters = [Kind::Acceptor, Kind::Compute, Kind::Controller];
+                let daters = daters.into_iter().flat_map(|kind| cluster.of(kind));
                 cluster.ours().chain(daters).collect()
             }
             _ => {

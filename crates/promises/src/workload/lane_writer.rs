@@ -139,8 +139,7 @@ impl LaneWriter {
         ending: Ending,
     ) -> Result<Landmark> {
         const INSERTED: &str = "select pg_current_wal_insert_lsn()";
-        const FLUSHED: &str = "select pg_current_wal_flush_lsn(),
-            (extract(epoch from clock_timestamp()) * 1e6)::bigint";
+        const FLUSHED: &str = "select pg_current_wal_flush_lsn()";
         let Self { lane, tip, session, .. } = self;
         let begin = format!("begin; {INSERTED}");
         let change = format!("select advance({lane}, {tip}, {id}, {size}); {INSERTED}");
@@ -169,7 +168,7 @@ impl LaneWriter {
             changed: field(&rows, 2, 0)?,
             committed: field(&rows, 3, 0)?,
         };
-        let (block, clock) = (field(&rows, 1, 0)?, Timestamp(field(&rows, 3, 1)?));
+        let (block, clock) = (field(&rows, 1, 0)?, Timestamp(now()));
         Ok(Landmark { write: id, positions, block, clock })
     }
 }

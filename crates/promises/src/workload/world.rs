@@ -68,7 +68,7 @@ pub struct Landmark {
     pub write: WriteId,
     pub positions: Positions,
     pub block: u32,
-    /// The time just after its commit, by the compute's clock.
+    /// The time just after its commit was acknowledged, by a clock that no fault sets wrong.
     pub clock: Timestamp,
 }
 

@@ -5,7 +5,6 @@
 //! while is a [`Symptom`], whether it failed or hangs. Symptoms ride on heartbeats, and controllers
 //! compare them to decide who is at fault.
 
-mod clock;
 mod disk;
 pub(crate) mod peers;
 mod tracker;
@@ -18,8 +17,6 @@ use silt_base::{Error, Result};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use self::clock::WallClock;
-pub use self::clock::{CLOCK_TOLERANCE, ClockReading};
 pub use self::disk::probe_disk;
 pub use self::peers::read_clock;
 use self::tracker::Tracker;
@@ -36,7 +33,6 @@ const REQUIRE_PATIENCE: Duration = Duration::from_secs(3);
 pub struct Health {
     tracker: Arc<Mutex<Tracker>>,
     probed: Arc<Notify>,
-    clock: Arc<Mutex<WallClock>>,
 }
 
 /// Keeps a check in the tracker for as long as something probes it.
@@ -127,7 +123,6 @@ impl Health {
     pub(crate) async fn keep_time(self) {
         loop {
             sleep(TICK).await;
-            self.clock.lock().read();
             let changes = self.tracker.lock().tick(TICK);
             for (check, symptom) in changes {
                 match symptom {

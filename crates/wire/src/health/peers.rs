@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use silt_base::{NodeName, Result};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Check, ClockReading, Health};
+use super::{Check, Health};
 use crate::transport::calls::{self, Call};
 use crate::transport::{Encoding, Peer};
 use crate::{Dialer, Incoming, Protocol, Role};
@@ -28,16 +28,18 @@ pub(crate) struct Ping {}
 impl Call for Ping {
     const NAME: &str = "ping";
     const ENCODING: Encoding = Encoding::Tagged;
-    type Answer = ClockReading;
+    type Answer = SystemTime;
 }
 
 pub(crate) fn is_ping(incoming: &Incoming) -> bool {
     incoming.protocol.number == PROTOCOL_NUMBER && incoming.principal.require(&Role::ALL).is_ok()
 }
 
-pub(crate) async fn answer(incoming: Incoming, health: &Health) {
+pub(crate) async fn answer(incoming: Incoming) {
     calls::serve(incoming.stream, |request| match request.name() {
-        Ping::NAME => request.answer(|Ping {}| std::future::ready(Ok(health.clock.lock().read()))),
+        Ping::NAME => request.answer(|Ping {}| {
+            std::future::ready(Ok(SystemTime::now().max(SystemTime::UNIX_EPOCH)))
+        }),
         _ => request.refuse_as_unknown(),
     })
     .await;
@@ -49,7 +51,7 @@ pub async fn read_clock(
     node: NodeName,
     role: Role,
     timeout: Duration,
-) -> Result<ClockReading> {
+) -> Result<SystemTime> {
     dialer
         .caller(node, Protocol { role, number: PROTOCOL_NUMBER })
         .with_timeout(timeout)

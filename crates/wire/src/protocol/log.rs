@@ -1,16 +1,18 @@
 //! What an acceptor can be asked. The rules behind the messages are in `silt-consensus`.
 
+use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use silt_base::{Lsn, Member, Membership, TenantId, TimelineId};
+use silt_consensus::dates::{StampReport, WallTime};
 use silt_consensus::{DiskWatermark, Epoch, RecoveryResponse, Uptime};
 
 use crate::{Protocol, Role};
 
-/// A writer's own [`channel`](crate::channel): [`Envelope`]s out, [`DatedReply`]s
+/// A writer's own [`channel`](crate::channel): [`Envelope`]s out, replies
 /// back. Requests are handled in order, and a commit never queues behind another client's.
 pub const WRITER_PROTOCOL: Protocol = Protocol { role: Role::Acceptor, number: 1 };
 
@@ -20,19 +22,6 @@ pub struct Envelope {
     pub tenant: TenantId,
     pub timeline: TimelineId,
     pub request: silt_consensus::Request,
-}
-
-/// A reply to a writer, who checks its own clock against the acceptor's.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct DatedReply {
-    pub reply: silt_consensus::Reply,
-    pub time: SystemTime,
-}
-
-impl DatedReply {
-    pub fn now(reply: silt_consensus::Reply) -> Self {
-        Self { reply, time: SystemTime::now().max(SystemTime::UNIX_EPOCH) }
-    }
 }
 
 /// Committed log, and what else the acceptor could give.
@@ -57,6 +46,7 @@ pub struct Greeting {
     /// The latest that it knows the peer to have begun.
     pub your_epoch: Epoch,
     pub uptimes: Vec<Uptime>,
+    pub time: WallTime,
 }
 
 /// What an acceptor has of some timelines, for a peer whose disk may be an old copy.
@@ -83,6 +73,14 @@ crate::service! {
         bytes_max: usize,
         patience: Duration,
     ) -> Excerpt as Compact;
+
+    /// When `member` got the front of `wal`, committed or not.
+    fn stamps(
+        member: Member,
+        tenant: TenantId,
+        timeline: TimelineId,
+        wal: Range<Lsn>,
+    ) -> StampReport as Compact;
 
     /// From an acceptor: the highest marks of its latest stretches that clients have shown to this one.
     fn marks_of(member: Member) -> Vec<DiskWatermark>;

@@ -77,10 +77,10 @@ pub struct Changes {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Moment {
     Position(Lsn),
-    /// The end of the last commit made by this time. Refused if a clock passed the time twice.
-    Time(SystemTime),
-    /// The same, but a time that came twice means its first coming.
-    LastCommitBy(SystemTime),
+    /// The end of the last commit record.
+    LastCommit,
+    /// The end of the last commit that its host dated by this time, for WAL that has no stamps.
+    HostTime(SystemTime),
 }
 
 impl Moment {
@@ -88,7 +88,7 @@ impl Moment {
     pub fn bound(self, head: Lsn) -> Lsn {
         match self {
             Self::Position(position) => position.min(head),
-            Self::Time(_) | Self::LastCommitBy(_) => head,
+            Self::LastCommit | Self::HostTime(_) => head,
         }
     }
 }

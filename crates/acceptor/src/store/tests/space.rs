@@ -1,6 +1,7 @@
 //! What the store costs in disk, memory and I/O.
 
 use silt_base::ErrorKind;
+use silt_consensus::dates::{Arrival, Stamp};
 use silt_consensus::{Backpressure, Epoch, TimelineState, Trust};
 
 use super::*;
@@ -18,6 +19,26 @@ fn quiet_timelines_pin_no_segments() {
         assert!(bench.store.space().used < LIMIT / 4);
     }
     assert_eq!(bench.lose_power().log(quiet).unwrap(), log_of(Term(1), START, 4000));
+}
+
+#[test]
+fn stamps_outlive_the_rewriting_of_their_segment_and_a_power_cut() {
+    let (mut bench, busy, quiet) = (Bench::new(), log_id(0), log_id(1));
+    bench.elect(busy, START).unwrap();
+    let term = bench.elect(quiet, START).unwrap();
+    // The first part of this one was saved before it came.
+    let (bytes, commit) = (log_of(term, START, 30), START + 10);
+    bench.ask(quiet, Action::Append { term, start: START, bytes, commit }).unwrap();
+    bench.append(quiet, 5).unwrap();
+    let stamps = bench.locate(quiet, START, usize::MAX).stamps();
+    let describe = |it: &Stamp| (it.end.since(START), it.arrival == Arrival::Unknown);
+    assert_eq!(Vec::from_iter(stamps.iter().map(describe)), [(10, true), (30, false), (35, false)]);
+    for _ in 0..100 {
+        bench.append(busy, 10_000).unwrap();
+        bench.trim_all(busy);
+        bench.wait(CHECKPOINT_WAIT).unwrap();
+    }
+    assert_eq!(bench.lose_power().locate(quiet, START, usize::MAX).stamps(), stamps);
 }
 
 #[test]

@@ -28,7 +28,7 @@ use silt_base::{
 };
 use silt_consensus::reconfiguration::is_running;
 use silt_layers::{TimelineName, is_stored_beyond};
-use silt_log_client::{Log, WriterOptions};
+use silt_log_client::{Log, Witnesses, WriterOptions};
 use silt_objects::Objects;
 use silt_wire::protocol::pages;
 
@@ -120,6 +120,9 @@ impl Rescuer {
 
         let survey = if is_wanted { self.upload_all(timeline, agreed).await? } else { survey };
         let heir = self.seed_heir(timeline, &survey).await?;
+        if is_wanted {
+            self.store_dates(timeline, &survey, heir.as_ref()).await?;
+        }
         let kept = heir.as_ref().filter(|heir| !heir.is_aside).map_or(survey.end, |heir| heir.end);
         let outcome = match check_loss(kept, agreed) {
             Ok(()) if self.record(timeline, survey.end, heir.as_ref()).await? => {
@@ -335,6 +338,25 @@ impl Rescuer {
                 Err(error)
             }
         }
+    }
+
+    /// The survivors' stamps date what is kept. The heir's acceptors stamped their copy too late.
+    async fn store_dates(
+        &self,
+        timeline: &Timeline,
+        survey: &Survey,
+        heir: Option<&RescuedTimeline>,
+    ) -> Result<()> {
+        let (log, objects) = (self.history.log(timeline), &self.objects);
+        let agreed_through = match heir {
+            Some(heir) if !heir.is_aside => heir.end,
+            _ => survey.proven.map_or(Lsn::ZERO, |(end, _)| end),
+        };
+        let survivors = Witnesses::Survivors { agreed_through };
+        log.store_dates(timeline.start..survey.end, survivors, objects).await?;
+        let Some(RescuedTimeline { spec, end, .. }) = heir else { return Ok(()) };
+        let donor = Witnesses::Survivors { agreed_through: *end };
+        log.copy_dates(&self.log_of(timeline, spec), spec.start..*end, donor, objects).await
     }
 
     fn log_of(&self, parent: &Timeline, heir: &TimelineSpec) -> Log {

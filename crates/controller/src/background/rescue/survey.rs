@@ -9,8 +9,8 @@ use silt_api::Stranded;
 use silt_base::{Error, ErrorKind, Lsn, Member, NodeName, Result, Shard, Term, TimelineId};
 use silt_consensus::{Status, TermLsn};
 use silt_log_client::{Census, archive};
-use silt_postgres::history::last_commit_time;
 use silt_postgres::tail;
+use silt_wire::protocol::pages::Moment;
 
 use super::Rescuer;
 use crate::branches::tail_name;
@@ -77,8 +77,10 @@ impl Rescuer {
             return Ok(None);
         }
         let survey = self.survey(&timeline).await?;
-        let last_commit =
-            async { last_commit_time(&self.history.pages(&timeline).await?, survey.end).await };
+        let last_commit = async {
+            let end = self.history.locate(&timeline, Moment::LastCommit, survey.end).await?;
+            self.history.time_of(&timeline, end).await
+        };
         let (last_commit, fork_point) = tokio::join!(
             tokio::time::timeout(PAGE_PATIENCE, last_commit),
             tokio::time::timeout(PAGE_PATIENCE, self.fork_point(&timeline, &survey)),
@@ -114,7 +116,7 @@ impl Rescuer {
             branch: names.get(&timeline.id).cloned(),
             kept_through,
             tail,
-            last_commit_at: last_commit.ok().and_then(Result::ok).map(Into::into),
+            last_commit_at: last_commit.ok().and_then(Result::ok),
             readers_beyond: pins.iter().filter(|pin| pin.position > survey.end).count() as u64,
         }))
     }

@@ -4,10 +4,10 @@ use silt_base::{Error, Lsn, Result};
 
 use super::unknown;
 use crate::RelationFile;
+use crate::legacy::ClockError;
 use crate::reader::Reader;
 use crate::slru::{Outcome, Slru};
 use crate::state::Parameters;
-use crate::wal::ClockError;
 use crate::wal::checkpoint::Checkpoint;
 use crate::wal::layout::POSTGRES_TIMELINE;
 use crate::wal::operation::{multi, standby, status, transaction, xlog};

@@ -16,8 +16,8 @@ use silt_base::{Error, Lsn, Result};
 pub(super) use self::directory::{TAG_MAIN_LONG, TAG_ORIGIN};
 pub use self::image::{Compression, Image};
 pub use self::manager::Manager;
-use super::ClockError;
 use crate::PageId;
+use crate::legacy::ClockError;
 use crate::reader::Reader;
 
 /// The length of the header that begins every record.
@@ -25,7 +25,7 @@ pub const HEADER_BYTES: usize = 24;
 /// Block ids are below this.
 const BLOCKS_MAX: usize = 33;
 /// Two bytes that Postgres does not use.
-pub(super) const PADDING_AT: usize = 18;
+const PADDING_AT: usize = 18;
 /// The checksum is the header's last field.
 pub(super) const CHECKSUM_AT: usize = 20;
 /// The rest of the header's `info` holds flags that replay has no use for.

@@ -1,9 +1,8 @@
 //! No wrong clock makes anything go early, or goes unnoticed.
 
 use std::fmt::Display;
-use std::time::Duration;
 
-use silt_api::{At, CreateBranch, CreateTenant, Timestamp};
+use silt_api::{At, CreateBranch, CreateTenant};
 use silt_base::ErrorKind::{Denied, Invalid, NotKept};
 use silt_testkit::{Cluster, run, until};
 
@@ -14,7 +13,6 @@ const CONTROLLER: &str = "controller-1";
 const HOST: &str = "compute-1";
 const FAKETIME_LIBRARY: &str = "/usr/$LIB/faketime/libfaketimeMT.so.1";
 const POSTGRES: &str = "/usr/lib/postgresql/15/bin/postgres";
-const HOUR: Duration = Duration::from_secs(3600);
 const DAY: i64 = 86_400;
 
 impl Shop {
@@ -39,7 +37,7 @@ impl Shop {
     }
 
     /// Restarts the host with a clock that is `seconds` ahead, for its Postgres too.
-    async fn set_hosts_clock(&self, seconds: impl Display) {
+    pub(super) async fn set_hosts_clock(&self, seconds: impl Display) {
         let (offset, dir) = (format!("{seconds:+}"), self.cluster.dir_of(HOST));
         let programs = dir.join(format!("clock{offset}/bin"));
         std::fs::create_dir_all(&programs).unwrap();
@@ -51,19 +49,6 @@ impl Shop {
         run(compile.args(defines.map(|(name, text)| format!("-D{name}={text:?}")))).await.success();
         let programs = programs.to_str().unwrap();
         self.restart_with(HOST, &[("FAKETIME", &offset), ("SILT_POSTGRES_BIN", programs)]).await;
-    }
-
-    /// Leaves the host behind the cluster's time, and returns that.
-    async fn put_acceptors_an_hour_ahead(&self) -> At {
-        self.set_acceptors_clocks(&[1, 2, 3], 3600).await;
-        At::Time(Timestamp::now() + HOUR)
-    }
-
-    /// Restarts the host and the controller, with clocks that agree with those acceptors'.
-    async fn catch_up_with_acceptors(&self) {
-        self.cluster.kill_node("compute-1").await;
-        self.set_clock(CONTROLLER, 3600).await;
-        self.set_clock("compute-1", 3600).await;
     }
 
     async fn fork_for(&self, name: &str, seconds: i64) {
@@ -128,77 +113,6 @@ async fn commits_that_bear_old_times_keep_their_window() {
 }
 
 #[tokio::test]
-async fn a_wrong_clock_is_on_record_before_the_lease_of_its_writer_ends() {
-    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
-    shop.write("main", 1).await;
-    let is_late = ("SILT_PLANTED_BUG", "next-comparison-never-comes");
-    shop.restart_with(CONTROLLER, &[("FAKETIME", "+1h"), is_late]).await;
-    let noted = shop.put_acceptors_an_hour_ahead().await;
-    shop.write("main", 2).await;
-    shop.api.stop_compute("shop", "main", Default::default()).await.unwrap();
-    shop.catch_up_with_acceptors().await;
-    assert_fails(shop.api.resolve("shop", "main", Some(noted)).await, Invalid, "a clock was wrong");
-}
-
-#[tokio::test]
-async fn a_host_that_dies_before_its_wrong_clock_is_read_leaves_a_doubt() {
-    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
-    let first = shop.write("main", 1).await;
-    let session = shop.connect("main").await;
-    shop.cluster.kill_node(CONTROLLER).await;
-    let noted = shop.put_acceptors_an_hour_ahead().await;
-    session.execute("insert into steps values (2)").await;
-    shop.catch_up_with_acceptors().await;
-    let found = shop.api.resolve("shop", "main", Some(noted)).await;
-    assert!(!found.is_ok_and(|found| found > first), "shows a later commit");
-}
-
-/// Commits step 2 on a host that is `seconds` ahead, and whose clock no controller reads.
-/// Returns the times before and after it.
-async fn commit_unseen(shop: &Shop, seconds: i64) -> [At; 2] {
-    shop.write("main", 1).await;
-    shop.restart_with(CONTROLLER, &[("SILT_PLANTED_BUG", "times-trust-one-clock")]).await;
-    shop.set_hosts_clock(seconds).await;
-    let session = shop.connect("main").await;
-    let before = now();
-    session.execute("insert into steps values (2)").await;
-    let after = now();
-    shop.set_clock(HOST, 0).await;
-    shop.set_clock(CONTROLLER, 0).await;
-    [before, after]
-}
-
-#[tokio::test]
-async fn an_acceptor_that_is_as_slow_as_the_host_hides_no_doubt() {
-    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
-    shop.set_acceptors_clocks(&[1], -3600).await;
-    let [before, _] = commit_unseen(&shop, -3600).await;
-    assert_fails(shop.shown("main", before).await, Invalid, "dated a commit");
-}
-
-#[tokio::test]
-async fn a_time_lacks_no_commit_that_a_dead_host_dated_after_it() {
-    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
-    let [_, after] = commit_unseen(&shop, 3600).await;
-    assert_fails(shop.shown("main", after).await, Invalid, "dated a commit");
-}
-
-#[tokio::test]
-async fn one_wrong_acceptor_beside_a_dead_one_stops_no_commit() {
-    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
-    shop.set_acceptors_clocks(&[1], DAY).await;
-    shop.write("main", 1).await;
-    shop.cluster.kill_node("acceptor-2").await;
-    shop.write("main", 2).await;
-    shop.cluster.start_node("acceptor-2").await;
-    until("times work again", async || {
-        shop.connect("main").await.execute("select txid_current()").await;
-        shop.shown("main", now()).await.is_ok_and(|shown| shown == "1,2")
-    })
-    .await;
-}
-
-#[tokio::test]
 async fn a_controller_that_is_ahead_costs_a_fork_none_of_its_own_times() {
     let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
     let first = shop.write("main", 1).await;
@@ -244,7 +158,7 @@ async fn two_slow_acceptors_do_not_make_a_time_show_a_fork_point() {
 }
 
 #[tokio::test]
-async fn a_host_that_was_ahead_has_no_restored_branchs_own_time_refused_as_not_kept() {
+async fn a_host_that_was_ahead_costs_a_restored_branch_none_of_its_own_times() {
     let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
     let first = At::Position(shop.write("main", 1).await);
     shop.set_hosts_clock(500).await;
@@ -254,8 +168,8 @@ async fn a_host_that_was_ahead_has_no_restored_branchs_own_time_refused_as_not_k
     let idle = now();
     let third = shop.timed_write("main", 3).await;
     shop.write("main", 4).await;
-    assert_eq!(shop.shown_by_refusal("main", idle, Invalid).await, "1");
-    assert_eq!(shop.shown_by_refusal("main", third, Invalid).await, "1,3");
+    assert_eq!(shop.shown("main", idle).await.unwrap(), "1");
+    assert_eq!(shop.shown("main", third).await.unwrap(), "1,3");
 }
 
 #[tokio::test]
@@ -275,82 +189,6 @@ async fn a_controller_that_was_behind_has_no_inherited_time_refused_as_not_kept(
             shop.api.reset_branch("shop", branch).await.unwrap();
             assert_eq!(shop.shown_by_refusal(branch, inherited, Invalid).await, "1,2");
             assert_fails(shop.shown(branch, dropped).await, NotKept, "reset");
-        }
-    }
-}
-
-/// To a host, a freeze of its machine and both of its clocks is a leap of everyone else's.
-async fn a_freeze_leaves_a_doubt(acceptors_elsewhere: &[u8]) {
-    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
-    let file = shop.cluster.dir_of(HOST).with_file_name("offset");
-    let leap_to = |minutes: u64| {
-        std::fs::write(file.with_extension("new"), format!("+{minutes}m")).unwrap();
-        std::fs::rename(file.with_extension("new"), &file).unwrap();
-    };
-    leap_to(0);
-    let leaping = [("FAKETIME_TIMESTAMP_FILE", file.to_str().unwrap()), ("FAKETIME_NO_CACHE", "1")];
-    for number in acceptors_elsewhere {
-        shop.restart_with(&format!("acceptor-{number}"), &leaping).await;
-    }
-    let reads_no_clock = ("SILT_PLANTED_BUG", "times-trust-one-clock");
-    shop.restart_with(CONTROLLER, &[("FAKETIME", "+2h"), reads_no_clock]).await;
-    shop.write("main", 0).await;
-    let session = shop.connect("main").await;
-    // A heartbeat may come between a leap and its commit, but not every time.
-    for round in 1..=30 {
-        let before = shop.api.resolve("shop", "main", None).await.unwrap();
-        let during_the_freeze = At::Time(Timestamp::now() + Duration::from_secs(120 * round - 60));
-        leap_to(2 * round);
-        session.execute(&format!("insert into steps values ({round})")).await;
-        match shop.api.resolve("shop", "main", Some(during_the_freeze)).await {
-            Ok(found) => assert!(found <= before, "shows a later commit"),
-            refused => assert_fails(refused, Invalid, "a clock was wrong"),
-        }
-    }
-}
-
-#[tokio::test]
-async fn a_host_that_is_frozen_with_its_clocks_and_dies_unread_leaves_a_doubt() {
-    a_freeze_leaves_a_doubt(&[1, 2, 3]).await;
-}
-
-#[tokio::test]
-async fn so_does_one_that_is_frozen_together_with_an_acceptor() {
-    a_freeze_leaves_a_doubt(&[2, 3]).await;
-}
-
-/// Commits' own errors and the controllers' doubts would refuse these times too, so both are off.
-#[tokio::test]
-async fn eras_alone_keep_a_slow_hosts_commits_after_the_restore_or_fork_that_they_followed() {
-    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
-    let reads_no_clock = ("SILT_PLANTED_BUG", "times-trust-one-clock");
-    shop.restart_with(HOST, &[("FAKETIME", "+0"), reads_no_clock]).await;
-    shop.restart_with(CONTROLLER, &[("FAKETIME", "+120"), reads_no_clock]).await;
-    let first = At::Position(shop.write("main", 1).await);
-    shop.fork("work", "main", None).await.unwrap();
-    let dropped = shop.timed_write("work", 2).await;
-    shop.api.reset_branch("shop", "work").await.unwrap();
-    assert_fails(shop.shown("work", dropped).await, Invalid, "history had begun");
-    shop.restore("main", first, "old").await.unwrap();
-    let second = shop.timed_write("main", 2).await;
-    assert_fails(shop.shown("main", second).await, Invalid, "history had begun");
-}
-
-/// An open bug: see the README's known issues.
-#[tokio::test]
-#[should_panic(expected = "shows a later commit")]
-async fn a_host_that_is_a_fifth_of_a_second_behind_makes_no_time_show_a_later_commit() {
-    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
-    shop.set_hosts_clock(-0.2).await;
-    shop.write("main", 0).await;
-    let session = shop.connect("main").await;
-    // It shows at the first commit that Postgres dates within 0.2 s of the request.
-    for round in 1..=200 {
-        let head = shop.api.resolve("shop", "main", None).await.unwrap();
-        let before = now();
-        session.execute(&format!("insert into steps values ({round})")).await;
-        if let Ok(found) = shop.api.resolve("shop", "main", Some(before)).await {
-            assert!(found <= head, "shows a later commit");
         }
     }
 }

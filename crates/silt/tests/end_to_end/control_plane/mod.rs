@@ -18,6 +18,7 @@ mod replicas;
 mod retention;
 mod round_trips;
 mod snapshots;
+mod stamps;
 mod times;
 mod undelete;
 

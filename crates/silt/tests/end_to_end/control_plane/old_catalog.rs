@@ -62,7 +62,7 @@ impl Shop {
         fs::remove_dir_all(self.cluster.dir_of(acceptor)).unwrap();
     }
 
-    async fn replace_disk_of(&self, acceptor: &str) {
+    pub(super) async fn replace_disk_of(&self, acceptor: &str) {
         let moves = || self.cluster.log_of(CONTROLLER).matches("moved a log").count();
         let before = moves();
         self.empty_disk_of(acceptor).await;

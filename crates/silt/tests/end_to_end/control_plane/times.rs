@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use silt_api::{At, CreateBranch, CreateTenant, RestoreBranch, Timestamp, UpdateTenant, UrlQuery};
-use silt_base::ErrorKind::{Invalid, NotKept, Unavailable};
+use silt_base::ErrorKind::{NotKept, Unavailable};
 use silt_base::{ErrorKind, Result};
 use silt_catalog::Catalog;
-use silt_testkit::{Cluster, Session, eventually, until};
+use silt_testkit::{Cluster, Session, until};
 
 use super::{Shop, assert_fails, steps};
 
@@ -219,7 +219,7 @@ async fn the_present_time_works_after_the_last_commit_has_left_the_window() {
 #[tokio::test]
 async fn what_a_page_server_holds_is_read_with_no_acceptor_even_while_a_restore_waits() {
     let shop = Shop::start().await;
-    let time = shop.timed_write("main", 1).await;
+    shop.write("main", 1).await;
     let (second, third) = (shop.write("main", 2).await, shop.write("main", 3).await);
     let url = shop.url("main", Some(third)).await.unwrap();
     assert_eq!(steps(&Session::connect(&url).await).await, "1,2,3");
@@ -229,7 +229,6 @@ async fn what_a_page_server_holds_is_read_with_no_acceptor_even_while_a_restore_
     }
     let reader = Session::connect(&url).await;
     assert_eq!(steps(&reader).await, "1,2,3");
-    assert_eq!(shop.shown("main", time).await.unwrap(), "1");
 
     let once = shop.api.clone().retrying_for(Duration::ZERO);
     let wanted = RestoreBranch { at: At::Position(second), keep_as: None };
@@ -286,18 +285,19 @@ async fn commits_of_a_fast_clock_stay_before_the_restore_or_reset_that_left_them
 }
 
 #[tokio::test]
-async fn commits_of_a_slow_clock_stay_after_the_restore_or_fork_that_they_followed() {
+async fn commits_of_a_slow_host_stay_after_the_restore_or_fork_that_they_followed() {
     let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
-    shop.set_acceptors_clocks(&[1, 2, 3], 120).await;
-    shop.set_clock(CONTROLLER, 120).await;
+    shop.set_hosts_clock(-120).await;
     let first = At::Position(shop.write("main", 1).await);
     shop.fork("work", "main", None).await.unwrap();
-    let dropped = shop.write_by_computes_clock("work", 2).await;
+    let dropped = shop.timed_write("work", 2).await;
     shop.api.reset_branch("shop", "work").await.unwrap();
-    assert_fails(shop.shown("work", dropped).await, Invalid, "ambiguous");
+    assert_fails(shop.shown("work", dropped).await, NotKept, "reset");
     shop.restore("main", first, "old").await.unwrap();
-    let second = shop.write_by_computes_clock("main", 2).await;
-    assert_fails(shop.shown("main", second).await, Invalid, "ambiguous");
+    let restored = now();
+    let second = shop.timed_write("main", 2).await;
+    assert_eq!(shop.shown("main", restored).await.unwrap(), "1");
+    assert_eq!(shop.shown("main", second).await.unwrap(), "1,2");
 }
 
 #[tokio::test]
@@ -363,22 +363,6 @@ async fn a_controller_that_is_an_hour_behind_dates_what_it_leaves_by_the_cluster
         assert_fails(shop.shown(branch, second).await, NotKept, "shop/old has it");
     }
     assert_eq!(shop.shown("early", now()).await.unwrap(), "1");
-}
-
-#[tokio::test]
-async fn a_time_shows_no_later_commit_that_a_slow_host_dated_before_it() {
-    const HOUR: Duration = Duration::from_secs(3600);
-    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
-    shop.api.create_tenant(&CreateTenant::named("asleep")).await.unwrap();
-    shop.write("main", 1).await;
-    // Only the difference counts, and a sandboxed Postgres cannot be given a clock.
-    for node in ["acceptor-1", "acceptor-2", "acceptor-3", CONTROLLER] {
-        shop.set_clock(node, HOUR.as_secs() as i64).await;
-    }
-    let noted = At::Time(Timestamp::now() + HOUR);
-    shop.write("main", 2).await;
-    assert_fails(shop.shown("main", noted).await, Invalid, "a clock was wrong");
-    shop.api.resolve("asleep", "main", Some(noted)).await.unwrap();
 }
 
 #[tokio::test]
@@ -454,33 +438,4 @@ async fn a_reset_drops_the_times_of_a_keeper_that_a_fast_controller_made() {
     let dropped = shop.timed_write("kept", 2).await;
     shop.api.reset_branch("shop", "kept").await.unwrap();
     assert_fails(shop.shown("kept", dropped).await, NotKept, "reset");
-}
-
-#[tokio::test]
-async fn a_hosts_clock_that_went_back_and_returned_while_no_controller_ran_leaves_a_doubt() {
-    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
-    let [clock, draft] = ["clock", "draft"].map(|name| shop.cluster.dir().join(name));
-    let set_clock = |offset: &str| {
-        std::fs::write(&draft, offset).unwrap();
-        std::fs::rename(&draft, &clock).unwrap();
-    };
-    set_clock("+0");
-    let follows_file =
-        [("FAKETIME_TIMESTAMP_FILE", clock.to_str().unwrap()), ("FAKETIME_NO_CACHE", "1")];
-    shop.restart_with("compute-1", &follows_file).await;
-    let noted = shop.timed_write("main", 1).await;
-    let session = shop.connect("main").await;
-    shop.cluster.kill_node(CONTROLLER).await;
-    set_clock("-1h");
-    until("the host notices", async || {
-        shop.cluster.log_of("compute-1").contains("clock went back")
-    })
-    .await;
-    session.execute("insert into steps values (2)").await;
-    set_clock("+0");
-    shop.cluster.start_node(CONTROLLER).await;
-    let refusal = eventually("the host has been asked", async || {
-        shop.shown("main", noted).await.err().filter(|error| !error.is_retryable())
-    });
-    assert_fails(Err::<(), _>(refusal.await), Invalid, "a clock was wrong");
 }

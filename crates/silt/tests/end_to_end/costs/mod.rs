@@ -30,9 +30,9 @@ const COSTS: &[Row] = &[
 
     ("a select of a page that is cached",   [     1,      0,      0,   0,   2]),
 
-    ("a commit",                            [     3,      0,      0,   0,   2]),
+    ("a commit",                            [     2,      0,      0,   0,   2]),
 
-    ("a transaction of four statements",    [     6,      0,      0,   0,   5]),
+    ("a transaction of four statements",    [     5,      0,      0,   0,   5]),
 
     ("a drop",                              [     3,      8,      5,   1,   0]),
 

@@ -33,6 +33,7 @@ fn trace_nested_enums(tracer: &mut Tracer) {
         control::ComputeAdvice,
         control::LogAdvice,
         pages::Moment,
+        silt_consensus::dates::Arrival,
         silt_consensus::Action,
         silt_consensus::Backpressure,
         silt_consensus::Intent,
@@ -180,7 +181,7 @@ fn messages_keep_their_layout() {
     compact.add_message::<Waits>("any reply's waits");
     compact.add_message::<Error>("any refusal");
     compact.add_message::<log::Envelope>("writer's request");
-    compact.add_message::<log::DatedReply>("writer's reply");
+    compact.add_message::<silt_consensus::Reply>("writer's reply");
     compact.add_message::<ComputeId>("session's compute");
     compact.add_message::<Option<Ticket>>("session's answer");
     tagged.add_message::<compute::SessionRequest>("session's request");

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::CommitTime;
+use crate::state::CommitTime;
 
 /// Concurrent commits reach the log out of order, but seldom by this much. So more disorder counts
 /// as a setback at once, and less only where concurrency cannot explain it.

@@ -1,0 +1,177 @@
+//! How much of a lineage's WAL was saved by a time, by the dates that acceptors gave it.
+
+use silt_api::Timestamp;
+use silt_base::{Error, Lsn, Result};
+use silt_consensus::dates::{Date, WallTime};
+use silt_log_client::{Dates, Witnesses};
+use silt_postgres::legacy;
+use silt_wire::protocol::pages::Moment;
+
+use super::History;
+use crate::cluster::SETBACK_TOLERANCE;
+use crate::rows::{Timeline, WriteOff};
+
+/// The end of the WAL that was saved by a time. It lies from `least` to `most`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Saved {
+    pub least: Lsn,
+    pub most: Lsn,
+    /// Whether the search came to WAL that has no dates. `least` is then only where that ends.
+    pub is_undated: bool,
+}
+
+impl History {
+    /// The end of the last commit that the lineage had saved by `time`, which may no longer be kept.
+    pub(super) async fn commit_by(&self, timeline: &Timeline, time: Timestamp) -> Result<Lsn> {
+        let log = self.log(timeline);
+        let head = log.head().await;
+        let mut saved = self.saved_by(timeline, time, head.clone()).await?;
+        // The member whose clock would decide may be just about to get the last commits.
+        if saved.least < saved.most && head.is_ok() && log.catch_up().await.is_ok() {
+            saved = self.saved_by(timeline, time, head).await?;
+        }
+        self.last_commit_of(timeline, time, saved).await
+    }
+
+    /// Searches the WAL up to `end`. If that is unknown, only a later date can settle the matter.
+    pub(super) async fn saved_by(
+        &self,
+        timeline: &Timeline,
+        time: Timestamp,
+        end: Result<Lsn>,
+    ) -> Result<Saved> {
+        let (time, mut end) = (WallTime(time.0), end);
+        let mut most = end.clone().unwrap_or(Lsn::MAX);
+        let mut least = most;
+        for holder in self.ancestry(timeline).await?.timelines() {
+            if end.as_ref().is_ok_and(|end| *end <= holder.start) {
+                continue;
+            }
+            let is_around = |date: &Date| (date.earliest..date.latest).contains(&time);
+            let Dates { list, failure } =
+                self.dates(holder, end, Witnesses::Majority, is_around).await?;
+            let found = search(&list, time, &mut most);
+            let failed = failure.zip(list.last()).filter(|(_, last)| most > last.wal.start);
+            match (failed, found) {
+                (Some((failure, _)), _) => return Err(failure),
+                (None, Some(least)) => return Ok(Saved { least, most, is_undated: false }),
+                (None, None) => least = list.first().map_or(least, |first| first.wal.start),
+            }
+            if least > holder.start {
+                break;
+            }
+            end = Ok(least);
+        }
+        Ok(Saved { least, most, is_undated: true })
+    }
+
+    /// The end of the last commit in `saved`, if that is the same wherever it ends.
+    pub(super) async fn last_commit_of(
+        &self,
+        timeline: &Timeline,
+        time: Timestamp,
+        Saved { least, most, is_undated }: Saved,
+    ) -> Result<Lsn> {
+        let commit = match is_undated {
+            true => self.undated_commit_by(timeline, time, least).await?,
+            false => self.locate(timeline, Moment::LastCommit, least).await?,
+        };
+        if least == most {
+            return Ok(commit);
+        }
+        // Garbage collection drops dates too, and that is no fault of a clock.
+        let ancestry = self.ancestry(timeline).await?;
+        if most <= ancestry.oldest_kept() {
+            return Err(ancestry.not_kept(format_args!("history does not go back to {time}")));
+        }
+        match self.locate(timeline, Moment::LastCommit, most).await? {
+            latest if latest <= least => Ok(commit),
+            latest => Err(wrong_clock(time, latest)),
+        }
+    }
+
+    /// When the committed WAL that ends at `lsn` was saved, for showing to people.
+    pub async fn time_of(&self, timeline: &Timeline, lsn: Lsn) -> Result<Timestamp> {
+        let ancestry = self.ancestry_down_to(timeline, lsn).await?;
+        let witnesses = Witnesses::Survivors { agreed_through: lsn };
+        let is_last = |date: &Date| date.wal.end >= lsn;
+        match self.dates(ancestry.last(), Ok(lsn), witnesses, is_last).await?.list.last() {
+            Some(date) if date.earliest == date.latest => Ok(Timestamp(date.latest.0)),
+            Some(_) => {
+                Err(Error::unavailable(format_args!("it is not known when {lsn} was saved")))
+            }
+            None => Ok(legacy::last_commit_time(&self.pages(timeline).await?, lsn).await?.into()),
+        }
+    }
+
+    async fn dates(
+        &self,
+        timeline: &Timeline,
+        end: Result<Lsn>,
+        mut witnesses: Witnesses,
+        needs_detail: impl Fn(&Date) -> bool,
+    ) -> Result<Dates> {
+        // The rescue has stored all dates that there are.
+        if self.rows.get(&WriteOff::at(timeline.id)).await?.is_some() {
+            witnesses = Witnesses::Survivors { agreed_through: Lsn::ZERO };
+        }
+        self.log(timeline).dates(end, witnesses, &self.search.objects, needs_detail).await
+    }
+}
+
+/// Returns how far the WAL of `dates` was surely saved by `time`, if any was, and lowers `most` to
+/// where it surely was not. WAL is saved in order, so each date also bounds its neighbours'.
+fn search(dates: &[Date], time: WallTime, most: &mut Lsn) -> Option<Lsn> {
+    let sure = dates.iter().rposition(|date| date.latest <= time);
+    let (before, after) = dates.split_at(sure.map_or(0, |last| last + 1));
+    if let Some(later) = after.iter().find(|date| date.earliest > time) {
+        *most = later.wal.start;
+    }
+    // Only clocks that went back give such a date, and then `time` came twice.
+    match before.iter().find(|date| date.earliest.since(time) > SETBACK_TOLERANCE) {
+        Some(first_passage) => Some(first_passage.wal.start),
+        None => before.last().map(|date| date.wal.end),
+    }
+}
+
+/// `latest` has every commit that may have been saved by `time`.
+pub(super) fn wrong_clock(time: Timestamp, latest: Lsn) -> Error {
+    Error::invalid(format_args!(
+        "{time} is ambiguous, since a clock was wrong; give an LSN, such as {latest}, \
+         which has all that may have been saved by then"
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The least and the most of `dates` that were saved by each of `times`. All are in seconds.
+    fn counts<const N: usize>(dates: &[[u64; 2]], times: [u64; N]) -> [[u64; 2]; N] {
+        let time = |seconds| WallTime(1_000_000 * seconds);
+        let date = |(start, &[earliest, latest]): (u64, &[u64; 2])| Date {
+            wal: Lsn(start)..Lsn(start + 1),
+            earliest: time(earliest),
+            latest: time(latest),
+        };
+        let dates = Vec::from_iter((0..).zip(dates).map(date));
+        times.map(|at| {
+            let mut most = Lsn(dates.len() as u64);
+            [search(&dates, time(at), &mut most).unwrap_or_default().0, most.0]
+        })
+    }
+
+    #[test]
+    fn only_the_times_between_two_clocks_are_in_doubt_and_a_right_date_ends_that() {
+        let fast = [[10, 10], [20, 9000], [30, 30]];
+        assert_eq!(counts(&fast, [9, 19, 20, 29, 30]), [[0, 0], [1, 1], [1, 2], [1, 2], [3, 3]]);
+        let slow = [[10, 10], [0, 20], [30, 30]];
+        assert_eq!(counts(&slow, [9, 10, 19, 20]), [[0, 0], [1, 2], [1, 2], [2, 2]]);
+    }
+
+    #[test]
+    fn a_time_that_came_twice_is_in_doubt() {
+        let dates = [[10, 10], [50, 50], [20, 20], [60, 60]];
+        assert_eq!(counts(&dates, [15, 30, 55]), [[1, 1], [1, 3], [3, 3]]);
+    }
+}
