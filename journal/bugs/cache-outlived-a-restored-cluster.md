@@ -30,5 +30,6 @@ controller restarts, since no restore leaves a controller running.
 ## Cost
 
 Two point reads on shard zero for each list of changes. A cache is dropped if K is no longer kept, when all of it was outdated anyway.
-One of WAL without a fingerprint, which only early releases ingested, does not outlive the host's process. If K is beyond the restored log, the
+One of WAL without a fingerprint, which only early releases ingested, outlives neither the host's process nor a change of controller.
+At first a running host trusted such a cache, and lost sight of a table that was made after a restore. If K is beyond the restored log, the
 first compute reads without a cache for ten seconds.

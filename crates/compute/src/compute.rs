@@ -296,7 +296,7 @@ impl Compute {
             tracing::warn!(compute = self.label, %error, has_unlogged_data, "its stop is a crash");
         } else if let Ok(file) = self.postmaster.statistics() {
             let timeline = self.lineage.timeline.id;
-            let saved = self.wal.writer().map_or(Lsn::MAX, Writer::saved);
+            let saved = clean_stop.writer.saved();
             let stored =
                 tokio::task::spawn_blocking(move || shelf.store(timeline, saved, file)).await;
             if let Ok(Err(error)) = stored {

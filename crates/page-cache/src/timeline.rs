@@ -145,6 +145,11 @@ impl TimelineCache {
         Some(Bytes::from(page as Box<[u8]>))
     }
 
+    /// Whether no compute has been let at it since it was made or loaded.
+    pub fn is_unused(&self) -> bool {
+        self.checked_for.lock().is_empty()
+    }
+
     pub fn is_checked_for(&self, controller: BootId) -> bool {
         self.checked_for.lock().contains(&controller)
     }

@@ -165,8 +165,7 @@ async fn bring_up_to(
     let blank = Knowledge { known_through, fingerprint: None, diverged };
     loop {
         let filled = caches.get(client.lineage().tenant, timeline.id, blank.clone()).await?;
-        let is_checked = filled.cache.is_checked_for(controller);
-        if check_and_advance(&filled, client, timeline, lsn, is_checked).await? {
+        if check_and_advance(&filled, client, timeline, lsn, controller).await? {
             filled.cache.note_checked_for(controller);
             return Ok(filled);
         }
@@ -180,10 +179,15 @@ async fn check_and_advance(
     client: &PageClient,
     timeline: &TimelineSpec,
     lsn: Lsn,
-    is_checked: bool,
+    controller: BootId,
 ) -> Result<bool> {
-    // One without a fingerprint was made by this process, since it cannot be loaded.
+    let (is_unused, is_checked) =
+        (filled.cache.is_unused(), filled.cache.is_checked_for(controller));
     let Knowledge { known_through, fingerprint, .. } = filled.cache.versions().knowledge();
+    // None is loaded without a fingerprint, so an unused one is empty. Any other cannot be checked.
+    if fingerprint.is_none() && !is_unused && !is_checked {
+        return Ok(false);
+    }
     if lsn <= known_through && is_checked {
         return Ok(true);
     }

@@ -3,7 +3,7 @@
 
 use std::fs;
 
-use silt_testkit::{Cluster, run};
+use silt_testkit::{Cluster, repository_file, run, until};
 use tokio::process::Command;
 
 const HOST: &str = "compute-1";
@@ -14,8 +14,9 @@ const BALANCES: &str =
 
 /// Stops all but the gateway and the host for as long as `meanwhile` runs.
 async fn while_storage_is_down(cluster: &Cluster, meanwhile: impl AsyncFnOnce()) {
-    let others = ["pageserver-1", "controller-1"];
-    for node in others {
+    let mut others = vec!["pageserver-1", "pageserver-2", "controller-1"];
+    others.retain(|node| cluster.dir_of(node).exists());
+    for node in &others {
         cluster.kill_node(node).await;
     }
     for node in ACCEPTORS {
@@ -38,36 +39,49 @@ async fn fill(cluster: &Cluster, rows: u32) {
     cluster.connect("shop/main").await.execute(&fill).await;
 }
 
-/// The host's cache ends 20,000 rows after the backup, and `later_rows` follow the restore.
-async fn check_restore(restarts_host: bool, later_rows: u32) {
+async fn back_up(cluster: &Cluster) {
+    while_storage_is_down(cluster, async || {
+        fs::create_dir(cluster.dir().join("backup")).unwrap();
+        let mut copy = Command::new("cp");
+        run(copy.arg("-a").args(BACKED_UP).arg("backup").current_dir(cluster.dir()))
+            .await
+            .success();
+    })
+    .await;
+}
+
+async fn restore(cluster: &Cluster) {
+    while_storage_is_down(cluster, async || {
+        for name in BACKED_UP {
+            fs::remove_dir_all(cluster.dir().join(name)).unwrap();
+            fs::rename(cluster.dir().join("backup").join(name), cluster.dir().join(name)).unwrap();
+        }
+    })
+    .await;
+}
+
+async fn shop_with_a_backup() -> Cluster {
     let cluster = Cluster::builder().embedded().arguments("--pageservers 1").start().await;
     let schema = "CREATE TABLE accounts AS SELECT id, 100 balance FROM generate_series(1, 1000) id;
         CREATE TABLE filler (n int)";
     cluster.create_tenant("shop").await.execute(schema).await;
     cluster.silt("compute stop shop/main").await;
-    let backup = cluster.dir().join("backup");
-    while_storage_is_down(&cluster, async || {
-        fs::create_dir(&backup).unwrap();
-        let mut copy = Command::new("cp");
-        run(copy.arg("-a").args(BACKED_UP).arg(&backup).current_dir(cluster.dir())).await.success();
-    })
-    .await;
+    back_up(&cluster).await;
+    cluster
+}
 
+/// The host's cache ends 20,000 rows after the backup, and `later_rows` follow the restore.
+async fn check_restore(restarts_host: bool, later_rows: u32) {
+    let cluster = shop_with_a_backup().await;
     cluster.connect("shop/main").await.execute("UPDATE accounts SET balance = 7").await;
     fill(&cluster, 20_000).await;
     cluster.api().await.upload("shop", "main").await.unwrap();
     assert_eq!(balances_after_a_restart(&cluster).await, ["1000 at 7"]);
     cluster.silt("compute stop shop/main").await;
-    while_storage_is_down(&cluster, async || {
-        if restarts_host {
-            cluster.silt(&format!("node stop {HOST}")).await;
-        }
-        for name in BACKED_UP {
-            fs::remove_dir_all(cluster.dir().join(name)).unwrap();
-            fs::rename(backup.join(name), cluster.dir().join(name)).unwrap();
-        }
-    })
-    .await;
+    if restarts_host {
+        cluster.silt(&format!("node stop {HOST}")).await;
+    }
+    restore(&cluster).await;
     if restarts_host {
         cluster.start_node(HOST).await;
     }
@@ -91,4 +105,63 @@ async fn a_cache_on_disk_that_ends_beyond_the_new_wal_is_not_read() {
 #[tokio::test]
 async fn a_cache_in_a_running_host_that_the_new_wal_overtakes_is_not_read() {
     check_restore(false, 40_000).await;
+}
+
+/// The host is away while the new WAL repeats the old record for record, with other values, and
+/// then outgrows it. So only the fingerprint tells them apart.
+#[tokio::test]
+async fn an_old_cache_misleads_no_fork_wherever_it_is_in_the_new_wal() {
+    let cluster = shop_with_a_backup().await;
+    let set_balances = async |balance: u32| {
+        let update = format!("UPDATE accounts SET balance = {balance}");
+        cluster.connect("shop/main").await.execute(&update).await;
+        let updated = cluster.lsn("shop/main").await;
+        fill(&cluster, 1000).await;
+        assert_eq!(balances_after_a_restart(&cluster).await, [format!("1000 at {balance}")]);
+        updated
+    };
+    let (cache, old) = (cluster.dir_of(HOST).join("page-cache"), cluster.dir().join("old-cache"));
+    set_balances(7).await;
+    cluster.silt(&format!("node stop {HOST}")).await;
+    fs::rename(&cache, &old).unwrap();
+    restore(&cluster).await;
+    cluster.start_node(HOST).await;
+    let updated = set_balances(8).await;
+    fill(&cluster, 20_000).await;
+
+    cluster.silt(&format!("branch create shop/past --from main --at {updated}")).await;
+    cluster.silt("branch create shop/head --from main").await;
+    cluster.silt("branch create shop/child --from main").await;
+    cluster.connect("shop/child").await.execute("INSERT INTO filler VALUES (1)").await;
+    cluster.silt("branch create shop/grandchild --from child").await;
+    for branch in ["past", "head", "grandchild", "main"] {
+        cluster.silt(&format!("node stop {HOST}")).await;
+        fs::remove_dir_all(&cache).unwrap();
+        run(Command::new("cp").arg("-a").args([&old, &cache])).await.success();
+        cluster.start_node(HOST).await;
+        let balances = cluster.connect(&format!("shop/{branch}")).await.rows(BALANCES).await;
+        assert_eq!(balances, ["1000 at 8"], "in {branch}");
+    }
+}
+
+/// WAL that an early release ingested has no fingerprint until its next commit.
+#[tokio::test]
+async fn a_cache_without_a_fingerprint_is_not_read_by_a_host_that_ran_through_the_restore() {
+    let release = repository_file("crates/silt/tests/releases/83129c8.tar.xz");
+    let cluster = Cluster::builder().unpacked_from(release).start().await;
+    back_up(&cluster).await;
+    let create = "CREATE TABLE accounts AS SELECT id, 100 balance FROM generate_series(1, 1000) id";
+    let start = cluster.lsn("idle/main").await;
+    let undone = format!("BEGIN; {create}; INSERT INTO accounts SELECT generate_series(1, 30000)");
+    cluster.connect("idle/main").await.execute(&undone).await;
+    until("it is saved", async || cluster.lsn("idle/main").await > start + (1 << 20)).await;
+    // A clean stop would commit.
+    cluster.silt("compute stop idle/main --kill").await;
+    cluster.connect("idle/main").await.try_rows(BALANCES).await.unwrap_err();
+    cluster.silt("compute stop idle/main --kill").await;
+
+    restore(&cluster).await;
+    cluster.connect("idle/main").await.execute(create).await;
+    cluster.silt("compute stop idle/main").await;
+    assert_eq!(cluster.connect("idle/main").await.rows(BALANCES).await, ["1000 at 100"]);
 }
