@@ -14,7 +14,8 @@ below what the cluster offers, so a cluster of one or two zones costs nothing, a
 catalog has no such index, and when an acceptor changes its zone.
 
 The move is the usual joint change, four at a time. It has stricter conditions, since nothing forces it. It begins only while all four acceptors
-are well. It finishes only when all four are level: the usual majority would let a healthy copy be given up for a joiner that had just died.
+are well. It finishes only when all three successors are level: the usual majority would let a healthy copy be given up for a joiner that had just died.
+Asking for all four was a mistake: a catch-up does not wait for the one that leaves, so a move failed whenever that one answered last.
 Otherwise it is abandoned at once, since a joint membership that is left standing needs more acceptors than the old one.
 
 At 32 moves a pass and at most a pass a second, a million timelines take nine hours or more. That was not measured.

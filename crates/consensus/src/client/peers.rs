@@ -76,10 +76,6 @@ impl Peers {
         quorum::is_reached(&self.membership, &self.statuses, |_| true)
     }
 
-    pub fn has_heard_everyone(&self) -> bool {
-        self.membership.everyone().all(|member| self.statuses.contains_key(&member))
-    }
-
     pub fn highest_promise(&self) -> Term {
         self.statuses.values().map(|status| status.promised).max().unwrap_or_default()
     }

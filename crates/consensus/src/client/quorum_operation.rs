@@ -51,7 +51,7 @@ pub enum Goal {
 pub struct OperationOutcome {
     /// Committed, and a record's end.
     pub position: Lsn,
-    /// After a catch-up: whether every member took part and is level.
+    /// After a catch-up: whether every member that stays took part, and all who did are level.
     pub is_unanimous: bool,
 }
 
@@ -336,18 +336,22 @@ impl QuorumOperation {
             _ => {}
         }
         if let Some(position) = self.achieved(now) {
-            let is_unanimous = self.peers.has_heard_everyone() && self.are_all_heard_level();
+            let is_unanimous = self.has_heard_all_who_stay() && self.are_all_heard_level();
             return Some(Ok(OperationOutcome { position, is_unanimous }));
         }
         (now >= self.deadline).then(|| Err(self.give_up()))
     }
 
+    /// Members that are on their way out are often dead, so they are not waited for.
+    fn has_heard_all_who_stay(&self) -> bool {
+        let Membership { members, successors, .. } = &**self.peers.membership();
+        let staying = successors.as_ref().unwrap_or(members);
+        staying.iter().all(|member| self.peers.statuses().contains_key(member))
+    }
+
     fn achieved(&self, now: Duration) -> Option<Lsn> {
         let (membership, statuses) = (self.peers.membership(), self.peers.statuses());
-        // Members that are on their way out are often dead, so they are not waited for.
-        let staying = membership.successors.as_ref().unwrap_or(&membership.members);
-        let waited = staying.iter().all(|member| statuses.contains_key(member))
-            || now >= self.began + STRAGGLER_GRACE;
+        let waited = self.has_heard_all_who_stay() || now >= self.began + STRAGGLER_GRACE;
         let at_rest = waited && self.repair.is_idle();
         let done = match self.goal {
             Goal::Lead | Goal::Seal => {

@@ -202,6 +202,9 @@ fn saying(world: &World, id: Option<ClientId>) -> Option<String> {
             None => format!("term {}, saved {}", writer.term(), writer.saved().0),
         },
         (None, Ok(_)) if actor.goal == Goal::Lead => return None,
+        (None, Ok(conclusion)) if actor.goal == Goal::CatchUp && !conclusion.is_unanimous => {
+            format!("done, at {}, but not by all", conclusion.position.0)
+        }
         (None, Ok(conclusion)) => format!("done, at {}", conclusion.position.0),
         (None, Err(error)) => format!("{error:?}"),
     })

@@ -51,3 +51,37 @@ async fn branches_from_before_the_zones_and_from_an_outage_come_to_survive_a_zon
     old.check(&cluster).await;
     born.check(&cluster).await;
 }
+
+/// They are more than one pass takes.
+#[tokio::test(flavor = "multi_thread")]
+async fn many_branches_are_spread_though_the_new_zone_comes_and_goes() {
+    let cluster = Cluster::builder().arguments("--acceptors 4").start().await;
+    cluster.silt("node drain acceptor-4").await;
+    for node in ZONES {
+        restart_in_zone(&cluster, node).await;
+    }
+    cluster.create_tenant("shop").await.execute("CREATE TABLE marks (n int)").await;
+    let branches = Vec::from_iter((0..40).map(|n| (n, format!("shop/fork-{n}"))));
+    for (n, branch) in &branches {
+        cluster.silt(&format!("branch create {branch} --from main")).await;
+        cluster.connect(branch).await.execute(&format!("INSERT INTO marks VALUES ({n})")).await;
+        cluster.silt(&format!("compute stop {branch}")).await;
+    }
+    cluster.kill_node("acceptor-4").await;
+    cluster.silt("node resume acceptor-4").await;
+    until_status_warns(&cluster, true).await;
+
+    cluster.start_node("acceptor-4").await;
+    until("a move has ended", async || cluster.log_of("controller-1").contains("moved a log"))
+        .await;
+    cluster.kill_node("acceptor-4").await;
+    cluster.connect("shop/main").await.execute("INSERT INTO marks VALUES (0)").await;
+    cluster.start_node("acceptor-4").await;
+    until_status_warns(&cluster, false).await;
+
+    cluster.kill_node("acceptor-1").await;
+    cluster.kill_node("acceptor-2").await;
+    for (n, branch) in &branches {
+        assert_eq!(cluster.connect(branch).await.number("SELECT sum(n) FROM marks").await, *n);
+    }
+}
