@@ -80,7 +80,10 @@ pass_on_authority() {
 }
 
 # A pull request that is still pushed to keeps its branch. A reset renews it by itself.
+# One that someone has given a later deadline, or none, stays as it is.
 renew() {
+  jq -e --argjson ttl "$TTL_SECONDS" '.expires_at and (.expires_at[:19] + "Z" | fromdate) < now + $ttl' \
+    "$work/reply" >/dev/null || return 0
   call not_found PATCH "$branches/$name" --json "$(jq -n --argjson ttl "$TTL_SECONDS" '{ttl_seconds: $ttl}')"
 }
 

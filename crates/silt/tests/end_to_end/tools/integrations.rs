@@ -48,6 +48,13 @@ async fn the_github_action_creates_resets_and_deletes() {
         assert_eq!((url_after(action).await, count(&url).await), (url.clone(), reviews));
         assert!(deadline().await > before, "{action} has not renewed the branch");
     }
+    // Someone wants it kept for longer, and then for good.
+    for ttl_seconds in [Some(30 * 86_400), None] {
+        let request = silt_api::UpdateBranch::expire_after(ttl_seconds);
+        let before = api.update_branch("demo", "pr-7", &request).await.unwrap().expires_at;
+        assert_eq!(url_after("create").await, url);
+        assert_eq!(api.branch("demo", "pr-7").await.unwrap().expires_at, before);
+    }
     for _ in 0..2 {
         action("delete", "demo").await.success();
     }
