@@ -17,6 +17,8 @@ Otherwise nothing is added. The first such commit of a compute is no special cas
 
 - Postgres also commits asynchronously when a transaction wrote only temporary or unlogged tables. The library goes by the setting, so those cost no fork anything.
 - Acceptors keep the LSN in memory. One that has just restarted says that it does not know, until it hears the writer or three seconds pass.
+- A hand-over does not carry the LSN to new acceptors, and the writer meets them only at its next request. So a move that finds such a commit
+  unsaved has the host flush before it finishes.
 - A slow flush is not silence. The controller asks the host a second, trivial question meanwhile, and gives up only if that goes unanswered for 750 ms.
   A host that answers and cannot save within five seconds fails the fork.
 

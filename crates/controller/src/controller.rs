@@ -154,14 +154,15 @@ impl Shared {
             objects: objects.clone(),
             rollback_guard,
         });
+        let clocks = Arc::new(Clocks::new(rows.clone(), nodes.clone(), dialer.clone()));
+        let computes = Arc::new(Computes::new(rows.clone(), nodes.clone(), shards.clone(), dialer));
         let memberships = Arc::new(Memberships::new(
             rows.clone(),
             nodes.clone(),
             acceptors.clone(),
             search.clone(),
+            computes.clone(),
         ));
-        let clocks = Arc::new(Clocks::new(rows.clone(), nodes.clone(), dialer.clone()));
-        let computes = Arc::new(Computes::new(rows.clone(), nodes.clone(), shards.clone(), dialer));
         let history = Arc::new(History::new(
             rows.clone(),
             shards.clone(),

@@ -150,8 +150,8 @@ impl Log {
         self.achieve(Goal::Delete).await.map(drop)
     }
 
-    /// Brings the members that answer level with each other, and says whether that was all of
-    /// them. It never deposes a live writer.
+    /// Brings the members that answer level with each other, and says whether that was all who
+    /// stay. It never deposes a live writer.
     pub async fn catch_up(&self) -> Result<bool> {
         Ok(self.achieve(Goal::CatchUp).await?.is_unanimous)
     }
@@ -161,8 +161,8 @@ impl Log {
     ///
     /// An interrupted change is redone from whatever the catalog holds. Storing the old members
     /// alone instead abandons it, at any time.
-    pub async fn hand_over(&self) -> Result<()> {
-        self.achieve(Goal::HandOver).await.map(drop)
+    pub async fn hand_over(&self) -> Result<Head> {
+        self.end_after(Goal::HandOver).await
     }
 
     /// Delivers the membership to those that answer, and to `former` members. Those then ask for

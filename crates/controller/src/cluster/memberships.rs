@@ -15,6 +15,7 @@ use silt_log_client::{Acceptors, Log, Witnesses};
 
 use super::roster::{Known, Roster};
 use super::{Nodes, WalSearch, placement};
+use crate::computes::Computes;
 use crate::metrics::METRICS;
 use crate::rows::{
     AcceptedDisk, Crowded, MemberIndex, Pin, Row, Rows, Timeline, TimelineRef, Transaction, Work,
@@ -29,6 +30,7 @@ pub struct Memberships {
     nodes: Arc<Nodes>,
     acceptors: Acceptors,
     search: Arc<WalSearch>,
+    computes: Arc<Computes>,
 }
 
 impl Memberships {
@@ -37,8 +39,9 @@ impl Memberships {
         nodes: Arc<Nodes>,
         acceptors: Acceptors,
         search: Arc<WalSearch>,
+        computes: Arc<Computes>,
     ) -> Self {
-        Self { rows, nodes, acceptors, search }
+        Self { rows, nodes, acceptors, search, computes }
     }
 
     /// Replaces the timeline's retired members where there are others to take their seats. Fails at
@@ -54,7 +57,7 @@ impl Memberships {
                 Step::Wait => return Err(failure.unwrap_or_else(|| lacks_members(timeline))),
                 Step::Begin(_) => {}
                 Step::HandOver => {
-                    failure = self.hand_over(&log, &before).await.err();
+                    failure = self.hand_over(timeline, &log, &before).await.err();
                     let succeeded = failure.is_none();
                     last = Some(HandOver { generation: before.generation, succeeded });
                 }
@@ -269,7 +272,7 @@ impl Memberships {
 
     /// Stops early if a disk that it needs vanishes: a joint membership may then have no quorum
     /// where the old members alone have one.
-    async fn hand_over(&self, log: &Log, joint: &Membership) -> Result<()> {
+    async fn hand_over(&self, timeline: TimelineRef, log: &Log, joint: &Membership) -> Result<()> {
         let is_wanted = || next_step(&*self.nodes.roster(), joint, None) == Step::HandOver;
         let unwanted = async {
             while is_wanted() {
@@ -277,7 +280,11 @@ impl Memberships {
             }
         };
         let hand_over = async {
-            log.hand_over().await?;
+            // Only the old members may know of them, and a fork will soon ask the successors alone.
+            // The move may be what the writer needs to save anything, so a failure does not stop it.
+            if log.hand_over().await?.lacks_asynchronous_commits {
+                Box::pin(self.computes.save_commits(timeline.id)).await.ok();
+            }
             // The successors have only copies of the WAL so far, which tell nothing of its dates.
             let wal = log.start()..log.head().await?;
             log.store_dates(wal, Witnesses::Majority, &self.search.objects).await?;

@@ -1,11 +1,20 @@
 //! The head of a branch has every commit that has returned, under `synchronous_commit=off` too.
 
-use silt_testkit::{Cluster, Session};
+use std::time::Duration;
+
+use silt_testkit::{Builder, Cluster, Session, Signal, send_signal};
+use tokio::time::{sleep, timeout};
 
 /// Its Postgres flushes such commits only every ten seconds, unless it is made to.
+fn slow_to_flush() -> Builder {
+    Cluster::builder().setting("SILT_POSTGRES_SETTINGS", "wal_writer_delay=10s")
+}
+
 async fn shop() -> (Cluster, Session) {
-    let builder = Cluster::builder().setting("SILT_POSTGRES_SETTINGS", "wal_writer_delay=10s");
-    let cluster = builder.start().await;
+    shop_in(slow_to_flush().start().await).await
+}
+
+async fn shop_in(cluster: Cluster) -> (Cluster, Session) {
     let main = cluster.create_tenant("shop").await;
     assert_eq!(main.value("SHOW wal_writer_delay").await, "10s");
     main.execute("CREATE TABLE seeds (n int)").await;
@@ -84,4 +93,61 @@ async fn a_parent_whose_host_is_silent_is_forked_at_what_was_saved() {
     cluster.resume_node("compute-1");
     // Postgres's WAL writer may have woken for the second.
     assert!((1..=2).contains(&seeds(&cluster, "fork").await));
+}
+
+/// All else rests on this, even if other replies come to need no quorum.
+#[tokio::test]
+async fn such_a_commit_returns_only_once_a_majority_knows_of_it() {
+    let (cluster, main) = shop().await;
+    main.execute(&format!("{OFF}; BEGIN; {SEED}")).await;
+    cluster.pause_node("acceptor-1");
+    cluster.pause_node("acceptor-2");
+    let mut commit = std::pin::pin!(main.execute("COMMIT"));
+    let early = timeout(Duration::from_millis(500), &mut commit).await;
+    cluster.resume_node("acceptor-1");
+    assert!(early.is_err(), "it returned when one acceptor knew of it");
+    commit.await;
+    cluster.kill_node("acceptor-3").await;
+    cluster.resume_node("acceptor-2");
+    assert_eq!(seeds_in_a_new_fork(&cluster, "fork").await, 1);
+}
+
+#[tokio::test]
+async fn an_export_and_a_diff_have_them() {
+    let (cluster, main) = shop().await;
+    cluster.silt("branch create shop/fork --from main").await;
+    main.execute(&format!("{OFF}; CREATE TABLE later ()")).await;
+    assert!(cluster.silt("diff shop/fork shop/main").await.contains("later"));
+
+    main.execute(SEED).await;
+    let (lsn, _download) = cluster.api().await.export("shop", "main", None).await.unwrap();
+    assert_eq!(seeds(&cluster, &format!("main --at {lsn}")).await, 1);
+}
+
+#[tokio::test]
+async fn a_fork_waits_for_a_parent_that_is_slow_to_stop() {
+    let (cluster, main) = shop().await;
+    let postmaster = cluster.api().await.compute("shop", "main").await.unwrap().pid;
+    main.execute(&format!("{OFF}; {SEED}")).await;
+    send_signal(postmaster, Signal::STOP);
+    let resume = async {
+        sleep(Duration::from_secs(2)).await;
+        send_signal(postmaster, Signal::CONT);
+    };
+    let stop = cluster.silt("compute stop shop/main");
+    let (_, seeds, ()) = tokio::join!(stop, seeds_in_a_new_fork(&cluster, "fork"), resume);
+    assert_eq!(seeds, 1);
+}
+
+/// The new acceptors hear nothing of them until the writer's next request.
+#[tokio::test]
+async fn they_are_saved_before_the_wal_moves_to_other_acceptors() {
+    let cluster = slow_to_flush().arguments("--acceptors 4").start().await;
+    cluster.silt("node drain acceptor-4").await;
+    let (cluster, main) = shop_in(cluster).await;
+    cluster.silt("node resume acceptor-4").await;
+    main.execute(&format!("{OFF}; {SEED}")).await;
+    cluster.silt("node drain acceptor-1").await;
+    cluster.silt("compute stop shop/main --kill").await;
+    assert_eq!(seeds(&cluster, "main").await, 1);
 }
