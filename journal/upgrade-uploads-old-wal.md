@@ -21,7 +21,7 @@ uploads that far. The inference is deleted. Without a fingerprint the tail goes 
 **Found on the way.** The tail of an *ended* timeline was dropped even if a fork without an author lay in it. It is now set aside too.
 
 **What is left.** If two disks are lost before the upload, the missing facts are still missing. No tail replaces saved records any more, but one may
-be set aside where the inference would have joined it rightly. If its start has expired, there are no pages to put it on, and the rescue refuses. A fork within
+be set aside where the inference would have joined it rightly. If its start has expired, there are no pages to put it on, so it is [kept as an object](bugs/expired-tail-is-dropped.md). A fork within
 it has to be made again. The runbook lists these.
 
 **Old programs.** The acceptor's index kept its format number through three releases, and had a table and a second decoding just so that an older program could use it in between.

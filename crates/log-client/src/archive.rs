@@ -19,7 +19,9 @@ use bytes::{BufMut, Bytes};
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
 use silt_base::{Context, Error, ErrorKind, Lsn, Result, TenantId, TimelineId, checksum};
-use silt_objects::{Objects, classify, delete_all, make_durable, newest_first, timeline_prefix};
+use silt_objects::{
+    Objects, classify, delete_all, make_durable, newest_first, tenant_prefix, timeline_prefix,
+};
 
 const MAGIC: &[u8; 8] = b"SILT-LOG";
 const VERSION: u32 = 1;
@@ -34,8 +36,26 @@ pub async fn put(
     bytes: Bytes,
 ) -> Result<()> {
     let range = start..start + bytes.len() as u64;
+    put_at(objects, &path(tenant, timeline, &range), timeline, start, bytes).await
+}
+
+/// Where WAL is kept that may not be the timeline's. Silt never reads it, and only
+/// the tenant's purge deletes it.
+pub fn set_aside_path(tenant: TenantId, timeline: TimelineId, range: &Range<Lsn>) -> Path {
+    tenant_prefix(tenant).join("set-aside").join(format!("{timeline}-{}", label(range)))
+}
+
+/// Stores WAL in the archive's format, wherever `path` is.
+pub async fn put_at(
+    objects: &Objects,
+    path: &Path,
+    timeline: TimelineId,
+    start: Lsn,
+    bytes: Bytes,
+) -> Result<()> {
+    let range = start..start + bytes.len() as u64;
     let payload = PutPayload::from_iter([header(timeline, &range, &bytes), bytes]);
-    objects.put(&path(tenant, timeline, &range), payload).await.map(drop).map_err(classify)
+    objects.put(path, payload).await.map(drop).map_err(classify)
 }
 
 /// How far the archive reaches without a gap from `from`, in objects that will last. A listing
@@ -122,8 +142,11 @@ fn prefix(tenant: TenantId, timeline: TimelineId) -> Path {
 }
 
 fn path(tenant: TenantId, timeline: TimelineId, range: &Range<Lsn>) -> Path {
-    let label = format!("{:016X}-{:016X}", range.start.0, range.end.0);
-    prefix(tenant, timeline).join(newest_first::name(&[range.end.0], label))
+    prefix(tenant, timeline).join(newest_first::name(&[range.end.0], label(range)))
+}
+
+fn label(range: &Range<Lsn>) -> String {
+    format!("{:016X}-{:016X}", range.start.0, range.end.0)
 }
 
 fn range_of(path: &Path) -> Option<Range<Lsn>> {

@@ -14,7 +14,7 @@
 //! may be a deposed writer's, so it is checked against the saved WAL, and then becomes the first WAL
 //! of that fork, the *heir*. As far as a pin proves the tail committed, it is uploaded in step 3 instead,
 //! since the pin's holder reads it from this timeline. A tail that cannot be checked is set aside on a
-//! branch of its own.
+//! branch of its own, or as an object if the pages at its start have expired.
 
 mod survey;
 
@@ -28,11 +28,11 @@ use silt_base::{
 };
 use silt_consensus::reconfiguration::is_running;
 use silt_layers::{TimelineName, is_stored_beyond};
-use silt_log_client::{Log, Witnesses, WriterOptions};
+use silt_log_client::{Log, Witnesses, WriterOptions, archive};
 use silt_objects::Objects;
 use silt_wire::protocol::pages;
 
-use self::survey::{Survey, TailForkPoint};
+use self::survey::{Survey, TailFate};
 use super::{LONG_CALL, Uploader};
 use crate::branches::{Branches, record_rescue};
 use crate::cluster::{Memberships, Nodes, Shards, placement, set_membership};
@@ -64,7 +64,7 @@ pub struct Rescuer {
 struct RescuedTimeline {
     spec: TimelineSpec,
     end: Lsn,
-    /// As in a [`TailForkPoint`].
+    /// Whether it gets [a branch of its own](TailFate::OwnBranch).
     is_aside: bool,
 }
 
@@ -303,13 +303,20 @@ impl Rescuer {
         timeline: &Timeline,
         survey: &Survey,
     ) -> Result<Option<RescuedTimeline>> {
-        let fork_point = self.fork_point(timeline, survey).await?;
-        let Some(((donor, status), TailForkPoint { at: start, is_aside })) =
-            survey.donor().zip(fork_point)
-        else {
-            return Ok(None);
+        let Some((donor, status)) = survey.donor() else { return Ok(None) };
+        let fetch = async || self.history.log(timeline).fetch_tail(donor, status).await;
+        let (start, is_aside) = match self.tail_fate(timeline, survey).await? {
+            TailFate::Dropped => return Ok(None),
+            TailFate::Joined => (survey.end, false),
+            TailFate::OwnBranch => (status.commit, true),
+            TailFate::Object(path) => {
+                let wal = fetch().await?.concat().into();
+                archive::put_at(&self.objects, &path, timeline.id, status.commit, wal).await?;
+                tracing::warn!(%path, "set aside WAL that no branch can get");
+                return Ok(None);
+            }
         };
-        let mut runs = self.history.log(timeline).fetch_tail(donor, status).await?;
+        let mut runs = fetch().await?;
         let mut overlap = start.since(status.commit) as usize;
         runs.retain_mut(|run| {
             overlap -= run.split_to(overlap.min(run.len())).len();

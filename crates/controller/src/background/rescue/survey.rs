@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
 use silt_api::Stranded;
 use silt_base::{Error, ErrorKind, Lsn, Member, NodeName, Result, Shard, Term, TimelineId};
 use silt_consensus::{Status, TermLsn};
@@ -34,12 +35,16 @@ pub(super) struct Survey {
     pub proven: Option<(Lsn, Member)>,
 }
 
-/// Where a fork goes on with a survivor's tail.
-#[derive(Clone, Copy)]
-pub(super) struct TailForkPoint {
-    pub at: Lsn,
-    /// Whether the tail may lack saved commits. It then gets a branch of its own, so both are kept.
-    pub is_aside: bool,
+/// What a rescue does with a survivor's tail.
+pub(super) enum TailFate {
+    /// There is none, nobody can read it, or it is a deposed writer's.
+    Dropped,
+    /// The branch goes on with it, from the end of the committed WAL.
+    Joined,
+    /// It cannot be checked, so it may lack saved commits. On a branch of its own, both are kept.
+    OwnBranch,
+    /// Likewise, but there are no pages left to put it on.
+    Object(Path),
 }
 
 impl Survey {
@@ -81,24 +86,27 @@ impl Rescuer {
             let end = self.history.locate(&timeline, Moment::LastCommit, survey.end).await?;
             self.history.time_of(&timeline, end).await
         };
-        let (last_commit, fork_point) = tokio::join!(
+        let (last_commit, fate) = tokio::join!(
             tokio::time::timeout(PAGE_PATIENCE, last_commit),
-            tokio::time::timeout(PAGE_PATIENCE, self.fork_point(&timeline, &survey)),
+            tokio::time::timeout(PAGE_PATIENCE, self.tail_fate(&timeline, &survey)),
         );
         let (mut kept_through, mut tail) = (survey.end, None);
         if let Some((Member { node, .. }, &Status { end, .. })) = survey.donor() {
-            let timeline_state = match fork_point {
-                Ok(Ok(Some(TailForkPoint { is_aside: true, .. }))) => &format!(
+            let timeline_state = match fate {
+                Ok(Ok(TailFate::OwnBranch)) => &format!(
                     "it cannot be checked, so it is kept apart, as the branch {}",
                     tail_name(timeline.id)
                 ),
-                Ok(Ok(Some(_))) => {
+                Ok(Ok(TailFate::Object(path))) => &format!(
+                    "it may hold acknowledged commits, but cannot be checked and its start has \
+                     expired, so no branch gets it; it is kept as the object {path}"
+                ),
+                Ok(Ok(TailFate::Joined)) => {
                     kept_through = end;
                     "it is kept, and may include commits that were never acknowledged"
                 }
-                Ok(Ok(None)) => "it cannot be joined to the committed WAL, and is dropped",
-                Ok(Err(error)) if error.kind() == ErrorKind::NotKept => {
-                    "it cannot be checked, so a rescue is refused until that acceptor is switched off"
+                Ok(Ok(TailFate::Dropped)) => {
+                    "it cannot be joined to the committed WAL, and is dropped"
                 }
                 _ => "it is kept if it proves to fit the committed WAL",
             };
@@ -224,44 +232,33 @@ impl Rescuer {
         Ok(proofs.max())
     }
 
-    /// From where the branch may go on with the donor's WAL. Nowhere if that would drop a commit, as
-    /// it does if the donor's writer was deposed. If that cannot be told, the tail is set aside.
-    /// `NotKept` if the pages at its start, which that takes, have expired.
-    pub(super) async fn fork_point(
-        &self,
-        timeline: &Timeline,
-        survey: &Survey,
-    ) -> Result<Option<TailForkPoint>> {
-        let Some((donor, status)) = survey.donor() else { return Ok(None) };
-        let joined = Ok(Some(TailForkPoint { at: survey.end, is_aside: false }));
-        let doubt = if timeline.is_ended {
+    /// The branch goes on with the donor's WAL unless that would drop a commit, as it does if the
+    /// donor's writer was deposed. If that cannot be told, the tail is set aside.
+    pub(super) async fn tail_fate(&self, timeline: &Timeline, survey: &Survey) -> Result<TailFate> {
+        let Some((donor, status)) = survey.donor() else { return Ok(TailFate::Dropped) };
+        if timeline.is_ended {
             // Only a pin's holder reads on here, and a pin with an author has had its say.
             let pins = self.rows.all(Pin::on(timeline.id)).await?;
             if !pins.iter().any(|pin| pin.position > survey.end && pin.author == Term(0)) {
-                return Ok(None);
+                return Ok(TailFate::Dropped);
             }
-            Error::not_kept("an earlier release made a fork within it")
         } else if status.commit == survey.end {
-            return joined;
+            return Ok(TailFate::Joined);
         } else {
             let wal = self.history.log(timeline).fetch_tail(donor, status).await?.concat();
             let pages = self.history.pages(timeline).await?;
             match tail::matches(&pages, survey.end, status.commit, &wal).await {
-                Ok(true) if survey.end < timeline.horizon => Error::not_kept("it has expired"),
-                Ok(true) => return joined,
-                Ok(false) => return Ok(None),
-                Err(error) if error.kind() == ErrorKind::NotKept => error,
-                Err(error) => return Err(error),
+                Ok(true) if survey.end >= timeline.horizon => return Ok(TailFate::Joined),
+                Ok(false) => return Ok(TailFate::Dropped),
+                Err(error) if error.kind() != ErrorKind::NotKept => return Err(error),
+                Ok(true) | Err(_) => {}
             }
-        };
-        if status.commit >= timeline.horizon {
-            return Ok(Some(TailForkPoint { at: status.commit, is_aside: true }));
         }
-        Err(doubt.context(format_args!(
-            "{node} may have the last commits. To give them up, stop it and add \
-             --switched-off {node}. Its WAL cannot be checked",
-            node = donor.node
-        )))
+        if status.commit >= timeline.horizon {
+            return Ok(TailFate::OwnBranch);
+        }
+        let tail = status.commit..status.end;
+        Ok(TailFate::Object(archive::set_aside_path(timeline.tenant.id, timeline.id, &tail)))
     }
 }
 

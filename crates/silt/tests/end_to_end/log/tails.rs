@@ -138,7 +138,7 @@ async fn strand_an_earlier_release() -> Cluster {
     let cluster = strand(cluster, Tail::ExpiredWithoutCommit).await;
     until("the tail's start has expired", async || {
         cluster.try_silt("branch cleanup shop/main").await;
-        cluster.silt("rescue").await.contains("a rescue is refused")
+        cluster.silt("rescue").await.contains("its start has expired")
     })
     .await;
     cluster
@@ -160,15 +160,25 @@ async fn a_tail_that_cannot_be_checked_gets_a_branch_of_its_own() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_rescue_gives_up_a_tail_that_it_cannot_check_only_when_told_to() {
+async fn a_tail_whose_start_has_expired_is_kept_as_an_object_until_its_tenant_is_purged() {
     let cluster = strand_an_earlier_release().await;
-    let refusal = cluster.try_silt("rescue shop/main --accept-loss").await;
-    assert!(refusal.stderr.contains("--switched-off acceptor-3"), "{refusal:?}");
-    cluster.kill_node(SURVIVOR).await;
-    until_state_is(&cluster, SURVIVOR, NodeState::Down).await;
-    cluster.silt("rescue shop/main --accept-loss --switched-off acceptor-3").await;
+    let main = stranded_main(&cluster).await;
+    let end = Insider::new(&cluster).await.ask(SURVIVOR, Action::Poll).await.status.end;
+    cluster.silt("rescue shop/main --accept-loss").await;
     cluster.connect("shop/main").await.execute("commit prepared 'first'").await;
     assert_eq!(notes(&cluster, "main").await, ["old", "first"]);
+    cluster.silt("branch cleanup shop/main").await;
+    cluster.silt("scrub shop").await;
+
+    let note = main.tail.unwrap();
+    let file = cluster.dir().join("objects").join(note.rsplit(' ').next().unwrap());
+    let object = std::fs::read(&file).unwrap();
+    let (header, wal) = object.split_at(48);
+    let start = u64::from_le_bytes(header[32..40].try_into().unwrap());
+    assert!(start < main.kept_through.0 && start + wal.len() as u64 == end.0);
+    assert!(String::from_utf8_lossy(wal).contains("last"));
+    cluster.silt("tenant delete shop --purge").await;
+    until("it is deleted", async || !file.exists()).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
