@@ -6,7 +6,7 @@ use silt_api::{CreateBranch, FIRST_BRANCH, Timestamp};
 
 use super::fixture::{Fixture, START};
 use crate::legacy::restores::record_eras;
-use crate::rows::{Branch, Eras, Key, RequestId, Timeline, Version, encode};
+use crate::rows::{Branch, Eras, Key, Read, RequestId, Timeline, Version, encode};
 
 fn ago(minutes: u64) -> Timestamp {
     Timestamp::now() - Duration::from_secs(60 * minutes)
@@ -43,4 +43,23 @@ async fn a_reset_by_the_first_release_becomes_an_era_once() {
     let is_in_gap = |time| eras.gaps.iter().any(|gap| gap.may_hold(time, START));
     assert_eq!([ago(40), ago(5), Timestamp::now()].map(is_in_gap), [false, true, false]);
     assert_eq!(encode(&migrate(&fixture, &work).await.unwrap()), encode(&eras));
+}
+
+#[tokio::test]
+async fn a_time_on_a_timeline_of_the_first_release_waits_for_no_change_to_another_branch() {
+    let fixture = Fixture::new().await;
+    let Fixture { controller, tenant, .. } = &fixture;
+    let work = reset_fork(&fixture).await;
+    fixture.put(&Version::new(silt_base::ClusterVersion::TAGGED_ROWS, [])).await;
+    assert!(!migrate(&fixture, &work).await.unwrap().gaps.is_empty());
+    let timeline = &controller.rows.get(&Timeline::at(work.timeline_ref())).await.unwrap().unwrap();
+    let unconfirmed = CreateBranch::fork("other", FIRST_BRANCH);
+    controller.branches.create(tenant, &unconfirmed, RequestId::new(3)).await.unwrap();
+
+    let check = controller.rows.transact(|transaction| async move {
+        controller.history.check_gaps(&transaction, timeline, Timestamp::now(), START).await
+    });
+    let (checked, reads) = Read::all_of(check).await;
+    checked.unwrap();
+    assert!(!controller.rows.has_unconfirmed(&reads, false).await.unwrap());
 }
