@@ -17,6 +17,9 @@ use crate::rows::Raise;
 const FOLDER: &str = "catalog-editions";
 /// Where the first releases kept one object for each controller, with the edition in it.
 const LEGACY_FOLDER: &str = "catalog-edition";
+/// Earlier releases do not see today's copies, so they would take a backup from before the upgrade
+/// for the true catalog. They exit, and quote this name, if such an object is not a number.
+const UPGRADED: &str = "upgraded-so-run-a-newer-release";
 /// Several, since a lost catalog's puts may land late, above those of its successor.
 const LISTED: usize = 8;
 /// One more, which the server looks for to say whether the listing goes on.
@@ -107,9 +110,15 @@ impl EditionCopies {
         Ok(())
     }
 
+    pub async fn shut_out_earlier_releases(&self) -> Result<()> {
+        let path = Path::from(LEGACY_FOLDER).join(UPGRADED);
+        self.objects.put(&path, UPGRADED.into()).await.map(drop).map_err(classify)
+    }
+
     async fn latest_legacy_copy(&self) -> Result<u64> {
         let mut latest = 0;
-        for path in silt_objects::list(&self.objects, &LEGACY_FOLDER.into()).await? {
+        let paths = silt_objects::list(&self.objects, &LEGACY_FOLDER.into()).await?;
+        for path in paths.into_iter().filter(|path| path.filename() != Some(UPGRADED)) {
             let stored = self.objects.get(&path).await.map_err(classify)?;
             let bytes = stored.bytes().await.map_err(classify)?;
             let damaged = |_| Error::damaged(format_args!("the object {path} is not a number"));

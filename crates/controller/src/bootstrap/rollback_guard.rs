@@ -138,6 +138,11 @@ impl CatalogRollbackGuard {
         if is_due { self.raise(&mut seen).await } else { Ok(()) }
     }
 
+    /// Keeps the controllers of releases without a cluster version from starting on any catalog.
+    pub async fn shut_out_earlier_releases(&self) -> Result<()> {
+        self.copies.shut_out_earlier_releases().await
+    }
+
     /// Records commits in the background, and returns only if the catalog has gone back.
     pub async fn watch(&self) -> Error {
         tokio::select! {

@@ -34,11 +34,19 @@ const BEFORE_OPENING: &[Step<Rows>] = &[
 ];
 
 /// Run side by side by the leading controller while the cluster serves, each until it succeeds.
-const IN_BACKGROUND: &[Step<Controller>] = &[Step {
-    name: "earlier-wal",
-    version: ClusterVersion::TAGGED_ROWS,
-    run: |controller| legacy::wal::upload_all(controller).boxed(),
-}];
+const IN_BACKGROUND: &[Step<Controller>] = &[
+    // Not before opening, since it takes a controller to make room in a store that is full.
+    Step {
+        name: "shut-out-earlier-releases",
+        version: ClusterVersion::TAGGED_ROWS,
+        run: |controller| controller.bootstrap.rollback_guard.shut_out_earlier_releases().boxed(),
+    },
+    Step {
+        name: "earlier-wal",
+        version: ClusterVersion::TAGGED_ROWS,
+        run: |controller| legacy::wal::upload_all(controller).boxed(),
+    },
+];
 
 struct Step<With> {
     /// Stored in the catalog, so it never changes.

@@ -9,8 +9,9 @@ use serde::Serialize;
 use silt_base::{Error, Result};
 
 use super::Row;
+use crate::legacy;
 
-/// Lower numbers were postcard, which [`crate::legacy::rows`] migrates.
+/// Lower numbers were postcard, which [`legacy::rows`] migrates.
 const FORMAT: u8 = 4;
 
 pub fn encode(row: &impl Serialize) -> Vec<u8> {
@@ -28,10 +29,11 @@ pub fn decode<R: Row>(value: &[u8]) -> Result<R> {
             Ok(_) => Err(damaged(&"has bytes after its end")),
             Err(error) => Err(damaged(&format_args!("cannot be read: {error}"))),
         },
-        Some((..FORMAT, _)) => Err(damaged(
-            &"is from an earlier release; if the catalog was restored, restart every controller",
-        )),
-        Some((format, _)) => Err(damaged(&format_args!("has the unknown format {format}"))),
+        // An old controller that nobody stopped can still put a row after the migration's last pass.
+        Some((format, _)) => match legacy::rows::convert(R::TABLE, value)? {
+            Some(converted) => decode(&converted),
+            None => Err(damaged(&format_args!("has the unknown format {format}"))),
+        },
         None => Err(damaged(&"is empty")),
     }
 }

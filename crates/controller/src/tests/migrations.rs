@@ -22,7 +22,7 @@ use super::fixture::{Fixture, heartbeat, kind, name};
 use super::stored_names::{includes, rewrite, tree};
 use crate::branches::BranchPath;
 use crate::legacy::rows::{begin, convert, unconverted_cluster};
-use crate::rows::{Compute, Edition, Key, Node, RequestId, Rows, Sanitized, Version, decode};
+use crate::rows::{Compute, Edition, Key, Node, RequestId, Rows, Sanitized, Task, Version, decode};
 use crate::{Controller, migrations};
 
 type Dump = BTreeMap<String, Vec<u8>>;
@@ -192,6 +192,47 @@ async fn a_catalog_with_a_row_that_cannot_be_migrated_is_left_as_it_was() {
     assert!(dump(&catalog).await == old);
 }
 
+/// It exits within half a second, but a write that depends on no read can still land, and much
+/// later if the process was paused.
+#[tokio::test]
+async fn rows_that_an_old_controller_writes_after_the_migration_are_read() {
+    for release in RELEASES {
+        let (catalog, _dir) = catalog_of(&parse(release)).await;
+        migrate(&catalog).await.unwrap();
+        let rows = Rows::new(catalog.clone()).unguarded();
+        let tasks = async || format!("{:?}", rows.all(Key::<Task>::all()).await.unwrap());
+        let (expected, mut late) = (tasks().await, dump(&catalog).await);
+        late.extend(parse(release).into_iter().filter(|(key, _)| key.starts_with("task/")));
+        assert!(late != dump(&catalog).await);
+        restore(&catalog, &late).await;
+        assert_eq!(tasks().await, expected);
+    }
+}
+
+/// Every earlier release reads all of that folder when it starts, and exits unless it finds numbers.
+#[tokio::test]
+async fn object_storage_shuts_out_an_old_controller_that_is_started_on_a_backup() {
+    let fixture = upgraded_from(THIRD_RELEASE).await;
+    let (controller, objects) = (&fixture.controller, &fixture.controller.uploader.objects);
+    let names = async |folder: &str| silt_objects::list(objects, &folder.into()).await.unwrap();
+    controller.bootstrap.check_catalog().await.unwrap();
+    controller.nodes.hear(&heartbeat(Role::Controller, controller.node.name().as_str())).unwrap();
+    controller.nodes.sync().await.unwrap();
+    let is_shut = async || {
+        let Some(path) = names("catalog-edition").await.pop() else { return false };
+        let text = objects.get(&path).await.unwrap().bytes().await.unwrap();
+        String::from_utf8_lossy(&text).parse::<u64>().is_err()
+    };
+    tokio::select! {
+        biased;
+        () = until("old controllers are shut out", is_shut) => {}
+        () = migrations::in_background(controller) => assert!(is_shut().await),
+    }
+    // As if no edition could be recorded yet.
+    silt_objects::delete_all(objects, names("catalog-editions").await).await.unwrap();
+    fixture.another_controller().bootstrap.check_catalog().await.unwrap();
+}
+
 #[tokio::test]
 async fn another_clusters_catalog_is_not_migrated() {
     let (fixture, old) = (Fixture::new().await, parse(THIRD_RELEASE));
@@ -222,7 +263,8 @@ async fn a_backup_from_before_the_upgrade_is_refused_until_the_newest_catalog_is
         fixture.controller.bootstrap.check_catalog().await.unwrap();
         let Edition(lost) = rows.get(&Key::all()).await.unwrap().unwrap();
         restore(rows.raw(), &parse(release)).await;
-        assert_eq!(kind(rows.get(&Key::<Edition>::all()).await), Some(ErrorKind::Damaged));
+        let exit = fixture.controller.bootstrap.rollback_guard.watch().await;
+        assert!(exit.to_string().contains("old copy"), "{exit}");
         let refusal = fixture.another_controller().bootstrap.check_catalog().await.unwrap_err();
         assert!(refusal.to_string().contains("old copy"), "{refusal}");
 
