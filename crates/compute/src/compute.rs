@@ -9,7 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use silt_base::scheduling::Slice;
-use silt_base::{Context, Error, ErrorKind, Lineage, Lsn, Result, planted};
+use silt_base::{Context, Error, ErrorKind, Lineage, Result, planted};
 use silt_log_client::Writer;
 use silt_page_cache::PageCaches;
 use silt_page_client::{PageClient, Servers};
@@ -86,7 +86,8 @@ impl Origin {
             Some(opened) => opened?,
             None => open(lsn).await?,
         };
-        let boot = end_in_checkpoint(&snapshot, role.writer(), lsn)?;
+        let access = if role.writer().is_some() { Access::Write } else { Access::Read };
+        let boot = snapshot.boot(access, SystemTime::now());
         storage.hides_brin_summaries = !is_repaired && role.writer().is_none();
         let needs_repair = !is_repaired && role.writer().is_some();
         Ok(Self {
@@ -96,6 +97,17 @@ impl Origin {
             boot,
             needs_repair,
         })
+    }
+
+    /// A writer's WAL gets the made-up shutdown checkpoint that Postgres starts from.
+    fn append_checkpoint(&self) -> Result<()> {
+        let Self { role, boot, storage, .. } = self;
+        if let Some(writer) = role.writer()
+            && writer.append(boot.run.clone())? != boot.boundary.end
+        {
+            return Err(Error::damaged(format_args!("no record ends at {}", storage.started_at)));
+        }
+        Ok(())
     }
 }
 
@@ -132,9 +144,12 @@ impl Compute {
         let origin = closing.interrupt(Origin::claim(spec, host, dialer)).await??;
         let writer = origin.role.writer().cloned();
         writer.clone().map(|writer| elected.set(writer));
+        // Before the checkpoint, so that a host that cannot run Postgres loses no unlogged data.
+        let spare = closing.interrupt(host.spares.take(&origin.boot.postmaster_config)).await??;
+        origin.append_checkpoint()?;
         let has_unlogged_data = origin.snapshot.has_unlogged_data();
         let checkpoint = origin.boot.boundary.end;
-        let launch = Self::launch(spec, host, origin, closing.clone());
+        let launch = Self::launch(spec, host, origin, spare, closing.clone());
         let compute = match writer.filter(|_| has_unlogged_data) {
             // Changes to that data need no WAL, so no client may come while a crash could still
             // lose the checkpoint, and bring the saved data back.
@@ -148,9 +163,9 @@ impl Compute {
         spec: &ComputeSpec,
         host: &HostServices,
         Origin { role, storage, snapshot, boot, needs_repair }: Origin,
+        (postmaster, endpoints): (Postmaster, Endpoints),
         closing: Termination,
     ) -> Result<Self> {
-        let (postmaster, endpoints) = host.spares.take(&boot.postmaster_config).await?;
         let (postmaster, tenant) = (Arc::new(postmaster), spec.lineage.tenant);
         let termination = &postmaster.termination;
         let wal = Arc::new(Wal::new(&boot, role, postmaster.control.clone(), termination.clone()));
@@ -319,6 +334,11 @@ impl Compute {
         })
     }
 
+    /// Whether a crash could empty an unlogged relation.
+    pub fn has_unlogged_data(&self) -> bool {
+        self.clean_stop().is_some_and(|it| it.has_unlogged_data())
+    }
+
     /// Whether it could stop now and lose no unlogged data.
     pub async fn can_stop_cleanly(&self) -> bool {
         OptionFuture::from(self.clean_stop().as_ref().map(CleanStop::is_possible)).await
@@ -384,16 +404,4 @@ fn page_client(spec: &ComputeSpec, host: &HostServices, dialer: &Dialer) -> Page
     client.begin_with(&spec.stand_ins);
     client.connect_early();
     client.with_deadline(host.options.read_timeout)
-}
-
-/// Makes up a shutdown checkpoint for Postgres to start from. A writer appends it to the WAL too.
-fn end_in_checkpoint(snapshot: &Snapshot, writer: Option<&Writer>, at: Lsn) -> Result<Boot> {
-    let access = if writer.is_some() { Access::Write } else { Access::Read };
-    let boot = snapshot.boot(access, SystemTime::now());
-    if let Some(writer) = writer
-        && writer.append(boot.run.clone())? != boot.boundary.end
-    {
-        return Err(Error::damaged(format_args!("no record ends at {at}")));
-    }
-    Ok(boot)
 }

@@ -22,6 +22,8 @@ use crate::{Dialer, Directory, Incoming, Role, Secrets};
 
 const BACKLOG: u32 = 4096;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// Less than it takes peers to report a closed port. A quicker stop may be a restart.
+const QUICK_STOP: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct NodeOptions {
@@ -279,6 +281,16 @@ impl Node {
         };
         self.stopping().run_until_cancelled(accept).await;
         Ok(())
+    }
+
+    /// For a node that is stopping, and whose work must not be taken over before it has finished.
+    /// Controllers then hear that it is alive but not serving. It never returns.
+    pub async fn send_heartbeats_while_stopping(&self) {
+        let withdraw = async {
+            tokio::time::sleep(QUICK_STOP).await;
+            self.announce_serving(false);
+        };
+        tokio::join!(self.clone().send_heartbeats(), withdraw, std::future::pending::<()>());
     }
 
     /// Runs a task until the node stops.

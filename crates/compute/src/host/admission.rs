@@ -1,12 +1,15 @@
 //! Decides when a compute may start. Overload costs new computes time, and running ones nothing,
 //! unless their tenant keeps others out. A tenant alone may fill the host.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
 use std::fs;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
 use silt_base::scheduling::RunQueue;
 use silt_base::{Error, Result, TenantId, planted};
 use tokio::time::{Instant, sleep, timeout};
@@ -17,6 +20,8 @@ use crate::compute::Compute;
 
 /// A host that is short of room stops a compute that has been idle for this long.
 pub const IDLE_ENOUGH_TO_YIELD: Duration = Duration::from_secs(10);
+/// A stop that takes longer is not counted on to make room.
+const STOP_DUE: Duration = Duration::from_secs(1);
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a start that another host might take waits for memory. An idle compute may free some.
 const DECLINE_AFTER: Duration = Duration::from_millis(500);
@@ -59,6 +64,7 @@ pub struct Admission {
 struct Displacing {
     last_victims: Vec<Weak<Compute>>,
     not_before: Option<Instant>,
+    waiting_for_stop_since: Option<Instant>,
     /// Since a start last got a place.
     suspects: Suspects,
 }
@@ -205,7 +211,7 @@ impl Admission {
             displacing.not_before = Some(Instant::now() + pause);
             return;
         }
-        make_room(&running).await;
+        make_room(&running, &mut displacing.waiting_for_stop_since).await;
         let tenants = self.line.tenants_waiting_for(DISPLACE_AFTER);
         if !tenants.is_empty() && Some(Instant::now()) >= displacing.not_before {
             let (victims, holdings): (Vec<_>, Vec<_>) =
@@ -245,6 +251,7 @@ impl Admission {
             tenant: compute.lineage.tenant,
             amount: if is_for_memory { compute.memory_bytes() } else { 1 },
             rank: rank_of(compute),
+            has_unlogged_data: compute.has_unlogged_data(),
             is_stopping: compute.sessions.closing.check().is_err(),
             idle_for: compute.sessions.idle_for(),
             ready_at: compute.ready_at,
@@ -320,15 +327,25 @@ fn count_against(
     own + counts.into_values().map(|count| count.min(rival_max)).sum::<usize>()
 }
 
-/// Stops the compute that has been idle longest, unless one is stopping already.
-async fn make_room(running: &[Arc<Compute>]) {
-    if running.iter().all(|it| it.sessions.closing.check().is_ok())
-        && let Some(idlest) = running.iter().max_by_key(|compute| compute.sessions.idle_for())
-        && idlest.sessions.idle_for() >= IDLE_ENOUGH_TO_YIELD
-        && idlest.can_stop_cleanly().await
-    {
-        idlest.sessions.close_if_idle(IDLE_ENOUGH_TO_YIELD);
+/// Stops the compute that has been idle longest, of those that can stop cleanly. It first waits for
+/// one that is stopping already, but not for long: saving unlogged tables can take minutes.
+async fn make_room(running: &[Arc<Compute>], waiting_since: &mut Option<Instant>) {
+    let (mut idle, stopping): (Vec<_>, Vec<_>) =
+        running.iter().partition(|it| it.sessions.closing.check().is_ok());
+    if !stopping.is_empty() && waiting_since.get_or_insert_with(Instant::now).elapsed() < STOP_DUE {
+        return;
     }
+    idle.retain(|it| it.sessions.idle_for() >= IDLE_ENOUGH_TO_YIELD);
+    idle.sort_by_cached_key(|it| Reverse(it.sessions.idle_for()));
+    let checks = idle.iter().map(|it| async move { it.can_stop_cleanly().await.then_some(it) });
+    let mut checks = FuturesOrdered::from_iter(checks);
+    while let Some(checked) = checks.next().await {
+        if let Some(idlest) = checked {
+            idlest.sessions.close_if_idle(IDLE_ENOUGH_TO_YIELD);
+            break;
+        }
+    }
+    *waiting_since = None;
 }
 
 #[cfg(test)]

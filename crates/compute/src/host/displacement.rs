@@ -27,6 +27,8 @@ pub struct Holding {
     pub tenant: TenantId,
     pub amount: u64,
     pub rank: Rank,
+    /// It may be killed before it has saved that.
+    pub has_unlogged_data: bool,
     pub is_stopping: bool,
     pub idle_for: Duration,
     pub ready_at: Instant,
@@ -103,7 +105,7 @@ pub fn victims(holdings: &[Holding], mut need: Need) -> Vec<usize> {
 ///
 /// A fork answers for all that its tenant has. A `main` or a protected branch answers only for what
 /// those have, so that no pull request can have one displaced. Among equals it is the largest, else
-/// the lowest in rank, one that is stopping anyway, the idlest or the newest.
+/// the lowest in rank, one without unlogged data, one that is stopping anyway, the idlest or the newest.
 ///
 /// There is none if all that may give way would not free enough, as when other programs have the
 /// machine's memory.
@@ -137,7 +139,8 @@ fn victim(holdings: &[Holding], need: Need) -> Option<usize> {
     let candidates = candidates.filter_map(|(index, it)| Some((index, it, answers_for(it)?)));
     let would_help = candidates.clone().map(|(_, it, _)| it.amount).sum::<u64>() >= need.deficit;
     let first = candidates.max_by_key(|&(_, it, blame)| {
-        (blame, it.amount, Reverse(it.rank), it.is_stopping, it.idle_for, it.ready_at)
+        let worth = (it.rank, it.has_unlogged_data);
+        (blame, it.amount, Reverse(worth), it.is_stopping, it.idle_for, it.ready_at)
     });
     first.filter(|_| would_help).map(|(index, ..)| index)
 }
@@ -154,6 +157,7 @@ mod tests {
             tenant: TenantId(tenant),
             amount,
             rank,
+            has_unlogged_data: false,
             is_stopping: false,
             idle_for: Duration::ZERO,
             ready_at: began + Duration::from_secs(age),
@@ -169,6 +173,16 @@ mod tests {
 
     fn victim_among(computes: &[(u128, u64, Rank)], deficit: u64, pool_min: u64) -> Option<usize> {
         victims_among(computes, deficit, pool_min).first().copied()
+    }
+
+    #[test]
+    fn a_fork_that_is_saving_unlogged_data_gives_way_after_its_siblings() {
+        let mut forks = holdings(&[(1, 1, Fork); 4]);
+        let need = Need { tenant: TenantId(9), coming: 1, deficit: 1, production_pool_min: 0 };
+        forks[1].is_stopping = true;
+        assert_eq!(victims(&forks, need), [1]);
+        forks[1].has_unlogged_data = true;
+        assert_eq!(victims(&forks, need), [3]);
     }
 
     #[test]

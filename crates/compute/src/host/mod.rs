@@ -83,14 +83,26 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
         has_news: Notify::new(),
     });
     host.publish_status();
-    let serving = host.clone();
+    let serve_and_stop = async {
+        let serving = host.clone();
+        node.serve(move |incoming| serving.clone().answer(incoming)).await?;
+        // A silent host's branches are woken elsewhere, which would fence those that are saving.
+        tokio::select! {
+            biased;
+            () = host.stop_computes() => {}
+            () = node.send_heartbeats_while_stopping() => {}
+        }
+        Ok::<_, Error>(())
+    };
     tokio::select! {
-        served = node.serve(move |incoming| serving.clone().answer(incoming)) => served?,
+        stopped = serve_and_stop => stopped?,
         () = host.report_forever() => {}
         () = host.share_disk_forever() => {}
         () = host.services.page_caches.maintain_forever() => {}
     }
-    host.shut_down().await;
+    host.services.spares.close().await;
+    host.report_last().await;
+    host.services.page_caches.save().await;
     Ok(())
 }
 
@@ -162,15 +174,12 @@ impl Host {
         self.has_news.notify_one();
     }
 
-    async fn shut_down(&self) {
+    async fn stop_computes(&self) {
         let entries = self.roster.lock().close();
         let reason = || Error::unavailable("its host is stopping");
         // Each entry is dropped as it stops, since a sandbox lasts as long as its compute is held.
         let stop = async |entry: Arc<Entry>| entry.stop(reason(), false).await;
         futures::future::join_all(entries.into_iter().map(stop)).await;
-        self.services.spares.close().await;
-        self.report_last().await;
-        self.services.page_caches.save().await;
     }
 }
 

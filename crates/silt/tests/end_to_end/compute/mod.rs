@@ -16,6 +16,7 @@ mod postgres_state;
 mod restored_cluster;
 mod scans;
 mod scratch;
+mod slow_stops;
 mod warm_starts;
 
 use std::fs;
