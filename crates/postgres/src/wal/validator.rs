@@ -214,3 +214,36 @@ fn check<'a>(bytes: &'a [u8], translator: &mut Translator) -> Result<(bool, Effe
     drop(translator.translate(&record)?);
     Ok((waiting::must_wait(&record), effect))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wal::checkpoint::Checkpoint;
+    use crate::wal::effect::StopRecord;
+
+    const START: Boundary = Boundary { last_start: Lsn(0x100_0028), end: Lsn(0x100_0100) };
+
+    fn write(validator: &mut WalValidator, record: impl FnOnce(Lsn) -> Vec<u8>) -> Result<()> {
+        let Boundary { last_start, end } = validator.accepted;
+        let batch = validator.write(end, &layout::lay_out(&record(last_start), end, 5))?;
+        assert!(batch.is_some(), "the record is whole");
+        Ok(())
+    }
+
+    #[test]
+    fn postgres_writes_neither_the_hosts_records_nor_any_after_its_shutdown() {
+        let marker = |previous| StopRecord::Marker { epoch: START.end }.encode(previous);
+        let refusal = write(&mut WalValidator::new(START), marker).unwrap_err();
+        assert!(refusal.to_string().contains("only the host"), "{refusal}");
+
+        let shutdown = |previous| Checkpoint::placeholder().shutdown_record(previous);
+        let mut validator = WalValidator::new(START);
+        write(&mut validator, shutdown).unwrap();
+        assert!(validator.shutdown().is_none(), "nobody has asked for it");
+        validator.expect_shutdown();
+        write(&mut validator, shutdown).unwrap();
+        assert!(validator.shutdown().is_some());
+        let refusal = write(&mut validator, shutdown).unwrap_err();
+        assert!(refusal.to_string().contains("only the host"), "{refusal}");
+    }
+}

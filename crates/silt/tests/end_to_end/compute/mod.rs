@@ -17,6 +17,7 @@ mod restored_cluster;
 mod scans;
 mod scratch;
 mod slow_stops;
+mod stopped_branches;
 mod warm_starts;
 
 use std::fs;
