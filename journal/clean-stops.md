@@ -30,7 +30,7 @@ a listing has it with no further read, and an untouched relation costs a stop no
 - **The start's checkpoint must be saved before any client comes**, since a change to unlogged rows waits for no WAL. That wait runs beside Postgres's start.
 - **A stop that arrives during such a start** lets it finish, and then saves. Giving up would be a crash. That alone was not enough: a test with a stop
   20 ms into the start lost the rows, because the controller kills a compute whose start it hears has failed. The host now answers only once the stop is over.
-- **Stops now take long, and starts can destroy something.** [Four places](bugs/slow-stops-and-failed-starts.md) had relied on neither.
+- **Stops now take long, and starts can destroy something.** [Several places](bugs/slow-stops-and-failed-starts.md) had relied on neither.
 
 ## Cost
 

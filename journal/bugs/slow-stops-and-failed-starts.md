@@ -8,6 +8,7 @@ code that assumed otherwise. A paused postmaster stood in for a long save.
 | A host got SIGTERM, a client connected again, and 1,000 rows were gone | Heartbeats ended with the signal. The host soon counted as lost, and the new writer fenced the save | Heartbeats and reports go on until the last compute has stopped |
 | A host could not make a scratch, and the next start found no rows | The checkpoint was appended before Postgres was launched | The postmaster comes first. With a spare that takes no time |
 | A full host refused starts for a minute beside an idle compute | None gave way while any was stopping, and only the idlest was asked whether it could | A stop is waited for one second, and the idlest that can stop does |
+| `silt compute stop` succeeded although the save had failed | Only the host's log had that | The host tells the controller, which ends the lease and fails the request |
 | Displacement chose the compute that was saving, which it kills after 1.5 s | It prefers one that is stopping anyway | Among equals, one with unlogged data goes last |
 
 **Options for the stopping host.** Keeping its port open would have it refuse starts as busy, which a cluster of one host passes on to the client. Heartbeats that

@@ -303,12 +303,17 @@ impl Compute {
         }
     }
 
-    /// Stops a writer cleanly, and keeps its statistics. The sessions must be closing.
-    pub async fn wind_down(&self, shelf: Arc<Statistics>) {
-        let Some(clean_stop) = self.clean_stop() else { return };
+    /// Stops a writer cleanly, and keeps its statistics. The sessions must be closing. Fails only if
+    /// unlogged data is lost.
+    pub async fn wind_down(&self, shelf: Arc<Statistics>) -> Result<()> {
+        let Some(clean_stop) = self.clean_stop() else { return Ok(()) };
         if let Err(error) = clean_stop.run().await {
             let has_unlogged_data = clean_stop.has_unlogged_data();
             tracing::warn!(compute = self.label, %error, has_unlogged_data, "its stop is a crash");
+            if has_unlogged_data {
+                let loss = "the compute has stopped, but could not save its unlogged tables";
+                return Err(Error::conflict(format_args!("{loss}: {error}")));
+            }
         } else if let Ok(file) = self.postmaster.statistics() {
             let timeline = self.lineage.timeline.id;
             let saved = clean_stop.writer.saved();
@@ -318,6 +323,7 @@ impl Compute {
                 tracing::warn!(compute = self.label, %error, "cannot keep its statistics");
             }
         }
+        Ok(())
     }
 
     /// `None` for a read-only compute.

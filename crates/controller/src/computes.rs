@@ -105,22 +105,32 @@ impl Computes {
 
     /// Stops a compute and ends its lease. If its host is down, the host is told when it is back.
     pub async fn stop(&self, compute: &Compute, kill: bool) -> Result<()> {
+        self.stop_and_tell_loss(compute, kill).await.map(drop)
+    }
+
+    /// Also returns why the stop has lost unlogged data, if its host says that it has.
+    async fn stop_and_tell_loss(&self, compute: &Compute, kill: bool) -> Result<Option<Error>> {
         let host = self.host(compute);
         match self.nodes.unless_down(compute.host, host.stop(compute.id, kill)).await {
+            Err(loss) if loss.kind() == ErrorKind::Conflict => {
+                self.record_gone(compute).await.map(|()| Some(loss))
+            }
             Err(error) if !self.nodes.roster().is_down(compute.host) => Err(error),
             // That one can stop it cleanly.
             Err(error) if !kill && self.nodes.is_reached_by_another_controller(compute.host) => {
                 Err(error)
             }
-            _ => self.record_gone(compute).await,
+            _ => self.record_gone(compute).await.map(|()| None),
         }
     }
 
-    /// Stops the writer and the read-only computes that were started for `timeline`.
-    pub async fn stop_all(&self, timeline: TimelineId, kill: bool) -> Result<()> {
+    /// Stops the writer and the read-only computes that were started for `timeline`. Returns why
+    /// that has lost unlogged data, if it has.
+    pub async fn stop_all(&self, timeline: TimelineId, kill: bool) -> Result<Option<Error>> {
         let slots = self.rows.all(Slot::of(timeline)).await?;
         let computes = slots.iter().flat_map(Slot::computes);
-        join_all(computes.map(|compute| self.stop(compute, kill))).await.into_iter().collect()
+        let stops = join_all(computes.map(|compute| self.stop_and_tell_loss(compute, kill))).await;
+        stops.into_iter().try_fold(None, |loss, stop| Ok(loss.or(stop?)))
     }
 
     /// Runs `seal` and kills the timeline's computes, where their hosts answer promptly: writers at

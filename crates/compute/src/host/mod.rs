@@ -197,7 +197,10 @@ async fn live(compute: &Compute, entry: &Entry, host: &HostServices) -> Error {
             reason
         }
         reason = entry.closing.ended() => {
-            entry.killed.run_until_cancelled(compute.wind_down(host.statistics.clone())).await;
+            let wind_down = compute.wind_down(host.statistics.clone());
+            if let Some(Err(loss)) = entry.killed.run_until_cancelled(wind_down).await {
+                entry.loss.set(loss).ok();
+            }
             tracing::info!(compute = compute.label, %reason, "stopped");
             reason
         }
@@ -229,10 +232,9 @@ impl compute::Service for Calls {
         caller.require(&[Role::Controller])?;
         let reason = Error::unavailable("it was told to");
         let entry = self.0.roster.lock().find_or_bar(id, &reason);
-        if let Some(entry) = entry {
-            entry.stop(reason, kill).await;
-        }
-        Ok(())
+        let Some(entry) = entry else { return Ok(()) };
+        entry.stop(reason, kill).await;
+        entry.loss.get().filter(|_| !kill).cloned().map_or(Ok(()), Err)
     }
 
     async fn kill_writers(&self, caller: &Principal, timeline: TimelineId) -> Result<()> {

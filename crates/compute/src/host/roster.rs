@@ -25,6 +25,8 @@ pub struct Entry {
     pub killed: CancellationToken,
     /// Set before Postgres starts, if the compute writes.
     pub elected: SetOnce<Writer>,
+    /// Why its stop has lost unlogged data. Set before it is silenced.
+    pub loss: SetOnce<Error>,
     start: SetOnce<Result<Arc<Compute>>>,
     /// Cancelled once it can neither answer a client nor write WAL. Its processes may still be there.
     pub silenced: CancellationToken,

@@ -61,18 +61,19 @@ async fn stop_compute(
     let find = |transaction| async move { Receipt::find(&transaction, request).await };
     let stop = || async {
         if controller.rows.transact(find).await?.is_some() {
-            return Ok(());
+            return Ok(None);
         }
         let branch = controller.branches.get(on.path()).await?;
         request.caller.require_access(&branch)?;
-        controller.computes.stop_all(branch.timeline, wanted.kill).await?;
+        let loss = controller.computes.stop_all(branch.timeline, wanted.kill).await?;
         let record = controller.rows.write(|transaction| {
             transaction.put(&Receipt::new(request));
             on.path().audit(request, "compute.stop").record(transaction);
         });
-        record.await
+        record.await.map(|()| loss)
     };
-    controller.rows.answer(request, stop).await?;
+    // It has stopped all the same, so this is no refusal of the request.
+    controller.rows.answer(request, stop).await?.map_or(Ok(()), Err)?;
     Ok(Json(Done {}))
 }
 

@@ -2,7 +2,7 @@
 
 use rand::Rng;
 use silt_api::StopCompute;
-use silt_base::Result;
+use silt_base::{ErrorKind, Result};
 
 use super::Client;
 use super::session::{Session, field};
@@ -53,7 +53,11 @@ impl Client {
             let before = read(&session).await?;
             let stop =
                 world.api.stop_compute(&self.tenant().name, &fork.name, StopCompute { kill });
-            world.attempt("stop", stop).await?;
+            // After a save that has failed, the next compute is judged all the same.
+            match world.attempt("stop", stop).await {
+                Err(error) if error.kind() != ErrorKind::Conflict => return Err(error),
+                _ => {}
+            }
             session = connect().await?;
             let after = read(&session).await?;
             world.record(start, Operation::Nap(Nap { was_killed: kill, before, after }));

@@ -68,6 +68,7 @@ crate::service! {
     fn start(spec: ComputeSpec) -> ComputeInfo;
 
     /// Returns once the compute can neither answer a client nor write WAL, which may be so already.
+    /// Unless `kill` is set, it then fails with `Conflict` if the stop has lost unlogged data.
     fn stop(id: ComputeId, kill: bool) -> ();
 
     /// Fails with `NotFound` if the compute is not running.

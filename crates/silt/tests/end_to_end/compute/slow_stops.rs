@@ -82,3 +82,17 @@ async fn a_host_that_cannot_run_postgres_empties_no_unlogged_table() {
     fs::create_dir(&scratches).unwrap();
     assert_eq!(cluster.connect("shop/main").await.number(COUNT).await, 1000);
 }
+
+#[tokio::test]
+async fn a_stop_that_loses_unlogged_rows_says_so() {
+    let cluster = Cluster::start().await;
+    cluster.create_tenant("shop").await;
+    let (session, postmaster) = slow_to_stop(&cluster, "main").await;
+    let kill = async {
+        until("it is cut off", async || session.try_rows("select").await.is_err()).await;
+        send_signal(postmaster, Signal::KILL);
+    };
+    let (stop, ()) = tokio::join!(cluster.try_silt("compute stop shop/main"), kill);
+    assert!(stop.stderr.contains("could not save its unlogged tables"), "{}", stop.stderr);
+    assert_eq!(cluster.connect("shop/main").await.number(COUNT).await, 0);
+}
