@@ -29,7 +29,7 @@ const DELETION_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct EditionCopies {
     objects: Objects,
-    /// Every change waits for the raise under way, so one lost request must not hold that up.
+    /// Changes share a raise, so one lost request must not hold that up.
     listings: Hedge,
     puts: Hedge,
     /// The copies that this controller has put and not deleted, oldest first.
@@ -54,7 +54,10 @@ impl EditionCopies {
         let path = Path::from(FOLDER).join(name);
         let put = || async { self.objects.put(&path, "".into()).await.map_err(classify) };
         self.puts.race(put(), put()).await?;
-        self.own.lock().push(path);
+        // Puts overlap, and may end in any order.
+        let mut own = self.own.lock();
+        let place = own.partition_point(|older| *older > path);
+        own.insert(place, path);
         Ok(())
     }
 
@@ -99,15 +102,16 @@ impl EditionCopies {
 
     /// Each controller keeps its own newest copies, and so the newest of all are kept.
     async fn delete_own(&self) -> Result<()> {
-        let mut old = self.own.lock().clone();
-        old.truncate(old.len().saturating_sub(KEPT));
-        let count = old.len();
-        if count >= DELETED_AT_ONCE_MIN {
+        let old: Vec<_> = {
+            let mut own = self.own.lock();
+            let count = own.len().saturating_sub(KEPT);
+            if count < DELETED_AT_ONCE_MIN {
+                return Ok(());
+            }
             // A failure leaves them to the next sweep, so that the list stays short.
-            self.own.lock().drain(..count);
-            delete_all(&self.objects, old).await?;
-        }
-        Ok(())
+            own.drain(..count).collect()
+        };
+        delete_all(&self.objects, old).await
     }
 
     pub async fn shut_out_earlier_releases(&self) -> Result<()> {

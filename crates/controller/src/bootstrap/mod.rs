@@ -5,6 +5,7 @@ mod catalog_restore;
 mod deadlines;
 mod edition_copies;
 mod rollback_guard;
+mod shared_raises;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;

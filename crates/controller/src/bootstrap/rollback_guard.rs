@@ -10,16 +10,16 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use silt_base::waits::{self, Wait, Waits};
 use silt_base::{Error, ErrorKind, Result};
 use silt_objects::Objects;
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, Semaphore, watch};
 
 use super::CatalogRestore;
 use super::edition_copies::{EditionCopies, Listing};
+use super::shared_raises::{Need, SharedRaises};
 use crate::rows::{Edition, Key, Raise, Raises, Rows, Unconfirmed};
 
 /// Less than it takes to restore a catalog.
@@ -30,6 +30,8 @@ const LIST_INTERVAL: Duration = Duration::from_secs(5);
 const CONFIRM_PATIENCE: Duration = Duration::from_secs(10);
 /// A raise notes this many of the changes that it confirms, and leaves the rest to later ones.
 const CHANGES_NOTED_MAX: usize = 1000;
+/// So few of a controller's requests pile up in a store that hangs.
+const RAISES_AT_ONCE: u32 = 4;
 
 #[derive(Clone)]
 pub struct CatalogRollbackGuard {
@@ -37,33 +39,43 @@ pub struct CatalogRollbackGuard {
     copies: Arc<EditionCopies>,
     /// The edition that the operator has given up for lost.
     lost: Option<u64>,
-    /// Held during a raise, so few of a controller's requests pile up in a store that hangs.
+    raises: Arc<SharedRaises>,
+    places: Arc<Semaphore>,
+    /// Held while a raise commits, but not while it waits for object storage.
     seen: Arc<Mutex<Seen>>,
+    /// How many of this controller's commits its copies of the count cover.
+    commits_copied: Arc<AtomicU64>,
     /// This controller's start, and whether no raise has succeeded since.
     start: u64,
     is_start_unrecorded: Arc<AtomicBool>,
-    /// The changes that the last successful raise has confirmed.
-    confirmed: watch::Sender<Vec<Unconfirmed>>,
+    /// The latest attempt that has succeeded, and the changes that it has confirmed.
+    confirmed: watch::Sender<(u64, Vec<Unconfirmed>)>,
 }
 
 #[derive(Default)]
 struct Seen {
     /// The true catalog is at least this far. It only rises.
     edition: u64,
-    /// How many of this controller's commits its copy of the count covers.
-    commits: u64,
     /// How many raises this controller has tried to commit.
     attempts: u64,
-    /// When the last raise began, how it ended, and what it waited for.
-    last_raise: Option<(Instant, Result<()>, Waits)>,
+    /// The last one that it knows to be committed. Its copy may still be on its way.
+    last_raise: Option<Raise>,
 }
 
 impl CatalogRollbackGuard {
     pub fn new(rows: &Rows, objects: Objects, lost: Option<u64>) -> Self {
-        let (seen, is_start_unrecorded, confirmed) = Default::default();
-        let (rows, start) = (rows.unguarded(), rand::random());
-        let copies = Arc::new(EditionCopies::new(objects));
-        Self { rows, copies, lost, seen, start, is_start_unrecorded, confirmed }
+        Self {
+            rows: rows.unguarded(),
+            copies: Arc::new(EditionCopies::new(objects)),
+            lost,
+            raises: Arc::default(),
+            places: Arc::new(Semaphore::new(RAISES_AT_ONCE as usize)),
+            seen: Arc::default(),
+            commits_copied: Arc::default(),
+            start: rand::random(),
+            is_start_unrecorded: Arc::default(),
+            confirmed: watch::Sender::default(),
+        }
     }
 
     /// Fails with `Damaged` if object storage has seen a later catalog than this one.
@@ -71,9 +83,8 @@ impl CatalogRollbackGuard {
     /// It does without puts, since it takes a controller to make room in a store that is full.
     pub async fn vouch(&self) -> Result<()> {
         self.accept_if_lost().await?;
-        let mut seen = self.seen.lock().await;
         self.is_start_unrecorded.store(true, Ordering::SeqCst);
-        match self.raise(&mut seen).await {
+        match self.cover(Need::Everything).await {
             Err(error) if error.kind() == ErrorKind::Unavailable => {
                 tracing::warn!(%error, "cannot record the catalog's edition yet");
                 Ok(())
@@ -84,9 +95,10 @@ impl CatalogRollbackGuard {
 
     /// Passes a current catalog, and returns true once it has made an old one current, if told to.
     pub async fn accept_if_lost(&self) -> Result<bool> {
+        let _no_raise = self.places.acquire_many(RAISES_AT_ONCE).await;
         let mut seen = self.seen.lock().await;
         let listing = self.copies.list().await?;
-        seen.edition = listing.latest;
+        (seen.edition, seen.last_raise) = (listing.latest, None);
         match self.check_against(&listing).await {
             Err(error) if error.kind() == ErrorKind::Damaged && self.lost == Some(seen.edition) => {
                 let restore = CatalogRestore { rows: self.rows.clone(), lost: seen.edition };
@@ -109,33 +121,20 @@ impl CatalogRollbackGuard {
     /// Returns once a catalog that lacks any commit so far, whoever made it, would be refused.
     /// Calls that wait together share one raise.
     pub async fn confirm(&self) -> Result<()> {
-        let (asked, rollback_guard) = (Instant::now(), self.clone());
-        let confirm = async move {
-            let mut seen = rollback_guard.seen.clone().lock_owned().await;
-            match &seen.last_raise {
-                Some((began, outcome, took)) if *began > asked => Ok((outcome.clone(), *took)),
-                // In a task of its own, since others count on it even if this caller gives up.
-                _ => {
-                    tokio::spawn(waits::apart(async move { rollback_guard.raise(&mut seen).await }))
-                        .await
-                        .map_err(Error::internal)
-                }
-            }
-        };
-        let wait = Wait::begin();
-        let outcome = tokio::time::timeout(CONFIRM_PATIENCE, confirm).await;
-        let (outcome, took) =
-            outcome.map_err(|_| Error::unavailable("object storage does not answer"))??;
-        wait.end(took);
-        outcome
+        let outcome = tokio::time::timeout(CONFIRM_PATIENCE, self.cover(Need::Everything)).await;
+        outcome.map_err(|_| Error::unavailable("object storage does not answer"))?
     }
 
     /// Returns once a catalog that lacks any commit of this controller's so far would be refused.
     pub async fn record(&self) -> Result<()> {
         let commits = self.rows.commits();
-        let mut seen = self.seen.lock().await;
-        let is_due = seen.commits < commits || self.is_start_unrecorded.load(Ordering::SeqCst);
-        if is_due { self.raise(&mut seen).await } else { Ok(()) }
+        if self.is_start_unrecorded.load(Ordering::SeqCst) {
+            self.cover(Need::Everything).await
+        } else if self.commits_copied.load(Ordering::SeqCst) < commits {
+            self.cover(Need::Commits(commits)).await
+        } else {
+            Ok(())
+        }
     }
 
     /// Keeps the controllers of releases without a cluster version from starting on any catalog.
@@ -156,7 +155,7 @@ impl CatalogRollbackGuard {
     async fn forget_confirmed(&self) -> Infallible {
         let mut confirmed = self.confirmed.subscribe();
         loop {
-            let changes = confirmed.borrow_and_update().clone();
+            let changes = confirmed.borrow_and_update().1.clone();
             match self.rows.forget_confirmed(&changes).await {
                 Ok(()) => confirmed.changed().await.expect("the sender is in `self`"),
                 Err(_) => tokio::time::sleep(INTERVAL).await,
@@ -194,21 +193,41 @@ impl CatalogRollbackGuard {
         Ok(self.rows.get(&Key::<Edition>::all()).await?.unwrap_or_default().0)
     }
 
-    async fn raise(&self, seen: &mut Seen) -> Result<()> {
-        let began = Instant::now();
-        let (outcome, took) = waits::apart(self.raise_and_copy(seen)).await;
-        waits::add(took);
-        seen.last_raise = Some((began, outcome.clone(), took));
-        outcome
+    async fn cover(&self, need: Need) -> Result<()> {
+        self.raises.cover(need, || self.clone().raise_and_copy()).await
     }
 
-    async fn raise_and_copy(&self, seen: &mut Seen) -> Result<()> {
+    async fn raise_and_copy(self) -> Result<()> {
+        let _place = self.places.acquire().await;
         let listed_at = Instant::now();
         // Or a catalog that went back under this controller could catch up with another's copies.
-        let listing = &self.copies.list().await?;
+        let listing = self.copies.list().await?;
+        let mut seen = self.seen.lock().await;
+        let commits = self.raises.close(|| self.rows.commits());
+        let is_first = self.is_start_unrecorded.load(Ordering::SeqCst);
+        let (raise, changes) = self.raise(&mut seen, &listing).await?;
+        drop(seen);
+        if listed_at.elapsed() > LISTING_LIFE {
+            self.check_unused(raise.edition).await?;
+        }
+        self.copies.put(raise).await?;
+        if is_first {
+            // Of two catalogs that start together, at least one sees the other's copy here.
+            self.check_current().await?;
+            self.is_start_unrecorded.store(false, Ordering::SeqCst);
+        }
+        self.commits_copied.fetch_max(commits, Ordering::SeqCst);
+        self.confirmed.send_if_modified(|latest| {
+            (latest.0 < raise.attempt).then(|| *latest = (raise.attempt, changes)).is_some()
+        });
+        Ok(())
+    }
+
+    /// Commits the next edition, and also returns changes that its copy will confirm.
+    async fn raise(&self, seen: &mut Seen, listing: &Listing) -> Result<(Raise, Vec<Unconfirmed>)> {
         seen.edition = seen.edition.max(listing.latest);
         seen.attempts += 1;
-        let (commits, least, attempt) = (self.rows.commits(), seen.edition, seen.attempts);
+        let Seen { edition: least, attempts: attempt, last_raise } = *seen;
         let raise = self.rows.transact(|transaction| async move {
             let keys = (Key::all(), Key::all(), Key::all());
             let (edition, raises, changes) = tokio::try_join!(
@@ -219,7 +238,8 @@ impl CatalogRollbackGuard {
             let Edition(edition) = edition.unwrap_or_default();
             check(edition, least)?;
             let mut raises = raises.unwrap_or_default();
-            check_raises(&raises, listing)?;
+            // The listing may lack the last one, and this raise would vouch for it from now on.
+            check_raises(&raises, listing.raises.iter().chain(&last_raise), listing.latest)?;
             let raise = Raise { edition: edition + 1, start: self.start, attempt };
             raises.add(raise, listing.latest);
             transaction.put(&raises);
@@ -227,19 +247,8 @@ impl CatalogRollbackGuard {
             Ok((raise, changes))
         });
         let (raise, changes) = raise.await?;
-        seen.edition = raise.edition;
-        if listed_at.elapsed() > LISTING_LIFE {
-            self.check_unused(seen.edition).await?;
-        }
-        self.copies.put(raise).await?;
-        // Of two catalogs that start together, at least one sees the other's copy here.
-        if self.is_start_unrecorded.load(Ordering::SeqCst) {
-            self.check_current().await?;
-        }
-        seen.commits = commits;
-        self.is_start_unrecorded.store(false, Ordering::SeqCst);
-        self.confirmed.send_replace(changes);
-        Ok(())
+        (seen.edition, seen.last_raise) = (raise.edition, Some(raise));
+        Ok((raise, changes))
     }
 
     /// For an edition that this controller has made and not put yet, so that no other can have.
@@ -255,7 +264,8 @@ impl CatalogRollbackGuard {
 
     async fn check_against(&self, listing: &Listing) -> Result<()> {
         check(self.edition().await?, listing.latest)?;
-        check_raises(&self.rows.get(&Key::all()).await?.unwrap_or_default(), listing)
+        let known = self.rows.get(&Key::all()).await?.unwrap_or_default();
+        check_raises(&known, listing.raises.iter(), listing.latest)
     }
 }
 
@@ -266,10 +276,14 @@ fn check(edition: u64, seen: u64) -> Result<()> {
     Ok(())
 }
 
-/// `known` must have been read after `listing`.
-fn check_raises(known: &Raises, listing: &Listing) -> Result<()> {
-    if listing.raises.iter().any(|raise| known.lacks(raise)) {
-        return Err(old_copy("a controller has changed another since", listing.latest));
+/// `known` must have been read after the raises were `made`.
+fn check_raises<'a>(
+    known: &Raises,
+    mut made: impl Iterator<Item = &'a Raise>,
+    latest: u64,
+) -> Result<()> {
+    if made.any(|raise| known.lacks(raise)) {
+        return Err(old_copy("a controller has changed another since", latest));
     }
     Ok(())
 }

@@ -29,7 +29,7 @@ pub(super) async fn serve_on(controller: Arc<Controller>) -> Client {
     Client::new(ClientOptions { token: Some(token.reveal().into()), ..options }).unwrap()
 }
 
-async fn assert_refused(fixture: &Fixture, backup: &[Entry]) {
+pub(super) async fn assert_refused(fixture: &Fixture, backup: &[Entry]) {
     fixture.restore(backup).await;
     let verdict = kind(fixture.another_controller().bootstrap.check_catalog().await);
     assert_eq!(verdict, Some(ErrorKind::Damaged), "the old copy passes for current");

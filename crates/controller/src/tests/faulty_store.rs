@@ -25,6 +25,9 @@ pub struct FaultyStore {
     /// Listings that are made while this is set are answered only once `gate` is free.
     pub delays_listings: AtomicBool,
     pub listings_delayed: AtomicU32,
+    /// Likewise for puts, which land only then.
+    pub delays_puts: AtomicBool,
+    pub puts_delayed: AtomicU32,
     pub gate: Arc<tokio::sync::Mutex<()>>,
     /// Puts and listings take any time, and some puts fail and land later.
     pub is_erratic: AtomicBool,
@@ -47,6 +50,10 @@ impl ObjectStore for FaultyStore {
     async fn put_opts(&self, path: &Path, bytes: PutPayload, how: PutOptions) -> Result<PutResult> {
         if self.loses_a_put.swap(false, SeqCst) {
             return std::future::pending().await;
+        }
+        if self.delays_puts.load(SeqCst) {
+            self.puts_delayed.fetch_add(1, SeqCst);
+            drop(self.gate.lock().await);
         }
         if self.is_full.load(SeqCst) {
             self.puts_refused.fetch_add(1, SeqCst);

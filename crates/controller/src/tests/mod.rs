@@ -15,6 +15,7 @@ mod old_restores;
 mod restores;
 mod safeguards;
 mod second_opinions;
+mod shared_raises;
 mod snapshots;
 mod stand_ins;
 mod stored_names;

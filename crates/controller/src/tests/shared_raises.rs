@@ -1,0 +1,100 @@
+//! Raises that are shared, or overlap, confirm what they cover and nothing else.
+
+use std::pin::pin;
+
+use futures::poll;
+use silt_testkit::until;
+use tokio::task::JoinHandle;
+
+use super::confirmations::assert_refused;
+use super::faulty_store::FaultyStore;
+use super::*;
+use crate::rows::{Edition, Key};
+
+async fn on_faulty_store() -> (Fixture, Arc<FaultyStore>) {
+    let store = Arc::new(FaultyStore::default());
+    (Fixture::with_objects(store.clone()).await, store)
+}
+
+async fn edition(fixture: &Fixture) -> u64 {
+    fixture.controller.rows.get(&Key::<Edition>::all()).await.unwrap().unwrap().0
+}
+
+fn confirm_beside(fixture: &Fixture) -> JoinHandle<silt_base::Result<()>> {
+    let rollback_guard = fixture.controller.bootstrap.rollback_guard.clone();
+    tokio::spawn(async move { rollback_guard.confirm().await })
+}
+
+/// The caller holds the store's gate.
+async fn confirm_up_to_the_put(
+    fixture: &Fixture,
+    store: &FaultyStore,
+) -> JoinHandle<silt_base::Result<()>> {
+    store.delays_puts.store(true, Ordering::SeqCst);
+    let confirm = confirm_beside(fixture);
+    until("the put is hedged", async || store.puts_delayed.load(Ordering::SeqCst) == 2).await;
+    store.delays_puts.store(false, Ordering::SeqCst);
+    confirm
+}
+
+#[tokio::test]
+async fn a_change_that_comes_while_a_raise_lists_is_confirmed_by_that_raise() {
+    let (fixture, store) = on_faulty_store().await;
+    let (before, gate) = (edition(&fixture).await, store.gate.lock().await);
+    store.delays_listings.store(true, Ordering::SeqCst);
+    let first = confirm_beside(&fixture);
+    until("it lists", async || store.listings_delayed.load(Ordering::SeqCst) > 0).await;
+    let backup = fixture.back_up().await;
+    fixture.raise_horizon(200).await;
+    let mut second = pin!(fixture.controller.bootstrap.rollback_guard.confirm());
+    assert!(poll!(&mut second).is_pending());
+
+    drop(gate);
+    second.await.and(first.await.unwrap()).unwrap();
+    assert_eq!(edition(&fixture).await, before + 1);
+    assert_refused(&fixture, &backup).await;
+}
+
+#[tokio::test]
+async fn a_change_that_comes_while_a_raise_puts_gets_the_next_at_once_and_that_answers_both() {
+    let (fixture, store) = on_faulty_store().await;
+    let _gate = store.gate.lock().await;
+    let first = confirm_up_to_the_put(&fixture, &store).await;
+    let backup = fixture.back_up().await;
+    fixture.raise_horizon(200).await;
+
+    fixture.controller.bootstrap.rollback_guard.record().await.unwrap();
+    first.await.unwrap().unwrap();
+    assert_refused(&fixture, &backup).await;
+}
+
+#[tokio::test]
+async fn commits_that_a_raise_under_way_covers_are_recorded_without_another() {
+    let (fixture, store) = on_faulty_store().await;
+    let (before, gate) = (edition(&fixture).await, store.gate.lock().await);
+    confirm_up_to_the_put(&fixture, &store).await;
+    let mut record = pin!(fixture.controller.bootstrap.rollback_guard.record());
+    assert!(poll!(&mut record).is_pending());
+
+    drop(gate);
+    record.await.unwrap();
+    assert_eq!(edition(&fixture).await, before + 1);
+}
+
+#[tokio::test]
+async fn no_raise_vouches_for_a_catalog_that_lacks_one_whose_copy_is_still_on_its_way() {
+    let (fixture, store) = on_faulty_store().await;
+    // A backup of a lost catalog that counted on while puts failed.
+    let early = fixture.back_up().await;
+    fixture.put(&Edition(edition(&fixture).await + 10)).await;
+    let sibling = fixture.back_up().await;
+    fixture.restore(&early).await;
+
+    let gate = store.gate.lock().await;
+    let first = confirm_up_to_the_put(&fixture, &store).await;
+    fixture.restore(&sibling).await;
+    assert_eq!(kind(confirm_beside(&fixture).await.unwrap()), Some(ErrorKind::Damaged));
+    drop(gate);
+    first.await.unwrap().unwrap();
+    assert_refused(&fixture, &sibling).await;
+}
