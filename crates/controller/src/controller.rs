@@ -14,7 +14,7 @@ use crate::background::{
     Cleaner, GcSchedule, Healer, Inspector, Reclaimer, Rescuer, StorageLimits, Uploader, Worker,
 };
 use crate::bootstrap::{Bootstrap, CatalogRollbackGuard};
-use crate::branches::{Branches, Logins, Waker};
+use crate::branches::{Announcements, Branches, Logins, Waker};
 use crate::cluster::{Clocks, Marks, Memberships, Nodes, Shards, WalSearch};
 use crate::computes::Computes;
 use crate::history::History;
@@ -196,9 +196,10 @@ impl Shared {
 
     fn waker(&self, node: &Node, logins: Arc<Logins>) -> Waker {
         let secrets = node.secrets().clone();
+        let announcements = Arc::new(Announcements::new(self.history.search.clone()));
         from_shared!(self, Waker {
             nodes, memberships, shards, computes, branches, history;
-            rows: self.rows.speculative(), logins, secrets
+            rows: self.rows.speculative(), logins, secrets, announcements
         })
     }
 

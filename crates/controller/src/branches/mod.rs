@@ -20,7 +20,7 @@ use silt_base::{Error, Result, TimelineId};
 pub use self::change::record_rescue;
 pub use self::logins::Logins;
 use self::quota::BranchQuota;
-pub use self::wake::{Occasion, Waker};
+pub use self::wake::{Announcements, Occasion, Waker};
 use crate::cluster::Nodes;
 use crate::computes::Computes;
 use crate::history::{self, History};

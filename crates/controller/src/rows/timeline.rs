@@ -48,6 +48,16 @@ pub struct Timeline {
     /// Its states from this position on have no known way to a superuser. The position may lie in an
     /// ancestor, and is never beyond the head. `None` if that is known of no state.
     pub sanitized_from: Option<Lsn>,
+    /// Only for a timeline that was made with its members. Any other's first writer is announced
+    /// before it starts.
+    pub announcement: Option<Announcement>,
+}
+
+/// Whether object storage is known to have a timeline's first members, and an edition that covers it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Announcement {
+    Due,
+    Made,
 }
 
 impl Timeline {
@@ -64,6 +74,7 @@ impl Timeline {
             is_ended: false,
             created_at: Some(Timestamp::now()).filter(|_| !planted::is_on("rows-of-0.1")),
             unverified_generation: None,
+            announcement: None,
             sanitized_from: Some(Lsn::ZERO).filter(|_| !planted::is_on("rows-of-0.1")),
         }
     }

@@ -1,5 +1,6 @@
 //! Finds a branch's compute, or records a new one and has its host start it.
 
+mod announcements;
 mod start;
 
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use silt_wire::Secrets;
 use silt_wire::protocol::compute::ComputeInfo;
 use silt_wire::protocol::control::{Login, Lookup, Password, Placement};
 
+pub use self::announcements::Announcements;
 use self::start::{Attempt, Preparation, Woken};
 use super::sanitizing::check_login;
 use super::{BranchPath, Branches, Logins};
@@ -23,8 +25,8 @@ use crate::computes::Computes;
 use crate::history::History;
 use crate::metrics::METRICS;
 use crate::rows::{
-    Branch, Compute, Holder, Receipt, RequestId, Rows, Slot, Tenant, Timeline, Transaction,
-    Unconfirmed,
+    Announcement, Branch, Compute, Holder, Receipt, RequestId, Rows, Slot, Tenant, Timeline,
+    Transaction, Unconfirmed,
 };
 
 /// Long enough for a silent host to be found down, and shorter than a gateway waits.
@@ -69,11 +71,12 @@ pub struct Waker {
     pub history: Arc<History>,
     pub logins: Arc<Logins>,
     pub secrets: Secrets,
+    pub announcements: Arc<Announcements>,
 }
 
 impl Waker {
     /// Forks a branch. Given a `place` among the wakes, it records a writer in the same transaction
-    /// and returns its host, which starts it while the client connects. The fork needs no host: if
+    /// and returns its host, which starts it while the fork is confirmed. The fork needs no host: if
     /// none can start it now, the first connection wakes it.
     pub async fn fork(
         &self,
@@ -89,11 +92,13 @@ impl Waker {
             place.as_ref()?;
             transaction.expect_absent(Slot::at(timeline.id, None));
             let slot = Slot::empty(timeline.id, None);
+            let timeline = Timeline { announcement: Some(Announcement::Due), ..timeline };
             self.record_writer(transaction, timeline, slot, PlacementHints::default()).ok()
         };
         let (branch, reserved) =
             self.branches.create_with(tenant, wanted, request, reserve).await?;
         let Some(Reserved { compute, fresh }) = reserved else { return Ok((branch, None)) };
+        drop(fresh.as_ref().map(|it| self.announcements.begin(&it.timeline)));
         let (waker, tenant, name, host) =
             (self.clone(), tenant.clone(), branch.name.clone(), compute.host);
         tokio::spawn(async move {
@@ -130,12 +135,14 @@ impl Waker {
                 }
             };
             let (tenant, branch) = tokio::try_join!(path.tenant.check_alive(&transaction), branch)?;
-            let slot = transaction.get(&Slot::at(branch.timeline, login.at)).await?;
+            let keys = (Slot::at(branch.timeline, login.at), Timeline::at(branch.timeline_ref()));
+            let (slot, row) = tokio::try_join!(transaction.get(&keys.0), transaction.get(&keys.1))?;
             // Only someone who has proven the password is told of a refusal, by the wake.
             let allowed =
                 check_login(&transaction, &tenant, &branch, &login.role, login.at).await?;
             let compute = slot.and_then(|slot| slot.current).filter(|compute| {
                 allowed.is_ok()
+                    && row.is_some_and(|timeline| !self.announcements.is_due(&timeline))
                     && tenant.check_room_to_write(branch.is_production()).is_ok()
                     && !self.computes.has_lost_host(compute)
                     && !self.computes.seems_restarted(compute)
@@ -252,6 +259,7 @@ impl Waker {
                 }
                 _ => self.branches.open(&transaction, path).await?,
             };
+            let row = timeline.clone();
             if let Occasion::Start(request) | Occasion::Takeover(request) = occasion {
                 request.caller.require_access(&branch)?;
             }
@@ -287,9 +295,13 @@ impl Waker {
                 _ => self.reserve_writer(&transaction, timeline, false, hints).await,
             };
             let (is_fork, is_protected) = (branch.is_fork(), branch.safeguards.is_protected);
-            Ok((reserved?, Woken { path, is_fork, is_protected }))
+            Ok((reserved?, Woken { path, is_fork, is_protected }, row))
         });
-        reserve.await
+        let (reserved, woken, timeline) = reserve.await?;
+        if reserved.compute.pin.is_none() {
+            self.announcements.finish(&timeline).await.context(format_args!("start {path}"))?;
+        }
+        Ok((reserved, woken))
     }
 
     async fn reserve_writer(

@@ -21,7 +21,7 @@ const PAUSE: Duration = Duration::from_millis(50);
 /// What a host must be told of a timeline. It is read while the compute's rows are committed.
 pub(super) struct Preparation {
     reads: AbortOnDropHandle<(Result<(Ancestry, Routes)>, Waits)>,
-    timeline: Timeline,
+    pub timeline: Timeline,
     is_first_writer: bool,
 }
 
@@ -115,7 +115,7 @@ impl Waker {
         preparation: Preparation,
         may_decline: bool,
     ) -> Result<Attempt> {
-        if compute.pin.is_none() {
+        if compute.pin.is_none() && preparation.timeline.announcement.is_none() {
             let Preparation { timeline, is_first_writer, .. } = &preparation;
             let announced = self.history.search.announce_writer(timeline, *is_first_writer).await;
             announced.map_err(|error| error.context(format_args!("start {}", branch.path)))?;

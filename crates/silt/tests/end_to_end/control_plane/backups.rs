@@ -246,6 +246,51 @@ async fn a_tenant_whose_undelete_is_unconfirmed_takes_no_commit() {
     assert_eq!(shop.steps("main").await, "1,2");
 }
 
+/// Returns its URL once its compute runs, whether or not the fork is confirmed.
+async fn fork_and_start(shop: &Shop, name: &str) -> String {
+    let api = shop.api.retrying_for(Duration::ZERO).showing_unconfirmed();
+    let wanted = CreateBranch { start: true, ..CreateBranch::fork(name, "main") };
+    api.create_branch("shop", &wanted).await.ok();
+    until("its compute runs", async || api.compute("shop", name).await.is_ok()).await;
+    api.url("shop", name, Default::default()).await.unwrap().url
+}
+
+#[tokio::test]
+async fn a_forks_compute_starts_before_the_fork_is_confirmed_and_admits_nobody_until_then() {
+    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    let editions = block_editions(&shop.cluster);
+    let url = fork_and_start(&shop, "new").await;
+    assert!(Session::try_connect(&url).await.is_err(), "an old catalog would lack its commits");
+
+    std::fs::remove_file(&editions).unwrap();
+    shop.write("new", 1).await;
+    assert_eq!(shop.steps("new").await, "1");
+}
+
+#[tokio::test]
+async fn nor_until_its_first_members_are_stored_which_the_next_controller_sees_to() {
+    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    let folder = shop.cluster.dir().join("objects/first-members");
+    std::fs::remove_dir_all(&folder).unwrap();
+    std::fs::write(&folder, "not a directory").unwrap();
+    let url = fork_and_start(&shop, "new").await;
+    shop.cluster.kill_node(CONTROLLER).await;
+    shop.cluster.start_node(CONTROLLER).await;
+    assert!(Session::try_connect(&url).await.is_err(), "an old catalog would sweep its objects");
+
+    std::fs::remove_file(&folder).unwrap();
+    shop.write("new", 1).await;
+    assert_eq!(silt_testkit::files_under(&folder).len(), 1);
+
+    // From then on it needs no object storage, whichever controller is asked.
+    shop.api.stop_compute("shop", "new", Default::default()).await.unwrap();
+    shop.cluster.kill_node(CONTROLLER).await;
+    shop.cluster.start_node(CONTROLLER).await;
+    block_editions(&shop.cluster);
+    shop.write("new", 2).await;
+    assert_eq!(shop.steps("new").await, "1,2");
+}
+
 #[tokio::test]
 async fn a_look_at_the_past_is_no_change_that_lists_wait_for() {
     let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;

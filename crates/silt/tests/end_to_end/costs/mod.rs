@@ -36,7 +36,7 @@ const COSTS: &[Row] = &[
 
     ("a drop",                              [     3,      8,      5,   1,   0]),
 
-    ("a started fork, to its first answer", [     7,     10,     10,   5,  59]),
+    ("a started fork, to its first answer", [     7,      7,      5,   5,  59]),
 ];
 
 const SCHEMA: &str = "

@@ -1,0 +1,80 @@
+//! Announces a fork's first writer while that writer starts.
+//!
+//! A fork that is started as it is made has its members in the transaction that makes it. So no
+//! copy of the catalog can give it others, and its writer may be elected at once. Only clients must
+//! wait: no gateway is told of the compute while the timeline's [`Announcement`] is due.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, TryFutureExt};
+use parking_lot::Mutex;
+use silt_base::waits::{self, Waits};
+use silt_base::{Result, TimelineId};
+
+use crate::cluster::WalSearch;
+use crate::rows::{Announcement, Row, Timeline};
+
+/// For requests that read the row just before it changed.
+const REMEMBERED_FOR: Duration = Duration::from_secs(1);
+
+type Outcome = Shared<BoxFuture<'static, (Result<()>, Waits)>>;
+
+pub struct Announcements {
+    search: Arc<WalSearch>,
+    /// Those that this controller is making, or has just made.
+    own: Mutex<HashMap<TimelineId, Outcome>>,
+}
+
+impl Announcements {
+    pub fn new(search: Arc<WalSearch>) -> Self {
+        Self { search, own: Mutex::default() }
+    }
+
+    /// Whether no client may reach the timeline's writer yet.
+    pub(super) fn is_due(&self, timeline: &Timeline) -> bool {
+        let is_made = |outcome: &Outcome| matches!(outcome.peek(), Some((Ok(()), _)));
+        timeline.announcement == Some(Announcement::Due)
+            && !self.own.lock().get(&timeline.id).is_some_and(is_made)
+    }
+
+    /// Returns once the announcement is not due. Whoever began it may have died.
+    pub(super) async fn finish(self: &Arc<Self>, timeline: &Timeline) -> Result<()> {
+        if !self.is_due(timeline) {
+            return Ok(());
+        }
+        let (outcome, took) = self.begin(timeline).await;
+        waits::add(took);
+        outcome
+    }
+
+    /// Makes the announcement in the background, unless that is under way.
+    pub(super) fn begin(self: &Arc<Self>, timeline: &Timeline) -> Outcome {
+        let begin = || {
+            let (search, row) = (self.search.clone(), timeline.clone());
+            let announce = waits::apart(async move { search.announce_writer(&row, true).await });
+            let outcome = announce.boxed().shared();
+            tokio::spawn(self.clone().record(timeline.clone(), outcome.clone()));
+            outcome
+        };
+        self.own.lock().entry(timeline.id).or_insert_with(begin).clone()
+    }
+
+    /// Tells other controllers of a success. After any failure, the next wake announces again.
+    async fn record(self: Arc<Self>, timeline: Timeline, outcome: Outcome) {
+        let (key, rows) = (&timeline.key(), self.search.rows.speculative());
+        let record = rows.transact(|transaction| async move {
+            if let Some(row) = transaction.get(key).await? {
+                transaction.put(&Timeline { announcement: Some(Announcement::Made), ..row });
+            }
+            Ok(())
+        });
+        match outcome.map(|it| it.0).and_then(|()| record).await {
+            Ok(()) => tokio::time::sleep(REMEMBERED_FOR).await,
+            Err(error) => tracing::debug!(timeline = %timeline.id, %error, "cannot announce"),
+        }
+        self.own.lock().remove(&timeline.id);
+    }
+}
