@@ -7,6 +7,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
+use redb::backends::InMemoryBackend;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use rustix::fs::{Advice, fadvise};
 use silt_base::{Context, Error, Result};
@@ -89,12 +90,24 @@ impl Embedded {
         if path.try_exists()? {
             discard_unsynced(path)?;
         }
-        let database = open_database(path)?;
-        // Creates the tables, so that no read has to allow for their absence.
-        write_group(&database, &[]).map_err(failed)?;
+        let embedded = Self::start(open_database(path)?, path)?;
         if let Some(directory) = std::path::absolute(path)?.parent() {
             File::open(directory)?.sync_all()?;
         }
+        Ok(embedded)
+    }
+
+    /// It meets no I/O error, so it needs no path to be opened again.
+    pub fn in_memory() -> Result<Self> {
+        let mut builder = Database::builder();
+        let database =
+            builder.set_cache_size(CACHE_BYTES).create_with_backend(InMemoryBackend::new());
+        Self::start(database.map_err(failed)?, Path::new(""))
+    }
+
+    fn start(database: Database, path: &Path) -> Result<Self> {
+        // Creates the tables, so that no read has to allow for their absence.
+        write_group(&database, &[]).map_err(failed)?;
         let database = RwLock::new(Ok(database));
         let store = Arc::new(Store { path: path.into(), database, recovery: Mutex::default() });
         let (sender, receiver) = mpsc::channel(WAITING_MAX);

@@ -62,6 +62,11 @@ impl Catalog {
         Ok(Self(Arc::new(Backend::Embedded(embedded::Embedded::open(path)?))))
     }
 
+    /// An empty catalog that ends with its last handle.
+    pub fn in_memory() -> Result<Self> {
+        Ok(Self(Arc::new(Backend::Embedded(embedded::Embedded::in_memory()?))))
+    }
+
     /// Uses an etcd cluster, which need not be up yet.
     pub async fn etcd(options: EtcdOptions) -> Result<Self> {
         Ok(Self(Arc::new(Backend::Etcd(Box::new(etcd::Etcd::connect(options).await?)))))

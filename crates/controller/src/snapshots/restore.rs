@@ -2,11 +2,14 @@
 //!
 //! That takes many transactions. The row [`Restoring`] is put first and deleted last, and no
 //! controller uses a catalog that has it. A restore that finds it begins again.
+//!
+//! Migrations and the acceptance of an old catalog do not look at that row, so they work on a draft
+//! in memory. A refused snapshot thus changes nothing, and nor does a restore that was overtaken.
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
-use silt_base::{Context, Error, Result};
+use silt_base::{Context, Error, ErrorKind, Result};
 use silt_catalog::{Catalog, Entry, batches};
 use silt_objects::{Objects, classify};
 
@@ -38,29 +41,44 @@ pub async fn restore(
     name: Option<&str>,
     accepts_loss: bool,
 ) -> Result<Restored> {
-    let rows = Rows::new(catalog.clone()).unguarded();
     check_vacant(catalog).await?;
     let (snapshot, contents) = fetch(objects, name).await?;
+    let (draft, rows) = (Catalog::in_memory()?, contents.len());
+    fill(&draft, contents).await?;
+    let has_lost_changes = make_current(&draft, objects, snapshot, accepts_loss).await?;
+    let entries = draft.range("", "", usize::MAX).await?.into_iter();
+    fill(catalog, entries.map(|entry| (entry.key, entry.value.into()))).await?;
+    Ok(Restored { snapshot, rows, has_lost_changes })
+}
+
+/// Migrates `draft`, and accepts it if it is old. Returns whether it was.
+async fn make_current(
+    draft: &Catalog,
+    objects: &Objects,
+    snapshot: Snapshot,
+    accepts_loss: bool,
+) -> Result<bool> {
+    let rows = Rows::new(draft.clone()).unguarded();
+    migrations::before_opening(&rows).await?;
     let latest = EditionCopies::new(objects.clone()).list().await?.latest;
-    if snapshot.edition < latest && !accepts_loss {
-        return Err(Error::conflict(format_args!(
-            "the catalog has changed since this snapshot of {}, from edition {} to {latest}. Those \
+    let guard = CatalogRollbackGuard::new(&rows, objects.clone(), accepts_loss.then_some(latest));
+    guard.accept_if_lost().await.map_err(|error| match error.kind() {
+        ErrorKind::Damaged if !accepts_loss => Error::conflict(format_args!(
+            "the catalog has changed since this snapshot of {}, up to edition {latest}. Those \
              changes would be undone: later tenants and branches are lost, and revoked tokens work \
              again. If no newer catalog is left, read \"The catalog\" in docs/runbook.md, and add \
              --accept-loss",
-            snapshot.taken_at(),
-            snapshot.edition
-        )));
-    }
+            snapshot.taken_at()
+        )),
+        _ => error,
+    })
+}
 
-    let (marker, count) = (begin(&rows).await?, contents.len());
+async fn fill(catalog: &Catalog, rows: impl IntoIterator<Item = (String, Bytes)>) -> Result<()> {
+    let marker = begin(&Rows::new(catalog.clone()).unguarded()).await?;
     delete_all_but(catalog, &marker).await?;
-    write(catalog, &marker, contents.into_iter().map(|(key, value)| (key, Some(value)))).await?;
-    migrations::before_opening(&rows).await?;
-    let guard = CatalogRollbackGuard::new(&rows, objects.clone(), accepts_loss.then_some(latest));
-    let has_lost_changes = guard.accept_if_lost().await?;
-    write(catalog, &marker, [(marker_key(), None)].into_iter()).await?;
-    Ok(Restored { snapshot, rows: count, has_lost_changes })
+    write(catalog, &marker, rows.into_iter().map(|(key, value)| (key, Some(value)))).await?;
+    write(catalog, &marker, [(marker_key(), None)].into_iter()).await
 }
 
 async fn fetch(objects: &Objects, name: Option<&str>) -> Result<(Snapshot, Vec<(String, Bytes)>)> {

@@ -1,6 +1,7 @@
 //! Snapshots of the catalog, and their restore.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 
 use object_store::ObjectStoreExt;
@@ -16,7 +17,7 @@ use tempfile::TempDir;
 use super::fixture::{Fixture, START, kind, name};
 use super::migrations::{dump, kill_after};
 use crate::Controller;
-use crate::rows::{Cluster, Image, Key};
+use crate::rows::{Cluster, Image, Key, Restoring, encode};
 use crate::snapshots::{list, restore};
 
 struct Backed {
@@ -134,6 +135,47 @@ async fn a_restore_that_is_killed_at_any_step_serves_nothing_and_can_be_run_agai
         }
     }
     assert!(were_partial > 0);
+}
+
+#[tokio::test]
+async fn a_restore_that_another_overtakes_at_any_step_writes_nothing_more() {
+    let (backed, mut were_overtaken) = (Backed::new().await, 0);
+    claim(&backed.fixture, &backed.fixture.controller).await;
+    for waits in 0.. {
+        let (catalog, _dir) = empty_catalog();
+        let mut run =
+            pin!(async { restore(&catalog, &backed.objects, None, true).await.map(drop) });
+        if kill_after(waits, &mut run).await {
+            break;
+        }
+        let overtake = catalog.begin();
+        let has_begun = overtake.get("restoring/").await.unwrap().is_some();
+        overtake.put("restoring/".into(), encode(&Restoring(7)));
+        if has_begun && overtake.commit().await.unwrap() {
+            let before = dump(&catalog).await;
+            assert_eq!(kind(run.await), Some(ErrorKind::Conflict));
+            assert!(dump(&catalog).await == before, "after {waits} waits");
+            were_overtaken += 1;
+        }
+    }
+    assert!(were_overtaken > 0);
+}
+
+#[tokio::test]
+async fn the_snapshot_of_a_catalog_that_counted_further_than_its_successor_needs_consent_too() {
+    let (backed, (catalog, _dir)) = (Backed::new().await, empty_catalog());
+    let copies = async || silt_objects::list(&backed.objects, &"catalog-editions".into()).await;
+    let before = copies().await.unwrap();
+    backed.change_and_take().await;
+    let mut failed_puts = copies().await.unwrap();
+    failed_puts.retain(|path| !before.contains(path));
+    silt_objects::delete_all(&backed.objects, failed_puts).await.unwrap();
+    super::migrations::restore(backed.fixture.controller.rows.raw(), &backed.rows).await;
+    backed.fixture.another_controller().bootstrap.check_catalog().await.unwrap();
+
+    let refusal = restore(&catalog, &backed.objects, None, false).await.err().unwrap();
+    assert!(refusal.to_string().contains("--accept-loss"), "{refusal}");
+    assert!(dump(&catalog).await.is_empty());
 }
 
 #[tokio::test]
