@@ -24,7 +24,8 @@ puts a last name in the folder of layers. That costs a put and a listing, only w
 
 **The ids of starts are gone.** They shared the editions' folder, and could not count down. Since each copy names its raise, and each start makes a raise, they showed
 only one thing more: two catalogs that start at the same moment. A controller now lists once after its first copy, which shows that too. The tests of sibling catalogs pass unchanged.
-A listing has the eight newest copies, so a lost catalog would need eight late puts to cover its successor's.
+A listing has the eight newest copies, and eight late puts of a lost catalog did cover its successor's: it passed for current, which the ids had prevented.
+So a check whose listing reaches no edition that the catalog has settled lists the whole folder (`nor_does_it_pass_if_all_its_puts_land_after_those_of_its_successor`).
 
 **Tests**, on `silt_test_s3::QuirkyStore`: `layers/tests/store/versioning.rs`, `deleted_copies_hide_no_edition_in_a_bucket_with_versioning` and
 `discarded_objects_hide_none_that_is_kept_in_a_bucket_with_versioning`.

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use silt_base::{Error, Result};
 use silt_objects::{Hedge, Objects, classify, delete_all, newest_first};
 
-use crate::rows::Raise;
+use crate::rows::{Raise, Raises};
 
 const FOLDER: &str = "catalog-editions";
 /// Where the first releases kept one object for each controller, with the edition in it.
@@ -20,7 +20,7 @@ const LEGACY_FOLDER: &str = "catalog-edition";
 /// Earlier releases do not see today's copies, so they would take a backup from before the upgrade
 /// for the true catalog. They exit, and quote this name, if such an object is not a number.
 const UPGRADED: &str = "upgraded-so-run-a-newer-release";
-/// Several, since a lost catalog's puts may land late, above those of its successor.
+/// Enough to reach a settled edition while several controllers raise at once.
 const LISTED: usize = 8;
 /// One more, which the server looks for to say whether the listing goes on.
 const KEPT: usize = LISTED + 1;
@@ -72,6 +72,19 @@ impl EditionCopies {
             latest = latest.max(self.latest_legacy_copy().await?);
         }
         Ok(Listing { latest, raises: labels().filter_map(parse_raise).collect() })
+    }
+
+    /// The raises of `listing`, and all older ones unless it reaches one that `known` has settled. A
+    /// lost catalog's puts may land late, and any number may sort before those of its successor.
+    pub async fn extend(&self, listing: &Listing, known: &Raises) -> Result<Listing> {
+        let (latest, mut raises) = (listing.latest, listing.raises.clone());
+        if raises.len() >= LISTED && !raises.iter().any(|raise| known.has_settled(raise)) {
+            let paths = silt_objects::list(&self.objects, &FOLDER.into()).await?;
+            let all = paths.iter().map(newest_first::label).filter_map(parse_raise);
+            // Later ones may have been made since `known` was read.
+            raises.extend(all.filter(|raise| raise.edition <= latest));
+        }
+        Ok(Listing { latest, raises })
     }
 
     /// Deletes nothing until this controller has put a copy, since a listed one may not last.

@@ -7,6 +7,7 @@ mod edition_copies;
 mod rollback_guard;
 mod shared_raises;
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -39,6 +40,7 @@ pub struct Bootstrap {
     pub rollback_guard: CatalogRollbackGuard,
     /// Set once object storage is known to be marked with it.
     cluster_id: OnceLock<u128>,
+    has_tested_conditional_puts: AtomicBool,
     /// The image once there is one, or why the last attempt to lay the foundation failed.
     image: watch::Sender<Option<Result<Image>>>,
 }
@@ -51,8 +53,18 @@ impl Bootstrap {
         nodes: Arc<Nodes>,
         rollback_guard: CatalogRollbackGuard,
     ) -> Self {
-        let (cluster_id, image) = Default::default();
-        Self { node, rows: rows.unguarded(), objects, nodes, rollback_guard, cluster_id, image }
+        let (cluster_id, has_tested_conditional_puts, image) = Default::default();
+        let rows = rows.unguarded();
+        Self {
+            node,
+            rows,
+            objects,
+            nodes,
+            rollback_guard,
+            cluster_id,
+            has_tested_conditional_puts,
+            image,
+        }
     }
 
     pub fn cluster_id(&self) -> Option<u128> {
@@ -96,21 +108,37 @@ impl Bootstrap {
         migrations::before_opening(&self.rows).await
     }
 
-    /// A store that takes no puts is let through, since it takes a controller to make room in it.
+    /// A store that takes no puts is tested later, since it takes a controller to make room in it.
     async fn check_conditional_puts(&self) -> Result<()> {
         match silt_objects::check_conditional_puts(&self.objects).await {
             Err(error) if error.is_retryable() => {
-                tracing::warn!(%error, "cannot test the object storage's conditional puts");
+                tracing::warn!(%error, "cannot test the object storage's conditional puts yet");
                 Ok(())
             }
-            verdict => verdict,
+            verdict => {
+                verdict.inspect(|()| self.has_tested_conditional_puts.store(true, Ordering::SeqCst))
+            }
         }
+    }
+
+    /// Makes up for a test that the start went without. Returns only if the store fails it.
+    async fn check_conditional_puts_later(&self) -> Error {
+        while !self.has_tested_conditional_puts.load(Ordering::SeqCst) {
+            if let Err(error) = self.check_conditional_puts().await {
+                return error;
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+        std::future::pending().await
     }
 
     /// Goes on from a first check of the catalog, and returns only if it must not be used.
     pub async fn uphold(&self, checked: Result<()>) -> Error {
         let error = match self.lay(checked).await {
-            Ok(()) => self.rollback_guard.watch().await,
+            Ok(()) => tokio::select! {
+                error = self.rollback_guard.watch() => error,
+                error = self.check_conditional_puts_later() => error,
+            },
             Err(error) => error,
         };
         self.rows.set_trust(Err(error.clone()));

@@ -265,6 +265,7 @@ impl CatalogRollbackGuard {
     async fn check_against(&self, listing: &Listing) -> Result<()> {
         check(self.edition().await?, listing.latest)?;
         let known = self.rows.get(&Key::all()).await?.unwrap_or_default();
+        let listing = self.copies.extend(listing, &known).await?;
         check_raises(&known, listing.raises.iter(), listing.latest)
     }
 }

@@ -89,10 +89,14 @@ impl Raises {
         Self { since, last: Vec::new() }
     }
 
+    pub fn has_settled(&self, raise: &Raise) -> bool {
+        raise.edition < self.since
+    }
+
     /// Whether `raise` was made on another catalog.
     pub fn lacks(&self, raise: &Raise) -> bool {
         let covers = |last: &Raise| last.start == raise.start && last.attempt >= raise.attempt;
-        raise.edition >= self.since && !self.last.iter().any(covers)
+        !self.has_settled(raise) && !self.last.iter().any(covers)
     }
 
     /// `copied` is an edition of this catalog that is in object storage.

@@ -33,6 +33,7 @@ pub struct FaultyStore {
     pub is_erratic: AtomicBool,
     /// Objects can be read, but not made durable.
     pub fails_to_sync: AtomicBool,
+    pub ignores_conditions: AtomicBool,
 }
 
 fn some_time() -> tokio::time::Sleep {
@@ -70,6 +71,7 @@ impl ObjectStore for FaultyStore {
                 false => put.await.unwrap(),
             };
         }
+        let how = if self.ignores_conditions.load(SeqCst) { PutOptions::default() } else { how };
         self.objects.put_opts(path, bytes, how).await
     }
 

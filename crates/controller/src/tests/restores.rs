@@ -113,6 +113,31 @@ async fn a_lost_catalog_that_counted_on_in_an_outage_does_not_pass_for_its_succe
 }
 
 #[tokio::test]
+async fn nor_does_it_pass_if_all_its_puts_land_after_those_of_its_successor() {
+    let (fixture, store) = on_faulty_store().await;
+    let (objects, folder): (Objects, _) = (store.clone(), "catalog-editions".into());
+    let (early, before) = (fixture.back_up().await, silt_objects::list(&objects, &folder).await);
+    for _ in 0..20 {
+        fixture.controller.bootstrap.rollback_guard.confirm().await.unwrap();
+        let mut under_way = silt_objects::list(&objects, &folder).await.unwrap();
+        under_way.retain(|path| !before.as_ref().unwrap().contains(path));
+        objects.rename(&under_way[0], &format!("late/{}", under_way[0]).into()).await.unwrap();
+    }
+    let late = fixture.back_up().await;
+
+    fixture.restore(&early).await;
+    let successor = fixture.another_controller();
+    successor.bootstrap.check_catalog().await.unwrap();
+    let used = claim(&fixture, &successor).await.unwrap();
+    for path in silt_objects::list(&objects, &"late".into()).await.unwrap() {
+        objects.rename(&path, &path.parts().skip(1).collect()).await.unwrap();
+    }
+
+    fixture.restore(&late).await;
+    assert!(claim(&fixture, &accept(&fixture).await).await.unwrap() > used);
+}
+
+#[tokio::test]
 async fn nor_does_it_pass_under_a_running_controller() {
     let (fixture, store) = on_faulty_store().await;
     let early = fixture.back_up().await;
@@ -160,6 +185,20 @@ async fn nor_does_it_pass_if_a_controller_slept_through_the_outage_and_the_first
     );
     assert!(claim(&fixture, &accept(&fixture).await).await.unwrap() > used);
     fixture.another_controller().bootstrap.check_catalog().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_store_that_was_full_at_the_start_is_refused_once_it_ignores_a_condition() {
+    let (fixture, store) = on_faulty_store().await;
+    store.ignores_conditions.store(true, Ordering::SeqCst);
+    store.is_full.store(true, Ordering::SeqCst);
+    let controller = fixture.another_controller();
+    controller.bootstrap.check_catalog().await.unwrap();
+    store.is_full.store(false, Ordering::SeqCst);
+    let refusal =
+        tokio::time::timeout(Duration::from_secs(20), controller.bootstrap.uphold(Ok(())));
+    let refusal = refusal.await.expect("the store is never tested");
+    assert!(refusal.to_string().contains("ignores conditional puts"), "{refusal}");
 }
 
 #[tokio::test]
