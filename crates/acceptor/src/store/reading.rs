@@ -17,6 +17,9 @@ use crate::journal;
 
 /// A read of no more than this from the newest segments comes straight from the page cache.
 const QUICK_BYTES_MAX: u32 = 256 << 10;
+/// The size of the shortest WAL record. Less than that takes the next stamp, so that a hostile
+/// writer's stamps never need more room than its WAL.
+const STAMPED_BYTES_MIN: u64 = 24;
 
 /// A stretch of log as it was when it was located. Later cuts and trims do not affect it.
 pub struct Reading {
@@ -92,19 +95,28 @@ impl Reading {
 
     /// They cover all that was located. Those of damaged log are unknown.
     pub fn stamps(&self) -> Vec<Stamp> {
-        let (mut stamps, mut scratch) = (Vec::new(), Vec::new());
+        let (mut stamps, mut scratch) = (Vec::<Stamp>::new(), Vec::new());
+        let mut last = self.range().start..self.range().start;
+        let mut add = |stamp: Stamp| {
+            if stamp.end <= last.end {
+                return;
+            }
+            let is_too_short = last.end.since(last.start) < STAMPED_BYTES_MIN;
+            if stamps.pop_if(|_| is_too_short).is_none() {
+                last.start = last.end;
+            }
+            last.end = stamp.end;
+            stamps.push(stamp);
+        };
         for (extent, file) in &self.pieces {
             let visited = self.visit(extent, &**file, &mut scratch, |entry, part, _| {
-                let mut from = part.start;
-                for Stamp { end, arrival } in entry.stamps(part.end) {
-                    let end = end.min(part.end);
-                    stamps.extend((from < end).then_some(Stamp { end, arrival }));
-                    from = from.max(end);
+                for stamp in entry.stamps(part.end) {
+                    add(Stamp { end: stamp.end.min(part.end), ..stamp });
                 }
             });
-            stamps.extend(
-                visited.err().map(|_| Stamp { end: extent.log.end, arrival: Arrival::Unknown }),
-            );
+            if visited.is_err() {
+                add(Stamp { end: extent.log.end, arrival: Arrival::Unknown });
+            }
         }
         stamps
     }

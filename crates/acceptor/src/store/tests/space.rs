@@ -27,18 +27,35 @@ fn stamps_outlive_the_rewriting_of_their_segment_and_a_power_cut() {
     bench.elect(busy, START).unwrap();
     let term = bench.elect(quiet, START).unwrap();
     // The first part of this one was saved before it came.
-    let (bytes, commit) = (log_of(term, START, 30), START + 10);
+    let (bytes, commit) = (log_of(term, START, 90), START + 30);
     bench.ask(quiet, Action::Append { term, start: START, bytes, commit }).unwrap();
-    bench.append(quiet, 5).unwrap();
+    bench.append(quiet, 24).unwrap();
     let stamps = bench.locate(quiet, START, usize::MAX).stamps();
     let describe = |it: &Stamp| (it.end.since(START), it.arrival == Arrival::Unknown);
-    assert_eq!(Vec::from_iter(stamps.iter().map(describe)), [(10, true), (30, false), (35, false)]);
+    assert_eq!(
+        Vec::from_iter(stamps.iter().map(describe)),
+        [(30, true), (90, false), (114, false)]
+    );
     for _ in 0..100 {
         bench.append(busy, 10_000).unwrap();
         bench.trim_all(busy);
         bench.wait(CHECKPOINT_WAIT).unwrap();
     }
     assert_eq!(bench.lose_power().locate(quiet, START, usize::MAX).stamps(), stamps);
+}
+
+/// WAL that is never committed cannot be moved away, and its limit counts only its own bytes.
+#[test]
+fn a_writer_that_appends_single_bytes_fills_no_disk_with_stamps() {
+    let (mut bench, id) = (Bench::new(), log_id(0));
+    bench.elect(id, START).unwrap();
+    for _ in 0..300 {
+        (0..100).for_each(|_| drop(bench.append(id, 1).unwrap()));
+        bench.wait(CHECKPOINT_WAIT).unwrap();
+        assert!(bench.store.space().used < LIMIT / 4);
+    }
+    assert_eq!(bench.log(id).unwrap(), log_of(Term(1), START, 30_000));
+    assert_eq!(bench.locate(id, START, usize::MAX).stamps().last().unwrap().end, START + 30_000);
 }
 
 #[test]
