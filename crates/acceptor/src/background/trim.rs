@@ -1,11 +1,11 @@
 //! Drops WAL that page servers have uploaded, once its dates are in object storage too.
 
 use std::collections::HashSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use silt_base::{Lsn, Result};
+use silt_base::{Error, ErrorKind, Lsn, Result};
 use silt_log_client::{Acceptors, Witnesses};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
@@ -18,6 +18,7 @@ pub(super) const TRIMS_AT_ONCE: usize = 1024;
 /// Each member waits this much longer than the one before it, and so mostly finds the dates stored.
 const STAGGER: Duration = Duration::from_millis(250);
 const TRIM_TIMEOUT: Duration = Duration::from_secs(60);
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 impl BackgroundTasks {
     /// Takes timelines, each with how far it is uploaded.
@@ -26,6 +27,7 @@ impl BackgroundTasks {
         mut due: mpsc::Receiver<(Holding, Lsn)>,
     ) -> Result<()> {
         let (mut running, mut ids) = (FuturesUnordered::new(), HashSet::new());
+        let mut warned_at = None::<Instant>;
         loop {
             tokio::select! {
                 Some((holding, uploaded)) = due.recv(), if ids.len() < TRIMS_AT_ONCE => {
@@ -36,8 +38,12 @@ impl BackgroundTasks {
                 }
                 Some((id, outcome)) = running.next() => {
                     ids.remove(&id);
-                    if !matches!(outcome, Ok(Ok(()))) {
-                        tracing::debug!(%id.timeline, ?outcome, "cannot trim uploaded WAL");
+                    if let Err(error) = outcome.unwrap_or_else(|it| Err(Error::unavailable(it)))
+                        && error.kind() != ErrorKind::NotFound
+                        && warned_at.is_none_or(|at| at.elapsed() >= WARNING_INTERVAL)
+                    {
+                        tracing::warn!(%id.timeline, %error, "cannot trim uploaded WAL");
+                        warned_at = Some(Instant::now());
                     }
                 }
                 else => return std::future::pending().await,

@@ -101,8 +101,7 @@ impl Group {
             controllers: Vec::new(),
             cuts: Vec::new(),
         };
-        let objects = silt_objects::open(group.objects_dir().to_str().unwrap()).unwrap();
-        silt_objects::claim(&objects, CLUSTER_ID).await.unwrap();
+        silt_objects::claim(&group.objects(), CLUSTER_ID).await.unwrap();
         group.uptimes.iter().for_each(|clock| clock.shift(UPTIME_SECONDS));
         (0..3).for_each(|index| group.start_node(index));
         for index in 0..3 {
@@ -159,6 +158,10 @@ impl Group {
 
     pub fn objects_dir(&self) -> PathBuf {
         self.root.path().join("objects")
+    }
+
+    pub fn objects(&self) -> silt_objects::Objects {
+        silt_objects::open(self.objects_dir().to_str().unwrap()).unwrap()
     }
 
     pub fn start_node(&mut self, index: usize) {
@@ -319,8 +322,7 @@ impl Group {
 
     /// Reads the timeline as a page server does, and compares it with what was acknowledged.
     pub async fn check(&self, timeline: &Timeline) {
-        let objects = silt_objects::open(self.objects_dir().to_str().unwrap()).unwrap();
-        let (mut reader, mut log) = (timeline.log.reader(START, objects), Vec::new());
+        let (mut reader, mut log) = (timeline.log.reader(START, self.objects()), Vec::new());
         assert!(timeline.log.head().await.unwrap() >= timeline.end());
         until("the whole log is read", async || {
             log.extend(reader.read(timeline.end()).await.unwrap_or_default());

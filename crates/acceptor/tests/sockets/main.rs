@@ -2,6 +2,7 @@
 
 mod access;
 mod client;
+mod dates;
 mod faults;
 mod group;
 mod hostile;

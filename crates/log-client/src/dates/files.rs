@@ -12,19 +12,26 @@
 //! | the rest | a postcard list: each date's bytes of WAL, its step from the one before, and its width |
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
+use futures::StreamExt;
+use futures::stream::BoxStream;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use silt_base::{Context, Error, ErrorKind, Lsn, Result, Retention, checksum};
 use silt_consensus::dates::{Date, WallTime};
 use silt_objects::{Objects, classify, delete_all, make_durable, newest_first, timeline_prefix};
+use tokio::time::Instant;
 
 use crate::Log;
 
 const MAGIC: &[u8; 8] = b"SILTDATE";
 const VERSION: u32 = 1;
 const HEADER_BYTES: usize = 16;
+/// An object is closed once it has this many dates, or they have been gathered for this long.
+const DATES_PER_FILE: usize = 100_000;
+const GATHERING_MAX: Duration = Duration::from_secs(10);
 
 pub(super) struct DateFiles<'a> {
     objects: &'a Objects,
@@ -36,8 +43,27 @@ impl<'a> DateFiles<'a> {
         Self { objects, prefix: timeline_prefix(log.tenant, log.timeline).join("dates") }
     }
 
+    /// Stores ascending batches of dates. What has come is kept if the rest fails or takes too long
+    /// for the caller, since a backlog that had to be dated in one go might never be.
+    pub async fn put_all(&self, mut batches: BoxStream<'_, Result<Vec<Date>>>) -> Result<()> {
+        let (mut dates, mut began) = (Vec::<Date>::new(), Instant::now());
+        loop {
+            let more = match batches.next().await.transpose() {
+                Ok(Some(more)) => more,
+                end => return self.put(&dates).await.and(end.map(drop)),
+            };
+            let is_adjacent =
+                dates.last().map(|it| it.wal.end) == more.first().map(|it| it.wal.start);
+            if !is_adjacent || dates.len() >= DATES_PER_FILE || began.elapsed() >= GATHERING_MAX {
+                self.put(&std::mem::take(&mut dates)).await?;
+                began = Instant::now();
+            }
+            dates.extend(more);
+        }
+    }
+
     /// `dates` ascend and leave no gap.
-    pub async fn put(&self, dates: &[Date]) -> Result<()> {
+    async fn put(&self, dates: &[Date]) -> Result<()> {
         let Some(summary) = summary(dates) else { return Ok(()) };
         let path = self.path(&summary);
         self.objects.put(&path, encode(&path, dates).into()).await.map(drop).map_err(classify)
@@ -172,6 +198,26 @@ mod tests {
     fn a_commit_each_millisecond_takes_five_bytes() {
         let dates = Vec::from_iter((0..1000).map(|it| date(500 * it, 500 * it + 500, 1000 * it)));
         assert!(encode(&Path::from("a"), &dates).len() <= 5 * dates.len() + 2 * HEADER_BYTES);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_backlog_is_dated_though_each_attempt_fails_or_runs_out_of_time() {
+        for (seconds_each, fails_after) in [(4, u64::MAX), (0, 15)] {
+            let objects: Objects = Arc::new(InMemory::new());
+            let files = DateFiles { objects: &objects, prefix: "dates".into() };
+            for _ in 0..10 {
+                let from = files.reach().await.unwrap().unwrap_or_default().0;
+                let batches = futures::stream::iter(from..50).then(|start| async move {
+                    tokio::time::sleep(Duration::from_secs(seconds_each)).await;
+                    let batch =
+                        (start - from < fails_after).then(|| vec![date(start, start + 1, 0)]);
+                    batch.ok_or_else(|| Error::unavailable("the disks are busy"))
+                });
+                let attempt = files.put_all(batches.boxed());
+                tokio::time::timeout(Duration::from_secs(60), attempt).await.ok();
+            }
+            assert_eq!(files.reach().await, Ok(Some(Lsn(50))));
+        }
     }
 
     #[tokio::test]

@@ -4,10 +4,10 @@
 mod files;
 
 use std::ops::Range;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::stream::{self, FuturesUnordered};
 use silt_base::{Error, Lsn, Member, Membership, Result, Retention};
 use silt_consensus::TimelineState;
 use silt_consensus::dates::{self, Date, StampReport, WallTime};
@@ -18,8 +18,9 @@ use self::files::{DateFiles, summary};
 use crate::Log;
 use crate::log::{CALL_TIMEOUT, COURTESY_TIMEOUT};
 
-/// An object is closed once it has this many dates.
-const DATES_PER_FILE: usize = 100_000;
+/// How many objects, and how many rounds of reports, a lookup holds date by date. A hostile writer
+/// can make all of them seem to need that. The narrowest are chosen, since they tell the most.
+const DETAILED_MAX: usize = 8;
 
 /// Whose stamps are enough to date WAL.
 #[derive(Clone, Copy)]
@@ -32,6 +33,15 @@ pub enum Witnesses {
     },
 }
 
+/// What the rounds of one lookup, or of one copy, have in common.
+struct Inquiry {
+    witnesses: Witnesses,
+    /// Whether one report starts the short wait for the others. Otherwise it takes a majority's.
+    is_hurried: bool,
+    /// Members that have kept a round waiting. They are not asked again.
+    silent: Vec<Member>,
+}
+
 /// The dates of a timeline's own WAL up to some LSN.
 pub struct Dates {
     /// They ascend and leave no gap. WAL before the first is from a release that made no stamps.
@@ -42,7 +52,7 @@ pub struct Dates {
 
 impl Log {
     /// The dates of the committed WAL up to `end`. A stretch is given as one date that covers it,
-    /// unless `needs_detail` says otherwise of that one.
+    /// unless it is among the few of which `needs_detail` says otherwise.
     pub async fn dates(
         &self,
         end: Result<Lsn>,
@@ -57,13 +67,20 @@ impl Log {
         }
         let mut stored = files.list_after(self.start).await?;
         let stored_end = stored.last().map_or(self.start, |last| last.wal.end);
-        let (mut from, mut stamped, silent) = (stored_end, Vec::new(), &mut Vec::new());
+        let (mut from, mut stamped, mut detailed) = (stored_end, Vec::new(), Vec::new());
+        let is_hurried = matches!(witnesses, Witnesses::Survivors { .. });
+        let inquiry = &mut Inquiry { witnesses, is_hurried, silent: Vec::new() };
         while from < limit && found.failure.is_none() {
-            let asked = async { self.ask_for_dates(from..end.clone()?, witnesses, silent).await };
+            let asked = async { self.ask_for_dates(from..end.clone()?, inquiry).await };
             match asked.await {
                 Ok((dates, reached)) => {
-                    let whole = summary(&dates).filter(|whole| !needs_detail(whole));
-                    stamped.extend(whole.map_or(dates, |whole| vec![whole]));
+                    match summary(&dates) {
+                        Some(whole) if needs_detail(&whole) => detailed.push((whole, dates)),
+                        whole => stamped.extend(whole),
+                    }
+                    detailed.sort_by_key(|(whole, _)| width(whole));
+                    let excess = detailed.split_off(DETAILED_MAX.min(detailed.len()));
+                    stamped.extend(excess.into_iter().map(|(whole, _)| whole));
                     from = reached;
                 }
                 Err(error) => {
@@ -72,15 +89,20 @@ impl Log {
                 }
             }
         }
+        stamped.extend(detailed.into_iter().flat_map(|(_, dates)| dates));
         // What a member has trimmed meanwhile was stored first.
         let stamped_bytes: u64 = stamped.iter().map(|it| it.wal.end.since(it.wal.start)).sum();
         if stamped_bytes < limit.since(stored_end) {
             stored.extend(files.list_after(stored_end).await?);
         }
-        for summary in stored.into_iter().filter(|it| it.wal.start < limit) {
-            match needs_detail(&summary) {
-                true => found.list.extend(files.get(&summary).await?),
-                false => found.list.push(summary),
+        stored.retain(|it| it.wal.start < limit);
+        let mut chosen = Vec::from_iter(stored.iter().filter(|it| needs_detail(it)));
+        chosen.sort_by_key(|it| width(it));
+        chosen.truncate(DETAILED_MAX);
+        for summary in &stored {
+            match chosen.contains(&summary) {
+                true => found.list.extend(files.get(summary).await?),
+                false => found.list.push(summary.clone()),
             }
         }
         found.list.extend(stamped);
@@ -107,19 +129,17 @@ impl Log {
         witnesses: Witnesses,
         objects: &Objects,
     ) -> Result<()> {
-        let (files, mut dates, silent) =
-            (DateFiles::of(heir, objects), Vec::new(), &mut Vec::new());
-        let mut from = files.reach().await?.unwrap_or_default().max(wal.start);
-        while from < wal.end {
-            let (more, reached) = self.ask_for_dates(from..wal.end, witnesses, silent).await?;
-            let has_gap = more.first().is_none_or(|first| first.wal.start > from);
-            if has_gap || dates.len() >= DATES_PER_FILE {
-                files.put(&std::mem::take(&mut dates)).await?;
+        let (files, end) = (DateFiles::of(heir, objects), wal.end);
+        let from = files.reach().await?.unwrap_or_default().max(wal.start);
+        let ask = move |(from, mut inquiry): (Lsn, Inquiry)| async move {
+            if from >= end {
+                return Ok(None);
             }
-            dates.extend(more);
-            from = reached;
-        }
-        files.put(&dates).await
+            let (dates, reached) = self.ask_for_dates(from..end, &mut inquiry).await?;
+            Ok(Some((dates, (reached, inquiry))))
+        };
+        let inquiry = Inquiry { witnesses, is_hurried: false, silent: Vec::new() };
+        files.put_all(stream::try_unfold((from, inquiry), ask).boxed()).await
     }
 
     pub async fn discard_dates(&self, kept: &Retention, objects: &Objects) -> Result<()> {
@@ -133,17 +153,16 @@ impl Log {
         replies.any(async |reply| reply.is_some_and(|it| it.status.trimmed >= lsn)).await
     }
 
-    /// See [`dates::from_stamps`]. Members that keep it waiting join the `silent`, who are not asked.
+    /// See [`dates::from_stamps`].
     async fn ask_for_dates(
         &self,
         wal: Range<Lsn>,
-        witnesses: Witnesses,
-        silent: &mut Vec<Member>,
+        inquiry: &mut Inquiry,
     ) -> Result<(Vec<Date>, Lsn)> {
         loop {
             let membership =
                 self.membership().ok_or_else(|| Error::invalid("the timeline has no acceptors"))?;
-            let reports = self.ask_for_stamps(&membership, &wal, silent).await;
+            let reports = self.ask_for_stamps(&membership, &wal, inquiry).await;
             if reports.iter().any(|it| it.status.timeline_state == TimelineState::Deleted) {
                 return Err(Error::not_found("the timeline has been deleted"));
             } else if reports.iter().any(|it| it.status.trimmed >= wal.end) {
@@ -152,7 +171,7 @@ impl Log {
                 continue;
             }
             let (heard, members) = (reports.len(), membership.members.len());
-            return match witnesses {
+            return match inquiry.witnesses {
                 Witnesses::Majority if 2 * heard <= members => {
                     Err(Error::unavailable(format_args!(
                         "no majority of acceptors tells when the WAL after {} was saved \
@@ -181,7 +200,7 @@ impl Log {
         &self,
         membership: &Membership,
         wal: &Range<Lsn>,
-        silent: &mut Vec<Member>,
+        Inquiry { is_hurried, silent, .. }: &mut Inquiry,
     ) -> Vec<StampReport> {
         let ask = async |member: Member| {
             let client = self.client(member.node, CALL_TIMEOUT);
@@ -198,13 +217,17 @@ impl Log {
                 return vec![report];
             }
             reports.push(report);
-            if 2 * reports.len() > membership.members.len() {
+            if *is_hurried || 2 * reports.len() > membership.members.len() {
                 deadline = deadline.min(Instant::now() + COURTESY_TIMEOUT);
             }
         }
         silent.extend(awaited);
         reports
     }
+}
+
+fn width(date: &Date) -> Duration {
+    date.latest.since(date.earliest)
 }
 
 /// Orders `dates`, cuts off their overlaps and all after `limit`, and fills their gaps. Of two with
