@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use silt_api::{At, CreateTenant, StopCompute, Timestamp};
-use silt_base::ErrorKind::{Invalid, Unavailable};
+use silt_base::ErrorKind::{Invalid, NotKept, Unavailable};
 use silt_testkit::{Cluster, until};
 
 use super::times::now;
@@ -122,6 +122,50 @@ async fn a_wrong_acceptor_beside_a_dead_one_has_only_the_times_between_refused()
         Ok(shown) => assert_eq!(shown, "1,2"),
         Err(_) => assert_eq!(shop.shown_by_refusal("main", in_doubt, Invalid).await, "1,2"),
     }
+}
+
+#[tokio::test]
+async fn an_acceptor_that_was_paused_or_dead_misdates_nothing_as_it_catches_up() {
+    let shop = shop().await;
+    let mut times = vec![shop.timed_write("main", 1).await];
+    shop.cluster.pause_node("acceptor-1");
+    times.push(shop.timed_write("main", 2).await);
+    assert_eq!(shop.shown("main", times[0]).await.unwrap(), "1");
+    shop.cluster.resume_node("acceptor-1");
+    times.push(shop.timed_write("main", 3).await);
+    shop.cluster.kill_node("acceptor-2").await;
+    times.push(shop.timed_write("main", 4).await);
+    times.push(shop.timed_write("main", 5).await);
+    shop.cluster.start_node("acceptor-2").await;
+    for is_trimmed in [false, true] {
+        if is_trimmed {
+            shop.upload_and_trim().await;
+        }
+        for (step, &at) in (1..).zip(&times) {
+            assert_eq!(shop.shown("main", at).await.unwrap(), through(step));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_fork_keeps_its_dates_when_garbage_collection_passes_it() {
+    let tenant = CreateTenant { history_seconds: Some(0), ..CreateTenant::named("shop") };
+    let shop = Shop::start_with(Cluster::builder().embedded(), tenant).await;
+    // The commits' own times would give no right answer.
+    shop.set_hosts_clock(MONTH).await;
+    shop.write("main", 1).await;
+    shop.upload_and_trim().await;
+    let forked = shop.timed_write("main", 2).await;
+    shop.fork("child", "main", None).await.unwrap();
+    let dropped = shop.timed_write("main", 3).await;
+    shop.upload_and_trim().await;
+    let last = shop.write("main", 4).await;
+    shop.upload_and_trim().await;
+    assert!(shop.api.cleanup("shop", "main").await.unwrap().horizon >= last);
+    assert_eq!(shop.shown("child", forked).await.unwrap(), "1,2");
+    assert_eq!(shop.shown("child", dropped).await.unwrap(), "1,2");
+    assert_eq!(shop.shown("main", now()).await.unwrap(), "1,2,3,4");
+    assert_fails(shop.shown("main", dropped).await, NotKept, "oldest");
 }
 
 #[tokio::test]
