@@ -172,6 +172,7 @@ impl Compute {
         let requests = Arc::new(Requests::new(
             storage.clone(),
             wal.clone(),
+            postmaster.control.clone(),
             snapshot,
             host.options.read_timeout,
             termination.clone(),

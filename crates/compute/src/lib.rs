@@ -17,6 +17,7 @@
 //! | `stop` | shuts Postgres down, and saves unlogged relations and sequences |
 //! | `session` | hands a client's socket to Postgres, and has the last word on it |
 //! | `requests` | answers the library that is preloaded into Postgres |
+//! | `mailboxes` | hands it cached pages through shared memory |
 //! | `storage` | reads pages at the compute's read LSN, and judges which may be evicted |
 //! | `wal` | turns Postgres's WAL into commits on a quorum, while the compute is the writer |
 //! | `limits` | tells the library at which sizes to fail a statement |
@@ -28,6 +29,7 @@ mod compute;
 mod host;
 mod legacy;
 mod limits;
+mod mailboxes;
 mod metrics;
 mod options;
 mod postmaster;

@@ -14,14 +14,15 @@ use silt_base::waits::{self, On};
 use silt_base::{Error, Lsn, Result};
 use silt_postgres::directory::Snapshot;
 use silt_preload_protocol::{
-    LEFTOVERS_MAX, Leftover, MESSAGE_BYTES_MAX, PAGES_PER_READ_MAX, PREFETCHED_PAGES_MAX,
-    ReplyHeader, Request, decode, encode,
+    ControlBlock, LEFTOVERS_MAX, Leftover, MESSAGE_BYTES_MAX, PAGES_PER_READ_MAX,
+    PREFETCHED_PAGES_MAX, ReplyHeader, Request, decode, encode,
 };
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
 use tokio::sync::{Mutex, Semaphore, mpsc};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use crate::mailboxes::{Leased, Mailboxes};
 use crate::postmaster::MessageSocket;
 use crate::storage::Storage;
 use crate::termination::Termination;
@@ -48,6 +49,7 @@ type Leftovers = Vec<(String, Leftover)>;
 pub struct Requests {
     storage: Arc<Storage>,
     wal: Arc<Wal>,
+    mailboxes: Arc<Mailboxes>,
     pub snapshot: Snapshot,
     leftovers: (mpsc::Sender<Leftovers>, Mutex<mpsc::Receiver<Leftovers>>),
     large: Semaphore,
@@ -69,6 +71,7 @@ impl Requests {
     pub fn new(
         storage: Arc<Storage>,
         wal: Arc<Wal>,
+        control: Arc<ControlBlock>,
         snapshot: Snapshot,
         read_timeout: Duration,
         termination: Termination,
@@ -77,6 +80,7 @@ impl Requests {
         let (sender, receiver) = mpsc::channel(1);
         Self {
             leftovers: (sender, Mutex::new(receiver)),
+            mailboxes: Arc::new(Mailboxes::new(control, storage.clone())),
             storage,
             wal,
             snapshot,
@@ -122,8 +126,10 @@ impl Requests {
     /// Answers one process until it has gone. `on_cancel_key` is told its session's key.
     pub async fn serve(&self, channel: UnixStream, on_cancel_key: impl Fn(Vec<u8>)) {
         let mut channel = BufReader::with_capacity(SHORT_REQUEST_BYTES, channel);
+        let mut mailbox = None;
         while let Ok(length) = channel.read_u32_le().await {
-            if let Err(error) = self.answer(&mut channel, length as usize, &on_cancel_key).await {
+            let answer = self.answer(&mut channel, length as usize, &mut mailbox, &on_cancel_key);
+            if let Err(error) = answer.await {
                 return self.termination.end(error);
             }
         }
@@ -134,6 +140,7 @@ impl Requests {
         &self,
         channel: &mut Channel,
         length: usize,
+        mailbox: &mut Option<Leased>,
         on_cancel_key: &impl Fn(Vec<u8>),
     ) -> Result<()> {
         let malformed = || Error::invalid("Postgres's library sent a malformed request");
@@ -151,7 +158,7 @@ impl Requests {
         let request = decode(&bytes).ok_or_else(malformed)?;
         let is_read = matches!(
             request,
-            Request::ReadPages { .. } | Request::ReadEvicted { .. } | Request::ReadWal { .. }
+            Request::FetchPages { .. } | Request::ReadEvicted { .. } | Request::ReadWal { .. }
         );
         let _place = match place {
             None if is_read => match unless_abandoned(channel, self.large.acquire()).await {
@@ -161,6 +168,10 @@ impl Requests {
             place => place,
         };
         match request {
+            Request::LeaseMailbox => {
+                *mailbox = self.mailboxes.lease();
+                reply(channel, &[&encode(&mailbox.as_ref().map(|it| it.lease))]).await;
+            }
             Request::ListFiles { directory, numbers } => {
                 let list = async {
                     let alone = self.listing.lock().await;
@@ -173,7 +184,7 @@ impl Requests {
                     None => {}
                 }
             }
-            Request::ReadPages { first, count } if count <= PAGES_PER_READ_MAX => {
+            Request::FetchPages { first, count } if count <= PAGES_PER_READ_MAX => {
                 self.send_pages(channel, due, self.storage.read_inherited(first, count)).await?;
             }
             Request::ReadEvicted { path, blocks }
@@ -199,7 +210,7 @@ impl Requests {
                 self.leftovers.0.send(list).await.map_err(Error::internal)?;
             }
             Request::Fail(reason) => return Err(failure(&reason)),
-            Request::ReadPages { .. }
+            Request::FetchPages { .. }
             | Request::ReadEvicted { .. }
             | Request::ReadWal { .. }
             | Request::Leftovers(_) => {

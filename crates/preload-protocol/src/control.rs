@@ -11,17 +11,21 @@ use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::mailbox::Mailboxes;
+
 /// The most sessions that one compute has at once.
 pub const SESSIONS_MAX: usize = 4096;
 
 /// A mapping of the [`Fields`].
 ///
-/// A hostile compute can write any of them. So the host never reads back what it writes, and uses
-/// what the library writes only in ways that concern that one compute.
+/// A hostile compute can write any of them. So the host never relies on what it has written, and
+/// uses what it reads only in ways that concern that one compute.
 pub struct ControlBlock(NonNull<Fields>);
 
 #[repr(C)]
 pub struct Fields {
+    /// It must come first: see its layout.
+    pub mailboxes: Mailboxes,
     /// From the host: nonzero if the compute shows a fixed position, and so cannot be deposed.
     /// Otherwise nothing leaves for a client until a quorum has confirmed the term.
     pub answers_freely: AtomicU32,

@@ -1,11 +1,12 @@
 //! What the library that is preloaded into Postgres and its compute host say to each other.
 //!
 //! The two are built together, so the protocol has no versions. The library runs inside a tenant's
-//! Postgres, which may be hostile: the host checks all that it receives, and never waits on or
-//! trusts the [`ControlBlock`].
+//! Postgres, which may be hostile: the host checks all that it receives, and never trusts the
+//! [`ControlBlock`]. Only a [`mailbox`]'s own thread waits on it, and that with a deadline.
 
 mod control;
 pub mod descriptors;
+pub mod mailbox;
 mod messages;
 pub mod wal;
 

@@ -36,10 +36,12 @@ impl PageKey {
 /// body. A request whose description names no reply gets none.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
+    /// Gets a [`Lease`](crate::mailbox::Lease) in place of the process's last, or else `None`.
+    LeaseMailbox,
     /// Gets [`StoredFiles`] of a directory, whose names begin with one of `numbers`.
     ListFiles { directory: String, numbers: RangeInclusive<u32> },
-    /// Gets consecutive pages that this compute has not changed.
-    ReadPages { first: PageKey, count: u32 },
+    /// Gets consecutive pages that this compute has not changed, and that no mailbox has given.
+    FetchPages { first: PageKey, count: u32 },
     /// Gets blocks of one file that this compute has evicted: at least the first, and the others up
     /// to one that Postgres has changed again.
     ReadEvicted { path: String, blocks: Vec<(u32, Patch)> },

@@ -51,7 +51,8 @@ impl Compute {
         let control = &*Box::leak(Box::new(ControlBlock::map(inherit(Inherited::Control)?)?));
         let (tables, file) = (inherit(Inherited::Tables)?, inherit(Inherited::Scratch)?);
         let scratch = Scratch::new(tables.as_fd(), file.into(), control)?;
-        let host = Link::new(inherit(Inherited::Channels)?, inherit(Inherited::Evictions)?);
+        let (channels, evictions) = (inherit(Inherited::Channels)?, inherit(Inherited::Evictions)?);
+        let host = Link::new(channels, evictions, control);
         Ok(Self {
             files: Files { scratch, host },
             sessions: Sessions::new(inherit(Inherited::Sessions)?, control),

@@ -16,6 +16,7 @@
 //! | `readiness` | tells the host when Postgres accepts connections |
 //! | `shared_buffers` | huge pages for Postgres's shared memory |
 //! | `link` | this process's requests to the host |
+//! | `cached` | its mailbox, for pages that the host has cached |
 //!
 //! A call that the library misses must fail, never answer wrongly. So a paged file has no real
 //! name, and its descriptor is an `O_PATH` one, on which the kernel refuses to read or write.
@@ -25,6 +26,7 @@
 // Unit tests must reach the real libc, which leaves what only `calls` uses unused.
 #![cfg_attr(test, allow(dead_code))]
 
+mod cached;
 #[cfg(not(test))]
 #[allow(unsafe_code)]
 mod calls;

@@ -10,11 +10,13 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, Result, readv, retry_on_intr};
 use rustix::net::sockopt::{Timeout, set_socket_timeout};
 use rustix::net::{RecvFlags, SendFlags};
+use silt_preload_protocol::mailbox::Lease;
 use silt_preload_protocol::{
-    Candidate, MESSAGE_BYTES_MAX, Outcome, PAGE_BYTES, PageKey, Patch, ReplyHeader, Request,
-    StoredFile, StoredFiles, decode, descriptors, encode,
+    Candidate, ControlBlock, MESSAGE_BYTES_MAX, Outcome, PAGE_BYTES, PageKey, Patch, ReplyHeader,
+    Request, StoredFile, StoredFiles, decode, descriptors, encode,
 };
 
+use crate::cached::Cached;
 use crate::host::{Host, Page};
 use crate::postgres;
 
@@ -28,6 +30,7 @@ pub struct Link {
     channel: Mutex<Option<OwnedFd>>,
     /// Room for one list of outcomes.
     inbox: Mutex<Vec<u8>>,
+    cached: Cached,
 }
 
 /// A process's channel, between a request and its reply.
@@ -37,8 +40,9 @@ pub struct Channel<'a> {
 }
 
 impl Link {
-    pub fn new(channels: OwnedFd, evictions: OwnedFd) -> Self {
-        Self { channels, evictions, channel: Mutex::new(None), inbox: Mutex::default() }
+    pub fn new(channels: OwnedFd, evictions: OwnedFd, control: &'static ControlBlock) -> Self {
+        let cached = Cached::new(control);
+        Self { channels, evictions, channel: Mutex::new(None), inbox: Mutex::default(), cached }
     }
 
     /// For a process that has just been forked, which must not use its parent's channel.
@@ -47,6 +51,7 @@ impl Link {
             let _ = set_socket_timeout(channel, Timeout::Recv, Some(CANCEL_CHECK_INTERVAL));
         }
         *lock(&self.channel) = channel;
+        self.cached.forget_lease();
     }
 
     /// Gets this process a channel. The host gives out none before the compute has a branch.
@@ -75,12 +80,16 @@ impl Link {
         }
         let may_abandon = match request {
             Request::ListFiles { .. } => may_listing_fail(),
-            Request::ReadPages { .. } | Request::ReadEvicted { .. } => true,
+            Request::FetchPages { .. } | Request::ReadEvicted { .. } => true,
             _ => false,
         };
         let channel = Channel { socket: lock(&self.channel), may_abandon };
         channel.write(request);
         Ok(channel)
+    }
+
+    fn lease_mailbox(&self) -> Option<Lease> {
+        decode(&self.send(&Request::LeaseMailbox).ok()?.receive().ok()?)?
     }
 }
 
@@ -154,7 +163,12 @@ impl Host for Link {
     }
 
     fn read_pages(&self, first: PageKey, pages: &mut [Page]) -> Result<()> {
-        let request = Request::ReadPages { first, count: pages.len() as u32 };
+        let cached = self.cached.read(first, pages, || self.lease_mailbox());
+        let pages = &mut pages[cached as usize..];
+        if pages.is_empty() {
+            return Ok(());
+        }
+        let request = Request::FetchPages { first: first.plus(cached), count: pages.len() as u32 };
         let length = self.send(&request)?.receive_into(pages.as_flattened_mut())?;
         (length == size_of_val(pages)).then_some(()).ok_or(Errno::IO)
     }
@@ -171,7 +185,13 @@ impl Host for Link {
     }
 
     fn prefetch(&self, first: PageKey, count: u32) {
-        drop(self.send(&Request::Prefetch { first, count }));
+        // A hint on the channel wakes the host's runtime, and gains nothing for a cached page.
+        let cached = self.cached.count(first, count, || self.lease_mailbox());
+        if cached < count {
+            drop(
+                self.send(&Request::Prefetch { first: first.plus(cached), count: count - cached }),
+            );
+        }
     }
 
     fn offer(&self, candidates: &[Candidate]) -> bool {

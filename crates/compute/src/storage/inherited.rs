@@ -95,6 +95,11 @@ impl Inherited {
         self.when_set(&self.view).await
     }
 
+    /// The same, without waiting.
+    pub fn view_if_ready(&self) -> Option<&View> {
+        self.view.get()
+    }
+
     /// The lengths of all relations at the compute's start, unless they are not known in time.
     pub async fn sizes(&self) -> Option<&Sizes> {
         self.when_set(&self.sizes).await?.as_ref()

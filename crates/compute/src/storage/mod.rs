@@ -102,20 +102,37 @@ impl Storage {
     /// Consecutive pages that the compute has not changed, as Postgres is to see them.
     pub async fn read_inherited(&self, first: PageKey, count: u32) -> Result<Vec<Bytes>> {
         let keys = &Vec::from_iter(consecutive(first, count));
-        let is_relation = key_of(first).kind == Key::STRIPED;
         let read = |floor| async move {
-            let mut pages = self.inherited.read(keys, floor).await?;
-            if is_relation && self.hides_brin_summaries {
-                for page in &mut pages {
-                    *page = stale_brin::blank_map(page)
-                        .map_or_else(|| page.clone(), |(_, blank)| blank);
-                }
-            }
-            let mut pages = Vec::from_iter(pages.into_iter().map(Some));
+            let pages = keys.iter().zip(self.inherited.read(keys, floor).await?);
+            let mut pages =
+                Vec::from_iter(pages.map(|(key, page)| Some(self.as_shown(*key, page))));
             self.sequences.skip_unlogged_values(self, floor, keys, &mut pages).await?;
             Ok(pages.into_iter().flatten().collect())
         };
         self.at_floor(read).await
+    }
+
+    /// The same pages, up to the first that the host has not cached. It may wait for the disk.
+    ///
+    /// The floor has no part in this: the cache gives each page as it was at the compute's start.
+    pub fn read_cached(&self, first: PageKey, count: u32) -> impl Iterator<Item = Bytes> {
+        consecutive(first, count).map_while(|key| {
+            let page = self.inherited.view_if_ready()?.read(key)?;
+            // Correcting a sequence takes page servers.
+            (!self.sequences.is_behind(key, &page)).then(|| self.as_shown(key, page))
+        })
+    }
+
+    /// How many pages [`Self::read_cached`] is likely to give.
+    pub fn count_cached(&self, first: PageKey, count: u32) -> u32 {
+        let Some(view) = self.inherited.view_if_ready() else { return 0 };
+        consecutive(first, count).take_while(|key| view.has(*key)).count() as u32
+    }
+
+    /// See [`Self::hides_brin_summaries`].
+    fn as_shown(&self, key: Key, page: Bytes) -> Bytes {
+        let may_hide = self.hides_brin_summaries && key.kind == Key::STRIPED;
+        may_hide.then(|| stale_brin::blank_map(&page)).flatten().map_or(page, |(_, blank)| blank)
     }
 
     /// Says that these pages, which the compute has not changed, will be read soon.

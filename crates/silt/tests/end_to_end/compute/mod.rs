@@ -10,6 +10,7 @@ mod interruptions;
 mod library;
 mod limits;
 mod local_state;
+mod mailboxes;
 mod page_cache;
 mod patches;
 mod postgres_state;

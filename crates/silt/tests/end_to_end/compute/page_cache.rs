@@ -7,26 +7,27 @@ use std::path::PathBuf;
 
 use silt_testkit::{Cluster, Session, bytes_under, files_under, until};
 
-const HOST: &str = "compute-1";
+pub const HOST: &str = "compute-1";
 /// One row to a page.
-const PAGES: i64 = 3000;
+pub const PAGES: i64 = 3000;
 const FILL: &str = "CREATE TABLE t (id int PRIMARY KEY, n int, padding text)
     WITH (autovacuum_enabled = off, fillfactor = 10);
     INSERT INTO t SELECT id, 0, repeat('x', 500) FROM generate_series(1, 3000) id";
 
 /// How many pages the host has asked page servers for, fills included.
 async fn pages_fetched(cluster: &Cluster) -> i64 {
+    host_counter(cluster, "pages_fetched").await + host_counter(cluster, "pages_filled").await
+}
+
+pub async fn host_counter(cluster: &Cluster, name: &str) -> i64 {
     let status = cluster.json("status").await;
     let host = status["nodes"].as_array().unwrap().iter().find(|node| node["name"] == HOST);
     let url = host.unwrap()["monitor_url"].as_str().unwrap();
     let request = reqwest::Client::new().get(format!("{url}/metrics"));
     let reply = request.bearer_auth(cluster.secret("monitor.token")).send().await.unwrap();
     let metrics = reply.text().await.unwrap();
-    let counter = |name: &str| -> i64 {
-        let value = |line: &str| line.strip_prefix(name)?.strip_prefix("_total ")?.parse().ok();
-        metrics.lines().find_map(value).unwrap()
-    };
-    counter("silt_compute_pages_fetched") + counter("silt_compute_pages_filled")
+    let prefix = format!("silt_compute_{name}_total ");
+    metrics.lines().find_map(|line| line.strip_prefix(&prefix)?.parse().ok()).unwrap()
 }
 
 /// Returns the sum of `n`, and how many pages were fetched for it.
@@ -52,7 +53,7 @@ fn cached_pages(cluster: &Cluster) -> i64 {
 }
 
 /// A cluster whose host has every page of the table. Returns a session of `main` too.
-async fn warm_cluster() -> (Cluster, Session) {
+pub async fn warm_cluster() -> (Cluster, Session) {
     let cluster = Cluster::start().await;
     let main = cluster.create_tenant("shop").await;
     main.execute(FILL).await;

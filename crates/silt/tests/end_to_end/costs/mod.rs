@@ -13,7 +13,8 @@ use self::psql::Psql;
 /// `docs/fault-model.md`.
 ///
 /// `quorum` is a majority of acceptors, `catalog` etcd, `objects` S3, and `node` one other node.
-/// `host` counts the requests that Postgres makes of its compute host; those of a new Postgres
+/// `host` counts the requests that Postgres makes on its channels, each of which wakes the compute
+/// host's runtime. A page from a mailbox is not one of them. Those of a new Postgres
 /// depend on its major version. Blank lines let changes to different rows merge.
 #[rustfmt::skip]
 const COSTS: &[Row] = &[
@@ -22,13 +23,13 @@ const COSTS: &[Row] = &[
 
     ("a fork",                              [     1,      5,      5,   0,   0]),
 
-    ("a first connection",                  [     5,      8,      7,   6,  54]),
+    ("a first connection",                  [     5,      8,      7,   6,  12]),
 
     ("a select",                            [     1,      0,      0,   0,   1]),
 
     ("an answer of 64 kB",                  [     8,      0,      0,   0,   8]),
 
-    ("a select of a page that is cached",   [     1,      0,      0,   0,   2]),
+    ("a select of a page that is cached",   [     1,      0,      0,   0,   1]),
 
     ("a commit",                            [     2,      0,      0,   0,   2]),
 
@@ -36,7 +37,7 @@ const COSTS: &[Row] = &[
 
     ("a drop",                              [     3,      8,      5,   1,   0]),
 
-    ("a started fork, to its first answer", [     7,      7,      5,   5,  59]),
+    ("a started fork, to its first answer", [     7,      7,      5,   5,  13]),
 ];
 
 const SCHEMA: &str = "

@@ -139,6 +139,22 @@ async fn no_way_into_the_past_leads_to_a_brin_index_that_0_1_left_stale() {
 }
 
 #[tokio::test]
+async fn a_stale_brin_map_stays_hidden_once_the_host_has_cached_it() {
+    let cluster = leave_a_summary_stale("").await;
+    let past = format!("shop/fork --at {}", cluster.lsn("shop/fork").await);
+    stop_and_upgrade(&cluster).await;
+    // The first compute brings the map into the cache, and the second finds it there.
+    for _ in 0..2 {
+        cluster.silt("node stop compute-1").await;
+        let mut start = cluster.command("node start compute-1");
+        run(start.env("SILT_PLANTED_BUG", "").env("SILT_PAGE_CACHE", "1GiB")).await.success();
+        let reader = connect(&cluster, &past, "copy").await;
+        assert_finds_the_row(&reader).await;
+        assert_eq!(reader.number(SUMMARIES).await, 0);
+    }
+}
+
+#[tokio::test]
 async fn the_repair_of_brin_indexes_enters_closed_copies_and_runs_no_expression() {
     let template = "CREATE INDEX negated ON events USING brin ((-id)) WITH (pages_per_range = 1)";
     let cluster = leave_a_summary_stale(template).await;
