@@ -70,6 +70,22 @@ fn empty_catalog() -> (Catalog, TempDir) {
     (Catalog::embedded(&dir.path().join("catalog")).unwrap(), dir)
 }
 
+/// As [`kill_after`], but counts from the first write to `catalog`: the waits before vary from run to run.
+async fn stop_after(
+    waits: usize,
+    catalog: &Catalog,
+    restore: impl Future<Output = silt_base::Result<()>>,
+) -> bool {
+    let mut restore = pin!(restore);
+    while catalog.range("", "", 1).await.unwrap().is_empty() {
+        if kill_after(0, &mut restore).await {
+            return true;
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(2)).await;
+    }
+    waits > 0 && kill_after(waits - 1, restore).await
+}
+
 #[tokio::test]
 async fn a_current_snapshot_is_restored_row_for_row_into_either_store_after_a_refused_start() {
     let (backed, members) = (Backed::new().await, Etcd::start_members::<3>());
@@ -117,7 +133,7 @@ async fn a_restore_that_is_killed_at_any_step_serves_nothing_and_can_be_run_agai
     for waits in 0.. {
         let (catalog, _dir) = empty_catalog();
         let run = async || restore(&catalog, &backed.objects, None, true).await.map(drop);
-        let has_finished = kill_after(waits, run()).await;
+        let has_finished = stop_after(waits, &catalog, run()).await;
         // Commits are made in order, so those that the killed restore has sent are now applied.
         let barrier = catalog.begin();
         barrier.delete("absent".into());
@@ -145,7 +161,7 @@ async fn a_restore_that_another_overtakes_at_any_step_writes_nothing_more() {
         let (catalog, _dir) = empty_catalog();
         let mut run =
             pin!(async { restore(&catalog, &backed.objects, None, true).await.map(drop) });
-        if kill_after(waits, &mut run).await {
+        if stop_after(waits, &catalog, &mut run).await {
             break;
         }
         let overtake = catalog.begin();
