@@ -7,7 +7,7 @@ row that the successor had changed over a second before.
 with the machine.
 
 **Fix.** The lease is gone. Before each write to its client, a backend waits for a quorum that is asked after that moment. Sessions share
-rounds. A compute at a fixed position asks nobody.
+rounds. A compute at a fixed position asks nobody. [One round for each request](../one-round-for-each-request.md) has since replaced this.
 
 **Not chosen.**
 

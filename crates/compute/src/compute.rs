@@ -212,6 +212,7 @@ impl Compute {
         let Endpoints { channels, evictions, wal: wal_socket } = endpoints;
         let (storage, wal, termination) = (&self.storage, &self.wal, self.termination());
         termination.spawn(self.requests.clone().open_channels(channels));
+        termination.spawn(wal.clone().confirm_for_sessions());
         let scratch = self.postmaster.scratch.clone();
         termination.spawn(storage::judge_evictions(
             storage.clone(),

@@ -201,10 +201,7 @@ impl Requests {
             {
                 reply(channel, &[&self.wal.read(Lsn(lsn), length as usize)]).await;
             }
-            Request::ConfirmTerm => {
-                self.wal.confirm_together().await?;
-                reply(channel, &[]).await;
-            }
+            Request::ConfirmTerm => self.wal.rounds.request(),
             Request::CancelKey(key) => on_cancel_key(key),
             Request::Leftovers(list) if list.len() <= LEFTOVERS_MAX => {
                 self.leftovers.0.send(list).await.map_err(Error::internal)?;

@@ -11,6 +11,7 @@ use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::TermTickets;
 use crate::mailbox::Mailboxes;
 
 /// The most sessions that one compute has at once.
@@ -26,8 +27,8 @@ pub struct ControlBlock(NonNull<Fields>);
 pub struct Fields {
     /// It must come first: see its layout.
     pub mailboxes: Mailboxes,
-    /// From the host: nonzero if the compute shows a fixed position, and so cannot be deposed.
-    /// Otherwise nothing leaves for a client until a quorum has confirmed the term.
+    /// From the host: nonzero if the compute can have no successor.
+    /// Otherwise no data leaves for a client until a quorum has confirmed the term.
     pub answers_freely: AtomicU32,
     /// From the host: nonzero once Postgres accepts connections.
     pub is_ready: AtomicU32,
@@ -45,6 +46,8 @@ pub struct Fields {
     pub shared_buffers: AtomicU32,
     /// From the host: how many bytes of shared buffers to allocate while waiting for a branch.
     pub preallocated_bytes: AtomicU64,
+    /// From the host: how long after asking for a round a session may rely on it.
+    pub round_nanos_max: AtomicU64,
     /// From the host: the LSN at which the compute started, or zero while it has no branch.
     pub start_lsn: AtomicU64,
     /// From the host: Postgres may add no directory to this many of databases and tablespaces.
@@ -63,6 +66,7 @@ pub struct Fields {
     pub asynchronous_commit: Padded<AtomicU64>,
     /// From the library: how many pages the scratch file holds.
     pub scratch_pages: Padded<AtomicU32>,
+    pub term: Padded<TermTickets>,
     pub sessions: [Padded<SessionSlot>; SESSIONS_MAX],
 }
 

@@ -8,10 +8,12 @@ mod control;
 pub mod descriptors;
 pub mod mailbox;
 mod messages;
+mod term;
 pub mod wal;
 
 pub use control::{ControlBlock, SESSIONS_MAX, SessionSlot, monotonic_nanos};
 pub use messages::*;
+pub use term::{TermTickets, Ticket};
 
 /// Postgres's `BLCKSZ`.
 pub const PAGE_BYTES: usize = 8192;

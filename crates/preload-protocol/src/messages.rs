@@ -52,7 +52,7 @@ pub enum Request {
     Prefetch { first: PageKey, count: u32 },
     /// Gets WAL that Postgres reads back: its first checkpoint, or a prepared transaction.
     ReadWal { lsn: u64, length: u32 },
-    /// Gets an empty reply once a quorum, asked after this, has confirmed the compute's term.
+    /// Has a quorum asked for the [`crate::Ticket`]s that have been taken.
     ConfirmTerm,
     /// The body of the `BackendKeyData` message of the channel's session.
     CancelKey(Vec<u8>),

@@ -10,7 +10,7 @@
 //! | `files` | paged files: those of storage, with the scratch laid over them, and what a shutdown leaves in them |
 //! | `scratch` | written pages and the tables of files, which all of Postgres's processes share |
 //! | `wal` | writes and flushes of the WAL |
-//! | `session` | a client's socket, which comes from the host instead of a listener |
+//! | `session` | a client's socket, which comes from the host instead of a listener, and when a reply may leave |
 //! | `limits` | fails a statement whose WAL the host would refuse |
 //! | `postgres` | the few symbols of Postgres's that the library uses |
 //! | `readiness` | tells the host when Postgres accepts connections |

@@ -4,6 +4,7 @@
 //! symbol that is missing counts as "no".
 
 pub mod logins;
+pub mod statements;
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr::{null, null_mut};
@@ -91,15 +92,15 @@ pub fn has_transaction_id() -> bool {
     get.is_some_and(|get| get() != 0)
 }
 
-/// Where the commit that this process has just made ends, if it did not wait for a flush because
-/// of `synchronous_commit`. Settings of the transaction still hold while its callbacks run.
-pub fn asynchronous_commit_end() -> Option<u64> {
+/// Where the commit that this process has just made ends, and whether `synchronous_commit` is off.
+/// Settings of the transaction still hold while its callbacks run.
+pub fn last_commit() -> Option<(u64, bool)> {
     const OFF: c_int = 0;
     static ADDRESSES: OnceLock<Option<[usize; 2]>> = OnceLock::new();
     let find = || Some([symbol(c"synchronous_commit")?, symbol(c"XactLastCommitEnd")?]);
     let [setting, end] = (*ADDRESSES.get_or_init(|| find().map(|it| it.map(|it| it as usize))))?;
     // SAFETY: these are their types in `xact.h` and `xlog.h`.
-    unsafe { ((setting as *const c_int).read() == OFF).then(|| (end as *const u64).read()) }
+    unsafe { Some(((end as *const u64).read(), (setting as *const c_int).read() == OFF)) }
 }
 
 pub type ObjectHook = unsafe extern "C" fn(c_int, u32, u32, c_int, *mut c_void);

@@ -1,6 +1,6 @@
 //! Gets commits under `synchronous_commit=off` into the forks that are made after they return.
 //!
-//! No reply leaves Postgres before a quorum has confirmed the term. That round tells the acceptors
+//! Such a commit's reply waits for a quorum that is asked after it. That round tells the acceptors
 //! where the last such commit ends, so whoever asks them for the head learns whether it lacks one.
 
 use std::sync::atomic::Ordering::SeqCst;

@@ -31,13 +31,13 @@ use crate::termination::Termination;
 pub struct Wal {
     pub role: Role,
     pub throttle: Throttle,
+    pub rounds: Arc<ReadIndexBatcher>,
     validator: Mutex<WalValidator>,
     /// The end of the last record that the writer has been given.
     appended: AtomicU64,
     /// The made-up WAL that Postgres starts from, by LSN.
     first_pieces: Vec<(u64, Bytes)>,
     control: Arc<ControlBlock>,
-    rounds: ReadIndexBatcher,
     termination: Termination,
 }
 
@@ -55,7 +55,7 @@ impl Wal {
         let validator = WalValidator::after_boot(boot);
         limits::announce(&control);
         limits::announce_room(&control, validator.prepared_bytes());
-        let is_exempt = matches!(role, Role::Reader)
+        let is_exempt = !role.can_have_successor()
             || planted::is_on("answers-go-unconfirmed")
             || would_hide_a_planted_bug();
         control.answers_freely.store(is_exempt.into(), Release);
@@ -65,8 +65,8 @@ impl Wal {
             validator: Mutex::new(validator),
             appended: boot.boundary.end.0.into(),
             first_pieces: pieces.collect(),
+            rounds: ReadIndexBatcher::new(control.clone()),
             control,
-            rounds: ReadIndexBatcher::default(),
             termination,
         }
     }
@@ -112,10 +112,9 @@ impl Wal {
         self.end_on_failure(self.termination.guard(self.role.confirm()).await?)
     }
 
-    /// Like [`Self::confirm`], but all who call during one round share the next.
-    pub async fn confirm_together(&self) -> Result<()> {
-        self.rounds.join(self.confirm()).await?;
-        self.termination.check()
+    /// Runs the rounds that backends ask for. One that fails has ended the compute.
+    pub async fn confirm_for_sessions(self: Arc<Self>) {
+        let _ = self.rounds.run(|| self.confirm()).await;
     }
 
     /// Takes one write of Postgres's, and returns the records that it completes.

@@ -1,58 +1,128 @@
-//! Lets many sessions share one question to the acceptors.
+//! Asks a quorum on behalf of all of a compute's sessions, which share its rounds.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::Relaxed;
 
-use silt_base::Result;
-use tokio::sync::Mutex;
+use futures::stream::FuturesOrdered;
+use futures::{StreamExt, TryFutureExt};
+use silt_base::metrics::{self, Refresh};
+use silt_base::waits::{self, On, Waits};
+use silt_base::{Result, planted};
+use silt_preload_protocol::{ControlBlock, Ticket};
+use tokio::sync::Notify;
 
-/// One round is under way at a time. They are numbered from one.
-#[derive(Default)]
+/// With one, a request would wait for the rest of another's round and then for its own. The limit
+/// bounds what a busy or hostile compute costs the acceptors.
+const ROUNDS_MAX: usize = 2;
+/// Bounds how long a statement that is running at a freeze goes on answering after the thaw.
+const ROUND_NANOS_MAX: u64 = 100_000_000;
+
 pub struct ReadIndexBatcher {
-    /// A round is counted here before it asks.
-    begun: AtomicU64,
-    /// The last round that succeeded. Whoever runs a round holds the lock.
-    succeeded: Mutex<u64>,
+    control: Arc<ControlBlock>,
+    wanted: Notify,
+    /// No more of the library's waits are believed than it has sent requests.
+    requests: AtomicU64,
+    published_waits: AtomicU64,
 }
 
 impl ReadIndexBatcher {
-    /// Returns once a round that began after this call has succeeded. That may take running `ask`.
-    pub async fn join(&self, ask: impl Future<Output = Result<()>>) -> Result<()> {
-        let too_early = self.begun.load(SeqCst);
-        let mut succeeded = self.succeeded.lock().await;
-        if *succeeded <= too_early {
-            let round = self.begun.fetch_add(1, SeqCst) + 1;
-            ask.await?;
-            *succeeded = round;
+    pub fn new(control: Arc<ControlBlock>) -> Arc<Self> {
+        // To a backend this is the same as a clock that stands still.
+        let nanos = if planted::is_on("rounds-never-age") { u64::MAX } else { ROUND_NANOS_MAX };
+        control.round_nanos_max.store(nanos, Relaxed);
+        let (wanted, requests, published_waits) = Default::default();
+        let batcher = Arc::new(Self { control, wanted, requests, published_waits });
+        metrics::refresh_before_rendering(&batcher);
+        batcher
+    }
+
+    /// A backend has taken a ticket.
+    pub fn request(&self) {
+        self.requests.fetch_add(1, Relaxed);
+        self.wanted.notify_one();
+    }
+
+    /// Confirms each ticket by a call of `ask` that began after it was taken, until a call fails.
+    pub async fn run<Round>(&self, ask: impl Fn() -> Round) -> Result<()>
+    where
+        Round: Future<Output = Result<()>>,
+    {
+        let tickets = &self.control.term;
+        let (mut rounds, mut asked_for) = (FuturesOrdered::new(), Ticket::default());
+        loop {
+            tokio::select! {
+                biased;
+                Some(confirmed) = rounds.next() => tickets.confirm(confirmed?),
+                () = self.wanted.notified(), if rounds.len() < ROUNDS_MAX => {
+                    let last = tickets.last_taken();
+                    if std::mem::replace(&mut asked_for, last) != last {
+                        rounds.push_back(ask().map_ok(move |()| last));
+                    }
+                }
+            }
         }
-        Ok(())
+    }
+}
+
+/// Only a backend knows whether its reply needed the round that it asked for.
+impl Refresh for ReadIndexBatcher {
+    fn refresh(&self) {
+        let total = self.control.term.awaited.load(Relaxed).min(self.requests.load(Relaxed));
+        let new = total.saturating_sub(self.published_waits.fetch_max(total, Relaxed));
+        if new > 0 {
+            let waits = Waits::default().plus(new, On::Quorum);
+            waits::blocking_operation("postgres_replies", || waits::add(waits));
+        }
+    }
+}
+
+impl Drop for ReadIndexBatcher {
+    fn drop(&mut self) {
+        self.refresh();
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::cell::RefCell;
+    use std::time::Duration;
+
+    use futures::FutureExt;
     use silt_base::Error;
+    use tokio::sync::oneshot;
 
     use super::*;
 
-    #[tokio::test]
-    async fn only_a_later_round_that_succeeds_is_shared() {
-        let rounds = ReadIndexBatcher::default();
-        let slow = async {
-            tokio::task::yield_now().await;
-            Ok(())
+    #[test]
+    fn only_a_later_round_that_succeeds_is_shared() {
+        let control = Arc::new(ControlBlock::create().unwrap().0);
+        let (batcher, rounds) = (ReadIndexBatcher::new(control.clone()), RefCell::new(Vec::new()));
+        let mut run = std::pin::pin!(batcher.run(|| {
+            let (answer, round) = oneshot::channel();
+            rounds.borrow_mut().push(answer);
+            round.map(|answer| answer.unwrap())
+        }));
+        let mut take = || {
+            let ticket = control.term.take();
+            batcher.request();
+            assert!((&mut run).now_or_never().is_none());
+            ticket
         };
-        let refused = async || Err(Error::superseded("deposed"));
-        let (first, second, third, fourth) = tokio::join!(
-            biased;
-            rounds.join(slow),
-            rounds.join(refused()),
-            rounds.join(async { Ok(()) }),
-            rounds.join(refused()),
-        );
-        assert!(first.is_ok() && third.is_ok());
-        assert!(second.is_err(), "the first round began before the second call");
-        assert!(fourth.is_ok(), "the third round began after the fourth call");
-        assert!(rounds.join(refused()).await.is_err());
+        let tickets = [take(), take(), take(), take()];
+        assert_eq!(rounds.borrow().len(), 2, "two rounds overlap, and the others wait");
+        let confirmed = || tickets.map(|ticket| control.term.wait(ticket, Duration::ZERO));
+        let mut answer = |answer| {
+            rounds.borrow_mut().remove(0).send(answer).unwrap();
+            (&mut run).now_or_never()
+        };
+
+        assert!(answer(Ok(())).is_none());
+        assert_eq!(confirmed(), [true, false, false, false]);
+        assert!(answer(Ok(())).is_none());
+        assert_eq!(confirmed(), [true, true, false, false]);
+        assert_eq!(rounds.borrow().len(), 1, "the last two tickets share a round");
+        assert!(answer(Err(Error::superseded("deposed"))).unwrap().is_err());
+        assert_eq!(confirmed(), [true, true, false, false]);
     }
 }

@@ -69,6 +69,12 @@ impl Role {
         }
     }
 
+    /// If not, its backends ask nobody before they answer. A writer that is to say no needs another
+    /// way to announce its [asynchronous commits](super::asynchronous).
+    pub fn can_have_successor(&self) -> bool {
+        !matches!(self, Self::Reader)
+    }
+
     /// Returns once a majority, asked now, has shown that the compute misses no commit.
     pub async fn confirm(&self) -> Result<()> {
         match self {

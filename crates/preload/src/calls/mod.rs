@@ -42,6 +42,7 @@ mod identity;
 mod logins;
 mod names;
 mod process;
+mod statements;
 mod streams;
 mod system_v;
 mod transactions;

@@ -74,6 +74,7 @@ interpose! { compute;
         LISTENER.compare_exchange(-1, socket, Relaxed, Relaxed).ok()?;
         // By now Postgres can allocate memory, and it has not forked yet.
         super::transactions::follow();
+        super::statements::follow();
         super::logins::check_expiry();
         Some(Ok(libc::dup3(compute.sessions.arrivals.as_raw_fd(), socket, libc::O_CLOEXEC).min(0)))
     }
@@ -97,7 +98,7 @@ interpose! { compute;
             let flags = RecvFlags::from_bits_retain(flags as u32);
             let receive = |buffer: &mut [u8]| Ok(rustix::net::recv(client, buffer, flags)?.0);
             let buffer = from_raw_parts_mut(buffer.cast(), length);
-            Ok(compute.sessions.receive(buffer, receive)? as isize)
+            Ok(compute.sessions.receive(&compute.files.host, buffer, receive)? as isize)
         })
     }
 

@@ -6,8 +6,10 @@ use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
 
 use super::COMPUTE;
+use crate::compute::Compute;
 use crate::limits::{DROP_BYTES, SUBTRANSACTION_BYTES};
 use crate::postgres::{self, ObjectHook};
+use crate::session::Event;
 
 /// Of `XactEvent` and `SubXactEvent`, in `xact.h`. All up to `PREPARE` end the transaction.
 const COMMIT: c_int = 0;
@@ -30,13 +32,10 @@ pub unsafe fn follow() {
 
 unsafe extern "C" fn on_transaction(event: c_int, _: *mut c_void) {
     let Some(compute) = COMPUTE.get() else { return };
-    if event == COMMIT
-        && postgres::has_transaction_id()
-        && let Some(end) = postgres::asynchronous_commit_end()
-    {
-        compute.control.asynchronous_commit.fetch_max(end, SeqCst);
-    }
     if event <= PREPARE {
+        let has_commit_record = event == COMMIT && postgres::has_transaction_id();
+        let end = if has_commit_record { note_commit(compute) } else { Event::TransactionEnd };
+        compute.sessions.note(end);
         compute.limits.end_transaction();
     } else if event == PRE_COMMIT
         && postgres::has_transaction_id()
@@ -52,6 +51,17 @@ unsafe extern "C" fn on_transaction(event: c_int, _: *mut c_void) {
         let text = c"the state of this transaction, or of all prepared ones, would be too large";
         unsafe { postgres::raise_limit_exceeded(text) };
     }
+}
+
+fn note_commit(compute: &Compute) -> Event {
+    let Some((end, is_asynchronous)) = postgres::last_commit() else { return Event::UnsavedCommit };
+    if is_asynchronous {
+        compute.control.asynchronous_commit.fetch_max(end, SeqCst);
+    }
+    // The setting alone does not tell: Postgres flushes no commit that changed only temporary tables.
+    // A flush returns once a quorum has every commit in it.
+    let is_saved = end <= compute.files.scratch.flushed_lsn();
+    if is_saved { Event::SavedCommit } else { Event::UnsavedCommit }
 }
 
 unsafe extern "C" fn on_subtransaction(event: c_int, _: u32, _: u32, _: *mut c_void) {

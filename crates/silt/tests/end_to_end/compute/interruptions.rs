@@ -53,15 +53,28 @@ async fn a_host_that_stops_while_a_backend_reads_saves_asynchronous_commits() {
     assert_eq!(cluster.connect("shop/main").await.rows("table rows").await, ["0", "1", "2"]);
 }
 
-/// For all that Postgres can tell, its machine was frozen, and its branch has a new compute.
+/// For all that Postgres can tell, its machine was frozen, and its branch has a new compute. Its
+/// clock is of no help, so it is the sleep in each row that must make it ask again.
 #[tokio::test]
 async fn a_running_query_sends_nothing_that_it_read_after_its_host_was_paused() {
+    let cluster = Cluster::builder().setting("SILT_PLANTED_BUG", "rounds-never-age").start().await;
+    assert_rows_stop_with_the_host(&cluster, "pg_sleep(0.05)", 0.0).await;
+}
+
+#[tokio::test]
+async fn one_that_never_sleeps_sends_what_it_reads_for_a_tenth_of_a_second_at_most() {
+    let work = "length(repeat('x', 1000000 + n))";
+    assert_rows_stop_with_the_host(&Cluster::start().await, work, 0.1).await;
+}
+
+async fn assert_rows_stop_with_the_host(cluster: &Cluster, each_row: &str, seconds: f64) {
     // Each row is longer than the buffer in which Postgres collects its output.
-    const TIMES: &str = "copy (select extract(epoch from clock_timestamp()), repeat('x', 20000), \
-        pg_sleep(0.05) from generate_series(1, 100000)) to stdout";
-    let cluster = Cluster::start().await;
+    let times = format!(
+        "copy (select extract(epoch from clock_timestamp()), repeat('x', 20000), {each_row} \
+        from generate_series(1, 100000) n) to stdout"
+    );
     let session = cluster.create_tenant("shop").await;
-    let mut rows = std::pin::pin!(session.client.copy_out(TIMES).await.unwrap());
+    let mut rows = std::pin::pin!(session.client.copy_out(&times).await.unwrap());
     rows.next().await.unwrap().unwrap();
 
     cluster.pause_node("compute-1");
@@ -80,7 +93,7 @@ async fn a_running_query_sends_nothing_that_it_read_after_its_host_was_paused() 
     for row in received {
         let row = String::from_utf8(row.unwrap().into()).unwrap();
         let read_at: f64 = row.split('\t').next().unwrap().parse().unwrap();
-        assert!(read_at < paused_at, "a row was read {} s too late", read_at - paused_at);
+        assert!(read_at < paused_at + seconds, "a row was read {} s too late", read_at - paused_at);
     }
 }
 

@@ -19,6 +19,7 @@ mod scans;
 mod scratch;
 mod slow_stops;
 mod stopped_branches;
+mod thaws;
 mod warm_starts;
 
 use std::fs;

@@ -23,21 +23,21 @@ const COSTS: &[Row] = &[
 
     ("a fork",                              [     1,      5,      5,   0,   0]),
 
-    ("a first connection",                  [     5,      8,      7,   6,  12]),
+    ("a first connection",                  [     5,      8,      7,   6,  11]),
 
-    ("a select",                            [     1,      0,      0,   0,   1]),
+    ("a select",                            [     1,      0,      0,   0,   0]),
 
-    ("an answer of 64 kB",                  [     8,      0,      0,   0,   8]),
+    ("an answer of 64 kB",                  [     1,      0,      0,   0,   0]),
 
-    ("a select of a page that is cached",   [     1,      0,      0,   0,   1]),
+    ("a select of a page that is cached",   [     1,      0,      0,   0,   0]),
 
-    ("a commit",                            [     2,      0,      0,   0,   2]),
+    ("a commit",                            [     1,      0,      0,   0,   1]),
 
-    ("a transaction of four statements",    [     5,      0,      0,   0,   5]),
+    ("a transaction of four statements",    [     3,      0,      0,   0,   1]),
 
     ("a drop",                              [     3,      8,      5,   1,   0]),
 
-    ("a started fork, to its first answer", [     7,      7,      5,   5,  13]),
+    ("a started fork, to its first answer", [     7,      7,      5,   5,  11]),
 ];
 
 const SCHEMA: &str = "

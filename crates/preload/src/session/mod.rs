@@ -3,24 +3,31 @@
 //! The host then sees none of the session's traffic. So the backend itself has the compute's term
 //! confirmed before it answers, and tells the host where its messages end.
 
+mod messages;
+mod term;
+
 use std::collections::VecDeque;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::sync::Mutex;
 use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
+use std::time::Duration;
 
 use rustix::io::{Errno, Result};
 use silt_preload_protocol::{
-    ControlBlock, MESSAGE_BYTES_MAX, NewSession, Request, SessionSlot, decode, descriptors,
+    ControlBlock, MESSAGE_BYTES_MAX, NewSession, Request, SessionSlot, Ticket, decode, descriptors,
     monotonic_nanos,
 };
 
+use self::messages::{Outgoing, Replies};
+pub use self::term::Event;
+use self::term::{TermGuard, Wait};
 use crate::link::{Link, exit, lock};
+use crate::postgres::statements::is_in_transaction;
 
 const NO_DESCRIPTOR: RawFd = -1;
-/// A type, and a length that counts itself.
-const HEADER_BYTES: usize = 5;
-const BACKEND_KEY_DATA: u8 = b'K';
+/// A backend that waits for a round writes to its host this often, and exits if that has gone.
+const HOST_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The postmaster has one session from `accept` until it has forked, and a backend for its life.
 pub struct Sessions {
@@ -38,6 +45,7 @@ struct Session {
     /// Until a backend has taken it.
     channel: Option<OwnedFd>,
     replies: Replies,
+    term: TermGuard,
 }
 
 impl Sessions {
@@ -64,6 +72,7 @@ impl Sessions {
             unread: startup_packet.into(),
             channel: Some(channel),
             replies: Replies::default(),
+            term: TermGuard::new(self.control.round_nanos_max.load(Relaxed)),
         });
         self.client.store(client.as_raw_fd(), Relaxed);
         Ok(client)
@@ -84,16 +93,32 @@ impl Sessions {
     /// Reads from the client, with `receive` once the startup packet is used up.
     pub fn receive(
         &self,
+        link: &Link,
         buffer: &mut [u8],
         receive: impl FnOnce(&mut [u8]) -> Result<usize>,
     ) -> Result<usize> {
         let mut current = lock(&self.current);
         let session = current.as_mut().ok_or(Errno::BADF)?;
-        let (slot, early) = (session.slot, std::io::Read::read(&mut session.unread, buffer));
+        let early = std::io::Read::read(&mut session.unread, buffer);
         drop(current);
         let length = early.ok().filter(|&length| length > 0).map_or_else(|| receive(buffer), Ok)?;
-        slot.answered_at.store(0, Relaxed);
+        if let Some(session) = lock(&self.current).as_mut() {
+            session.slot.answered_at.store(0, Relaxed);
+            session.replies.note_request();
+            let request = || messages::Request::of(&buffer[..length]);
+            if length > 0 && self.must_confirm() && session.term.receive(request()) {
+                let now = monotonic_nanos();
+                session.term.note_asked(self.ask(link)?, now);
+            }
+        }
         Ok(length)
+    }
+
+    /// In a process without a session this does nothing.
+    pub fn note(&self, event: Event) {
+        if let Some(session) = lock(&self.current).as_mut() {
+            session.term.note(event, monotonic_nanos());
+        }
     }
 
     /// Writes to the client with `send`, unless the host has cut the session off.
@@ -105,9 +130,14 @@ impl Sessions {
     ) -> Result<usize> {
         // Postgres's handler of SIGQUIT sends a last warning, and may have interrupted a send.
         let mut current = self.current.try_lock().map_err(|_| Errno::PIPE)?;
+        let session = current.as_mut().ok_or(Errno::PIPE)?;
         // This comes before the message is begun, so that the host can still say why it fails.
-        self.confirm_term(link)?;
-        let session = current.as_mut().filter(|it| it.slot.begin_sending()).ok_or(Errno::PIPE)?;
+        if self.must_confirm() {
+            self.confirm_term(link, &mut session.term, session.replies.preview(bytes))?;
+        }
+        if !session.slot.begin_sending() {
+            return Err(Errno::PIPE);
+        }
         let sent = send(bytes);
         if let Some(key) = session.replies.follow(&bytes[..sent.unwrap_or(0)]) {
             drop(link.send(&Request::CancelKey(key)));
@@ -119,79 +149,31 @@ impl Sessions {
         sent
     }
 
-    /// Returns once it is known that no successor had been elected when this call began, and so
-    /// when Postgres read what it is about to send. No earlier confirmation will do, however recent
-    /// it seems: this machine may have been frozen since, together with its clocks.
-    fn confirm_term(&self, link: &Link) -> Result<()> {
-        if self.control.answers_freely.load(Acquire) != 0 {
-            return Ok(());
-        }
+    fn must_confirm(&self) -> bool {
+        self.control.answers_freely.load(Acquire) == 0
+    }
+
+    fn confirm_term(&self, link: &Link, guard: &mut TermGuard, reply: Outgoing) -> Result<()> {
         // The handler of SIGQUIT may also have interrupted a request to the host.
         if link.is_in_use() {
             return Err(Errno::PIPE);
         }
-        link.send(&Request::ConfirmTerm)?.receive().map(drop)
-    }
-}
-
-/// Finds the bounds of the messages that a backend sends.
-#[derive(Default)]
-struct Replies {
-    /// The current message's header as far as it has gone, and the body too if that is a key.
-    start: Vec<u8>,
-    /// What is still to come of its body.
-    owed: usize,
-}
-
-impl Replies {
-    fn is_between_messages(&self) -> bool {
-        self.start.is_empty()
-    }
-
-    /// Returns the body of `BackendKeyData`, if `bytes` complete that.
-    fn follow(&mut self, mut bytes: &[u8]) -> Option<Vec<u8>> {
-        let mut key = None;
-        while !bytes.is_empty() {
-            if self.start.len() < HEADER_BYTES {
-                let wanted = (HEADER_BYTES - self.start.len()).min(bytes.len());
-                self.start.extend(bytes.split_off(..wanted)?);
-                let [_, a, b, c, d] = self.start[..] else { break };
-                self.owed =
-                    (u32::from_be_bytes([a, b, c, d]) as usize + 1).saturating_sub(HEADER_BYTES);
-            }
-            let body = bytes.split_off(..self.owed.min(bytes.len()))?;
-            self.owed -= body.len();
-            if self.start[0] == BACKEND_KEY_DATA {
-                self.start.extend(body);
-                key = (self.owed == 0).then(|| self.start[HEADER_BYTES..].to_vec());
-            }
-            if self.owed == 0 {
-                self.start.clear();
-            }
-        }
-        key
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn messages_are_followed_however_they_are_cut() {
-        let frame = |kind, body: &[u8]| {
-            [&[kind][..], &(body.len() as u32 + 4).to_be_bytes(), body].concat()
+        let ticket = match guard.before_send(reply, is_in_transaction(), monotonic_nanos()) {
+            Wait::Nothing => return Ok(()),
+            Wait::Round(ticket) => ticket,
+            Wait::NewRound => self.ask(link)?,
         };
-        let messages = [frame(b'1', b""), frame(b'K', b"pid-key!"), frame(b'D', &[b'K'; 300])];
-        let stream = messages.concat();
-        for size in [1, 2, 7, stream.len()] {
-            let (mut replies, mut keys) = (Replies::default(), Vec::new());
-            for (index, piece) in stream.chunks(size).enumerate() {
-                keys.extend(replies.follow(piece));
-                let is_at_an_end = [5, 18, stream.len()].contains(&(index * size + piece.len()));
-                assert_eq!(replies.is_between_messages(), is_at_an_end);
-            }
-            assert_eq!(keys, [b"pid-key!"]);
+        self.control.term.note_awaited();
+        while !self.control.term.wait(ticket, HOST_CHECK_INTERVAL) {
+            link.send(&Request::ConfirmTerm)?;
         }
+        guard.note_confirmed();
+        Ok(())
+    }
+
+    /// Has the host ask a quorum, and does not wait.
+    fn ask(&self, link: &Link) -> Result<Ticket> {
+        let ticket = self.control.term.take();
+        link.send(&Request::ConfirmTerm).map(|_| ticket)
     }
 }

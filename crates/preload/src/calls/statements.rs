@@ -1,0 +1,33 @@
+//! Tells the session when Postgres starts a statement or sleeps, which can outdate its confirmed term.
+
+use std::ffi::{c_int, c_void};
+use std::sync::OnceLock;
+
+use super::COMPUTE;
+use crate::postgres::statements::{self, ExecutorHook};
+use crate::session::Event;
+
+static NEXT_HOOK: OnceLock<ExecutorHook> = OnceLock::new();
+
+/// For the postmaster, whose children inherit the hook.
+pub unsafe fn follow() {
+    NEXT_HOOK.get_or_init(|| unsafe { statements::replace_executor_hook(on_execution) });
+}
+
+/// Postgres may leave it by `longjmp`, so it has nothing to drop.
+unsafe extern "C" fn on_execution(query: *mut c_void, flags: c_int) {
+    if let Some(compute) = COMPUTE.get() {
+        compute.sessions.note(Event::Execution);
+    }
+    unsafe { NEXT_HOOK.wait()(query, flags) };
+}
+
+interpose! { compute;
+    /// Every wait for a lock, a timer or another server comes through here.
+    fn [epoll_wait](set: c_int, events: *mut c_void, count: c_int, timeout: c_int) -> c_int {
+        if !statements::is_waiting_for_client_or_worker() {
+            compute.sessions.note(Event::Sleep);
+        }
+        None
+    }
+}

@@ -1,0 +1,226 @@
+//! Follows Postgres's protocol, as far as the library needs to know what passes.
+
+/// A type, and a length that counts itself.
+const HEADER_BYTES: usize = 5;
+
+const QUERY: u8 = b'Q';
+const PARSE: u8 = b'P';
+const TERMINATE: u8 = b'X';
+
+const BACKEND_KEY_DATA: u8 = b'K';
+const PARSE_COMPLETE: u8 = b'1';
+const BIND_COMPLETE: u8 = b'2';
+const CLOSE_COMPLETE: u8 = b'3';
+const NO_DATA: u8 = b'n';
+const COMMAND_COMPLETE: u8 = b'C';
+const PARAMETER_STATUS: u8 = b'S';
+const READY_FOR_QUERY: u8 = b'Z';
+
+/// The first words of statements whose success says nothing about the data, and of their tags.
+const TRANSACTION_CONTROL: [&str; 7] =
+    ["BEGIN", "START", "COMMIT", "END", "ROLLBACK", "SAVEPOINT", "RELEASE"];
+
+/// What one read from the client holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Request {
+    /// It has SQL, and all of that is transaction control.
+    TransactionControl,
+    Terminate,
+    Other,
+}
+
+impl Request {
+    pub fn of(mut bytes: &[u8]) -> Self {
+        let mut found = Self::Other;
+        while let Some((kind, body)) = take_message(&mut bytes) {
+            let sql = match kind {
+                TERMINATE => return Self::Terminate,
+                QUERY => Some(body),
+                // The statement's name comes first.
+                PARSE => body.splitn(2, |&byte| byte == 0).nth(1),
+                _ => continue,
+            };
+            if !sql.is_some_and(is_transaction_control) {
+                return Self::Other;
+            }
+            found = Self::TransactionControl;
+        }
+        if bytes.is_empty() { found } else { Self::Other }
+    }
+}
+
+/// Takes a whole message off `bytes`, and returns its type and its body.
+fn take_message<'a>(bytes: &mut &'a [u8]) -> Option<(u8, &'a [u8])> {
+    let (header, rest) = bytes.split_first_chunk()?;
+    let (body, rest) = rest.split_at_checked(body_length(*header))?;
+    *bytes = rest;
+    Some((header[0], body))
+}
+
+fn body_length([_, length @ ..]: [u8; HEADER_BYTES]) -> usize {
+    (u32::from_be_bytes(length) as usize + 1).saturating_sub(HEADER_BYTES)
+}
+
+/// For one statement or a command's tag, which ends in a zero byte.
+fn is_transaction_control(text: &[u8]) -> bool {
+    let text = text.split(|&byte| byte == 0).next().unwrap_or_default().trim_ascii();
+    let text = text.strip_suffix(b";").unwrap_or(text);
+    let mut words = text.split(u8::is_ascii_whitespace);
+    let first = words.next().unwrap_or_default();
+    TRANSACTION_CONTROL.iter().any(|word| first.eq_ignore_ascii_case(word.as_bytes()))
+        && !text.contains(&b';')
+        && !words.any(|word| word.eq_ignore_ascii_case(b"PREPARED"))
+}
+
+/// What the bytes of one send say.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Outgoing {
+    /// Only that transaction control has succeeded.
+    pub is_bare: bool,
+    pub has_parsed: bool,
+    /// Something follows the end of a statement, with no request in between.
+    pub begins_another_statement: bool,
+}
+
+/// Finds the bounds of the messages that a backend sends.
+#[derive(Clone, Default)]
+pub struct Replies {
+    /// The current message's header as far as it has gone, and the body too if that is a key.
+    start: Vec<u8>,
+    /// What is still to come of its body.
+    owed: usize,
+    is_after_statement: bool,
+    has_begun_another: bool,
+}
+
+impl Replies {
+    pub fn is_between_messages(&self) -> bool {
+        self.start.is_empty()
+    }
+
+    pub fn note_request(&mut self) {
+        self.is_after_statement = false;
+    }
+
+    /// Looks at `bytes` before they are sent.
+    pub fn preview(&self, bytes: &[u8]) -> Outgoing {
+        let mut after = Self { has_begun_another: false, ..self.clone() };
+        after.follow(bytes);
+        let (mut rest, mut has_parsed, mut is_completed) = (bytes, false, false);
+        let is_bare = self.is_between_messages()
+            && loop {
+                match take_message(&mut rest) {
+                    Some((PARSE_COMPLETE, _)) => (has_parsed, is_completed) = (true, false),
+                    Some((BIND_COMPLETE | NO_DATA, _)) => is_completed = false,
+                    Some((COMMAND_COMPLETE, tag)) if is_transaction_control(tag) => {
+                        is_completed = true;
+                    }
+                    Some((CLOSE_COMPLETE | READY_FOR_QUERY, _)) => {}
+                    Some(_) => break false,
+                    None => break is_completed && rest.is_empty(),
+                }
+            };
+        Outgoing { is_bare, has_parsed, begins_another_statement: after.has_begun_another }
+    }
+
+    /// Returns the body of `BackendKeyData`, if `bytes` complete that.
+    pub fn follow(&mut self, mut bytes: &[u8]) -> Option<Vec<u8>> {
+        let mut key = None;
+        while let [first, ..] = bytes {
+            if self.is_between_messages() {
+                self.begin_message(*first);
+            }
+            if self.start.len() < HEADER_BYTES {
+                let wanted = (HEADER_BYTES - self.start.len()).min(bytes.len());
+                self.start.extend(bytes.split_off(..wanted)?);
+                let Ok(header) = self.start[..].try_into() else { break };
+                self.owed = body_length(header);
+            }
+            let body = bytes.split_off(..self.owed.min(bytes.len()))?;
+            self.owed -= body.len();
+            if self.start[0] == BACKEND_KEY_DATA {
+                self.start.extend(body);
+                key = (self.owed == 0).then(|| self.start[HEADER_BYTES..].to_vec());
+            }
+            if self.owed == 0 {
+                self.start.clear();
+            }
+        }
+        key
+    }
+
+    fn begin_message(&mut self, kind: u8) {
+        match kind {
+            PARAMETER_STATUS | CLOSE_COMPLETE => {}
+            READY_FOR_QUERY => self.is_after_statement = true,
+            _ => {
+                self.has_begun_another |= self.is_after_statement;
+                self.is_after_statement = kind == COMMAND_COMPLETE;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each word of `script` is a message's type and its body. `_` is a space, and `.` a zero.
+    fn frames(script: &str) -> Vec<u8> {
+        let frame = |word: &str| {
+            let word = word.replace('_', " ").replace('.', "\0").into_bytes();
+            [&word[..1], &(word.len() as u32 + 3).to_be_bytes(), &word[1..]].concat()
+        };
+        script.split(' ').flat_map(frame).collect()
+    }
+
+    #[test]
+    fn messages_are_followed_however_they_are_cut() {
+        let stream = frames(&format!("1 Kpid-key! D{}", "K".repeat(300)));
+        for size in [1, 2, 7, stream.len()] {
+            let (mut replies, mut keys) = (Replies::default(), Vec::new());
+            for (index, piece) in stream.chunks(size).enumerate() {
+                keys.extend(replies.follow(piece));
+                let is_at_an_end = [5, 18, stream.len()].contains(&(index * size + piece.len()));
+                assert_eq!(replies.is_between_messages(), is_at_an_end);
+            }
+            assert_eq!(keys, [b"pid-key!"]);
+        }
+    }
+
+    #[test]
+    fn only_the_success_of_transaction_control_is_bare() {
+        let is_bare = |script| Replies::default().preview(&frames(script)).is_bare;
+        assert!(
+            ["CBEGIN. ZT", "1 2 n CSTART_TRANSACTION. ZT", "CCOMMIT."].map(is_bare) == [true; 3]
+        );
+        for script in ["ZI", "CUPDATE_0. ZT", "CCOMMIT_PREPARED. ZI", "CBEGIN. 1 ZT", "N CCOMMIT."]
+        {
+            assert!(!is_bare(script), "{script}");
+        }
+        let mut within_a_row = Replies::default();
+        within_a_row.follow(b"D\0\0\0\x0f");
+        assert!(!within_a_row.preview(&frames("CBEGIN.")).is_bare);
+    }
+
+    #[test]
+    fn a_second_statement_is_seen_in_whichever_send_it_begins() {
+        let mut replies = Replies::default();
+        assert!(!replies.preview(&frames("T D CSELECT_1. S ZI")).begins_another_statement);
+        assert!(replies.preview(&frames("CSET. CSET. ZI")).begins_another_statement);
+        replies.follow(&frames("CSET. CLISTEN. ZI"));
+        assert!(replies.preview(&frames("A")).begins_another_statement);
+        replies.note_request();
+        assert!(!replies.preview(&frames("CSET. ZI")).begins_another_statement);
+    }
+
+    #[test]
+    fn a_request_is_transaction_control_only_if_all_its_sql_is() {
+        for script in ["Qbegin;.", "Pname.COMMIT... B E S", "Q_release_savepoint_s."] {
+            assert_eq!(Request::of(&frames(script)), Request::TransactionControl, "{script}");
+        }
+        for script in ["Qbegin_;table_t.", "Pa.table_t... Pb.begin... S", "B E S", "Qbeginning."] {
+            assert_eq!(Request::of(&frames(script)), Request::Other, "{script}");
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! What a compute answers just after its machine was frozen, clocks included, and it was replaced.
+//!
+//! Its host stays paused while Postgres runs, as before a thawed host hears from an acceptor. Each
+//! test of a refusal fails with `SILT_PLANTED_BUG=answers-go-unconfirmed`.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use silt_testkit::{Cluster, PATIENCE, Session, until};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+use tokio_postgres::config::Host;
+use tokio_postgres::{Config, NoTls};
+
+const READ: &str = "table rows";
+const UPDATE_OF_NONE: &str = "update rows set n = 3 where n = 2";
+const TRY_LOCK: &str = "select pg_try_advisory_xact_lock(7)";
+/// Keeps a statement running, with no sleep and no query, for as long as another has lock 8.
+const SPIN: &str = "while not pg_try_advisory_lock_shared(8) loop end loop;";
+
+struct Freeze {
+    cluster: Cluster,
+    host: String,
+}
+
+impl Freeze {
+    async fn prepare() -> Self {
+        let bugs = std::env::var("SILT_PLANTED_BUG").unwrap_or_default() + ",rounds-never-age";
+        let builder = Cluster::builder().embedded().arguments("--compute-hosts 2");
+        let cluster = builder.setting("SILT_PLANTED_BUG", bugs).start().await;
+        cluster.create_tenant("shop").await.execute("create table rows as select 1 as n").await;
+        let host = cluster.api().await.compute("shop", "main").await.unwrap().host.to_string();
+        Self { cluster, host }
+    }
+
+    /// It has the pages for the tests' statements, or it would wait for its host in any case.
+    async fn session(&self, requests: &[&str]) -> Session {
+        let session = self.cluster.connect("shop/main").await;
+        for request in [READ, UPDATE_OF_NONE, TRY_LOCK].iter().chain(requests) {
+            session.execute(request).await;
+        }
+        session
+    }
+
+    async fn take_over(&self) {
+        self.cluster.pause_node(&self.host);
+        until("another host takes over", async || {
+            self.cluster.try_silt("compute start shop/main --takeover").await.code == Some(0)
+        })
+        .await;
+        self.cluster.connect("shop/main").await.execute("update rows set n = 2").await;
+    }
+
+    /// Gives Postgres time to answer, and then lets the host learn that it is deposed.
+    async fn thaw<T>(&self, answers: impl Future<Output = T>) -> T {
+        let resume = async {
+            sleep(Duration::from_secs(2)).await;
+            self.cluster.resume_node(&self.host);
+        };
+        tokio::join!(answers, resume).0
+    }
+}
+
+/// Each case has what its session sends before the freeze, and the request that it sends after.
+async fn assert_refused(cases: &[(&[&str], &str)]) {
+    let freeze = Freeze::prepare().await;
+    let mut sessions = Vec::new();
+    for (before, _) in cases {
+        sessions.push(freeze.session(before).await);
+    }
+    freeze.take_over().await;
+    let requests = sessions.iter().zip(cases).map(|(session, (_, after))| session.try_rows(after));
+    assert_all_ended(cases, freeze.thaw(join_all(requests)).await);
+}
+
+/// Each request is held up by lock 8 from before the freeze until after the takeover.
+async fn assert_running_requests_refused(requests: &[&str]) {
+    const RUNNING: &str = "select count(*) from pg_stat_activity \
+        where state = 'active' and backend_type = 'client backend' and pid <> pg_backend_pid()";
+    let freeze = Freeze::prepare().await;
+    let mut sessions = Vec::new();
+    for request in requests {
+        sessions.push(freeze.session(&[request, "select pg_advisory_unlock_all()"]).await);
+    }
+    let holder = freeze.session(&["select pg_advisory_lock(8)"]).await;
+    let answers = sessions.iter().zip(requests).map(|(session, sql)| session.try_rows(sql));
+    let (answers, ()) = tokio::join!(join_all(answers), async {
+        // This answer's round is later than those that the requests began with.
+        until("all run", async || holder.number(RUNNING).await == requests.len() as i64).await;
+        freeze.take_over().await;
+        drop(holder);
+        freeze.thaw(async {}).await;
+    });
+    assert_all_ended(requests, answers);
+}
+
+fn assert_all_ended(cases: &[impl std::fmt::Debug], answers: Vec<Result<Vec<String>, String>>) {
+    // An error of the statement's own is an answer too.
+    let answered = cases
+        .iter()
+        .zip(answers)
+        .filter(|(_, answer)| answer.as_ref().err().is_none_or(|error| error.starts_with("ERROR")));
+    let answered = Vec::from_iter(answered);
+    assert!(answered.is_empty(), "a deposed compute answered {answered:#?}");
+}
+
+#[tokio::test]
+async fn the_first_read_of_a_transaction_is_refused() {
+    assert_refused(&[
+        (&[], READ),
+        (&["begin"], READ),
+        (&["begin isolation level serializable"], READ),
+        (&["begin", READ, "commit and chain"], READ),
+        (&["begin"], "commit; table rows"),
+        (&[], "begin; table rows; commit"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn so_are_later_reads_counts_locks_and_errors_however_long_it_was_idle() {
+    assert_refused(&[
+        (&["begin", READ], READ),
+        (&["begin", READ], UPDATE_OF_NONE),
+        (
+            &["begin", "savepoint a", "select 1 / (n + n - n) from rows"],
+            "select 1 / (n - n) from rows",
+        ),
+        (&["begin", READ], TRY_LOCK),
+        (&["set role app", "begin"], "set role app"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_commit_that_no_quorum_has_saved_is_not_acknowledged() {
+    const INSERT: &str = "insert into rows values (9)";
+    const LAZY: &str = "set synchronous_commit = off";
+    assert_refused(&[
+        (&[LAZY, INSERT, "begin", INSERT], "commit"),
+        (&[LAZY, INSERT], INSERT),
+        (&["select txid_current()", "begin", "select txid_current()"], "commit"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_request_that_waited_for_a_lock_asks_again() {
+    assert_running_requests_refused(&["select pg_advisory_lock_shared(8)"]).await;
+}
+
+#[tokio::test]
+async fn a_request_that_goes_on_into_another_statement_or_transaction_asks_again() {
+    assert_running_requests_refused(&[
+        &format!("do $$ begin {SPIN} end $$; set role app"),
+        &format!("do $$ begin perform from rows; {SPIN} perform from rows; end $$"),
+        &format!("do $$ begin {SPIN} commit; end $$"),
+    ])
+    .await;
+}
+
+/// A driver that prepares with `Flush` in place of `Sync`, as asyncpg does, leaves a transaction open.
+#[tokio::test]
+async fn an_autocommit_read_of_a_statement_that_was_prepared_before_is_refused() {
+    let frame =
+        |kind: &[u8], body: &[u8]| [kind, &(body.len() as u32 + 4).to_be_bytes(), body].concat();
+    let freeze = Freeze::prepare().await;
+    let config: Config = freeze.cluster.url("shop/main").await.parse().unwrap();
+    let Host::Tcp(gateway) = &config.get_hosts()[0] else { panic!("{config:?}") };
+    let mut socket = TcpStream::connect((&gateway[..], config.get_ports()[0])).await.unwrap();
+    // The driver only logs in.
+    drop(config.connect_raw(&mut socket, NoTls).await.unwrap());
+    let prepare = [frame(b"P", b"\0table rows\0\0\0"), frame(b"H", b"")].concat();
+    let execute = [frame(b"B", &[0; 8]), frame(b"E", &[0; 5]), frame(b"S", b"")].concat();
+    drop(freeze.session(&[]).await);
+    socket.write_all(&prepare).await.unwrap();
+    let mut parse_complete = [0; 5];
+    socket.read_exact(&mut parse_complete).await.unwrap();
+    assert_eq!(parse_complete[..], frame(b"1", b""));
+
+    freeze.take_over().await;
+    socket.write_all(&execute).await.unwrap();
+    let first = freeze.thaw(socket.read_u8()).await;
+    assert!(matches!(first, Ok(b'E') | Err(_)), "a deposed compute answered {first:?}");
+}
+
+#[tokio::test]
+async fn a_reply_without_data_waits_for_nothing() {
+    const CONTROL: [&str; 7] =
+        ["begin", "savepoint a", "rollback to a", "release a", "commit", "begin", "rollback"];
+    let freeze = Freeze::prepare().await;
+    let session = freeze.session(&CONTROL).await;
+    freeze.take_over().await;
+    for request in CONTROL {
+        timeout(PATIENCE, session.execute(request)).await.expect(request);
+    }
+    freeze.thaw(session.try_rows(READ)).await.unwrap_err();
+}
