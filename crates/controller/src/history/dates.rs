@@ -40,29 +40,36 @@ impl History {
         time: Timestamp,
         end: Result<Lsn>,
     ) -> Result<Saved> {
-        let (time, mut end) = (WallTime(time.0), end);
+        let (wall_time, mut end) = (WallTime(time.0), end);
         let mut most = end.clone().unwrap_or(Lsn::MAX);
-        let mut least = most;
+        let (mut least, mut is_undated, mut unheard) = (most, true, None);
         for holder in self.ancestry(timeline).await?.timelines() {
             if end.as_ref().is_ok_and(|end| *end <= holder.start) {
                 continue;
             }
-            let is_around = |date: &Date| (date.earliest..date.latest).contains(&time);
+            let is_around = |date: &Date| (date.earliest..date.latest).contains(&wall_time);
             let Dates { list, failure } =
                 self.dates(holder, end, Witnesses::Majority, is_around).await?;
-            let found = search(&list, time, &mut most);
-            let failed = failure.zip(list.last()).filter(|(_, last)| most > last.wal.start);
-            match (failed, found) {
-                (Some((failure, _)), _) => return Err(failure),
-                (None, Some(least)) => return Ok(Saved { least, most, is_undated: false }),
-                (None, None) => least = list.first().map_or(least, |first| first.wal.start),
+            unheard = failure.zip(list.last().map(|last| last.wal.start)).or(unheard);
+            if let Some(found) = search(&list, wall_time, &mut most) {
+                (least, is_undated) = (found, false);
+                break;
             }
+            least = list.first().map_or(least, |first| first.wal.start);
             if least > holder.start {
                 break;
             }
             end = Ok(least);
         }
-        Ok(Saved { least, most, is_undated: true })
+        // WAL whose acceptors cannot be asked does not matter if it follows some that came too late.
+        if let Some((failure, from)) = unheard.filter(|(_, from)| most > *from) {
+            let follows_undated = is_undated && least == from;
+            if !follows_undated || self.has_commit_after(timeline, time, from).await != Ok(true) {
+                return Err(failure);
+            }
+            most = from;
+        }
+        Ok(Saved { least, most, is_undated })
     }
 
     /// The end of the last commit in `saved`, if that is the same wherever it ends.

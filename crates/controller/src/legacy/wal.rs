@@ -74,6 +74,8 @@ async fn upload(controller: &Controller, reference: TimelineRef) -> Result<()> {
     }
     timeline.check_membership_verified()?;
     // Asking for the head settles a log that its writer left.
-    let head = history.log(&timeline).head().await?;
-    uploader.upload(&timeline, head).await.map(drop)
+    let log = history.log(&timeline);
+    let head = log.head().await?;
+    uploader.upload(&timeline, head).await?;
+    log.store_end_of_unstamped(head, &history.search.objects).await
 }

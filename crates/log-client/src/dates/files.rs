@@ -69,6 +69,12 @@ impl<'a> DateFiles<'a> {
         self.objects.put(&path, encode(&path, dates).into()).await.map(drop).map_err(classify)
     }
 
+    /// An object with no dates. As the first, it shows that the WAL before `end` has none.
+    pub async fn put_border(&self, end: Lsn) -> Result<()> {
+        let path = self.path(&Date::unknown(end..end));
+        self.objects.put(&path, encode(&path, &[]).into()).await.map(drop).map_err(classify)
+    }
+
     /// The summaries of the objects that end after `lsn`, by ascending end.
     pub async fn list_after(&self, lsn: Lsn) -> Result<Vec<Date>> {
         let paths = silt_objects::list(self.objects, &self.prefix).await?;

@@ -142,6 +142,17 @@ impl Log {
         files.put_all(stream::try_unfold((from, inquiry), ask).boxed()).await
     }
 
+    /// Like [`Self::store_dates`] for all WAL up to `end`. If none of it has stamps, it stores that
+    /// fact, so that no lookup needs an acceptor to learn it.
+    pub async fn store_end_of_unstamped(&self, end: Lsn, objects: &Objects) -> Result<()> {
+        self.store_dates(self.start..end, Witnesses::Majority, objects).await?;
+        let files = DateFiles::of(self, objects);
+        match end > self.start && files.reach().await?.is_none() {
+            true => files.put_border(end).await,
+            false => Ok(()),
+        }
+    }
+
     pub async fn discard_dates(&self, kept: &Retention, objects: &Objects) -> Result<()> {
         DateFiles::of(self, objects).discard(kept).await
     }

@@ -186,11 +186,14 @@ async fn without_a_majority_only_the_times_whose_dates_are_stored_are_answered()
     let stored = shop.timed_write("main", 1).await;
     shop.write("main", 2).await;
     shop.upload_and_trim().await;
+    shop.fork("child", "main", None).await.unwrap();
+    shop.write("child", 4).await;
     let recent = shop.timed_write("main", 3).await;
     for number in 1..=2 {
         shop.cluster.kill_node(&format!("acceptor-{number}")).await;
     }
-    assert_eq!(shop.shown("main", stored).await.unwrap(), "1");
+    let shown = tokio::join!(shop.shown("main", stored), shop.shown("child", stored));
+    assert_eq!([shown.0.unwrap(), shown.1.unwrap()], ["1", "1"]);
     let once = shop.api.clone().retrying_for(Duration::ZERO);
     assert_fails(once.resolve("shop", "main", Some(recent)).await, Unavailable, "no majority");
 }

@@ -3,7 +3,9 @@
 use std::fs;
 use std::time::{Duration, SystemTime};
 
-use silt_testkit::{Session, files_under, repository_file, run};
+use silt_api::{At, Timestamp};
+use silt_base::ErrorKind;
+use silt_testkit::{Session, files_under, repository_file, run, until};
 
 use super::release::{Moment, TENANTS, Upgraded, archive_of, connect};
 
@@ -34,6 +36,25 @@ fn every_recorded_release_is_tested() {
     let mut recorded = files_under(&repository_file("crates/silt/tests/releases"));
     recorded.retain(|file| !RELEASES.iter().any(|name| archive_of(name) == *file));
     assert!(recorded.is_empty(), "add these to `releases!`: {recorded:?}");
+}
+
+#[tokio::test]
+async fn an_earlier_releases_times_need_no_acceptor() {
+    let upgraded = Upgraded::from("76ae5b6").await;
+    let Upgraded { cluster, answers } = &upgraded;
+    let is_finished = async || !cluster.silt("status").await.contains("upgrade is not finished");
+    until("the upgrade is finished", is_finished).await;
+    let moment = answers.moments.iter().find(|it| it.branch == "shop/main").unwrap();
+    let (api, at) =
+        (cluster.api().await.retrying_for(Duration::ZERO), moment.time.parse().unwrap());
+    let found = api.resolve("shop", "main", Some(At::Time(at))).await.unwrap();
+    for number in 1..=3 {
+        cluster.kill_node(&format!("acceptor-{number}")).await;
+    }
+    let resolve = |time| api.resolve("shop", "main", Some(At::Time(time)));
+    let (old, present) = tokio::join!(resolve(at), resolve(Timestamp::now()));
+    assert_eq!(old.unwrap(), found);
+    assert_eq!(present.unwrap_err().kind(), ErrorKind::Unavailable);
 }
 
 async fn every_answer_is_the_same(release: &str) {
