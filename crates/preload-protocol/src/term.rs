@@ -12,6 +12,8 @@ use rustix::thread::futex::{self, Flags, Timespec};
 pub struct TermTickets {
     taken: AtomicU32,
     confirmed: AtomicU32,
+    /// Only for the library: how often any session's parallel worker has woken from a sleep.
+    worker_wakes: AtomicU32,
     /// From the library, for metrics: how many tickets a reply has depended on.
     pub awaited: AtomicU64,
 }
@@ -45,6 +47,14 @@ impl TermTickets {
         self.awaited.fetch_add(1, Relaxed);
     }
 
+    pub fn note_worker_wake(&self) {
+        self.worker_wakes.fetch_add(1, SeqCst);
+    }
+
+    pub fn worker_wakes(&self) -> u32 {
+        self.worker_wakes.load(SeqCst)
+    }
+
     /// For the host, before it asks.
     pub fn last_taken(&self) -> Ticket {
         Ticket(self.taken.load(SeqCst))
@@ -64,7 +74,8 @@ mod tests {
     #[test]
     fn a_ticket_is_not_confirmed_by_an_earlier_one_when_numbers_wrap() {
         let near = || AtomicU32::new(u32::MAX - 1);
-        let tickets = TermTickets { taken: near(), confirmed: near(), awaited: 0.into() };
+        let (worker_wakes, awaited) = Default::default();
+        let tickets = TermTickets { taken: near(), confirmed: near(), worker_wakes, awaited };
         let (earlier, later) = (tickets.take(), tickets.take());
         tickets.confirm(earlier);
         assert!(!tickets.wait(later, Duration::ZERO));

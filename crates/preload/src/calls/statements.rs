@@ -25,9 +25,18 @@ unsafe extern "C" fn on_execution(query: *mut c_void, flags: c_int) {
 interpose! { compute;
     /// Every wait for a lock, a timer or another server comes through here.
     fn [epoll_wait](set: c_int, events: *mut c_void, count: c_int, timeout: c_int) -> c_int {
-        if !statements::is_waiting_for_client_or_worker() {
-            compute.sessions.note(Event::Sleep);
+        if statements::is_routine_wait() {
+            return None;
         }
-        None
+        let wait = libc_function!(epoll_wait(c_int, *mut c_void, c_int, c_int) -> c_int);
+        compute.sessions.note(Event::Sleep);
+        // Nothing after the wait may change `errno`.
+        let is_worker = statements::is_parallel_worker();
+        let ready = wait(set, events, count, timeout);
+        // Only now, since a worker's leader may send, and ask for rounds, while the worker sleeps.
+        if is_worker {
+            compute.control.term.note_worker_wake();
+        }
+        Some(Ok(ready))
     }
 }

@@ -1,7 +1,7 @@
 //! Where Postgres is in its work on a request. A missing symbol costs a quorum round, or the start,
 //! and never lets an answer go unconfirmed.
 
-use std::ffi::{c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::sync::OnceLock;
 
 use super::{function, symbol};
@@ -29,14 +29,38 @@ pub fn is_in_transaction() -> bool {
     get.is_none_or(|get| get())
 }
 
-/// Whether the wait that is beginning is one that a long result has all the time: for room in the
-/// client's socket, or for a parallel worker's rows.
-pub fn is_waiting_for_client_or_worker() -> bool {
-    /// `PG_WAIT_CLIENT` and `PG_WAIT_IPC`, which are in the highest byte of a wait event.
-    const CLASSES: [u32; 2] = [6, 8];
+pub fn is_parallel_worker() -> bool {
     static ADDRESS: OnceLock<Option<usize>> = OnceLock::new();
-    let address = ADDRESS.get_or_init(|| symbol(c"my_wait_event_info").map(|it| it as usize));
-    // SAFETY: this is its type in `wait_event.h`, and it always points to something.
-    let event = address.map(|it| unsafe { (it as *const *const u32).read().read_volatile() });
-    event.is_some_and(|event| CLASSES.contains(&(event >> 24)))
+    let address = ADDRESS.get_or_init(|| symbol(c"ParallelWorkerNumber").map(|it| it as usize));
+    // SAFETY: this is its type in `parallel.h`.
+    address.is_none_or(|it| unsafe { (it as *const c_int).read() } >= 0)
+}
+
+/// Whether the wait that is beginning is one that a long result has all the time: for room in the
+/// client's socket, or for another process to do its part of the work.
+pub fn is_routine_wait() -> bool {
+    /// `PG_WAIT_CLIENT` and `PG_WAIT_IPC`, which are in the highest byte of a wait event.
+    const CLIENT: u32 = 6;
+    const IPC: u32 = 8;
+    /// How their names begin. Others of that class, such as `SafeSnapshot`, wait for other sessions.
+    const SHARED_WORK: [&str; 7] =
+        ["BgWorker", "BtreePage", "BufferIO", "ExecuteGather", "Hash", "MessageQueue", "Parallel"];
+    type Name = extern "C" fn(u32) -> *const c_char;
+    static SYMBOLS: OnceLock<Option<(usize, Name)>> = OnceLock::new();
+    // SAFETY: these are their types in `wait_event.h`. The variable always points to something, and
+    // the function gives a constant string for each event of this class.
+    unsafe {
+        let find =
+            || Some((symbol(c"my_wait_event_info")? as usize, function(c"pgstat_get_wait_event")?));
+        let Some((address, name_of)) = *SYMBOLS.get_or_init(find) else { return false };
+        let event = (address as *const *const u32).read().read_volatile();
+        match event >> 24 {
+            CLIENT => true,
+            IPC => {
+                let name = CStr::from_ptr(name_of(event)).to_bytes();
+                SHARED_WORK.iter().any(|start| name.starts_with(start.as_bytes()))
+            }
+            _ => false,
+        }
+    }
 }

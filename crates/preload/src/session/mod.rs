@@ -46,6 +46,8 @@ struct Session {
     channel: Option<OwnedFd>,
     replies: Replies,
     term: TermGuard,
+    /// The compute's count as of the last read from the client, or write to it.
+    worker_wakes: u32,
 }
 
 impl Sessions {
@@ -73,6 +75,7 @@ impl Sessions {
             channel: Some(channel),
             replies: Replies::default(),
             term: TermGuard::new(self.control.round_nanos_max.load(Relaxed)),
+            worker_wakes: 0,
         });
         self.client.store(client.as_raw_fd(), Relaxed);
         Ok(client)
@@ -105,6 +108,7 @@ impl Sessions {
         if let Some(session) = lock(&self.current).as_mut() {
             session.slot.answered_at.store(0, Relaxed);
             session.replies.note_request();
+            session.worker_wakes = self.control.term.worker_wakes();
             let request = || messages::Request::of(&buffer[..length]);
             if length > 0 && self.must_confirm() && session.term.receive(request()) {
                 let now = monotonic_nanos();
@@ -133,6 +137,11 @@ impl Sessions {
         let session = current.as_mut().ok_or(Errno::PIPE)?;
         // This comes before the message is begun, so that the host can still say why it fails.
         if self.must_confirm() {
+            // It may be another session's worker, which only costs a round.
+            let wakes = self.control.term.worker_wakes();
+            if std::mem::replace(&mut session.worker_wakes, wakes) != wakes {
+                session.term.note(Event::WorkerSleep, monotonic_nanos());
+            }
             self.confirm_term(link, &mut session.term, session.replies.preview(bytes))?;
         }
         if !session.slot.begin_sending() {

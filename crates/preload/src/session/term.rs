@@ -16,6 +16,8 @@ pub enum Event {
     Execution,
     /// It waits, as for a lock or in `pg_sleep`, and what comes after is news.
     Sleep,
+    /// A parallel worker has done so, which may be one of this statement's.
+    WorkerSleep,
     /// A transaction ends without a commit record.
     TransactionEnd,
     /// A quorum has the commit record, which was made after all that the transaction read.
@@ -85,6 +87,8 @@ impl TermGuard {
         let is_outdated = match event {
             Event::Execution => self.has_executed,
             Event::TransactionEnd => self.has_ended,
+            // A statement's workers have ended before it commits.
+            Event::WorkerSleep => !matches!(self.proof, Proof::SavedCommit),
             Event::Sleep | Event::SavedCommit | Event::UnsavedCommit => true,
         };
         if is_outdated {
@@ -93,6 +97,7 @@ impl TermGuard {
         match event {
             Event::Execution => (self.has_executed, self.may_be_bare) = (true, false),
             Event::Sleep => self.may_be_bare = false,
+            Event::WorkerSleep => {}
             Event::TransactionEnd => (self.has_executed, self.has_ended) = (true, true),
             Event::SavedCommit => {
                 (self.proof, self.proof_at) = (Proof::SavedCommit, now);
@@ -159,6 +164,7 @@ mod tests {
         assert_eq!(wait(&[Execution, TransactionEnd], DATA, false), Wait::Round(Ticket::default()));
         assert_eq!(wait(&[Execution, Execution], DATA, true), Wait::NewRound);
         assert_eq!(wait(&[Execution, Sleep], DATA, true), Wait::NewRound);
+        assert_eq!(wait(&[Execution, WorkerSleep], DATA, true), Wait::NewRound);
         assert_eq!(wait(&[TransactionEnd, Execution], DATA, false), Wait::NewRound);
         assert_eq!(wait(&[TransactionEnd, TransactionEnd], DATA, false), Wait::NewRound);
         assert_eq!(wait(&[TransactionEnd], DATA, true), Wait::NewRound);
@@ -170,6 +176,7 @@ mod tests {
     fn a_saved_commit_is_proof_for_what_came_before_it() {
         let wait = |events, reply, is_open| after(events).before_send(reply, is_open, 0);
         assert_eq!(wait(&[Execution, Sleep, Execution, SavedCommit], DATA, false), Wait::Nothing);
+        assert_eq!(wait(&[SavedCommit, WorkerSleep], DATA, false), Wait::Nothing);
         assert_eq!(wait(&[SavedCommit], DATA, true), Wait::NewRound);
         assert_eq!(wait(&[SavedCommit, TransactionEnd], DATA, false), Wait::NewRound);
         assert_eq!(wait(&[SavedCommit, UnsavedCommit], BARE, false), Wait::NewRound);

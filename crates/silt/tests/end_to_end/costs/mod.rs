@@ -16,6 +16,9 @@ use self::psql::Psql;
 /// `host` counts the requests that Postgres makes on its channels, each of which wakes the compute
 /// host's runtime. A page from a mailbox is not one of them. Those of a new Postgres
 /// depend on its major version. Blank lines let changes to different rows merge.
+///
+/// A reply's round passes through the host too, but counts only under `quorum`. One that no reply
+/// needs, as of a statement that commits by itself, is not counted.
 #[rustfmt::skip]
 const COSTS: &[Row] = &[
     //                                       quorum catalog objects node host

@@ -3,15 +3,13 @@
 //! Its host stays paused while Postgres runs, as before a thawed host hears from an acceptor. Each
 //! test of a refusal fails with `SILT_PLANTED_BUG=answers-go-unconfirmed`.
 
+mod protocol;
+
 use std::time::Duration;
 
 use futures::future::join_all;
 use silt_testkit::{Cluster, PATIENCE, Session, until};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
-use tokio_postgres::config::Host;
-use tokio_postgres::{Config, NoTls};
 
 const READ: &str = "table rows";
 const UPDATE_OF_NONE: &str = "update rows set n = 3 where n = 2";
@@ -74,20 +72,27 @@ async fn assert_refused(cases: &[(&[&str], &str)]) {
     assert_all_ended(cases, freeze.thaw(join_all(requests)).await);
 }
 
-/// Each request is held up by lock 8 from before the freeze until after the takeover.
-async fn assert_running_requests_refused(requests: &[&str]) {
+/// Each request is held up, from before the freeze until after the takeover, by a serializable
+/// transaction that has lock 8.
+async fn assert_running_requests_refused(settings: &str, requests: &[&str]) {
+    // A parallel worker needs its host in order to start.
     const RUNNING: &str = "select count(*) from pg_stat_activity \
-        where state = 'active' and backend_type = 'client backend' and pid <> pg_backend_pid()";
+        where state = 'active' and backend_type = 'client backend' and pid <> pg_backend_pid() \
+        and (wait_event is distinct from 'ExecuteGather' \
+            or exists (select from pg_locks where not granted))";
     let freeze = Freeze::prepare().await;
     let mut sessions = Vec::new();
     for request in requests {
-        sessions.push(freeze.session(&[request, "select pg_advisory_unlock_all()"]).await);
+        sessions
+            .push(freeze.session(&[settings, request, "select pg_advisory_unlock_all()"]).await);
     }
-    let holder = freeze.session(&["select pg_advisory_lock(8)"]).await;
+    let observer = freeze.session(&[]).await;
+    let holder =
+        freeze.session(&["begin isolation level serializable", "select pg_advisory_lock(8)"]).await;
     let answers = sessions.iter().zip(requests).map(|(session, sql)| session.try_rows(sql));
     let (answers, ()) = tokio::join!(join_all(answers), async {
         // This answer's round is later than those that the requests began with.
-        until("all run", async || holder.number(RUNNING).await == requests.len() as i64).await;
+        until("all run", async || observer.number(RUNNING).await == requests.len() as i64).await;
         freeze.take_over().await;
         drop(holder);
         freeze.thaw(async {}).await;
@@ -147,42 +152,35 @@ async fn a_commit_that_no_quorum_has_saved_is_not_acknowledged() {
 
 #[tokio::test]
 async fn a_request_that_waited_for_a_lock_asks_again() {
-    assert_running_requests_refused(&["select pg_advisory_lock_shared(8)"]).await;
+    assert_running_requests_refused("", &["select pg_advisory_lock_shared(8)"]).await;
+}
+
+#[tokio::test]
+async fn so_does_one_that_waited_for_a_safe_snapshot() {
+    const DEFERRABLE: &str = "set session characteristics as transaction \
+        isolation level serializable, read only, deferrable";
+    assert_running_requests_refused(DEFERRABLE, &[READ]).await;
+}
+
+#[tokio::test]
+async fn so_does_one_whose_parallel_worker_waited_for_a_lock() {
+    const IN_A_WORKER: &str = "set force_parallel_mode = on; \
+        create function wait() returns void parallel safe language plpgsql \
+        as 'begin perform pg_advisory_lock_shared(8); end'";
+    assert_running_requests_refused(IN_A_WORKER, &["select wait()"]).await;
 }
 
 #[tokio::test]
 async fn a_request_that_goes_on_into_another_statement_or_transaction_asks_again() {
-    assert_running_requests_refused(&[
-        &format!("do $$ begin {SPIN} end $$; set role app"),
-        &format!("do $$ begin perform from rows; {SPIN} perform from rows; end $$"),
-        &format!("do $$ begin {SPIN} commit; end $$"),
-    ])
+    assert_running_requests_refused(
+        "",
+        &[
+            &format!("do $$ begin {SPIN} end $$; set role app"),
+            &format!("do $$ begin perform from rows; {SPIN} perform from rows; end $$"),
+            &format!("do $$ begin {SPIN} commit; end $$"),
+        ],
+    )
     .await;
-}
-
-/// A driver that prepares with `Flush` in place of `Sync`, as asyncpg does, leaves a transaction open.
-#[tokio::test]
-async fn an_autocommit_read_of_a_statement_that_was_prepared_before_is_refused() {
-    let frame =
-        |kind: &[u8], body: &[u8]| [kind, &(body.len() as u32 + 4).to_be_bytes(), body].concat();
-    let freeze = Freeze::prepare().await;
-    let config: Config = freeze.cluster.url("shop/main").await.parse().unwrap();
-    let Host::Tcp(gateway) = &config.get_hosts()[0] else { panic!("{config:?}") };
-    let mut socket = TcpStream::connect((&gateway[..], config.get_ports()[0])).await.unwrap();
-    // The driver only logs in.
-    drop(config.connect_raw(&mut socket, NoTls).await.unwrap());
-    let prepare = [frame(b"P", b"\0table rows\0\0\0"), frame(b"H", b"")].concat();
-    let execute = [frame(b"B", &[0; 8]), frame(b"E", &[0; 5]), frame(b"S", b"")].concat();
-    drop(freeze.session(&[]).await);
-    socket.write_all(&prepare).await.unwrap();
-    let mut parse_complete = [0; 5];
-    socket.read_exact(&mut parse_complete).await.unwrap();
-    assert_eq!(parse_complete[..], frame(b"1", b""));
-
-    freeze.take_over().await;
-    socket.write_all(&execute).await.unwrap();
-    let first = freeze.thaw(socket.read_u8()).await;
-    assert!(matches!(first, Ok(b'E') | Err(_)), "a deposed compute answered {first:?}");
 }
 
 #[tokio::test]
