@@ -97,18 +97,21 @@ impl History {
         }
     }
 
-    /// When the committed WAL that ends at `lsn` was saved, for showing to people.
+    /// When the committed WAL that ends at `lsn` was saved, for showing to people. If stamps do not
+    /// tell, as when their acceptors are lost, it is the last commit's own time, within their bounds.
     pub async fn time_of(&self, timeline: &Timeline, lsn: Lsn) -> Result<Timestamp> {
         let ancestry = self.ancestry_down_to(timeline, lsn).await?;
         let witnesses = Witnesses::Survivors { agreed_through: lsn };
         let is_last = |date: &Date| date.wal.end >= lsn;
-        match self.dates(ancestry.last(), Ok(lsn), witnesses, is_last).await?.list.last() {
-            Some(date) if date.earliest == date.latest => Ok(Timestamp(date.latest.0)),
-            Some(_) => {
-                Err(Error::unavailable(format_args!("it is not known when {lsn} was saved")))
-            }
-            None => Ok(legacy::last_commit_time(&self.pages(timeline).await?, lsn).await?.into()),
-        }
+        let dates = self.dates(ancestry.last(), Ok(lsn), witnesses, is_last).await?;
+        let (earliest, latest) = match dates.list.last() {
+            Some(date) if date.earliest == date.latest => return Ok(Timestamp(date.latest.0)),
+            Some(date) => (date.earliest, date.latest),
+            None => (WallTime::MIN, WallTime::MAX),
+        };
+        let Timestamp(recorded) =
+            legacy::last_commit_time(&self.pages(timeline).await?, lsn).await?.into();
+        Ok(Timestamp(recorded.max(earliest.0).min(latest.0)))
     }
 
     async fn dates(

@@ -147,6 +147,10 @@ async fn a_rescue_keeps_what_only_a_page_server_holds_even_if_the_shard_has_move
         }
         let main = stranded_main(&cluster).await;
         assert!(main.kept_through > kept && main.readers_beyond == 0, "{main:?}");
+        if !has_moved {
+            // No surviving acceptor has stamped that commit, but the shard's page server can read it.
+            eventually("it is dated", async || stranded_main(&cluster).await.last_commit_at).await;
+        }
         cluster.silt("rescue shop/main --accept-loss").await;
         for node in SERVERS {
             cluster.kill_node(node).await;
