@@ -41,7 +41,7 @@ pub struct CatalogRollbackGuard {
     lost: Option<u64>,
     raises: Arc<SharedRaises>,
     places: Arc<Semaphore>,
-    /// Held while a raise commits, but not while it waits for object storage.
+    /// Held while a raise commits, but not during its first listing or its put.
     seen: Arc<Mutex<Seen>>,
     /// How many of this controller's commits its copies of the count cover.
     commits_copied: Arc<AtomicU64>,
@@ -238,6 +238,8 @@ impl CatalogRollbackGuard {
             let Edition(edition) = edition.unwrap_or_default();
             check(edition, least)?;
             let mut raises = raises.unwrap_or_default();
+            // This raise settles all editions below the listed ones, so no later check would see them.
+            let listing = self.copies.extend(listing, &raises).await?;
             // The listing may lack the last one, and this raise would vouch for it from now on.
             check_raises(&raises, listing.raises.iter().chain(&last_raise), listing.latest)?;
             let raise = Raise { edition: edition + 1, start: self.start, attempt };

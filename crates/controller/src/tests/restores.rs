@@ -112,8 +112,8 @@ async fn a_lost_catalog_that_counted_on_in_an_outage_does_not_pass_for_its_succe
     fixture.another_controller().bootstrap.check_catalog().await.unwrap();
 }
 
-#[tokio::test]
-async fn nor_does_it_pass_if_all_its_puts_land_after_those_of_its_successor() {
+/// Restores a lost catalog whose puts hide its successor's. Returns the successor's last generation.
+async fn restore_under_late_puts() -> (Fixture, Generation) {
     let (fixture, store) = on_faulty_store().await;
     let (objects, folder): (Objects, _) = (store.clone(), "catalog-editions".into());
     let (early, before) = (fixture.back_up().await, silt_objects::list(&objects, &folder).await);
@@ -134,6 +134,20 @@ async fn nor_does_it_pass_if_all_its_puts_land_after_those_of_its_successor() {
     }
 
     fixture.restore(&late).await;
+    (fixture, used)
+}
+
+#[tokio::test]
+async fn nor_does_it_pass_if_all_its_puts_land_after_those_of_its_successor() {
+    let (fixture, used) = restore_under_late_puts().await;
+    assert!(claim(&fixture, &accept(&fixture).await).await.unwrap() > used);
+}
+
+#[tokio::test]
+async fn nor_if_the_controller_that_made_those_puts_is_still_running() {
+    let (fixture, used) = restore_under_late_puts().await;
+    let again = claim(&fixture, &fixture.controller).await.map_err(|error| error.kind());
+    assert_eq!(again, Err(ErrorKind::Damaged), "the last generation was {used:?}");
     assert!(claim(&fixture, &accept(&fixture).await).await.unwrap() > used);
 }
 
