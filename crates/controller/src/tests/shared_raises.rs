@@ -3,13 +3,14 @@
 use std::pin::pin;
 
 use futures::poll;
+use silt_base::Membership;
 use silt_testkit::until;
 use tokio::task::JoinHandle;
 
 use super::confirmations::assert_refused;
 use super::faulty_store::FaultyStore;
 use super::*;
-use crate::rows::{Edition, Key};
+use crate::rows::{Announcement, Edition, Key};
 
 async fn on_faulty_store() -> (Fixture, Arc<FaultyStore>) {
     let store = Arc::new(FaultyStore::default());
@@ -97,4 +98,22 @@ async fn no_raise_vouches_for_a_catalog_that_lacks_one_whose_copy_is_still_on_it
     drop(gate);
     first.await.unwrap().unwrap();
     assert_refused(&fixture, &sibling).await;
+}
+
+#[tokio::test]
+async fn a_login_to_a_started_fork_outlasts_an_announcement_that_met_an_outage() {
+    let (fixture, store) = on_faulty_store().await;
+    let Controller { waker, history, .. } = &fixture.controller;
+    let members = vec![Member { node: name("disk"), incarnation: Incarnation(1) }];
+    let membership = Some(Membership { generation: Generation(1), members, successors: None });
+    let announcement = Some(Announcement::Due);
+    let fork = Timeline { membership, announcement, ..fixture.main.child(START) };
+    fixture.put(&fork).await;
+
+    store.loses_a_put.store(true, Ordering::SeqCst);
+    assert!(poll!(pin!(waker.announcements.finish(&fork))).is_pending());
+    waker.announcements.finish(&fork).await.unwrap();
+    assert_eq!(history.search.first_members(fork.reference()).await.unwrap(), fork.membership);
+    let stored = async || fixture.controller.rows.get(&fork.key()).await.unwrap().unwrap();
+    until("it is recorded", async || stored().await.announcement == Some(Announcement::Made)).await;
 }

@@ -8,23 +8,26 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, Shared};
+use futures::future::{BoxFuture, OptionFuture, Shared};
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use silt_base::waits::{self, Waits};
 use silt_base::{Result, TimelineId};
+use tokio::time::timeout;
 
 use crate::cluster::WalSearch;
 use crate::rows::{Announcement, Row, Timeline};
 
 /// For requests that read the row just before it changed.
 const REMEMBERED_FOR: Duration = Duration::from_secs(1);
+/// How long a login counts on an announcement that another request began.
+const SHARED_FOR: Duration = Duration::from_secs(2);
 
 type Outcome = Shared<BoxFuture<'static, (Result<()>, Waits)>>;
 
 pub struct Announcements {
     search: Arc<WalSearch>,
-    /// Those that this controller is making, or has just made.
+    /// The latest attempt at each that this controller is making, or has just made.
     own: Mutex<HashMap<TimelineId, Outcome>>,
 }
 
@@ -40,26 +43,30 @@ impl Announcements {
             && !self.own.lock().get(&timeline.id).is_some_and(is_made)
     }
 
-    /// Returns once the announcement is not due. Whoever began it may have died.
-    pub(super) async fn finish(self: &Arc<Self>, timeline: &Timeline) -> Result<()> {
+    /// Returns once the announcement is not due. Whoever began it may have died, or met an outage
+    /// that is over by now.
+    pub async fn finish(self: &Arc<Self>, timeline: &Timeline) -> Result<()> {
         if !self.is_due(timeline) {
             return Ok(());
         }
-        let (outcome, took) = self.begin(timeline).await;
+        let under_way = self.own.lock().get(&timeline.id).cloned();
+        let shared = OptionFuture::from(under_way.map(|it| timeout(SHARED_FOR, it))).await;
+        let (outcome, took) = match shared {
+            Some(Ok(made @ (Ok(()), _))) => made,
+            _ => self.begin(timeline).await,
+        };
         waits::add(took);
         outcome
     }
 
-    /// Makes the announcement in the background, unless that is under way.
+    /// Makes the announcement in the background. Later logins share this attempt.
     pub(super) fn begin(self: &Arc<Self>, timeline: &Timeline) -> Outcome {
-        let begin = || {
-            let (search, row) = (self.search.clone(), timeline.clone());
-            let announce = waits::apart(async move { search.announce_writer(&row, true).await });
-            let outcome = announce.boxed().shared();
-            tokio::spawn(self.clone().record(timeline.clone(), outcome.clone()));
-            outcome
-        };
-        self.own.lock().entry(timeline.id).or_insert_with(begin).clone()
+        let (search, row) = (self.search.clone(), timeline.clone());
+        let announce = waits::apart(async move { search.announce_writer(&row, true).await });
+        let outcome = announce.boxed().shared();
+        self.own.lock().insert(timeline.id, outcome.clone());
+        tokio::spawn(self.clone().record(timeline.clone(), outcome.clone()));
+        outcome
     }
 
     /// Tells other controllers of a success. After any failure, the next wake announces again.
@@ -71,10 +78,13 @@ impl Announcements {
             }
             Ok(())
         });
-        match outcome.map(|it| it.0).and_then(|()| record).await {
+        match outcome.clone().map(|it| it.0).and_then(|()| record).await {
             Ok(()) => tokio::time::sleep(REMEMBERED_FOR).await,
             Err(error) => tracing::debug!(timeline = %timeline.id, %error, "cannot announce"),
         }
-        self.own.lock().remove(&timeline.id);
+        let mut own = self.own.lock();
+        if own.get(&timeline.id).is_some_and(|latest| latest.ptr_eq(&outcome)) {
+            own.remove(&timeline.id);
+        }
     }
 }
