@@ -24,9 +24,16 @@ impl Trust {
             None => return Ok(None),
         };
         let cluster = client.authority(tenant).await?;
-        let mut certificates = users.split_inclusive("-----END CERTIFICATE-----\n");
-        let names_another = certificates.any(|it| !cluster.pem.contains(it));
-        let covers_gateways = cluster.vouches_for_gateways || names_another;
-        Ok(Some(Self { pem: cluster.pem + &users, covers_gateways }))
+        let others = String::from_iter(certificates(&users).filter(|it| !cluster.pem.contains(it)));
+        let covers_gateways = cluster.vouches_for_gateways || !others.is_empty();
+        Ok(Some(Self { pem: cluster.pem + &others, covers_gateways }))
     }
+}
+
+/// Without the text around them, which names no authority, and may be a private key.
+fn certificates(pem: &str) -> impl Iterator<Item = &str> {
+    const BEGIN: &str = "-----BEGIN CERTIFICATE-----\n";
+    const END: &str = "-----END CERTIFICATE-----\n";
+    let parts = pem.split_inclusive(END).filter(|part| part.ends_with(END));
+    parts.filter_map(|part| Some(&part[part.rfind(BEGIN)?..]))
 }

@@ -237,10 +237,14 @@ async fn run_works_when_controllers_and_gateways_have_different_authorities() {
     };
     let (operators, clusters) =
         (authority.file("root.pem"), cluster.dir().join("secrets/authority.pem"));
+    let labelled = cluster.dir().join("labelled.pem");
+    std::fs::write(&labelled, format!("# Silt\n{}", cluster.secret("authority.pem"))).unwrap();
     // The one node that shows the operator's certificate, what the user trusts, and what libpq can demand.
-    for (node, trusted, mode) in
-        [("controller-1", &operators, "verify-full"), ("gateway-1", &clusters, "require")]
-    {
+    for (node, trusted, mode) in [
+        ("controller-1", &operators, "verify-full"),
+        ("gateway-1", &clusters, "require"),
+        ("gateway-1", &labelled, "require"),
+    ] {
         cluster.kill_node(node).await;
         let mut start = cluster.command(&format!("node start {node}"));
         start.env("SILT_PUBLIC_CERTIFICATE", authority.file("own.pem"));
@@ -258,6 +262,19 @@ async fn run_works_when_controllers_and_gateways_have_different_authorities() {
         cluster.kill_node(node).await;
         cluster.start_node(node).await;
     }
+}
+
+#[tokio::test]
+async fn run_passes_on_no_key_that_is_in_the_file_of_authorities() {
+    let (cluster, other) = (cluster_with_tls("").await, Authority::new().await);
+    other.issue("own", "127.0.0.1", ECDSA, "").await;
+    let (file, root) = (cluster.dir().join("bundle.pem"), other.read("root.pem"));
+    let bundle = [other.read("own.key"), root.clone(), cluster.secret("authority.pem")];
+    std::fs::write(&file, bundle.join("\n")).unwrap();
+    let mut silt = cluster.command("run shop/main -- sh -c");
+    silt.arg(r#"cat "$PGSSLROOTCERT" "$NODE_EXTRA_CA_CERTS""#).env("SILT_CA_FILE", file);
+    let printed = run(&mut silt).await.success();
+    assert!(printed.contains(root.trim()) && !printed.contains("PRIVATE KEY"), "{printed}");
 }
 
 #[tokio::test]
