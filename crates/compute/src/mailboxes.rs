@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use silt_base::scheduling::Slice;
+use silt_base::waits::{self, On};
 use silt_preload_protocol::mailbox::{Lease, MAILBOXES_MAX, Mailbox, Query};
 use silt_preload_protocol::{ControlBlock, PREFETCHED_PAGES_MAX};
 use tokio::runtime::Handle;
@@ -69,7 +70,7 @@ impl Mailboxes {
         let thread = std::thread::Builder::new().name("mailbox".into()).spawn(move || {
             // It may be the last to hold the compute's storage, and so drop its connections.
             let _inside = runtime.enter();
-            server.run();
+            waits::blocking_operation("postgres_mailbox", || server.run());
         });
         thread.ok().map(|_| Leased { lease, control: self.control.clone(), is_ended })
     }
@@ -102,6 +103,7 @@ impl Server {
         let (allowed, mut followed) = (sched_getaffinity(None).unwrap_or_default(), None);
         while let Some((query, processor)) = mailbox.next_query(Instant::now() + IDLE_MAX, is_ended)
         {
+            waits::add(On::Host);
             mailbox.answer(query, self.look_up(query));
             // Had it moved first, the process would find its processor busy, and wake on another.
             if followed.replace(processor) != Some(processor) {

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use silt_testkit::{Cluster, Etcd, S3};
 use tempfile::TempDir;
 
-const KINDS: [&str; 5] = ["quorum", "catalog", "objects", "node", "host"];
+const KINDS: [&str; 6] = ["quorum", "catalog", "objects", "node", "host", "mailbox"];
 /// The first runs warm the caches.
 const RUNS_MIN: usize = 6;
 const RUNS_MAX: usize = 60;
@@ -136,6 +136,7 @@ impl Monitors {
         let mut waits = BTreeMap::<_, Counts>::new();
         for (labels, count) in self.series("silt_operation_waits_total").await {
             let [operation, on] = labels.try_into().unwrap();
+            let on = if operation == "postgres_mailbox" { "mailbox" } else { &on };
             let kind = KINDS.iter().position(|kind| *kind == on).unwrap();
             waits.entry(operation).or_default()[kind] += count;
         }

@@ -14,33 +14,33 @@ use self::psql::Psql;
 ///
 /// `quorum` is a majority of acceptors, `catalog` etcd, `objects` S3, and `node` one other node.
 /// `host` counts the requests that Postgres makes on its channels, each of which wakes the compute
-/// host's runtime. A page from a mailbox is not one of them. Those of a new Postgres
-/// depend on its major version. Blank lines let changes to different rows merge.
+/// host's runtime. `mailbox` counts its queries for cached pages, hints included. For a new Postgres,
+/// both depend on its major version. Blank lines let changes to different rows merge.
 ///
 /// A reply's round passes through the host too, but counts only under `quorum`. One that no reply
 /// needs, as of a statement that commits by itself, is not counted.
 #[rustfmt::skip]
 const COSTS: &[Row] = &[
-    //                                       quorum catalog objects node host
-    ("a tenant's first fork",               [     0,      9,      7,   0,   0]),
+    //                                       quorum catalog objects node host mailbox
+    ("a tenant's first fork",               [     0,      9,      7,   0,   0,      0]),
 
-    ("a fork",                              [     1,      5,      5,   0,   0]),
+    ("a fork",                              [     1,      5,      5,   0,   0,      0]),
 
-    ("a first connection",                  [     5,      8,      7,   6,  11]),
+    ("a first connection",                  [     5,      8,      7,   6,  11,     56]),
 
-    ("a select",                            [     1,      0,      0,   0,   0]),
+    ("a select",                            [     1,      0,      0,   0,   0,      0]),
 
-    ("an answer of 64 kB",                  [     1,      0,      0,   0,   0]),
+    ("an answer of 64 kB",                  [     1,      0,      0,   0,   0,      0]),
 
-    ("a select of a page that is cached",   [     1,      0,      0,   0,   0]),
+    ("a select of a page that is cached",   [     1,      0,      0,   0,   0,      1]),
 
-    ("a commit",                            [     1,      0,      0,   0,   1]),
+    ("a commit",                            [     1,      0,      0,   0,   1,      0]),
 
-    ("a transaction of four statements",    [     3,      0,      0,   0,   1]),
+    ("a transaction of four statements",    [     3,      0,      0,   0,   1,      0]),
 
-    ("a drop",                              [     3,      8,      5,   1,   0]),
+    ("a drop",                              [     3,      8,      5,   1,   0,      0]),
 
-    ("a started fork, to its first answer", [     7,      7,      5,   5,  11]),
+    ("a started fork, to its first answer", [     7,      7,      5,   5,  11,     60]),
 ];
 
 const SCHEMA: &str = "
