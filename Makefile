@@ -12,7 +12,7 @@ demo: build ## Start a local cluster and show a pull-request run
 build: setup ## Build target/release/silt
 	cargo build --release --locked --package silt
 
-check: lint setup-tests ## Lint, and run the tests that need no cluster
+check: lint ## Lint, and run the tests that need no cluster
 	$(NEXTEST) --filterset 'not package(silt) and not $(CONFORMANCE) and not $(UNRUNNABLE)'
 
 test: setup-tests ## Run the unit, simulation and end-to-end tests; takes ONLY=filter
@@ -35,9 +35,13 @@ fuzz: test-programs ## Run random SQL, forks and kills in step with stock Postgr
 planted-bugs: test-programs ## Plant known bugs, and see that the check of the promises and the fuzzer notice
 	scripts/planted-bugs.sh
 
-lint: setup ## Check the formatting, and run clippy
+lint: setup-tests ## Check the formatting, and run the linters and the type checker
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- --deny warnings
+	flake8 --max-line-length 120 scripts/record-release.py crates/silt/tests/end_to_end/tls
+	mypy --strict --cache-dir target/mypy scripts/record-release.py
+	shellcheck --severity warning scripts/far.sh
+	cc -Wall -Wextra -Werror -fsyntax-only scripts/far.c
 
 setup: ## Install the packages and the Rust toolchain that are missing
 	@scripts/setup.sh

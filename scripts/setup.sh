@@ -18,6 +18,7 @@ if [ "${1:-}" = --tests ]; then
     python3-asyncpg python3-psycopg2 python3-sqlalchemy   # drivers
     default-jdk-headless libpostgresql-jdbc-java          # and the one for Java
     etcd-server openssl python3-psycopg python3-pytest    # other tests and scripts
+    flake8 mypy shellcheck                                # the linters
     xz-utils                                              # the directories of old releases
   )
   # Node.js from elsewhere brings its own npm, and conflicts with Debian's.

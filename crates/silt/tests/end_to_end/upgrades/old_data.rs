@@ -29,7 +29,12 @@ macro_rules! releases {
     };
 }
 
-releases!(from_e8872cd: "e8872cd", from_83129c8: "83129c8", from_76ae5b6: "76ae5b6");
+releases!(
+    from_e8872cd: "e8872cd",
+    from_83129c8: "83129c8",
+    from_76ae5b6: "76ae5b6",
+    from_version_1: "version-1",
+);
 
 #[test]
 fn every_recorded_release_is_tested() {
