@@ -4,7 +4,7 @@
 there. Measured from outside on separate machines, with one tenant of 1.8 GB, the p99 of excess was
 11 s. The benchmark could not show that: it kept every row in memory, copied a tenant for each run's
 stock baseline, and timed that baseline over loopback. The figures are in
-[performance](../docs/performance.md#a-fleet-on-separate-machines). This entry is about how they are made.
+[performance](performance-of-earlier-commits.md#a-fleet-on-separate-machines). This entry is about how they are made.
 
 ## Rows of any size that can still be checked
 

@@ -147,7 +147,7 @@ We expected to find waste in stopping computes, in autovacuum or in ingesting br
 to be dropped. But a dropped branch's Postgres is killed, not shut down, and all ingest together is 3%.
 Primaries take about two cores whatever runs do, so the earlier figure of 1.4 core-seconds a run was
 mostly theirs: one more run costs a third to a half of one. No one item is the third that would have to
-go. **The burst's goal stays missed on 8 cores**, though it is [met on 32](../docs/performance.md#with-load).
+go. **The burst's goal stays missed on 8 cores**, though it is [met on 32](performance-of-earlier-commits.md#with-load).
 
 What could be done was to shield primaries. The scheduling above keeps the busiest at its full 20,000
 records a second, where it fell to 11,500, and halves its p99. And the host admitted too much: four

@@ -46,6 +46,8 @@ The channel still looks in the cache, for pages after a miss, for those that hav
 
 ## What it gained
 
+[With real round trips](first-steps-back-to-speed.md), a run's median excess fell from 1,040 to 696 ms, and its p99 from 1,923 to 1,495 ms. Each side had one turn of 100 runs.
+
 Counts for each cached page, over the backend and the whole host, from `perf stat` while a new fork read 10,000 pages. It was a debug
 build on an overloaded machine, so its times say little. The random reads ran three times, and the others once.
 

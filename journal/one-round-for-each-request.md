@@ -43,3 +43,5 @@ asks for a round that it turns out not to need. One whose triggers run queries, 
 these rounds behind their committer's flushes.
 
 **Tests.** `compute/thaws`, where rounds never age, as under a clock that stands still. No test stops a kernel's clocks.
+
+**Gain.** [With real round trips](first-steps-back-to-speed.md), a run's median excess fell from 696 to 413 ms, and its p99 from 1,495 to 1,146 ms. The earlier figures are of one turn of 100 runs.

@@ -79,7 +79,7 @@ scan of 400 MB on a new fork, in turn with a restarted stock Postgres:
 ## In the customer's shape it did not move the tail
 
 On one machine, where the cache holds the tenant, the p99 of excess at 4 GB fell tenfold. With
-[the fleet](../docs/performance.md#with-the-library-and-the-page-cache), 23 GB over three hosts with 4 GiB of cache
+[the fleet](performance-of-earlier-commits.md#with-the-library-and-the-page-cache), 23 GB over three hosts with 4 GiB of cache
 each, the median fell from 490–630 to 130–430 ms and the p99 stayed at about 4 s. Background fills fetched 8 to 15
 pages for each one that Postgres read, and a run's processor time and network bytes rose. That is the mistake of the
 old prefetchers again: a design was tuned where everything fits, and only then measured where it does not.

@@ -49,7 +49,7 @@ which writes matter, a commit is still one wait, and the signal and the sending 
 
 ## What it gave
 
-Together with the host's page cache, [in turns with 0.1](../docs/performance.md#against-release-01-on-one-machine),
+Together with the host's page cache, [in turns with 0.1](performance-of-earlier-commits.md#against-release-01-on-one-machine),
 the p99 of excess fell from 615–867 to 168–487 ms with small tenants, and from about 4 s to 309–503 ms at
 4 GB. The median is now tens of milliseconds. With small tenants the tail is runs that miss the cache, mostly
 forks in the past, which still wait for one page after another.

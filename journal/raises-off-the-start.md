@@ -24,3 +24,5 @@ as they keep any log that the catalog does not know.
 | The row in `unconfirmed/` as the gate | it goes with any raise, even if the first members were never put |
 
 **Not done.** The fork's answer and its deletion still wait for one raise each. To end that, acceptors must witness the edition.
+
+**Gain.** [With real round trips](first-steps-back-to-speed.md), a first connection fell from 226 to 64 ms, and a run's median excess from 1,241 to 1,040 ms. Its p99 did not move. The later figures are of one turn.

@@ -27,7 +27,7 @@ the heaviest tenant.
 
 With 32 GB missed, no acceptor held more than 304 MB, and commits depended on the laggard
 [0.84 s after its start](acceptor-disk.md#30-gb-past-a-stopped-acceptor). Later runs are in
-[performance](../docs/performance.md).
+[performance](performance-of-earlier-commits.md).
 
 Having log in two places caused two defects. Members looked for laggards only while they had log on
 their own disks, so [once both had archived it, nobody did](review-of-the-log.md#a-laggard-that-nobody-looked-for).

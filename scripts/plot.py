@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the plots of docs/performance.md from docs/results, with the standard library alone."""
+"""Draws the plots in docs/images from docs/results, with the standard library alone."""
 
 import csv
 import json

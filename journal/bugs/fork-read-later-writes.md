@@ -12,6 +12,6 @@ have kept the speed, but siblings would no longer share pages, which is the poin
 
 **Cost.** A cached page now takes a round trip to the host, or a sixty-fourth of one in a scan. Lookups take the cache's lock,
 so they wait while its index grows. Saved indexes keep their format. With the review's fixes up to `e50de08`, a pull-request run took
-[3.6 times as long](../../docs/performance.md#what-the-correctness-review-cost), and a cold scan about 7 times. This one is the likely cause.
+[3.6 times as long](../performance-of-earlier-commits.md#what-the-correctness-review-cost), and a cold scan about 7 times. This one is the likely cause.
 
 **Test.** `a_fork_holds_no_file_with_its_parents_later_rows`.

@@ -21,7 +21,7 @@ and `only_a_later_round_that_succeeds_is_shared`. No test stops a kernel's clock
 **Cost.** A round trip to the acceptors for every answer, and for every 8 kB of a long one. A commit takes three. Reads stall at once with
 the host or a majority. So do errors, which can quote rows, even that of `statement_timeout`; after `--quorum-patience` the session ends
 (`statements_that_time_out_without_a_majority_end_with_their_sessions`). These are medians of three short runs in turn, of test builds, on one machine with five times more work than
-processors. [An idle machine](../../docs/performance.md#what-the-correctness-review-cost) shows less. Nothing was measured across a network, where 1 ms would limit a session's results to 8 MB/s.
+processors. [An idle machine](../performance-of-earlier-commits.md#what-the-correctness-review-cost) shows less. Nothing was measured across a network, where 1 ms would limit a session's results to 8 MB/s.
 
 | | Before | After |
 |---|---|---|
