@@ -10,18 +10,18 @@ cargo build --release -p silt -p silt-test-s3
 scripts/far.sh bench pr-run --seed 424051338 --runs 100 --quiet 3s --counted-runs 0 --stock-at-once 4
 ```
 
-Each commit was built for release and measured by its own program, named in `SILT` and `BENCH`. Both sides of a session used the newest commit's scripts and test S3 server.
-There were two sessions, each as root on a fresh and otherwise idle virtual machine with 32 AMD EPYC cores, 128 GiB and ext4. Commits took
+Each commit was built for release and measured by its own program, named in `SILT` and `BENCH`. Both sides of a series used the newest commit's scripts and test S3 server.
+There were two series, each as root on a fresh and otherwise idle virtual machine with 32 AMD EPYC cores, 128 GiB and ext4. Commits took
 turns, each with a fresh cluster, and none had a warm-up. The tenants were the default eight, of up to 90 MB.
 
-In the first session a round trip between hosts measured 1.8 ms. A connection to S3 took 21.0 ms and a request on it 20.6 ms, so its delay is applied once.
+In the first series a round trip between hosts measured 1.8 ms. A connection to S3 took 21.0 ms and a request on it 20.6 ms, so its delay is applied once.
 
 ## Every turn
 
 None of the 1,400 runs failed, and every answer was right. Times are in milliseconds, and steps are p50 / p99. A p99 of 100 runs is the second worst.
 The last column is the busiest primary's, which was asked for 20,000.
 
-| Session, turn | Commit | Excess, p50 / p90 / p99 / most | Fork | Connect | Tests | Drop | Records a second |
+| Series, turn | Commit | Excess, p50 / p90 / p99 / most | Fork | Connect | Tests | Drop | Records a second |
 |---|---|---|---|---|---|---|---|
 | 1, 1 | `76ae5b6` | 1,230 / 1,703 / 1,983 / 1,998 | 158 / 269 | 222 / 333 | 1,253 / 1,949 | 168 / 302 | 6,180 |
 | 1, 2 | | 1,324 / 1,800 / 2,208 / 2,220 | 163 / 299 | 232 / 347 | 1,338 / 2,044 | 170 / 294 | 5,944 |

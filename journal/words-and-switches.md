@@ -9,7 +9,7 @@ compiled the dependencies again, which takes about 28 minutes of processor time.
 `--help` output and the OpenAPI document were the same before and after. One pinned format, `redo/edits.txt`, prints field
 names, and its test was the only one to fail. The prose still says *log* and *position* in many places.
 
-**Planted bugs** went by a script too, and 20 places by hand. Their tests stay. Journal entries still name the deleted
+**Planted bugs** went by a script too, apart from about 20 places that needed an edit of their own. Their tests stay. Journal entries still name the deleted
 switches, which `76ae5b6` has.
 
 **Features.**
