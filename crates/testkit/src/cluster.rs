@@ -263,7 +263,7 @@ impl Cluster {
     }
 
     pub fn pause_node(&self, node: &str) {
-        send_signal(self.pid_of(node), Signal::STOP);
+        crate::pause::pause(self.pid_of(node));
     }
 
     pub fn resume_node(&self, node: &str) {

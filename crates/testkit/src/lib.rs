@@ -7,6 +7,7 @@ mod cluster;
 mod credentials;
 mod etcd;
 mod files;
+mod pause;
 mod program;
 mod s3;
 mod session;
