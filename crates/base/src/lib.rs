@@ -20,6 +20,7 @@ pub mod planted;
 pub mod runtimes;
 pub mod scheduling;
 mod size;
+pub mod timing;
 pub mod waits;
 
 pub use change::{Change, Replay, Value};

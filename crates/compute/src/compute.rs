@@ -9,6 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use silt_base::scheduling::Slice;
+use silt_base::timing::{Timing, WaitCounter, Waited};
 use silt_base::{Context, Error, ErrorKind, Lineage, Result, planted};
 use silt_log_client::Writer;
 use silt_page_cache::PageCaches;
@@ -118,6 +119,9 @@ pub struct Compute {
     pub is_fork: bool,
     pub is_protected: AtomicBool,
     pub ready_at: Instant,
+    /// Its host adds the one wait, since that includes the wait for a place.
+    pub start: WaitCounter,
+    opening: Waited,
     pub options: Arc<Options>,
     pub storage: Arc<Storage>,
     pub wal: Arc<Wal>,
@@ -141,7 +145,9 @@ impl Compute {
         closing: Termination,
         elected: &SetOnce<Writer>,
     ) -> Result<Arc<Self>> {
-        let origin = closing.interrupt(Origin::claim(spec, host, dialer)).await??;
+        let claim = Waited::during(Box::pin(Origin::claim(spec, host, dialer)));
+        let (origin, opening) = closing.interrupt(claim).await?;
+        let origin = origin?;
         let writer = origin.role.writer().cloned();
         writer.clone().map(|writer| elected.set(writer));
         // Before the checkpoint, so that a host that cannot run Postgres loses no unlogged data.
@@ -156,7 +162,7 @@ impl Compute {
             Some(writer) => tokio::try_join!(launch, writer.wait_saved(checkpoint))?.0,
             None => closing.interrupt(launch).await??,
         };
-        Ok(compute.begin_background_work())
+        Ok(Self { opening, ..compute }.begin_background_work())
     }
 
     async fn launch(
@@ -183,6 +189,8 @@ impl Compute {
             is_fork: spec.is_fork,
             is_protected: false.into(),
             ready_at: Instant::now(),
+            start: WaitCounter::default(),
+            opening: Waited::default(),
             options: host.options.clone(),
             sessions: Arc::new(Sessions::new(closing, postmaster.clone(), requests.clone())),
             allotment: Mutex::new(host.scratch_disk.allot(tenant, termination.clone())),
@@ -302,6 +310,18 @@ impl Compute {
             pages_refetched: self.storage.pages_refetched.load(Relaxed),
             is_fork: self.is_fork,
             idle_for: self.sessions.idle_for(),
+            timing: self.timing().into(),
+        }
+    }
+
+    pub fn timing(&self) -> Timing {
+        Timing {
+            start_micros: self.start.get().micros,
+            opening: self.opening,
+            misses: self.requests.misses.get(),
+            cached_reads: self.requests.cached_reads.get(),
+            commits: self.wal.commits.get(),
+            quorum_rounds: self.wal.rounds.waited(),
         }
     }
 

@@ -10,6 +10,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use silt_base::timing::{WaitCounter, Waited};
 use silt_base::waits::{self, On};
 use silt_base::{Error, Lsn, Result};
 use silt_postgres::directory::Snapshot;
@@ -23,6 +24,7 @@ use tokio::sync::{Mutex, Semaphore, mpsc};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::mailboxes::{Leased, Mailboxes};
+use crate::metrics::METRICS;
 use crate::postmaster::MessageSocket;
 use crate::storage::Storage;
 use crate::termination::Termination;
@@ -51,6 +53,8 @@ pub struct Requests {
     wal: Arc<Wal>,
     mailboxes: Arc<Mailboxes>,
     pub snapshot: Snapshot,
+    pub misses: WaitCounter,
+    pub cached_reads: WaitCounter,
     leftovers: (mpsc::Sender<Leftovers>, Mutex<mpsc::Receiver<Leftovers>>),
     large: Semaphore,
     /// A listing can take 30 MiB, so there is one at a time.
@@ -84,6 +88,8 @@ impl Requests {
             storage,
             wal,
             snapshot,
+            misses: WaitCounter::default(),
+            cached_reads: WaitCounter::default(),
             large,
             listing,
             read_timeout,
@@ -176,7 +182,7 @@ impl Requests {
                 let list = async {
                     let alone = self.listing.lock().await;
                     let list = self.storage.list_files(&self.snapshot, &directory, numbers);
-                    (unless_overdue(due, list).await, alone)
+                    (self.timed(unless_overdue(due, list)).await, alone)
                 };
                 match unless_abandoned(channel, list).await {
                     Some((Ok(files), _alone)) => reply(channel, &[&encode(&files)]).await,
@@ -223,7 +229,7 @@ impl Requests {
         due: Instant,
         read: impl Future<Output = Result<Vec<Page>>>,
     ) -> Result<()> {
-        match unless_abandoned(channel, unless_overdue(due, read)).await {
+        match unless_abandoned(channel, self.timed(unless_overdue(due, read))).await {
             Some(Ok(pages)) => {
                 reply(channel, &Vec::from_iter(pages.iter().map(AsRef::as_ref))).await
             }
@@ -231,6 +237,19 @@ impl Requests {
             None => {}
         }
         Ok(())
+    }
+
+    /// Accounts for a read that Postgres waits for.
+    async fn timed<T>(&self, read: impl Future<Output = T>) -> T {
+        let (answer, waited) = Waited::during(read).await;
+        if waited.count == 0 {
+            self.cached_reads.add(waited.time());
+        } else {
+            self.misses.add(waited);
+            METRICS.miss_seconds.observe(waited.time().as_secs_f64());
+            METRICS.miss_object_requests.inc_by(waited.object_requests);
+        }
+        answer
     }
 
     /// A read that storage cannot answer fails its statement, and harms nothing else. During the

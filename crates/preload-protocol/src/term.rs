@@ -16,6 +16,8 @@ pub struct TermTickets {
     worker_wakes: AtomicU32,
     /// From the library, for metrics: how many tickets a reply has depended on.
     pub awaited: AtomicU64,
+    /// The same for how long those replies have waited.
+    pub awaited_nanos: AtomicU64,
 }
 
 /// Numbers wrap around, since none is kept for long. The default comes before the first.
@@ -43,7 +45,8 @@ impl TermTickets {
         }
     }
 
-    pub fn note_awaited(&self) {
+    pub fn note_awaited(&self, nanos: u64) {
+        self.awaited_nanos.fetch_add(nanos, Relaxed);
         self.awaited.fetch_add(1, Relaxed);
     }
 
@@ -74,8 +77,9 @@ mod tests {
     #[test]
     fn a_ticket_is_not_confirmed_by_an_earlier_one_when_numbers_wrap() {
         let near = || AtomicU32::new(u32::MAX - 1);
-        let (worker_wakes, awaited) = Default::default();
-        let tickets = TermTickets { taken: near(), confirmed: near(), worker_wakes, awaited };
+        let (worker_wakes, awaited, awaited_nanos) = Default::default();
+        let tickets =
+            TermTickets { taken: near(), confirmed: near(), worker_wakes, awaited, awaited_nanos };
         let (earlier, later) = (tickets.take(), tickets.take());
         tickets.confirm(earlier);
         assert!(!tickets.wait(later, Duration::ZERO));

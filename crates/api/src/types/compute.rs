@@ -1,6 +1,7 @@
 //! The Postgres servers of awake branches.
 
 use serde::{Deserialize, Serialize};
+use silt_base::timing::Timing;
 use silt_base::{ComputeId, Lsn, NodeName};
 use utoipa::ToSchema;
 
@@ -20,6 +21,10 @@ pub struct Compute {
     /// The position that it shows, if it is read-only.
     #[schema(value_type = Option<String>)]
     pub read_only_at: Option<Lsn>,
+    /// Where it has waited so far: `start_micros`, and the `count`, `micros` and `object_requests` of
+    /// each of `opening`, `misses`, `cached_reads`, `commits` and `quorum_rounds`.
+    #[schema(value_type = Option<Object>)]
+    pub timing: Option<Timing>,
 }
 
 fn is_zero(pid: &u32) -> bool {

@@ -154,6 +154,7 @@ impl Host {
         };
         let reason = match started {
             Ok((place, compute)) => {
+                compute.start.add(began.elapsed());
                 METRICS.start_seconds.observe(began.elapsed().as_secs_f64());
                 tracing::info!(compute = spec.label, took = ?began.elapsed(), "started");
                 entry.announce(Ok(compute.clone()));
@@ -207,6 +208,7 @@ async fn live(compute: &Compute, entry: &Entry, host: &HostServices) -> Error {
     };
     compute.end(reason.clone(), &entry.killed).await;
     entry.silenced.cancel();
+    tracing::info!(compute = compute.label, timing = %compute.timing(), "waited");
     compute.cleared().await;
     reason
 }

@@ -13,7 +13,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
 use parking_lot::Mutex;
-use silt_base::waits::{self, On};
+use silt_base::waits::{self, Wait, Waits};
 use silt_base::{BootId, Error, ErrorKind, Key, Lsn, Result};
 use silt_page_cache::{Fetched, PageCaches, Sizes, View};
 use silt_page_client::{Page, PageClient};
@@ -39,8 +39,11 @@ static HOST_PREFETCHES: Semaphore = Semaphore::const_new(1 << 15);
 struct Batch {
     floor: Lsn,
     is_prefetch: bool,
-    pages: Shared<oneshot::Receiver<Result<Arc<[Fetched]>>>>,
+    pages: Shared<oneshot::Receiver<Result<Arrived>>>,
 }
+
+/// With the round trips that they took.
+type Arrived = (Arc<[Fetched]>, Waits);
 
 pub struct Inherited {
     client: PageClient,
@@ -115,9 +118,7 @@ impl Inherited {
         }
         let lacking = keys.iter().zip(&cached).filter(|(_, page)| page.is_none());
         let lacking = Vec::from_iter(lacking.map(|(key, _)| *key));
-        if !lacking.is_empty() {
-            waits::add(On::Node);
-        }
+        let wait = Wait::begin();
         let room = self.read_room.clone().acquire_many_owned(lacking.len() as u32).await;
         let places = {
             let mut in_flight = self.in_flight.lock();
@@ -127,7 +128,10 @@ impl Inherited {
         };
         for (page, (batch, place)) in cached.iter_mut().filter(|it| it.is_none()).zip(places) {
             match batch.pages.await.map_err(Error::unavailable)? {
-                Ok(pages) => *page = Some(pages[place].bytes.clone()),
+                Ok((pages, took)) => {
+                    wait.end(took);
+                    *page = Some(pages[place].bytes.clone());
+                }
                 // The lease on an earlier floor may have ended.
                 Err(_) if batch.floor < floor => return Box::pin(self.read(keys, floor)).await,
                 // The damage may be in a page that nobody will read.
@@ -200,10 +204,10 @@ impl Inherited {
                 let mut in_flight = this.in_flight.lock();
                 keys.iter().for_each(|key| drop(in_flight.remove(key)));
             };
-            let fetched = this.fetch(&keys, floor).await;
+            let (fetched, took) = waits::apart(this.fetch(&keys, floor)).await;
             match fetched.and_then(|pages| pages.into_iter().map(Fetched::new).collect()) {
                 Ok(pages) => {
-                    let _ = waiters.send(Ok(Arc::clone(&pages)));
+                    let _ = waiters.send(Ok((Arc::clone(&pages), took)));
                     if this.view().await.is_some() {
                         let this = this.clone();
                         let store = move || this.view.get().map(|view| view.store(&pages, floor));

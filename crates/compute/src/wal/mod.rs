@@ -13,6 +13,7 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use silt_base::timing::WaitCounter;
 use silt_base::{Error, Lsn, Result, planted};
 use silt_log_client::Writer;
 use silt_postgres::directory::{Boot, lay_pieces};
@@ -31,6 +32,7 @@ use crate::termination::Termination;
 pub struct Wal {
     pub role: Role,
     pub throttle: Throttle,
+    pub commits: WaitCounter,
     pub rounds: Arc<ReadIndexBatcher>,
     validator: Mutex<WalValidator>,
     /// The end of the last record that the writer has been given.
@@ -62,6 +64,7 @@ impl Wal {
         Self {
             role,
             throttle: Throttle::default(),
+            commits: WaitCounter::default(),
             validator: Mutex::new(validator),
             appended: boot.boundary.end.0.into(),
             first_pieces: pieces.collect(),

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::stream::FuturesOrdered;
 use futures::{StreamExt, TryFutureExt};
 use silt_base::metrics::{self, Refresh};
+use silt_base::timing::Waited;
 use silt_base::waits::{self, On, Waits};
 use silt_base::{Result, planted};
 use silt_preload_protocol::{ControlBlock, Ticket};
@@ -43,6 +44,13 @@ impl ReadIndexBatcher {
         self.wanted.notify_one();
     }
 
+    /// What replies have waited for rounds, as the library tells it.
+    pub fn waited(&self) -> Waited {
+        let tickets = &self.control.term;
+        let count = tickets.awaited.load(Relaxed).min(self.requests.load(Relaxed));
+        Waited { count, micros: tickets.awaited_nanos.load(Relaxed) / 1000, object_requests: 0 }
+    }
+
     /// Confirms each ticket by a call of `ask` that began after it was taken, until a call fails.
     pub async fn run<Round>(&self, ask: impl Fn() -> Round) -> Result<()>
     where
@@ -68,7 +76,7 @@ impl ReadIndexBatcher {
 /// Only a backend knows whether its reply needed the round that it asked for.
 impl Refresh for ReadIndexBatcher {
     fn refresh(&self) {
-        let total = self.control.term.awaited.load(Relaxed).min(self.requests.load(Relaxed));
+        let total = self.waited().count;
         let new = total.saturating_sub(self.published_waits.fetch_max(total, Relaxed));
         if new > 0 {
             let waits = Waits::default().plus(new, On::Quorum);

@@ -143,8 +143,9 @@ impl Receiver {
         waits::add(On::Quorum);
         self.wal.writable()?.when_saved(end, move |saved| {
             if wal.end_on_failure(saved).is_ok() {
-                reply();
                 let waited = Duration::from_nanos(monotonic_nanos() - sent_at);
+                wal.commits.add(waited);
+                reply();
                 METRICS.commit_seconds.observe(waited.as_secs_f64());
             }
         });

@@ -172,10 +172,11 @@ impl Sessions {
             Wait::Round(ticket) => ticket,
             Wait::NewRound => self.ask(link)?,
         };
-        self.control.term.note_awaited();
+        let began = monotonic_nanos();
         while !self.control.term.wait(ticket, HOST_CHECK_INTERVAL) {
             link.send(&Request::ConfirmTerm)?;
         }
+        self.control.term.note_awaited(monotonic_nanos().saturating_sub(began));
         guard.note_confirmed();
         Ok(())
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use silt_base::timing::Timing;
 use silt_base::waits::{self, On};
 use silt_base::{BootId, ComputeId, Lineage, Lsn, NodeName, Result, TenantId, TimelineId, planted};
 
@@ -59,6 +60,8 @@ pub struct ComputeInfo {
     pub is_fork: bool,
     /// How long it has had no session.
     pub idle_for: Duration,
+    #[serde(default)]
+    pub timing: Box<Timing>,
 }
 
 crate::service! {

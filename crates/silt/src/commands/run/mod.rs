@@ -4,6 +4,7 @@
 //! a small watcher that it started deletes it. If the machine dies, the fork's time to live does.
 
 mod environment;
+mod timing;
 mod trust;
 
 use std::io::Write;
@@ -11,6 +12,7 @@ use std::os::unix::process::ExitStatusExt;
 use std::process::{ExitCode, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
+use futures::future::OptionFuture;
 use rustix::process::{Pid, Signal, getpgrp, kill_process};
 use rustix::termios::tcgetpgrp;
 use silt_api::{Client, CreateBranch, Driver, UpdateBranch};
@@ -19,6 +21,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
 
 use self::environment::{give_only_the_fork, hide_own_secrets};
+use self::timing::RunTiming;
 use self::trust::Trust;
 use super::arguments::{BranchAt, BranchPath};
 use crate::context::Context;
@@ -46,6 +49,9 @@ pub struct Run {
     /// Who will read DATABASE_URL
     #[arg(long, value_enum, default_value_t)]
     driver: Driver,
+    /// At the end, print to standard error where the run waited
+    #[arg(long)]
+    timing: bool,
     /// The program and its arguments; its exit code becomes that of `silt run`
     #[arg(last = true, required = true)]
     command: Vec<String>,
@@ -65,10 +71,12 @@ impl Run {
         let fork = BranchPath { tenant: parent.tenant, branch };
         let mut watcher = delete_when_this_process_ends(&fork)?;
         hide_own_secrets()?;
+        let began = Instant::now();
         let (created, trust) = tokio::join!(
             client.create_branch(&fork.tenant, &request),
             Trust::fetch(&client, &options, &fork.tenant)
         );
+        let forked = Instant::now();
         // Without an answer, the fork may still be on its way.
         if !created.as_ref().is_err_and(Error::is_retryable) {
             let _ = watcher.stdin.as_mut().expect("it is piped").write_all(b"\n").await;
@@ -83,12 +91,20 @@ impl Run {
         let _files = give_only_the_fork(command.as_std_mut(), &url, self.driver, trust?)?;
         command.env("SILT_BRANCH", fork.to_string());
         let status = supervise(command, &client, &fork).await.context(&self.command[0]);
+        let command = forked.elapsed();
+        let compute = self.timing.then(|| client.compute(&fork.tenant, &fork.branch));
+        let compute = OptionFuture::from(compute).await;
 
+        let dropping = Instant::now();
         match client.delete_branch(&fork.tenant, &fork.branch).await {
             Err(error) if error.kind() != ErrorKind::NotFound => {
                 eprintln!("warning: {fork} is left to expire: {error}");
             }
             _ => watcher.kill().await?,
+        }
+        if let Some(compute) = compute {
+            RunTiming { fork: forked - began, command, drop: dropping.elapsed(), compute }
+                .show(context.output);
         }
         let status = status?;
         let code = status.code().or(status.signal().map(|signal| SIGNAL_EXIT_BASE + signal));

@@ -7,3 +7,4 @@ mod integrations;
 mod local_cluster;
 mod mentions;
 mod operators;
+mod timing;
