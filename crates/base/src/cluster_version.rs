@@ -16,8 +16,11 @@ impl ClusterVersion {
     /// Catalog rows are CBOR. The releases before it stored no version, and count as zero.
     pub const TAGGED_ROWS: Self = Self(1);
 
+    /// Acceptors witness the catalog, and tenants have a major version of Postgres.
+    pub const WITNESSES: Self = Self(2);
+
     /// The versions at which this program can be a node.
-    pub const SUPPORTED: RangeInclusive<Self> = Self::TAGGED_ROWS..=Self::TAGGED_ROWS;
+    pub const SUPPORTED: RangeInclusive<Self> = Self::WITNESSES..=Self::WITNESSES;
 
     /// Fails with `Conflict` unless a program that supports `range` can join a cluster at `self`.
     pub fn check_within(self, range: &RangeInclusive<Self>) -> Result<()> {

@@ -63,11 +63,8 @@ impl<With> Step<With> {
 
     async fn run_and_record(&self, with: &With, rows: &Rows) -> Result<()> {
         (self.run)(with).await.context(format_args!("the migration {}", self.name))?;
-        let record = rows.transact(|transaction| async move {
-            let mut stored = transaction.get(&Key::<Version>::all()).await?.ok_or_else(missing)?;
+        let record = change_version(rows, |stored| {
             stored.migrated.insert(self.name.into());
-            transaction.put(&stored);
-            Ok(())
         });
         record.await.inspect(|()| tracing::info!(step = self.name, "finished a migration"))
     }
@@ -84,11 +81,26 @@ pub fn version_of_a_new_cluster() -> Version {
 /// readable. `rows` must be unguarded.
 pub async fn before_opening(rows: &Rows) -> Result<()> {
     let Some(stored) = rows.get(&Key::<Version>::all()).await? else { return Ok(()) };
-    stored.cluster.check_within(&ClusterVersion::SUPPORTED)?;
+    let oldest = *ClusterVersion::SUPPORTED.start();
+    stored.cluster.max(oldest).check_within(&ClusterVersion::SUPPORTED)?;
     for step in BEFORE_OPENING.iter().filter(|step| step.is_due(&stored)) {
         step.run_and_record(rows, rows).await?;
     }
+    // The programs of earlier versions speak another protocol, so there is no node to wait for.
+    if stored.cluster < oldest {
+        change_version(rows, |stored| stored.cluster = stored.cluster.max(oldest)).await?;
+    }
     Ok(())
+}
+
+async fn change_version(rows: &Rows, change: impl Fn(&mut Version) + Copy + Send) -> Result<()> {
+    let changed = rows.transact(move |transaction| async move {
+        let mut stored = transaction.get(&Key::<Version>::all()).await?.ok_or_else(missing)?;
+        change(&mut stored);
+        transaction.put(&stored);
+        Ok(())
+    });
+    changed.await
 }
 
 /// Returns once every step that this program knows is finished.
