@@ -13,6 +13,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::TermTickets;
 use crate::mailbox::Mailboxes;
+use crate::wal::{SavedWrites, SentWrites};
 
 /// The most sessions that one compute has at once.
 pub const SESSIONS_MAX: usize = 4096;
@@ -64,6 +65,8 @@ pub struct Fields {
     /// From the library: where the last commit under `synchronous_commit=off` ends. It is stored
     /// before that commit returns.
     pub asynchronous_commit: Padded<AtomicU64>,
+    pub sent_writes: Padded<SentWrites>,
+    pub saved_writes: Padded<SavedWrites>,
     /// From the library: how many pages the scratch file holds.
     pub scratch_pages: Padded<AtomicU32>,
     pub term: Padded<TermTickets>,

@@ -57,7 +57,7 @@ impl Compute {
             files: Files { scratch, host },
             sessions: Sessions::new(inherit(Inherited::Sessions)?, control),
             limits: Limits::new(control),
-            wal: Wal(inherit(Inherited::Wal)?),
+            wal: Wal::new(inherit(Inherited::Wal)?, control),
             readiness: Readiness::new(),
             control,
             data_directory: std::env::current_dir()?.to_string_lossy().into(),

@@ -254,7 +254,7 @@ pub fn exit() -> ! {
     unsafe { libc::_exit(2) }
 }
 
-fn is_readable(socket: BorrowedFd, patience: Duration) -> bool {
+pub fn is_readable(socket: BorrowedFd, patience: Duration) -> bool {
     let patience = Timespec::try_from(patience).ok();
     poll(&mut [PollFd::new(&socket, PollFlags::IN)], patience.as_ref()).is_ok_and(|ready| ready > 0)
 }

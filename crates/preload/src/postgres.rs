@@ -5,6 +5,7 @@
 
 pub mod logins;
 pub mod statements;
+pub mod wal_write;
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr::{null, null_mut};

@@ -6,6 +6,7 @@ mod read_index;
 mod receiver;
 mod role;
 mod throttle;
+mod unsaved;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;

@@ -10,142 +10,151 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Release;
 use std::time::{Duration, Instant};
 
-use rustix::net::SendFlags;
+use bytes::BytesMut;
 use silt_base::scheduling::Slice;
 use silt_base::waits::{self, On};
 use silt_base::{Context, Error, Lsn, Result};
-use silt_preload_protocol::monotonic_nanos;
 use silt_preload_protocol::wal::{Header, WRITE_BYTES_MAX};
 use tokio::runtime::Handle;
 
 use super::Wal;
 use super::large_records::{LARGE_RECORD_BYTES, Turns};
+use super::unsaved::{UnsavedWrites, Writes};
 use crate::metrics::METRICS;
 
 const BUFFER_BYTES: usize = 128 << 10;
+/// While a commit waits for its quorum, the next ones leave together, this long after it. Each
+/// append costs every acceptor a sync, and closer ones would only queue there.
+const APPEND_SPACING: Duration = Duration::from_micros(300);
 
 struct Receiver {
     wal: Arc<Wal>,
-    socket: Arc<UnixStream>,
     turns: Turns,
     runtime: Handle,
-    /// Consecutive writes that have arrived together. Acceptors get them as one.
-    pending: Vec<u8>,
-    pending_start: Lsn,
-    /// Since the last flush, the last run with a record that is not known to be safe to lose.
-    awaited: Option<Awaited>,
-}
-
-#[derive(Clone, Copy)]
-struct Awaited {
-    end: Lsn,
-    sent_at: u64,
+    unsaved: Arc<UnsavedWrites>,
+    /// All that have arrived.
+    writes: Writes,
+    /// Their records that are not appended yet. Acceptors get them as one.
+    gathered: BytesMut,
+    /// When the first of those arrived that is not known to be safe to lose.
+    awaited_since: Option<Instant>,
+    next_append_at: Instant,
 }
 
 /// Serves `socket` on a thread of its own, until Postgres has gone.
 pub fn receive(wal: Arc<Wal>, socket: UnixStream, turns: Turns, slice: Slice) -> Result<()> {
     let mut receiver = Receiver {
-        wal,
-        socket: Arc::new(socket),
         turns,
         runtime: Handle::current(),
-        pending: Vec::new(),
-        pending_start: Lsn::ZERO,
-        awaited: None,
+        unsaved: Arc::new(UnsavedWrites::new(wal.control.clone(), wal.end())),
+        writes: Writes { count: 0, end: wal.end() },
+        gathered: BytesMut::new(),
+        awaited_since: None,
+        next_append_at: Instant::now(),
+        wal,
     };
     let run = move || {
         slice.give_to(None);
         let runtime = receiver.runtime.clone();
         let _inside = runtime.enter();
-        let ended = waits::blocking_operation("postgres_wal", || receiver.run());
+        let ended = waits::blocking_operation("postgres_wal", || receiver.run(&socket));
         let _ = receiver.wal.end_on_failure(ended);
     };
     std::thread::Builder::new().name("wal".into()).spawn(run).map(drop).context("start a thread")
 }
 
 impl Receiver {
-    fn run(&mut self) -> Result<()> {
-        let socket = self.socket.clone();
-        let (mut reader, mut header) = (BufReader::with_capacity(BUFFER_BYTES, &*socket), [0; _]);
+    fn run(&mut self, socket: &UnixStream) -> Result<()> {
+        let mut reader = BufReader::with_capacity(BUFFER_BYTES, socket);
+        let (mut header, mut bytes) = ([0; _], Vec::new());
         // If Postgres has gone, its output says better why.
         while reader.read_exact(&mut header).is_ok() {
-            let header = Header::decode(header);
-            if header == Header::FLUSH {
-                self.append_pending()?;
-                self.flush()?;
-                continue;
-            }
-            let (lsn, length) = (Lsn(header.lsn), header.length as usize);
-            if length > WRITE_BYTES_MAX || header.lsn > Lsn::MAX.0 / 2 {
+            let Header { lsn, length } = Header::decode(header);
+            if length as usize > WRITE_BYTES_MAX || lsn > Lsn::MAX.0 / 2 {
                 return Err(Error::invalid("Postgres's library sent a malformed write of WAL"));
             }
-            let continues = lsn == self.pending_start + self.pending.len() as u64;
-            if !continues || self.pending.len() + length > WRITE_BYTES_MAX {
-                self.append_pending()?;
-                self.pending_start = lsn;
+            if self.gathered.len() + length as usize > WRITE_BYTES_MAX {
+                self.append()?;
             }
-            self.pending.reserve(length);
-            if (&mut reader).take(length as u64).read_to_end(&mut self.pending).ok() != Some(length)
-            {
+            bytes.resize(length as usize, 0);
+            if reader.read_exact(&mut bytes).is_err() {
                 break;
             }
-            if reader.buffer().is_empty() {
-                self.append_pending()?;
+            self.gather(Lsn(lsn), &bytes)?;
+            if reader.buffer().is_empty() && !self.wait_for_more(socket) {
+                self.append()?;
             }
         }
         Ok(())
     }
 
-    /// Checks the records that the pending bytes complete, and sends them to the acceptors.
-    fn append_pending(&mut self) -> Result<()> {
-        if self.pending.is_empty() {
-            return Ok(());
-        }
+    /// Checks the records that a write completes.
+    fn gather(&mut self, lsn: Lsn, bytes: &[u8]) -> Result<()> {
         self.wal.termination.check()?;
-        let writer = self.wal.writable()?;
-        let run = self.wal.take_in(self.pending_start, &self.pending);
-        let run = run.context("WAL was refused")?;
-        self.pending_start += self.pending.len() as u64;
-        self.pending.clear();
+        self.wal.writable()?;
+        let run = self.wal.take_in(lsn, bytes).context("WAL was refused")?;
         if let Some(run) = run {
-            let sent_at = monotonic_nanos();
+            // A record that took many writes goes alone, and is not copied.
+            if !self.gathered.is_empty() && run.bytes.len() > WRITE_BYTES_MAX {
+                self.append()?;
+            }
+            self.writes.end = run.end();
+            self.awaited_since = self.awaited_since.or_else(|| run.must_wait.then(Instant::now));
+            self.gathered.unsplit(run.bytes.into());
+        }
+        self.writes.count += 1;
+        Ok(())
+    }
+
+    /// Keeps to [`APPEND_SPACING`]. Returns whether more writes have arrived meanwhile.
+    fn wait_for_more(&self, socket: &UnixStream) -> bool {
+        let pause = self.next_append_at.saturating_duration_since(Instant::now());
+        if pause.is_zero() || self.awaited_since.is_none() || self.unsaved.is_empty() {
+            return false;
+        }
+        std::thread::sleep(pause);
+        rustix::io::ioctl_fionread(socket).is_ok_and(|bytes| bytes > 0)
+    }
+
+    /// Sends the gathered records to the acceptors.
+    fn append(&mut self) -> Result<()> {
+        let (run, end) = (std::mem::take(&mut self.gathered).freeze(), self.writes.end);
+        let bytes = run.len() as u64;
+        if bytes > 0 {
+            let writer = self.wal.writable()?;
             let wait = || self.runtime.block_on(self.wal.termination.guard(self.turns.take()));
-            let turn = (run.bytes.len() > LARGE_RECORD_BYTES).then(wait).transpose()?;
-            let (end, bytes) = (run.end(), run.bytes.len() as u64);
-            if writer.append(run.bytes)? != end {
+            let turn = (run.len() > LARGE_RECORD_BYTES).then(wait).transpose()?;
+            if writer.append(run)? != end {
                 return Err(Error::internal("Postgres and its writer disagree on the WAL's end"));
             }
             self.wal.appended.store(end.0, Release);
-            self.awaited = run.must_wait.then_some(Awaited { end, sent_at }).or(self.awaited);
             METRICS.log_bytes.inc_by(bytes);
             if let Some(turn) = turn {
                 writer.when_saved(end, move |_| drop(turn));
             }
-            if let Some(delay) = self.wal.throttle.delay(bytes, Instant::now()) {
-                METRICS.slowed_writes.inc();
-                std::thread::sleep(delay);
-            }
+        }
+        self.unsaved.push(self.writes, self.awaited_since.is_some());
+        if let Some(since) = self.awaited_since.take() {
+            self.next_append_at = Instant::now() + APPEND_SPACING;
+            self.report_when_saved(end, since)?;
+        }
+        if let Some(delay) = self.wal.throttle.delay(bytes, Instant::now()) {
+            METRICS.slowed_writes.inc();
+            std::thread::sleep(delay);
         }
         Ok(())
     }
 
-    /// Has the reply sent by whichever thread learns that a quorum has the awaited records.
-    fn flush(&mut self) -> Result<()> {
+    /// Has the flushes woken by whichever thread learns that a quorum has all before `end`.
+    fn report_when_saved(&self, end: Lsn, since: Instant) -> Result<()> {
         waits::add(On::Host);
-        let (wal, socket, end) = (self.wal.clone(), self.socket.clone(), self.wal.end());
-        let reply = move || {
-            let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
-            let _ = rustix::net::send(&*socket, &end.0.to_le_bytes(), flags);
-        };
-        let Some(Awaited { end, sent_at }) = self.awaited.take() else {
-            return self.wal.termination.check().map(|()| reply());
-        };
         waits::add(On::Quorum);
+        let (wal, unsaved) = (self.wal.clone(), self.unsaved.clone());
         self.wal.writable()?.when_saved(end, move |saved| {
             if wal.end_on_failure(saved).is_ok() {
-                let waited = Duration::from_nanos(monotonic_nanos() - sent_at);
+                let waited = since.elapsed();
                 wal.commits.add(waited);
-                reply();
+                unsaved.note_saved(end);
                 METRICS.commit_seconds.observe(waited.as_secs_f64());
             }
         });

@@ -7,6 +7,7 @@ mod durability;
 mod ledger;
 mod members;
 mod neighbours;
+mod overlapping_flushes;
 pub mod rescue;
 mod resumed;
 mod space;
