@@ -24,6 +24,7 @@ use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::identity::HostIdentity;
 use crate::legacy::brin_repair::Repair;
 use crate::metrics::METRICS;
 use crate::options::Options;
@@ -42,6 +43,7 @@ const REPAIR_RETRY_PAUSE: Duration = Duration::from_secs(5);
 
 /// What a host lends to each of its computes.
 pub struct HostServices {
+    pub identity: HostIdentity,
     pub options: Arc<Options>,
     pub dialer: Dialer,
     pub servers: Servers,
@@ -81,7 +83,13 @@ impl Origin {
         let fork = spec.lineage.timeline.start;
         let early =
             async { Ok(OptionFuture::from(spec.is_first_writer.then(|| open(fork))).await) };
-        let election = Role::claim(spec, dialer, &host.options, &host.wal_lanes);
+        let election = Role::claim(
+            spec,
+            host.identity.holder(spec.id),
+            dialer,
+            &host.options,
+            &host.wal_lanes,
+        );
         let ((role, lsn), early) = tokio::try_join!(election, early)?;
         let ((snapshot, is_repaired), mut storage) = match early.filter(|_| lsn == fork) {
             Some(opened) => opened?,
@@ -221,6 +229,7 @@ impl Compute {
         let (storage, wal, termination) = (&self.storage, &self.wal, self.termination());
         termination.spawn(self.requests.clone().open_channels(channels));
         termination.spawn(wal.clone().confirm_for_sessions());
+        termination.spawn(wal.clone().keep_lease());
         let scratch = self.postmaster.scratch.clone();
         termination.spawn(storage::judge_evictions(
             storage.clone(),
@@ -380,6 +389,7 @@ impl Compute {
     pub async fn end(&self, reason: Error, killed: &CancellationToken) {
         self.termination().end(reason.clone());
         self.sessions.closing.end(reason);
+        self.wal.end_lease();
         if let Some(writer) = self.wal.writer() {
             let is_cut_off = writer.check().is_err_and(|it| it.kind() == ErrorKind::Unavailable);
             METRICS.quorum_losses.inc_by(is_cut_off.into());

@@ -27,6 +27,7 @@
 
 mod compute;
 mod host;
+mod identity;
 mod legacy;
 mod limits;
 mod mailboxes;

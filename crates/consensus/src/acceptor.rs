@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use silt_base::{Generation, Lsn, Member, Membership, Term, planted};
 
 use crate::{
-    Action, Backpressure, Intent, Outcome, RUN_BYTES_MAX, RecoveryStatus, Reply, Request, Status,
-    TermHistory, TimelineState, WRITER_SILENCE,
+    Action, Backpressure, Claim, Intent, Outcome, RUN_BYTES_MAX, RecoveryStatus, Reply, Request,
+    Status, TermHistory, TimelineState, WRITER_SILENCE,
 };
 
 /// All that an acceptor keeps of one timeline, apart from the log's bytes. The default is a
@@ -31,6 +31,7 @@ pub struct Acceptor {
     membership: Arc<Membership>,
     timeline_state: TimelineState,
     promised: Term,
+    #[serde(with = "crate::history::without_claim")]
     history: TermHistory,
     start: Lsn,
     trimmed: Lsn,
@@ -52,6 +53,7 @@ pub enum Record {
     },
     /// Cuts the log at `end` and changes its history, in one atomic step.
     Adopt {
+        #[serde(with = "crate::history::without_claim")]
         history: TermHistory,
         end: Lsn,
         sealed: bool,
@@ -75,6 +77,12 @@ pub enum Record {
     Delete,
     /// Seals the log as it is. The next term is promised too, so that the writer is refused.
     Fence,
+    /// A [`Record::Adopt`] of a history that has a claim.
+    AdoptClaimed {
+        history: TermHistory,
+        end: Lsn,
+        sealed: bool,
+    },
 }
 
 impl Record {
@@ -158,6 +166,15 @@ impl Acceptor {
         &self.history
     }
 
+    /// Its serialized form leaves this out, so the server stores it beside that.
+    pub fn claim(&self) -> Option<&Arc<Claim>> {
+        self.history.claim()
+    }
+
+    pub fn restore_claim(&mut self, claim: Arc<Claim>) {
+        self.history = std::mem::take(&mut self.history).with_claim(Some(claim));
+    }
+
     /// Where the timeline's log begins.
     pub fn start(&self) -> Lsn {
         self.start
@@ -201,7 +218,8 @@ impl Acceptor {
             }
             Record::Leave => self.discard_log(),
             Record::Promise { term } => self.promised = term,
-            Record::Adopt { ref history, end, sealed } => {
+            Record::Adopt { ref history, end, sealed }
+            | Record::AdoptClaimed { ref history, end, sealed } => {
                 (self.promised, self.history, self.end) = (history.term(), history.clone(), end);
                 self.timeline_state =
                     if sealed { TimelineState::Sealed } else { self.timeline_state };
@@ -370,7 +388,10 @@ impl Turn<'_> {
             return Outcome::Refused;
         }
         if history != state.history || (sealed && state.timeline_state == TimelineState::Open) {
-            self.record(Record::Adopt { history, end, sealed });
+            self.record(match history.claim() {
+                Some(_) => Record::AdoptClaimed { history, end, sealed },
+                None => Record::Adopt { history, end, sealed },
+            });
         }
         self.step.heard_writer = self.from_writer;
         Outcome::Done

@@ -1,9 +1,12 @@
 //! Which writer produced which stretch of a log.
 
 use std::fmt;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use silt_base::{Lsn, Term};
+
+use crate::Claim;
 
 /// How advanced a log is. The greater of two reaches holds all that is committed in the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -32,36 +35,48 @@ impl From<Lsn> for TermLsn {
 /// before it has the bytes. It may also begin after the log does, because [`Self::continued`]
 /// forgets terms that are wholly committed.
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct TermHistory(Vec<(Term, Lsn)>);
+pub struct TermHistory {
+    terms: Vec<(Term, Lsn)>,
+    claim: Option<Arc<Claim>>,
+}
 
 impl TermHistory {
     /// The longest history that an acceptor stores. An honest one has a few terms.
     pub const TERMS_MAX: usize = 4096;
 
+    pub fn claim(&self) -> Option<&Arc<Claim>> {
+        self.claim.as_ref()
+    }
+
+    #[must_use]
+    pub fn with_claim(self, claim: Option<Arc<Claim>>) -> Self {
+        Self { claim, ..self }
+    }
+
     pub fn term_count(&self) -> usize {
-        self.0.len()
+        self.terms.len()
     }
 
     /// The term of the writer that made this history, or zero if there has been none.
     pub fn term(&self) -> Term {
-        self.0.last().map_or(Term(0), |&(term, _)| term)
+        self.terms.last().map_or(Term(0), |&(term, _)| term)
     }
 
     /// Where [`Self::term`] starts.
     pub fn term_start(&self) -> Lsn {
-        self.0.last().map_or(Lsn::ZERO, |&(_, start)| start)
+        self.terms.last().map_or(Lsn::ZERO, |&(_, start)| start)
     }
 
     /// The reach of a log that follows this history as far as `end`.
     pub fn reach(&self, end: Lsn) -> LastLogPosition {
-        let last = self.0.iter().rfind(|&&(_, start)| start <= end);
+        let last = self.terms.iter().rfind(|&&(_, start)| start <= end);
         LastLogPosition { term: last.map_or(Term(0), |&(term, _)| term), end }
     }
 
     /// Like [`Self::reach`], but a log that was cut back for sharing no term with this history may
     /// have held commits up to where the history begins.
     pub(crate) fn once_reached(&self, end: Lsn) -> LastLogPosition {
-        let forgotten = self.0.first().map(|&(term, end)| LastLogPosition { term, end });
+        let forgotten = self.terms.first().map(|&(term, end)| LastLogPosition { term, end });
         forgotten.filter(|forgotten| forgotten.end > end).unwrap_or(self.reach(end))
     }
 
@@ -72,48 +87,65 @@ impl TermHistory {
     /// that shares no later term holds nothing that is needed. A term that wrote nothing goes too.
     #[must_use]
     pub fn continued(&self, term: Term, end: Lsn, commit: Lsn) -> Self {
-        let first = self.0.iter().rposition(|&(_, start)| start < commit).unwrap_or(0);
-        let kept = self.0[first..].iter().filter(|&&(_, start)| start < end);
-        Self(kept.copied().chain([(term, end)]).collect())
+        let first = self.terms.iter().rposition(|&(_, start)| start < commit).unwrap_or(0);
+        let kept = self.terms[first..].iter().filter(|&&(_, start)| start < end);
+        Self { terms: kept.copied().chain([(term, end)]).collect(), claim: self.claim.clone() }
     }
 
     /// How far a log that follows this history to `end` agrees with the log of `writer`, or
     /// `None` if they share no term.
     pub fn common_end(&self, end: Lsn, writer: &Self) -> Option<Lsn> {
-        let mut terms = self.0.iter().rev();
+        let mut terms = self.terms.iter().rev();
         terms.find_map(|&(term, _)| Some(writer.end_of(term)?.min(self.end_of(term)?).min(end)))
     }
 
     /// `position` is committed, and the log of this history's writer contains it.
     pub fn term_lsn(&self, position: Lsn) -> TermLsn {
-        let last = self.0.iter().rfind(|&&(_, start)| start < position);
+        let last = self.terms.iter().rfind(|&&(_, start)| start < position);
         TermLsn { position, author: last.map_or(Term(0), |&(term, _)| term) }
     }
 
     /// How far `term_lsn` proves a log committed that follows this history to `end`. Both it and the
     /// committed log begin as the author's does. What this history has forgotten was committed too.
     pub fn proven_end(&self, end: Lsn, term_lsn: TermLsn) -> Option<Lsn> {
-        let forgotten = self.0.first().map(|&(_, start)| start);
+        let forgotten = self.terms.first().map(|&(_, start)| start);
         Some(self.end_of(term_lsn.author).or(forgotten)?.min(term_lsn.position).min(end))
     }
 
     fn end_of(&self, term: Term) -> Option<Lsn> {
-        let index = self.0.iter().position(|&(listed, _)| listed == term)?;
-        Some(self.0.get(index + 1).map_or(Lsn::MAX, |&(_, start)| start))
+        let index = self.terms.iter().position(|&(listed, _)| listed == term)?;
+        Some(self.terms.get(index + 1).map_or(Lsn::MAX, |&(_, start)| start))
     }
 
     /// Whether a writer could have made this history. Checked on what arrives from the network.
     pub(crate) fn is_well_formed(&self) -> bool {
         self.term_count() <= Self::TERMS_MAX
             && self.term() > Term(0)
-            && self.0.is_sorted_by(|a, b| a.0 < b.0 && a.1 <= b.1)
+            && self.claim().is_none_or(|claim| claim.term <= self.term())
+            && self.terms.is_sorted_by(|a, b| a.0 < b.0 && a.1 <= b.1)
     }
 }
 
 impl fmt::Debug for TermHistory {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let entries = self.0.iter().map(|(term, start)| format!("{term}@{}", start.0));
-        write!(formatter, "[{}]", entries.collect::<Vec<_>>().join(" "))
+        let entries = self.terms.iter().map(|(term, start)| format!("{term}@{}", start.0));
+        write!(formatter, "[{}]", entries.collect::<Vec<_>>().join(" "))?;
+        self.claim().map_or(Ok(()), |claim| write!(formatter, " claimed in {}", claim.term))
+    }
+}
+
+/// The form in which disks keep a history. A claim is stored apart from it.
+pub(crate) mod without_claim {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::TermHistory;
+
+    pub fn serialize<S: Serializer>(history: &TermHistory, to: S) -> Result<S::Ok, S::Error> {
+        history.terms.serialize(to)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<TermHistory, D::Error> {
+        Ok(TermHistory { terms: Vec::deserialize(from)?, claim: None })
     }
 }
 
@@ -122,7 +154,8 @@ mod tests {
     use super::*;
 
     fn history(entries: &[(u64, u64)]) -> TermHistory {
-        TermHistory(entries.iter().map(|&(term, start)| (Term(term), Lsn(start))).collect())
+        let terms = entries.iter().map(|&(term, start)| (Term(term), Lsn(start))).collect();
+        TermHistory { terms, claim: None }
     }
 
     #[test]

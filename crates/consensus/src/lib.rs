@@ -5,6 +5,7 @@
 //! `docs/internals/log.md` explains why the rules are safe.
 
 mod acceptor;
+mod claim;
 mod client;
 pub mod dates;
 mod history;
@@ -17,6 +18,7 @@ mod rollback;
 mod uptime;
 
 pub use acceptor::{Acceptor, Head, Record, RequestContext, Step};
+pub use claim::{Candidacy, Claim, ClaimHolder, LockId};
 pub use client::{Client, Goal, OperationOutcome, Proposer, QuorumOperation};
 pub use history::{LastLogPosition, TermHistory, TermLsn};
 pub use message::{
@@ -34,3 +36,7 @@ pub const BATCH_BYTES: usize = 4 << 20;
 
 /// A writer that no acceptor has heard for this long counts as gone, and its log may be settled.
 pub const WRITER_SILENCE: std::time::Duration = std::time::Duration::from_secs(3);
+
+/// A sole writer asks nobody for this long after a quorum has confirmed its term. No right answer
+/// depends on that. It bounds how long the sessions of one that is fenced, and cut off, go on.
+pub const SOLE_WRITER_LEASE: std::time::Duration = std::time::Duration::from_secs(2);

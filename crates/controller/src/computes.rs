@@ -3,6 +3,8 @@
 //! Unless a compute is meant to stop, its lease ends only on its host's word, or when nobody
 //! reaches that host. Ending it kills the compute.
 
+mod claims;
+
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +12,7 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use silt_api::Timestamp;
 use silt_base::{BootId, ComputeId, Error, ErrorKind, Lsn, NodeName, Result, TenantId, TimelineId};
+use silt_log_client::Head;
 use silt_wire::protocol::compute::{self, ComputeInfo};
 use silt_wire::protocol::control::ComputeAdvice;
 use silt_wire::{Dialer, Role};
@@ -135,11 +138,11 @@ impl Computes {
 
     /// Runs `seal` and kills the timeline's computes, where their hosts answer promptly: writers at
     /// once, and read-only computes only if it succeeds. Their leases stay.
-    pub async fn kill_while_sealing<End>(
+    pub async fn kill_while_sealing(
         &self,
         timeline: TimelineId,
-        seal: impl Future<Output = Result<End>>,
-    ) -> Result<End> {
+        seal: impl Future<Output = Result<Head>>,
+    ) -> Result<Head> {
         let kill_writers = async {
             let slots = self.rows.all(Slot::of(timeline)).await.unwrap_or_default();
             let (readers, writers): (Vec<_>, Vec<_>) = slots
@@ -147,12 +150,17 @@ impl Computes {
                 .flat_map(Slot::computes)
                 .cloned()
                 .partition(|compute| compute.read_only_at().is_some());
-            join_all(writers.iter().map(|writer| self.kill(writer))).await;
-            readers
+            let kill = async |writer: &Compute| self.kill(writer).await.map(|()| writer.id);
+            (readers, join_all(writers.iter().map(kill)).await)
         };
-        let (end, readers) = tokio::join!(seal, kill_writers);
+        let (end, (readers, killed)) = tokio::join!(seal, kill_writers);
         if end.is_ok() {
             join_all(readers.iter().map(|reader| self.kill(reader))).await;
+        }
+        if let Ok(Head { claim: Some(claim), .. }) = &end
+            && !killed.contains(&Ok(claim.holder.compute))
+        {
+            Box::pin(self.outlast_holder(claim)).await;
         }
         end
     }

@@ -8,13 +8,13 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use silt_base::waits::{self, On, Wait, Waits};
 use silt_base::{
-    Context, Error, ErrorKind, Lsn, Member, Membership, NodeName, Result, TenantId, TimelineId,
-    TimelineSpec,
+    Context, Error, ErrorKind, Lsn, Member, Membership, NodeName, Result, TenantId, Term,
+    TimelineId, TimelineSpec,
 };
 use silt_consensus::quorum::{self, Statuses};
 use silt_consensus::{
-    Action, Backpressure, Client, Goal, OperationOutcome, Outcome, QuorumOperation, Reply, Request,
-    TermLsn, TimelineState,
+    Action, Backpressure, Candidacy, Claim, Client, Goal, OperationOutcome, Outcome,
+    QuorumOperation, Reply, Request, TermLsn, TimelineState,
 };
 use silt_objects::Objects;
 use silt_wire::Dialer;
@@ -55,12 +55,20 @@ impl Acceptors {
 }
 
 /// Where a log ends for now.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Head {
     /// With the term that wrote up to there.
     pub saved: TermLsn,
     /// Its writer may have let a later commit return, without waiting for it to be saved.
     pub lacks_asynchronous_commits: bool,
+    /// That of a sole writer, which may still be answering.
+    pub claim: Option<Arc<Claim>>,
+}
+
+impl From<Lsn> for Head {
+    fn from(end: Lsn) -> Self {
+        Self { saved: end.into(), lacks_asynchronous_commits: false, claim: None }
+    }
 }
 
 /// One timeline's log. Without a membership it is empty.
@@ -125,14 +133,37 @@ impl Log {
     /// Like [`Self::head`], but fails as `Superseded` if the log was sealed before the call.
     pub async fn head_unless_sealed(&self) -> Result<Lsn> {
         let Some(membership) = self.membership() else { return Ok(self.start) };
-        let (head, operation) = self.run(Goal::Head, membership).await?;
+        let (head, operation) = self.run(Goal::Head, Candidacy::default(), membership).await?;
         let is_open = operation.timeline_state() == TimelineState::Open;
         is_open.then_some(head.position).ok_or_else(|| Error::superseded("its log has been sealed"))
     }
 
     /// Fences the present writer, if there is one, and leaves the log open to the next.
-    pub async fn depose(&self) -> Result<()> {
-        self.achieve(Goal::Lead).await.map(drop)
+    /// A claim stays, and is returned.
+    pub async fn depose(&self) -> Result<Option<Arc<Claim>>> {
+        Ok(self.end_after(Goal::Depose).await?.claim)
+    }
+
+    /// Removes the claim of the term `released`, whose holder has ended without doing so.
+    pub async fn clear_claim(&self, released: Term) -> Result<()> {
+        let Some(membership) = self.membership() else { return Ok(()) };
+        self.run(Goal::Lead, Candidacy { released, claimant: None }, membership).await.map(drop)
+    }
+
+    /// The claim that a quorum shows, or else those members that answer.
+    pub async fn known_claim(&self) -> Option<Arc<Claim>> {
+        loop {
+            let membership = self.membership()?;
+            let (mut replies, mut heard) = (self.poll_everyone(&membership), Statuses::new());
+            while !quorum::is_reached(&membership, &heard, |_| true)
+                && let Some(reply) = replies.next().await
+            {
+                heard.extend(reply.map(|it| (it.from, it.status)));
+            }
+            if !heard.values().any(|status| self.learn(&status.membership)) {
+                return quorum::claim(&heard).cloned();
+            }
+        }
     }
 
     /// Fences every writer for good and returns the final end. The log stays readable.
@@ -140,9 +171,9 @@ impl Log {
         Ok(self.achieve(Goal::Seal).await?.position)
     }
 
-    /// Like [`Self::seal`], with the term that wrote up to the end.
-    pub async fn seal_with_author(&self) -> Result<TermLsn> {
-        Ok(self.end_after(Goal::Seal).await?.saved)
+    /// Like [`Self::seal`], with what else the acceptors have said.
+    pub async fn seal_in_detail(&self) -> Result<Head> {
+        self.end_after(Goal::Seal).await
     }
 
     /// Fences every writer for good and discards the log, on a majority at least.
@@ -323,24 +354,27 @@ impl Log {
 
     async fn achieve(&self, goal: Goal) -> Result<OperationOutcome> {
         match self.membership() {
-            Some(membership) => Ok(self.run(goal, membership).await?.0),
+            Some(membership) => Ok(self.run(goal, Candidacy::default(), membership).await?.0),
             None => Ok(OperationOutcome { position: self.start, is_unanimous: true }),
         }
     }
 
     async fn end_after(&self, goal: Goal) -> Result<Head> {
         let Some(membership) = self.membership() else {
-            return Ok(Head { saved: self.start.into(), lacks_asynchronous_commits: false });
+            return Ok(self.start.into());
         };
-        let (OperationOutcome { position, .. }, operation) = self.run(goal, membership).await?;
+        let (OperationOutcome { position, .. }, operation) =
+            self.run(goal, Candidacy::default(), membership).await?;
         let with_author = Some(operation.term_lsn()).filter(|it| it.position == position);
         let lacks_asynchronous_commits = operation.lacks_asynchronous_commits();
-        Ok(Head { saved: with_author.unwrap_or(position.into()), lacks_asynchronous_commits })
+        let (saved, claim) = (with_author.unwrap_or(position.into()), operation.claim().cloned());
+        Ok(Head { saved, lacks_asynchronous_commits, claim })
     }
 
     pub(crate) async fn run(
         &self,
         goal: Goal,
+        candidacy: Candidacy,
         membership: Arc<Membership>,
     ) -> Result<(OperationOutcome, QuorumOperation)> {
         let mut operation = QuorumOperation::new(
@@ -350,7 +384,8 @@ impl Log {
             self.patience,
             rand::random(),
             now(),
-        );
+        )
+        .with_candidacy(candidacy);
         let (replies, mut inbox) = mpsc::channel(QUEUED_REPLIES_MAX);
         let mut refusing = BTreeSet::new();
         let (wait, mut rounds) = (Wait::begin(), 0);

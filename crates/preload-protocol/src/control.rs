@@ -28,9 +28,9 @@ pub struct ControlBlock(NonNull<Fields>);
 pub struct Fields {
     /// It must come first: see its layout.
     pub mailboxes: Mailboxes,
-    /// From the host: nonzero if the compute can have no successor.
-    /// Otherwise no data leaves for a client until a quorum has confirmed the term.
-    pub answers_freely: AtomicU32,
+    /// From the host: a time by [`monotonic_nanos`], which is zero if the compute can have a successor.
+    /// From then on, no data leaves for a client until a quorum has confirmed the term.
+    pub answers_freely_until: AtomicU64,
     /// From the host: nonzero once Postgres accepts connections.
     pub is_ready: AtomicU32,
     /// From the host: nonzero once it has told Postgres to shut down, and wants its leftovers.

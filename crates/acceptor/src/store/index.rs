@@ -22,7 +22,7 @@ use crate::disk::{Disk, File, space_error};
 use crate::journal::{Layout, Position};
 
 /// The version of all that is on the disk: the index, the journal and its entries.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 const NAME: &str = "index";
 const UNFINISHED: &str = "unfinished-index";
 const BALLAST: &str = "ballast";
@@ -101,6 +101,7 @@ impl Index {
         index.restore_ballast()?;
         match index.read(|reading| version_in(&reading))? {
             Some(FORMAT) => {}
+            Some(legacy::FORMAT_WITHOUT_CLAIMS) => index.commit(legacy::raise_format)?,
             Some(legacy::FORMAT) => {
                 let summary = legacy::decode_summary(&index.stored_summary()?)?;
                 index.commit(|database| legacy::convert(database, &summary, unix_time))?;
@@ -127,7 +128,10 @@ impl Index {
 
     pub fn get(&self, id: LogId) -> Result<Option<Timeline>> {
         let found = self.read(|reading| {
-            Ok(reading.open_table(TIMELINES)?.get(key(id))?.map(|found| decode(found.value())))
+            Ok(reading
+                .open_table(TIMELINES)?
+                .get(key(id))?
+                .map(|found| decode_timeline(found.value())))
         });
         found?.transpose()
     }
@@ -163,8 +167,10 @@ impl Index {
         let rows: Vec<(Key, Result<Timeline>)> = self.read(|reading| {
             let table = reading.open_table(TIMELINES)?;
             let rows = table.range(key(from)..)?.take(count);
-            rows.map(|row| Ok(row.map(|(key, value)| (key.value(), decode(value.value())))?))
-                .collect()
+            rows.map(|row| {
+                Ok(row.map(|(key, value)| (key.value(), decode_timeline(value.value())))?)
+            })
+            .collect()
         })?;
         rows.into_iter().map(|(key, timeline)| Ok((log_id(key), timeline?))).collect()
     }
@@ -275,7 +281,7 @@ fn write(
             known_forgotten.fetch_max(latest, Ordering::SeqCst);
         }
         for &(id, ref timeline) in changed {
-            timelines.insert(key(id), &*encode(timeline))?;
+            timelines.insert(key(id), &*encode_timeline(timeline))?;
             if timeline.is_holding() {
                 holding.insert(key(id), ())?;
                 continue;
@@ -313,10 +319,29 @@ pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    Ok(decode_start(bytes)?.0)
+}
+
+/// Also returns what follows the value.
+fn decode_start<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8])> {
     let intact =
         bytes.split_last_chunk().filter(|(body, sum)| checksum(body).to_le_bytes() == **sum);
-    let value = intact.and_then(|(body, _)| postcard::from_bytes(body).ok());
+    let value = intact.and_then(|(body, _)| postcard::take_from_bytes(body).ok());
     value.ok_or_else(|| Error::damaged("a row of the index is damaged"))
+}
+
+/// Its claim follows it, if it has one.
+fn encode_timeline(timeline: &Timeline) -> Vec<u8> {
+    timeline.acceptor.claim().map_or_else(|| encode(timeline), |claim| encode(&(timeline, claim)))
+}
+
+fn decode_timeline(bytes: &[u8]) -> Result<Timeline> {
+    if let (timeline, []) = decode_start(bytes)? {
+        return Ok(timeline);
+    }
+    let (mut timeline, claim): (Timeline, _) = decode(bytes)?;
+    timeline.acceptor.restore_claim(claim);
+    Ok(timeline)
 }
 
 /// The database may panic on a damaged page.
@@ -359,5 +384,26 @@ impl redb::StorageBackend for Backend {
 
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), BackendError> {
         Ok(self.0.write(offset, bytes)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use silt_base::{BootId, ComputeId, Term};
+    use silt_consensus::{Claim, ClaimHolder, LockId};
+
+    use super::*;
+
+    #[test]
+    fn a_row_keeps_its_claim() {
+        let (host, lock) = ("host".parse().unwrap(), LockId::default());
+        let holder = ClaimHolder { compute: ComputeId(1), host, boot: BootId(2), lock };
+        let mut timeline = Timeline::default();
+        assert_eq!(decode_timeline(&encode(&timeline)).unwrap().acceptor.claim(), None);
+        timeline.acceptor.restore_claim(Arc::new(Claim { term: Term(3), holder }));
+        assert_eq!(
+            decode_timeline(&encode_timeline(&timeline)).unwrap().acceptor,
+            timeline.acceptor
+        );
     }
 }

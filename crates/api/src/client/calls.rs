@@ -49,6 +49,14 @@ impl Client {
         self.call(Method::POST, &["nodes", node, "vouch"], nothing).await
     }
 
+    /// Says that the run `boot` of a compute host has ended, which frees its disposable forks.
+    pub async fn declare_off(&self, node: &str, boot: &str) -> Result<()> {
+        let request = DeclareOff { boot: boot.to_owned() };
+        self.call(Method::POST, &["nodes", node, "declare-off"], json(&request))
+            .await
+            .map(|Done {}| ())
+    }
+
     /// Forgets a node that is switched off and holds nothing.
     pub async fn remove_node(&self, node: &str) -> Result<()> {
         self.delete(&["nodes", node]).await

@@ -27,6 +27,9 @@ pub struct Branch {
     /// It cannot be deleted, reset or given a time to live.
     #[serde(default)]
     pub protected: bool,
+    /// It answers without asking a quorum, and is never taken from a silent host.
+    #[serde(default)]
+    pub disposable: bool,
     /// What its maker called it, to recognise it later.
     pub label: Option<String>,
     /// Its Postgres URL, password included. Lists leave it out, and a forks-only token gets it only
@@ -54,6 +57,10 @@ pub struct CreateBranch {
     /// connection. The reply does not wait for that: its URL works straight away.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub start: bool,
+    /// Its answers wait for no quorum. In return it gets no other writer while its host is silent:
+    /// a connection, a reset, a restore or an undelete then fails.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub disposable: bool,
 }
 
 impl CreateBranch {
@@ -71,11 +78,19 @@ pub struct UpdateBranch {
     #[serde(default, deserialize_with = "given", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub ttl_seconds: Option<Option<u64>>,
+    /// False makes a disposable fork an ordinary one, and fails with `conflict` while its host is
+    /// silent. True is refused.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub disposable: Option<bool>,
 }
 
 impl UpdateBranch {
     pub fn expire_after(ttl_seconds: Option<u64>) -> Self {
-        Self { ttl_seconds: Some(ttl_seconds) }
+        Self { ttl_seconds: Some(ttl_seconds), ..Self::default() }
+    }
+
+    pub fn make_ordinary() -> Self {
+        Self { disposable: Some(false), ..Self::default() }
     }
 }
 

@@ -107,3 +107,11 @@ pub struct HeldLog {
 pub struct HeldLogs {
     pub logs: Vec<HeldLog>,
 }
+
+/// Says that one run of a compute host has ended.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DeclareOff {
+    /// Which run, as the error about a disposable fork names it.
+    pub boot: String,
+}

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use silt_base::{ComputeId, Error, ErrorKind, Result, TenantId, TimelineId, waits};
+use silt_consensus::ClaimHolder;
 use silt_page_cache::PageCaches;
 use silt_page_client::Servers;
 use silt_wire::protocol::compute::{self, ComputeInfo, ComputeSpec};
@@ -26,6 +27,7 @@ use tokio::time::timeout;
 use self::admission::Admission;
 use self::roster::{Entry, Roster};
 use crate::compute::{Compute, HostServices};
+use crate::identity::HostIdentity;
 use crate::metrics::METRICS;
 use crate::options::Options;
 use crate::postmaster::{Launcher, Spares, Statistics};
@@ -55,6 +57,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     // A huge page for each small thread and each launcher would outweigh the computes themselves.
     let _ = rustix::thread::disable_transparent_huge_pages(true);
     let options = Arc::new(options);
+    let identity = HostIdentity::lock(node.name(), node.boot(), node.dir())?;
     let launcher = Launcher::open(node.dir(), options.clone()).await?;
     let protection = launcher.protection();
     tracing::info!(%protection, "computes are sandboxed");
@@ -69,6 +72,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
         admission: Admission::new(options.computes_max),
         lanes: Lanes::separate(options.lanes),
         services: HostServices {
+            identity,
             page_caches: PageCaches::open(node.dir().join(CACHE_DIRECTORY), options.page_cache)?,
             scratch_disk: Disk::new(ample, options.scratch_disk.unwrap_or(u64::MAX)),
             options,
@@ -255,6 +259,23 @@ impl compute::Service for Calls {
         let entry = self.0.roster.lock().find(id)?;
         entry.started().await?.set_protected(is_protected);
         Ok(())
+    }
+
+    async fn answer_for(&self, caller: &Principal, holder: ClaimHolder, kill: bool) -> Result<()> {
+        caller.require(&[Role::Controller])?;
+        self.0.services.identity.check_answers_for(&holder)?;
+        if kill {
+            self.stop(caller, holder.compute, true).await?;
+            self.0.services.identity.outlast(&holder).await;
+        }
+        Ok(())
+    }
+
+    async fn release_claim(&self, caller: &Principal, id: ComputeId) -> Result<()> {
+        caller.require(&[Role::Controller])?;
+        let entry = self.0.roster.lock().find(id)?;
+        let compute = entry.started().await.map_err(session::over)?;
+        compute.wal.release_claim().await.map_err(session::over)
     }
 
     async fn save_commits(&self, caller: &Principal, id: ComputeId) -> Result<()> {

@@ -19,6 +19,11 @@ const ROUNDS_MAX: usize = 2;
 /// Bounds how long a statement that is running at a freeze goes on answering after the thaw.
 const ROUND_NANOS_MAX: u64 = 100_000_000;
 
+/// To a backend this is the same as a clock that stands still.
+pub fn rounds_never_age() -> bool {
+    planted::is_on("rounds-never-age")
+}
+
 pub struct ReadIndexBatcher {
     control: Arc<ControlBlock>,
     wanted: Notify,
@@ -29,8 +34,7 @@ pub struct ReadIndexBatcher {
 
 impl ReadIndexBatcher {
     pub fn new(control: Arc<ControlBlock>) -> Arc<Self> {
-        // To a backend this is the same as a clock that stands still.
-        let nanos = if planted::is_on("rounds-never-age") { u64::MAX } else { ROUND_NANOS_MAX };
+        let nanos = if rounds_never_age() { u64::MAX } else { ROUND_NANOS_MAX };
         control.round_nanos_max.store(nanos, Relaxed);
         let (wanted, requests, published_waits) = Default::default();
         let batcher = Arc::new(Self { control, wanted, requests, published_waits });

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use silt_base::{Error, ErrorKind, Lsn, Result};
+use silt_consensus::{Candidacy, ClaimHolder};
 use silt_log_client::{Acceptors, Log, Writer, WriterOptions};
 use silt_wire::protocol::compute::ComputeSpec;
 use silt_wire::transport::lanes::Lanes;
@@ -30,6 +31,7 @@ impl Role {
     /// Also returns the LSN to start at.
     pub async fn claim(
         spec: &ComputeSpec,
+        holder: ClaimHolder,
         dialer: &Dialer,
         options: &Options,
         lanes: &Arc<Lanes>,
@@ -39,16 +41,18 @@ impl Role {
         }
         let log = Acceptors::new(dialer).log(spec.lineage.tenant, &spec.lineage.timeline);
         let log = log.with_lanes(lanes.clone());
+        let claimant = spec.is_disposable.then_some(holder);
+        let candidacy = Candidacy { released: spec.released_claim, claimant };
         tokio::select! {
             biased;
-            claimed = Self::elect(&log, options.quorum_patience) => claimed,
+            claimed = Self::elect(&log, candidacy, options.quorum_patience) => claimed,
             outage = log.outage(options.connect_patience) => Err(outage),
         }
     }
 
     /// Waits for room as long as a commit would, so a passing shortage makes nobody read-only.
-    async fn elect(log: &Log, patience: Duration) -> Result<(Self, Lsn)> {
-        match log.elect(WriterOptions { patience, ..Default::default() }).await {
+    async fn elect(log: &Log, candidacy: Candidacy, patience: Duration) -> Result<(Self, Lsn)> {
+        match log.elect(WriterOptions { patience, candidacy, ..Default::default() }).await {
             Ok((writer, end)) => {
                 if writer.has_room() || timeout(patience, until_room(log)).await.is_ok() {
                     return Ok((Self::Writer(writer), end));
@@ -69,10 +73,13 @@ impl Role {
         }
     }
 
-    /// If not, its backends ask nobody before they answer. A writer that is to say no needs another
-    /// way to announce its [asynchronous commits](super::asynchronous).
+    /// If not, its backends ask nobody before they answer.
     pub fn can_have_successor(&self) -> bool {
-        !matches!(self, Self::Reader)
+        match self {
+            Self::Writer(writer) => !writer.has_claim(),
+            Self::Reader => false,
+            Self::ReadOnlyFallback { .. } => true,
+        }
     }
 
     /// Returns once a majority, asked now, has shown that the compute misses no commit.

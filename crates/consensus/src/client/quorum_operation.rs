@@ -16,7 +16,8 @@ use super::repair::Repair;
 use super::{Client, Proposer};
 use crate::quorum::{self, ElectionResult, Saved};
 use crate::{
-    Action, Backpressure, Intent, Outcome, Reply, Request, TermLsn, TimelineState, WRITER_SILENCE,
+    Action, Backpressure, Candidacy, Claim, Intent, Outcome, Reply, Request, TermLsn,
+    TimelineState, WRITER_SILENCE,
 };
 
 /// Rounds of questions start this far apart and slow down, doubling.
@@ -37,6 +38,8 @@ pub enum Goal {
     Head,
     /// A term for a new writer, with the log's end committed in it.
     Lead,
+    /// A term for nobody. It fences the writer, and leaves any claim standing.
+    Depose,
     /// A committed end that no writer will ever move.
     Seal,
     /// The successors of a joint membership are ready to do without the members.
@@ -58,6 +61,7 @@ pub struct OperationOutcome {
 #[derive(Debug)]
 pub struct QuorumOperation {
     goal: Goal,
+    candidacy: Candidacy,
     peers: Peers,
     seed: u64,
     patience: Duration,
@@ -95,7 +99,8 @@ impl QuorumOperation {
     ) -> Self {
         let mut operation = Self {
             goal,
-            peers: Peers::new(start, membership, goal == Goal::Lead),
+            candidacy: Candidacy::default(),
+            peers: Peers::new(start, membership, matches!(goal, Goal::Lead | Goal::Depose)),
             seed,
             patience,
             began: now,
@@ -123,6 +128,16 @@ impl QuorumOperation {
         operation
     }
 
+    #[must_use]
+    pub fn with_candidacy(self, candidacy: Candidacy) -> Self {
+        Self { candidacy, ..self }
+    }
+
+    /// After a head, a seal or a deposing: the claim that may still be held.
+    pub fn claim(&self) -> Option<&Arc<Claim>> {
+        quorum::claim(self.peers.statuses())
+    }
+
     /// Once there is a result, only the last requests remain to be sent.
     pub fn result(&self) -> Option<&Result<OperationOutcome>> {
         self.result.as_ref()
@@ -140,9 +155,10 @@ impl QuorumOperation {
     }
 
     /// Whether a writer that is still heard may have let a commit return that is not saved yet.
+    /// A sole writer tells of none, so it always may have.
     pub fn lacks_asynchronous_commits(&self) -> bool {
-        let heard = self.peers.statuses().values().filter(|it| it.silence < WRITER_SILENCE);
-        heard.map(|status| status.asynchronous_commit).any(|end| end > self.saved.position)
+        let mut heard = self.peers.statuses().values().filter(|it| it.silence < WRITER_SILENCE);
+        heard.any(|it| it.asynchronous_commit > self.saved.position || self.claim().is_some())
     }
 
     /// The furthest fate that any member has shown. A quorum has been heard once there is a head.
@@ -158,7 +174,7 @@ impl QuorumOperation {
     }
 
     fn needs_own_term(&self) -> bool {
-        matches!(self.goal, Goal::Lead | Goal::Seal)
+        matches!(self.goal, Goal::Lead | Goal::Depose | Goal::Seal)
     }
 
     fn ask_everyone(&mut self, now: Duration) {
@@ -170,7 +186,7 @@ impl QuorumOperation {
         let action = match self.goal {
             Goal::Delete => Action::Delete,
             Goal::HandOver | Goal::CatchUp => Action::Configure,
-            Goal::Head | Goal::Lead | Goal::Seal => Action::Poll,
+            Goal::Head | Goal::Lead | Goal::Depose | Goal::Seal => Action::Poll,
         };
         for member in self.peers.everyone() {
             self.peers.send(member, action.clone());
@@ -188,13 +204,25 @@ impl QuorumOperation {
         let peers = &self.peers;
         if let Some(won) = self.election.as_mut().and_then(|election| election.count(peers, reply))
         {
-            self.won =
-                Some(ElectionResult { sealed: won.sealed || self.goal == Goal::Seal, ..won });
+            self.won = self.proposal(won);
             self.election = None;
         }
         if self.repair.receive(&mut self.peers, reply, now) {
             self.deadline = now + self.patience;
         }
+    }
+
+    /// What to have adopted after winning an election. A writer proposes nothing against a claim.
+    fn proposal(&self, won: ElectionResult) -> Option<ElectionResult> {
+        let ElectionResult { mut history, sealed } = won;
+        if self.goal == Goal::Lead {
+            if history.claim().is_some_and(|claim| self.candidacy.yields_to(claim)) {
+                return None;
+            }
+            let claim = self.candidacy.claim_in(history.term());
+            history = history.with_claim(claim);
+        }
+        Some(ElectionResult { history, sealed: sealed || self.goal == Goal::Seal })
     }
 
     fn start_over(&mut self, now: Duration) {
@@ -230,7 +258,7 @@ impl QuorumOperation {
     fn may_repair(&self, now: Duration) -> bool {
         match self.goal {
             Goal::Head => now >= self.began + HEAD_REPAIR_DELAY,
-            Goal::Lead | Goal::Seal => self.holds_newest_term(),
+            Goal::Lead | Goal::Depose | Goal::Seal => self.holds_newest_term(),
             Goal::HandOver | Goal::CatchUp => true,
             Goal::Delete => false,
         }
@@ -247,7 +275,7 @@ impl QuorumOperation {
 
     fn wants_campaign(&self, now: Duration) -> bool {
         let allowed = match self.goal {
-            Goal::Lead | Goal::Seal => true,
+            Goal::Lead | Goal::Depose | Goal::Seal => true,
             Goal::Head => self.may_repair(now) && self.is_writer_gone(),
             Goal::HandOver => !self.is_handed_over(now) && self.is_writer_gone(),
             Goal::CatchUp => !self.are_all_heard_level() && self.is_writer_gone(),
@@ -294,7 +322,7 @@ impl QuorumOperation {
 
     fn campaign(&mut self) {
         let intent = match self.goal {
-            Goal::Lead => Intent::Write,
+            Goal::Lead | Goal::Depose => Intent::Write,
             Goal::Seal => Intent::Seal,
             _ => Intent::Settle,
         };
@@ -330,10 +358,18 @@ impl QuorumOperation {
                 return Some(Err(Error::not_found("the timeline has been deleted")));
             }
             // A quorum would also know of a later deletion.
-            (TimelineState::Sealed, Goal::Lead) if self.peers.has_heard_quorum() => {
+            (TimelineState::Sealed, Goal::Lead | Goal::Depose) if self.peers.has_heard_quorum() => {
                 return Some(Err(Error::superseded("the timeline has been sealed")));
             }
             _ => {}
+        }
+        // This comes before any second campaign, so the claim's holder is not disturbed.
+        if self.goal == Goal::Lead
+            && self.peers.has_heard_quorum()
+            && let Some(claim) = self.claim().filter(|claim| self.candidacy.yields_to(claim))
+        {
+            let host = claim.holder.host;
+            return Some(Err(Error::superseded(format_args!("{host} has its sole writer"))));
         }
         if let Some(position) = self.achieved(now) {
             let is_unanimous = self.has_heard_all_who_stay() && self.are_all_heard_level();
@@ -354,12 +390,13 @@ impl QuorumOperation {
         let waited = self.has_heard_all_who_stay() || now >= self.began + STRAGGLER_GRACE;
         let at_rest = waited && self.repair.is_idle();
         let done = match self.goal {
-            Goal::Lead | Goal::Seal => {
+            Goal::Lead | Goal::Depose | Goal::Seal => {
                 let history = &self.won.as_ref()?.history;
                 let committed = quorum::committed_in(membership, history.term(), statuses)?;
                 return (committed >= history.term_start()).then_some(history.term_start());
             }
-            Goal::Head => self.is_head_proven(),
+            // After a change of members the proof may be older than the statuses that show a claim.
+            Goal::Head => self.is_head_proven() && self.peers.has_heard_quorum(),
             Goal::HandOver => at_rest && self.is_handed_over(now),
             Goal::CatchUp => at_rest && self.election.is_none() && !self.wants_campaign(now),
             Goal::Delete => quorum::is_reached(membership, statuses, |member| {

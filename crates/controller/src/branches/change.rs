@@ -16,6 +16,7 @@ use std::time::Duration;
 use silt_api::{BRANCH_NAME_LENGTH_MAX, RestoreBranch, Timestamp, check_branch_name};
 use silt_base::{Context, Error, ErrorKind, Lsn, Member, Result, TenantId, TimelineId};
 use silt_consensus::{TermLsn, TimelineState};
+use silt_log_client::Head;
 
 use super::protection::{check_unprotected, renew};
 use super::{BranchPath, Branches, delete_branch, put_branch, taken};
@@ -53,10 +54,11 @@ impl Branches {
     pub async fn reset(&self, path: BranchPath<'_>, request: RequestId) -> Result<Branch> {
         let begin = self.rows.transact(|transaction| async move {
             if Receipt::find(&transaction, request).await?.is_none() {
-                let (branch, _) = self.open(&transaction, path).await?;
+                let (branch, old) = self.open(&transaction, path).await?;
                 request.caller.require_access(&branch)?;
                 let orphaned = branch.parent.as_ref().map_or(", and it has no parent", |_| "");
                 check_unprotected(path, &branch, &format!("reset{orphaned}"))?;
+                Box::pin(self.check_replaceable(&branch, &old)).await?;
                 if branch.safeguards.was_protected {
                     self.quota.grant(path.tenant, request.caller).await?;
                 }
@@ -96,6 +98,7 @@ impl Branches {
             }
             let (branch, timeline) = self.open(&transaction, path).await?;
             request.caller.require_access(&branch)?;
+            Box::pin(self.check_replaceable(&branch, &timeline)).await?;
             // An operator can restore production even when forks have used up the limit.
             let granted = self.quota.grant(path.tenant, request.caller).await;
             if request.caller.tenant.is_some() {
@@ -138,7 +141,8 @@ impl Branches {
         }
         // A compute that cannot be stopped is fenced all the same, and is stopped on reclaiming.
         let end = self.computes.kill_while_sealing(old.id, self.seal(old)).await;
-        let (end, key, rows) = (&end, &branch.key(), self.rows.speculative());
+        Box::pin(self.end_sole_writer(branch, old, &end)).await?;
+        let (end, key, rows) = (&end.map(|it| it.saved), &branch.key(), self.rows.speculative());
         let finish = rows.transact(|transaction| async move {
             match tokio::try_join!(transaction.get(key), transaction.prefetch(old.key()))?.0 {
                 Some(now) if now.timeline == branch.timeline && now.change == branch.change => {
@@ -158,13 +162,13 @@ impl Branches {
         finish.await
     }
 
-    async fn seal(&self, timeline: &Timeline) -> Result<TermLsn> {
+    async fn seal(&self, timeline: &Timeline) -> Result<Head> {
         let mut log = self.history.log(timeline);
         if self.is_quorum_displaced(timeline) {
             log = log.with_patience(HOPELESS_PATIENCE);
         }
         let sealed =
-            match log.seal_with_author().await {
+            match log.seal_in_detail().await {
                 // A lost catalog has deleted the timeline. Tombstones on a quorum fence as well.
                 Err(error) if error.kind() == ErrorKind::NotFound => log
                     .delete()

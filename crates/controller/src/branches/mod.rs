@@ -2,6 +2,7 @@
 
 mod change;
 mod delete;
+mod disposable;
 mod logins;
 mod past;
 mod protection;
@@ -26,8 +27,8 @@ use crate::computes::Computes;
 use crate::history::{self, History};
 use crate::metrics::METRICS;
 use crate::rows::{
-    AuditEntry, Branch, BranchId, Caller, Eras, PreviousHistory, Receipt, RequestId, Row, Rows,
-    Safeguards, Task, Tenant, Timeline, Transaction, Work,
+    AuditEntry, Branch, BranchId, Caller, Disposability, Eras, PreviousHistory, Receipt, RequestId,
+    Row, Rows, Safeguards, Task, Tenant, Timeline, Transaction, Work,
 };
 
 const LABEL_LENGTH_MAX: usize = 200;
@@ -188,6 +189,9 @@ impl Branches {
                 dated_early_by: now.cluster.since(created_at),
                 ..new_branch(&wanted.name, &child, created_at)
             };
+            if wanted.disposable {
+                branch.disposability = Disposability::Disposable;
+            }
             branch.safeguards.is_by_forks_only = request.caller.is_forks_only;
             put_branch(&transaction, &branch);
             transaction.put(&Receipt::new(request));
@@ -207,7 +211,7 @@ impl Branches {
         self.computes.stop_all(branch.timeline, false).await?;
         // A host that counts as down has not been told, and clients may still reach it.
         if let Some(timeline) = self.rows.get(&Timeline::at(branch.timeline_ref())).await? {
-            self.history.log(&timeline).depose().await?;
+            self.depose(&timeline).await?;
         }
         Ok(())
     }
@@ -260,6 +264,7 @@ pub fn new_branch(name: &str, timeline: &Timeline, created_at: Timestamp) -> Bra
         safeguards: Safeguards::default(),
         label: None,
         continues: None,
+        disposability: Disposability::Never,
     }
 }
 

@@ -59,7 +59,7 @@ impl Branches {
                     |error| Error::unavailable(format_args!("a writer is starting: {error}"));
                 self.computes.inspect(&later).await.map(drop).map_err(is_starting)
             }
-            _ => self.history.log(&timeline).depose().await,
+            _ => self.depose(&timeline).await,
         }
     }
 }

@@ -9,6 +9,7 @@ use silt_api::{
     ListQuery, Position, PostgresUrl, RestoreBranch, Restored, SanitizedBranch, UpdateBranch,
     UrlQuery,
 };
+use silt_base::Error;
 use silt_wire::protocol::control::Login;
 use utoipa_axum::routes;
 
@@ -78,7 +79,7 @@ async fn get_branch(State(controller): State<Shared>, on: OnBranch) -> Reply<Bra
     Ok(Json(show_to(&controller, on.call.caller, &on.tenant, branch)))
 }
 
-/// Changes or removes a branch's time to live.
+/// Changes or removes a branch's time to live, or makes a disposable fork ordinary.
 #[utoipa::path(patch, path = "/v1/tenants/{tenant}/branches/{branch}", tag = "branches",
     params(TenantName, BranchName), request_body = UpdateBranch,
     responses((status = OK, body = Branch)))]
@@ -88,6 +89,11 @@ async fn update_branch(
     Body(wanted): Body<UpdateBranch>,
 ) -> Reply<Branch> {
     let request = on.call.request.with_body(&wanted);
+    match wanted.disposable {
+        Some(true) => return Err(Error::invalid("only a new fork can be made disposable").into()),
+        Some(false) => drop(controller.branches.make_ordinary(on.path(), request).await?),
+        None => {}
+    }
     let branch = match wanted.ttl_seconds.map(|ttl| ttl.map(Duration::from_secs)) {
         Some(ttl) => {
             let set = || controller.branches.set_time_to_live(on.path(), ttl, request);
@@ -246,6 +252,7 @@ fn show(tenant: &Tenant, branch: rows::Branch) -> Branch {
     Branch {
         tenant: tenant.facts.name.clone(),
         protected: branch.safeguards.is_protected,
+        disposable: branch.disposability == rows::Disposability::Disposable,
         label: branch.label,
         name: branch.name,
         timeline: branch.timeline,

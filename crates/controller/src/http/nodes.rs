@@ -6,17 +6,17 @@ use axum::Json;
 use axum::extract::State;
 use futures::future::try_join_all;
 use serde::Deserialize;
-use silt_api::{Done, Node, NodeRole, NodeState, Nodes};
+use silt_api::{DeclareOff, Done, Node, NodeRole, NodeState, Nodes};
 use silt_base::{Error, Member, NodeName, Result};
 use silt_wire::Role;
 use silt_wire::protocol::log;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::extract::{Call, Operator, Path};
+use super::extract::{Body, Call, Operator, Path};
 use super::{Reply, Routes, Shared};
 use crate::cluster::roster::{Health, Known};
-use crate::rows::AuditEntry;
+use crate::rows::{AuditEntry, EndedBoot};
 
 /// Nodes must be listed while the catalog is down, so a figure that needs it is then left out.
 const CATALOG_PATIENCE: Duration = Duration::from_millis(500);
@@ -27,6 +27,7 @@ pub fn routes() -> Routes {
         .routes(routes!(drain_node))
         .routes(routes!(resume_node))
         .routes(routes!(vouch_for_node))
+        .routes(routes!(declare_off))
         .routes(routes!(remove_node))
 }
 
@@ -87,6 +88,27 @@ async fn vouch_for_node(
     audit(&controller, &call, "node.vouch", name).await?;
     log::Client::new(controller.node.dialer(), name).vouch(member).await?;
     Ok(Json(show(&controller, node).await?))
+}
+
+/// Says that one run of a compute host has ended, so that its disposable forks can go on elsewhere.
+///
+/// If its machine is only frozen, their sessions can get stale answers just after it thaws.
+#[utoipa::path(post, path = "/v1/nodes/{node}/declare-off", tag = "nodes", params(Named),
+    request_body = DeclareOff, responses((status = OK, body = Done)))]
+async fn declare_off(
+    State(controller): State<Shared>,
+    Operator(call): Operator,
+    Path(named): Path<Named>,
+    Body(declared): Body<DeclareOff>,
+) -> Reply<Done> {
+    let ended = EndedBoot { host: named.node.parse()?, boot: declared.boot.parse()? };
+    let runs = |node: &Known| node.row.boot == ended.boot && !node.is_silent();
+    if controller.nodes.roster().get(ended.host).is_some_and(runs) {
+        return Err(Error::conflict(format_args!("{} is still heard", ended.host)).into());
+    }
+    audit(&controller, &call, "node.declare-off", ended.host).await?;
+    controller.rows.write(|transaction| transaction.put(&ended)).await?;
+    Ok(Json(Done {}))
 }
 
 /// Forgets a node that is switched off and holds nothing.

@@ -52,6 +52,24 @@ pub struct Branch {
     pub time_to_live: Option<Duration>,
     /// How far `created_at` is before the cluster's time then, since a controller's clock was behind.
     pub dated_early_by: Duration,
+    #[serde(default)]
+    pub disposability: Disposability,
+}
+
+/// Whether a branch's writers claim its timeline. Only `Disposable` ever changes, and only to
+/// `Former`, so no old copy of the catalog can hide a claim.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Disposability {
+    #[default]
+    Never,
+    Disposable,
+    Former,
+}
+
+impl Disposability {
+    pub fn may_have_claim(self) -> bool {
+        self != Self::Never
+    }
 }
 
 /// Says that `timeline` goes on from the very end of `origin`, so every LSN of that means the same.

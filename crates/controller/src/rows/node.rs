@@ -139,3 +139,24 @@ impl Row for AcceptedDisk {
         Self::at(self.member)
     }
 }
+
+/// An operator's word that one run of a compute host has ended for good.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EndedBoot {
+    pub host: NodeName,
+    pub boot: BootId,
+}
+
+impl EndedBoot {
+    pub fn at(host: NodeName, boot: BootId) -> Key<Self> {
+        Key::new(format_args!("{host}/{boot}"))
+    }
+}
+
+impl Row for EndedBoot {
+    const TABLE: &str = "ended-boot";
+
+    fn key(&self) -> Key<Self> {
+        Self::at(self.host, self.boot)
+    }
+}

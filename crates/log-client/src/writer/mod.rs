@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use silt_base::waits::{self, On};
 use silt_base::{Error, Lsn, Result, Term, planted};
-use silt_consensus::{Backpressure, Goal};
+use silt_consensus::{Backpressure, Candidacy, Goal};
 use tokio::sync::oneshot;
 
 use self::link::Links;
@@ -21,6 +21,8 @@ use crate::{Log, PATIENCE, now};
 
 /// How long closing waits for acceptors to confirm that they know the saved position.
 const FAREWELL_TIMEOUT: Duration = Duration::from_millis(250);
+/// A claim that stays ties its timeline to this host, so releasing it is worth a longer wait.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug)]
 pub struct WriterOptions {
@@ -29,11 +31,12 @@ pub struct WriterOptions {
     pub patience: Duration,
     /// [`Writer::append`] blocks while this much is unsaved.
     pub unsaved_bytes_max: u64,
+    pub candidacy: Candidacy,
 }
 
 impl Default for WriterOptions {
     fn default() -> Self {
-        Self { patience: PATIENCE, unsaved_bytes_max: 16 << 20 }
+        Self { patience: PATIENCE, unsaved_bytes_max: 16 << 20, candidacy: Candidacy::default() }
     }
 }
 
@@ -63,7 +66,7 @@ impl Writer {
             membership.ok_or_else(|| Error::invalid("the timeline has no acceptors"))?;
         // The writer's own connections open while the election runs on the shared ones.
         let links = Links::open(log, &membership);
-        let (conclusion, operation) = log.run(Goal::Lead, membership).await?;
+        let (conclusion, operation) = log.run(Goal::Lead, options.candidacy, membership).await?;
         let proposer = operation.into_proposer(options.patience, now());
         let proposer =
             proposer.ok_or_else(|| Error::internal("an election ended without a writer"))?;
@@ -133,6 +136,25 @@ impl Writer {
         waits::on(On::Quorum, outcome).await.map_err(Error::internal)?.map(|()| self.saved())
     }
 
+    pub fn has_claim(&self) -> bool {
+        self.shared().state.lock().proposer.has_claim()
+    }
+
+    /// Goes on as an ordinary writer, and returns once a quorum knows that.
+    pub async fn release_claim(&self) -> Result<()> {
+        self.shared().state.lock().proposer.release_claim(now());
+        while self.has_claim() {
+            self.confirm().await.and(self.check())?;
+        }
+        self.confirm().await.map(drop)
+    }
+
+    /// How long ago the last heartbeats left that a quorum has confirmed.
+    pub fn unconfirmed_for(&self) -> Duration {
+        let lease_from = self.shared().state.lock().proposer.lease_from();
+        now().saturating_sub(lease_from)
+    }
+
     /// See [`silt_consensus::Proposer::note_asynchronous_commit`].
     pub fn note_asynchronous_commit(&self, end: Lsn) {
         self.shared().state.lock().proposer.note_asynchronous_commit(end);
@@ -174,9 +196,12 @@ impl Writer {
         self.check().err().unwrap_or_else(|| Error::internal("the writer stopped without a cause"))
     }
 
-    /// Tells the acceptors the saved position, and stops.
+    /// Tells the acceptors the saved position, releases any claim, and stops.
     pub async fn close(&self) {
-        let _ = tokio::time::timeout(FAREWELL_TIMEOUT, self.confirm()).await;
+        match self.has_claim() {
+            true => drop(tokio::time::timeout(RELEASE_TIMEOUT, self.release_claim()).await),
+            false => drop(tokio::time::timeout(FAREWELL_TIMEOUT, self.confirm()).await),
+        }
         self.stop();
     }
 

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::sync::Mutex;
 use std::sync::atomic::AtomicI32;
-use std::sync::atomic::Ordering::{Acquire, Relaxed};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use rustix::io::{Errno, Result};
@@ -110,7 +110,8 @@ impl Sessions {
             session.replies.note_request();
             session.worker_wakes = self.control.term.worker_wakes();
             let request = || messages::Request::of(&buffer[..length]);
-            if length > 0 && self.must_confirm() && session.term.receive(request()) {
+            if length > 0 && self.must_confirm(&mut session.term) && session.term.receive(request())
+            {
                 let now = monotonic_nanos();
                 session.term.note_asked(self.ask(link)?, now);
             }
@@ -136,7 +137,7 @@ impl Sessions {
         let mut current = self.current.try_lock().map_err(|_| Errno::PIPE)?;
         let session = current.as_mut().ok_or(Errno::PIPE)?;
         // This comes before the message is begun, so that the host can still say why it fails.
-        if self.must_confirm() {
+        if self.must_confirm(&mut session.term) {
             // It may be another session's worker, which only costs a round.
             let wakes = self.control.term.worker_wakes();
             if std::mem::replace(&mut session.worker_wakes, wakes) != wakes {
@@ -158,8 +159,13 @@ impl Sessions {
         sent
     }
 
-    fn must_confirm(&self) -> bool {
-        self.control.answers_freely.load(Acquire) == 0
+    /// The answer can change at any time, so a guard that misses a step keeps no proof.
+    fn must_confirm(&self, guard: &mut TermGuard) -> bool {
+        let is_free = self.control.answers_freely_until.load(SeqCst) > monotonic_nanos();
+        if is_free {
+            guard.reset();
+        }
+        !is_free
     }
 
     fn confirm_term(&self, link: &Link, guard: &mut TermGuard, reply: Outgoing) -> Result<()> {

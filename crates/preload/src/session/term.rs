@@ -66,6 +66,11 @@ impl TermGuard {
         Self { proof_nanos_max, ..Self::default() }
     }
 
+    /// The next reply then needs a new round, whatever more of its request arrives first.
+    pub fn reset(&mut self) {
+        *self = Self { request: Some(Request::Other), ..Self::new(self.proof_nanos_max) };
+    }
+
     /// Returns whether to ask now. Otherwise the reply asks, if it turns out to need a round.
     pub fn receive(&mut self, request: Request) -> bool {
         // More of a long request, such as the rows of `COPY`, would only outdate each round.
@@ -203,6 +208,15 @@ mod tests {
         });
         let first = Wait::Round(Ticket::default());
         assert_eq!(waits, [first, Wait::Nothing, Wait::NewRound, Wait::Nothing, Wait::NewRound]);
+    }
+
+    #[test]
+    fn a_request_that_arrived_under_a_lease_is_not_answered_on_an_earlier_round() {
+        let mut guard = after(&[]);
+        guard.before_send(DATA, true, 0);
+        guard.note_confirmed();
+        guard.reset();
+        assert_eq!(guard.before_send(DATA, true, 0), Wait::NewRound);
     }
 
     #[test]

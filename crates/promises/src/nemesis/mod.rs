@@ -9,7 +9,7 @@ mod endings;
 mod etcd;
 mod network;
 mod node;
-mod operator;
+pub mod operator;
 mod strike;
 
 use std::ffi::OsStr;

@@ -57,7 +57,23 @@ pub async fn rescue(cluster: &Cluster) -> Result<()> {
     let mut command = Command::new(silt);
     command.args(["rescue", "--accept-loss"]).kill_on_drop(true).env("SILT_URL", &target.url);
     command.env("SILT_TOKEN", target.token()?.trim()).env("SILT_CA_FILE", target.authority());
-    let output = command.output().await?;
-    let complaint = || Error::unavailable(String::from_utf8_lossy(&output.stderr));
-    output.status.success().then_some(()).ok_or_else(complaint)
+    loop {
+        let output = command.output().await?;
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        if output.status.success() {
+            return Ok(());
+        } else if !declare_replaced_host_off(&target.api()?, &complaint).await {
+            return Err(Error::unavailable(complaint));
+        }
+    }
+}
+
+/// Does what a disposable fork's `refusal` advises, but only for a host that runs again on another
+/// disk. So one that was only killed or paused gets no help. Returns whether it has.
+pub async fn declare_replaced_host_off(api: &silt_api::Client, refusal: &str) -> bool {
+    let advice =
+        refusal.split_once("now on another").and_then(|it| it.1.split_once("declare-off "));
+    let named = advice.and_then(|it| it.1.split_once('`')?.0.split_once(' '));
+    let Some((host, boot)) = named else { return false };
+    api.declare_off(host, boot).await.is_ok()
 }

@@ -53,16 +53,27 @@ impl Client {
         }
     }
 
-    /// Forks at a moment of `landmark`, or else at the head.
+    /// Forks at a moment of `landmark`, or else at the head. Half of the forks are disposable.
     pub async fn fork(
         &mut self,
         parent: &Branch,
         landmark: Option<Landmark>,
     ) -> Result<Arc<Branch>> {
+        let disposable = self.random.random();
+        self.fork_as(parent, landmark, disposable).await
+    }
+
+    pub async fn fork_as(
+        &mut self,
+        parent: &Branch,
+        landmark: Option<Landmark>,
+        disposable: bool,
+    ) -> Result<Arc<Branch>> {
         let at = landmark.map(|landmark| landmark.any_moment(&mut self.random));
         let (world, id, start) = (&self.world, self.world.next_branch_id(), now());
         let request = CreateBranch {
             at,
+            disposable,
             ttl_seconds: Some(TIME_TO_LIVE_SECONDS),
             ..CreateBranch::fork(format!("fork-{id}"), &parent.name)
         };

@@ -36,6 +36,14 @@ pub enum Command {
     /// acceptors of a branch. Vouch for it only if its disk was not restored from a snapshot or a
     /// backup. If it was, commits are lost and pages may be wrong: stop it and use `silt rescue`
     Vouch { name: NodeName },
+    /// Say that a compute host's machine is off, so that its disposable forks can go on elsewhere
+    ///
+    /// If it is only frozen, their sessions can get stale answers just after it thaws
+    DeclareOff {
+        name: NodeName,
+        /// Which run of that host, as the fork's error names it
+        boot: String,
+    },
     /// Forget a node that is switched off and holds nothing
     Remove { name: NodeName },
 }
@@ -61,6 +69,10 @@ impl Command {
             Self::Vouch { name } => {
                 let node = context.client()?.vouch_for_node(name.as_str()).await?;
                 context.output.show(&node, format_args!("{name} counts again, on your word."))
+            }
+            Self::DeclareOff { name, boot } => {
+                context.client()?.declare_off(name.as_str(), &boot).await?;
+                context.output.done(format_args!("That run of {name} has ended, on your word."))
             }
             Self::Remove { name } => remove(context, name).await,
         }

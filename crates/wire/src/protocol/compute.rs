@@ -7,7 +7,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use silt_base::timing::Timing;
 use silt_base::waits::{self, On};
-use silt_base::{BootId, ComputeId, Lineage, Lsn, NodeName, Result, TenantId, TimelineId, planted};
+use silt_base::{
+    BootId, ComputeId, Lineage, Lsn, NodeName, Result, TenantId, Term, TimelineId, planted,
+};
+use silt_consensus::ClaimHolder;
 
 use super::pages::Routes;
 use crate::transport::handover::Ticket;
@@ -27,6 +30,10 @@ pub struct ComputeSpec {
     pub is_fork: bool,
     /// A protected fork gives way after the others.
     pub is_protected: bool,
+    /// Its writer claims the timeline, and then asks no quorum before it answers.
+    pub is_disposable: bool,
+    /// The term of a claim whose holder has let go, or zero.
+    pub released_claim: Term,
     /// Another host can be asked. One that is short of memory then answers `Conflict` soon, and
     /// displaces nobody.
     pub may_decline: bool,
@@ -92,6 +99,13 @@ crate::service! {
 
     /// Changes what the compute's [`ComputeSpec`] said. It waits for a start that is under way.
     fn protect(id: ComputeId, is_protected: bool) -> ();
+
+    /// Succeeds only on the holder's own process, or on one that has provably followed it. With
+    /// `kill`, the holder's compute can no longer answer a client by then.
+    fn answer_for(holder: ClaimHolder, kill: bool) -> ();
+
+    /// Has a sole writer go on as an ordinary one. Fails with `NotFound` if it is not running.
+    fn release_claim(id: ComputeId) -> ();
 }
 
 /// A gateway's connection to one Postgres backend.

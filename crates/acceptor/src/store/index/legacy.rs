@@ -1,4 +1,4 @@
-//! Converts the index of the releases that had no cluster version. Their journal needs no change.
+//! Converts the index of earlier releases. Their journal needs no change.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,6 +13,8 @@ use crate::store::Identity;
 use crate::store::witnessed::Witnessed;
 
 pub const FORMAT: u32 = 2;
+/// All that it stores means the same today.
+pub const FORMAT_WITHOUT_CLAIMS: u32 = 3;
 /// Told the last of those releases whether an older one had used the disk since.
 const NOTED_WITH: TableDefinition<(), &[u8]> = TableDefinition::new("noted-with");
 
@@ -43,6 +45,12 @@ pub fn convert(
     let recorded = forgotten.get(())?.map_or(0, |found| found.value());
     forgotten.insert((), recorded.max(unix_time.saturating_sub(TOMBSTONE_LIFE).as_secs()))?;
     drop(forgotten);
+    Ok(writing.commit()?)
+}
+
+pub fn raise_format(database: &Database) -> Result<(), redb::Error> {
+    let writing = database.begin_write()?;
+    writing.open_table(VERSION)?.insert((), super::FORMAT)?;
     Ok(writing.commit()?)
 }
 

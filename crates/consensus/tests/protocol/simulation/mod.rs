@@ -10,6 +10,7 @@ mod disks;
 mod healing;
 mod old_catalog;
 mod old_disks;
+mod sole_writers;
 mod storm;
 
 use std::ops::Range;

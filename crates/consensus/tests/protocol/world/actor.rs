@@ -69,7 +69,13 @@ impl Actor {
     }
 
     /// Shows the oracle whatever the machine has concluded or acknowledged.
-    pub fn report(&mut self, oracle: &mut Oracle, servers: &[Server], now: Duration) {
+    pub fn report(
+        &mut self,
+        id: super::ClientId,
+        oracle: &mut Oracle,
+        servers: &[Server],
+        now: Duration,
+    ) {
         if let Some(operation) = self.operation.take_if(|operation| operation.result().is_some()) {
             self.result = operation.result().cloned();
             if let Some(Ok(conclusion)) = &self.result {
@@ -77,7 +83,7 @@ impl Actor {
             }
             self.writer = operation
                 .into_proposer(PATIENCE, now)
-                .map(|proposer| Writer::new(proposer, oracle));
+                .map(|proposer| Writer::new(id, proposer, oracle));
         }
         if let Some(writer) = &mut self.writer {
             writer.report(oracle);
@@ -86,10 +92,10 @@ impl Actor {
 }
 
 impl Writer {
-    fn new(mut proposer: Proposer, oracle: &mut Oracle) -> Self {
+    fn new(id: super::ClientId, mut proposer: Proposer, oracle: &mut Oracle) -> Self {
         proposer.set_laggard_bytes(LAGGARD_BYTES);
         let acknowledged = proposer.saved();
-        oracle.elect(proposer.term(), acknowledged);
+        oracle.elect(proposer.term(), acknowledged, proposer.has_claim().then_some(id));
         Self { proposer, catch_up: None, acknowledged, unacknowledged: Vec::new(), probe: None }
     }
 

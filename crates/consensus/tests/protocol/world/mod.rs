@@ -3,6 +3,7 @@
 //! Nothing here reads a real clock or unseeded randomness, so a seed replays exactly.
 
 mod actor;
+mod claims;
 mod oracle;
 mod recovery;
 pub mod server;
@@ -16,10 +17,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use silt_base::{Generation, Incarnation, Lsn, Member, Membership};
-use silt_consensus::{Action, Goal, QuorumOperation, Reply, Request, Uptime};
+use silt_base::{Generation, Incarnation, Lsn, Member, Membership, Term};
+use silt_consensus::{Action, Candidacy, Goal, QuorumOperation, Reply, Request, Uptime};
 
 use self::actor::{Actor, PATIENCE};
+pub use self::claims::Claims;
 use self::oracle::Oracle;
 pub use self::oracle::is_being_deleted;
 use self::recovery::Hearing;
@@ -103,6 +105,7 @@ pub struct World {
     pub refuses_news: bool,
     /// The time that restores have taken, which only epochs show. Clients need not sit it out.
     skipped: Duration,
+    pub claims: Claims,
     pub is_tracing: bool,
     events: BTreeMap<(Duration, u64), Box<Event>>,
     scheduled: u64,
@@ -132,6 +135,7 @@ impl World {
             has_uptimes: false,
             refuses_news: false,
             skipped: Duration::ZERO,
+            claims: Claims::Released(Term(0)),
             is_tracing: false,
             events: BTreeMap::new(),
             scheduled: 0,
@@ -161,8 +165,11 @@ impl World {
     }
 
     pub fn begin(&mut self, goal: Goal, site: usize, membership: Arc<Membership>) -> ClientId {
+        let (goal, candidacy) =
+            if goal == Goal::Lead { self.candidacy() } else { (goal, Candidacy::default()) };
         let operation =
-            QuorumOperation::new(goal, START, membership, PATIENCE, self.dice.random(), self.now);
+            QuorumOperation::new(goal, START, membership, PATIENCE, self.dice.random(), self.now)
+                .with_candidacy(candidacy);
         self.actors.push(Actor::new(goal, operation, site, self.oracle.past()));
         let id = self.actors.len() - 1;
         self.serve_client(id);
@@ -170,6 +177,7 @@ impl World {
     }
 
     pub fn append(&mut self, id: ClientId, run: Bytes) {
+        self.consider_release(id);
         if let Some(writer) = &mut self.actors[id].writer {
             writer.append(run, self.now);
             self.serve_client(id);
@@ -332,7 +340,7 @@ impl World {
 
     fn serve_client(&mut self, id: ClientId) {
         self.send_requests(id);
-        self.actors[id].report(&mut self.oracle, &self.servers, self.now);
+        self.actors[id].report(id, &mut self.oracle, &self.servers, self.now);
         self.send_requests(id);
         self.catch_up_for(id);
         let actor = &mut self.actors[id];

@@ -101,9 +101,10 @@ impl Waker {
         drop(fresh.as_ref().map(|it| self.announcements.begin(&it.timeline)));
         let (waker, tenant, name, host) =
             (self.clone(), tenant.clone(), branch.name.clone(), compute.host);
+        let disposability = branch.disposability;
         tokio::spawn(async move {
             let path = BranchPath { tenant: &tenant, name: &name };
-            let branch = Woken { path, is_fork: true, is_protected: false };
+            let branch = Woken { path, is_fork: true, is_protected: false, disposability };
             let start = waker.reach(branch, &compute, fresh, waker.has_other_host(&[host]));
             match waits::operation("start_ahead", start).await {
                 Ok(Attempt::Running(_)) => waker.nodes.roster().note_start(host, &[]),
@@ -295,7 +296,11 @@ impl Waker {
                 _ => self.reserve_writer(&transaction, timeline, false, hints).await,
             };
             let (is_fork, is_protected) = (branch.is_fork(), branch.safeguards.is_protected);
-            Ok((reserved?, Woken { path, is_fork, is_protected }, row))
+            Ok((
+                reserved?,
+                Woken { path, is_fork, is_protected, disposability: branch.disposability },
+                row,
+            ))
         });
         let (reserved, woken, timeline) = reserve.await?;
         if reserved.compute.pin.is_none() {

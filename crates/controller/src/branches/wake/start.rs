@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use silt_base::waits::{self, Waits};
-use silt_base::{BootId, Error, ErrorKind, Result, planted};
+use silt_base::{BootId, Error, ErrorKind, Result, Term, planted};
 use silt_wire::protocol::compute::{ComputeInfo, ComputeSpec};
 use silt_wire::protocol::pages::Routes;
 use silt_wire::{Access, Principal};
@@ -12,7 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{BranchPath, Waker};
 use crate::history::Ancestry;
-use crate::rows::{Compute, Timeline};
+use crate::rows::{Compute, Disposability, Timeline};
 
 static BOOT: LazyLock<BootId> = LazyLock::new(BootId::generate);
 
@@ -31,6 +31,7 @@ pub(super) struct Woken<'a> {
     pub path: BranchPath<'a>,
     pub is_fork: bool,
     pub is_protected: bool,
+    pub disposability: Disposability,
 }
 
 /// How an attempt to reach a compute ended.
@@ -120,7 +121,14 @@ impl Waker {
             let announced = self.history.search.announce_writer(timeline, *is_first_writer).await;
             announced.map_err(|error| error.context(format_args!("start {}", branch.path)))?;
         }
-        let spec = self.spec(branch, compute, preparation, may_decline).await?;
+        let mut released = Term(0);
+        if branch.disposability.may_have_claim() && !preparation.is_first_writer {
+            match Box::pin(self.branches.clear_way_for(compute, &preparation.timeline)).await {
+                Ok(term) => released = term,
+                Err(error) => return self.computes.record_gone(compute).await.and(Err(error)),
+            }
+        }
+        let spec = self.spec(branch, compute, preparation, may_decline, released).await?;
         let host = self.computes.host(compute);
         let error = match self.nodes.unless_down(compute.host, host.start(spec)).await {
             Ok(info) => return Ok(Attempt::Running(info)),
@@ -150,6 +158,7 @@ impl Waker {
         compute: &Compute,
         Preparation { reads, is_first_writer, .. }: Preparation,
         may_decline: bool,
+        released_claim: Term,
     ) -> Result<ComputeSpec> {
         let (read, took) = reads.await.map_err(Error::internal)?;
         waits::add(took);
@@ -172,6 +181,8 @@ impl Waker {
             access,
             is_fork,
             is_protected: branch.is_protected,
+            is_disposable: branch.disposability == Disposability::Disposable,
+            released_claim,
             may_decline,
             is_first_writer,
             is_from_0_1: ancestry.is_from_0_1(),

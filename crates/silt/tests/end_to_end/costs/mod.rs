@@ -38,9 +38,13 @@ const COSTS: &[Row] = &[
 
     ("a transaction of four statements",    [     3,      0,      0,   0,   1,      0]),
 
+    ("a disposable fork's select",          [     0,      0,      0,   0,   0,      0]),
+
+    ("a disposable fork's transaction",     [     1,      0,      0,   0,   1,      0]),
+
     ("a drop",                              [     3,      8,      5,   1,   0,      0]),
 
-    ("a started fork, to its first answer", [     7,      7,      5,   5,  11,     60]),
+    ("a started fork, to its first answer", [     5,      7,      5,   5,  11,     60]),
 ];
 
 const SCHEMA: &str = "
@@ -108,7 +112,7 @@ async fn ordinary_fork(meter: &mut Meter, name: &str) {
 async fn started_fork(meter: &mut Meter, name: &str) {
     let (api, monitors) = (meter.cluster.api().await, meter.monitors.clone());
     let fork = CreateBranch::fork(name, "main");
-    let wanted = CreateBranch { start: true, ttl_seconds: Some(600), ..fork };
+    let wanted = CreateBranch { start: true, disposable: true, ttl_seconds: Some(600), ..fork };
     let starts = monitors.ended("start_ahead").await;
     let to_first_answer = async {
         let fork = api.create_branch("shop", &wanted).await.unwrap();
@@ -119,7 +123,11 @@ async fn started_fork(meter: &mut Meter, name: &str) {
         psql
     };
     let mut psql = meter.count("a started fork, to its first answer", to_first_answer).await;
-    psql.run("INSERT INTO orders VALUES (1);").await;
+    meter.count("a disposable fork's select", psql.run("SELECT 1;")).await;
+    // Only its commit waits.
+    let transaction = "BEGIN; TABLE orders; INSERT INTO orders VALUES (1); TABLE orders; COMMIT;";
+    psql.run(transaction).await;
+    meter.count("a disposable fork's transaction", psql.run(transaction)).await;
     psql.close().await;
     meter.count("a drop", api.delete_branch("shop", name)).await.unwrap();
 }

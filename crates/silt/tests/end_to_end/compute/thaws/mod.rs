@@ -3,6 +3,7 @@
 //! Its host stays paused while Postgres runs, as before a thawed host hears from an acceptor. Each
 //! test of a refusal fails with `SILT_PLANTED_BUG=answers-go-unconfirmed`.
 
+mod disposable;
 mod protocol;
 
 use std::time::Duration;

@@ -1,0 +1,144 @@
+//! Disposable forks, whose writers answer without asking a quorum.
+//!
+//! So nothing may take the place of such a writer until it has let go of its claim. On its own
+//! timeline the election sees to that. A reset, a restore, a rescue and an undelete continue the
+//! branch on another timeline, and must check here.
+
+use silt_base::{Error, Result, Term};
+use silt_log_client::Head;
+
+use super::{BranchPath, Branches};
+use crate::rows::{
+    Branch, Change, Compute, DeletedBranch, Disposability, RequestId, Timeline, TimelineRef,
+};
+
+impl Branches {
+    /// Ends the sole writer before `successor`, if it has not let go, and returns its claim's term.
+    pub(super) async fn clear_way_for(
+        &self,
+        successor: &Compute,
+        timeline: &Timeline,
+    ) -> Result<Term> {
+        let claim = self.history.log(timeline).known_claim().await;
+        let Some(claim) = claim.filter(|claim| claim.holder.compute != successor.id) else {
+            return Ok(Term(0));
+        };
+        // A start that was held up must not end the writer that has come after it.
+        if self.computes.writer(timeline.id).await?.is_none_or(|it| it.id != successor.id) {
+            return Ok(Term(0));
+        }
+        self.computes.end_holder(&claim).await.map(|()| claim.term)
+    }
+
+    /// Keeps a change from being recorded that [`Self::end_sole_writer`] would hold up.
+    pub(super) async fn check_replaceable(
+        &self,
+        branch: &Branch,
+        timeline: &Timeline,
+    ) -> Result<()> {
+        if branch.disposability.may_have_claim()
+            && let Some(claim) = self.history.log(timeline).known_claim().await
+        {
+            self.computes.check_holder(&claim).await?;
+        }
+        Ok(())
+    }
+
+    /// Must succeed before a change moves the name from `old`. `seal` is how sealing that has ended.
+    pub(super) async fn end_sole_writer(
+        &self,
+        branch: &Branch,
+        old: &Timeline,
+        seal: &Result<Head>,
+    ) -> Result<()> {
+        let has_successor = matches!(branch.change, Some(Change::Replace { .. } | Change::Rescue));
+        let claim = match seal {
+            _ if !has_successor || !branch.disposability.may_have_claim() => None,
+            Ok(head) => head.claim.clone(),
+            Err(_) => self.history.log(old).known_claim().await,
+        };
+        match claim {
+            Some(claim) => self.computes.end_holder(&claim).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Must succeed before an undelete, since the deletion did not wait for the host.
+    pub(super) async fn end_sole_writer_of(&self, deleted: &DeletedBranch) -> Result<()> {
+        let key = Timeline::at(TimelineRef { tenant: deleted.branch.tenant, id: deleted.sealed });
+        if deleted.branch.disposability.may_have_claim()
+            && let Some(sealed) = self.rows.get(&key).await?
+            && let head = self.history.log(&sealed).head_in_detail().await
+            && let Some(claim) = self.history.or_written_off(&sealed, head).await?.claim
+        {
+            self.computes.end_holder(&claim).await?;
+        }
+        Ok(())
+    }
+
+    /// Ends the sessions of any writer whose host has not been told to stop it.
+    pub(super) async fn depose(&self, timeline: &Timeline) -> Result<()> {
+        if let Some(claim) = self.history.log(timeline).depose().await? {
+            self.computes.outlast_holder(&claim).await;
+        }
+        Ok(())
+    }
+
+    /// Like [`Computes::stop_all`](crate::computes::Computes::stop_all). A writer that is killed
+    /// releases no claim, so this tries to: the branch should not stay tied to that host.
+    pub async fn stop_computes(&self, branch: &Branch, kill: bool) -> Result<Option<Error>> {
+        let mut held = None;
+        if kill
+            && branch.disposability == Disposability::Disposable
+            && let Some(timeline) = self.rows.get(&Timeline::at(branch.timeline_ref())).await?
+        {
+            let log = self.history.log(&timeline);
+            held = log.known_claim().await.map(|claim| (log, claim));
+        }
+        let loss = self.computes.stop_all(branch.timeline, kill).await?;
+        if let Some((log, claim)) = held
+            && self.computes.end_holder(&claim).await.is_ok()
+            && let Err(error) = log.clear_claim(claim.term).await
+        {
+            tracing::debug!(%error, "the claim of a killed writer stays");
+        }
+        Ok(loss)
+    }
+
+    /// Makes a disposable fork an ordinary one, once its host agrees. Its sessions go on.
+    pub async fn make_ordinary(&self, path: BranchPath<'_>, request: RequestId) -> Result<Branch> {
+        let branch = self.get(path).await?;
+        request.caller.require_access(&branch)?;
+        if !branch.disposability.may_have_claim() {
+            return Ok(branch);
+        }
+        self.release_claim(path).await?;
+        let id = branch.id;
+        let update = self.rows.transact(|transaction| async move {
+            let mut branch = self.settled(&transaction, path).await?;
+            if branch.id != id {
+                return Err(Error::conflict(format_args!("{path} is another branch by now")));
+            }
+            if branch.disposability == Disposability::Disposable {
+                branch.disposability = Disposability::Former;
+                transaction.put(&branch);
+                path.audit(request, "branch.make-ordinary").record(&transaction);
+            }
+            Ok(branch)
+        });
+        let branch = update.await?;
+        // A writer may have started meanwhile. One that is later still keeps its claim until it ends.
+        self.release_claim(path).await.map(|()| branch)
+    }
+
+    async fn release_claim(&self, path: BranchPath<'_>) -> Result<()> {
+        let log = self.history.log(&self.timeline(path).await?);
+        let Some(claim) = log.head_in_detail().await?.claim else { return Ok(()) };
+        self.computes.check_holder(&claim).await?;
+        if self.computes.release_claim(&claim).await.is_err() {
+            self.computes.end_holder(&claim).await?;
+            log.clear_claim(claim.term).await?;
+        }
+        Ok(())
+    }
+}

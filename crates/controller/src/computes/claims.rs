@@ -1,0 +1,54 @@
+//! Learns whether the holder of a [`Claim`] has let go.
+//!
+//! Only its host's word counts, or an operator's. The catalog's own rows prove nothing: a lease ends
+//! unheard once its host is silent, and that node can then be removed, or its name given to another.
+
+use silt_base::{Error, Result};
+use silt_consensus::{Claim, ClaimHolder, SOLE_WRITER_LEASE};
+use silt_wire::protocol::compute;
+
+use super::{Computes, PROMPT_ANSWER};
+use crate::rows::EndedBoot;
+
+impl Computes {
+    /// Succeeds once the holder can no longer answer a client.
+    pub async fn end_holder(&self, claim: &Claim) -> Result<()> {
+        self.ask_for(claim.holder, true).await
+    }
+
+    /// Fails as [`Self::end_holder`] would now, and changes nothing.
+    pub async fn check_holder(&self, claim: &Claim) -> Result<()> {
+        self.ask_for(claim.holder, false).await
+    }
+
+    /// For a holder that is fenced and gets no successor: ends it, or else waits out its lease.
+    pub async fn outlast_holder(&self, claim: &Claim) {
+        tokio::select! {
+            Ok(()) = self.end_holder(claim) => {}
+            () = tokio::time::sleep(SOLE_WRITER_LEASE) => {}
+        }
+    }
+
+    /// Has the holder go on as an ordinary writer. Fails with `NotFound` if it is not running.
+    pub async fn release_claim(&self, claim: &Claim) -> Result<()> {
+        let ClaimHolder { host, compute, .. } = claim.holder;
+        let client = compute::Client::new(&self.dialer, host);
+        self.nodes.unless_down(host, client.release_claim(compute)).await
+    }
+
+    async fn ask_for(&self, holder: ClaimHolder, kill: bool) -> Result<()> {
+        let ClaimHolder { host, boot, .. } = holder;
+        if self.rows.get(&EndedBoot::at(host, boot)).await?.is_some() {
+            return Ok(());
+        }
+        let client = compute::Client::new(&self.dialer, host);
+        let client = client.with_timeout(PROMPT_ANSWER + SOLE_WRITER_LEASE);
+        self.nodes.unless_down(host, client.answer_for(holder, kill)).await.map_err(|error| {
+            Error::conflict(format_args!(
+                "the branch is disposable, and its writer may still run on {host} ({error}); fork \
+                 it, delete it, or bring that host back; if its machine is off for certain, an \
+                 operator can run `silt node declare-off {host} {boot}`"
+            ))
+        })
+    }
+}
