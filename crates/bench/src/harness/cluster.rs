@@ -110,7 +110,7 @@ impl Branch {
     pub async fn fork_to_use(&self, name: impl Into<String>, at: Option<Lsn>) -> Result<Self> {
         /// Silt 0.1 refuses the field. A process measures only one cluster.
         static IS_REFUSED: AtomicBool = AtomicBool::new(false);
-        let request = self.request(name.into(), at);
+        let request = CreateBranch { disposable: true, ..self.request(name.into(), at) };
         if !IS_REFUSED.load(Relaxed) {
             match self.create(&CreateBranch { start: true, ..request.clone() }).await {
                 Err(error) if error.to_string().contains("unknown field `start`") => {
@@ -127,7 +127,18 @@ impl Branch {
     }
 
     async fn create(&self, request: &CreateBranch) -> Result<Self> {
-        let fork = self.api.create_branch(&self.tenant, request).await.context("fork")?;
+        /// Earlier releases refuse the field.
+        static HAS_DISPOSABLE: AtomicBool = AtomicBool::new(true);
+        let fork = loop {
+            let disposable = request.disposable && HAS_DISPOSABLE.load(Relaxed);
+            let request = CreateBranch { disposable, ..request.clone() };
+            match self.api.create_branch(&self.tenant, &request).await {
+                Err(error) if error.to_string().contains("unknown field `disposable`") => {
+                    HAS_DISPOSABLE.store(false, Relaxed);
+                }
+                outcome => break outcome.context("fork")?,
+            }
+        };
         let url = fork.url.ok_or_else(|| Error::internal("a new branch came without its URL"))?;
         Ok(Self { api: self.api.clone(), tenant: fork.tenant, name: fork.name, url })
     }
