@@ -2,9 +2,11 @@
 //!
 //! Fault tests can trust it in the two ways that Silt trusts S3: an acknowledged put survives a
 //! power loss, and of several conditional creations of one key exactly one succeeds. It speaks plain
-//! HTTP, and has only the calls that Silt makes. `/metrics` counts them, for benchmarks.
+//! HTTP, and has only the calls that Silt makes. `/metrics` counts them, for benchmarks, and
+//! `/health` answers `s3`, as late as any request.
 
 mod buckets;
+mod latency;
 mod meter;
 mod quirks;
 
@@ -12,7 +14,6 @@ use std::convert::Infallible;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -23,6 +24,7 @@ use s3s::service::S3ServiceBuilder;
 use tokio::net::TcpListener;
 
 use buckets::Buckets;
+pub use latency::Latency;
 use meter::Meter;
 pub use quirks::QuirkyStore;
 
@@ -40,14 +42,13 @@ pub fn client_settings(url: &str) -> [(&'static str, &str); 4] {
 }
 
 pub async fn serve(listener: TcpListener, root: &Path) -> io::Result<Infallible> {
-    serve_with_latency(listener, root, Duration::ZERO).await
+    serve_with_latency(listener, root, Latency::default()).await
 }
 
-/// Delays every request by `latency`, as distance would.
 pub async fn serve_with_latency(
     listener: TcpListener,
     root: &Path,
-    latency: Duration,
+    latency: Latency,
 ) -> io::Result<Infallible> {
     let mut builder = S3ServiceBuilder::new(Buckets::open(root)?);
     builder.set_auth(SimpleAuth::from_single(KEY, KEY));
@@ -58,8 +59,12 @@ pub async fn serve_with_latency(
             if request.uri().path() == "/metrics" {
                 return Ok(Response::new(meter.render().into()));
             }
+            let latency = latency.draw(&mut rand::rng());
             if !latency.is_zero() {
                 tokio::time::sleep(latency).await;
+            }
+            if request.uri().path() == "/health" {
+                return Ok(Response::new(String::from("s3").into()));
             }
             let method = request.method().clone();
             Service::call(&s3, request).await.inspect(|reply| meter.count(&method, reply.headers()))

@@ -3,7 +3,6 @@
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use clap::Parser;
 use tokio::net::TcpListener;
@@ -15,9 +14,8 @@ struct Arguments {
     directory: PathBuf,
     #[arg(long, default_value = "127.0.0.1:9000")]
     listen: SocketAddr,
-    /// Delays every request, as distance would
-    #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
-    latency: Duration,
+    #[command(flatten)]
+    latency: silt_test_s3::Latency,
 }
 
 #[tokio::main]
