@@ -12,12 +12,14 @@
 #   --control HOSTS      each runs a controller and a member of etcd
 #   --acceptors HOSTS
 #   --pageservers HOSTS
-#   --compute HOSTS      each runs a compute host and a gateway; the first also runs stock Postgres
+#   --compute HOSTS      each runs a compute host and a gateway; the first also runs stock Postgres,
+#                        which takes up to 4 GB of memory
 #   --objects HOST       the test S3 server
 #   --secrets DIRECTORY
 #   --data DIRECTORY     [/var/tmp/silt-bench]
 #   --logs DIRECTORY     [logs, in that one]
 #   --object-latency TIME    added to each request; give 0s if the network is that slow already [20ms]
+#   --object-tail TIME       one request in fifty is slower still, by this much on average [0s]
 #   --network-device NAME    whose bytes are counted [all]
 #
 # SILT is the binary that runs the nodes, and BENCH the one that measures them, if that is another.
@@ -38,9 +40,9 @@ fail() {
   exit 2
 }
 
-declare -A option=([data]=/var/tmp/silt-bench [object-latency]=20ms [network-device]='.*')
+declare -A option=([data]=/var/tmp/silt-bench [object-latency]=20ms [object-tail]=0s [network-device]='.*')
 while [[ ${1:-} == --* ]]; do
-  [[ ${1#--} =~ ^(control|acceptors|pageservers|compute|objects|secrets|data|logs|object-latency|network-device)$ ]] ||
+  [[ ${1#--} =~ ^(control|acceptors|pageservers|compute|objects|secrets|data|logs|object-latency|object-tail|network-device)$ ]] ||
     fail "There is no option $1. The top of this file lists them."
   option[${1#--}]=${2:?$1 needs a value}
   shift 2
@@ -48,7 +50,7 @@ done
 for name in control acceptors pageservers compute objects secrets; do
   [ -n "${option[$name]:-}" ] || fail "--$name is missing. The top of this file explains it."
 done
-secrets=$(realpath -m "${option[secrets]}") data=${option[data]}
+secrets=$(realpath -m "${option[secrets]}") data=$(realpath -m "${option[data]}")
 logs=${option[logs]:-$data/logs} stock_host=${option[compute]%%,*}
 
 # The hosts of the named options, one to a line.
@@ -94,13 +96,21 @@ start_control() {
 
 start_stock() {
   local as_postgres=(setpriv --reuid postgres --regid postgres --init-groups env -C "$data/stock")
-  install -d -o postgres "$data/stock"
+  install -d -o postgres "$data/stock" "$data/stock/memory"
   install -o postgres -m 600 "$secrets/stock.password" "$data/stock/password"
   "${as_postgres[@]}" "$POSTGRES_BIN/initdb" data --pwfile=password --auth=md5 --no-sync \
     --encoding=UTF8 --locale=C.UTF-8 >"$logs/stock.log"
   echo 'host all postgres all md5' >>"$data/stock/data/pg_hba.conf"
-  launch stock "${as_postgres[@]}" "$POSTGRES_BIN/postgres" -D data -h '*' -p $STOCK_PORT -k '' \
-    -c shared_buffers=2GB -c max_wal_size=4GB -c log_checkpoints=off
+  # Each run's copy is made in memory. Only this server sees the mount, which ends with it.
+  # The working directory stays under the mount, so tar brings the tablespace up from there.
+  local memory=$data/stock/memory
+  "${as_postgres[@]}" "$POSTGRES_BIN/postgres" --single -D data postgres >>"$logs/stock.log" 2>&1 \
+    <<<"create tablespace memory location '${memory//\'/\'\'}'"
+  launch stock unshare --mount sh -c \
+    'cd "$0" && mount -t tmpfs stock "$0" && tar c . | tar x -C "$0" && exec "$@"' "$memory" \
+    "${as_postgres[@]}" "$POSTGRES_BIN/postgres" -D data -h '*' -p $STOCK_PORT -k '' \
+    -c shared_buffers=2GB -c min_wal_size=1GB -c full_page_writes=off -c autovacuum=off \
+    -c max_connections=600 -c log_checkpoints=off
 }
 
 start() {
@@ -116,7 +126,7 @@ start() {
     --collector.netdev --collector.netdev.device-exclude '' \
     --collector.netdev.device-include "^${option[network-device]}\$"
   ! has_role objects || launch s3 "$TEST_S3" "$data/objects" --listen 0.0.0.0:$S3_PORT \
-    --latency "${option[object-latency]}"
+    --latency "${option[object-latency]}" --tail "${option[object-tail]}"
   ! has_role control || start_control
   ! has_role acceptors || serve acceptor 7401
   ! has_role pageservers || serve pageserver 7402
@@ -146,7 +156,7 @@ bench() {
   SILT_MONITOR_URLS=$(IFS=, && echo "${urls[*]}")
   SILT_STOCK_URL=postgres://postgres:$(<"$secrets/stock.password")@$stock_host:$STOCK_PORT/postgres
   export SILT_URL SILT_TOKEN SILT_MONITOR_URLS SILT_STOCK_URL
-  export SILT_CA_FILE=$secrets/authority.pem SILT_SECRETS=$secrets
+  export SILT_STOCK_TABLESPACE=memory SILT_CA_FILE=$secrets/authority.pem SILT_SECRETS=$secrets
 
   up() { "$SILT" --json status | jq '[.nodes[] | select(.state == "up")] | length'; }
   until [ "$(up)" = "$nodes" ]; do

@@ -11,6 +11,7 @@
 #
 #   --round-trip MS         between any two hosts [1.5]
 #   --object-round-trip MS  to the cluster's object storage [20]
+#   --object-tail MS        one request to it in fifty is slower still, by this much on average [0]
 #   --gbit N                what each host can send, in gigabits a second [10]
 #   --mtu BYTES             [9000]
 #
@@ -30,7 +31,7 @@ fail() {
   exit 2
 }
 
-declare -A option=([round-trip]=1.5 [object-round-trip]=20 [gbit]=10 [mtu]=9000)
+declare -A option=([round-trip]=1.5 [object-round-trip]=20 [object-tail]=0 [gbit]=10 [mtu]=9000)
 while [[ ${1:-} == --* ]]; do
   [[ -v option[${1#--}] ]] || fail "There is no option $1. The top of this file lists them."
   option[${1#--}]=${2:?$1 needs a value}
@@ -137,7 +138,7 @@ on() {
     --acceptors acceptor1,acceptor2,acceptor3 --pageservers pages1,pages2,pages3 \
     --compute compute1,compute2,compute3 --objects objects --secrets "$dir/secrets" \
     --data "$dir/data/$1" --logs "$dir/logs/$1" --network-device far0 \
-    --object-latency 0s "${@:2}"
+    --object-latency 0s --object-tail "${option[object-tail]}ms" "${@:2}"
 }
 
 cluster() {

@@ -8,10 +8,10 @@ use std::time::Instant;
 use parking_lot::RwLock;
 use silt_base::{Error, Result};
 
-pub(super) const WRITERS_MAX: usize = 8;
+pub(super) const WRITERS_MAX: usize = 32;
 pub(super) const CHECKS_PER_STEP: usize = 8;
 /// A step removes the check runs that its writer added this many steps before.
-pub(super) const STEPS_WITH_CHECKS: usize = 200;
+pub(super) const STEPS_WITH_CHECKS: usize = 50;
 
 /// One transaction of a primary: a push to some pull requests, and the checks that it starts.
 #[derive(Clone, Copy)]

@@ -28,6 +28,7 @@ pub use model::Model;
 pub use primary::Primary;
 pub use prose::Prose;
 pub use script::{Outcome, Script};
+pub use suite::Suite;
 
 #[cfg(test)]
 mod tests;

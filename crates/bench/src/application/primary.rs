@@ -19,7 +19,8 @@ use crate::harness::{Session, exponential, sql_error};
 
 /// Used until Postgres has counted the real number.
 const RECORDS_PER_STEP_GUESS: u64 = 50;
-const RECORDS_PER_SECOND_PER_WRITER: f64 = 2500.0;
+/// A writer keeps up as long as a step takes under 80 ms.
+const RECORDS_PER_SECOND_PER_WRITER: f64 = 625.0;
 const PACING_INTERVAL: Duration = Duration::from_secs(1);
 /// A writer that is further behind than this gives up the steps that it missed.
 const BACKLOG_MAX: Duration = Duration::from_secs(1);

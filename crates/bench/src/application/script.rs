@@ -2,11 +2,12 @@
 
 use std::time::{Duration, Instant};
 
+use futures::future::try_join_all;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use silt_base::{Error, Result};
 
-use super::{Dataset, MigrationClass, Model, Moment, migrations, suite};
+use super::{Dataset, MigrationClass, Model, Moment, Suite, migrations, suite};
 use crate::harness::{Session, StepCounts, abbreviated};
 
 type Expectation = Box<dyn Fn(&mut Model) -> String + Send + Sync>;
@@ -46,6 +47,8 @@ pub(super) fn count_and_sum(values: impl Iterator<Item = u64>) -> String {
 pub struct Script {
     migration: Vec<Statement>,
     tests: Vec<Statement>,
+    /// Then these run side by side, each on a connection of its own.
+    pub(super) shares: Vec<Vec<Statement>>,
     /// Untimed: sums over all that the primary writes.
     audit: Vec<Statement>,
 }
@@ -53,6 +56,8 @@ pub struct Script {
 /// What a database answered to a [`Script`].
 pub struct Outcome {
     pub moment: Moment,
+    /// To open the connections after the first.
+    pub connect_time: Duration,
     pub migration_time: Duration,
     pub tests_time: Duration,
     /// When the last test had committed.
@@ -67,43 +72,65 @@ impl Script {
         seed: u64,
         version: usize,
         class: MigrationClass,
-        tests: usize,
+        suite: Suite,
     ) -> Self {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let (migration, test_of_migration) = migrations::generate(dataset, class, version, random);
-        let mut suite = suite::generate(dataset, version, tests, random);
-        suite.insert(0, test_of_migration);
-        let tests = suite.into_iter().flat_map(transaction).collect();
-        Self { migration: transaction(migration).collect(), tests, audit: suite::audit(dataset) }
+        if let Some(seed) = suite.fixed_seed {
+            *random = ChaCha8Rng::seed_from_u64(seed);
+        }
+        let tests = suite::generate(dataset, version, suite.tests, random);
+        let (mut alone, shares) = suite::share_out(tests, suite.connections);
+        alone.insert(0, test_of_migration);
+        let transactions = |tests: Vec<_>| tests.into_iter().flat_map(transaction).collect();
+        Self {
+            migration: transaction(migration).collect(),
+            tests: transactions(alone),
+            shares: shares.into_iter().map(transactions).collect(),
+            audit: suite::audit(dataset),
+        }
     }
 
-    /// Sends the statements one at a time, as an application would.
+    /// How many requests are timed.
+    pub fn requests(&self) -> usize {
+        1 + self.statements().count() - self.audit.len()
+    }
+
+    /// Sends the statements one at a time, as an application would, and then the audit.
     pub async fn run(&self, session: &Session) -> Result<Outcome> {
-        self.run_counting(session, &mut StepCounts::off()).await
+        self.audit(session, self.run_timed(session, &mut StepCounts::off()).await?).await
     }
 
-    /// The same, and ends a step of `counts` after the migration and after the tests.
-    pub async fn run_counting(
-        &self,
-        session: &Session,
-        counts: &mut StepCounts,
-    ) -> Result<Outcome> {
-        let mut answers = Vec::new();
-        let mut send = async |statements: &[Statement]| {
-            for statement in statements {
-                answers.push(session.text(&statement.sql).await?);
-            }
-            Ok::<_, Error>(Instant::now())
-        };
+    /// Makes the same changes in one round trip.
+    pub async fn run_at_once(&self, session: &Session) -> Result<()> {
+        let statements = Vec::from_iter(self.statements().map(|it| it.sql.as_str()));
+        session.text(&statements.join(";")).await.map(drop)
+    }
+
+    /// Runs the migration and the tests, and ends a step of `counts` after each.
+    pub async fn run_timed(&self, session: &Session, counts: &mut StepCounts) -> Result<Outcome> {
+        let connecting = Instant::now();
+        let others = try_join_all((1..self.shares.len()).map(|_| session.another())).await?;
         let started = Instant::now();
         let moment = Moment::parse(&session.text(Moment::QUERY).await?)?;
-        let migrated = send(&self.migration).await?;
-        counts.end_step("migrate", 1 + self.migration.len()).await?;
-        let finished = send(&self.tests).await?;
-        counts.end_step("tests", self.tests.len()).await?;
-        send(&self.audit).await?;
-        let (migration_time, tests_time) = (migrated - started, finished - migrated);
-        Ok(Outcome { moment, migration_time, tests_time, finished, answers })
+        let mut answers = send(session, &self.migration).await?;
+        let migrated = Instant::now();
+        counts.end_step("migrate", 1 + answers.len()).await?;
+        answers.extend(send(session, &self.tests).await?);
+        let sessions = std::iter::once(session).chain(&others);
+        let shares = Vec::from_iter(sessions.zip(&self.shares).map(|(on, share)| send(on, share)));
+        answers.extend(try_join_all(shares).await?.into_iter().flatten());
+        let finished = Instant::now();
+        counts.end_step("tests", answers.len() - self.migration.len()).await?;
+        let (connect_time, migration_time, tests_time) =
+            (started - connecting, migrated - started, finished - migrated);
+        Ok(Outcome { moment, connect_time, migration_time, tests_time, finished, answers })
+    }
+
+    /// Completes what [`Self::run_timed`] returned.
+    pub async fn audit(&self, session: &Session, mut outcome: Outcome) -> Result<Outcome> {
+        outcome.answers.extend(send(session, &self.audit).await?);
+        Ok(outcome)
     }
 
     /// Does to `model` what the script does to a database.
@@ -113,6 +140,7 @@ impl Script {
 
     /// Compares every answer with that of `model`, which must be as the script found it.
     pub fn check(&self, outcome: &Outcome, mut model: Model) -> Result<()> {
+        assert_eq!(self.statements().count(), outcome.answers.len(), "the audit was left out");
         for (statement, answer) in self.statements().zip(&outcome.answers) {
             let expected = (statement.expect)(&mut model);
             if *answer != expected {
@@ -125,8 +153,20 @@ impl Script {
     }
 
     pub(super) fn statements(&self) -> impl Iterator<Item = &Statement> {
-        self.migration.iter().chain(&self.tests).chain(&self.audit)
+        self.migration
+            .iter()
+            .chain(&self.tests)
+            .chain(self.shares.iter().flatten())
+            .chain(&self.audit)
     }
+}
+
+async fn send(session: &Session, statements: &[Statement]) -> Result<Vec<String>> {
+    let mut answers = Vec::new();
+    for statement in statements {
+        answers.push(session.text(&statement.sql).await?);
+    }
+    Ok(answers)
 }
 
 fn transaction(body: Vec<Statement>) -> impl Iterator<Item = Statement> {

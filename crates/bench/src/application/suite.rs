@@ -1,5 +1,8 @@
 //! The application's tests. Each is one transaction that reads or changes a few rows.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
 use rand::Rng;
 
 use super::Dataset;
@@ -16,13 +19,52 @@ const COMMENT_IDS_PER_SCRIPT: usize = 1_000_000_000;
 
 type Test = Vec<Statement>;
 
-/// `count` tests. The last one writes, so a run always ends with a commit that must be saved.
+/// What kind of test suite a run has.
+#[derive(Clone, Copy, Debug)]
+pub struct Suite {
+    pub tests: usize,
+    /// How many share the tests, side by side.
+    pub connections: usize,
+    /// Draws the tests in place of the run's seed, so that all runs have the same keys.
+    pub fixed_seed: Option<u64>,
+}
+
+impl Suite {
+    /// Tests with new keys, on one connection.
+    pub fn of(tests: usize) -> Self {
+        Self { tests, connections: 1, fixed_seed: None }
+    }
+}
+
+/// With the one repository whose rows it uses, unless it searches all.
+type ScopedTest = (Test, Option<usize>);
+
+/// Returns the tests that must run alone, and each connection's share of the others. A repository's
+/// tests stay together and in order, so no answer depends on which connection is ahead.
+pub(super) fn share_out(tests: Vec<ScopedTest>, connections: usize) -> (Vec<Test>, Vec<Vec<Test>>) {
+    let (mut alone, mut by_repository) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    for (test, repository) in tests {
+        match repository.filter(|_| connections > 1) {
+            Some(repository) => by_repository.entry(repository).or_default().push(test),
+            None => alone.push(test),
+        }
+    }
+    let mut groups = Vec::from_iter(by_repository.into_values());
+    groups.sort_by_key(|group| Reverse(group.len()));
+    let mut shares = Vec::from_iter((0..connections).map(|_| Vec::new()));
+    for group in groups {
+        shares.iter_mut().min_by_key(|share| share.len()).expect("there are several").extend(group);
+    }
+    (alone, shares)
+}
+
+/// `count` tests. The last one writes, so a run always has a commit that must be saved.
 pub(super) fn generate(
     dataset: &Dataset,
     version: usize,
     count: usize,
     random: &mut impl Rng,
-) -> Vec<Test> {
+) -> Vec<ScopedTest> {
     let test = |number: usize| {
         // Half go where the primary is busiest, and half to any row.
         let id = match random.random() {
@@ -30,16 +72,20 @@ pub(super) fn generate(
             false => dataset.any_pull_request(random),
         };
         let comment_id = (version + 1) * COMMENT_IDS_PER_SCRIPT + number;
+        let own = Some(dataset.pull_request(id).repository);
         match if number + 1 == count { 0 } else { random.random_range(0..10) } {
-            0 | 1 => add_comment(dataset, id, comment_id, random),
-            2 => push(id),
-            3 => merge(id),
-            4..=6 => view_pull_request(id),
-            7 => view_repository(dataset, dataset.repositories.choose(random)),
+            0 | 1 => (add_comment(dataset, id, comment_id, random), own),
+            2 => (push(id), own),
+            3 => (merge(id), own),
+            4..=6 => (view_pull_request(id), own),
+            7 => {
+                let repository = dataset.repositories.choose(random);
+                (view_repository(dataset, repository), Some(repository))
+            }
             // Computed rows have no indexes to search.
-            _ if dataset.is_computed() => view_pull_request(id),
-            8 => search_label(random.random_range(0..LABELS)),
-            _ => search_file(dataset.files.choose(random)),
+            _ if dataset.is_computed() => (view_pull_request(id), own),
+            8 => (search_label(random.random_range(0..LABELS)), None),
+            _ => (search_file(dataset.files.choose(random)), None),
         }
     };
     (0..count).map(test).collect()

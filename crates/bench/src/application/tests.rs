@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 
-use super::history::{STEPS_WITH_CHECKS, Step};
+use super::history::{STEPS_WITH_CHECKS, Step, WRITERS_MAX};
 use super::*;
 use crate::harness::{StockOptions, StockPostgres};
 
@@ -31,11 +31,25 @@ async fn computed_rows_agree_with_stock_postgres_and_with_no_other_moment() {
 fn one_seed_gives_computed_rows_of_any_size_the_same_statements() {
     let shape = |bytes, seed| {
         let dataset = Dataset::computed(1, bytes, 1);
-        let script = Script::generate(&dataset, seed, 0, MigrationClass::Small, 40);
+        let script = Script::generate(&dataset, seed, 0, MigrationClass::Small, Suite::of(40));
         let without_keys = |it: &script::Statement| it.sql.replace(char::is_numeric, "");
         script.statements().map(without_keys).collect::<Vec<_>>()
     };
     (0..50).for_each(|seed| assert_eq!(shape(100_000_000, seed), shape(2_000_000_000_000, seed)));
+}
+
+#[test]
+fn a_suite_with_fixed_keys_has_the_same_tests_in_every_run_and_uses_every_connection() {
+    let dataset = Dataset::computed(1, 100_000_000, 1);
+    let shares = |seed, fixed_seed| {
+        let suite = Suite { connections: 4, fixed_seed, ..Suite::of(40) };
+        let script = Script::generate(&dataset, seed, 0, MigrationClass::Small, suite);
+        let sql = |share: &Vec<script::Statement>| share.iter().map(|it| &*it.sql).collect();
+        script.shares.iter().map(sql).collect::<Vec<String>>()
+    };
+    assert_eq!(shares(1, Some(7)), shares(2, Some(7)));
+    assert_ne!(shares(1, None), shares(2, None));
+    assert_eq!(shares(1, Some(7)).iter().filter(|sql| !sql.is_empty()).count(), 4);
 }
 
 async fn agrees_with_one_moment(dataset: Dataset, classes: &[MigrationClass]) {
@@ -48,7 +62,7 @@ async fn agrees_with_one_moment(dataset: Dataset, classes: &[MigrationClass]) {
     let url = stock.url("postgres");
     let primary = Primary::start(&url, dataset.clone(), history.clone(), 1e5, 7).await.unwrap();
     let until_checks_expire = async {
-        while history.len() < 10 * STEPS_WITH_CHECKS as u64 {
+        while history.len() < (2 * WRITERS_MAX * STEPS_WITH_CHECKS) as u64 {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
     };
@@ -57,7 +71,8 @@ async fn agrees_with_one_moment(dataset: Dataset, classes: &[MigrationClass]) {
 
     let mut earlier: Vec<Script> = Vec::new();
     for (version, class) in classes.iter().copied().enumerate() {
-        let script = Script::generate(&dataset, version as u64, version, class, 30);
+        let suite = Suite { connections: 1 + version % 4, ..Suite::of(30) };
+        let script = Script::generate(&dataset, version as u64, version, class, suite);
         let (outcome, window) = Window::around(script.run(&session)).await.unwrap();
         let model_at = |moment| {
             let mut model = Model::at(&dataset, &history, moment);

@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use silt_api::CreateTenant;
 use silt_base::{Context, Result};
 
-use crate::application::{Dataset, History, MigrationClass, Model, Primary, Script, Window};
+use crate::application::{Dataset, History, MigrationClass, Model, Primary, Script, Suite, Window};
 use crate::harness::{Branch, Cluster, Report, Samples, choose_seed, progress};
 
 const STORED_GOAL: f64 = 1.5;
@@ -169,7 +169,7 @@ impl Tenant {
         dataset.load(&main.connect().await?).await?;
         main.connect_as_admin().await?.text("create extension pageinspect").await?;
         let parents_script =
-            Script::generate(&dataset, random.random(), 0, MigrationClass::Small, TESTS);
+            Script::generate(&dataset, random.random(), 0, MigrationClass::Small, Suite::of(TESTS));
         Ok(Self { main, dataset, history: Arc::default(), parents_script })
     }
 
@@ -213,7 +213,8 @@ impl Tenant {
     async fn check(&self, fork: &Fork, seed: u64) -> Result<String> {
         let versions = fork.branch.connect_as_admin().await?.text(PAGE_VERSIONS).await?;
         let earlier = usize::from(fork.has_parents_writes);
-        let script = Script::generate(&self.dataset, seed, earlier, MigrationClass::Small, TESTS);
+        let script =
+            Script::generate(&self.dataset, seed, earlier, MigrationClass::Small, Suite::of(TESTS));
         let outcome = script.run(&fork.branch.connect().await?).await?;
         fork.branch.stop_compute().await?;
 

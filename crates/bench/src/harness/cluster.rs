@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use silt_api::{
-    At, Cleaned, Client, CreateBranch, CreateTenant, FIRST_BRANCH, NodeRole, StopCompute, UrlQuery,
+    At, Cleaned, Client, Compute, CreateBranch, CreateTenant, FIRST_BRANCH, NodeRole, StopCompute,
+    UrlQuery,
 };
 use silt_base::{Context, Error, Lsn, Result};
 
 use super::{Credentials, Insider, LocalNode, Monitors, Session, processes};
 
+const RUN_TTL_SECONDS: u64 = 3600;
 const DELETIONS_AT_ONCE: usize = 16;
 
 #[derive(Clone)]
@@ -106,11 +108,18 @@ impl Branch {
         self.create(&self.request(name.into(), at)).await
     }
 
-    /// Like [`Self::fork`], and has the compute start at once where the cluster can.
-    pub async fn fork_to_use(&self, name: impl Into<String>, at: Option<Lsn>) -> Result<Self> {
+    /// Forks as `silt run` does, or as near to that as the cluster can.
+    pub async fn fork_to_use(
+        &self,
+        name: impl Into<String>,
+        at: Option<Lsn>,
+        is_ordinary: bool,
+    ) -> Result<Self> {
         /// Silt 0.1 refuses the field. A process measures only one cluster.
         static IS_REFUSED: AtomicBool = AtomicBool::new(false);
-        let request = CreateBranch { disposable: true, ..self.request(name.into(), at) };
+        let ttl_seconds = (!is_ordinary).then_some(RUN_TTL_SECONDS);
+        let request =
+            CreateBranch { disposable: !is_ordinary, ttl_seconds, ..self.request(name.into(), at) };
         if !IS_REFUSED.load(Relaxed) {
             match self.create(&CreateBranch { start: true, ..request.clone() }).await {
                 Err(error) if error.to_string().contains("unknown field `start`") => {
@@ -155,6 +164,10 @@ impl Branch {
     /// The last saved position.
     pub async fn head(&self) -> Result<Lsn> {
         self.api.lsn(&self.tenant, &self.name).await
+    }
+
+    pub async fn compute(&self) -> Result<Compute> {
+        self.api.compute(&self.tenant, &self.name).await
     }
 
     pub async fn stop_compute(&self) -> Result<()> {

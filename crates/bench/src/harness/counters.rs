@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use silt_base::{Context, Error, Result};
@@ -41,7 +41,8 @@ impl Target {
     }
 }
 
-/// Metrics by name, each summed over its labels and over all nodes.
+/// Metrics by name, each summed over its labels and over all nodes. Those that say what was waited
+/// `on` are also summed by that, as in `silt_operation_waits_total:quorum`.
 #[derive(Clone, Debug, Default)]
 pub struct Counters(HashMap<String, f64>);
 
@@ -58,6 +59,24 @@ impl Monitors {
     pub async fn read(&self) -> Result<Counters> {
         let pages = try_join_all(self.targets.iter().map(|target| self.scrape(target))).await?;
         Ok(Counters::parse(&pages.join("\n")))
+    }
+
+    /// The time of one small request to each of the `nodes` and to `s3`, on a connection that is
+    /// open. One that does not answer is left out.
+    pub async fn round_trips(&self) -> Vec<(&'static str, Duration)> {
+        let ask = async |target: &Target| {
+            let (request, began) =
+                (target.http.get(target.url.join("health").ok()?), Instant::now());
+            let answer = request.send().await.ok()?.text().await.ok()?;
+            Some((if answer == "s3" { "s3" } else { "nodes" }, began.elapsed()))
+        };
+        let mut times = Vec::new();
+        for target in self.targets.iter() {
+            if ask(target).await.is_some() {
+                times.extend(ask(target).await);
+            }
+        }
+        times
     }
 
     async fn scrape(&self, target: &Target) -> Result<String> {
@@ -81,6 +100,10 @@ impl Counters {
                 && !IGNORED.iter().any(|label| labels.contains(label))
             {
                 *sums.entry(name.to_owned()).or_default() += value;
+                if let Some(on) = labels.split(",on=\"").nth(1).and_then(|it| it.split('"').next())
+                {
+                    *sums.entry(format!("{name}:{on}")).or_default() += value;
+                }
             }
         }
         Self(sums)
@@ -126,6 +149,18 @@ impl StepCounts {
         Ok(Self { watched: Some((monitors.clone(), monitors.read().await?)), steps: Vec::new() })
     }
 
+    pub fn is_on(&self) -> bool {
+        self.watched.is_some()
+    }
+
+    /// Leaves what was counted since the last step out of the next.
+    pub async fn skip(&mut self) -> Result<()> {
+        if let Some((monitors, last)) = &mut self.watched {
+            *last = monitors.read().await?;
+        }
+        Ok(())
+    }
+
     pub async fn end_step(&mut self, step: &'static str, requests: usize) -> Result<()> {
         if let Some((monitors, last)) = &mut self.watched {
             let before = std::mem::replace(last, monitors.read().await?);
@@ -146,5 +181,13 @@ mod tests {
         );
         assert_eq!((counters.get("reads"), counters.get("cpu")), (Some(32.0), Some(1.5)));
         assert_eq!(counters.get("writes"), None);
+    }
+
+    #[test]
+    fn waits_are_also_summed_by_what_they_were_for() {
+        let counters = Counters::parse(
+            "w{operation=\"a\",on=\"node\"} 1\nw{operation=\"b\",on=\"node\"} 2\nw{operation=\"b\",on=\"host\"} 4",
+        );
+        assert_eq!((counters.get("w:node"), counters.get("w")), (Some(3.0), Some(7.0)));
     }
 }

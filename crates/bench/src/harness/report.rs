@@ -15,6 +15,7 @@ pub struct Report {
     tables: Vec<Table>,
     figures: Vec<Figure>,
     problems: Vec<String>,
+    details: Map<String, Value>,
 }
 
 /// Distributions that share a unit, one to a row.
@@ -86,7 +87,13 @@ impl Report {
         values.iter().copied().collect::<Samples>().median()
     }
 
-    /// Records a wrong answer or a failed operation, which fails the benchmark.
+    /// Adds something that only the JSON has.
+    pub fn detail(&mut self, name: &str, value: Value) {
+        self.details.insert(name.to_owned(), value);
+    }
+
+    /// Records a wrong answer, a failed operation or a load that was not kept up, which fails the
+    /// benchmark.
     pub fn problem(&mut self, description: impl fmt::Display) {
         self.problems.push(description.to_string());
     }
@@ -120,6 +127,7 @@ impl Report {
             "figures": figures.collect::<Map<_, _>>(),
             "goals": goals.collect::<Map<_, _>>(),
             "problems": self.problems,
+            "details": self.details,
         })
     }
 }

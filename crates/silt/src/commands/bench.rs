@@ -18,7 +18,7 @@ pub async fn run(benchmark: Benchmark, context: &Context) -> Result<()> {
     context.output.show(&report.to_json(), &report)?;
     match report.problems().len() {
         0 => Ok(()),
-        count => Err(Error::internal(format_args!("{count} operations failed or were wrong"))),
+        count => Err(Error::internal(format_args!("the benchmark has {count} problems"))),
     }
 }
 

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use silt_base::Result;
 
+use super::plan::Coldness;
 use super::run::Run;
 use super::tenants::Phase;
 use crate::harness::{Counters, Counts, Monitors, Report, Samples, StepCounts, milliseconds};
@@ -12,9 +13,25 @@ use crate::harness::{Counters, Counts, Monitors, Report, Samples, StepCounts, mi
 const PROCESSOR_OVER_FLOOR_GOAL: f64 = 1.5;
 const PAGES_ASKED_OVER_READ_GOAL: f64 = 2.0;
 
+/// TCP, TLS, the login and the first query, and the request for the fork.
+const CLIENT_ROUND_TRIPS: f64 = 10.0;
+const FIRST_ANSWER_ROUND_TRIPS_GOAL: f64 = 20.0;
+
+const QUORUM_WAITS: &str = "silt_operation_waits_total:quorum";
+const OBJECT_WAITS: &str = "silt_operation_waits_total:objects";
+const NETWORK_WAITS: [&str; 4] = [
+    QUORUM_WAITS,
+    OBJECT_WAITS,
+    "silt_operation_waits_total:catalog",
+    "silt_operation_waits_total:node",
+];
+const PAGES_FILLED: &str = "silt_compute_pages_filled_total";
 const PAGES_ASKED: &str = "silt_compute_pages_fetched_total";
 /// What is reported, each with the metrics whose sum it is. One that no node has is left out.
-const COSTS: [(&str, &[&str]); 9] = [
+const COSTS: [(&str, &[&str]); 12] = [
+    ("round_trips_waited", &NETWORK_WAITS),
+    ("quorum_rounds_waited", &[QUORUM_WAITS]),
+    ("object_requests_waited", &[OBJECT_WAITS]),
     (
         "catalog_calls",
         &["silt_controller_catalog_reads_total", "silt_controller_catalog_commit_seconds_count"],
@@ -22,7 +39,7 @@ const COSTS: [(&str, &[&str]); 9] = [
     ("quorum_commits", &["silt_compute_commit_seconds_count"]),
     ("page_server_calls", &["silt_compute_read_seconds_count"]),
     ("pages_asked", &[PAGES_ASKED]),
-    ("pages_filled_in_background", &["silt_compute_pages_filled_total"]),
+    ("pages_filled_in_background", &[PAGES_FILLED]),
     ("wal_bytes", &["silt_compute_log_bytes_total"]),
     ("object_reads", &["silt_test_s3_reads_total"]),
     ("object_writes", &["silt_test_s3_writes_total"]),
@@ -59,6 +76,9 @@ pub fn per_run(
         if let Some(asked) = counters.get(PAGES_ASKED) {
             report.goal("pages_asked_over_read", asked / runs / read, PAGES_ASKED_OVER_READ_GOAL);
         }
+        if let Some(filled) = counters.get(PAGES_FILLED) {
+            report.goal("pages_filled_over_read", filled / runs / read, 1.0);
+        }
     }
 
     let of_processes = (busy.processor_time.zip(quiet.processor_time))
@@ -76,6 +96,7 @@ pub fn per_run(
 /// asked for. Requests of one step may overlap, so they bound its round trips from above.
 pub async fn by_step(report: &mut Report, monitors: &Monitors, runs: &[Arc<Run>]) -> Result<()> {
     let mut rows: Vec<(&'static str, String, Vec<f64>)> = Vec::new();
+    let mut of_busy_tenant = Vec::new();
     for run in runs {
         let mut counts = StepCounts::begin(monitors).await?;
         run.check(&run.execute_counting(Instant::now(), &mut counts).await?)?;
@@ -90,11 +111,41 @@ pub async fn by_step(report: &mut Report, monitors: &Monitors, runs: &[Arc<Run>]
                 }
             }
         }
+        of_busy_tenant.extend((run.planned.coldness == Coldness::Busy).then_some(counts.steps));
     }
+    judge_waits(report, &of_busy_tenant);
     for (table, row, values) in rows {
         if values.iter().any(|&value| value != 0.0) {
             report.distribution(table, row, Samples::from_iter(values));
         }
     }
     Ok(())
+}
+
+/// Holds the median of `runs` against what a run may wait for. Operations that run side by side,
+/// such as a start and the login that waits for it, are added up, so these too are upper bounds.
+fn judge_waits(report: &mut Report, runs: &[Vec<Counts>]) {
+    let waited = |steps: &[&str], metrics: &[&str]| {
+        let of_run = |run: &Vec<Counts>| {
+            let wanted = run.iter().filter(|it| steps.contains(&it.step));
+            wanted
+                .flat_map(|it| metrics.iter().map(|name| it.counters.get(name)))
+                .sum::<Option<f64>>()
+        };
+        let sums = Samples::from_iter(runs.iter().filter_map(of_run));
+        (sums.count() > 0).then(|| sums.median())
+    };
+    for (name, count, goal) in [
+        ("fork_object_requests_waited", waited(&["fork"], &[OBJECT_WAITS]), 0.0),
+        ("connect_object_requests_waited", waited(&["connect"], &[OBJECT_WAITS]), 0.0),
+        ("drop_object_requests_waited", waited(&["drop"], &[OBJECT_WAITS]), 0.0),
+        ("quorum_rounds_per_commit", waited(&["commit"], &[QUORUM_WAITS]), 1.0),
+        (
+            "round_trips_to_first_answer",
+            waited(&["fork", "connect"], &NETWORK_WAITS).map(|count| count + CLIENT_ROUND_TRIPS),
+            FIRST_ANSWER_ROUND_TRIPS_GOAL,
+        ),
+    ] {
+        count.inspect(|&count| report.goal(name, count, goal));
+    }
 }

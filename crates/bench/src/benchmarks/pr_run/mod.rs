@@ -4,15 +4,17 @@
 //! is that wait less 1.25 times what the same SQL takes on a running, warm, stock Postgres. The
 //! result is the p99 of excess, in which a failed or wrong run counts as infinitely late.
 //!
-//! Runs start on schedule however late earlier ones are. Their answers are checked, and stock
-//! Postgres is timed, only after the last has ended, so that neither disturbs them.
+//! Runs start on schedule however late earlier ones are. Their answers are checked only after the
+//! last has ended, so that this does not disturb them.
 //!
 //! `shape` says which tenants there are, and `plan` draws all that the seed decides. `tenants` loads
 //! them, and `run` is one run. `baseline` and `floor` repeat the runs on stock Postgres. `summary`
-//! reports the times, and `costs` the requests and bytes.
+//! reports the times, `waited` what they went on, `costs` the requests and bytes, and `distances`
+//! the round trips.
 
 mod baseline;
 mod costs;
+mod distances;
 mod floor;
 pub mod peak;
 mod plan;
@@ -20,21 +22,30 @@ mod run;
 mod shape;
 mod summary;
 mod tenants;
+mod waited;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::future::{join, join_all};
+use futures::FutureExt;
+use futures::future::{OptionFuture, join, join_all};
 use humantime::parse_duration;
 use silt_base::{Error, Result, parse_size};
 
+use self::baseline::{Baseline, LEAD};
+use self::distances::Distances;
 use self::plan::Plan;
 use self::run::{Finished, Run};
 use self::shape::Shape;
 use self::tenants::{Phase, Tenants};
+use crate::application::Suite;
 use crate::harness::{Cluster, Report, StockOptions, choose_seed, progress};
 
 const BURST_FACTOR: f64 = 10.0;
+const STOCK_AT_ONCE: u8 = 16;
+/// Time to read the counters before the first run can be due.
+const MEASURING_LEAD: Duration = Duration::from_millis(200);
 const MIX_TENANTS: u32 = 8;
 const FLEET_TENANTS: u32 = 2000;
 const FLEET_LARGEST_BYTES: u64 = 10_000_000_000;
@@ -81,6 +92,15 @@ pub struct Options {
     /// Tests in each run's suite
     #[arg(long, default_value_t = 40)]
     tests: usize,
+    /// All runs of a tenant have the same tests with the same keys, as a real suite has
+    #[arg(long)]
+    fixed_keys: bool,
+    /// Connections that share each run's tests, side by side
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=32))]
+    connections: u8,
+    /// Forks are ordinary branches, and not as `silt run` makes them
+    #[arg(long)]
+    ordinary_branches: bool,
     /// How long primaries are left to warm up, and then measured without runs, before and after them
     #[arg(long, default_value = "15s", value_parser = parse_duration)]
     quiet: Duration,
@@ -90,13 +110,24 @@ pub struct Options {
     /// Further runs of each coldness, made alone at the end to count each step's requests
     #[arg(long, default_value_t = 5)]
     counted_runs: usize,
-    /// A superuser's URL of the stock Postgres to time, with 1 GB of buffers for every four of
-    /// `--stock-at-once`. On separate machines, run it on a compute host's [default: a local one]
+    /// A superuser's URL of the stock Postgres to time, set up as by `scripts/bench-cluster.sh`. On
+    /// separate machines, run it on a compute host's [default: a local one]
     #[arg(long, env = "SILT_STOCK_URL", hide_env_values = true)]
     stock_url: Option<String>,
-    /// How many runs are timed there at once; more save time where the network is most of it
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
-    stock_at_once: u8,
+    /// Its tablespace for each run's copy of its tenant. One that is not in memory slows commits
+    #[arg(long, env = "SILT_STOCK_TABLESPACE", default_value = "pg_default")]
+    stock_tablespace: String,
+    /// A directory in memory, where a local stock Postgres keeps those copies
+    #[arg(long, default_value = "/dev/shm")]
+    stock_memory_dir: PathBuf,
+    /// Time stock Postgres after the last run, not beside each. A burst always does, since three
+    /// times its work would slow stock Postgres too
+    #[arg(long)]
+    stock_afterwards: bool,
+    /// How many runs stock Postgres has copies for at once; each takes 128 MB of its buffers
+    /// [default: 16, or 1 afterwards]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
+    stock_at_once: Option<u8>,
     /// Stock Postgres runs a larger tenant's statements on a tenant of this size, or of 100 MB
     #[arg(long, default_value = "100MB", value_parser = parse_size)]
     stock_size: u64,
@@ -117,6 +148,25 @@ impl Options {
                 Shape::Mix { tenants: tenants(MIX_TENANTS), largest_rows: self.largest }
             }
         }
+    }
+
+    /// For a tenant with that seed.
+    fn suite(&self, seed: u64) -> Suite {
+        let (connections, fixed_seed) = (self.connections.into(), self.fixed_keys.then_some(seed));
+        Suite { tests: self.tests, connections, fixed_seed }
+    }
+
+    fn is_stock_beside(&self) -> bool {
+        !self.stock_afterwards && !self.burst
+    }
+
+    fn stock_at_once(&self) -> usize {
+        self.stock_at_once.unwrap_or(if self.is_stock_beside() { STOCK_AT_ONCE } else { 1 }).into()
+    }
+
+    /// Enough for stock Postgres, also while the sessions of one copy end and the next begin.
+    fn stock_connections(&self) -> usize {
+        100 + self.stock_at_once() * usize::from(self.connections)
     }
 
     fn runs_per_hour(&self) -> f64 {
@@ -144,12 +194,28 @@ pub async fn run_beside<T>(
     options: Options,
     other: impl Future<Output = T>,
 ) -> Result<(Report, T)> {
+    let baseline = Baseline::open(&options).await?;
+    let outcome = Box::pin(measure(cluster, options, &baseline, other)).await;
+    if let Err(error) = baseline.close().await {
+        progress(format_args!("some databases are left on stock Postgres: {error}"));
+    }
+    outcome
+}
+
+async fn measure<T>(
+    cluster: &Cluster,
+    options: Options,
+    baseline: &Arc<Baseline>,
+    other: impl Future<Output = T>,
+) -> Result<(Report, T)> {
     let seed = choose_seed(options.seed);
     let plan = Plan::draw(&options, seed);
     if let Some(monitors) = &cluster.monitors {
         // Better to fail now than after half an hour.
         monitors.read().await?;
     }
+    progress("loading stock Postgres");
+    baseline.load(&plan).await?;
     progress(format_args!("loading {} tenants, and starting their primaries", plan.tenants.len()));
     let loading = Instant::now();
     let mut tenants = Tenants::set_up(cluster, &plan).await?;
@@ -162,7 +228,17 @@ pub async fn run_beside<T>(
     progress("measuring the primaries alone");
     let (before, ()) = tenants.measure(tokio::time::sleep(options.quiet)).await;
     progress(format_args!("{} runs at {} an hour", options.runs, options.runs_per_hour()));
-    let (during, (finished, outcome)) = tenants.measure(join(launch(&runs), other)).await;
+    let (start, probe) = (Instant::now() + LEAD, baseline.session().await?);
+    let time_stock = |start| baseline.time(&plan, start, options.stock_at_once());
+    let on_silt = async {
+        tokio::time::sleep_until((start - MEASURING_LEAD).into()).await;
+        tenants.measure(join(launch(&runs, start), other)).await
+    };
+    let ((distances, (during, (finished, outcome))), beside) = tokio::try_join!(
+        Distances::during(cluster.monitors.as_ref(), &probe, on_silt),
+        OptionFuture::from(options.is_stock_beside().then(|| time_stock(Some(start))))
+            .map(Option::transpose),
+    )?;
     progress("measuring the primaries alone again");
     let (after, ()) = tenants.measure(tokio::time::sleep(options.quiet)).await;
 
@@ -180,8 +256,16 @@ pub async fn run_beside<T>(
     }
     let stored_per_live_byte = tenants.stored_bytes_per_live_byte().await;
 
-    progress("checking the answers, and timing the same SQL on stock Postgres");
-    let stock_times = baseline::time(&options, &plan).await?;
+    let timed = match beside {
+        Some(timed) => timed,
+        None => {
+            progress("timing the same SQL on stock Postgres");
+            time_stock(None).await?
+        }
+    };
+    progress("checking the answers");
+    let stock_times = timed.iter().zip(&plan.runs).map(|(timed, run)| timed.check(&plan, run));
+    let stock_times = stock_times.collect::<Result<Vec<_>>>()?;
     let floor = match options.floor {
         true => {
             progress("making the same runs on freshly started stock servers");
@@ -193,6 +277,8 @@ pub async fn run_beside<T>(
     summary::of_runs(&mut report, &options, &runs, finished, &stock_times);
     floor.iter().for_each(|floor| summary::of_floor(&mut report, &floor.waits, &stock_times));
     summary::of_fleet(&mut report, &options, &quiet, &during);
+    summary::check_rate(&mut report, &options, during.records_per_second());
+    distances.report(&mut report);
     let floor_time = floor.map(|floor| floor.processor_time);
     costs::per_run(&mut report, [&quiet, &during], runs.len() as f64, pages_read, floor_time);
     match stored_per_live_byte {
@@ -208,8 +294,7 @@ fn mean_pages_read(finished: &[Result<Finished>]) -> Option<f64> {
 }
 
 /// Starts each run when it is due, and waits for all.
-async fn launch(runs: &[Arc<Run>]) -> Vec<Result<Finished>> {
-    let start = Instant::now();
+async fn launch(runs: &[Arc<Run>], start: Instant) -> Vec<Result<Finished>> {
     let mut tasks = Vec::new();
     for run in runs {
         let (run, due) = (Arc::clone(run), start + run.planned.due);

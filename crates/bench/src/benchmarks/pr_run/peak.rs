@@ -47,7 +47,7 @@ pub async fn run(cluster: &Cluster, Options { at_once, job }: Options) -> Result
     if let Err(error) = tenants.stop_primaries().await {
         report.problem(error.context("a primary failed"));
     }
-    summary::of_waits(&mut report, &runs, finished);
+    summary::of_waits(&mut report, &job, &runs, finished);
     summary::of_fleet(&mut report, &job, &quiet, &busy);
     Ok(report)
 }

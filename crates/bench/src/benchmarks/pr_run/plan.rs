@@ -10,7 +10,7 @@ use silt_base::Result;
 
 use super::Options;
 use super::shape::{Shape, Size, State};
-use crate::application::{Dataset, History, MigrationClass, Model, Moment, Script, ballast};
+use crate::application::{Dataset, History, MigrationClass, Model, Moment, Script, Suite, ballast};
 use crate::harness::{Session, Zipf, exponential};
 
 /// How many forks deep a tenant's stack of long-lived branches goes.
@@ -156,6 +156,8 @@ pub struct PlannedRun {
     pub depth: usize,
     /// For a fork in the past: how far through the history so far, from 0 to 1.
     pub age: f64,
+    /// Its fork is an ordinary branch, not one as `silt run` makes it.
+    pub is_ordinary: bool,
     pub script: Script,
     stand_in_script: Option<Script>,
 }
@@ -232,7 +234,7 @@ impl Drawn<'_> {
         let earlier_runs = if kind == Kind::ColdTenant { 0 } else { self.runs_of[tenant] };
         let (seed, age, number) = (random.random(), random.random(), self.runs);
         let script = |of: &PlannedTenant| {
-            Script::generate(&of.dataset, seed, depth, class, self.options.tests)
+            Script::generate(&of.dataset, seed, depth, class, self.options.suite(of.primary_seed))
         };
         let (script, stand_in_script) = (script(of), of.stand_in.as_deref().map(script));
         let coldness = Coldness::of(state, earlier_runs);
@@ -247,6 +249,7 @@ impl Drawn<'_> {
             tenant,
             depth,
             age,
+            is_ordinary: self.options.ordinary_branches,
             script,
             stand_in_script,
         })
@@ -260,8 +263,7 @@ impl Drawn<'_> {
                 move |&rank: &usize| self.tenants[rank].state == state && self.runs_of[rank] == 0;
             (0..self.tenants.len()).filter(is_wanted).take(each)
         };
-        let largest = 1.min(self.options.shape().primaries() - 1);
-        let busy = std::iter::repeat_n(largest, each);
+        let busy = std::iter::repeat_n(self.options.shape().largest(), each);
         busy.chain(unvisited(State::Asleep)).chain(unvisited(State::Evicted)).collect()
     }
 }
@@ -274,7 +276,13 @@ fn draw_tenant(options: &Options, rank: usize, random: &mut impl Rng) -> Planned
     let primary_seed = random.random();
     let tenant = |dataset: Dataset, bytes| {
         let script = |(version, &seed)| {
-            Script::generate(&dataset, seed, version, MigrationClass::Small, options.tests)
+            Script::generate(
+                &dataset,
+                seed,
+                version,
+                MigrationClass::Small,
+                Suite::of(options.tests),
+            )
         };
         PlannedTenant {
             stack: stack_seeds.iter().enumerate().map(script).collect(),

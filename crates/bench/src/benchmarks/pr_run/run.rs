@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use silt_api::Compute;
 use silt_base::{Error, Result};
 
 use super::plan::PlannedRun;
@@ -10,6 +11,8 @@ use super::tenants::Tenant;
 use crate::application::{Moment, Outcome, Window};
 use crate::harness::{Branch, StepCounts};
 
+/// Writes WAL, and changes no answer.
+const LONE_COMMIT: &str = "update writers set steps = steps where id = 0";
 const TIME_LIMIT: Duration = Duration::from_secs(180);
 
 pub struct Run {
@@ -27,6 +30,7 @@ pub enum Source {
 }
 
 /// Which moment of the primary the branch must show.
+#[expect(clippy::large_enum_variant, reason = "there is one for each run")]
 enum Expected {
     Within(Window),
     Exactly(Moment),
@@ -41,6 +45,8 @@ pub struct Finished {
     pub outcome: Outcome,
     /// By Postgres. Unknown for a reopened branch, whose statistics began earlier.
     pub pages_read: Option<u64>,
+    /// As it was after the last test. `None` if a controller could not say.
+    pub compute: Option<Compute>,
     expected: Expected,
 }
 
@@ -61,16 +67,33 @@ impl Run {
             let session = branch.connect().await?;
             let connect_time = forked.elapsed();
             counts.end_step("connect", 1).await?;
-            let outcome = self.planned.script.run_counting(&session, counts).await?;
+            let outcome = self.planned.script.run_timed(&session, counts).await?;
+            let connect_time = connect_time + outcome.connect_time;
+            if counts.is_on() {
+                session.text(LONE_COMMIT).await?;
+                counts.end_step("commit", 1).await?;
+            }
+            let compute = branch.compute().await.ok();
+            let outcome = self.planned.script.audit(&session, outcome).await?;
             let is_new = !matches!(self.source, Source::Existing(..));
             let pages_read = Some(session.pages_read().await?).filter(|_| is_new);
             drop(session);
+            counts.skip().await?;
             let dropping = Instant::now();
             branch.delete().await?;
             let (wait, fork_time, drop_time) =
                 (outcome.finished - due, forked - due, dropping.elapsed());
             counts.end_step("drop", 1).await?;
-            Ok(Finished { wait, fork_time, connect_time, drop_time, outcome, pages_read, expected })
+            Ok(Finished {
+                wait,
+                fork_time,
+                connect_time,
+                drop_time,
+                outcome,
+                pages_read,
+                compute,
+                expected,
+            })
         };
         let late = |_| Error::unavailable(format_args!("it did not end within {TIME_LIMIT:?}"));
         tokio::time::timeout(TIME_LIMIT, steps).await.map_err(late)?
@@ -78,9 +101,11 @@ impl Run {
 
     async fn fork(&self) -> Result<(Branch, Expected)> {
         let (main, name) = (&self.tenant.main, format!("pr-{}", self.planned.number));
+        let is_ordinary = self.planned.is_ordinary;
         Ok(match &self.source {
             Source::Head => {
-                let (branch, window) = Window::around(main.fork_to_use(name, None)).await?;
+                let (branch, window) =
+                    Window::around(main.fork_to_use(name, None, is_ordinary)).await?;
                 (branch, Expected::Within(window))
             }
             Source::Past => {
@@ -88,10 +113,13 @@ impl Run {
                     let marks = self.tenant.marks.lock();
                     marks[(self.planned.age * marks.len() as f64) as usize]
                 };
-                (main.fork_to_use(name, Some(position)).await?, Expected::Within(window))
+                (
+                    main.fork_to_use(name, Some(position), is_ordinary).await?,
+                    Expected::Within(window),
+                )
             }
             Source::ForkOf(parent, moment) => {
-                (parent.fork_to_use(name, None).await?, Expected::Exactly(*moment))
+                (parent.fork_to_use(name, None, is_ordinary).await?, Expected::Exactly(*moment))
             }
             Source::Existing(branch, moment) => (branch.clone(), Expected::Exactly(*moment)),
         })

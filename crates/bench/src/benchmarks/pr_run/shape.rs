@@ -23,6 +23,17 @@ pub enum Size {
     ComputedBytes(u64),
 }
 
+impl Size {
+    /// About what its rows and their indexes take in Postgres.
+    pub fn bytes(self) -> u64 {
+        const STORED_ROW_BYTES: u64 = 3000;
+        match self {
+            Self::StoredRows(rows) => rows as u64 * STORED_ROW_BYTES,
+            Self::ComputedBytes(bytes) => bytes,
+        }
+    }
+}
+
 /// How a tenant is left once it is loaded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
@@ -48,6 +59,11 @@ impl Shape {
             Self::Fleet { tenants, .. } => FLEET_PRIMARIES.min(tenants.div_ceil(4)),
             _ => self.tenants(),
         }
+    }
+
+    /// The rank of the largest tenant.
+    pub fn largest(self) -> usize {
+        1.min(self.primaries() - 1)
     }
 
     /// Every other sleeping tenant is evicted, starting with the most popular.

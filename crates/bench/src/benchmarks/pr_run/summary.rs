@@ -4,26 +4,35 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use silt_base::Result;
+use silt_base::timing::Timing;
 
-use super::Options;
+use super::baseline::StockTimes;
 use super::plan::{Coldness, Kind, PlannedRun};
 use super::run::{Finished, Run};
 use super::shape::Shape;
 use super::tenants::Phase;
-use crate::application::{MigrationClass, Outcome};
-use crate::harness::{Report, Samples, milliseconds, progress};
+use super::{Options, waited};
+use crate::application::MigrationClass;
+use crate::harness::{Report, Samples, milliseconds};
 
 /// How much longer than on stock Postgres the SQL may take without counting as excess.
-const ALLOWANCE: f64 = 1.25;
+pub const ALLOWANCE: f64 = 1.25;
 const EXCESS_GOAL_MS: f64 = 250.0;
 /// For the mix of small tenants, outside a burst.
-const MIX_EXCESS_GOAL_MS: f64 = 100.0;
+const MIX_EXCESS_GOAL_MS: f64 = 50.0;
+const MEDIAN_EXCESS_GOAL_MS: f64 = 50.0;
 /// For the first run of a tenant that is only in object storage.
 const SMALL_EVICTED_GOAL_MS: f64 = 500.0;
 const LARGE_EVICTED_GOAL_MS: f64 = 3000.0;
 const COMMIT_SLOWDOWN_GOAL: f64 = 1.2;
 const BURST_COMMIT_SLOWDOWN_GOAL: f64 = 1.5;
 const DELETE_GOAL_MS: f64 = 20.0;
+/// The rows of migrations, forks and sizes are of these runs too.
+const HEADLINE: &str = "all but evicted tenants' first runs";
+/// The share of its rate that the busiest primary must reach while runs go on.
+const RATE_SHARE_MIN: f64 = 0.95;
+/// A primary commits at random times and Postgres counts late, so fewer records show no rate.
+const JUDGED_RECORDS_MIN: f64 = 200_000.0;
 /// Each holds the tenants up to its size that the one before does not.
 const SIZES: [(&str, u64); 4] = [
     ("≤ 20 MB", 12_500_000),
@@ -34,26 +43,72 @@ const SIZES: [(&str, u64); 4] = [
 const SMALL_BYTES_MAX: u64 = 100_000_000;
 
 /// One run, with its answers checked.
-struct Judged<'a> {
-    planned: &'a PlannedRun,
-    /// Of the tenant's computed rows.
+pub struct Judged<'a> {
+    pub planned: &'a PlannedRun,
+    /// Of the tenant's rows.
     bytes: u64,
     /// `None` if it failed or gave a wrong answer.
-    finished: Option<Finished>,
-    stock_ms: f64,
+    pub finished: Option<Finished>,
+    stock: StockTimes,
 }
+
+type Class = (&'static str, Box<dyn Fn(&Judged) -> bool>);
 
 impl Judged<'_> {
     fn wait_ms(&self) -> f64 {
         self.finished.as_ref().map_or(f64::INFINITY, |finished| milliseconds(finished.wait))
     }
 
-    fn excess_ms(&self) -> f64 {
-        self.wait_ms() - ALLOWANCE * self.stock_ms
+    pub fn stock_ms(&self) -> f64 {
+        milliseconds(self.stock.first)
     }
 
-    fn size(&self) -> &'static str {
+    pub fn excess_ms(&self) -> f64 {
+        self.wait_ms() - ALLOWANCE * self.stock_ms()
+    }
+
+    pub fn size(&self) -> &'static str {
         SIZES[SIZES.partition_point(|(_, bytes_max)| *bytes_max < self.bytes)].0
+    }
+
+    /// The first run of a tenant that is only in object storage has goals of its own.
+    pub fn is_headline(&self) -> bool {
+        self.planned.coldness != Coldness::Evicted
+    }
+
+    pub fn is_new_fork(&self) -> bool {
+        self.planned.kind != Kind::IdleBranch
+    }
+
+    pub fn timing(&self) -> Option<Timing> {
+        self.finished.as_ref()?.compute.as_ref()?.timing
+    }
+
+    /// The groups of runs that are reported apart.
+    pub fn classes(options: &Options) -> Vec<Class> {
+        fn class(name: &'static str, has: impl Fn(&Judged) -> bool + 'static) -> Class {
+            (name, Box::new(has))
+        }
+        let largest = options.shape().largest();
+        let mut classes = vec![class("all", |_| true), class(HEADLINE, |run| run.is_headline())];
+        classes.extend(
+            MigrationClass::ALL.map(|it| {
+                class(it.name(), move |run| run.is_headline() && run.planned.class == it)
+            }),
+        );
+        classes.extend(Kind::MIX.map(|(it, _)| {
+            class(it.name(), move |run| run.is_headline() && run.planned.kind == it)
+        }));
+        classes.extend(
+            SIZES.map(|(it, _)| class(it, move |run| run.is_headline() && run.size() == it)),
+        );
+        classes.push(class("the largest tenant", move |run| {
+            run.is_headline() && run.planned.tenant == largest
+        }));
+        classes.extend(
+            Coldness::ALL.map(|it| class(it.name(), move |run| run.planned.coldness == it)),
+        );
+        classes
     }
 }
 
@@ -62,32 +117,27 @@ pub fn of_runs(
     options: &Options,
     runs: &[Arc<Run>],
     finished: Vec<Result<Finished>>,
-    stock_times: &[Duration],
+    stock_times: &[StockTimes],
 ) {
-    let judged = judge(report, runs, finished, stock_times);
-    by_class(report, "excess_ms", &judged, Judged::excess_ms);
-    for (kind, _) in Kind::MIX {
-        report.distribution(
-            "excess_ms",
-            kind.name(),
-            excess_of(&judged, |run| run.planned.kind == kind),
-        );
+    let judged = judge(report, options, runs, finished, stock_times);
+    for (name, is_wanted) in Judged::classes(options) {
+        report.distribution("excess_ms", name, excess_of(&judged, is_wanted));
     }
     by_class(report, "wait_ms", &judged, Judged::wait_ms);
-    by_class(report, "stock_sql_ms", &judged, |run| run.stock_ms);
+    by_class(report, "stock_sql_ms", &judged, Judged::stock_ms);
     by_step(report, &judged);
     if options.fleet {
         by_size_and_coldness(report, &judged);
     }
-    describe_slowest(&judged);
+    waited::describe_slowest(report, &judged);
 
-    let all: Samples = judged.iter().map(Judged::excess_ms).collect();
+    let headline = excess_of(&judged, |run| run.is_headline());
     let is_easy = matches!(options.shape(), Shape::Mix { .. }) && !options.burst;
-    report.goal(
-        "excess_p99_ms",
-        all.p99(),
-        if is_easy { MIX_EXCESS_GOAL_MS } else { EXCESS_GOAL_MS },
-    );
+    let goal = if is_easy { MIX_EXCESS_GOAL_MS } else { EXCESS_GOAL_MS };
+    report.goal("excess_p99_ms", headline.p99(), goal);
+    report.goal("excess_p50_ms", headline.median(), MEDIAN_EXCESS_GOAL_MS);
+    report.figure("excess_with_cold_tenants_p99_ms", excess_of(&judged, |_| true).p99());
+    of_noise(report, options, &judged);
     for (name, coldness, is_large, goal) in [
         ("cold_tenant_excess_p99_ms", Coldness::Evicted, false, SMALL_EVICTED_GOAL_MS),
         ("large_cold_tenant_excess_p99_ms", Coldness::Evicted, true, LARGE_EVICTED_GOAL_MS),
@@ -105,22 +155,58 @@ pub fn of_runs(
         times_of(judged.iter(), |run| run.drop_time).p99(),
         DELETE_GOAL_MS,
     );
+    waited::report(report, options, &judged);
     report.figure("runs", runs.len() as f64);
     report.figure("failed_runs", judged.iter().filter(|run| run.finished.is_none()).count() as f64);
 }
 
+/// Stock Postgres held against itself, as if its second time were Silt's.
+fn of_noise(report: &mut Report, options: &Options, judged: &[Judged]) {
+    let headline = || judged.iter().filter(|run| run.is_headline());
+    let noise = |run: &Judged| milliseconds(run.stock.second) - ALLOWANCE * run.stock_ms();
+    by_class(report, "noise_ms", judged, noise);
+    report.figure("noise_p99_ms", Samples::from_iter(headline().map(noise)).p99());
+    // A stock time that something disturbed makes its run look better than it was.
+    let strict = |run: &Judged| {
+        run.wait_ms() - ALLOWANCE * milliseconds(run.stock.first.min(run.stock.second))
+    };
+    let strict = Samples::from_iter(headline().map(strict));
+    report.figure("excess_over_faster_stock_p99_ms", strict.p99());
+    if options.is_stock_beside() {
+        let lags = Samples::of_durations(judged.iter().map(|run| run.stock.lag));
+        report.distribution("stock_began_late_ms", "all", lags);
+    }
+}
+
+/// Runs that had less load beside them than was asked for did not do the job.
+pub fn check_rate(report: &mut Report, options: &Options, reached: f64) {
+    let asked = f64::from(options.records);
+    let is_long_enough = asked * options.expected_duration().as_secs_f64() >= JUDGED_RECORDS_MIN;
+    if is_long_enough && reached < RATE_SHARE_MIN * asked {
+        report.problem(format_args!(
+            "the busiest primary wrote {reached:.0} records a second, not {asked:.0}"
+        ));
+    }
+}
+
 /// For runs that were not timed on stock Postgres.
-pub fn of_waits(report: &mut Report, runs: &[Arc<Run>], finished: Vec<Result<Finished>>) {
-    let judged = judge(report, runs, finished, &vec![Duration::ZERO; runs.len()]);
+pub fn of_waits(
+    report: &mut Report,
+    options: &Options,
+    runs: &[Arc<Run>],
+    finished: Vec<Result<Finished>>,
+) {
+    let judged = judge(report, options, runs, finished, &vec![StockTimes::default(); runs.len()]);
     by_class(report, "wait_ms", &judged, Judged::wait_ms);
     by_step(report, &judged);
 }
 
 fn judge<'a>(
     report: &mut Report,
+    options: &Options,
     runs: &'a [Arc<Run>],
     finished: Vec<Result<Finished>>,
-    stock_times: &[Duration],
+    stock_times: &[StockTimes],
 ) -> Vec<Judged<'a>> {
     let mut judged = Vec::new();
     for ((run, finished), &stock) in runs.iter().zip(finished).zip(stock_times) {
@@ -135,37 +221,12 @@ fn judge<'a>(
         });
         judged.push(Judged {
             planned,
-            bytes: run.tenant.planned.bytes,
+            bytes: options.shape().size(planned.tenant).bytes(),
             finished: finished.ok(),
-            stock_ms: milliseconds(stock),
+            stock,
         });
     }
     judged
-}
-
-/// The goal is about these few, and percentiles do not say what they have in common.
-fn describe_slowest(judged: &[Judged]) {
-    const DESCRIBED: usize = 10;
-    let mut slowest = Vec::from_iter(judged);
-    slowest.sort_by(|one, other| other.excess_ms().total_cmp(&one.excess_ms()));
-    for run in slowest.into_iter().take(DESCRIBED) {
-        let (Some(finished), planned) = (&run.finished, run.planned) else { continue };
-        let Outcome { migration_time, tests_time, .. } = finished.outcome;
-        let [fork, connect, migrate, tests] =
-            [finished.fork_time, finished.connect_time, migration_time, tests_time]
-                .map(milliseconds);
-        progress(format_args!(
-            "run {} of tenant {} ({}, {}, {}): excess {:.0} ms = {fork:.0} + {connect:.0} + \
-             {migrate:.0} + {tests:.0} - {ALLOWANCE} × {:.0}",
-            planned.number,
-            planned.tenant,
-            planned.coldness.name(),
-            planned.kind.name(),
-            planned.class.name(),
-            run.excess_ms(),
-            run.stock_ms,
-        ));
-    }
 }
 
 fn excess_of(judged: &[Judged], is_wanted: impl Fn(&Judged) -> bool) -> Samples {
@@ -173,12 +234,8 @@ fn excess_of(judged: &[Judged], is_wanted: impl Fn(&Judged) -> bool) -> Samples 
 }
 
 fn by_size_and_coldness(report: &mut Report, judged: &[Judged]) {
-    for (size, _) in SIZES {
-        report.distribution("excess_by_size_ms", size, excess_of(judged, |run| run.size() == size));
-    }
     for coldness in Coldness::ALL {
         let (name, is_so_cold) = (coldness.name(), |run: &Judged| run.planned.coldness == coldness);
-        report.distribution("excess_by_coldness_ms", name, excess_of(judged, is_so_cold));
         for (size, _) in SIZES {
             let excess = excess_of(judged, |run| is_so_cold(run) && run.size() == size);
             report.distribution("excess_by_coldness_ms", format!("{name}, {size}"), excess);
@@ -197,8 +254,10 @@ fn by_size_and_coldness(report: &mut Report, judged: &[Judged]) {
 }
 
 /// `waits` and `stock_times` are of the same runs.
-pub fn of_floor(report: &mut Report, waits: &[Duration], stock_times: &[Duration]) {
-    let excess = |(&wait, &stock)| milliseconds(wait) - ALLOWANCE * milliseconds(stock);
+pub fn of_floor(report: &mut Report, waits: &[Duration], stock_times: &[StockTimes]) {
+    let excess = |(&wait, stock): (_, &StockTimes)| {
+        milliseconds(wait) - ALLOWANCE * milliseconds(stock.first)
+    };
     let excess: Samples = waits.iter().zip(stock_times).map(excess).collect();
     report.figure("floor_excess_p99_ms", excess.p99());
     report.distribution("excess_ms", "the floor", excess);
@@ -251,8 +310,7 @@ pub fn of_fleet(report: &mut Report, options: &Options, quiet: &Phase, busy: &Ph
     report.distribution("busiest_primary_commit_ms", "without runs", without);
     report.distribution("busiest_primary_commit_ms", "with runs", with);
     for (name, phase) in [("without_runs", quiet), ("with_runs", busy)] {
-        let rate = phase.records / phase.duration.as_secs_f64();
-        report.figure(format!("busiest_records_per_second_{name}"), rate);
+        report.figure(format!("busiest_records_per_second_{name}"), phase.records_per_second());
     }
 
     let hours = |duration: Duration| duration.div_duration_f64(Duration::from_hours(1));
@@ -262,5 +320,26 @@ pub fn of_fleet(report: &mut Report, options: &Options, quiet: &Phase, busy: &Ph
         let primaries = hours(quiet_use) * busy.duration.div_duration_f64(quiet.duration);
         report.figure("runs_per_core_hour", runs / hours(busy_use));
         report.figure("runs_per_core_hour_less_primaries", runs / (hours(busy_use) - primaries));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command, FromArgMatches};
+
+    use super::*;
+
+    #[test]
+    fn a_primary_that_misses_its_rate_fails_a_benchmark_that_is_long_enough_to_tell() {
+        let problems = |runs, reached| {
+            let given =
+                Options::augment_args(Command::new("")).get_matches_from(["", "--runs", runs]);
+            let mut report = Report::default();
+            check_rate(&mut report, &Options::from_arg_matches(&given).unwrap(), reached);
+            report.problems().len()
+        };
+        assert_eq!(problems("100", 18_000.0), 1);
+        assert_eq!(problems("100", 19_500.0), 0);
+        assert_eq!(problems("2", 18_000.0), 0);
     }
 }

@@ -96,6 +96,10 @@ pub struct Phase {
 }
 
 impl Phase {
+    pub fn records_per_second(&self) -> f64 {
+        self.records / self.duration.as_secs_f64()
+    }
+
     pub fn join(self, other: Self) -> Self {
         Self {
             duration: self.duration + other.duration,

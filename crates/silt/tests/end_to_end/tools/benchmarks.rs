@@ -9,6 +9,9 @@ async fn benchmarks_find_every_answer_right_and_leave_no_tenant_behind() {
 
     let runs = bench("pr-run --runs 12 --tenants 2 --largest 500 --records 1000 --quiet 1s").await;
     assert_eq!((runs["runs"].as_f64(), runs["failed_runs"].as_f64()), (Some(12.0), Some(0.0)));
+    for figure in ["noise_p99_ms", "round_trip_to_nodes_ms", "round_trip_to_stock_ms"] {
+        assert!(runs[figure].is_number(), "{figure} is not in {runs}");
+    }
 
     let hot = bench("hot-page --updates 2000 --depths 5 --reads 200").await;
     assert!(hot["records_replayed_max_through_5"].as_f64().unwrap() <= 128.0, "{hot}");
@@ -37,7 +40,15 @@ async fn reports_on(cluster: Cluster, arguments: &str, goals: &[&str]) {
 async fn fleet_of_tenants_and_floor() {
     let arguments = "pr-run --fleet --tenants 8 --size 10MB --runs 10 --rate 20000 --records 1000 \
                      --quiet 1s --counted-runs 1 --stock-at-once 2 --floor --seed 1";
-    let goals = ["cold_tenant_excess_p99_ms", "pages_asked_over_read", "processor_over_floor"];
+    let goals = [
+        "cold_tenant_excess_p99_ms",
+        "pages_asked_over_read",
+        "processor_over_floor",
+        "largest_tenant_dependent_reads_p99",
+        "quorum_rounds_per_commit",
+        "round_trips_to_first_answer",
+        "pages_filled_over_read",
+    ];
     reports_on(Cluster::builder().arguments("--tls").start().await, arguments, &goals).await;
 }
 
