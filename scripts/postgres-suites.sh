@@ -1,50 +1,74 @@
 #!/usr/bin/env bash
-# Prepares Postgres's own regression and isolation suites from Debian's source package, in the
-# version of the installed server, and prints their directory. Later calls only print it.
+# Prepares the regression and isolation suites of Postgres $1 (15 by default) from Debian's source
+# package, and prints their directory. Later calls only print it.
 #
 #   regress/     sql, expected, data, parallel_schedule, and the libraries that the tests load
 #   isolation/   specs, expected, isolation_schedule
 #   bin/         pg_regress, pg_isolation_regress, isolationtester
+#   server/bin/  the programs to run them on
+#
+# A suite passes only on the minor release that it comes with. For 15 that is the installed one. The
+# others come from a later Debian, and their server is built too, which takes some minutes.
 #
 # The server reads regress/ itself, so copy the directory to where Postgres's account can reach it.
 set -euo pipefail
 
-package=postgresql-15
-runners=/usr/lib/postgresql/15/lib/pgxs/src/test
-version=$(dpkg-query --show --showformat='${source:Version}' "$package")
+major=${1:-15}
+package=postgresql-$major
+own_release=$(. /etc/os-release && echo "$VERSION_CODENAME")
+case $major in
+15) release=$own_release version=$(dpkg-query --show --showformat='${source:Version}' "$package") ;;
+17) release=trixie version= ;;
+18) release=forky version= ;;
+*) echo "Debian has the suites of Postgres 15, 17 and 18, and none for $major" >&2 && exit 1 ;;
+esac
 cache=${SILT_SUITES_DIR:-$(cd "$(dirname "$0")/.." && pwd)/target/postgres-suites}
-suites=$cache/$version
+suites=$cache/postgres-${version:-$major}
 
 # Asks the system's own archives, through a private list that leaves its configuration alone.
 download() {
     mkdir -p lists/partial cache/archives/partial
     apt-get indextargets --no-release-info --format 'deb-src $(REPO_URI) $(RELEASE) main' \
-        'Created-By: Packages' | grep -E " $(. /etc/os-release && echo "$VERSION_CODENAME")[ -]" |
-        sort -u >sources.list
+        'Created-By: Packages' | grep -E " ${own_release}[ ${version:+-}]" |
+        sed "s/ $own_release / $release /" | sort -u >sources.list
     local apt=(apt-get -qq -o Dir::Etc::SourceList="$PWD/sources.list" -o Dir::Etc::SourceParts=-
         -o Dir::State::Lists="$PWD/lists" -o Dir::Cache="$PWD/cache")
     "${apt[@]}" update
-    "${apt[@]}" source --download-only "$package=$version"
-    dpkg-source --extract ./*.dsc source
+    "${apt[@]}" source --download-only "$package${version:+=$version}"
+    # Debian's patches fix the server's directories, which suits only the installed one.
+    if [ -n "$version" ]; then
+        dpkg-source --extract ./*.dsc source
+    else
+        dpkg-source --skip-patches --extract ./*.dsc source
+    fi
 }
 
-build() (
-    cd source
-    ./configure --quiet --without-readline --without-zlib CFLAGS=-O0
-    make -s -j"$(nproc)" -C src/backend generated-headers
-    make -s -j"$(nproc)" -C src/test/regress
-)
+make_in() { MAKELEVEL=0 make -s -j"$(nproc)" -C "source/$1" "${@:2}"; }
+
+build() {
+    local server=$PWD/suites/server
+    mkdir -p suites/{regress,isolation,bin,server}
+    (cd source && ./configure --quiet --prefix="$server" --disable-rpath \
+        --without-readline --without-zlib --without-icu CFLAGS=-O0)
+    make_in src/backend generated-headers
+    if [ -n "$version" ]; then
+        ln -s "/usr/lib/postgresql/$major"/{bin,lib} "$server"
+    else
+        # So that they find libpq wherever the directory is copied.
+        LD_RUN_PATH='$ORIGIN:$ORIGIN/..:$ORIGIN/../lib:$ORIGIN/../server/lib' make_in . install-world-bin
+    fi
+    make_in src/test/regress
+}
 
 collect() {
-    mkdir -p suites/{regress,isolation,bin}
     cp -r source/src/test/regress/{sql,expected,data,parallel_schedule,resultmap,*.so} suites/regress
     cp -r source/src/test/isolation/{specs,expected,isolation_schedule} suites/isolation
-    cp "$runners"/regress/pg_regress "$runners"/isolation/* suites/bin
+    find suites/server/lib/ -path '*/pgxs/src/test/*' -type f -executable -exec cp {} suites/bin \;
     chmod -R a+rX suites
 }
 
 mkdir -p "$cache"
-exec 9>"$cache/lock"
+exec 9>"$cache/lock-$major"
 flock 9
 if [ ! -d "$suites" ]; then
     work=$(mktemp -d "$cache/work.XXXXXX")

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs what building and running Silt need on Debian, and with --tests what testing it needs.
-# Does nothing if all is there.
+# With --postgres it adds only the newer versions of Postgres. Does nothing if all is there.
 set -euo pipefail
 
 PACKAGES=(
@@ -25,6 +25,10 @@ if [ "${1:-}" = --tests ]; then
   command -v npm >/dev/null || PACKAGES+=(npm)
 fi
 RUST_VERSION=1.95
+# Debian 12 has only 15.
+NEWER_POSTGRES=(16 17 18)
+# One of the places where Silt looks. Postgres's own account could not read a home directory.
+POSTGRES_PREFIX=/opt/silt/postgres
 
 fail() {
   echo "$*" >&2
@@ -35,13 +39,30 @@ as_root() { if [ "$(id -u)" = 0 ]; then "$@"; else sudo "$@"; fi; }
 
 install_packages() {
   local missing=()
-  for package in "${PACKAGES[@]}"; do
+  for package in "$@"; do
     dpkg-query --show --showformat='${Status}' "$package" 2>/dev/null | grep -q 'ok installed' ||
       missing+=("$package")
   done
   [ ${#missing[@]} -gt 0 ] || return 0
   as_root apt-get update
   as_root env DEBIAN_FRONTEND=noninteractive apt-get install --yes --no-install-recommends "${missing[@]}"
+}
+
+# With pgvector: from conda-forge if micromamba is here, and else from the Postgres project's archive.
+install_newer_postgres() {
+  for version in "${NEWER_POSTGRES[@]}"; do
+    local prefix=$POSTGRES_PREFIX/$version
+    if [ -f "$prefix/lib/vector.so" ] || [ -f "/usr/lib/postgresql/$version/lib/vector.so" ]; then
+      continue
+    elif command -v micromamba >/dev/null; then
+      as_root "$(command -v micromamba)" create --quiet --yes --prefix "$prefix" --channel conda-forge \
+        "postgresql=$version" pgvector
+    else
+      apt-cache show "postgresql-$version-pgvector" >/dev/null 2>&1 ||
+        as_root /usr/share/postgresql-common/pgdg/apt.postgresql.org.sh -y
+      install_packages "postgresql-$version" "postgresql-$version-pgvector"
+    fi
+  done
 }
 
 has_recent_rust() {
@@ -67,5 +88,6 @@ install_rust() {
 }
 
 cd "$(dirname "$0")/.."
-install_packages
+install_packages "${PACKAGES[@]}"
+case "${1:-}" in --tests | --postgres) install_newer_postgres ;; esac
 install_rust "$@"

@@ -1,7 +1,7 @@
 //! The vocabulary that every part of Silt shares: ids, positions, keys, lineages and errors.
 //!
 //! Beside it are a few services that every process needs: [`metrics`], [`waits`], [`runtimes`],
-//! [`scheduling`] and [`planted`] bugs. Nothing here knows about Postgres.
+//! [`scheduling`] and [`planted`] bugs. Nothing here knows Postgres's formats.
 
 mod change;
 mod cluster_version;
@@ -17,6 +17,7 @@ pub mod metrics;
 mod mount;
 pub mod pem;
 pub mod planted;
+mod postgres_version;
 pub mod runtimes;
 pub mod scheduling;
 mod size;
@@ -37,6 +38,7 @@ pub use lineage::{Lineage, Retention, TimelineSpec};
 pub use lsn::Lsn;
 pub use membership::{Member, Membership};
 pub use mount::MountedPath;
+pub use postgres_version::PostgresVersion;
 pub use size::parse_size;
 
 /// CRC-32C, the one checksum of Silt's stored formats and of Postgres's.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ImageId, Lsn, Membership, TenantId, TimelineId};
+use crate::{ImageId, Lsn, Membership, PostgresVersion, TenantId, TimelineId};
 
 /// What storage needs to know of one timeline.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +26,8 @@ pub struct Lineage {
     pub ancestors: Vec<TimelineSpec>,
     /// What the eldest timeline forks from. The image's position is that timeline's start.
     pub image: ImageId,
+    /// Says how to decode the WAL.
+    pub postgres: PostgresVersion,
 }
 
 impl Lineage {

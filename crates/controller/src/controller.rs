@@ -21,7 +21,7 @@ use crate::history::History;
 use crate::migrations::VersionKeeper;
 use crate::rows::Rows;
 use crate::snapshots::SnapshotTaker;
-use crate::tenants::Tenants;
+use crate::tenants::{EmptyImages, Tenants};
 use crate::tokens::Tokens;
 use crate::transfers::{Leases, Transfers};
 
@@ -41,6 +41,7 @@ pub struct Controller {
     pub logins: Arc<Logins>,
     pub branches: Arc<Branches>,
     pub tenants: Arc<Tenants>,
+    pub empty_images: EmptyImages,
     pub transfers: Transfers,
     pub waker: Waker,
     pub bootstrap: Arc<Bootstrap>,
@@ -93,6 +94,7 @@ impl Controller {
             objects,
             shared.nodes.clone(),
             rollback_guard,
+            options.default_postgres,
         ));
         let logins = Arc::new(shared.logins(&node, options));
         let uploader = Arc::new(shared.uploader());
@@ -106,6 +108,7 @@ impl Controller {
             audit_log: from_shared!(shared, AuditLog { rows, objects }),
             version: VersionKeeper::new(shared.rows.clone()),
             marks: Marks::new(shared.rows.clone()),
+            empty_images: from_shared!(shared, EmptyImages { rows, objects; default_postgres: options.default_postgres, turn: Arc::default() }),
             transfers: shared.transfers(options),
             waker: shared.waker(&node, logins.clone()),
             uploader: uploader.clone(),

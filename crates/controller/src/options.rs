@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use humantime::parse_duration;
-use silt_base::{Context, Result};
+use silt_base::{Context, PostgresVersion, Result};
 use silt_catalog::{Catalog, EtcdOptions, EtcdTls};
 use silt_postgres::directory::LOADED_DIRECTORIES_MAX;
 use silt_wire::security::PublicTlsOptions;
@@ -21,6 +21,10 @@ pub struct Options {
     pub public_tls: PublicTlsOptions,
     #[command(flatten)]
     pub catalog: CatalogOptions,
+    /// The major version of Postgres for a new tenant that names none [default: the one that the
+    /// cluster began with]
+    #[arg(long, env = "SILT_DEFAULT_POSTGRES", value_name = "VERSION")]
+    pub default_postgres: Option<PostgresVersion>,
     /// How often the catalog, if it has changed, is copied to object storage
     #[arg(long, env = "SILT_CATALOG_SNAPSHOT_INTERVAL", default_value = "5m", value_parser = parse_duration)]
     pub catalog_snapshot_interval: Duration,

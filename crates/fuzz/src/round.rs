@@ -1,12 +1,13 @@
 //! One round: a cluster of its own, the steps of one seed or script, and the verdict.
 
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::Write;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
-use silt_base::{Context, Error, Result};
+use silt_base::{Context, Error, PostgresVersion, Result};
 use silt_postgres::Binaries;
 use silt_testkit::{Cluster, files_under};
 
@@ -20,9 +21,12 @@ const SHARDS_MAX: u64 = 3;
 
 #[derive(clap::Args)]
 pub struct Places {
-    /// The directory of Postgres's programs, for both Silt and the reference [default: Debian's]
+    /// Directories of Postgres's programs, for both Silt and the reference [default: the usual ones]
     #[arg(long, env = "SILT_POSTGRES_BIN")]
-    postgres_bin: Option<PathBuf>,
+    postgres_bin: Option<OsString>,
+    /// The major version of Postgres [default: each seed picks one of those that are installed]
+    #[arg(long, env = "TEST_POSTGRES")]
+    postgres: Option<PostgresVersion>,
     /// Where a failed round leaves its script and the nodes' logs
     #[arg(long, default_value = "target/fuzz")]
     output: PathBuf,
@@ -68,18 +72,24 @@ pub fn run(places: &Places, source: &Source) -> Option<Tally> {
 }
 
 async fn play(places: &Places, source: &Source<'_>, directory: &Path) -> Result<(u64, Tally)> {
+    let installed = places
+        .postgres_bin
+        .as_deref()
+        .map_or_else(Binaries::installed, Binaries::in_directories)?;
     let (header, steps) = match *source {
         Source::Seed { seed, .. } => {
             let profile = PROFILES[seed as usize % PROFILES.len()].name.to_owned();
-            (Header { profile, shards: (seed % SHARDS_MAX) as u8 + 1 }, Vec::new())
+            // So that each version meets each profile.
+            let turn = (seed + seed / PROFILES.len() as u64) as usize % installed.len();
+            let postgres = places.postgres.unwrap_or(installed[turn].version());
+            (Header { profile, postgres, shards: (seed % SHARDS_MAX) as u8 + 1 }, Vec::new())
         }
         Source::Script(path) => script::parse(&fs::read_to_string(path).context(path.display())?)?,
     };
     fs::create_dir_all(directory)?;
     let mut script = File::create(directory.join("script"))?;
     writeln!(script, "{header}")?;
-    let binaries =
-        places.postgres_bin.as_deref().map_or_else(Binaries::find, Binaries::in_directory)?;
+    let binaries = Binaries::among(installed, header.postgres)?;
     let cluster = start_cluster(&header, &binaries).await?;
 
     let verdict = async {
@@ -107,7 +117,9 @@ async fn play(places: &Places, source: &Source<'_>, directory: &Path) -> Result<
 }
 
 async fn start_cluster(header: &Header, binaries: &Binaries) -> Result<Cluster> {
-    let mut builder = Cluster::builder().setting("SILT_POSTGRES_BIN", binaries.path("").display());
+    let mut builder = Cluster::builder()
+        .setting("SILT_POSTGRES_BIN", binaries.path("").display())
+        .setting("SILT_DEFAULT_POSTGRES", header.postgres);
     for (name, value) in Profile::named(&header.profile)?.settings() {
         builder = builder.setting(name, value);
     }

@@ -3,7 +3,7 @@
 use std::fmt::{self, Display};
 use std::str::FromStr;
 
-use silt_base::{Error, Result};
+use silt_base::{Error, PostgresVersion, Result};
 
 /// Joins the statements of [`Step::Together`] on their line.
 const AND: &str = " ;& ";
@@ -90,17 +90,25 @@ pub enum Step {
 pub struct Header {
     pub profile: String,
     pub shards: u8,
+    pub postgres: PostgresVersion,
 }
 
 /// Reads a script. Empty lines and those that start with `#` are skipped.
 pub fn parse(text: &str) -> Result<(Header, Vec<Step>)> {
     let mut lines = text.lines().filter(|line| !line.is_empty() && !line.starts_with('#'));
-    let header = match lines.next().unwrap_or_default().split(' ').collect::<Vec<_>>()[..] {
-        ["profile", profile, "shards", shards] => {
-            Header { profile: profile.to_owned(), shards: number(shards)? }
+    let (profile, shards, postgres) = match lines
+        .next()
+        .unwrap_or_default()
+        .split(' ')
+        .collect::<Vec<_>>()[..]
+    {
+        ["profile", profile, "shards", shards] => (profile, shards, PostgresVersion::unstated()),
+        ["profile", profile, "shards", shards, "postgres", version] => {
+            (profile, shards, version.parse()?)
         }
         _ => return Err(Error::invalid("a script starts with a line like: profile tiny shards 1")),
     };
+    let header = Header { profile: profile.to_owned(), shards: number(shards)?, postgres };
     Ok((header, lines.map(str::parse).collect::<Result<_>>()?))
 }
 
@@ -118,7 +126,7 @@ fn split(text: &str) -> Result<Vec<Statement>> {
 
 impl Display for Header {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        write!(out, "profile {} shards {}", self.profile, self.shards)
+        write!(out, "profile {} shards {} postgres {}", self.profile, self.shards, self.postgres)
     }
 }
 

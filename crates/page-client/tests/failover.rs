@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
+use silt_base::PostgresVersion;
 use silt_base::*;
 use silt_page_client::{Moment, Page, PageClient, Servers};
 use silt_wire::protocol::pages::{self, Pages, ScrubReport, Subject};
@@ -193,6 +194,7 @@ fn rig(moods: &[Mood], shard_count: u8) -> Rig {
         timeline: TimelineSpec { id: TIMELINE, start: Lsn::ZERO, membership: None },
         ancestors: Vec::new(),
         image: ImageId(1),
+        postgres: PostgresVersion::V15,
     });
     let routes = vec![names.clone(); shard_count.into()];
     let client = PageClient::for_node(Servers::new(dialer), lineage, routes);

@@ -93,7 +93,7 @@ impl Target {
 
 #[cfg(test)]
 mod tests {
-    use silt_base::{ComputeId, ErrorKind, ImageId, TenantId, TimelineId};
+    use silt_base::{ComputeId, ErrorKind, ImageId, PostgresVersion, TenantId, TimelineId};
 
     use super::*;
 
@@ -111,6 +111,7 @@ mod tests {
             timeline,
             ancestors,
             image: ImageId(1),
+            postgres: PostgresVersion::V15,
         })
     }
 

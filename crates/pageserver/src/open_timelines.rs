@@ -259,7 +259,8 @@ impl OpenTimelines {
         tracing::debug!(timeline = %timeline.id, ingested = %layers.ingested(), "opened");
         let tenant = self.tenants.get(target.lineage().tenant);
         let parent_feed = parent.as_ref().map(|parent| Arc::clone(&parent.feed));
-        let (feed, _stop_ingest) = Feed::new(&self.pool, &tenant, &layers, parent_feed);
+        let (feed, _stop_ingest) =
+            Feed::new(&self.pool, &tenant, &layers, target.lineage().postgres, parent_feed);
         Ok(Arc::new(Resident {
             ownership: Ownership::new(self.node.clone(), Arc::clone(&tenant), layers.clone()),
             layers,

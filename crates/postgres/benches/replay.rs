@@ -16,6 +16,7 @@ use oracle::{Model, Server};
 use silt_base::{Lsn, Value};
 use silt_postgres::PageId;
 use silt_postgres::redo::{self, Translator};
+use silt_postgres::version_under_test;
 use silt_postgres::wal::record::{self, Record};
 
 const RUNS: usize = 5;
@@ -53,7 +54,8 @@ fn main() {
 
 fn time_translation(log: &[Entry]) {
     let mut translator = Translator::default();
-    let records = || log.iter().map(|entry| Record::decode(&entry.bytes).unwrap());
+    let records =
+        || log.iter().map(|entry| Record::decode(version_under_test(), &entry.bytes).unwrap());
     time("check a record's checksum", log.len(), || {
         assert!(log.iter().all(|entry| record::is_intact(&entry.bytes)));
     });
@@ -75,7 +77,10 @@ fn time_replay(log: &[Entry], initial: &Model) {
     let mut translator = Translator::default();
     let mut chains = HashMap::<PageId, Vec<(Lsn, Bytes)>>::new();
     for entry in log {
-        for (page, value) in translator.translate(&Record::decode(&entry.bytes).unwrap()).unwrap() {
+        for (page, value) in translator
+            .translate(&Record::decode(version_under_test(), &entry.bytes).unwrap())
+            .unwrap()
+        {
             let (Value::Delta(delta) | Value::Seed(delta) | Value::Image(delta)) = value;
             chains.entry(page).or_default().push((entry.end, delta));
         }

@@ -1,5 +1,6 @@
 //! Finds Postgres's programs, and the account that runs them.
 
+use std::ffi::OsStr;
 use std::fs::File;
 use std::io::Write;
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -12,11 +13,11 @@ use nix::unistd::User;
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use rustix::process::{getegid, geteuid, getpid};
 use rustix::thread::{CapabilitySet, capabilities};
-use silt_base::{Error, Result};
-
-use crate::MAJOR_VERSION;
+use silt_base::{Context, Error, PostgresVersion, Result};
 
 const DIRECTORY_VARIABLE: &str = "SILT_POSTGRES_BIN";
+/// Debian's place, Red Hat's, and that of `scripts/setup.sh`. The version and `/bin` follow.
+const USUAL_PREFIXES: [&str; 3] = ["/usr/lib/postgresql/", "/usr/pgsql-", "/opt/silt/postgres/"];
 /// Postgres refuses to run as root.
 const UNPRIVILEGED_USER: &str = "nobody";
 
@@ -94,42 +95,77 @@ impl Account {
     }
 }
 
-/// An installation of the major version that this crate understands.
+/// An installation of one major version.
 #[derive(Clone, Debug)]
 pub struct Binaries {
     directory: PathBuf,
     account: Account,
+    version: PostgresVersion,
 }
 
 impl Binaries {
-    /// Looks in `SILT_POSTGRES_BIN`, or else where Debian puts them.
-    pub fn find() -> Result<Self> {
-        let debian = || format!("/usr/lib/postgresql/{MAJOR_VERSION}/bin").into();
-        Self::in_directory(Path::new(&std::env::var_os(DIRECTORY_VARIABLE).unwrap_or_else(debian)))
+    /// One installation of each version that this machine has, and at least one: those that
+    /// `SILT_POSTGRES_BIN` lists, in its order, or else those in the usual places, oldest first.
+    pub fn installed() -> Result<Vec<Self>> {
+        let all = Self::search()?;
+        if all.is_empty() { Err(not_installed(PostgresVersion::ALL[0])) } else { Ok(all) }
     }
 
-    pub fn in_directory(directory: &Path) -> Result<Self> {
-        if !directory.join("postgres").is_file() {
-            return Err(Error::invalid(format_args!(
-                "there is no PostgreSQL {MAJOR_VERSION} in {}: install the package \
-                 postgresql-{MAJOR_VERSION}, or set {DIRECTORY_VARIABLE}",
-                directory.display()
-            )));
+    pub fn find(version: PostgresVersion) -> Result<Self> {
+        Self::among(Self::search()?, version)
+    }
+
+    pub fn among(all: Vec<Self>, version: PostgresVersion) -> Result<Self> {
+        all.into_iter().find(|it| it.version == version).ok_or_else(|| not_installed(version))
+    }
+
+    fn search() -> Result<Vec<Self>> {
+        if let Some(list) = std::env::var_os(DIRECTORY_VARIABLE) {
+            return Self::in_directories(&list);
         }
-        Ok(Self { directory: std::path::absolute(directory)?, account: Account::for_postgres()? })
+        let account = Account::for_postgres()?;
+        let in_usual_place = |version| {
+            let places = USUAL_PREFIXES.map(|it| PathBuf::from(format!("{it}{version}/bin")));
+            let directory = places.into_iter().find(|it| it.join("postgres").is_file())?;
+            Some(Self { directory, account, version })
+        };
+        Ok(PostgresVersion::ALL.into_iter().filter_map(in_usual_place).collect())
+    }
+
+    /// The first of each version in a list of directories that colons separate.
+    pub fn in_directories(list: &OsStr) -> Result<Vec<Self>> {
+        let (account, mut all) = (Account::for_postgres()?, Vec::<Self>::new());
+        for directory in std::env::split_paths(list) {
+            let postgres = directory.join("postgres");
+            if !postgres.is_file() {
+                return Err(Error::invalid(format_args!(
+                    "there is no PostgreSQL in {directory:?}: install it, or change {DIRECTORY_VARIABLE}"
+                )));
+            }
+            let (version, _minor) = release_of(&postgres).context(postgres.display())?;
+            if all.iter().all(|earlier| earlier.version != version) {
+                all.push(Self { directory: std::path::absolute(directory)?, account, version });
+            }
+        }
+        Ok(all)
     }
 
     pub fn account(&self) -> Account {
         self.account
     }
 
+    pub fn version(&self) -> PostgresVersion {
+        self.version
+    }
+
     /// The 20 of 15.20.
     pub fn minor_version(&self) -> Result<u32> {
-        let output = self.command("postgres").arg("--version").output()?;
-        let text = String::from_utf8_lossy(&output.stdout);
-        let numbers = text.split(|character: char| !character.is_ascii_digit());
-        let minor = numbers.filter_map(|number| number.parse().ok()).nth(1);
-        minor.ok_or_else(|| Error::internal(format_args!("{text:?} names no version of Postgres")))
+        Ok(release_of(&self.path("postgres"))?.1)
+    }
+
+    /// What `initdb` needs to make pages without checksums, as a compute's are.
+    pub fn without_checksums(&self) -> Option<&'static str> {
+        (self.version >= PostgresVersion::V18).then_some("--no-data-checksums")
     }
 
     /// The directories that the programs may load code and data from, besides the system's.
@@ -162,4 +198,22 @@ impl Binaries {
         }
         command
     }
+}
+
+/// Reads an answer such as `postgres (PostgreSQL) 15.20 (Debian 15.20-1)`.
+fn release_of(postgres: &Path) -> Result<(PostgresVersion, u32)> {
+    let output = Command::new(postgres).arg("--version").stdin(Stdio::null()).output()?;
+    let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    let release = text.split_whitespace().nth(2).and_then(|release| release.split_once('.'));
+    match release.map(|(major, minor)| (major, minor.parse())) {
+        Some((major, Ok(minor))) => Ok((major.parse()?, minor)),
+        _ => Err(Error::invalid(format_args!("{text:?} names no release of PostgreSQL"))),
+    }
+}
+
+fn not_installed(version: PostgresVersion) -> Error {
+    Error::invalid(format_args!(
+        "PostgreSQL {version} is not installed: install the package postgresql-{version}, and if \
+         {DIRECTORY_VARIABLE} is set, add the directory of its programs to that"
+    ))
 }

@@ -5,6 +5,7 @@
 use bytes::Bytes;
 use silt_base::{Key, Lsn, Result};
 
+use crate::format::Format;
 use crate::key::Database;
 use crate::page::{Field, Page, Scalar};
 use crate::redo::heap::tuple;
@@ -12,7 +13,6 @@ use crate::slru::{self, Outcome};
 use crate::{Fork, Store, state};
 
 pub const PG_CLASS: u32 = 1259;
-pub const RELKIND: Field<u8> = Field::at(115);
 /// The first column of every catalog that is read here.
 pub const OID: Field<u32> = Field::at(0);
 
@@ -28,6 +28,11 @@ pub struct Version<T> {
     pub pending: Option<u32>,
     /// Its `xmax`, if that deleted or updated it and has not ended.
     pub pending_deleter: Option<u32>,
+}
+
+/// Where the rows of this timeline's `pg_class` have `relkind`.
+pub async fn relkind(store: &impl Store, at: Lsn) -> Result<Field<u8>> {
+    Ok(Format::of(state::read::<state::Control>(store, at).await?.version).relkind)
 }
 
 /// Reads `pg_filenode.map`: a magic number, a count, and pairs of an OID and a file's number.

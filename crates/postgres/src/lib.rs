@@ -1,4 +1,4 @@
-//! All that depends on the formats of PostgreSQL 15: its log, its pages and its data directory.
+//! All that depends on the formats of PostgreSQL: its log, its pages and its data directory.
 //!
 //! The log is written by a tenant's own Postgres, so it is untrusted: whatever is wrong with it
 //! comes back as an error, never as a panic.
@@ -6,6 +6,7 @@
 mod binaries;
 mod catalog;
 pub mod directory;
+mod format;
 mod free_space;
 pub mod history;
 pub mod image;
@@ -31,7 +32,5 @@ pub use ingest::{Ingest, Step};
 pub use relation::{Fork, PageId, RelationFile};
 pub use replayer::Replayer;
 pub use sequences::Sequences;
-pub use stock::Stock;
+pub use stock::{Stock, version_under_test};
 pub use store::Store;
-
-pub const MAJOR_VERSION: u32 = 15;

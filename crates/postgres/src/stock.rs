@@ -5,10 +5,11 @@ use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
-use silt_base::{Context, Error, Result};
+use silt_base::{Context, Error, PostgresVersion, Result};
 use tempfile::TempDir;
 
 use crate::Binaries;
@@ -16,6 +17,15 @@ use crate::Binaries;
 /// A start may have a long log to recover, on a busy machine.
 const START_PATIENCE: Duration = Duration::from_secs(600);
 const START_POLL: Duration = Duration::from_millis(10);
+
+/// The version for a test that names none: that of `TEST_POSTGRES`, or else the oldest.
+pub fn version_under_test() -> PostgresVersion {
+    static VERSION: LazyLock<PostgresVersion> = LazyLock::new(|| {
+        let named = std::env::var("TEST_POSTGRES").ok().filter(|text| !text.is_empty());
+        named.map_or(PostgresVersion::ALL[0], |text| text.parse().expect("TEST_POSTGRES"))
+    });
+    *VERSION
+}
 
 /// A temporary directory for a server's data, socket and log. Dropping it stops the server and
 /// removes them all. Every method blocks.
@@ -26,9 +36,9 @@ pub struct Stock {
 }
 
 impl Stock {
-    /// A stopped server with an empty data directory, under the temporary directory.
+    /// A stopped server of the [`version_under_test`], with an empty data directory.
     pub fn new() -> Result<Self> {
-        Self::new_in(&std::env::temp_dir(), Binaries::find()?)
+        Self::new_in(&std::env::temp_dir(), Binaries::find(version_under_test())?)
     }
 
     pub fn new_in(parent: &Path, binaries: Binaries) -> Result<Self> {

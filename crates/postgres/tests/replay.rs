@@ -10,6 +10,7 @@ use oracle::log::Entry;
 use oracle::writer::Writer;
 use oracle::{COPIES, Model, Server, WORKLOADS, recovery, run_workloads};
 use silt_base::planted;
+use silt_postgres::version_under_test;
 use silt_postgres::wal::record::{Compression, Manager, Record};
 
 #[test]
@@ -61,7 +62,7 @@ fn images_equal_those_of_stock_recovery(setting: &str, expected: Compression) {
     server.with_checkpoints(run_workloads);
     server.stop();
     let has_expected_image = |entry: Entry| {
-        let record = Record::decode(&entry.bytes).unwrap();
+        let record = Record::decode(version_under_test(), &entry.bytes).unwrap();
         record
             .blocks
             .iter()
@@ -98,7 +99,9 @@ fn a_lost_lock_mode_escapes_the_masks_but_not_recovery() {
     let mut server = Server::start(&["wal_consistency_checking=all"]);
     server.psql("CREATE TABLE one AS SELECT 1; SELECT FROM one FOR SHARE");
     server.stop();
-    let is_lock = |entry: &Entry| kind_of(&Record::decode(&entry.bytes).unwrap()) == HEAP_LOCK;
+    let is_lock = |entry: &Entry| {
+        kind_of(&Record::decode(version_under_test(), &entry.bytes).unwrap()) == HEAP_LOCK
+    };
     let lock = server.log().find(is_lock).unwrap().start;
     let recovered = server.recover(lock);
 

@@ -17,6 +17,7 @@ use silt_base::{Lsn, Result, Value};
 use silt_postgres::PageId;
 use silt_postgres::page::{PAGE_BYTES, Page};
 use silt_postgres::redo::{self, Translator};
+use silt_postgres::version_under_test;
 use silt_postgres::wal::record::{Manager, Record};
 
 const SAMPLES_PER_KIND: usize = 24;
@@ -39,7 +40,7 @@ fn collect_samples(random: &mut impl Rng) -> Vec<Sample> {
     let mut model = Model::of_directory(&server.path("initial"));
     let mut reservoirs = BTreeMap::<(Kind, _), (usize, Vec<Sample>)>::new();
     for entry in server.log() {
-        let record = Record::decode(&entry.bytes).unwrap();
+        let record = Record::decode(version_under_test(), &entry.bytes).unwrap();
         let image = record.blocks.first().and_then(|block| block.image);
         let class = (kinds::kind_of(&record), image.map(|image| image.compression));
         let (seen, kept) = reservoirs.entry(class).or_default();
@@ -105,12 +106,12 @@ const DAMAGES: [Damage; 7] = {
 fn try_damage(damage: Damage, samples: &[Sample], random: &mut impl Rng) -> Result<()> {
     let sample = samples.choose(random).unwrap();
     let mut part;
-    let mut record = Record::decode(&sample.record).unwrap();
+    let mut record = Record::decode(version_under_test(), &sample.record).unwrap();
     match damage {
         Damage::Bytes => {
             part = damaged(&sample.record, random);
             oracle::log::reseal(&mut part);
-            record = Record::decode(&part)?;
+            record = Record::decode(version_under_test(), &part)?;
         }
         Damage::MainData => {
             part = damaged(record.main, random);

@@ -31,6 +31,8 @@ pub struct Fields {
     /// From the host: a time by [`monotonic_nanos`], which is zero if the compute can have a successor.
     /// From then on, no data leaves for a client until a quorum has confirmed the term.
     pub answers_freely_until: AtomicU64,
+    /// From the host: the 18 of Postgres 18.6.
+    pub postgres_major: AtomicU32,
     /// From the host: nonzero once Postgres accepts connections.
     pub is_ready: AtomicU32,
     /// From the host: nonzero once it has told Postgres to shut down, and wants its leftovers.

@@ -49,6 +49,7 @@ pub enum Name<'a> {
 impl Compute {
     pub fn new(mut inherit: impl FnMut(Inherited) -> io::Result<OwnedFd>) -> io::Result<Self> {
         let control = &*Box::leak(Box::new(ControlBlock::map(inherit(Inherited::Control)?)?));
+        postgres::learn_major(control.postgres_major.load(Relaxed));
         let (tables, file) = (inherit(Inherited::Tables)?, inherit(Inherited::Scratch)?);
         let scratch = Scratch::new(tables.as_fd(), file.into(), control)?;
         let (channels, evictions) = (inherit(Inherited::Channels)?, inherit(Inherited::Evictions)?);

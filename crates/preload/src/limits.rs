@@ -12,7 +12,7 @@ use crate::path::{self, Directory, TABLESPACES};
 
 /// An entry of a transaction's lists: a `TransactionId`.
 pub const SUBTRANSACTION_BYTES: u64 = 4;
-/// The same for what its end drops: a `RelFileNode` or an `xl_xact_stats_item`.
+/// The same for a file that its end drops: a `RelFileNode`.
 pub const DROP_BYTES: u64 = 12;
 
 pub struct Limits {

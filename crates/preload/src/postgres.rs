@@ -3,6 +3,7 @@
 //! It only decides whether a call or a statement fails, and what a fork waits for. So a
 //! symbol that is missing counts as "no".
 
+pub mod interrupts;
 pub mod logins;
 pub mod statements;
 pub mod wal_write;
@@ -10,12 +11,12 @@ pub mod wal_write;
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr::{null, null_mut};
 use std::sync::OnceLock;
-use std::time::{Duration, Instant};
 
+pub use self::interrupts::{holds_off_interrupts, is_cancelled};
 use crate::limits::{DROP_BYTES, SUBTRANSACTION_BYTES};
 
-/// A shorter wait for storage is an ordinary one, after which Postgres sees to its own interrupts.
-const UNINTERRUPTED_FOR: Duration = Duration::from_secs(1);
+static MAJOR: OnceLock<u32> = OnceLock::new();
+
 /// Its place in `MainLWLockArray`, from `lwlocknames.txt`.
 const NOTIFY_QUEUE_LOCK: usize = 27;
 /// `LWLOCK_PADDED_SIZE`.
@@ -34,41 +35,18 @@ pub fn is_queueing_notifications() -> bool {
     }
 }
 
-/// Whether a wait that began then is to fail with `ECANCELED`, because the statement is cancelled
-/// or the session terminated. After `EINTR` Postgres would only try again.
-pub fn is_cancelled(waiting_since: Instant) -> bool {
-    // In a critical section, any error is a PANIC.
-    waiting_since.elapsed() >= UNINTERRUPTED_FOR
-        && value(c"CritSectionCount") == Some(0)
-        && (is_set(c"ProcDiePending")
-            || is_set(c"QueryCancelPending") && !is_set(c"QueryCancelHoldoffCount"))
+/// The 18 of 18.6, or zero in a program that is no compute's.
+fn major() -> u32 {
+    MAJOR.get().copied().unwrap_or(0)
 }
 
-/// Postgres does so under any lightweight lock, and all through the end of a transaction.
-pub fn holds_off_interrupts() -> bool {
-    is_set(c"InterruptHoldoffCount")
+pub fn learn_major(major: u32) {
+    MAJOR.get_or_init(|| major);
 }
 
-/// Ends the read or write of a shared buffer, if this call was part of one, so that others can try.
-///
-/// Postgres would do so as the transaction aborts. But it remembers only its latest buffer, and
-/// `CREATE DATABASE` reads others before then. The first would stay busy until the compute stops.
-pub fn give_up_buffer() {
-    // SAFETY: this is its type in `bufmgr.h`. Amid a buffer's I/O, Postgres raises an error for a
-    // call that is cancelled, or finds no storage or no room, and so does not finish that I/O.
-    unsafe { function::<extern "C" fn()>(c"AbortBufferIO") }.inspect(|abort| abort());
-}
-
-/// Has Postgres raise its own error for a cancelled call. This returns if it is holding off
-/// interrupts, as under a buffer's lock, and it then reports the call's failure instead.
-///
-/// # Safety
-/// Postgres leaves by `longjmp`, so no frame of the library's may have anything to drop.
-pub unsafe fn process_interrupts() {
-    if let Some(function) = symbol(c"ProcessInterrupts") {
-        // SAFETY: this is its type in `miscadmin.h`.
-        unsafe { std::mem::transmute::<*mut c_void, extern "C" fn()>(function)() };
-    }
+/// The size of `xl_xact_stats_item`, which names a counter that a transaction's end drops.
+pub fn dropped_counter_bytes() -> u64 {
+    if major() >= 18 { 16 } else { 12 }
 }
 
 pub type TransactionCallback = unsafe extern "C" fn(c_int, *mut c_void);
@@ -153,9 +131,10 @@ pub unsafe fn prepared_list_bytes() -> u64 {
 unsafe fn drop_bytes(is_commit: bool) -> u64 {
     // SAFETY: this is their type in `storage.h` and `pgstat.h`. They change nothing, and what they
     // allocate goes with the transaction.
-    let lists = [c"smgrGetPendingDeletes", c"pgstat_get_transactional_drops"]
-        .map(|name| unsafe { function::<extern "C" fn(bool, List) -> c_int>(name) });
-    lists.iter().flatten().map(|it| it(is_commit, &mut null_mut()) as u64 * DROP_BYTES).sum()
+    let [files, counters] = [c"smgrGetPendingDeletes", c"pgstat_get_transactional_drops"]
+        .map(|name| unsafe { function::<extern "C" fn(bool, List) -> c_int>(name) })
+        .map(|list| list.map_or(0, |it| it(is_commit, &mut null_mut())) as u64);
+    files * DROP_BYTES + counters * dropped_counter_bytes()
 }
 
 /// `LockData` and, as far as its count, `PredicateLockData`.

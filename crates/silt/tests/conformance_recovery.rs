@@ -7,10 +7,10 @@ use std::path::Path;
 
 use silt_base::Lsn;
 use silt_log_client::Acceptors;
+use silt_postgres::Fork;
 use silt_postgres::directory::RelationPath;
 use silt_postgres::page::PAGE_BYTES;
 use silt_postgres::wal::{SEGMENT_BYTES, segment_name};
-use silt_postgres::{Binaries, Fork};
 use silt_testkit::{Cluster, Credentials, postgres_program, run};
 use tempfile::TempDir;
 use tokio::process::Command;
@@ -152,7 +152,7 @@ fn prepare_recovery(root: &Path, start: Lsn, mut log: &[u8]) {
 
 /// Starts and stops Postgres there, and returns every relation file but the free-space maps.
 async fn relations_of(root: &Path) -> BTreeMap<String, Vec<u8>> {
-    let (binaries, data) = (Binaries::find().unwrap(), root.join("data"));
+    let (binaries, data) = (silt_testkit::postgres_binaries(), root.join("data"));
     binaries.account().take(root).unwrap();
     let mut postgres = Command::from(binaries.command("postgres"));
     postgres.args([

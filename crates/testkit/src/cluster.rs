@@ -10,6 +10,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 use silt_api::{Client, ClientOptions, NodeState};
 use silt_base::Lsn;
+use silt_postgres::version_under_test;
 use tempfile::TempDir;
 use tokio::process::Command;
 
@@ -55,6 +56,11 @@ impl Builder {
     /// Sets one of the nodes' options by its variable, such as `SILT_SCRATCH_LIMIT`.
     pub fn setting(mut self, name: &str, value: impl ToString) -> Self {
         self.settings.insert(name.to_owned(), value.to_string());
+        self
+    }
+
+    pub fn without_setting(mut self, name: &str) -> Self {
+        self.settings.remove(name);
         self
     }
 
@@ -113,7 +119,7 @@ impl Cluster {
     pub fn builder() -> Builder {
         let is_distributed = std::env::var_os("TEST_DISTRIBUTED").is_some();
         Builder {
-            settings: BTreeMap::new(),
+            settings: [("SILT_DEFAULT_POSTGRES".into(), version_under_test().to_string())].into(),
             arguments: String::new(),
             is_distributed,
             archive: None,

@@ -20,7 +20,9 @@ pub use cluster::{Builder, Cluster};
 pub use credentials::Credentials;
 pub use etcd::Etcd;
 pub use files::{bytes_under, files_under};
-pub use program::{Outcome, postgres_program, run, send_signal, try_send_signal};
+pub use program::{
+    Outcome, postgres_binaries, postgres_program, run, send_signal, try_send_signal,
+};
 pub use rustix::process::Signal;
 pub use s3::S3;
 pub use session::Session;

@@ -1,9 +1,9 @@
 //! Runs other programs.
 
-use std::path::PathBuf;
 use std::process::Stdio;
 
 use rustix::process::{Pid, Signal, kill_process};
+use silt_postgres::{Binaries, version_under_test};
 use tokio::process::Command;
 
 /// How a program ended, and what it printed.
@@ -44,9 +44,12 @@ pub async fn run(command: &mut Command) -> Outcome {
 
 /// One of Postgres's own programs, such as `pgbench` or `pg_amcheck`.
 pub fn postgres_program(name: &str) -> Command {
-    let directory = std::env::var_os("SILT_POSTGRES_BIN");
-    let directory = directory.map_or("/usr/lib/postgresql/15/bin".into(), PathBuf::from);
-    Command::new(directory.join(name))
+    Command::new(postgres_binaries().path(name))
+}
+
+/// The installation of the version that `TEST_POSTGRES` names.
+pub fn postgres_binaries() -> Binaries {
+    Binaries::find(version_under_test()).unwrap()
 }
 
 #[track_caller]

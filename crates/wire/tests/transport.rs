@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use silt_base::{
     ComputeId, Error, ErrorKind, Generation, ImageId, Incarnation, Lineage, Lsn, Member,
-    Membership, NodeName, Result, TenantId, TimelineId, TimelineSpec,
+    Membership, NodeName, PostgresVersion, Result, TenantId, TimelineId, TimelineSpec,
 };
 use silt_wire::security::ClusterSecrets;
 use silt_wire::transport::read_message;
@@ -156,7 +156,14 @@ async fn a_stranger_may_not_send_a_long_greeting_but_a_deep_lineage_gets_in() {
     let membership = Some(Membership { generation: Generation(1), members, successors });
     let timeline = TimelineSpec { id: TimelineId::generate(), start: Lsn::MAX, membership };
     let (tenant, ancestors) = (TenantId::generate(), vec![timeline.clone(); 2000]);
-    let lineage = Lineage { tenant, shard_count: 1, timeline, ancestors, image: ImageId(0) };
+    let lineage = Lineage {
+        tenant,
+        shard_count: 1,
+        timeline,
+        ancestors,
+        image: ImageId(0),
+        postgres: PostgresVersion::V15,
+    };
     let compute = Principal::Compute {
         id: ComputeId::generate(),
         lineage: Arc::new(lineage),

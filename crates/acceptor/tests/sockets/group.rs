@@ -9,8 +9,8 @@ use bytes::Bytes;
 use rand::{RngCore, SeedableRng};
 use silt_acceptor::{Options, UptimeClock};
 use silt_base::{
-    ComputeId, Generation, ImageId, Lineage, Lsn, Member, Membership, NodeName, Result, TenantId,
-    Term, TimelineId, TimelineSpec,
+    ComputeId, Generation, ImageId, Lineage, Lsn, Member, Membership, NodeName, PostgresVersion,
+    Result, TenantId, Term, TimelineId, TimelineSpec,
 };
 use silt_consensus::{Action, Outcome, Reply, Request, Status, TermHistory};
 use silt_log_client::{Acceptors, Log, Writer, WriterOptions};
@@ -346,7 +346,14 @@ impl Timeline {
         age: Duration,
     ) -> Principal {
         let (tenant, timeline) = (self.tenant, self.spec.clone());
-        let lineage = Lineage { tenant, shard_count: 1, timeline, ancestors, image: ImageId(0) };
+        let lineage = Lineage {
+            tenant,
+            shard_count: 1,
+            timeline,
+            ancestors,
+            image: ImageId(0),
+            postgres: PostgresVersion::V15,
+        };
         let (id, lineage) = (ComputeId::generate(), Arc::new(lineage));
         Principal::Compute { id, lineage, access, issued_at: SystemTime::now() - age }
     }

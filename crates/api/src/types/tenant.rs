@@ -1,7 +1,7 @@
 //! A customer's database with all its branches.
 
 use serde::{Deserialize, Serialize};
-use silt_base::TenantId;
+use silt_base::{PostgresVersion, TenantId};
 use utoipa::ToSchema;
 
 use super::Timestamp;
@@ -13,6 +13,9 @@ pub struct Tenant {
     #[schema(value_type = String)]
     pub id: TenantId,
     pub shards: u8,
+    /// The major version of its Postgres.
+    #[schema(value_type = String, example = "18")]
+    pub postgres: PostgresVersion,
     /// The database that its URLs name: `app`, unless it was imported.
     pub database: String,
     /// How far back every position can be read and forked.
@@ -43,6 +46,12 @@ pub struct CreateTenant {
     pub shards: Option<u8>,
     /// Seven days unless given.
     pub history_seconds: Option<u64>,
+    /// The major version of Postgres, from 15 to 18: the cluster's default unless given.
+    #[schema(value_type = Option<String>, example = "18")]
+    pub postgres: Option<PostgresVersion>,
+    /// The ICU locale by which its databases sort text. Unless given, they sort by code point.
+    #[schema(example = "en-US")]
+    pub icu_locale: Option<String>,
 }
 
 impl CreateTenant {

@@ -72,7 +72,7 @@ pub async fn check(session: &Session, transactions: u64) -> Result<()> {
 }
 
 async fn pgbench(stock: &StockOptions, arguments: &[&str]) -> Result<String> {
-    let mut command = Command::new(stock.postgres_bin.join("pgbench"));
+    let mut command = Command::new(stock.binaries()?.path("pgbench"));
     command.args(arguments);
     output_of(command).await
 }

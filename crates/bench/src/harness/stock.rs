@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use silt_base::{Context, Error, Result};
+use silt_base::{Context, Error, PostgresVersion, Result};
 use silt_postgres::{Binaries, Stock};
 use silt_wire::protocol::control::Login;
 
@@ -15,13 +15,28 @@ const START_POLL: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct StockOptions {
-    /// The directory of the stock Postgres programs to compare with
-    #[arg(long, env = "SILT_POSTGRES_BIN", default_value = "/usr/lib/postgresql/15/bin")]
-    pub postgres_bin: PathBuf,
+    /// The directories of the stock Postgres programs to compare with [default: the usual ones]
+    #[arg(long, env = "SILT_POSTGRES_BIN")]
+    postgres_bin: Option<std::ffi::OsString>,
+
+    /// The version that the cluster gives new tenants [default: the first that is installed]
+    #[arg(long, env = "SILT_DEFAULT_POSTGRES", value_name = "VERSION")]
+    default_postgres: Option<PostgresVersion>,
 
     /// Where stock Postgres keeps its data; choose the same kind of disk as the cluster's
     #[arg(long, env = "SILT_STOCK_DIR", default_value = "/var/tmp")]
     pub stock_dir: PathBuf,
+}
+
+impl StockOptions {
+    pub fn binaries(&self) -> Result<Binaries> {
+        let all = self
+            .postgres_bin
+            .as_deref()
+            .map_or_else(Binaries::installed, Binaries::in_directories)?;
+        let version = self.default_postgres.unwrap_or(all[0].version());
+        Binaries::among(all, version)
+    }
 }
 
 /// A server with Postgres's default durability, reached over TCP and with a password as Silt is.
@@ -85,7 +100,7 @@ impl StockPostgres {
     }
 
     fn without_data(options: &StockOptions, settings: &[&str]) -> Result<Self> {
-        let binaries = Binaries::in_directory(&options.postgres_bin)?;
+        let binaries = options.binaries()?;
         let over_tcp = ["listen_addresses=127.0.0.1", "unix_socket_directories="];
         Ok(Self {
             server: Stock::new_in(&options.stock_dir, binaries)?,
@@ -154,6 +169,7 @@ impl StockPostgres {
         std::fs::write(self.server.root().join("password"), &self.password)?;
         self.server.take_files()?;
         let mut command = self.server.command("initdb");
+        command.args(self.server.binaries().without_checksums());
         command.args(["-U", "postgres", "--pwfile=password", "--auth=md5"]);
         command.args(["--no-sync", "--encoding=UTF8", "--locale=C.UTF-8"]);
         output_of(command).await.map(drop)

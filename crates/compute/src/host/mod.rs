@@ -62,6 +62,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     let protection = launcher.protection();
     tracing::info!(%protection, "computes are sandboxed");
     node.update_status(|status| status.protection = Some(protection));
+    node.update_status(|status| status.postgres_versions = launcher.versions());
     let spares = Spares::new(launcher, options.spare_computes);
     let statistics =
         Statistics::open(node.dir().join(STATISTICS_DIRECTORY), options.statistics_disk)?;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use silt_base::{Error, Result};
+use silt_base::{Error, PostgresVersion, Result};
 use silt_postgres::image::{ADMIN_ROLE, APP_DATABASE};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::net::UnixStream;
@@ -20,6 +20,7 @@ const SETTINGS: &str = "-c search_path=pg_catalog -c synchronous_commit=on -c ji
     -c default_transaction_read_only=off -c default_transaction_isolation=read\\ committed \
     -c statement_timeout=0 -c lock_timeout=0 -c max_parallel_workers_per_gather=0 -c role=none \
     -c client_min_messages=error -c local_preload_libraries= -c idle_session_timeout=0";
+const SETTINGS_SINCE_17: &str = " -c transaction_timeout=0 -c event_triggers=off";
 
 /// Postgres may be hostile, and the client library would buffer all that it sends.
 /// This is the answer to some 10,000 questions.
@@ -40,6 +41,12 @@ const IS_SUPERUSER: &str =
 /// Less than the five seconds that Postgres waits for a database to be free before it copies it.
 const ROLES_SESSION_KEPT_FOR: Duration = Duration::from_secs(3);
 
+/// A new backend, which waits for its startup packet.
+pub struct Backend {
+    pub socket: UnixStream,
+    pub version: PostgresVersion,
+}
+
 /// A superuser's session. It is kept only briefly, as it would stop its database being copied.
 pub struct AdminSession {
     pub client: Client,
@@ -48,8 +55,7 @@ pub struct AdminSession {
 }
 
 impl AdminSession {
-    /// `connect` gives a socket to a new backend.
-    pub async fn open(connect: impl Fn() -> Result<UnixStream>) -> Result<Self> {
+    pub async fn open(connect: impl Fn() -> Result<Backend>) -> Result<Self> {
         let mut failure = Error::internal("there is no database to connect to");
         for database in DATABASES {
             match Self::enter(database.as_bytes(), connect()?).await {
@@ -60,9 +66,11 @@ impl AdminSession {
         Err(failure)
     }
 
-    pub async fn enter(database: &[u8], backend: UnixStream) -> Result<Self> {
+    pub async fn enter(database: &[u8], backend: Backend) -> Result<Self> {
+        let Backend { socket: backend, version } = backend;
+        let newer = if version >= PostgresVersion::V17 { SETTINGS_SINCE_17 } else { "" };
         let mut config = Config::new();
-        config.user(ADMIN_ROLE).application_name("silt").options(SETTINGS);
+        config.user(ADMIN_ROLE).application_name("silt").options([SETTINGS, newer].concat());
         let (ours, theirs) = tokio::io::duplex(RELAYED_BYTES);
         let _relay = AbortOnDropHandle::new(tokio::spawn(relay(theirs, backend, database.into())));
         let (reader, writer) = tokio::io::split(ours);
@@ -107,7 +115,7 @@ impl Roles {
     pub async fn is_superuser(
         &self,
         role: &str,
-        connect: impl Fn() -> Result<UnixStream>,
+        connect: impl Fn() -> Result<Backend>,
     ) -> Result<Option<bool>> {
         let session = {
             let mut shared = self.0.lock().await;
@@ -143,7 +151,8 @@ mod tests {
     #[tokio::test]
     async fn a_postgres_that_begins_a_message_of_two_gigabytes_is_not_listened_to() {
         let (ours, mut postgres) = UnixStream::pair().unwrap();
-        let ours = parking_lot::Mutex::new(Some(ours));
+        let ours =
+            parking_lot::Mutex::new(Some(Backend { socket: ours, version: PostgresVersion::V15 }));
         let open = AdminSession::open(|| ours.lock().take().ok_or(Error::unavailable("gone")));
         let flood = async move {
             postgres.write_all(b"N\x7f\xff\xff\xff").await?;

@@ -1,6 +1,5 @@
 //! The real files of a compute's data directory. The library answers for all large ones.
 
-use silt_postgres::MAJOR_VERSION;
 use silt_postgres::directory::{
     Boot, CONTROL_FILE, PostmasterConfig, VERSION_FILE, fixed_directories,
 };
@@ -15,7 +14,7 @@ const AUTHENTICATION: &str = "local all all trust\n";
 /// What Postgres needs to get as far as its first look at the WAL.
 pub fn blank(postmaster_config: &PostmasterConfig, configuration: String) -> Vec<Entry> {
     let files = [
-        (VERSION_FILE, format!("{MAJOR_VERSION}\n").into_bytes()),
+        (VERSION_FILE, format!("{}\n", postmaster_config.version).into_bytes()),
         (CONTROL_FILE, postmaster_config.control_file.clone()),
         ("postgresql.conf", configuration.into_bytes()),
         ("pg_hba.conf", AUTHENTICATION.into()),

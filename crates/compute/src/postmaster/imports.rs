@@ -44,7 +44,9 @@ mod tests {
     #[test]
     fn postgres_passes_and_a_program_that_walks_directories_its_own_way_does_not() {
         let check = |path| check(&std::fs::read(path).unwrap(), LIBRARY);
-        assert_eq!(check(Binaries::find().unwrap().path("postgres")), Ok(()));
+        for version in silt_base::PostgresVersion::ALL {
+            assert_eq!(check(Binaries::find(version).unwrap().path("postgres")), Ok(()));
+        }
         assert!(check("/usr/bin/find".into()).is_err());
     }
 }

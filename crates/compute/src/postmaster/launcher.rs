@@ -1,5 +1,6 @@
 //! Starts postmasters with the library preloaded, and removes what they leave.
 
+use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
@@ -9,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
-use silt_base::{ComputeId, Context, Error, Result};
+use silt_base::{ComputeId, Context, Error, PostgresVersion, Result};
 use silt_postgres::Binaries;
 use silt_postgres::directory::PostmasterConfig;
 use silt_preload_protocol::{ControlBlock, ENABLING_VARIABLE, Inherited, PAGE_BYTES, TABLES_BYTES};
@@ -37,7 +38,8 @@ const MALLOC_TUNABLES: &str = "glibc.malloc.top_pad=1048576:\
 pub struct Launcher {
     /// Has a directory for each postmaster's scratch file.
     root: PathBuf,
-    postgres: PathBuf,
+    /// The server of each version that was installed when the host started.
+    programs: BTreeMap<PostgresVersion, PathBuf>,
     library: PathBuf,
     sandboxes: Sandboxes,
     options: Arc<Options>,
@@ -64,8 +66,12 @@ fn sandbox_limits(options: &Options) -> Limits {
 impl Launcher {
     /// Clears away what an earlier run of the host left in `directory`.
     pub async fn open(directory: &Path, options: Arc<Options>) -> Result<Self> {
-        let postgres = Binaries::find()?.path("postgres").canonicalize()?;
-        imports::check(&fs::read(&postgres)?, LIBRARY).context(postgres.display())?;
+        let mut programs = BTreeMap::new();
+        for binaries in Binaries::installed()? {
+            let postgres = binaries.path("postgres").canonicalize()?;
+            imports::check(&fs::read(&postgres)?, LIBRARY).context(postgres.display())?;
+            programs.insert(binaries.version(), postgres);
+        }
         let limits = sandbox_limits(&options);
         let mut sandboxes = Sandboxes::open(&directory.join(SANDBOXES_DIRECTORY), limits).await?;
         let library = sandboxes.provide(LIBRARY)?;
@@ -75,7 +81,11 @@ impl Launcher {
         remove(&root);
         DirBuilder::new().recursive(true).mode(0o700).create(&root).context(root.display())?;
         let (root, supervisors) = (root.canonicalize()?, TaskTracker::new());
-        Ok(Self { root, postgres, library, sandboxes, options, supervisors })
+        Ok(Self { root, programs, library, sandboxes, options, supervisors })
+    }
+
+    pub fn versions(&self) -> Vec<PostgresVersion> {
+        self.programs.keys().copied().collect()
     }
 
     /// One line for an operator, gaps included.
@@ -90,19 +100,32 @@ impl Launcher {
         &self,
         postmaster_config: &PostmasterConfig,
     ) -> Result<(Postmaster, Endpoints)> {
+        let version = postmaster_config.version;
+        let missing = || Error::unavailable(format_args!("this host has no PostgreSQL {version}"));
+        let postgres = self.programs.get(&version).ok_or_else(missing)?;
         let (termination, ready) = (Termination::default(), CancellationToken::new());
         let directory = self.root.join(ComputeId::generate().to_string());
         let files = Removal(directory.clone());
         let scratch = Arc::new(create_scratch(&directory).context(directory.display())?);
         let (control, endpoints, sessions, descriptors) = self.connect(&scratch)?;
-        let mut sandbox = self.sandboxes.spawn(self.spec(postmaster_config, descriptors)).await?;
+        control.postgres_major.store(version.major(), Relaxed);
+        let spec = self.spec(postgres, postmaster_config, descriptors);
+        let mut sandbox = self.sandboxes.spawn(spec).await?;
         let stderr = sandbox.take_stderr().ok_or_else(|| Error::internal("there is no stderr"))?;
         let sandbox = Arc::new(sandbox);
         let watch = supervise(sandbox.clone(), stderr, ready.clone(), termination.clone(), files);
         self.supervisors.spawn(watch);
 
-        let postmaster =
-            Postmaster { termination, control, scratch, directory, sandbox, sessions, ready };
+        let postmaster = Postmaster {
+            version,
+            termination,
+            control,
+            scratch,
+            directory,
+            sandbox,
+            sessions,
+            ready,
+        };
         // Only the library asks for a channel, so this is its handshake too. A Postgres without it
         // finds no checkpoint, and ends.
         let waiting = postmaster.termination.guard(endpoints.channels.readable()).await;
@@ -147,7 +170,12 @@ impl Launcher {
         Ok((Arc::new(control), Endpoints { channels, evictions, wal }, sessions, descriptors))
     }
 
-    fn spec(&self, postmaster_config: &PostmasterConfig, descriptors: Vec<OwnedFd>) -> Spec {
+    fn spec(
+        &self,
+        postgres: &Path,
+        postmaster_config: &PostmasterConfig,
+        descriptors: Vec<OwnedFd>,
+    ) -> Spec {
         let arguments =
             ["-D".into(), ".".into()].into_iter().chain(settings::arguments(postmaster_config));
         let environment = [
@@ -157,10 +185,10 @@ impl Launcher {
             ("GLIBC_TUNABLES", MALLOC_TUNABLES.into()),
         ];
         Spec {
-            program: self.postgres.clone(),
+            program: postgres.into(),
             arguments: arguments.map(Into::into).collect(),
             environment: environment.map(|(name, value)| (name.into(), value)).into(),
-            read_only: installation(&self.postgres),
+            read_only: installation(postgres),
             shared: self.options.shared_directory.clone(),
             entries: data_directory::blank(
                 postmaster_config,

@@ -20,13 +20,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Release;
 
 use rustix::process::Signal;
-use silt_base::{Context, Error, Result};
+use silt_base::{Context, Error, PostgresVersion, Result};
 use silt_postgres::directory::Boot;
 use silt_preload_protocol::{ControlBlock, NewSession, encode};
 use silt_sandbox::{Priority, Sandbox};
 use tokio_util::sync::CancellationToken;
 
-pub use self::admin::{AdminSession, Roles, failed};
+pub use self::admin::{AdminSession, Backend, Roles, failed};
 pub use self::launcher::{LIBRARY, Launcher};
 pub use self::socket::MessageSocket;
 pub use self::spares::Spares;
@@ -35,6 +35,7 @@ use crate::termination::Termination;
 
 /// Ends with its [`Termination`], and ends that when Postgres dies.
 pub struct Postmaster {
+    pub version: PostgresVersion,
     pub termination: Termination,
     pub control: Arc<ControlBlock>,
     /// The file in which the library keeps written pages. Postgres can write anything to it.

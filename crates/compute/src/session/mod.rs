@@ -17,7 +17,7 @@ use tokio::net::UnixStream;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::postmaster::{AdminSession, Postmaster};
+use crate::postmaster::{AdminSession, Backend, Postmaster};
 use crate::requests::{self, Requests};
 use crate::termination::Termination;
 
@@ -92,9 +92,12 @@ impl Sessions {
         self.admit(Owner::Client)
     }
 
-    /// A socket to a new backend, for the host's own questions.
-    pub fn connect_host(self: &Arc<Self>) -> Result<UnixStream> {
-        self.admit(Owner::Host)?.connect()
+    /// A new backend, for the host's own questions.
+    pub fn connect_host(self: &Arc<Self>) -> Result<Backend> {
+        Ok(Backend {
+            socket: self.admit(Owner::Host)?.connect()?,
+            version: self.postmaster.version,
+        })
     }
 
     pub async fn open_admin(self: &Arc<Self>) -> Result<AdminSession> {

@@ -8,11 +8,10 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use silt_base::{Error, Lsn, Result};
-use tokio::net::UnixStream;
 use tokio::time::{sleep, timeout};
 
 use super::Wal;
-use crate::postmaster::AdminSession;
+use crate::postmaster::{AdminSession, Backend};
 
 /// Postgres may be hostile, and name a commit that it never writes.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -26,10 +25,10 @@ impl Wal {
         }
     }
 
-    /// Returns once every commit that has returned is saved. `connect` gives a socket to a new backend.
+    /// Returns once every commit that has returned is saved.
     pub async fn save_asynchronous_commits(
         &self,
-        connect: impl Fn() -> Result<UnixStream>,
+        connect: impl Fn() -> Result<Backend>,
     ) -> Result<()> {
         let (writer, end) = (self.writable()?, self.asynchronous_commit());
         let saved = async {

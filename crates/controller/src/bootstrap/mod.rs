@@ -11,10 +11,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use silt_base::{Error, ErrorKind, ImageId, Result};
-use silt_layers::ImageWriter;
+use silt_base::{Error, ErrorKind, PostgresVersion, Result};
 use silt_objects::Objects;
-use silt_postgres::image::DirectoryImage;
+use silt_postgres::Binaries;
 use silt_wire::Node;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -24,6 +23,7 @@ pub use self::edition_copies::EditionCopies;
 pub use self::rollback_guard::CatalogRollbackGuard;
 use crate::cluster::Nodes;
 use crate::rows::{Cluster, ClusterId, Founder, Image, Key, Restoring, Rows};
+use crate::tenants::write_empty_image;
 use crate::{legacy, migrations};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -38,6 +38,7 @@ pub struct Bootstrap {
     objects: Objects,
     nodes: Arc<Nodes>,
     pub rollback_guard: CatalogRollbackGuard,
+    default_postgres: Option<PostgresVersion>,
     /// Set once object storage is known to be marked with it.
     cluster_id: OnceLock<u128>,
     has_tested_conditional_puts: AtomicBool,
@@ -52,6 +53,7 @@ impl Bootstrap {
         objects: Objects,
         nodes: Arc<Nodes>,
         rollback_guard: CatalogRollbackGuard,
+        default_postgres: Option<PostgresVersion>,
     ) -> Self {
         let (cluster_id, has_tested_conditional_puts, image) = Default::default();
         let rows = rows.unguarded();
@@ -61,6 +63,7 @@ impl Bootstrap {
             objects,
             nodes,
             rollback_guard,
+            default_postgres,
             cluster_id,
             has_tested_conditional_puts,
             image,
@@ -171,7 +174,11 @@ impl Bootstrap {
         if let Some(image) = cluster.current_image() {
             return Ok(image);
         }
-        let own = self.write_empty_image().await?;
+        let version = match cluster.empty_image.map(|it| it.postgres).or(self.default_postgres) {
+            Some(version) => version,
+            None => Binaries::installed()?[0].version(),
+        };
+        let own = write_empty_image(&self.objects, version, None).await?;
         let chosen = self.update_cluster(Some(own)).await?.current_image().unwrap_or(own);
         if chosen != own {
             silt_layers::delete_image(&self.objects, own.id).await?;
@@ -238,21 +245,6 @@ impl Bootstrap {
             Err(error) => Err(error),
             Ok(()) => self.check_conditional_puts().await.inspect(|()| _ = self.cluster_id.set(id)),
         }
-    }
-
-    async fn write_empty_image(&self) -> Result<Image> {
-        let (objects, runtime) = (self.objects.clone(), tokio::runtime::Handle::current());
-        let write = tokio::task::spawn_blocking(move || {
-            let directory = DirectoryImage::initdb()?;
-            let image = Image { id: ImageId::generate(), position: directory.position() };
-            let mut writer = ImageWriter::new(objects, image.id);
-            for entry in directory {
-                let (key, value) = entry?;
-                runtime.block_on(writer.put(key, &value))?;
-            }
-            runtime.block_on(writer.finish(image.position)).map(|()| image)
-        });
-        write.await.map_err(Error::internal)?
     }
 }
 

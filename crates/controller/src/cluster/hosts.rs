@@ -7,7 +7,7 @@
 //! A first branch shares no pages, so it goes beside its client's gateway, which spares every query
 //! a round trip.
 
-use silt_base::{Error, NodeName, Result, TenantId};
+use silt_base::{Error, NodeName, PostgresVersion, Result, TenantId};
 use silt_wire::Role;
 
 use super::roster::{Health, Known, Roster};
@@ -36,13 +36,15 @@ pub struct PlacementHints<'a> {
     pub controller: Option<NodeName>,
     /// Unless it is the tenant's first timeline, whose pages no other compute has read.
     pub fork_of: Option<TenantId>,
+    /// The version that the host must have.
+    pub postgres: Option<PostgresVersion>,
     pub avoid: &'a [NodeName],
 }
 
 /// A compute host with room. If all are full, one is still asked, since only it knows whether
 /// another tenant must give way.
 pub fn host<'a>(roster: &'a Roster, hints: PlacementHints) -> Result<&'a Known> {
-    let mut hosts = fittest(roster, hints.avoid)?;
+    let mut hosts = fittest(roster, hints)?;
     let gateway = hints.gateway.and_then(|gateway| roster.get(gateway));
     for caller in gateway.into_iter().chain(hints.controller.and_then(|it| roster.get(it))) {
         if hosts.iter().any(|host| !caller.misses(host)) {
@@ -94,10 +96,23 @@ pub fn gateways(roster: &Roster, id: u128, host: Option<NodeName>) -> Vec<String
 }
 
 /// The hosts that are equally fit, and fitter than the rest.
-fn fittest<'a>(roster: &'a Roster, avoid: &[NodeName]) -> Result<Vec<&'a Known>> {
+fn fittest<'a>(roster: &'a Roster, hints: PlacementHints) -> Result<Vec<&'a Known>> {
+    let PlacementHints { postgres, avoid, .. } = hints;
     let mut hosts = Vec::from_iter(roster.of(Role::Compute).filter(|node| node.takes_work()));
     if hosts.is_empty() {
         return Err(Error::unavailable("no compute host is up"));
+    }
+    if let Some(version) = postgres {
+        // One that has not reported to this controller yet lists none, and refuses if it must.
+        let may_have =
+            |versions: &[PostgresVersion]| versions.is_empty() || versions.contains(&version);
+        hosts.retain(|node| may_have(&node.status.postgres_versions));
+        if hosts.is_empty() {
+            return Err(Error::unavailable(format_args!(
+                "no compute host that is up has PostgreSQL {version}: install the package \
+                 postgresql-{version} on one, and restart it"
+            )));
+        }
     }
     let is_full = |node: &Known| node.status.capacity.is_some_and(|it| node.status.load >= it);
     hosts.retain(|node| avoid.is_empty() || !avoid.contains(&node.row.name) && !is_full(node));
@@ -130,6 +145,21 @@ mod tests {
             (node.status.load, node.status.busy_percent) = (load, busy_percent);
             node.row.address = format!("{host}:7403");
         });
+    }
+
+    #[test]
+    fn a_compute_goes_only_to_a_host_with_its_version_of_postgres() {
+        let mut roster = roster_of(Role::Compute, &[("idle", 0), ("busy", 90)]);
+        for (host, version) in [("idle", PostgresVersion::V15), ("busy", PostgresVersion::V18)] {
+            hear(&mut roster, Role::Compute, host, |it| {
+                it.status.postgres_versions = vec![version]
+            });
+        }
+        let needing = |it| PlacementHints { postgres: Some(it), ..PlacementHints::default() };
+        assert_eq!(chosen(&roster, needing(PostgresVersion::V15)), name("idle"));
+        assert_eq!(chosen(&roster, needing(PostgresVersion::V18)), name("busy"));
+        let refusal = host(&roster, needing(PostgresVersion::V17)).unwrap_err().to_string();
+        assert!(refusal.contains("install the package postgresql-17"), "{refusal}");
     }
 
     #[test]

@@ -71,6 +71,7 @@ impl Ancestry {
             timeline: timeline.spec(),
             ancestors: ancestors.iter().map(Timeline::spec).collect(),
             image: timeline.tenant.image,
+            postgres: timeline.tenant.postgres,
         })
     }
 
@@ -81,14 +82,19 @@ impl Ancestry {
 
 #[cfg(test)]
 mod tests {
-    use silt_base::{ImageId, TenantId};
+    use silt_base::{ImageId, PostgresVersion, TenantId};
 
     use super::*;
     use crate::rows::TenantFacts;
 
     fn oldest_kept(starts_and_horizons: &[(u64, u64)]) -> u64 {
-        let tenant =
-            TenantFacts { id: TenantId(1), name: "t".into(), shard_count: 1, image: ImageId(1) };
+        let tenant = TenantFacts {
+            id: TenantId(1),
+            name: "t".into(),
+            shard_count: 1,
+            image: ImageId(1),
+            postgres: PostgresVersion::V15,
+        };
         let timelines = starts_and_horizons.iter().map(|&(start, horizon)| Timeline {
             horizon: Lsn(horizon),
             ..Timeline::first(tenant.clone(), Lsn(start))

@@ -43,7 +43,8 @@ async fn create_tenant(
     Operator(call): Operator,
     Body(wanted): Body<CreateTenant>,
 ) -> Reply<Tenant> {
-    let origin = Origin::Empty(controller.bootstrap.empty_image().await?);
+    let first = controller.bootstrap.empty_image().await?;
+    let origin = Origin::Empty(controller.empty_images.get(&wanted, first).await?);
     let request = call.request.with_body(&wanted);
     let create = || controller.tenants.create(&wanted, origin, request);
     Ok(Json(show(controller.rows.answer(request, create).await?)))
@@ -127,6 +128,7 @@ pub fn show(tenant: rows::Tenant) -> Tenant {
         name: tenant.facts.name,
         id: tenant.facts.id,
         shards: tenant.facts.shard_count,
+        postgres: tenant.facts.postgres,
         database: tenant.database,
         history_seconds: tenant.history.as_secs(),
         created_at: tenant.created_at,

@@ -1,7 +1,7 @@
 //! The rows about the whole cluster.
 
 use serde::{Deserialize, Serialize};
-use silt_base::NodeName;
+use silt_base::{NodeName, PostgresVersion};
 
 use super::{Image, Key, Row};
 
@@ -12,7 +12,7 @@ pub struct ClusterId(pub u128);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Cluster {
     pub id: ClusterId,
-    /// What new tenants fork from.
+    /// What new tenants fork from, unless they need an [`EmptyImage`]. Its version never changes.
     pub empty_image: Option<Image>,
     /// The [`EMPTY_IMAGE_REVISION`] that made it.
     pub empty_image_revision: u32,
@@ -37,6 +37,37 @@ impl Row for Cluster {
 
     fn key(&self) -> Key<Self> {
         Key::all()
+    }
+}
+
+/// What new tenants of one version of Postgres and one locale fork from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EmptyImage {
+    image: Image,
+    icu_locale: Option<String>,
+    /// The [`EMPTY_IMAGE_REVISION`] that made it.
+    revision: u32,
+}
+
+impl EmptyImage {
+    pub fn new(image: Image, icu_locale: Option<&str>) -> Self {
+        Self { image, icu_locale: icu_locale.map(Into::into), revision: EMPTY_IMAGE_REVISION }
+    }
+
+    pub fn at(version: PostgresVersion, icu_locale: Option<&str>) -> Key<Self> {
+        Key::new(format_args!("{version}/{}", icu_locale.unwrap_or_default()))
+    }
+
+    pub fn current_image(&self) -> Option<Image> {
+        (self.revision >= EMPTY_IMAGE_REVISION).then_some(self.image)
+    }
+}
+
+impl Row for EmptyImage {
+    const TABLE: &str = "empty-image";
+
+    fn key(&self) -> Key<Self> {
+        Self::at(self.image.postgres, self.icu_locale.as_deref())
     }
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use silt_api::{SanitizingStep, Timestamp};
-use silt_base::{Error, Generation, ImageId, Lsn, NodeName, Result, TenantId};
+use silt_base::{Error, Generation, ImageId, Lsn, NodeName, PostgresVersion, Result, TenantId};
 
 use super::{Key, Row, Transaction};
 
@@ -14,6 +14,8 @@ pub struct Image {
     pub id: ImageId,
     #[serde(rename = "lsn")]
     pub position: Lsn,
+    #[serde(default = "PostgresVersion::unstated")]
+    pub postgres: PostgresVersion,
 }
 
 /// What never changes about a tenant. Each of its timelines holds a copy.
@@ -23,6 +25,8 @@ pub struct TenantFacts {
     pub name: String,
     pub shard_count: u8,
     pub image: ImageId,
+    #[serde(default = "PostgresVersion::unstated")]
+    pub postgres: PostgresVersion,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! Tenants: each a fork of an image, with one branch to begin with.
 
 mod deletion;
+mod empty_images;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +12,7 @@ use silt_api::{CreateTenant, FIRST_BRANCH, Timestamp, UpdateTenant, check_tenant
 use silt_base::{Error, Result, TenantId};
 use silt_postgres::image::APP_DATABASE;
 
+pub use self::empty_images::{EmptyImages, write_empty_image};
 use crate::branches::{Branches, new_branch};
 use crate::cluster::{Shards, set_owners};
 use crate::rows::{
@@ -191,8 +193,9 @@ fn new_tenant(wanted: &CreateTenant, origin: Origin) -> Result<Tenant> {
         Origin::Import { database, .. } => (true, database.into()),
     };
     let (id, name) = (TenantId::generate(), wanted.name.clone());
+    let Image { id: image, postgres, .. } = origin.image();
     Ok(Tenant {
-        facts: TenantFacts { id, name, shard_count, image: origin.image().id },
+        facts: TenantFacts { id, name, shard_count, image, postgres },
         owns_image,
         database,
         history: wanted.history_seconds.map_or(HISTORY_DEFAULT, Duration::from_secs),

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use clap::{Args, FromArgMatches};
 use object_store::memory::InMemory;
 use silt_api::{CreateTenant, FIRST_BRANCH};
-use silt_base::{BootId, ErrorKind, ImageId, Lsn, NodeName, Result};
+use silt_base::{BootId, ErrorKind, ImageId, Lsn, NodeName, PostgresVersion, Result};
 use silt_catalog::{Catalog, Entry};
 use silt_objects::{Objects, StagingFiles};
 use silt_wire::protocol::control::{Heartbeat, NodeStatus};
@@ -88,7 +88,11 @@ impl Fixture {
 
         controller.bootstrap.check_catalog().await.unwrap();
         controller.nodes.hear(&heartbeat(Role::PageServer, "first")).unwrap();
-        let origin = Origin::Empty(Image { id: ImageId(1), position: START });
+        let origin = Origin::Empty(Image {
+            id: ImageId(1),
+            position: START,
+            postgres: PostgresVersion::V15,
+        });
         let wanted = CreateTenant::named("shop");
         let tenant = controller.tenants.create(&wanted, origin, RequestId::new(1)).await.unwrap();
         let path = BranchPath { tenant: &tenant, name: FIRST_BRANCH };

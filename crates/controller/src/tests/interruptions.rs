@@ -9,6 +9,7 @@ use futures::FutureExt;
 use silt_api::{CreateBranch, CreateTenant, FIRST_BRANCH, Timestamp};
 use silt_base::{
     BootId, ComputeId, ErrorKind, Generation, ImageId, Incarnation, Lsn, Member, Membership,
+    PostgresVersion,
 };
 use silt_wire::Role;
 
@@ -56,7 +57,11 @@ impl Fixture {
 
     async fn add_tenant(&self, name: &str) {
         self.controller.nodes.hear(&heartbeat(Role::PageServer, "first")).unwrap();
-        let origin = Origin::Empty(Image { id: ImageId(1), position: START });
+        let origin = Origin::Empty(Image {
+            id: ImageId(1),
+            position: START,
+            postgres: PostgresVersion::V15,
+        });
         self.controller
             .tenants
             .create(&CreateTenant::named(name), origin, request())

@@ -1,5 +1,7 @@
 //! Which store a controller takes for the cluster's.
 
+use silt_base::PostgresVersion;
+
 use super::*;
 use crate::rows::{Cluster, Founder, Image, Key};
 
@@ -15,7 +17,11 @@ async fn a_cluster_that_has_stored_something_adopts_no_empty_store() {
     let objects: Objects = Arc::new(InMemory::new());
     let fixture = Fixture::with_objects(objects.clone()).await;
     let cluster = fixture.controller.rows.get(&Key::<Cluster>::all()).await.unwrap().unwrap();
-    let empty_image = Some(Image { id: fixture.tenant.facts.image, position: START });
+    let empty_image = Some(Image {
+        id: fixture.tenant.facts.image,
+        position: START,
+        postgres: PostgresVersion::V15,
+    });
     fixture.put(&Cluster { empty_image, ..cluster }).await;
     assert_that_an_unmarked_store_is_left_alone(&fixture, &objects).await;
 }
@@ -33,7 +39,8 @@ async fn new_tenants_do_not_fork_from_the_image_of_an_earlier_release() {
     let fixture = Fixture::new().await;
     let Controller { rows, bootstrap, .. } = &fixture.controller;
     let cluster = rows.get(&Key::<Cluster>::all()).await.unwrap().unwrap();
-    let earlier = Image { id: fixture.tenant.facts.image, position: START };
+    let earlier =
+        Image { id: fixture.tenant.facts.image, position: START, postgres: PostgresVersion::V15 };
     fixture.put(&Cluster { empty_image: Some(earlier), empty_image_revision: 0, ..cluster }).await;
     let image = bootstrap.ensure_image().await.unwrap();
     assert_ne!(image, earlier);

@@ -1,6 +1,6 @@
 //! Catalogs that are restored twice, at a bad moment, or while object storage is full.
 
-use silt_base::ImageId;
+use silt_base::{ImageId, PostgresVersion};
 use silt_testkit::until;
 
 use super::faulty_store::FaultyStore;
@@ -13,7 +13,12 @@ async fn on_faulty_store() -> (Fixture, Arc<FaultyStore>) {
     let fixture = Fixture::with_objects(store.clone()).await;
     // Until a cluster has its image, a start marks object storage.
     let cluster: Cluster = fixture.controller.rows.get(&Key::all()).await.unwrap().unwrap();
-    fixture.put(&Cluster::new(cluster.id, Some(Image { id: ImageId(1), position: START }))).await;
+    fixture
+        .put(&Cluster::new(
+            cluster.id,
+            Some(Image { id: ImageId(1), position: START, postgres: PostgresVersion::V15 }),
+        ))
+        .await;
     (fixture, store)
 }
 

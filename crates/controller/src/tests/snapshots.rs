@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
-use silt_base::{ErrorKind, Generation, ImageId, Shard};
+use silt_base::{ErrorKind, Generation, ImageId, PostgresVersion, Shard};
 use silt_catalog::{Catalog, EtcdOptions};
 use silt_objects::Objects;
 use silt_testkit::{Etcd, until};
@@ -36,7 +36,10 @@ impl Backed {
         let Controller { rows, bootstrap, snapshot_taker, .. } = &fixture.controller;
         let cluster: Cluster = rows.get(&Key::all()).await.unwrap().unwrap();
         fixture
-            .put(&Cluster::new(cluster.id, Some(Image { id: ImageId(1), position: START })))
+            .put(&Cluster::new(
+                cluster.id,
+                Some(Image { id: ImageId(1), position: START, postgres: PostgresVersion::V15 }),
+            ))
             .await;
         for batch in 0..3 {
             let transaction = rows.raw().begin();

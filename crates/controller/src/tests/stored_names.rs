@@ -18,7 +18,7 @@ pub fn rewrite(table: &str, value: &[u8]) -> Result<(String, Vec<u8>)> {
     }
     among!(AcceptedDisk, AuditEntry, Branch, DeletedBranch, DeletedTenant, Tenant, Token, Receipt);
     among!(ClockRecord, ClockUncertainties, LastComparison, Eras);
-    among!(Cluster, Edition, Founder, LostEdition, Raises, Unconfirmed, Version);
+    among!(Cluster, Edition, EmptyImage, Founder, LostEdition, Raises, Unconfirmed, Version);
     among!(Compute, Slot, DiskWatermark, Node, Volume, Owned, Owners, Task, Transfer);
     among!(Crowded, EndedBoot, IndexedZones, Restoring);
     among!(MemberIndex, Milestones, Pin, Timeline, Uploads, WriteOff);

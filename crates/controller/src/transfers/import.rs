@@ -19,7 +19,7 @@ impl Transfers {
         id: RequestId,
     ) -> Result<Tenant> {
         let ImportTenant { name, database, shards, history_seconds } = request;
-        let wanted = CreateTenant { name, shards, history_seconds };
+        let wanted = CreateTenant { shards, history_seconds, ..CreateTenant::named(name) };
         tenants::check_request(&wanted)?;
         let _place = self.places.take()?;
         let image = ImageId::generate();
@@ -48,12 +48,17 @@ impl Transfers {
         mut lease: Transfer,
     ) -> Result<Image> {
         let mut writer = ImageWriter::new(self.objects.clone(), id);
-        let mut received = BytesMut::new();
+        let (mut received, mut postgres) = (BytesMut::new(), None);
         loop {
             match ImageFrame::decode(&mut received)? {
-                Some(ImageFrame::Entry(key, value)) => writer.put(key, &value).await?,
+                Some(ImageFrame::Entry(key, value)) => {
+                    postgres = postgres.or(silt_postgres::image::version_in(key, &value));
+                    writer.put(key, &value).await?;
+                }
                 Some(ImageFrame::End { position }) => {
-                    return writer.finish(position).await.map(|()| Image { id, position });
+                    let lacking = || Error::invalid("the image states no version of Postgres");
+                    let image = Image { id, position, postgres: postgres.ok_or_else(lacking)? };
+                    return writer.finish(position).await.map(|()| image);
                 }
                 None => {
                     let next = tokio::time::timeout(STALL_MAX, body.next()).await.ok().flatten();

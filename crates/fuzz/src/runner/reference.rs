@@ -38,6 +38,7 @@ impl Reference {
         let mut reference = Self(Stock::new_in(parent, binaries)?);
         let mut initdb = reference.0.command("initdb");
         initdb.args(["--no-sync", "--auth=trust", "--encoding=UTF8", "--locale=C.UTF-8"]);
+        initdb.args(reference.0.binaries().without_checksums());
         run(initdb.args(["--username=admin", "--wal-segsize=1"]))?;
         reference.start()?;
         let admin = reference.connect("admin", CONTROL_DATABASE).await?;

@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, ready};
-use silt_base::{Change, Error, Key, KeyRange, Lsn, Result};
+use silt_base::{Change, Error, Key, KeyRange, Lsn, PostgresVersion, Result};
 use silt_layers::{Batch, Timeline};
 use silt_postgres::Ingest;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
@@ -52,11 +52,16 @@ struct Pending<'a> {
 }
 
 impl<'a> Decoder<'a> {
-    pub fn new(layers: &'a Timeline, position: Lsn, turns: &'a Arc<Semaphore>) -> Self {
+    pub fn new(
+        version: PostgresVersion,
+        layers: &'a Timeline,
+        position: Lsn,
+        turns: &'a Arc<Semaphore>,
+    ) -> Self {
         let batch = Mutex::new(Batch::new(position));
         let earlier = ready(Ok(())).boxed().shared();
         let pending = Pending { layers, batch, earlier, earlier_batch: None };
-        Self { ingest: Ingest::new(layers.name().shard, position), pending, turns }
+        Self { ingest: Ingest::new(version, layers.name().shard, position), pending, turns }
     }
 
     pub fn position(&self) -> Lsn {

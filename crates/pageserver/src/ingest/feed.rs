@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use silt_base::{Error, ErrorKind, Lsn, Membership, Result, TimelineSpec};
+use silt_base::{Error, ErrorKind, Lsn, Membership, PostgresVersion, Result, TimelineSpec};
 use silt_layers::Timeline;
 use silt_log_client::Log;
 use tokio::sync::{Notify, watch};
@@ -39,6 +39,7 @@ pub(crate) struct Feed {
     pub(super) pool: Arc<IngestPool>,
     pub(super) tenant: Arc<Tenant>,
     pub(super) layers: Timeline,
+    pub(super) postgres: PostgresVersion,
     parent: Option<Arc<Feed>>,
     /// The newest that any caller or controller has told of.
     pub(super) membership: watch::Sender<Option<Membership>>,
@@ -60,6 +61,7 @@ impl Feed {
         pool: &Arc<IngestPool>,
         tenant: &Arc<Tenant>,
         layers: &Timeline,
+        postgres: PostgresVersion,
         parent: Option<Arc<Feed>>,
     ) -> (Arc<Self>, DropGuard) {
         let stop = CancellationToken::new();
@@ -67,6 +69,7 @@ impl Feed {
             pool: Arc::clone(pool),
             tenant: Arc::clone(tenant),
             layers: layers.clone(),
+            postgres,
             parent,
             membership: watch::Sender::new(None),
             known_commit: AtomicU64::new(0),

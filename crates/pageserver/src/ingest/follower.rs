@@ -50,7 +50,7 @@ impl<'a> Follower<'a> {
             (self.feed.membership.subscribe(), layers.watch_ingested());
         let start = *ingested.borrow();
         let mut reader = self.reader(membership.borrow_and_update().clone(), start)?;
-        let mut decoder = Decoder::new(layers, start, &tenant.ingest_turns);
+        let mut decoder = Decoder::new(self.feed.postgres, layers, start, &tenant.ingest_turns);
         let mut ahead = None;
         loop {
             let position = decoder.position();

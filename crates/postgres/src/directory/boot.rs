@@ -7,12 +7,12 @@ use std::collections::BTreeSet;
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use silt_base::{Key, Lsn};
+use silt_base::{Key, Lsn, PostgresVersion};
 
 use super::{Snapshot, control, path, settings};
-use crate::MAJOR_VERSION;
 use crate::key::{self, Database};
 use crate::slru::Slru;
+use crate::state::Control;
 use crate::wal::checkpoint::Checkpoint;
 use crate::wal::effect::Ending;
 use crate::wal::layout::{self, Boundary, LOG_PAGE_BYTES, SEGMENT_BYTES};
@@ -32,8 +32,14 @@ const TRANSIENT_DIRECTORIES: [&str; 11] = [
     "pg_subtrans",
 ];
 /// Postgres expects these too, even when storage has nothing to put in them.
-const LASTING_DIRECTORIES: [&str; 5] =
-    ["base", "global", "pg_wal/archive_status", path::TABLESPACES, path::PREPARED];
+const LASTING_DIRECTORIES: [&str; 6] = [
+    "base",
+    "global",
+    "pg_wal/archive_status",
+    "pg_wal/summaries",
+    path::TABLESPACES,
+    path::PREPARED,
+];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
@@ -65,6 +71,7 @@ pub struct Boot {
 /// All that a postmaster needs before it first looks at its log. Nearly all branches have the same.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PostmasterConfig {
+    pub version: PostgresVersion,
     /// For Postgres's command line.
     pub settings: Vec<(&'static str, String)>,
     /// The start of a `pg_control` whose checkpoint is no timeline's.
@@ -128,19 +135,19 @@ fn with_parents(leaves: impl Iterator<Item = String>) -> BTreeSet<String> {
 
 impl Snapshot {
     pub fn boot(&self, access: Access, now: SystemTime) -> Boot {
-        let after = self.position();
+        let (after, version) = (self.position(), self.control.version);
         let (mut run, mut last_start) = (Vec::new(), self.last_record.last_start);
         for &xid in &self.stale_prepared {
             let (record, end) =
                 (Ending::rollback_record(xid, last_start), after + run.len() as u64);
-            run.extend(layout::lay_out(&record, end, self.control.system_identifier));
+            run.extend(layout::lay_out(version, &record, end, self.control.system_identifier));
             last_start = layout::skip_header(end);
         }
         let end = after + run.len() as u64;
         let start = layout::skip_header(end);
         let checkpoint = Checkpoint::new(start, self.next_xid, self.counters, now);
         let record = checkpoint.shutdown_record(last_start);
-        run.extend(layout::lay_out(&record, end, self.control.system_identifier));
+        run.extend(layout::lay_out(version, &record, end, self.control.system_identifier));
         let run = Bytes::from(run);
 
         let mut files = self.stored_files();
@@ -156,7 +163,7 @@ impl Snapshot {
 
         // It only disguises failed logins by password, and a compute is given none.
         control.authentication_nonce = Default::default();
-        let pinned = settings::PINNED.map(|(name, value)| (name, value.to_owned()));
+        let pinned = settings::pinned(version).map(|(name, value)| (name, value.to_owned()));
         Boot {
             boundary: Boundary { last_start: start, end: after + run.len() as u64 },
             run,
@@ -167,7 +174,8 @@ impl Snapshot {
             files,
             prepared: self.keys(key::PREPARED).map(|(key, it)| (key.object, it.len())).collect(),
             postmaster_config: PostmasterConfig {
-                settings: pinned.into_iter().chain(self.implied_settings()).collect(),
+                version,
+                settings: pinned.chain(self.implied_settings()).collect(),
                 control_file: control::encode(&control, &Checkpoint::placeholder()),
             },
             label: format!(
@@ -195,27 +203,33 @@ impl Snapshot {
     }
 
     fn directories(&self) -> Vec<String> {
+        let version = self.control.version;
         let leaves = fixed_directories()
             .into_iter()
-            .chain(self.keys(key::TABLESPACE).map(|(key, _)| path::tablespace_path(key.object)))
-            .chain(self.keys(key::DATABASE).map(|(key, _)| Database::of_key(*key).path()));
+            .chain(
+                self.keys(key::TABLESPACE)
+                    .map(|(key, _)| path::tablespace_path(key.object, version)),
+            )
+            .chain(self.keys(key::DATABASE).map(|(key, _)| Database::of_key(*key).path(version)));
         with_parents(leaves).into_iter().collect()
     }
 
     fn stored_files(&self) -> Vec<SmallFile> {
-        let version = Bytes::from(format!("{MAJOR_VERSION}\n"));
-        let mut files = vec![SmallFile::new(path::VERSION_FILE, version.clone())];
+        let version = self.control.version;
+        let number = Bytes::from(format!("{version}\n"));
+        let mut files = vec![SmallFile::new(path::VERSION_FILE, number.clone())];
         // A directory without a map is one where a database has only some of its relations.
         for (key, map) in self.keys(key::DATABASE).filter(|(_, map)| !map.is_empty()) {
             let database = Database::of_key(*key);
-            let inside = |name| format!("{}/{name}", database.path());
+            let inside = |name| format!("{}/{name}", database.path(version));
             files.push(SmallFile::new(inside(path::RELATION_MAP_FILE), map.clone()));
             if database != Database::GLOBAL {
-                files.push(SmallFile::new(inside(path::VERSION_FILE), version.clone()));
+                files.push(SmallFile::new(inside(path::VERSION_FILE), number.clone()));
             }
         }
         files.extend(self.keys(key::PREPARED).map(|(key, state)| {
-            SmallFile::new(format!("{}/{:08X}", path::PREPARED, key.object), state.clone())
+            let name = path::prepared_name(key.object, self.next_xid, version);
+            SmallFile::new(format!("{}/{name}", path::PREPARED), state.clone())
         }));
         files
     }
@@ -226,7 +240,8 @@ impl Snapshot {
         let after = self.position();
         let base = layout::round_down(after, SEGMENT_BYTES);
         let header = |page: Lsn| {
-            (page.since(base), layout::page_header(page, 0, self.control.system_identifier).into())
+            let Control { version, system_identifier, .. } = self.control;
+            (page.since(base), layout::page_header(version, page, 0, system_identifier).into())
         };
         let pages = BTreeSet::from([base, layout::round_down(after, LOG_PAGE_BYTES)]);
         let mut pieces: Vec<_> =

@@ -1,9 +1,10 @@
 //! The format of `global/pg_control`.
 
 use bytes::BufMut;
-use silt_base::{Error, Result, checksum};
+use silt_base::{Error, PostgresVersion, Result, checksum};
 
 use super::path::FILE_BLOCKS;
+use crate::format::Format;
 use crate::page::PAGE_BYTES;
 use crate::reader::Reader;
 use crate::state::{Control, Parameters};
@@ -13,8 +14,6 @@ use crate::wal::layout::{LOG_PAGE_BYTES, SEGMENT_BYTES};
 pub const FILE_BYTES: u64 = 8192;
 /// What Postgres reads of the file.
 const CONTENT_BYTES: usize = 296;
-const CONTROL_VERSION: u32 = 1300;
-const CATALOG_VERSION: u32 = 202_209_061;
 const SHUT_DOWN: u32 = 1;
 /// `DB_SHUTDOWNED_IN_RECOVERY` and `DB_IN_ARCHIVE_RECOVERY`.
 const STANDBY_STATES: [u32; 2] = [2, 5];
@@ -26,8 +25,8 @@ const STATE_AT: usize = 16;
 const CHECKPOINT_AT: usize = 40;
 const PARAMETERS_AT: usize = 172;
 const DATA_CHECKSUMS_AT: usize = 252;
-const NONCE_AT: usize = 256;
-const CHECKSUM_AT: usize = 288;
+/// The signedness of `char` if the version has it, the nonce, and the aligned checksum.
+const LAST_FIELDS_AT: usize = 256;
 const FLOAT_SAMPLE_AT: usize = 208;
 const SEGMENT_BYTES_AT: usize = 228;
 
@@ -59,9 +58,18 @@ impl ControlFile {
         let at = |offset| Reader::new(bytes.get(offset..).unwrap_or_default());
         let mut head = at(0);
         let system_identifier = head.u64()?;
-        if (head.u32()?, head.u32()?) != (CONTROL_VERSION, CATALOG_VERSION) {
-            return Err(Error::invalid("pg_control is not that of a little-endian PostgreSQL 15"));
-        } else if at(CHECKSUM_AT).u32()? != checksum(at(0).take(CHECKSUM_AT)?) {
+        let numbers = (head.u32()?, head.u32()?);
+        let mut formats = PostgresVersion::ALL.into_iter().map(|it| (it, Format::of(it)));
+        let (version, format) = formats
+            .find(|(_, it)| (it.control_version, it.catalog_version) == numbers)
+            .ok_or_else(|| {
+                Error::invalid("pg_control is of no supported, little-endian PostgreSQL")
+            })?;
+        let mut last = at(LAST_FIELDS_AT);
+        let is_char_signed = !format.records_char_signedness || last.bool()?;
+        let nonce = last.array()?;
+        let checksum_at = (bytes.len() - last.rest().len()).next_multiple_of(size_of::<u32>());
+        if at(checksum_at).u32()? != checksum(at(0).take(checksum_at)?) {
             return Err(Error::invalid("pg_control has the wrong checksum"));
         }
         for (name, offset, wanted) in BUILD {
@@ -79,8 +87,10 @@ impl ControlFile {
             limits: [rest.u32()?, rest.u32()?, rest.u32()?, rest.u32()?, rest.u32()?],
             tracks_commit_times: rest.bool()?,
         };
+        let mut control = Control::new(version, system_identifier, parameters);
+        (control.authentication_nonce, control.is_char_signed) = (nonce, is_char_signed);
         Ok(Self {
-            control: Control::new(system_identifier, at(NONCE_AT).array()?, parameters),
+            control,
             checkpoint: Checkpoint::read(&mut at(CHECKPOINT_AT))?,
             is_shut_down: at(STATE_AT).u32()? == SHUT_DOWN,
             is_standby: STANDBY_STATES.contains(&at(STATE_AT).u32()?),
@@ -92,10 +102,10 @@ impl ControlFile {
 
 /// The start of the file for a clean shutdown at `checkpoint`. The rest is zeros.
 pub fn encode(control: &Control, checkpoint: &Checkpoint) -> Vec<u8> {
-    let mut file = Vec::new();
+    let (mut file, format) = (Vec::new(), Format::of(control.version));
     file.put_u64_le(control.system_identifier);
-    file.put_u32_le(CONTROL_VERSION);
-    file.put_u32_le(CATALOG_VERSION);
+    file.put_u32_le(format.control_version);
+    file.put_u32_le(format.catalog_version);
     file.put_u64_le(SHUT_DOWN.into());
     file.put_u64_le(checkpoint.time);
     file.put_u64_le(checkpoint.redo.0);
@@ -110,13 +120,15 @@ pub fn encode(control: &Control, checkpoint: &Checkpoint) -> Vec<u8> {
     file.put_u32_le(parameters.tracks_commit_times.into());
 
     // Data checksums stay off: storage has its own.
-    file.resize(NONCE_AT, 0);
+    file.resize(LAST_FIELDS_AT, 0);
     (&mut file[FLOAT_SAMPLE_AT..]).put_f64_le(FLOAT_SAMPLE);
     (&mut file[SEGMENT_BYTES_AT..]).put_u32_le(SEGMENT_BYTES as u32);
     for (_, offset, value) in BUILD {
         (&mut file[offset..]).put_u32_le(value);
     }
+    file.extend(format.records_char_signedness.then_some(u8::from(control.is_char_signed)));
     file.extend(control.authentication_nonce);
+    file.resize(file.len().next_multiple_of(size_of::<u32>()), 0);
     file.put_u32_le(checksum(&file));
     file.resize(CONTENT_BYTES, 0);
     file

@@ -1,7 +1,11 @@
 //! The names of files in a data directory.
 
+use silt_base::PostgresVersion;
+
+use crate::format::Format;
 use crate::key::Database;
 use crate::page::PAGE_BYTES;
+use crate::state::NextXid;
 use crate::{Fork, PageId, RelationFile};
 
 /// A fork is cut into files of one gigabyte.
@@ -11,8 +15,6 @@ pub const VERSION_FILE: &str = "PG_VERSION";
 pub const RELATION_MAP_FILE: &str = "pg_filenode.map";
 pub const TABLESPACES: &str = "pg_tblspc";
 pub const PREPARED: &str = "pg_twophase";
-/// Every tablespace has one directory, named for the major version and the catalog's.
-pub const TABLESPACE_VERSION: &str = "PG_15_202209061";
 
 const DEFAULT_TABLESPACE: u32 = 1663;
 
@@ -20,11 +22,11 @@ impl Database {
     /// The catalogs that all databases share.
     pub const GLOBAL: Self = Self { tablespace: 1664, id: 0 };
 
-    pub fn path(self) -> String {
+    pub fn path(self, version: PostgresVersion) -> String {
         match self {
             Self::GLOBAL => "global".into(),
             Self { tablespace: DEFAULT_TABLESPACE, id } => format!("base/{id}"),
-            Self { tablespace, id } => format!("{}/{id}", tablespace_path(tablespace)),
+            Self { tablespace, id } => format!("{}/{id}", tablespace_path(tablespace, version)),
         }
     }
 
@@ -32,15 +34,35 @@ impl Database {
         let (tablespace, id) = match *path.split('/').collect::<Vec<_>>() {
             ["global"] => return Some(Self::GLOBAL),
             ["base", id] => (DEFAULT_TABLESPACE, id),
-            [TABLESPACES, tablespace, TABLESPACE_VERSION, id] => (number(tablespace)?, id),
+            [TABLESPACES, tablespace, directory, id] if is_version_directory(directory) => {
+                (number(tablespace)?, id)
+            }
             _ => return None,
         };
         Some(Self { tablespace, id: number(id)? })
     }
 }
 
-pub fn tablespace_path(tablespace: u32) -> String {
-    format!("{TABLESPACES}/{tablespace}/{TABLESPACE_VERSION}")
+pub fn tablespace_path(tablespace: u32, version: PostgresVersion) -> String {
+    format!("{TABLESPACES}/{tablespace}/{}", version_directory(version))
+}
+
+/// `TABLESPACE_VERSION_DIRECTORY`: the one directory that a cluster has in a tablespace.
+fn version_directory(version: PostgresVersion) -> String {
+    format!("PG_{version}_{}", Format::of(version).catalog_version)
+}
+
+fn is_version_directory(name: &str) -> bool {
+    PostgresVersion::ALL.into_iter().any(|version| version_directory(version) == name)
+}
+
+/// The name under [`PREPARED`] of a transaction that began before `next`.
+pub fn prepared_name(xid: u32, next: NextXid, version: PostgresVersion) -> String {
+    if !Format::of(version).names_prepared_with_epoch {
+        return format!("{xid:08X}");
+    }
+    let age = next.xid().wrapping_sub(xid);
+    format!("{:016X}", next.0.wrapping_sub(age.into()))
 }
 
 pub fn status_segment_name(segment: u32) -> String {
@@ -99,10 +121,21 @@ mod tests {
     fn paths_survive_the_round_trip() {
         for path in ["global/1262", "base/5/16384_vm", "pg_tblspc/7/PG_15_202209061/5/9_fsm.12"] {
             let file = RelationPath::parse(path).unwrap();
-            assert_eq!(format!("{}/{}", file.relation.directory().path(), file.name()), path);
+            assert_eq!(
+                format!("{}/{}", file.relation.directory().path(PostgresVersion::V15), file.name()),
+                path
+            );
         }
         let third = RelationPath::parse("base/5/9.2").unwrap();
         assert_eq!(third.page_at(8192).block, 2 * FILE_BLOCKS + 1);
+    }
+
+    #[test]
+    fn a_prepared_transaction_from_before_a_wraparound_is_named_with_its_own_epoch() {
+        let name = |xid, version| prepared_name(xid, NextXid(5 << 32 | 100), version);
+        assert_eq!(name(0x63, PostgresVersion::V16), "00000063");
+        assert_eq!(name(0x63, PostgresVersion::V17), "0000000500000063");
+        assert_eq!(name(0xFFFF_FFF0, PostgresVersion::V17), "00000004FFFFFFF0");
     }
 
     #[test]

@@ -1,7 +1,9 @@
 //! The settings that a compute's Postgres must run with.
 
+use silt_base::PostgresVersion;
+
 /// Only the command line outranks `ALTER SYSTEM`, and no session can change any of these.
-pub const PINNED: [(&str, &str); 12] = [
+const PINNED: [(&str, &str); 12] = [
     // Below this, bulk loads skip the log.
     ("wal_level", "replica"),
     // The flush of the WAL is what waits for the acceptors. No other flush does anything.
@@ -22,6 +24,21 @@ pub const PINNED: [(&str, &str); 12] = [
     ("hot_standby", "on"),
     ("primary_conninfo", ""),
 ];
+
+/// The same for settings that came with a later version.
+const PINNED_SINCE: [(PostgresVersion, &str, &str); 4] = [
+    (PostgresVersion::V16, "debug_io_direct", ""),
+    // A running Postgres cannot read its WAL back.
+    (PostgresVersion::V17, "summarize_wal", "off"),
+    // The library sees only calls to libc, and a wait can be cancelled only in its own backend.
+    (PostgresVersion::V18, "io_method", "sync"),
+    (PostgresVersion::V18, "file_copy_method", "copy"),
+];
+
+pub fn pinned(version: PostgresVersion) -> impl Iterator<Item = (&'static str, &'static str)> {
+    let later = PINNED_SINCE.into_iter().filter(move |(since, ..)| *since <= version);
+    PINNED.into_iter().chain(later.map(|(_, name, value)| (name, value)))
+}
 
 /// Postgres does not start with fewer slots than it has prepared transactions.
 pub const PREPARED_TRANSACTIONS_MIN: usize = 100;

@@ -5,7 +5,7 @@
 //! relations count only once the marker follows, and only while that is the last record.
 
 use bytes::Bytes;
-use silt_base::Lsn;
+use silt_base::{Lsn, PostgresVersion};
 
 use super::path::FILE_BLOCKS;
 use super::{RelationPath, Snapshot};
@@ -18,6 +18,7 @@ use crate::{Fork, PageId, RelationFile, sequences};
 
 /// Builds that WAL for one compute.
 pub struct StopLog {
+    version: PostgresVersion,
     system_identifier: u64,
     epoch: Lsn,
     /// Whether storage has, or is being given, any relation of that epoch.
@@ -38,6 +39,7 @@ impl Snapshot {
     /// For the compute that started from this snapshot, and whose WAL ends at `shutdown`.
     pub fn stop_log(&self, shutdown: Boundary) -> StopLog {
         StopLog {
+            version: self.control.version,
             system_identifier: self.control.system_identifier,
             epoch: self.unlogged_epoch.unwrap_or(self.position()),
             has_unlogged: self.has_unlogged_data(),
@@ -113,7 +115,8 @@ impl StopLog {
 
     fn push(&mut self, record: &StopRecord) {
         let Boundary { last_start, end } = self.boundary;
-        let log = layout::lay_out(&record.encode(last_start), end, self.system_identifier);
+        let log =
+            layout::lay_out(self.version, &record.encode(last_start), end, self.system_identifier);
         self.boundary =
             Boundary { last_start: layout::skip_header(end), end: end + log.len() as u64 };
         self.run.extend(log);

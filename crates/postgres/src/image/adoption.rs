@@ -85,7 +85,7 @@ fn drop_orphaned_strays(staging: &StagingDirectory) -> Result<Vec<String>> {
     let (data, mut lines) = (Tree::open(&staging.data())?, Vec::new());
     for stray in Contents::strays(&data).context("reading the copy")? {
         if is_orphan(staging, stray.relation)? {
-            let path = path_of(stray);
+            let path = path_of(stray, staging.binaries.version());
             data.remove(&path)?;
             lines.push(format!("{path}: a stray segment of no relation was left behind"));
         }

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use silt_base::{Error, Key, Lsn, Result, planted};
+use silt_base::{Error, Key, Lsn, PostgresVersion, Result, planted};
 
 use super::locks;
 use super::tree::Tree;
@@ -17,7 +17,7 @@ use crate::key::{self, Database};
 use crate::page::{HEADER_BYTES, PAGE_BYTES, header};
 use crate::slru::{SEGMENT_PAGES, Slru};
 use crate::state::{
-    ClockSteps, CommitTime, Control, Counters, Fingerprint, Item, LastRecord, LatestCommit,
+    ClockSteps, CommitTime, Counters, Fingerprint, Item, LastRecord, LatestCommit, NextXid,
 };
 use crate::wal::layout::{self, Boundary, LOG_PAGE_BYTES, SEGMENT_BYTES};
 use crate::wal::{PREPARED_BYTES_MAX, PREPARED_TRANSACTIONS_MAX};
@@ -48,6 +48,7 @@ impl Values {
 
 pub struct Contents<'a> {
     tree: &'a Tree,
+    version: PostgresVersion,
     pub position: Lsn,
     /// By first key, ascending.
     pub sources: Vec<(Key, Values)>,
@@ -65,7 +66,7 @@ impl<'a> Contents<'a> {
             Some(stray) => Err(Error::invalid(format_args!(
                 "{} follows a segment that is missing or not full: copy the source again, or \
                  remove that file if its pages are not needed",
-                path_of(*stray)
+                path_of(*stray, contents.version)
             ))),
         }
     }
@@ -84,7 +85,9 @@ impl<'a> Contents<'a> {
         // one begins with a segment, safely after the checkpoint.
         let last_start = file.checkpoint.redo;
         let position = layout::round_up(last_start + LOG_PAGE_BYTES, SEGMENT_BYTES);
-        let mut contents = Self { tree, position, sources: Vec::new(), strays: Vec::new() };
+        let version = file.control.version;
+        let mut contents =
+            Self { tree, version, position, sources: Vec::new(), strays: Vec::new() };
 
         let (mut counters, next_xid) = (file.checkpoint.counters, file.checkpoint.next_xid);
         counters.oldest_member = contents.oldest_member(&counters)?;
@@ -95,12 +98,9 @@ impl<'a> Contents<'a> {
             }
         }
         let stopped = SystemTime::UNIX_EPOCH + Duration::from_secs(file.checkpoint.time);
-        let ControlFile { control, .. } = file;
-        contents.add_item(&Control::new(
-            SYSTEM_IDENTIFIER,
-            control.authentication_nonce,
-            control.parameters,
-        ));
+        let mut control = file.control;
+        control.system_identifier = SYSTEM_IDENTIFIER;
+        contents.add_item(&control);
         contents.add_item(&counters);
         contents.add_item(&next_xid);
         let time = CommitTime::of(stopped);
@@ -108,7 +108,7 @@ impl<'a> Contents<'a> {
         contents.add_item(&ClockSteps::default());
         let boundary = Boundary { last_start, end: position };
         contents.add_item(&LastRecord::new(boundary, Some(Fingerprint::default())));
-        contents.add_prepared()?;
+        contents.add_prepared(next_xid)?;
         contents.add_databases()?;
         if !planted::is_on("import-takes-what-cannot-start") {
             contents.check_that_it_starts()?;
@@ -136,10 +136,13 @@ impl<'a> Contents<'a> {
                 PREPARED_BYTES_MAX >> 20
             )));
         }
-        locks::check_room(&Vec::from_iter(prepared.filter_map(|(_, values)| match values {
-            Values::One(state) => Some(state),
-            Values::File { .. } => None,
-        })))
+        locks::check_room(
+            &Vec::from_iter(prepared.filter_map(|(_, values)| match values {
+                Values::One(state) => Some(state),
+                Values::File { .. } => None,
+            })),
+            self.version,
+        )
     }
 
     fn add(&mut self, key: Key, value: impl Into<Bytes>) {
@@ -192,11 +195,11 @@ impl<'a> Contents<'a> {
         Ok(())
     }
 
-    fn add_prepared(&mut self) -> Result<()> {
+    fn add_prepared(&mut self, next_xid: NextXid) -> Result<()> {
         for name in self.tree.names(path::PREPARED)? {
             // Postgres reads no other spelling, so nothing has examined it.
-            if let Ok(xid) = u32::from_str_radix(&name, 16)
-                && name == format!("{xid:08X}")
+            if let Ok(xid) = u64::from_str_radix(&name, 16).map(|full| full as u32)
+                && name == path::prepared_name(xid, next_xid, self.version)
             {
                 self.add(
                     key::prepared(xid),
@@ -211,7 +214,7 @@ impl<'a> Contents<'a> {
         let mut parents = vec!["base".to_owned()];
         for id in self.tree.names(path::TABLESPACES)?.iter().filter_map(|name| name.parse().ok()) {
             self.add(key::tablespace(id), Bytes::new());
-            parents.push(path::tablespace_path(id));
+            parents.push(path::tablespace_path(id, self.version));
         }
         self.add_database(Database::GLOBAL)?;
         for parent in parents {
@@ -225,7 +228,7 @@ impl<'a> Contents<'a> {
     }
 
     fn add_database(&mut self, database: Database) -> Result<()> {
-        let directory = database.path();
+        let directory = database.path(self.version);
         let map = format!("{directory}/{}", path::RELATION_MAP_FILE);
         let has_map = self.tree.file_if_present(&map)?.is_some();
         self.add(database.key(), if has_map { self.tree.read(&map)? } else { Vec::new() });
@@ -259,7 +262,7 @@ impl<'a> Contents<'a> {
     /// Postgres reads no segment after one that is missing or not full.
     fn reachable(&mut self, mut files: Vec<RelationPath>) -> Result<Vec<RelationPath>> {
         let pages = |file| {
-            let path = path_of(file);
+            let path = path_of(file, self.version);
             count_pages(&self.tree.file(&path)?, &path, FILE_BLOCKS)
         };
         files.sort_unstable();
@@ -283,7 +286,7 @@ impl<'a> Contents<'a> {
 
     /// A base backup can have a segment of a table that a vacuum has shortened meanwhile.
     fn is_blank(&self, file: RelationPath, pages: u32) -> Result<bool> {
-        let (file, mut page) = (self.tree.file(&path_of(file))?, [0; PAGE_BYTES]);
+        let (file, mut page) = (self.tree.file(&path_of(file, self.version))?, [0; PAGE_BYTES]);
         for block in 0..u64::from(pages) {
             file.read_exact_at(&mut page, block * PAGE_BYTES as u64)?;
             if page != [0; PAGE_BYTES] && !is_empty_heap_page(&page)? {
@@ -295,7 +298,7 @@ impl<'a> Contents<'a> {
 
     /// Returns the length that the file gives its fork. Truncation leaves empty files behind.
     fn add_relation_file(&mut self, file: RelationPath) -> Result<u32> {
-        let (path, first) = (path_of(file), file.page_at(0));
+        let (path, first) = (path_of(file, self.version), file.page_at(0));
         let pages =
             count_pages(&self.tree.file(&path)?, &path, FILE_BLOCKS.min(u32::MAX - first.block))?;
         if pages == 0 {
@@ -307,7 +310,7 @@ impl<'a> Contents<'a> {
 
     /// The pages of an index end in a special space, and those of a table do not.
     fn is_index(&self, relation: RelationFile) -> bool {
-        let main = path_of(RelationPath { relation, fork: Fork::Main, segment: 0 });
+        let main = path_of(RelationPath { relation, fork: Fork::Main, segment: 0 }, self.version);
         let mut special = [0; 2];
         self.tree.file(&main).is_ok_and(|file| {
             file.read_exact_at(&mut special, header::SPECIAL.offset().into()).is_ok()
@@ -327,8 +330,8 @@ fn is_empty_heap_page(page: &[u8]) -> Result<bool> {
         && pointers.is_some_and(|pointers| pointers.iter().all(|byte| *byte == 0)))
 }
 
-pub fn path_of(file: RelationPath) -> String {
-    format!("{}/{}", file.relation.directory().path(), file.name())
+pub fn path_of(file: RelationPath, version: PostgresVersion) -> String {
+    format!("{}/{}", file.relation.directory().path(version), file.name())
 }
 
 fn status_path(slru: Slru, segment: u32) -> String {

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use rustix::fs::{Mode, OFlags};
-use silt_base::{Context, Error, Result, planted};
+use silt_base::{Context, Error, PostgresVersion, Result, planted};
 
 use super::Progress;
 use super::staging::{RECOVERY_SIGNAL, STANDBY_SIGNAL};
@@ -35,8 +35,13 @@ const SERVER_LOG: &str = "pg_log";
 ///
 /// A server in another container or on another machine cannot be seen to run. But if no file has
 /// changed from before the copy until after it, the copy is what a crash would have left.
-pub fn copy_data(source: &Path, target: &Path, progress: Progress) -> Result<()> {
-    let listing = Listing::of(source)?;
+pub fn copy_data(
+    source: &Path,
+    target: &Path,
+    version: PostgresVersion,
+    progress: Progress,
+) -> Result<()> {
+    let listing = Listing::of(source, version)?;
     listing.check_complete()?;
     if source.join(PID_FILE).try_exists()? {
         // From then on, a write cannot leave a file with the time that was listed.
@@ -54,7 +59,7 @@ pub fn copy_data(source: &Path, target: &Path, progress: Progress) -> Result<()>
         Ok(())
     });
     // This comes first, since it also explains a file that has vanished.
-    if Listing::of(source)? != listing && !planted::is_on("import_ignores_changed_files") {
+    if Listing::of(source, version)? != listing && !planted::is_on("import_ignores_changed_files") {
         return Err(Error::conflict(
             "its files changed while they were copied, so Postgres is running there: \
              stop it, or import from its URL",
@@ -76,6 +81,7 @@ fn is_wanted(path: &Path) -> bool {
 #[derive(PartialEq)]
 struct Listing<'a> {
     source: &'a Path,
+    version: PostgresVersion,
     /// The user who owns `source`.
     owner: u32,
     directories: BTreeSet<PathBuf>,
@@ -91,10 +97,10 @@ struct FileVersion {
 }
 
 impl<'a> Listing<'a> {
-    fn of(source: &'a Path) -> Result<Self> {
+    fn of(source: &'a Path, version: PostgresVersion) -> Result<Self> {
         let owner = fs::metadata(source)?.uid();
         let mut listing =
-            Self { source, owner, directories: BTreeSet::new(), files: BTreeMap::new() };
+            Self { source, version, owner, directories: BTreeSet::new(), files: BTreeMap::new() };
         for entry in fs::read_dir(source)? {
             let name = entry?.file_name();
             let is_data = DATA.iter().any(|it| name == *it)
@@ -128,7 +134,7 @@ impl<'a> Listing<'a> {
         } else if metadata.is_dir() {
             self.check_owner(&metadata).context(path.display())?;
             // A tablespace's location may also hold the files of other versions and programs.
-            let own = PathBuf::from(tablespace_path(0));
+            let own = PathBuf::from(tablespace_path(0, self.version));
             for entry in fs::read_dir(from)? {
                 let name = entry?.file_name();
                 if name != "lost+found" && (!is_tablespace || own.ends_with(&name)) {
@@ -161,7 +167,7 @@ impl<'a> Listing<'a> {
             .iter()
             .filter_map(|path| path.strip_prefix(TABLESPACES).ok()?.to_str());
         for id in mapped.chain(linked).filter_map(|id| id.parse().ok()) {
-            if !self.directories.contains(Path::new(&tablespace_path(id))) {
+            if !self.directories.contains(Path::new(&tablespace_path(id, self.version))) {
                 return Err(Error::invalid(format_args!(
                     "the files of tablespace {id} are missing: make {TABLESPACES}/{id} a link to \
                      where they are mounted, or to where a backup's {id}.tar is unpacked"

@@ -4,6 +4,7 @@ mod adoption;
 mod confinement;
 mod contents;
 mod copy;
+mod locale;
 mod locks;
 mod metapages;
 mod reference;
@@ -21,19 +22,26 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use silt_base::{Context, Key, Lsn, Result};
+use silt_base::{Context, Key, Lsn, PostgresVersion, Result};
 
 use self::contents::{Contents, Values};
+pub use self::locale::IcuLocale;
 pub use self::sanitizer::{CLOSE_DATABASES, Change, OPEN_DATABASES, Sanitizer, SuperuserAccess};
 pub use self::source::{Progress, Source};
 use self::staging::StagingDirectory;
 use self::tree::Tree;
 use crate::page::PAGE_BYTES;
+use crate::state::{Control, Item};
 
 /// Owns [`APP_DATABASE`], and may create databases and roles.
 pub const APP_ROLE: &str = "app";
 pub const ADMIN_ROLE: &str = "admin";
 pub const APP_DATABASE: &str = "app";
+
+/// The version of an image, if this is the entry that states it.
+pub fn version_in(key: Key, value: &[u8]) -> Option<PostgresVersion> {
+    Some((key == Control::KEY).then(|| Control::decode(value))??.version)
+}
 
 /// What an import decided and changed.
 pub struct ImportReport {
@@ -79,9 +87,9 @@ impl DirectoryImage {
     }
 
     /// A new cluster with Silt's roles and database, made in a temporary directory.
-    pub fn initdb() -> Result<Self> {
-        let staging = StagingDirectory::new(&std::env::temp_dir())?;
-        staging.initdb()?;
+    pub fn initdb(version: PostgresVersion, locale: Option<&IcuLocale>) -> Result<Self> {
+        let staging = StagingDirectory::new(&std::env::temp_dir(), version)?;
+        staging.initdb(locale)?;
         Self::of_staging(staging)
     }
 
@@ -93,10 +101,11 @@ impl DirectoryImage {
         work_directory: &Path,
         progress: Progress,
     ) -> Result<(Self, ImportReport)> {
-        let staging = StagingDirectory::for_source(work_directory)?;
+        let version = source.version()?;
+        let staging = StagingDirectory::for_source(work_directory, version)?;
         let landed = source.copy(&staging, progress)?;
-        tablespaces::keep_inside(&staging.data())?;
-        let mut sanitizer = Sanitizer::new(work_directory)?;
+        tablespaces::keep_inside(&staging.data(), version)?;
+        let mut sanitizer = Sanitizer::new(work_directory, version)?;
         let (databases, removed) = adoption::adopt(&staging, &mut sanitizer)?;
         let database = adoption::choose_database(databases, database, landed.as_deref())?;
         Ok((Self::of_staging(staging)?, ImportReport { database, removed }))

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
 
-use silt_base::{Error, Result};
+use silt_base::{Error, PostgresVersion, Result};
 
 use super::SuperuserAccess;
 use super::staging::{StagingDirectory, TEMPLATE_DATABASE};
@@ -25,9 +25,9 @@ pub struct Reference {
 }
 
 impl Reference {
-    pub fn new(work_directory: &Path) -> Result<Self> {
-        let cluster = StagingDirectory::new(work_directory)?;
-        cluster.plain_initdb()?;
+    pub fn new(work_directory: &Path, version: PostgresVersion) -> Result<Self> {
+        let cluster = StagingDirectory::new(work_directory, version)?;
+        cluster.plain_initdb(None)?;
         let printed = cluster.execute(TEMPLATE_DATABASE, FOUNDATIONS)?;
         let foundations = fixed_rows(&printed);
         let available =

@@ -5,7 +5,7 @@
 
 use std::path::Path;
 
-use silt_base::{Context, Error, Result};
+use silt_base::{Context, Error, PostgresVersion, Result};
 
 use super::reference::{Reference, TRAITS};
 use super::staging::TEMPLATE_DATABASE;
@@ -88,14 +88,17 @@ pub struct Sanitizer {
 
 impl Sanitizer {
     /// Keeps a small cluster under `work_directory` until it is dropped.
-    pub fn new(work_directory: &Path) -> Result<Self> {
-        Ok(Self { reference: Reference::new(work_directory)?, begin_report: BEGIN_REPORT.into() })
+    pub fn new(work_directory: &Path, version: PostgresVersion) -> Result<Self> {
+        Ok(Self {
+            reference: Reference::new(work_directory, version)?,
+            begin_report: BEGIN_REPORT.into(),
+        })
     }
 
     /// For clusters with a past, which keeps what is removed. See [`Sanitizer::has_removed`].
-    pub fn labelling(work_directory: &Path) -> Result<Self> {
+    pub fn labelling(work_directory: &Path, version: PostgresVersion) -> Result<Self> {
         let begin_report = [BEGIN_REPORT, LABEL_REMOVALS].join("\n");
-        Ok(Self { begin_report, ..Self::new(work_directory)? })
+        Ok(Self { begin_report, ..Self::new(work_directory, version)? })
     }
 
     /// Whether any labelling run, even one that was cut short, has found something harmful since

@@ -9,12 +9,12 @@ use std::str::FromStr;
 use percent_encoding::percent_decode_str;
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
-use silt_base::{Context, Error, Result};
+use silt_base::{Context, Error, PostgresVersion, Result};
 
 use super::confinement::{self, Reach};
 use super::copy::{PID_FILE, copy_data};
 use super::staging::{self, StagingDirectory};
-use crate::MAJOR_VERSION;
+use crate::Binaries;
 use crate::directory::control::ControlFile;
 use crate::directory::path::{CONTROL_FILE, TABLESPACES, VERSION_FILE};
 
@@ -43,6 +43,18 @@ impl FromStr for Source {
 }
 
 impl Source {
+    pub(super) fn version(&self) -> Result<PostgresVersion> {
+        match self {
+            Self::Server(connection) => {
+                // The client of any version can ask.
+                let binaries = &Binaries::installed()?[0];
+                let release = Server { connection, binaries }.ask("SHOW server_version")?;
+                supported(release.split(['.', ' ']).next().unwrap_or_default())
+            }
+            Self::Directory(path) => version_of_directory(path).context(path.display()),
+        }
+    }
+
     /// Returns the database that a connection to the source lands in, if it is a server.
     pub(super) fn copy(
         &self,
@@ -50,33 +62,34 @@ impl Source {
         progress: Progress,
     ) -> Result<Option<String>> {
         match self {
-            Self::Server(connection) => Server { connection, staging }.copy(progress).map(Some),
-            Self::Directory(directory) => copy_directory(directory, &staging.data(), progress)
+            Self::Server(connection) => {
+                Server { connection, binaries: &staging.binaries }.copy(staging, progress).map(Some)
+            }
+            Self::Directory(directory) => copy_directory(directory, staging, progress)
                 .context(directory.display())
                 .map(|()| None),
         }
     }
 }
 
-fn check_version(found: &str) -> Result<()> {
-    if found.split(['.', ' ']).next() == Some(&MAJOR_VERSION.to_string()) {
-        return Ok(());
-    }
-    Err(Error::invalid(format_args!(
-        "this is PostgreSQL {found}, and Silt runs only version {MAJOR_VERSION}: \
-         create a tenant, and load a pg_dump into it"
-    )))
-}
-
-fn copy_directory(source: &Path, target: &Path, progress: Progress) -> Result<()> {
-    let version = fs::read_to_string(source.join(VERSION_FILE)).map_err(|error| {
+fn version_of_directory(directory: &Path) -> Result<PostgresVersion> {
+    let text = fs::read_to_string(directory.join(VERSION_FILE)).map_err(|error| {
         Error::invalid(format_args!("this is no data directory: {VERSION_FILE}: {error}"))
     })?;
-    check_version(version.trim())?;
+    supported(text.trim())
+}
+
+fn supported(major: &str) -> Result<PostgresVersion> {
+    major.parse().map_err(|error| {
+        Error::invalid(format_args!("{error}: create a tenant, and load a pg_dump into it"))
+    })
+}
+
+fn copy_directory(source: &Path, staging: &StagingDirectory, progress: Progress) -> Result<()> {
     let control = stopped_control(source)?;
     ControlFile::decode(&control)?;
 
-    copy_data(source, target, progress)?;
+    copy_data(source, &staging.data(), staging.binaries.version(), progress)?;
     if stopped_control(source)? != control {
         return Err(Error::conflict("Postgres ran there while it was being copied"));
     }
@@ -100,13 +113,12 @@ fn stopped_control(directory: &Path) -> Result<Vec<u8>> {
 
 struct Server<'a> {
     connection: &'a str,
-    staging: &'a StagingDirectory,
+    binaries: &'a Binaries,
 }
 
 impl Server<'_> {
-    fn copy(&self, progress: Progress) -> Result<String> {
-        check_version(&self.ask("SHOW server_version")?)?;
-        let (data, tablespaces) = (self.staging.data(), self.ask(TABLESPACES_QUERY)?);
+    fn copy(&self, staging: &StagingDirectory, progress: Progress) -> Result<String> {
+        let (data, tablespaces) = (staging.data(), self.ask(TABLESPACES_QUERY)?);
         // The source chooses what it answers, and an OID becomes part of a path here.
         let is_oid = |(id, _): &(&str, &str)| id.parse::<u32>().is_ok();
         let outside = || tablespaces.lines().filter_map(|line| line.split_once('|')).filter(is_oid);
@@ -120,7 +132,7 @@ impl Server<'_> {
             backup.arg(format!("--tablespace-mapping={}={}", escape(location), escape(&landing)));
         }
         // The source names the files and the links that the backup writes.
-        let root = self.staging.root();
+        let root = staging.root();
         let backup = confinement::within(root, Reach::CallersFiles, || {
             backup.env("LC_ALL", "C").stderr(Stdio::piped()).spawn().context("pg_basebackup")
         })?;
@@ -148,7 +160,7 @@ impl Server<'_> {
     /// Runs as the caller, whose environment and files may hold the credentials. A URL's password
     /// is kept out of the list of processes.
     fn client(&self, program: &str) -> Command {
-        let mut command = Command::new(self.staging.binaries.path(program));
+        let mut command = Command::new(self.binaries.path(program));
         command.stdin(Stdio::null()).args(["--no-password", "--dbname"]);
         let split = || {
             let (scheme, rest) = self.connection.split_once("://")?;

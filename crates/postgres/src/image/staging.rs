@@ -8,11 +8,11 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use silt_base::{Context, Error, Result};
+use silt_base::{Context, Error, PostgresVersion, Result};
 use tempfile::TempDir;
 
 use super::confinement::{self, Reach};
-use super::{ADMIN_ROLE, APP_DATABASE, SuperuserAccess};
+use super::{ADMIN_ROLE, APP_DATABASE, IcuLocale, SuperuserAccess};
 use crate::binaries::{Binaries, pass_library};
 use crate::directory::control::ControlFile;
 use crate::directory::path::CONTROL_FILE;
@@ -40,8 +40,8 @@ pub struct StagingDirectory {
 }
 
 impl StagingDirectory {
-    pub fn new(parent: &Path) -> Result<Self> {
-        let binaries = Binaries::find()?;
+    pub fn new(parent: &Path, version: PostgresVersion) -> Result<Self> {
+        let binaries = Binaries::find(version)?;
         let root =
             tempfile::Builder::new().prefix("silt-image-").tempdir_in(std::path::absolute(parent)?);
         let root = root.context(format_args!("making a directory in {}", parent.display()))?;
@@ -50,8 +50,8 @@ impl StagingDirectory {
         Ok(Self { binaries, root, is_hostile: false })
     }
 
-    pub fn for_source(parent: &Path) -> Result<Self> {
-        Ok(Self { is_hostile: true, ..Self::new(parent)? })
+    pub fn for_source(parent: &Path, version: PostgresVersion) -> Result<Self> {
+        Ok(Self { is_hostile: true, ..Self::new(parent, version)? })
     }
 
     #[cfg(test)]
@@ -64,15 +64,24 @@ impl StagingDirectory {
     }
 
     /// A cluster as Postgres makes it.
-    pub fn plain_initdb(&self) -> Result<()> {
+    pub fn plain_initdb(&self, locale: Option<&IcuLocale>) -> Result<()> {
         let mut initdb = self.binaries.command("initdb");
         initdb.args(["--no-sync", "--auth=trust", "--encoding=UTF8", "--locale=C.UTF-8"]);
+        initdb.args(self.binaries.without_checksums());
+        if let Some(locale) = locale {
+            initdb.args(["--locale-provider=icu", "--icu-locale", locale.as_str()]);
+        }
         run(initdb.args(["--username", ADMIN_ROLE, "--pgdata"]).arg(self.data()))?;
         self.configure().map(drop)
     }
 
-    pub fn initdb(&self) -> Result<()> {
-        self.plain_initdb()?;
+    pub fn initdb(&self, locale: Option<&IcuLocale>) -> Result<()> {
+        self.plain_initdb(locale)?;
+        if let Some(locale) = locale
+            && self.query(TEMPLATE_DATABASE, &locale.language_query())?.is_empty()
+        {
+            return Err(Error::invalid(format_args!("ICU has no locale {}", locale.as_str())));
+        }
         self.execute("postgres", &[ROLES, CREATE_DATABASE, SETTLE].join("\n"))?;
         self.execute("template1", SETTLE)?;
         self.execute(APP_DATABASE, SETTLE)?;
@@ -91,7 +100,8 @@ impl StagingDirectory {
         let tracks_commit_times = parameters.tracks_commit_times;
         // Postgres wants room for two segments.
         let wal_megabytes = (2 * (file.wal_segment_bytes >> 20)).max(WAL_MEGABYTES_MIN);
-        let pinned = settings::PINNED.map(|(name, value)| format!("{name} = '{value}'\n")).concat();
+        let pinned = settings::pinned(self.binaries.version());
+        let pinned = String::from_iter(pinned.map(|(name, value)| format!("{name} = '{value}'\n")));
         let configuration = format!(
             "{pinned}max_prepared_transactions = {prepared_transactions}\n\
              track_commit_timestamp = {tracks_commit_times}\n\

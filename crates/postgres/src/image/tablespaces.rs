@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use silt_base::{Context, Result};
+use silt_base::{Context, PostgresVersion, Result};
 
 use crate::page::Scalar;
 use crate::wal::layout::{LOG_PAGE_BYTES, RECORD_ALIGNMENT};
@@ -25,7 +25,7 @@ const RECORD_BYTES_MAX: usize = 4096;
 /// Empties the location in every `CREATE TABLESPACE` record under `pg_wal`.
 ///
 /// It looks at each page of each timeline by itself, so it need not know where recovery begins.
-pub fn keep_inside(data_directory: &Path) -> Result<()> {
+pub fn keep_inside(data_directory: &Path, version: PostgresVersion) -> Result<()> {
     let directory = data_directory.join("pg_wal");
     let mut names = Vec::new();
     for entry in fs::read_dir(&directory).context("pg_wal")? {
@@ -45,27 +45,32 @@ pub fn keep_inside(data_directory: &Path) -> Result<()> {
     for (index, timelines) in segments.iter().enumerate() {
         let following = segments.get(index + 1).map_or(&[][..], Vec::as_slice);
         for path in timelines {
-            patch_segment(path, following).context(path.display())?;
+            patch_segment(version, path, following).context(path.display())?;
         }
     }
     Ok(())
 }
 
 /// The last record of the segment goes on in one of the files of `following`.
-fn patch_segment(path: &Path, following: &[PathBuf]) -> Result<()> {
+fn patch_segment(version: PostgresVersion, path: &Path, following: &[PathBuf]) -> Result<()> {
     let pages = fs::metadata(path)?.len() / LOG_PAGE_BYTES;
     let file = File::open(path)?;
     for number in 0..pages {
         let page = WalPage::read(&file, path, number)?;
         for start in page.candidates() {
             if number + 1 < pages {
-                patch_record(&page, start, Some(&WalPage::read(&file, path, number + 1)?))?;
+                patch_record(
+                    version,
+                    &page,
+                    start,
+                    Some(&WalPage::read(&file, path, number + 1)?),
+                )?;
                 continue;
             }
-            patch_record(&page, start, None)?;
+            patch_record(version, &page, start, None)?;
             for path in following {
                 if let Ok(next) = WalPage::read(&File::open(path)?, path, 0) {
-                    patch_record(&page, start, Some(&next))?;
+                    patch_record(version, &page, start, Some(&next))?;
                 }
             }
         }
@@ -74,12 +79,17 @@ fn patch_segment(path: &Path, following: &[PathBuf]) -> Result<()> {
 }
 
 /// Does nothing unless an intact record of the type begins at `start`.
-fn patch_record(page: &WalPage, start: usize, next: Option<&WalPage>) -> Result<()> {
+fn patch_record(
+    version: PostgresVersion,
+    page: &WalPage,
+    start: usize,
+    next: Option<&WalPage>,
+) -> Result<()> {
     let rest = next.map_or(&[][..], |next| &next.bytes[next.header_bytes()..]);
     let mut bytes = [&page.bytes[start..], rest].concat();
     bytes.truncate(u32::load(&bytes[..u32::BYTES]) as usize);
     let Ok(Record { manager: Manager::Tablespace, operation: tablespace::CREATE, main, .. }) =
-        Record::decode(&bytes)
+        Record::decode(version, &bytes)
     else {
         return Ok(());
     };
@@ -143,6 +153,7 @@ impl<'a> WalPage<'a> {
 #[cfg(test)]
 mod tests {
     use silt_base::Lsn;
+    use silt_base::PostgresVersion::V15;
 
     use super::*;
     use crate::wal::layout::{SEGMENT_BYTES, lay_out, segment_name};
@@ -162,9 +173,9 @@ mod tests {
         let start = Lsn(boundary - LOG_PAGE_BYTES);
         let filler = record(Manager::LogicalMessage, &vec![7; PAGE_BYTES - 24 - 29 - gap]);
         let mut wal = vec![0; (start.0 - (SEGMENT_BYTES - 2 * LOG_PAGE_BYTES)) as usize];
-        wal.extend(lay_out(&filler, start, 0));
+        wal.extend(lay_out(V15, &filler, start, 0));
         let create = record(Manager::Tablespace, &[&[1, 2, 3, 4], location].concat());
-        wal.extend(lay_out(&create, Lsn(boundary - gap as u64), 0));
+        wal.extend(lay_out(V15, &create, Lsn(boundary - gap as u64), 0));
         wal.resize(3 * PAGE_BYTES, 0);
         wal
     }
@@ -181,7 +192,7 @@ mod tests {
                 fs::write(path(0), first).unwrap();
                 fs::write(path(SEGMENT_BYTES), &before[2 * PAGE_BYTES..]).unwrap();
 
-                keep_inside(data.path()).unwrap();
+                keep_inside(data.path(), V15).unwrap();
                 let after = [0, SEGMENT_BYTES].map(|at| fs::read(path(at)).unwrap()).concat();
                 assert!(after[PAGE_BYTES..] == wal(boundary, gap, &[0; 16]), "{boundary} {gap}");
             }

@@ -9,11 +9,13 @@ use super::*;
 use crate::directory::LOADED_DIRECTORIES_MAX;
 use crate::key::Database;
 use crate::state::{Counters, Item};
+use crate::version_under_test;
 use crate::wal::PREPARED_BYTES_MAX;
 
 fn new_cluster() -> StagingDirectory {
-    let staging = StagingDirectory::for_source(&std::env::temp_dir()).unwrap();
-    staging.plain_initdb().unwrap();
+    let staging =
+        StagingDirectory::for_source(&std::env::temp_dir(), version_under_test()).unwrap();
+    staging.plain_initdb(None).unwrap();
     staging
 }
 
@@ -29,7 +31,7 @@ fn a_directory_that_changes_while_it_is_copied_is_refused() {
                 fs::write(&table, fs::read(&table).unwrap()).unwrap();
             }
         };
-        let target = StagingDirectory::new(&std::env::temp_dir()).unwrap();
+        let target = StagingDirectory::new(&std::env::temp_dir(), version_under_test()).unwrap();
         Source::Directory(source.data()).copy(&target, &mut write)
     };
     assert!(copy(true).unwrap_err().to_string().contains("Postgres is running there"));
@@ -129,7 +131,7 @@ fn a_link_for_the_wal_brings_none_of_the_callers_files() {
     symlink(&home, &wal).unwrap();
     fs::write(home.join("operator.token"), "HUSH").unwrap();
     source.binaries.account().take(&home).unwrap();
-    let copy = StagingDirectory::new(&std::env::temp_dir()).unwrap();
+    let copy = StagingDirectory::new(&std::env::temp_dir(), version_under_test()).unwrap();
     Source::Directory(source.data()).copy(&copy, &mut |_, _| ()).unwrap();
     let names = fs::read_dir(copy.data().join("pg_wal")).unwrap().map(|it| it.unwrap().file_name());
     assert_eq!(Vec::from_iter(names), ["000000010000000000000001"]);

@@ -12,7 +12,7 @@ mod output;
 mod transactions;
 
 use bytes::{Buf, Bytes, BytesMut};
-use silt_base::{Change, Lsn, Result, Shard};
+use silt_base::{Change, Lsn, PostgresVersion, Result, Shard};
 
 use self::copy::DatabaseCopy;
 use self::files::Files;
@@ -38,6 +38,7 @@ pub struct Step {
 
 /// The ingest of one shard of one timeline.
 pub struct Ingest {
+    version: PostgresVersion,
     /// The end of the last record whose changes have all been handed out.
     position: Lsn,
     /// The log from `position` on, or from the end of the record that `copy` is the rest of.
@@ -71,10 +72,19 @@ struct Before<'a, S> {
 
 impl Ingest {
     /// `position` is a record's end, up to which the store holds this shard.
-    pub fn new(shard: Shard, position: Lsn) -> Self {
-        let (framer, translator) = Default::default();
+    pub fn new(version: PostgresVersion, shard: Shard, position: Lsn) -> Self {
+        let (framer, translator) = (Framer::new(version), Translator::default());
         let output = Output::new(shard);
-        Self { position, log: Bytes::new(), framer, translator, output, known: None, copy: None }
+        Self {
+            version,
+            position,
+            log: Bytes::new(),
+            framer,
+            translator,
+            output,
+            known: None,
+            copy: None,
+        }
     }
 
     pub fn position(&self) -> Lsn {
@@ -149,9 +159,11 @@ impl Ingest {
             self.known = Some(known);
             return Ok(None);
         };
-        let copy =
-            known.apply(record, boundary.end, &mut self.translator, before, &mut self.output).await;
-        let copy = copy.map_err(|error| {
+        let apply = async {
+            let record = Record::decode_intact(self.version, record)?;
+            known.apply(record, boundary.end, &mut self.translator, before, &mut self.output).await
+        };
+        let copy = apply.await.map_err(|error| {
             error.context(format_args!("ingesting the log record at {}", boundary.last_start))
         })?;
         self.copy = copy.map(|copy| (copy, boundary));
@@ -185,13 +197,12 @@ impl Known {
     /// Applies all of a record but the copying that it may ask for.
     async fn apply(
         &mut self,
-        bytes: &[u8],
+        record: Record<'_>,
         end: Lsn,
         translator: &mut Translator,
         before: &Before<'_, impl Store>,
         output: &mut Output,
     ) -> Result<Option<DatabaseCopy>> {
-        let record = Record::decode_intact(bytes)?;
         let effect = Effect::decode(&record)?;
         for (page, value) in translator.translate(&record)? {
             self.files.write_page(page, value, output);

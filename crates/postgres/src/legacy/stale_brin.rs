@@ -6,7 +6,7 @@
 
 use silt_base::{Lsn, Result};
 
-use crate::catalog::{Catalog, PG_CLASS, RELKIND};
+use crate::catalog::{Catalog, PG_CLASS, relkind};
 use crate::key::{self, Database};
 use crate::page::{Field, Page, header};
 pub use crate::redo::brin::map_as_copied as blank_map;
@@ -33,8 +33,9 @@ pub async fn is_repaired(store: &impl Store, at: Lsn) -> Result<bool> {
 
 /// The OIDs of the databases that have a BRIN index, and may have been copied through the WAL.
 pub async fn suspects(store: &impl Store, at: Lsn, image_lsn: Lsn) -> Result<Vec<u32>> {
+    let relkind = relkind(store, at).await?;
     let is_brin_index = |row: &[u8]| {
-        (RELAM.read(row).ok()? == BRIN && RELKIND.read(row).ok()? == b'i').then_some(())
+        (RELAM.read(row).ok()? == BRIN && relkind.read(row).ok()? == b'i').then_some(())
     };
     let mut suspects = Vec::new();
     for (key, relation_map) in scan_all(store, key::DIRECTORIES, at).await? {

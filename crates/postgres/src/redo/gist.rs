@@ -10,6 +10,7 @@ use super::edit::Edit;
 use super::index_tuple;
 use super::slots::Slots;
 use super::translation::Translation;
+use crate::format::Format;
 use crate::page::{Field, HEADER_BYTES, NO_BLOCK, PAGE_BYTES, Page, header};
 
 const SPECIAL_BYTES: u8 = 16;
@@ -77,6 +78,7 @@ fn update(translation: &mut Translation) -> Result<()> {
 fn remove_dead(translation: &mut Translation) -> Result<()> {
     let mut main = translation.main();
     let (_conflict_xid, count) = (main.u32()?, main.u16()?);
+    main.skip(Format::of(translation.record.version).catalog_flag_bytes)?;
     translation.edit(0, |delta, _| {
         delta.push(Edit::RemoveItems(Slots::read(&mut main, count)?))?;
         delta.clear_flags(FLAGS, HAS_GARBAGE)

@@ -1,7 +1,7 @@
 //! The visibility map: two bits for each page of a table.
 //!
-//! Records clear bits without naming the map's page, which may not exist yet. An absent page is
-//! therefore an empty one.
+//! Records may clear bits without naming the map's page, which may not exist yet. An absent page
+//! is therefore an empty one.
 
 use serde::{Deserialize, Serialize};
 use silt_base::{Lsn, Result, Value};
@@ -53,10 +53,15 @@ pub(super) fn entry_of(heap_block: u32) -> u16 {
 pub(super) fn clear(translation: &mut Translation, id: u8, bits: u8) -> Result<()> {
     let heap_page = translation.page(id)?;
     let entry = entry_of(heap_page.block);
-    translation.implied(map_page(heap_page)).push(VisibilityEdit::Clear { entry, bits })
+    let (map, edit) = (map_page(heap_page), VisibilityEdit::Clear { entry, bits });
+    // Since the minor releases 17.11 and 18.6 a record may name the page, and then it stamps it.
+    match translation.record.blocks.iter().find(|block| block.page == map) {
+        Some(named) => translation.edit(named.id, |delta, _| delta.push(edit)),
+        None => translation.implied(map).push(edit),
+    }
 }
 
-/// Only setting a bit stamps the page.
+/// Of these, only setting a bit stamps the page.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum VisibilityEdit {
     Set { entry: u16, bits: u8 },

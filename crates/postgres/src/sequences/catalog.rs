@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use silt_base::{Lsn, Result};
 
 use crate::Store;
-use crate::catalog::{Catalog, OID, PG_CLASS, RELKIND, Version};
+use crate::catalog::{Catalog, OID, PG_CLASS, Version, relkind};
 use crate::key::Database;
 use crate::page::Field;
 
@@ -24,8 +24,9 @@ pub async fn read_increments(
     database: Database,
 ) -> Result<Increments> {
     let mut catalog = Catalog::new(store, at, database);
+    let relkind = relkind(store, at).await?;
     let file_of = |row: &[u8]| {
-        let is_wanted = RELKIND.read(row).ok()? == b'S' || OID.read(row).ok()? == PG_SEQUENCE;
+        let is_wanted = relkind.read(row).ok()? == b'S' || OID.read(row).ok()? == PG_SEQUENCE;
         is_wanted.then_some(RELFILENODE.read(row).ok()?)
     };
     let classes = catalog.scan_mapped(PG_CLASS, file_of).await?;

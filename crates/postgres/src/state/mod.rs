@@ -12,7 +12,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use silt_base::{Error, Key, Lsn, Result};
+use silt_base::{Error, Key, Lsn, PostgresVersion, Result};
 
 pub use self::counters::{CommitTimeSpan, Counters, NextXid, follows};
 pub use self::fingerprint::Fingerprint;
@@ -86,16 +86,27 @@ pub struct Control {
     pub system_identifier: u64,
     pub authentication_nonce: [u8; 32],
     pub parameters: Parameters,
+    pub version: PostgresVersion,
+    /// Whether `char` was signed where the cluster was made. From 18 on, some indexes sort by that.
+    pub is_char_signed: bool,
 }
 
 impl Control {
-    pub fn new(system_identifier: u64, nonce: [u8; 32], parameters: Parameters) -> Self {
-        Self { format: FORMAT, system_identifier, authentication_nonce: nonce, parameters }
+    pub fn new(version: PostgresVersion, system_identifier: u64, parameters: Parameters) -> Self {
+        let (format, authentication_nonce, is_char_signed) = (FORMAT, [0; 32], true);
+        Self {
+            format,
+            system_identifier,
+            authentication_nonce,
+            parameters,
+            version,
+            is_char_signed,
+        }
     }
 }
 
 /// The settings whose changes Postgres logs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Parameters {
     /// The most connections, workers, senders, prepared transactions and locks.
     pub limits: [u32; 5],

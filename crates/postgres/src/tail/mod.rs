@@ -4,7 +4,7 @@ use silt_base::{Error, ErrorKind, Lsn, Result, planted};
 
 use crate::Store;
 use crate::history::last_commit_end;
-use crate::state::{self, Fingerprint, LastRecord};
+use crate::state::{self, Control, Fingerprint, LastRecord};
 use crate::wal::frame::Framer;
 
 /// Whether `wal`, which continues the timeline from `start`, has the timeline's own records as far
@@ -21,7 +21,8 @@ pub async fn matches(store: &impl Store, at: Lsn, start: Lsn, wal: &[u8]) -> Res
         shared => Some(shared?),
     };
     let mut fingerprint = shared.and_then(|shared| shared.fingerprint);
-    let (mut framer, mut end) = (Framer::default(), start);
+    let version = state::read::<Control>(store, at).await?.version;
+    let (mut framer, mut end) = (Framer::new(version), start);
     while end < at
         && let Ok(Some(frame)) = framer.frame(&wal[end.since(start) as usize..], end, None)
     {

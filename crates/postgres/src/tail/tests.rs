@@ -2,6 +2,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::executor::block_on;
+use silt_base::PostgresVersion::V15;
 use silt_base::{Key, KeyRange};
 
 use self::Entry::{Commit, CommitOf, CommitPrepared, Other, Prepare, Rollback};
@@ -58,6 +59,7 @@ impl Timeline {
     fn of(entries: &[Entry], fingerprint: Option<Fingerprint>) -> Self {
         let mut timeline = Self { fingerprint, ..Self::default() };
         timeline.put(&LastRecord::new(Boundary { last_start: START, end: START }, fingerprint));
+        timeline.put(&Control::new(V15, 0, Default::default()));
         let (time, last_end) = (CommitTime(SHARED), Some(START));
         let mut latest = LatestCommit { time, next_xid: NextXid(3), last_end };
         timeline.put(&latest);
@@ -98,7 +100,7 @@ impl Timeline {
         let (previous, manager) = (Lsn::ZERO, Manager::Transaction as u8);
         let mut header = Header { length, xid: 0, previous, info, manager, checksum: 0 };
         header.checksum = checksum(&[&header.encode(), body].concat());
-        self.wal.extend(layout::lay_out(&[&header.encode(), body].concat(), after, 0));
+        self.wal.extend(layout::lay_out(V15, &[&header.encode(), body].concat(), after, 0));
         let last_start = layout::skip_header(after);
         let next = |known| Fingerprint::after(Some(known), &header.encode());
         self.fingerprint = self.fingerprint.and_then(next);

@@ -9,7 +9,7 @@ use super::layout::{self, POSTGRES_TIMELINE};
 use super::operation::xlog;
 use super::record::{self, Manager};
 use crate::reader::Reader;
-use crate::state::{CommitTimeSpan, Counters, NextXid};
+use crate::state::{CommitTimeSpan, Counters, NextXid, Parameters};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Checkpoint {
@@ -37,7 +37,7 @@ impl Checkpoint {
 
     pub fn read(reader: &mut Reader) -> Result<Self> {
         let (redo, timeline) = (Lsn(reader.u64()?), reader.u32()?);
-        // The previous timeline, and whether full pages are written.
+        // The previous timeline, whether full pages are written, and `wal_level`.
         let next_xid = NextXid(reader.skip(12)?.u64()?);
         let (next_oid, next_multi, next_member) = (reader.u32()?, reader.u32()?, reader.u32()?);
         let (oldest_xid, oldest_xid_database) = (reader.u32()?, reader.u32()?);
@@ -67,7 +67,9 @@ impl Checkpoint {
         body.put_u64_le(self.redo.0);
         body.put_u32_le(self.timeline);
         body.put_u32_le(self.timeline);
-        body.put_bytes(0, 8);
+        body.put_bytes(0, 4);
+        // Before 17, `wal_level` is padding.
+        body.put_u32_le(Parameters::REPLICA);
         body.put_u64_le(self.next_xid.0);
         for counter in [
             counters.next_oid,

@@ -1,6 +1,6 @@
 //! Finds the next whole record in the bytes of the log.
 
-use silt_base::{Error, Lsn};
+use silt_base::{Error, Lsn, PostgresVersion};
 
 use super::layout::{self, Boundary, RECORD_ALIGNMENT, SEGMENT_BYTES};
 use super::operation::xlog;
@@ -24,14 +24,18 @@ pub struct Flaw {
 }
 
 /// Keeps the buffer in which a record that spans pages is put together.
-#[derive(Default)]
 pub struct Framer {
+    version: PostgresVersion,
     joined: Vec<u8>,
 }
 
 impl Framer {
     /// One large record should not leave every timeline holding a large buffer.
     const KEPT_BYTES_MAX: usize = 512 << 10;
+
+    pub fn new(version: PostgresVersion) -> Self {
+        Self { version, joined: Vec::new() }
+    }
 
     /// The record at the front of `log`, or `None` if it is not all there. `log` begins at
     /// `after`, the end of the record that begins at `last_start`, if that is known.
@@ -90,7 +94,7 @@ impl Framer {
         self.forget();
         for piece in layout::pieces(after, length) {
             if let Some(page) = piece.header
-                && !layout::is_page_header(from(page), page, piece.continued)
+                && !layout::is_page_header(self.version, from(page), page, piece.continued)
             {
                 return None;
             }

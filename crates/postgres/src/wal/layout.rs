@@ -2,8 +2,9 @@
 
 use bytes::BufMut;
 use serde::{Deserialize, Serialize};
-use silt_base::{Lsn, Result};
+use silt_base::{Lsn, PostgresVersion, Result};
 
+use crate::format::Format;
 use crate::reader::Reader;
 
 pub const SEGMENT_BYTES: u64 = 16 << 20;
@@ -12,7 +13,6 @@ pub const RECORD_ALIGNMENT: u64 = 8;
 /// Postgres's own timeline. Silt keeps the forks of history apart itself, so it never changes.
 pub const POSTGRES_TIMELINE: u32 = 1;
 
-const MAGIC: u16 = 0xD110;
 const CONTINUES_RECORD: u16 = 1;
 const STARTS_SEGMENT: u16 = 2;
 pub const PAGE_HEADER_BYTES: u64 = 24;
@@ -88,18 +88,24 @@ pub fn pieces(after: Lsn, length: u32) -> impl Iterator<Item = Piece> {
 }
 
 /// Whether `bytes` begin with the header that belongs at `page`.
-pub fn is_page_header(bytes: &[u8], page: Lsn, continued: u32) -> bool {
+pub fn is_page_header(version: PostgresVersion, bytes: &[u8], page: Lsn, continued: u32) -> bool {
     let fields = |mut reader: Reader| -> Result<_> {
         let (magic, flags) = (reader.u16()?, reader.u16()? & (CONTINUES_RECORD | STARTS_SEGMENT));
         Ok((magic, flags, reader.u32()?, reader.u64()?, reader.u32()?))
     };
-    let expected = (MAGIC, header_flags(page, continued), POSTGRES_TIMELINE, page.0, continued);
+    let magic = Format::of(version).wal_magic;
+    let expected = (magic, header_flags(page, continued), POSTGRES_TIMELINE, page.0, continued);
     fields(Reader::new(bytes)) == Ok(expected)
 }
 
-pub fn page_header(page: Lsn, continued: u32, system_identifier: u64) -> Vec<u8> {
+pub fn page_header(
+    version: PostgresVersion,
+    page: Lsn,
+    continued: u32,
+    system_identifier: u64,
+) -> Vec<u8> {
     let mut header = Vec::new();
-    header.put_u16_le(MAGIC);
+    header.put_u16_le(Format::of(version).wal_magic);
     header.put_u16_le(header_flags(page, continued));
     header.put_u32_le(POSTGRES_TIMELINE);
     header.put_u64_le(page.0);
@@ -118,11 +124,16 @@ fn header_flags(page: Lsn, continued: u32) -> u16 {
 }
 
 /// The log that holds just `record`, from position `after` to the record's end.
-pub fn lay_out(mut record: &[u8], after: Lsn, system_identifier: u64) -> Vec<u8> {
+pub fn lay_out(
+    version: PostgresVersion,
+    mut record: &[u8],
+    after: Lsn,
+    system_identifier: u64,
+) -> Vec<u8> {
     let mut log = Vec::new();
     for piece in pieces(after, record.len() as u32) {
         if let Some(page) = piece.header {
-            log.extend(page_header(page, piece.continued, system_identifier));
+            log.extend(page_header(version, page, piece.continued, system_identifier));
         }
         let (part, rest) = record.split_at(piece.length);
         log.extend(part);

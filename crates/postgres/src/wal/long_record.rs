@@ -14,7 +14,7 @@
 //! That is repeated until the record fits. A log that ends with a filler has not committed.
 
 use crc_fast::CrcAlgorithm::Crc32Iscsi;
-use silt_base::{Lsn, checksum, planted};
+use silt_base::{Lsn, PostgresVersion, checksum, planted};
 
 use super::effect::{Ending, INVALIDATION_BYTES};
 use super::frame::RECORD_BYTES_MAX;
@@ -40,7 +40,13 @@ pub enum Attempt {
 
 /// `log` begins at `after`, with a record that should name `named` as the one before it. Its bytes
 /// before `settled` are final.
-pub fn shorten(log: &mut [u8], after: Boundary, named: Lsn, settled: Lsn) -> Attempt {
+pub fn shorten(
+    version: PostgresVersion,
+    log: &mut [u8],
+    after: Boundary,
+    named: Lsn,
+    settled: Lsn,
+) -> Attempt {
     let Some(header) = read(log, after.end, HEADER_BYTES as u32, settled) else {
         return Attempt::TooEarly;
     };
@@ -56,23 +62,31 @@ pub fn shorten(log: &mut [u8], after: Boundary, named: Lsn, settled: Lsn) -> Att
     let Some(window) = read(log, after.end, WINDOW_BYTES, settled) else {
         return Attempt::TooEarly;
     };
-    let Some((front, dropped)) = new_front(header, &window, layout::skip_header(after.end)) else {
+    let Some((front, dropped)) =
+        new_front(version, header, &window, layout::skip_header(after.end))
+    else {
         return Attempt::Impossible;
     };
     drop(window);
-    write(log, after.end, dropped, &filler(dropped, after.last_start));
+    write(version, log, after.end, dropped, &filler(dropped, after.last_start));
     let moved = end_of(after.end, dropped);
-    write(&mut log[moved.since(after.end) as usize..], moved, header.length - dropped, &front);
+    write(
+        version,
+        &mut log[moved.since(after.end) as usize..],
+        moved,
+        header.length - dropped,
+        &front,
+    );
     Attempt::Moved(layout::skip_header(moved))
 }
 
 /// Makes the whole record at the front of `log` name the one that really is before it.
-pub fn relink(log: &mut [u8], after: Boundary) {
+pub fn relink(version: PostgresVersion, log: &mut [u8], after: Boundary) {
     let bytes = read(log, after.end, HEADER_BYTES as u32, Lsn::MAX).expect("all is settled");
     let old = Header::decode(&bytes).expect("it is long enough");
     let mut new = Header { previous: after.last_start, ..old };
     new.checksum ^= header_sum(&bytes) ^ header_sum(&new.encode());
-    write(log, after.end, new.length, &new.encode());
+    write(version, log, after.end, new.length, &new.encode());
 }
 
 fn is_commit(header: &Header) -> bool {
@@ -88,7 +102,12 @@ fn is_unread(header: &Header) -> bool {
 }
 
 /// The record up to what is dropped, once it lacks all of that in `window`, and the bytes dropped.
-fn new_front(header: Header, window: &[u8], previous: Lsn) -> Option<(Vec<u8>, u32)> {
+fn new_front(
+    version: PostgresVersion,
+    header: Header,
+    window: &[u8],
+    previous: Lsn,
+) -> Option<(Vec<u8>, u32)> {
     let reader = &mut Reader::new(&window[HEADER_BYTES..]);
     let offset = |reader: &Reader| window.len() - reader.rest().len();
     if reader.rest().first() == Some(&TAG_ORIGIN) {
@@ -100,7 +119,7 @@ fn new_front(header: Header, window: &[u8], previous: Lsn) -> Option<(Vec<u8>, u
     let fitting = |reader: &Reader| (reader.rest().len() / INVALIDATION_BYTES) as u32;
     let (mut new, mut front) = (header, window[..offset(reader)].to_vec());
     let messages = if is_commit(&header) {
-        Ending::skip_to_invalidations(reader).ok().filter(|has_any| *has_any)?;
+        Ending::skip_to_invalidations(reader, version).ok().filter(|has_any| *has_any)?;
         front = window[..offset(reader)].to_vec();
         let count = reader.u32().ok()?;
         let messages = count.min(fitting(reader));
@@ -155,7 +174,7 @@ fn read(log: &[u8], after: Lsn, length: u32, settled: Lsn) -> Option<Vec<u8>> {
 
 /// Overwrites the front of `log` with the first bytes of a record of `length`, and with the headers
 /// of their pages. What a segment's header has beyond a page's stays.
-fn write(log: &mut [u8], after: Lsn, length: u32, mut bytes: &[u8]) {
+fn write(version: PostgresVersion, log: &mut [u8], after: Lsn, length: u32, mut bytes: &[u8]) {
     let mut put = |at: Lsn, part: &[u8]| {
         log[at.since(after) as usize..][..part.len()].copy_from_slice(part);
     };
@@ -165,7 +184,8 @@ fn write(log: &mut [u8], after: Lsn, length: u32, mut bytes: &[u8]) {
             return;
         }
         if let Some(page) = piece.header {
-            put(page, &layout::page_header(page, piece.continued, 0)[..PAGE_HEADER_BYTES as usize]);
+            let header = layout::page_header(version, page, piece.continued, 0);
+            put(page, &header[..PAGE_HEADER_BYTES as usize]);
         }
         put(piece.start, part);
         bytes = rest;
@@ -175,6 +195,7 @@ fn write(log: &mut [u8], after: Lsn, length: u32, mut bytes: &[u8]) {
 #[cfg(test)]
 mod tests {
     use bytes::BufMut;
+    use silt_base::PostgresVersion::V18;
 
     use super::*;
     use crate::wal::WalValidator;
@@ -205,7 +226,7 @@ mod tests {
             record[..HEADER_BYTES].copy_from_slice(&header.encode());
             let after = START.end + log.len() as u64;
             previous = layout::skip_header(after);
-            log.extend(layout::lay_out(&record, after, 5));
+            log.extend(layout::lay_out(V18, &record, after, 5));
         }
         log
     }
@@ -213,7 +234,7 @@ mod tests {
     /// Writes `log` as Postgres does, and returns the transactions that storage finds committed.
     fn committed(log: &[u8]) -> silt_base::Result<Vec<u32>> {
         const WRITE_BYTES: usize = 256 << 10;
-        let (mut validator, mut framer) = (WalValidator::new(START), Framer::default());
+        let (mut validator, mut framer) = (WalValidator::new(V18, START), Framer::new(V18));
         let (mut stored, mut xids) = (START, Vec::new());
         for (offset, part) in (0..).step_by(WRITE_BYTES).zip(log.chunks(WRITE_BYTES)) {
             let Some(run) = validator.write(START.end + offset, part)? else { continue };
@@ -222,7 +243,7 @@ mod tests {
                 let rest = &run.bytes[stored.end.since(run.start) as usize..];
                 let framed = framer.frame(rest, stored.end, Some(stored.last_start));
                 let frame = framed.map_err(|flaw| flaw.error).unwrap().unwrap();
-                let effect = Effect::decode(&Record::decode(frame.record).unwrap()).unwrap();
+                let effect = Effect::decode(&Record::decode(V18, frame.record).unwrap()).unwrap();
                 if let Effect::Transactions(TransactionEffect::End(ending)) = effect {
                     assert!(run.must_wait && ending.origin_time == ending.xid.into());
                     xids.extend(ending.xids());

@@ -16,6 +16,8 @@ pub mod xlog {
     pub const IMAGE: u8 = 0xB0;
     /// Silt's own. Postgres does not use this number.
     pub const CLEAN_STOP: u8 = 0xC0;
+    /// From 17 on.
+    pub const CHECKPOINT_REDO: u8 = 0xE0;
 }
 
 pub mod transaction {
@@ -84,9 +86,14 @@ pub mod heap {
 
 pub mod heap2 {
     pub const LOGICAL_REWRITE: u8 = 0x00;
+    /// These three are those of 15 and 16.
     pub const PRUNE: u8 = 0x10;
     pub const VACUUM: u8 = 0x20;
     pub const FREEZE: u8 = 0x30;
+    /// From 17 on, their numbers only say who wrote an `xl_heap_prune`.
+    pub const PRUNE_ON_ACCESS: u8 = 0x10;
+    pub const PRUNE_VACUUM_SCAN: u8 = 0x20;
+    pub const PRUNE_VACUUM_CLEANUP: u8 = 0x30;
     pub const MARK_VISIBLE: u8 = 0x40;
     pub const INSERT_MANY: u8 = 0x50;
     pub const LOCK_SUCCESSOR: u8 = 0x60;

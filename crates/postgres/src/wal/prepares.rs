@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
-use silt_base::{Error, Lsn, Result};
+use silt_base::{Error, Lsn, PostgresVersion, Result};
 
 use super::layout::{self, LOG_PAGE_BYTES};
 
@@ -113,7 +113,7 @@ impl Prepares {
     }
 
     /// Fills `buffer` with the log at `position`: page headers, kept records, and zeros.
-    pub fn read(&self, position: Lsn, buffer: &mut [u8]) {
+    pub fn read(&self, version: PostgresVersion, position: Lsn, buffer: &mut [u8]) {
         let end = position + buffer.len() as u64;
         buffer.fill(0);
         let mut overlay = |start: Lsn, bytes: &[u8]| {
@@ -125,7 +125,7 @@ impl Prepares {
         let first_page = layout::round_down(position, LOG_PAGE_BYTES);
         for page in (first_page.0..end.0).step_by(LOG_PAGE_BYTES as usize).map(Lsn) {
             // Only recovery compares the system identifier.
-            overlay(page, &layout::page_header(page, 0, 0));
+            overlay(page, &layout::page_header(version, page, 0, 0));
         }
         let earlier = self.kept.range(..end).rev();
         for (start, log) in earlier.take_while(|(start, log)| **start + log.len() as u64 > position)
@@ -152,7 +152,7 @@ mod tests {
 
     fn is_readable(prepares: &Prepares, xid: u32) -> bool {
         let mut byte = [0];
-        prepares.read(position(xid), &mut byte);
+        prepares.read(PostgresVersion::V15, position(xid), &mut byte);
         byte == [7]
     }
 

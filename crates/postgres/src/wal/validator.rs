@@ -4,7 +4,7 @@
 //! still copying records into it, so a flaw there is only a record that is not finished yet.
 
 use bytes::{Buf, Bytes, BytesMut};
-use silt_base::{Context, Error, Lsn, Result};
+use silt_base::{Context, Error, Lsn, PostgresVersion, Result};
 
 use super::directories::Directories;
 use super::effect::{Effect, TransactionEffect};
@@ -34,6 +34,7 @@ impl RecordBatch {
 
 /// The log of one running Postgres.
 pub struct WalValidator {
+    version: PostgresVersion,
     accepted: Boundary,
     /// The latest that Postgres has written from `accepted.end` on.
     tail: BytesMut,
@@ -62,15 +63,25 @@ struct Moved {
 }
 
 impl WalValidator {
-    pub fn new(after: Boundary) -> Self {
-        let (framer, translator, prepares, directories, tail) = Default::default();
-        let (moved, phase) = (None, Phase::Running);
-        Self { accepted: after, tail, framer, translator, prepares, directories, moved, phase }
+    pub fn new(version: PostgresVersion, after: Boundary) -> Self {
+        let (translator, prepares, directories, tail) = Default::default();
+        let (framer, moved, phase) = (Framer::new(version), None, Phase::Running);
+        Self {
+            version,
+            accepted: after,
+            tail,
+            framer,
+            translator,
+            prepares,
+            directories,
+            moved,
+            phase,
+        }
     }
 
     /// For the Postgres that starts from `boot`.
     pub fn after_boot(boot: &Boot) -> Self {
-        let mut validator = Self::new(boot.boundary);
+        let mut validator = Self::new(boot.postmaster_config.version, boot.boundary);
         boot.prepared.iter().for_each(|&(xid, bytes)| validator.prepares.inherit(xid, bytes));
         validator.directories = Directories::inherit(boot.directory_keys.iter().copied());
         validator
@@ -112,7 +123,7 @@ impl WalValidator {
             let frame = match self.framer.frame(log, boundary.end, Some(named)) {
                 Ok(Some(frame)) => frame,
                 Err(flaw) if flaw.reach <= settled => {
-                    match long_record::shorten(log, boundary, named, settled) {
+                    match long_record::shorten(self.version, log, boundary, named, settled) {
                         Attempt::Moved(to) => {
                             let from = layout::skip_header(boundary.end);
                             self.moved =
@@ -126,7 +137,7 @@ impl WalValidator {
                 Ok(None) | Err(_) => break,
             };
             let Boundary { last_start, end } = frame.boundary;
-            let (is_awaited, effect) = check(frame.record, &mut self.translator)
+            let (is_awaited, effect) = check(self.version, frame.record, &mut self.translator)
                 .context(format_args!("refusing the log record at {last_start}"))?;
             if self.phase == Phase::ShutDown || matches!(effect, Effect::CleanStop(_)) {
                 return Err(Error::invalid("only the host may write the records of a clean stop"));
@@ -156,7 +167,11 @@ impl WalValidator {
                 _ => {}
             }
             if named != boundary.last_start {
-                long_record::relink(&mut self.tail[boundary.end.since(start) as usize..], boundary);
+                long_record::relink(
+                    self.version,
+                    &mut self.tail[boundary.end.since(start) as usize..],
+                    boundary,
+                );
             }
             boundary = Boundary { last_start, end };
         }
@@ -175,7 +190,7 @@ impl WalValidator {
     /// Answers a read of a segment by the running Postgres. It finds page headers and the records
     /// of its prepared transactions, which is all that it looks for, and otherwise zeros.
     pub fn read(&self, position: Lsn, buffer: &mut [u8]) {
-        self.prepares.read(position, buffer);
+        self.prepares.read(self.version, position, buffer);
     }
 
     fn absorb(&mut self, position: Lsn, bytes: &[u8]) -> Result<()> {
@@ -208,8 +223,12 @@ fn is_shutdown(effect: &Effect) -> bool {
 
 /// Does all of ingest's decoding, so that no acknowledged record can fail there. Says whether
 /// the record must be waited for, and what it means.
-fn check<'a>(bytes: &'a [u8], translator: &mut Translator) -> Result<(bool, Effect<'a>)> {
-    let record = Record::decode_intact(bytes)?;
+fn check<'a>(
+    version: PostgresVersion,
+    bytes: &'a [u8],
+    translator: &mut Translator,
+) -> Result<(bool, Effect<'a>)> {
+    let record = Record::decode_intact(version, bytes)?;
     let effect = Effect::decode(&record)?;
     drop(translator.translate(&record)?);
     Ok((waiting::must_wait(&record), effect))
@@ -217,6 +236,8 @@ fn check<'a>(bytes: &'a [u8], translator: &mut Translator) -> Result<(bool, Effe
 
 #[cfg(test)]
 mod tests {
+    use silt_base::PostgresVersion::V15;
+
     use super::*;
     use crate::wal::checkpoint::Checkpoint;
     use crate::wal::effect::StopRecord;
@@ -225,7 +246,7 @@ mod tests {
 
     fn write(validator: &mut WalValidator, record: impl FnOnce(Lsn) -> Vec<u8>) -> Result<()> {
         let Boundary { last_start, end } = validator.accepted;
-        let batch = validator.write(end, &layout::lay_out(&record(last_start), end, 5))?;
+        let batch = validator.write(end, &layout::lay_out(V15, &record(last_start), end, 5))?;
         assert!(batch.is_some(), "the record is whole");
         Ok(())
     }
@@ -233,11 +254,11 @@ mod tests {
     #[test]
     fn postgres_writes_neither_the_hosts_records_nor_any_after_its_shutdown() {
         let marker = |previous| StopRecord::Marker { epoch: START.end }.encode(previous);
-        let refusal = write(&mut WalValidator::new(START), marker).unwrap_err();
+        let refusal = write(&mut WalValidator::new(V15, START), marker).unwrap_err();
         assert!(refusal.to_string().contains("only the host"), "{refusal}");
 
         let shutdown = |previous| Checkpoint::placeholder().shutdown_record(previous);
-        let mut validator = WalValidator::new(START);
+        let mut validator = WalValidator::new(V15, START);
         write(&mut validator, shutdown).unwrap();
         assert!(validator.shutdown().is_none(), "nobody has asked for it");
         validator.expect_shutdown();

@@ -6,6 +6,7 @@ use std::fmt;
 use std::path::Path;
 
 use silt_postgres::page::{HEADER_BYTES, Page};
+use silt_postgres::version_under_test;
 use silt_postgres::wal::record::{Block, Record};
 use silt_postgres::{Fork, PageId};
 
@@ -51,7 +52,7 @@ impl Report {
         let mut report = Self::default();
         for entry in log {
             report.log_bytes += entry.bytes.len() as u64;
-            let record = Record::decode(&entry.bytes).unwrap();
+            let record = Record::decode(version_under_test(), &entry.bytes).unwrap();
             if let Err(error) = model.apply(&record, entry.end) {
                 report.failures.push(format!("{:?}: {error}", kinds::kind_of(&record)));
             }

@@ -8,6 +8,7 @@ use silt_postgres::Binaries;
 use silt_postgres::page::{
     Field, HEADER_BYTES, LinePointer, LineState, PAGE_BYTES, Page, Tid, aligned, header,
 };
+use silt_postgres::version_under_test;
 use silt_postgres::wal::record::Manager;
 
 /// Where B-tree, hash and GiST pages keep their flags.
@@ -37,8 +38,9 @@ pub fn mask(manager: Manager, block: u32, page: &mut Page) -> Result<()> {
 pub fn without_obsolete_flag(page: &Page) -> Page {
     const GIST_PAGE: u16 = 0xFF81;
     const TUPLES_DELETED: u16 = 1 << 2;
-    static IS_OLDER: LazyLock<bool> =
-        LazyLock::new(|| Binaries::find().unwrap().minor_version().unwrap() < 20);
+    static IS_OLDER: LazyLock<bool> = LazyLock::new(|| {
+        Binaries::find(version_under_test()).unwrap().minor_version().unwrap() < 20
+    });
 
     let mut page = page.clone();
     if *IS_OLDER && page.get(LAST_WORD) == GIST_PAGE {

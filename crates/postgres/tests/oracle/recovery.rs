@@ -10,6 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use silt_postgres::Fork;
 use silt_postgres::page::Page;
+use silt_postgres::version_under_test;
 use silt_postgres::wal::record::Record;
 
 use super::model::RelationPath;
@@ -26,7 +27,9 @@ pub fn check(server: &Server, samples: usize) {
 
     let mut model = Model::of_directory(&server.path("initial"));
     for (index, entry) in server.log().enumerate() {
-        model.apply(&Record::decode(&entry.bytes).unwrap(), entry.end).unwrap();
+        model
+            .apply(&Record::decode(version_under_test(), &entry.bytes).unwrap(), entry.end)
+            .unwrap();
         if stops.contains(&index) {
             let (pages, failures) = compare(&model, &server.recover(entry.start).data());
             println!("at {}: {pages} pages compared, {} differ", entry.end, failures.len());

@@ -32,6 +32,7 @@ impl Server {
         fs::create_dir(server.path("archive")).unwrap();
         let mut initdb = server.command("initdb");
         initdb.args(["--no-sync", "--no-locale", "--encoding=UTF8", "--username", SUPERUSER]);
+        initdb.args(server.0.binaries().without_checksums());
         succeed(initdb.arg(server.path("initial")));
         server
     }

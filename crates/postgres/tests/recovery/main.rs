@@ -13,6 +13,7 @@ mod validator;
 use bytes::Bytes;
 use silt_base::Lsn;
 use silt_postgres::image::DirectoryImage;
+use silt_postgres::version_under_test;
 use silt_postgres::wal::record::Header;
 use silt_postgres::wal::{Boundary, WalValidator};
 
@@ -23,7 +24,7 @@ const SEGMENT_HEADER_BYTES: usize = 40;
 
 /// Runs `workload` on a new cluster. Returns storage as it was before, and the log since.
 fn record(workload: impl FnOnce(&Exported)) -> (Memory, Bytes) {
-    let memory = Memory::new(DirectoryImage::initdb().unwrap());
+    let memory = Memory::new(DirectoryImage::initdb(version_under_test(), None).unwrap());
     let mut stock = Exported::at(&memory, memory.start);
     stock.start();
     workload(&stock);
@@ -41,5 +42,5 @@ fn ingested(workload: impl FnOnce(&Exported)) -> Memory {
 /// For a `log` that begins with a segment, at `start`.
 fn validator_at(log: &[u8], start: Lsn) -> WalValidator {
     let last_start = Header::decode(&log[SEGMENT_HEADER_BYTES..]).unwrap().previous;
-    WalValidator::new(Boundary { last_start, end: start })
+    WalValidator::new(version_under_test(), Boundary { last_start, end: start })
 }

@@ -10,6 +10,7 @@ use futures::executor::block_on;
 use silt_base::{Change, Error, Key, KeyRange, Lsn, Replay, Result, Shard, Value};
 use silt_postgres::directory::{Export, LOADED_DIRECTORIES_MAX};
 use silt_postgres::image::DirectoryImage;
+use silt_postgres::version_under_test;
 use silt_postgres::{Fork, Ingest, Replayer, Store, key};
 
 /// `None` is an erasure.
@@ -44,7 +45,7 @@ impl Memory {
 
     /// Ingests the next `log` as one shard, in one go.
     pub fn ingest(&mut self, log: &Bytes) {
-        let mut ingest = Ingest::new(Shard::WHOLE, self.end());
+        let mut ingest = Ingest::new(version_under_test(), Shard::WHOLE, self.end());
         ingest.push(log.clone());
         let mut changes = Vec::new();
         while let Some(step) = block_on(ingest.next(self, &mut changes)).unwrap() {
@@ -57,7 +58,7 @@ impl Memory {
     pub fn ingest_the_hard_way(&mut self, log: &Bytes, count: u8) {
         let (start, reads, mut changes) = (self.end(), AtomicU32::new(0), Vec::new());
         for shard in Shard::all(count) {
-            let mut ingest = Ingest::new(shard, start);
+            let mut ingest = Ingest::new(version_under_test(), shard, start);
             for piece in log.chunks(7001) {
                 ingest.push(log.slice_ref(piece));
                 loop {

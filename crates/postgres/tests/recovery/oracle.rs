@@ -14,6 +14,7 @@ use silt_postgres::Fork;
 use silt_postgres::directory::{Access, RelationPath, Snapshot};
 use silt_postgres::image::DirectoryImage;
 use silt_postgres::page::PAGE_BYTES;
+use silt_postgres::version_under_test;
 use silt_postgres::wal::SEGMENT_BYTES;
 
 use crate::exported::Exported;
@@ -90,7 +91,7 @@ impl History {
 
 /// An image whose counters are about to wrap around.
 fn near_wraparound() -> Memory {
-    let fresh = Memory::new(DirectoryImage::initdb().unwrap());
+    let fresh = Memory::new(DirectoryImage::initdb(version_under_test(), None).unwrap());
     let stock = Exported::at(&fresh, fresh.start);
     stock.alone("postgres", "ALTER DATABASE template0 ALLOW_CONNECTIONS true\n");
     let freeze = || {

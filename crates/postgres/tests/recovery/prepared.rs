@@ -9,6 +9,7 @@ use futures::executor::block_on;
 use silt_base::{Key, KeyRange, Lsn, Result};
 use silt_postgres::directory::{Access, Boot, Export, LOADED_DIRECTORIES_MAX, Snapshot};
 use silt_postgres::image::DirectoryImage;
+use silt_postgres::version_under_test;
 use silt_postgres::wal::record::{HEADER_BYTES, Header, Manager};
 use silt_postgres::wal::{Boundary, WalValidator};
 use silt_postgres::{Store, history, key};
@@ -174,7 +175,7 @@ fn a_log_that_says_that_a_prepared_transaction_has_ended_is_refused() {
 }
 
 fn with_databases(count: usize) -> Memory {
-    let mut memory = Memory::new(DirectoryImage::initdb().unwrap());
+    let mut memory = Memory::new(DirectoryImage::initdb(version_under_test(), None).unwrap());
     let database = |id| key::parse(&format!("1663/{id}/map")).unwrap();
     (100_000..100_000 + count).for_each(|id| memory.put(database(id), Bytes::new()));
     memory

@@ -6,6 +6,7 @@ use futures::executor::block_on;
 use silt_base::Lsn;
 use silt_postgres::directory::{Access, Export, LOADED_DIRECTORIES_MAX, Snapshot};
 use silt_postgres::image::DirectoryImage;
+use silt_postgres::version_under_test;
 use silt_postgres::wal::SEGMENT_BYTES;
 
 use crate::exported::Exported;
@@ -83,7 +84,7 @@ fn a_relation_past_a_gigabyte_has_a_second_file() {
 
 /// A fresh cluster, with relations from number 100,000 on in `base/5`. Each has three forks of `blocks`.
 fn with_relations(count: u32, blocks: u32) -> Memory {
-    let mut memory = Memory::new(DirectoryImage::initdb().unwrap());
+    let mut memory = Memory::new(DirectoryImage::initdb(version_under_test(), None).unwrap());
     for number in 100_000..100_000 + count {
         for fork in ["main", "fsm", "vm"] {
             let key = silt_postgres::key::parse(&format!("1663/5/{number}/{fork}/size")).unwrap();
@@ -118,7 +119,7 @@ fn an_export_has_every_file_of_a_directory_that_takes_several_listings() {
 #[test]
 fn unrelated_clusters_start_from_the_same_blueprint() {
     let [one, other] = [(); 2].map(|()| {
-        let memory = Memory::new(DirectoryImage::initdb().unwrap());
+        let memory = Memory::new(DirectoryImage::initdb(version_under_test(), None).unwrap());
         let snapshot = block_on(Snapshot::read(&memory, memory.start)).unwrap();
         snapshot.boot(Access::Write, SystemTime::now()).postmaster_config
     });
@@ -127,7 +128,7 @@ fn unrelated_clusters_start_from_the_same_blueprint() {
 
 #[test]
 fn the_application_role_cannot_reach_the_host() {
-    let memory = Memory::new(DirectoryImage::initdb().unwrap());
+    let memory = Memory::new(DirectoryImage::initdb(version_under_test(), None).unwrap());
     let mut stock = Exported::at(&memory, memory.start);
     stock.start();
     let as_app = |script: &str| stock.try_sql(&format!("\\connect app app\n{script}"));

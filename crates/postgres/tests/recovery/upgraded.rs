@@ -5,13 +5,14 @@ use std::os::unix::fs::FileExt;
 
 use silt_postgres::image::DirectoryImage;
 use silt_postgres::page::{HEADER_BYTES, header};
+use silt_postgres::version_under_test;
 
 use crate::exported::Exported;
 use crate::memory::Memory;
 
 #[test]
 fn a_copy_keeps_metapages_from_before_release_11() {
-    let fresh = Memory::new(DirectoryImage::initdb().unwrap());
+    let fresh = Memory::new(DirectoryImage::initdb(version_under_test(), None).unwrap());
     let mut old = Exported::at(&fresh, fresh.start);
     old.start();
     let paths = old.sql(

@@ -4,6 +4,7 @@ use futures::executor::block_on;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use silt_base::{ErrorKind, Lsn, Shard};
+use silt_postgres::version_under_test;
 use silt_postgres::wal::record::{self, HEADER_BYTES, Header, Manager};
 use silt_postgres::wal::{Boundary, WalValidator};
 use silt_postgres::{Ingest, history};
@@ -42,7 +43,7 @@ fn offer(
 ) -> silt_base::Result<Option<silt_postgres::wal::RecordBatch>> {
     let mut padded = bytes.to_vec();
     padded.resize(bytes.len().next_multiple_of(8), 0);
-    WalValidator::new(before).write(before.end, &padded)
+    WalValidator::new(version_under_test(), before).write(before.end, &padded)
 }
 
 pub fn reseal(bytes: &mut [u8]) {
@@ -134,7 +135,9 @@ fn a_prepared_transaction_can_be_read_back() {
 #[test]
 fn minimal_logging_and_huge_records_are_refused() {
     let refusal = |workload: &dyn Fn(&Exported)| {
-        let memory = Memory::new(silt_postgres::image::DirectoryImage::initdb().unwrap());
+        let memory = Memory::new(
+            silt_postgres::image::DirectoryImage::initdb(version_under_test(), None).unwrap(),
+        );
         let stock = Exported::at(&memory, memory.start);
         workload(&stock);
         let mut log = std::fs::read(stock.segment_path(memory.start)).unwrap();
@@ -188,7 +191,8 @@ fn any_record_that_is_accepted_can_be_ingested() {
                 continue;
             };
             accepted += 1;
-            let (mut ingest, mut changes) = (Ingest::new(Shard::WHOLE, before.end), Vec::new());
+            let (mut ingest, mut changes) =
+                (Ingest::new(version_under_test(), Shard::WHOLE, before.end), Vec::new());
             ingest.push(run.bytes.clone());
             while block_on(ingest.next(&memory, &mut changes)).unwrap().is_some() {}
             assert_eq!(ingest.position(), run.end());

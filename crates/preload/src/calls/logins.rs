@@ -19,7 +19,7 @@ pub unsafe fn check_expiry() {
 }
 
 unsafe extern "C" fn on_login(port: *const Port, status: c_int) {
-    let role = unsafe { CStr::from_ptr((*port).user_name) };
+    let role = unsafe { logins::user_name(port) };
     if role != ADMIN_ROLE && unsafe { logins::has_expired(role) } {
         unsafe { logins::refuse_as_expired(role) };
     }

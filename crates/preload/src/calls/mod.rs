@@ -84,10 +84,10 @@ fn to_c<T: Failure>(outcome: Result<T>) -> T {
     outcome.unwrap_or_else(|error| {
         // The call's body has returned, and with it all that held a lock or memory.
         if [Errno::CANCELED, Errno::IO, Errno::NOSPC].contains(&error) {
-            crate::postgres::give_up_buffer();
+            crate::postgres::interrupts::give_up_buffer();
         }
         if error == Errno::CANCELED {
-            unsafe { crate::postgres::process_interrupts() };
+            unsafe { crate::postgres::interrupts::process_interrupts() };
         }
         unsafe { *libc::__errno_location() = error.raw_os_error() };
         T::FAILURE

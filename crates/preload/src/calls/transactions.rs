@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use super::COMPUTE;
 use crate::compute::Compute;
-use crate::limits::{DROP_BYTES, SUBTRANSACTION_BYTES};
+use crate::limits::SUBTRANSACTION_BYTES;
 use crate::postgres::{self, ObjectHook};
 use crate::session::Event;
 
@@ -87,7 +87,9 @@ unsafe extern "C" fn on_object(
     }
     if (event, column) == (POST_CREATE, 0)
         && COUNTED_CATALOGS.contains(&catalog)
-        && COMPUTE.get().is_some_and(|compute| !compute.limits.admit_to_abort(DROP_BYTES))
+        && COMPUTE.get().is_some_and(|compute| {
+            !compute.limits.admit_to_abort(postgres::dropped_counter_bytes())
+        })
     {
         let text = c"this transaction has too many subtransactions and new objects";
         unsafe { postgres::raise_limit_exceeded(text) };

@@ -2,19 +2,22 @@
 
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
 
-use super::{function, raise, symbol};
+use super::{function, major, raise, symbol};
 
-/// `Port` in `libpq-be.h`, as far as the role.
-#[repr(C)]
-pub struct Port {
-    _socket_and_protocol: [c_int; 3],
-    _addresses: [(libc::sockaddr_storage, libc::socklen_t); 2],
-    _remote_names: [*const c_char; 2],
-    _name_lookup: [c_int; 2],
-    _remote_port: *const c_char,
-    _can_accept: c_int,
-    _database_name: *const c_char,
-    pub user_name: *const c_char,
+/// `Port` in `libpq-be.h`, whose layout changes with most versions.
+pub type Port = c_void;
+
+/// # Safety
+/// `port` is the one that Postgres has given the authentication hook.
+pub unsafe fn user_name<'a>(port: *const Port) -> &'a CStr {
+    let offset = match major() {
+        15 | 16 => 336,
+        17 => 328,
+        18 => 392,
+        other => unreachable!("no host starts Postgres {other}"),
+    };
+    // SAFETY: that is where each version has the field, which lasts as long as the backend.
+    unsafe { CStr::from_ptr(port.byte_add(offset).cast::<*const c_char>().read()) }
 }
 
 pub type AuthenticationHook = unsafe extern "C" fn(*const Port, c_int);

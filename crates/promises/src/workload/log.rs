@@ -9,7 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use silt_api::{NodeRole, StartCompute, StopCompute};
-use silt_base::{ComputeId, Error, ImageId, Lineage, Lsn, Result, TimelineSpec};
+use silt_base::{ComputeId, Error, ImageId, Lineage, Lsn, PostgresVersion, Result, TimelineSpec};
 use silt_log_client::{Acceptors, Log, WriterOptions};
 use silt_wire::protocol::control;
 use silt_wire::{Access, Dialer, Directory, NodeEntry, Principal, Role, Secrets};
@@ -68,6 +68,7 @@ impl<'a> Contest<'a> {
             // Acceptors look at neither.
             ancestors: Vec::new(),
             image: ImageId::generate(),
+            postgres: PostgresVersion::V15,
         });
         let writer = Principal::Compute {
             id: ComputeId::generate(),

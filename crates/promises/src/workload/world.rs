@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use silt_api::{At, CreateTenant, FIRST_BRANCH, Timestamp, UrlQuery};
-use silt_base::{Error, ErrorKind, Lsn, Result, TenantId};
+use silt_base::{Error, ErrorKind, Lsn, PostgresVersion, Result, TenantId};
+use silt_postgres::Binaries;
 use silt_wire::{Role, Secrets};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
@@ -90,17 +91,29 @@ impl World {
             recorder: Recorder::create(&out.join(OPERATIONS_FILE))?,
             branches_made: AtomicU32::new(0),
         };
+        // The tenants differ in their versions, as far as this machine has several.
+        let installed = Binaries::installed().unwrap_or_default();
+        let newest_first = installed.iter().rev().map(Binaries::version).cycle();
+        let mut versions =
+            newest_first.skip(seed.wrapping_add(1) as usize % installed.len().max(1));
         for (number, &shape) in shapes.iter().enumerate() {
-            let tenant = world.create_tenant(format!("promises-{seed}-{number}"), shape).await?;
+            let name = format!("promises-{seed}-{number}");
+            let tenant = world.create_tenant(name, shape, versions.next()).await?;
             world.tenants.push(tenant);
         }
         Ok(world)
     }
 
-    async fn create_tenant(&self, name: String, shape: Shape) -> Result<Tenant> {
+    async fn create_tenant(
+        &self,
+        name: String,
+        shape: Shape,
+        postgres: Option<PostgresVersion>,
+    ) -> Result<Tenant> {
         let Shape { slots, shards, history_seconds, .. } = shape;
         let (api, start) = (self.api.retrying_for(SET_UP_PATIENCE), now());
         let request = CreateTenant {
+            postgres,
             shards: Some(shards),
             history_seconds: Some(history_seconds),
             ..CreateTenant::named(&name)

@@ -114,8 +114,6 @@ fn network_refusals() -> Vec<Rule> {
 fn descriptor_refusals() -> Vec<Rule> {
     let requests = [TCGETS, TIOCGWINSZ, FIONREAD, FIONBIO, FIOCLEX, FIONCLEX].map(|it| it as c_int);
     let mut rules = vec![(SYS_flock, vec![]), (SYS_ioctl, none_of(1, &requests))];
-    // Allocating without writing fills a disk in an instant, and can pass the limit on a file's size.
-    rules.push((SYS_fallocate, vec![(1, Ne, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE)]));
     let locks = [F_SETLK, F_SETLKW, F_OFD_SETLK, F_OFD_SETLKW, F_SETLEASE];
     let signals = [F_SETOWN, F_SETOWN_EX, F_SETSIG, F_NOTIFY];
     let commands = locks.into_iter().chain(signals);
@@ -155,9 +153,13 @@ pub fn install(isolation: Isolation, also_allowed: &[c_long]) -> Result<()> {
         &[SYS_connect, SYS_flock, SYS_seccomp],
     ]);
     let (allow, fail) = (SeccompAction::Allow, |code| SeccompAction::Errno(code as u32));
+    // Allocating without writing fills a disk in an instant, and can pass the limit on a file's size.
+    // With this error, `posix_fallocate` writes instead.
+    let allocation = (SYS_fallocate, vec![(1, Ne, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE)]);
     // The refusals come last, since they include the `prctl` with which a filter is installed.
     let filters = [
         (always(&[IGNORED, IGNORED_HERE]), fail(0), allow.clone()),
+        (vec![allocation], fail(EOPNOTSUPP), allow.clone()),
         (known, allow.clone(), fail(ENOSYS)),
         ([refusals(isolation), vec![(SYS_seccomp, vec![])]].concat(), fail(EPERM), allow),
     ];

@@ -1,5 +1,6 @@
 //! `silt doctor`: what this machine lacks for a cluster, and how to supply it.
 
+use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::path::Path;
 use std::process::Command;
@@ -7,7 +8,7 @@ use std::process::Command;
 use rustix::fs::{Access, access, statvfs};
 use serde::Serialize;
 use serde_json::json;
-use silt_base::{Error, Result};
+use silt_base::{Error, PostgresVersion, Result};
 use silt_postgres::Binaries;
 use silt_sandbox::Protection;
 
@@ -42,10 +43,11 @@ impl Check {
 
 pub async fn run(context: &Context) -> Result<()> {
     let protection = Protection::probe().await;
+    let installed = Binaries::installed();
     let checks = [
         Check::new(
-            "PostgreSQL 15",
-            Binaries::find().map(drop),
+            "PostgreSQL",
+            installed.as_ref().map(drop).map_err(Error::clone),
             "sudo apt-get install postgresql-15, or set SILT_POSTGRES_BIN",
         ),
         Check::new(
@@ -67,8 +69,16 @@ pub async fn run(context: &Context) -> Result<()> {
     ];
     let protection = protection.ok().map(|protection| protection.to_string());
     let sandbox = protection.iter().map(|it| format!("\nComputes would be confined by {it}"));
-    let text = checks.iter().map(Check::line).chain(sandbox).collect::<Vec<_>>().join("\n");
-    context.output.show(&json!({ "checks": checks, "protection": protection }), text)?;
+    let postgres = BTreeMap::from_iter(
+        installed.iter().flatten().map(|it| (it.version(), it.path("postgres"))),
+    );
+    let versions = PostgresVersion::ALL.map(|version| match postgres.get(&version) {
+        Some(program) => format!("Tenants of PostgreSQL {version} would run {}", program.display()),
+        None => format!("Tenants of PostgreSQL {version} need the package postgresql-{version}"),
+    });
+    let text = Vec::from_iter(checks.iter().map(Check::line).chain(sandbox).chain(versions));
+    let report = json!({ "checks": checks, "protection": protection, "postgres": postgres });
+    context.output.show(&report, text.join("\n"))?;
     let is_healthy = checks.iter().all(|check| check.ok);
     if is_healthy { Ok(()) } else { Err(Error::invalid("this machine cannot run a cluster yet")) }
 }

@@ -31,7 +31,7 @@ passwords are left behind, and each is named.")]
 pub struct Import {
     /// The new tenant
     name: String,
-    /// The URL of a running PostgreSQL 15, or the data directory of a stopped one
+    /// The URL of a running PostgreSQL 15 to 18, or the data directory of a stopped one
     #[arg(long, value_name = "URL|DIRECTORY")]
     from: Source,
     /// The database that the tenant's URLs name [default: the source URL's, or the one with the

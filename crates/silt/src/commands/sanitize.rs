@@ -22,7 +22,7 @@ const ROUNDS_MAX: usize = 4;
 #[derive(clap::Args)]
 #[command(after_help = "\
 It changes every database of every branch, and ends their sessions. It needs an operator's token,
-and PostgreSQL 15's programs with the tenant's extensions. The past stays as it was, so also change
+and the tenant's version of Postgres with its extensions. The past stays as it was, so also change
 the passwords that the source held. Only `silt url --admin` then opens that past, and a fork, restore
 or undelete of it, until this has been run on that branch.")]
 pub struct Sanitize {
@@ -36,7 +36,9 @@ impl Sanitize {
     pub async fn run(self, context: &Context) -> Result<()> {
         let (client, tenant) = (context.client()?, &self.tenant);
         let (mut removed, mut failures) = (Vec::new(), Vec::new());
-        let sanitizer = spawn_blocking(|| Sanitizer::labelling(&std::env::temp_dir()));
+        let version = client.tenant(tenant).await?.postgres;
+        let sanitizer =
+            spawn_blocking(move || Sanitizer::labelling(&std::env::temp_dir(), version));
         let mut sanitizer = sanitizer.await.map_err(Error::internal)??;
         if let Some(name) = &self.branch {
             // A wrong name must not pass for a run that was cut short.

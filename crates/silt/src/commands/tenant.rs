@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde_json::json;
 use silt_api::{CreateTenant, FIRST_BRANCH, Tenant, UndeleteTenant, UpdateTenant};
-use silt_base::{Result, parse_size};
+use silt_base::{PostgresVersion, Result, parse_size};
 
 use super::arguments::seconds;
 use super::deleted::{deleted_table, show_deletion};
@@ -26,6 +26,12 @@ pub enum Command {
         /// How far back any moment can be read and forked [default: 7days]
         #[arg(long, value_name = "DURATION", value_parser = seconds)]
         history: Option<u64>,
+        /// The major version, from 15 to 18; it cannot be changed later [default: the cluster's]
+        #[arg(long, value_name = "VERSION")]
+        postgres: Option<PostgresVersion>,
+        /// Sort text by this locale, such as en-US [default: by code point, as C.UTF-8 does]
+        #[arg(long, value_name = "LOCALE")]
+        icu_locale: Option<String>,
     },
     /// Make a tenant of a copy of your own Postgres
     Import(Import),
@@ -87,8 +93,9 @@ impl Command {
     pub async fn run(self, context: &Context) -> Result<()> {
         let (client, output) = (context.client()?, context.output);
         match self {
-            Self::Create { name, shards, history } => {
-                let request = CreateTenant { name, shards, history_seconds: history };
+            Self::Create { name, shards, history, postgres, icu_locale } => {
+                let request =
+                    CreateTenant { name, shards, history_seconds: history, postgres, icu_locale };
                 let tenant = client.create_tenant(&request).await?;
                 output.show(&tenant, format_args!("Created {}/{FIRST_BRANCH}.", tenant.name))
             }
@@ -144,10 +151,19 @@ fn listing(tenants: &[Tenant]) -> String {
             span(tenant.undelete_seconds),
             tenant.branches_max.to_string(),
             format!("{}MiB", tenant.storage_bytes_max >> 20),
+            tenant.postgres.to_string(),
         ]
     });
-    let headings =
-        ["NAME", "SHARDS", "HISTORY", "CREATED", "UNDELETE", "BRANCHES MAX", "STORAGE MAX"];
+    let headings = [
+        "NAME",
+        "SHARDS",
+        "HISTORY",
+        "CREATED",
+        "UNDELETE",
+        "BRANCHES MAX",
+        "STORAGE MAX",
+        "POSTGRES",
+    ];
     let warnings =
         tenants.iter().filter(|tenant| tenant.needs_sanitizing).map(|Tenant { name, .. }| {
             format!(

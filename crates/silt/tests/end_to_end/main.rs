@@ -13,3 +13,4 @@ mod security;
 mod tls;
 mod tools;
 mod upgrades;
+mod versions;

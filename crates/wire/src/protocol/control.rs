@@ -11,8 +11,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use silt_base::{
     BootId, ClusterVersion, ComputeId, Error, FairShare, Generation, Incarnation, Lineage, Lsn,
-    Member, Membership, MountedPath, NodeName, Place, Result, Shard, TenantId, TimelineId,
-    checksum,
+    Member, Membership, MountedPath, NodeName, Place, PostgresVersion, Result, Shard, TenantId,
+    TimelineId, checksum,
 };
 
 use super::pages::Routes;
@@ -67,6 +67,9 @@ pub struct NodeStatus {
     pub symptoms: Vec<Symptom>,
     /// What confines a compute host's computes, and its gaps.
     pub protection: Option<String>,
+    /// Those that a compute host can run.
+    #[serde(default)]
+    pub postgres_versions: Vec<PostgresVersion>,
 }
 
 /// A controller's answer to a heartbeat.

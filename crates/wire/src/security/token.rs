@@ -132,7 +132,7 @@ impl fmt::Debug for Token {
 #[cfg(test)]
 mod tests {
     use aws_lc_rs::signature::KeyPair;
-    use silt_base::{ImageId, TimelineId, TimelineSpec};
+    use silt_base::{ImageId, PostgresVersion, TimelineId, TimelineSpec};
 
     use super::*;
 
@@ -173,7 +173,14 @@ mod tests {
         let (key, id) = (Ed25519KeyPair::generate().unwrap(), ComputeId::generate());
         let timeline = TimelineSpec { id: TimelineId::generate(), start: Lsn(8), membership: None };
         let (tenant, ancestors, issued_at) = (TenantId::generate(), Vec::new(), SystemTime::now());
-        let lineage = Lineage { tenant, shard_count: 1, timeline, ancestors, image: ImageId(0) };
+        let lineage = Lineage {
+            tenant,
+            shard_count: 1,
+            timeline,
+            ancestors,
+            image: ImageId(0),
+            postgres: PostgresVersion::V15,
+        };
         let read = |access| {
             let later =
                 Later::Compute { id, postgres: 18, lineage: lineage.clone(), access, issued_at };

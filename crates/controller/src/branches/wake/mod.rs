@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use silt_api::{CreateBranch, Timestamp};
 use silt_base::{
-    ComputeId, Context, Error, ErrorKind, Generation, Lsn, Membership, NodeName, Result, waits,
+    ComputeId, Context, Error, ErrorKind, Generation, Lsn, Membership, NodeName, PostgresVersion,
+    Result, waits,
 };
 use silt_wire::Secrets;
 use silt_wire::protocol::compute::ComputeInfo;
@@ -105,7 +106,8 @@ impl Waker {
         tokio::spawn(async move {
             let path = BranchPath { tenant: &tenant, name: &name };
             let branch = Woken { path, is_fork: true, is_protected: false, disposability };
-            let start = waker.reach(branch, &compute, fresh, waker.has_other_host(&[host]));
+            let may_decline = waker.has_other_host(Some(tenant.facts.postgres), &[host]);
+            let start = waker.reach(branch, &compute, fresh, may_decline);
             match waits::operation("start_ahead", start).await {
                 Ok(Attempt::Running(_)) => waker.nodes.roster().note_start(host, &[]),
                 Ok(
@@ -188,16 +190,18 @@ impl Waker {
             Occasion::Login { gateway, .. } => Some(gateway),
             Occasion::Start(_) | Occasion::Takeover(_) => None,
         };
+        let mut postgres = None;
         loop {
             // Hosts that have declined are asked again once no other is left.
             let mut tried = [&avoid[..], &declined].concat();
-            let has_choice = declined.len() < DECLINES_MAX && self.has_other_host(&tried);
+            let has_choice = declined.len() < DECLINES_MAX && self.has_other_host(postgres, &tried);
             let shunned = if has_choice { &tried } else { &avoid };
             let hints = PlacementHints { gateway, avoid: shunned, ..PlacementHints::default() };
             let (Reserved { compute, fresh }, branch) = self.reserve(path, occasion, hints).await?;
             let is_fresh = fresh.is_some();
+            postgres = fresh.as_ref().map(|it| it.timeline.tenant.postgres).or(postgres);
             tried.push(compute.host);
-            let may_decline = has_choice && self.has_other_host(&tried);
+            let may_decline = has_choice && self.has_other_host(postgres, &tried);
             let failure = match self.reach(branch, &compute, fresh, may_decline).await? {
                 Attempt::Running(info) => {
                     METRICS.wake_seconds.observe(began.elapsed().as_secs_f64());
@@ -211,14 +215,14 @@ impl Waker {
                     avoid.push(compute.host);
                     refusals.push(compute.host);
                     let is_worth_it = refusals.len() < REFUSALS_MAX && began.elapsed() <= PATIENCE;
-                    if !is_worth_it || !self.has_other_host(&avoid) {
+                    if !is_worth_it || !self.has_other_host(postgres, &avoid) {
                         return Err(error.context(format_args!("start {path}")));
                     }
                     error
                 }
                 Attempt::Elsewhere(error) => {
                     avoid.push(compute.host);
-                    if !self.has_other_host(&avoid) {
+                    if !self.has_other_host(postgres, &avoid) {
                         if error.kind() == ErrorKind::Busy {
                             return Err(error);
                         }
@@ -240,9 +244,9 @@ impl Waker {
         }
     }
 
-    fn has_other_host(&self, avoid: &[NodeName]) -> bool {
-        hosts::host(&self.nodes.roster(), PlacementHints { avoid, ..PlacementHints::default() })
-            .is_ok()
+    fn has_other_host(&self, postgres: Option<PostgresVersion>, avoid: &[NodeName]) -> bool {
+        let hints = PlacementHints { postgres, avoid, ..PlacementHints::default() };
+        hosts::host(&self.nodes.roster(), hints).is_ok()
     }
 
     /// The one transaction of a wake: it finds the compute, or picks a host, takes the lease and,
@@ -389,7 +393,9 @@ impl Waker {
         let mut roster = self.nodes.roster();
         let fork_of = timeline.parent.map(|_| timeline.tenant.id);
         let controller = Some(self.nodes.me());
-        let host = &hosts::host(&roster, PlacementHints { fork_of, controller, ..hints })?.row;
+        let postgres = Some(timeline.tenant.postgres);
+        let hints = PlacementHints { fork_of, controller, postgres, ..hints };
+        let host = &hosts::host(&roster, hints)?.row;
         let compute = Compute {
             id: ComputeId::generate(),
             host: host.name,

@@ -5,6 +5,13 @@ CREATE FUNCTION pg_temp.word(bytes bytea, at int) RETURNS bigint
 RETURN get_byte(bytes, at) + 256 * get_byte(bytes, at + 1) + 65536 * get_byte(bytes, at + 2)
     + 16777216::bigint * get_byte(bytes, at + 3);
 
+-- From 17 on, a prepared transaction's file is named by the 64-bit id that is nearest to the present.
+CREATE FUNCTION pg_temp.state_file(id bigint) RETURNS text RETURN (
+    SELECT 'pg_twophase/' || upper(CASE
+        WHEN current_setting('server_version_num')::int < 170000 THEN lpad(to_hex(id), 8, '0')
+        ELSE lpad(to_hex(present + (id - present)::bit(32)::int), 16, '0') END)
+    FROM (SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint) AS snapshot (present));
+
 -- The catalogs in which a prepared transaction has added or removed a row. No query shows such
 -- rows, and one that was written through another relation leaves no lock, so this reads the pages.
 CREATE TEMPORARY VIEW pending (catalog) AS
@@ -13,7 +20,7 @@ WITH prepared (id) AS (
     -- Its file counts the subtransactions at byte 28. They follow the header and the padded name.
     UNION ALL SELECT pg_temp.word(state, 72 + (get_byte(state, 54) + 7) / 8 * 8 + 4 * number)
     FROM pg_prepared_xact(),
-        pg_read_binary_file('pg_twophase/' || upper(lpad(to_hex(transaction::text::bigint), 8, '0')),
+        pg_read_binary_file(pg_temp.state_file(transaction::text::bigint),
             0, 1000000000, true) AS state,
         generate_series(0, pg_temp.word(state, 28)::int - 1) AS number
 ),
@@ -48,7 +55,7 @@ built_in_owners (catalog, id, owner) AS (
     UNION ALL SELECT tableoid, oid, nspowner FROM pg_namespace WHERE oid IN (11, 99)
 ),
 -- A source can give its own objects low OIDs. But no built-in table has any of these, except for
--- keys, and the indexes that `foundations.sql` shows.
+-- keys, NOT NULL (a constraint since 18), and the indexes that `foundations.sql` shows.
 attachments (catalog, id, relation) AS (
     SELECT 'pg_class'::regclass::oid, indexrelid, indrelid FROM pg_index
     WHERE indexprs IS NOT NULL OR indpred IS NOT NULL OR indexrelid >= 12000 AND NOT (
@@ -63,7 +70,7 @@ attachments (catalog, id, relation) AS (
     UNION ALL SELECT tableoid, oid, stxrelid FROM pg_statistic_ext
     UNION ALL SELECT tableoid, oid, adrelid FROM pg_attrdef
     UNION ALL SELECT tableoid, oid, greatest(conrelid, contypid) FROM pg_constraint
-    WHERE oid >= 16384 OR conrelid <> 0 AND contype NOT IN ('p', 'u')
+    WHERE oid >= 16384 OR conrelid <> 0 AND contype NOT IN ('p', 'u', 'n')
 ),
 catalog_types (id) AS (
     SELECT unnest(ARRAY[oid, typelem, typbasetype]) FROM pg_type
@@ -160,7 +167,7 @@ CREATE TEMPORARY VIEW doubts (way) AS
 -- It hides its changes until someone commits it. They are counted in the `ninvalmsgs` of its file.
 SELECT format('the prepared transaction %L changes the catalogs', gid) FROM pg_prepared_xact()
 JOIN pg_database ON oid = dbid AND datname = current_database()
-WHERE pg_read_binary_file('pg_twophase/' || upper(lpad(to_hex(transaction::text::bigint), 8, '0')),
+WHERE pg_read_binary_file(pg_temp.state_file(transaction::text::bigint),
     48, 4, true) IS DISTINCT FROM '\x00000000'
 -- A change to a catalog without a cache adds none.
 UNION ALL SELECT format('a prepared transaction writes %s', catalog) FROM pending;

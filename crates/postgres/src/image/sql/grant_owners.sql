@@ -8,6 +8,7 @@ BEGIN
         WHERE oid IN (SELECT refobjid FROM pg_shdepend WHERE deptype = 'o')
             AND NOT rolsuper AND rolname <> 'pg_database_owner' AND NOT pg_has_role(oid, 'app', 'member')
     LOOP
-        EXECUTE format('GRANT %I TO app', owner);
+        EXECUTE format('GRANT %I TO app %s', owner, CASE
+            WHEN current_setting('server_version_num')::int >= 160000 THEN 'WITH INHERIT true, SET true' END);
     END LOOP;
 END $$;

@@ -21,3 +21,24 @@ UPDATE pg_authid SET rolsuper = true WHERE oid IN (4569, 4570, 4571, 6182);
 DELETE FROM pg_auth_members
 WHERE roleid IN (SELECT oid FROM pg_authid WHERE rolsuper)
   AND member IN (SELECT oid FROM pg_authid WHERE NOT rolsuper);
+
+-- From 16 on, CREATEROLE manages only the roles on which it has the ADMIN option. So that `app` can
+-- do what it can in 15, it gets that option, and by itself no privilege. Of the newer built-in roles,
+-- `pg_maintain` could lock every login out, and `pg_create_subscription` is of no use here.
+DO $$
+DECLARE
+    managed name;
+BEGIN
+    IF current_setting('server_version_num')::int < 160000 THEN RETURN; END IF;
+    DELETE FROM pg_shdepend
+    WHERE classid = 'pg_auth_members'::regclass AND objid NOT IN (SELECT oid FROM pg_auth_members);
+    FOR managed IN
+        SELECT rolname FROM pg_authid
+        WHERE NOT rolsuper AND NOT pg_has_role(oid, 'app', 'member')
+            AND rolname NOT IN ('pg_database_owner', 'pg_maintain', 'pg_create_subscription')
+    LOOP
+        EXECUTE format('GRANT %I TO app WITH ADMIN true%s', managed,
+            CASE WHEN NOT pg_has_role('app', managed, 'member') THEN ', INHERIT false, SET false' END);
+    END LOOP;
+    ALTER ROLE app SET createrole_self_grant = 'set, inherit';
+END $$;

@@ -40,7 +40,9 @@ CREATE TEMPORARY VIEW statements (step, statement) AS
 WITH superusers AS (SELECT oid FROM pg_authid WHERE rolsuper)
 -- A tenant may have used one of the ways below already. This comes first, to hold `app` to the rest.
 SELECT 0, 'ALTER ROLE app NOSUPERUSER' FROM pg_authid WHERE rolname = 'app' AND rolsuper
-UNION ALL SELECT 0, format('REVOKE %s FROM %s', roleid::regrole, member::regrole)
+-- From 16 on, each grantor's grant is revoked by itself.
+UNION ALL SELECT 0, format('REVOKE %s FROM %s%s', roleid::regrole, member::regrole, CASE
+    WHEN current_setting('server_version_num')::int >= 160000 THEN format(' GRANTED BY %s CASCADE', grantor::regrole) END)
 FROM pg_auth_members
 WHERE roleid IN (TABLE superusers) AND (member NOT IN (TABLE superusers) OR member = to_regrole('app'))
 -- An event trigger runs as whoever fires it, and a trusted extension's script runs as a superuser.
@@ -89,7 +91,7 @@ END $$;
 WITH kept AS (
     SELECT setdatabase, setrole, setconfig AS old, ARRAY(
         SELECT setting FROM unnest(setconfig) AS setting
-        WHERE translate(setting, '-', '_') !~* '^(\w+_preload_libraries|dynamic_library_path|extension_destdir|lo_compat_privileges|allow_system_table_mods)='
+        WHERE translate(setting, '-', '_') !~* '^(\w+_preload_libraries|dynamic_library_path|extension_destdir|extension_control_path|lo_compat_privileges|allow_system_table_mods)='
             AND NOT (setting ~* '^search.path=' AND setrole IN (SELECT oid FROM pg_authid WHERE rolsuper))
     ) AS new
     FROM pg_db_role_setting

@@ -4,7 +4,7 @@
 //! no other child, and is then *half dead*. Each page of that stem is then unlinked from its
 //! siblings, the topmost first.
 
-use silt_base::Result;
+use silt_base::{PostgresVersion, Result};
 
 use super::edit::BtreeEdit;
 use super::layout::{self, NO_SIBLING, Place};
@@ -23,7 +23,9 @@ const DELETED_CONTENTS_END: usize = HEADER_BYTES + 8;
 
 pub fn remove_tuples(translation: &mut Translation) -> Result<()> {
     let mut main = translation.main();
-    if translation.record.operation == DELETE {
+    let is_vacuum = translation.record.operation != DELETE;
+    let ends_cycle = is_vacuum && translation.record.version >= PostgresVersion::V18;
+    if !is_vacuum {
         let _conflict_xid = main.u32()?;
     }
     let (removed_count, shortened_count) = (main.u16()?, main.u16()?);
@@ -34,6 +36,9 @@ pub fn remove_tuples(translation: &mut Translation) -> Result<()> {
             delta.push(BtreeEdit::RemoveRows(slot, Slots::read(&mut data, row_count)?))?;
         }
         delta.push(Edit::RemoveItems(removed))?;
+        if ends_cycle {
+            delta.set(layout::VACUUM_CYCLE, 0)?;
+        }
         delta.clear_flags(layout::FLAGS, layout::HAS_GARBAGE)
     })
 }

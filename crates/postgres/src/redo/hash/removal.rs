@@ -1,6 +1,6 @@
 //! The records that remove tuples from a hash index and shorten its chains.
 
-use silt_base::Result;
+use silt_base::{PostgresVersion, Result};
 
 use super::layout;
 use super::meta::{self, HashEdit};
@@ -31,7 +31,10 @@ pub fn free_overflow_page(translation: &mut Translation) -> Result<()> {
     let (_receiver_is_first, receiver_is_previous) = (main.bool()?, main.bool()?);
     let previous_id = if receiver_is_previous { RECEIVER } else { PREVIOUS };
 
-    translation.edit(RECEIVER, |delta, data| insert_moved(delta, data, count))?;
+    // From 17 on, a page that receives nothing is not stamped, and may not be named.
+    if count > 0 || translation.record.version < PostgresVersion::V17 {
+        translation.edit(RECEIVER, |delta, data| insert_moved(delta, data, count))?;
+    }
     translation.edit(FREED, |delta, _| layout::initialize(delta, layout::UNUSED))?;
     translation.edit(previous_id, |delta, _| delta.set(layout::NEXT, next))?;
     if translation.has_block(NEXT) {
@@ -60,8 +63,9 @@ pub fn vacuum(translation: &mut Translation) -> Result<()> {
 /// An insert makes room on block 0. Block 1 is the metapage.
 pub fn remove_dead(translation: &mut Translation) -> Result<()> {
     let mut main = translation.main();
-    let (_conflict_xid, count) = (main.u32()?, main.u32()?);
-    let slots = Slots::read(&mut main, count as usize)?;
+    let (_conflict_xid, count) = (main.u32()?, main.u16()?);
+    // In 15 the empty upper half of the count, and since then `isCatalogRel` with its padding.
+    let slots = Slots::read(main.skip(2)?, count)?;
     translation.edit(0, |delta, _| {
         delta.push(Edit::RemoveItems(slots))?;
         delta.clear_flags(layout::FLAGS, layout::HAS_DEAD_TUPLES)

@@ -6,10 +6,11 @@ mod maintenance;
 mod rows;
 pub(crate) mod tuple;
 
-use silt_base::Result;
+use silt_base::{PostgresVersion, Result};
 
 pub(super) use self::edit::HeapEdit;
 pub use self::hints::restore_hints;
+pub(crate) use self::maintenance::Pruning;
 use super::translation::Translation;
 use crate::wal::operation::{heap, heap2};
 
@@ -27,7 +28,16 @@ pub(super) fn translate_heap(translation: &mut Translation) -> Result<()> {
 }
 
 pub(super) fn translate_heap2(translation: &mut Translation) -> Result<()> {
+    let version = translation.record.version;
     match translation.record.operation & heap::MASK {
+        heap2::PRUNE_ON_ACCESS | heap2::PRUNE_VACUUM_SCAN | heap2::PRUNE_VACUUM_CLEANUP
+            if version >= PostgresVersion::V17 =>
+        {
+            maintenance::prune_and_freeze(translation)
+        }
+        heap2::FREEZE if version == PostgresVersion::V16 => {
+            maintenance::freeze_by_plans(translation)
+        }
         heap2::PRUNE => maintenance::prune(translation),
         heap2::VACUUM => maintenance::vacuum(translation),
         heap2::FREEZE => maintenance::freeze(translation),

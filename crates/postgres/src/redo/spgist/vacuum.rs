@@ -4,6 +4,7 @@ use silt_base::Result;
 
 use super::edit::{SpGistEdit, StandIn};
 use super::insertion::Mover;
+use crate::format::Format;
 use crate::page::NO_SLOT;
 use crate::redo::edit::Edit;
 use crate::redo::slots::Slots;
@@ -43,6 +44,7 @@ pub fn root(translation: &mut Translation) -> Result<()> {
 pub fn redirects(translation: &mut Translation) -> Result<()> {
     let mut main = translation.main();
     let (count, first_trimmed, _conflict_xid) = (main.u16()?, main.u16()?, main.u32()?);
+    main.skip(Format::of(translation.record.version).catalog_flag_bytes)?;
     translation.edit(0, |delta, _| {
         delta.push(SpGistEdit::ExpireRedirects(Slots::read(&mut main, count)?))?;
         if first_trimmed != NO_SLOT {

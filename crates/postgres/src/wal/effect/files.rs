@@ -3,13 +3,12 @@
 use silt_base::{Error, Result};
 
 use super::unknown;
+use crate::format::Format;
 use crate::key::Database;
 use crate::reader::Reader;
 use crate::wal::operation::{database, relation_map, storage, tablespace};
 use crate::wal::record::{Manager, Record};
 use crate::{Fork, RelationFile};
-
-const RELATION_MAP_BYTES: usize = 512;
 
 #[derive(Debug)]
 pub enum FileEffect<'a> {
@@ -80,7 +79,7 @@ impl<'a> FileEffect<'a> {
             (Manager::RelationMap, relation_map::UPDATE) => {
                 let database = read_database(main)?;
                 let map = main.counted::<1>()?.as_flattened();
-                if map.len() != RELATION_MAP_BYTES {
+                if map.len() != Format::of(record.version).relation_map_bytes {
                     return Err(Error::damaged("a relation map has the wrong length"));
                 }
                 Self::RelationMap(database, map)

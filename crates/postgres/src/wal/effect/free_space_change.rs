@@ -1,10 +1,11 @@
 //! What records tell of free space. Postgres does not log its free-space maps.
 
-use silt_base::Result;
+use silt_base::{PostgresVersion, Result};
 
 use crate::reader::Reader;
+use crate::redo::heap::Pruning;
 use crate::wal::operation::{btree, heap, heap2};
-use crate::wal::record::{Manager, Record};
+use crate::wal::record::{Block, Manager, Record};
 use crate::{Fork, PageId};
 
 /// The block of an update's old version, when that is not where the new version goes.
@@ -35,8 +36,9 @@ impl FreeSpaceChange {
                 .then_some(Self::Recyclable { page, is_free: false }));
         }
         // A record that wrote the map itself as well would write one key twice.
-        let is_usual = record.blocks.iter().all(|block| block.page.fork == Fork::Main);
-        let Some(page) = record.block(0).map(|block| block.page).filter(|_| is_usual) else {
+        let is_usual = record.blocks.iter().all(|block| block.page.fork != Fork::FreeSpace);
+        let first = record.block(0).filter(|block| is_usual && block.page.fork == Fork::Main);
+        let Some(&Block { page, data, .. }) = first else {
             return Ok(None);
         };
         Ok(Some(match (record.manager, operation) {
@@ -47,7 +49,16 @@ impl FreeSpaceChange {
             (Manager::Heap2, heap2::INSERT_MANY) => {
                 Self::Taken { page, rows: main.skip(2)?.u16()? }
             }
-            (Manager::Heap2, heap2::VACUUM) => Self::Freed { page, rows: main.u16()? },
+            (Manager::Heap2, heap2::VACUUM) if record.version < PostgresVersion::V17 => {
+                Self::Freed { page, rows: main.u16()? }
+            }
+            // An image of the page leaves no data.
+            (Manager::Heap2, heap2::PRUNE_VACUUM_CLEANUP)
+                if record.version >= PostgresVersion::V17 && !data.is_empty() =>
+            {
+                let rows = Pruning::read(main, Reader::new(data))?.unused_count();
+                Self::Freed { page, rows }
+            }
             (Manager::Btree, btree::UNLINK | btree::UNLINK_WITH_META) => {
                 Self::Recyclable { page, is_free: true }
             }

@@ -1,9 +1,10 @@
 //! Records that change transaction status, the counters and the logged settings.
 
-use silt_base::{Error, Lsn, Result};
+use silt_base::{Error, Lsn, PostgresVersion, Result};
 
 use super::unknown;
 use crate::RelationFile;
+use crate::format::Format;
 use crate::legacy::ClockError;
 use crate::reader::Reader;
 use crate::slru::{Outcome, Slru};
@@ -25,7 +26,6 @@ const HAS_DROPPED_STATISTICS: u32 = 1 << 8;
 
 /// The sizes of the entries of those parts that are skipped.
 const DATABASE_BYTES: usize = 8;
-const DROPPED_STATISTIC_BYTES: usize = 12;
 pub const INVALIDATION_BYTES: usize = 16;
 const ORIGIN_POSITION_BYTES: usize = 8;
 
@@ -93,6 +93,7 @@ pub struct Ending<'a> {
 impl<'a> TransactionEffect<'a> {
     pub fn decode(record: &Record<'a>) -> Result<Option<Self>> {
         use Manager::*;
+        let page_bytes = Format::of(record.version).slru_page_number_bytes;
         let main = &mut Reader::new(record.main);
         Ok(Some(match (record.manager, record.operation) {
             (Xlog, _) => return Self::decode_xlog(record),
@@ -105,11 +106,12 @@ impl<'a> TransactionEffect<'a> {
             (CommitTimestamp, status::ZERO_PAGE) => Self::ZeroPage(Slru::CommitTimes, main.u32()?),
             (MultiXact, multi::ZERO_OFFSETS) => Self::ZeroPage(Slru::MultiOffsets, main.u32()?),
             (MultiXact, multi::ZERO_MEMBERS) => Self::ZeroPage(Slru::MultiMembers, main.u32()?),
-            (Clog, status::TRUNCATE) => {
-                Self::TruncateOutcomes { oldest: main.skip(4)?.u32()?, database: main.u32()? }
-            }
+            (Clog, status::TRUNCATE) => Self::TruncateOutcomes {
+                oldest: main.skip(page_bytes)?.u32()?,
+                database: main.u32()?,
+            },
             (CommitTimestamp, status::TRUNCATE) => {
-                Self::TruncateCommitTimes { oldest: main.skip(4)?.u32()? }
+                Self::TruncateCommitTimes { oldest: main.skip(page_bytes)?.u32()? }
             }
             (MultiXact, multi::CREATE) => Self::CreateMulti {
                 multi: main.u32()?,
@@ -154,6 +156,7 @@ impl<'a> TransactionEffect<'a> {
                     is_shutdown: record.operation == xlog::SHUTDOWN_CHECKPOINT,
                 }
             }
+            xlog::CHECKPOINT_REDO if record.version >= PostgresVersion::V17 => return Ok(None),
             xlog::NEXT_OID => Self::NextOid(main.u32()?),
             xlog::PARAMETERS => Self::Parameters(read_parameters(main)?),
             xlog::IMAGE | xlog::HINT_IMAGE | xlog::NOTHING | xlog::SWITCH => return Ok(None),
@@ -194,7 +197,11 @@ fn read_parameters(main: &mut Reader) -> Result<Parameters> {
 type Lists<'a> = (&'a [[u8; 4]], &'a [[u8; 12]]);
 
 /// Reads all that lies between the flags of an ending and its invalidation messages.
-fn read_lists<'a>(main: &mut Reader<'a>, flags: u32) -> Result<Lists<'a>> {
+fn read_lists<'a>(
+    main: &mut Reader<'a>,
+    flags: u32,
+    version: PostgresVersion,
+) -> Result<Lists<'a>> {
     let has = |part| flags & part != 0;
     if has(HAS_DATABASE) {
         main.skip(DATABASE_BYTES)?;
@@ -202,7 +209,8 @@ fn read_lists<'a>(main: &mut Reader<'a>, flags: u32) -> Result<Lists<'a>> {
     let subtransactions = if has(HAS_SUBTRANSACTIONS) { main.counted()? } else { &[] };
     let dropped = if has(HAS_DROPPED_RELATIONS) { main.counted()? } else { &[] };
     if has(HAS_DROPPED_STATISTICS) {
-        main.counted::<DROPPED_STATISTIC_BYTES>()?;
+        let count = main.u32()? as usize;
+        main.skip(count * Format::of(version).dropped_statistic_bytes)?;
     }
     Ok((subtransactions, dropped))
 }
@@ -221,7 +229,7 @@ impl<'a> Ending<'a> {
         let flags = if record.operation & transaction::HAS_FLAGS != 0 { main.u32()? } else { 0 };
         let has = |part| flags & part != 0;
 
-        let (subtransactions, dropped) = read_lists(main, flags)?;
+        let (subtransactions, dropped) = read_lists(main, flags, record.version)?;
         if has(HAS_INVALIDATIONS) {
             main.counted::<INVALIDATION_BYTES>()?;
         }
@@ -255,9 +263,9 @@ impl<'a> Ending<'a> {
 
     /// Reads the main data of a commit that has flags, up to the count of its invalidation messages.
     /// Says whether it has any.
-    pub fn skip_to_invalidations(main: &mut Reader) -> Result<bool> {
+    pub fn skip_to_invalidations(main: &mut Reader, version: PostgresVersion) -> Result<bool> {
         let flags = main.skip(size_of::<i64>())?.u32()?;
-        read_lists(main, flags).map(|_| flags & HAS_INVALIDATIONS != 0)
+        read_lists(main, flags, version).map(|_| flags & HAS_INVALIDATIONS != 0)
     }
 
     /// The transaction, and the subtransactions that share its outcome.

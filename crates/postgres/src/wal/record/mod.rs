@@ -11,7 +11,7 @@ mod pglz;
 mod tests;
 
 use bytes::BufMut;
-use silt_base::{Error, Lsn, Result};
+use silt_base::{Error, Lsn, PostgresVersion, Result};
 
 pub(super) use self::directory::{TAG_MAIN_LONG, TAG_ORIGIN};
 pub use self::image::{Compression, Image};
@@ -114,6 +114,8 @@ pub struct Block<'a> {
 /// A record whose parts have been found. What they mean depends on `manager` and `operation`.
 #[derive(Clone, Debug)]
 pub struct Record<'a> {
+    /// Of the Postgres that wrote it.
+    pub version: PostgresVersion,
     /// The transaction or subtransaction that wrote it, or zero.
     pub xid: u32,
     pub manager: Manager,
@@ -130,17 +132,18 @@ pub struct Record<'a> {
 
 impl<'a> Record<'a> {
     /// Checks and decodes `bytes`: one record, without page headers or padding.
-    pub fn decode(bytes: &'a [u8]) -> Result<Self> {
+    pub fn decode(version: PostgresVersion, bytes: &'a [u8]) -> Result<Self> {
         if !is_intact(bytes) {
             return Err(Error::damaged("a log record has the wrong length or checksum"));
         }
-        Self::decode_intact(bytes)
+        Self::decode_intact(version, bytes)
     }
 
     /// Like [`Record::decode`], for a caller that has already asked [`is_intact`].
-    pub fn decode_intact(bytes: &'a [u8]) -> Result<Self> {
+    pub fn decode_intact(version: PostgresVersion, bytes: &'a [u8]) -> Result<Self> {
         let header = Header::decode(bytes)?;
         let mut record = Self {
+            version,
             xid: header.xid,
             manager: Manager::from_id(header.manager)?,
             operation: header.info & OPERATION_MASK,

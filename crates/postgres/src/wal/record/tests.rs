@@ -1,5 +1,6 @@
 //! Records built by hand, and those that must be refused.
 
+use silt_base::PostgresVersion::V15;
 use silt_base::{ErrorKind, Value};
 
 use super::*;
@@ -25,14 +26,14 @@ fn record(manager: u8, info: u8, parts: &[&[u8]]) -> Vec<u8> {
 
 fn refusal(bytes: &[u8]) -> Error {
     let translate = |record| Translator::default().translate(&record).map(drop);
-    Record::decode(bytes).and_then(translate).unwrap_err()
+    Record::decode(V15, bytes).and_then(translate).unwrap_err()
 }
 
 #[test]
 fn finds_every_part() {
     let (origin, top_xid, main) = ([253, 7, 0], [252, 8, 0, 0, 0], [255, 3]);
     let bytes = record(HEAP, 0x12, &[&BLOCK, &MAP_BLOCK, &origin, &top_xid, &main, b"ab", b"xyz"]);
-    let record = Record::decode(&bytes).unwrap();
+    let record = Record::decode(V15, &bytes).unwrap();
     assert_eq!((record.operation, record.origin), (0x10, 7));
     assert_eq!((record.blocks[0].data, record.main), (&b"ab"[..], &b"xyz"[..]));
     let relation = RelationFile { tablespace: 1, database: 2, number: 3 };
@@ -44,10 +45,10 @@ fn any_changed_bit_or_missing_byte_is_noticed() {
     let bytes = record(HEAP, 0, &[&BLOCK, b"ab"]);
     assert!(is_intact(&bytes));
     for at in 0..bytes.len() {
-        assert!(Record::decode(&bytes[..at]).is_err());
+        assert!(Record::decode(V15, &bytes[..at]).is_err());
         let mut changed = bytes.clone();
         changed[at] ^= 1 << (at % 8);
-        assert!(Record::decode(&changed).is_err());
+        assert!(Record::decode(V15, &changed).is_err());
     }
 }
 
@@ -98,7 +99,7 @@ fn a_gist_child_gets_the_position_of_its_split_even_from_an_image() {
     let bytes = record(Manager::Gist as u8, 0, &parts);
 
     let values: Vec<_> =
-        Translator::default().translate(&Record::decode(&bytes).unwrap()).unwrap().collect();
+        Translator::default().translate(&Record::decode(V15, &bytes).unwrap()).unwrap().collect();
     let (_, Value::Seed(seed)) = &values[1] else { panic!("{values:?}") };
     let page = redo::replay(None, &[(Lsn(0x77), seed.clone())]).unwrap();
     assert_eq!(page[FLAGS_AT - 12..FLAGS_AT - 4], [0, 0, 0, 0, 0x77, 0, 0, 0]);

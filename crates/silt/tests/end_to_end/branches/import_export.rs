@@ -215,8 +215,8 @@ async fn what_cannot_be_imported_is_named() {
     fs::write(&table, pages).unwrap();
     assert!(refusal("").await.contains("checksum verification failed"));
 
-    fs::write(source.data().join("PG_VERSION"), "16\n").unwrap();
-    assert!(refusal("").await.contains("PostgreSQL 16"));
+    fs::write(source.data().join("PG_VERSION"), "14\n").unwrap();
+    assert!(refusal("").await.contains("PostgreSQL 14"));
     assert!(cluster.api().await.all_tenants("").await.unwrap().is_empty());
 }
 
@@ -273,10 +273,13 @@ async fn an_interrupted_import_leaves_nothing() {
     let entries = |path: &Path| {
         fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()).collect::<Vec<_>>()
     };
-    until("it has begun", async || {
-        entries(&work.data()).iter().any(|inner| !entries(inner).is_empty())
+    let threads = PathBuf::from(format!("/proc/{}/task", import.id().unwrap()));
+    until("it has started a client", async || {
+        let children = |thread: &PathBuf| fs::read(thread.join("children")).unwrap_or_default();
+        entries(&threads).iter().any(|thread| !children(thread).is_empty())
     })
     .await;
+    fs::write(entries(&work.data())[0].join("part of a copy"), "").unwrap();
     send_signal(import.id().unwrap(), Signal::TERM);
     assert_eq!(import.wait().await.unwrap().code(), Some(1));
     send_signal(postmaster, Signal::CONT);

@@ -12,7 +12,6 @@ use super::{Shop, assert_fails};
 const CONTROLLER: &str = "controller-1";
 const HOST: &str = "compute-1";
 const FAKETIME_LIBRARY: &str = "/usr/$LIB/faketime/libfaketimeMT.so.1";
-const POSTGRES: &str = "/usr/lib/postgresql/15/bin/postgres";
 const DAY: i64 = 86_400;
 
 impl Shop {
@@ -45,7 +44,14 @@ impl Shop {
         std::fs::write(programs.join("postgres.c"), source).unwrap();
         let mut compile = tokio::process::Command::new("cc");
         compile.current_dir(&programs).args(["-static", "postgres.c", "-o", "postgres"]);
-        let defines = [("OFFSET", &*offset), ("LIBRARY", FAKETIME_LIBRARY), ("POSTGRES", POSTGRES)];
+        // A sandbox shows the `lib` beside its program's directory.
+        let link = programs.with_file_name("lib");
+        if !link.exists() {
+            std::os::unix::fs::symlink(silt_testkit::postgres_binaries().path(".."), &link)
+                .unwrap();
+        }
+        let real = link.join("bin").display().to_string();
+        let defines = [("OFFSET", &*offset), ("LIBRARY", FAKETIME_LIBRARY), ("PROGRAMS", &real)];
         run(compile.args(defines.map(|(name, text)| format!("-D{name}={text:?}")))).await.success();
         let programs = programs.to_str().unwrap();
         self.restart_with(HOST, &[("FAKETIME", &offset), ("SILT_POSTGRES_BIN", programs)]).await;

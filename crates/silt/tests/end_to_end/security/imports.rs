@@ -3,7 +3,7 @@
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 
-use silt_postgres::{Binaries, Stock};
+use silt_postgres::Stock;
 use silt_testkit::{Cluster, Session, run};
 use tokio::process::Command;
 
@@ -154,7 +154,7 @@ async fn a_sources_code_changes_no_files_mode_and_reaches_no_system_v_memory() {
     source.stop().unwrap();
     fs::create_dir(source.data().join("pg_marker")).unwrap();
     source.take_files().unwrap();
-    let (real, home) = (Binaries::find().unwrap(), tempfile::tempdir().unwrap());
+    let (real, home) = (silt_testkit::postgres_binaries(), tempfile::tempdir().unwrap());
     fs::set_permissions(home.path(), Permissions::from_mode(0o755)).unwrap();
     let (bin, key) = (home.path().join("bin"), home.path().join("key"));
     fs::write(&key, "HUSH").unwrap();

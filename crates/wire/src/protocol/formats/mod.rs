@@ -33,6 +33,7 @@ fn trace_nested_enums(tracer: &mut Tracer) {
         control::ComputeAdvice,
         control::LogAdvice,
         pages::Moment,
+        silt_base::PostgresVersion,
         silt_consensus::dates::Arrival,
         silt_consensus::Action,
         silt_consensus::Backpressure,

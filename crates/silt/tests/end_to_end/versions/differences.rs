@@ -1,0 +1,137 @@
+//! What changes between versions, where Postgres's own suites would not notice a fault of Silt's.
+
+use futures::future::join_all;
+use silt_base::PostgresVersion;
+use silt_testkit::{Cluster, PATIENCE, Session};
+use tokio::time::timeout;
+
+use super::{major_of, on_every_version};
+
+#[tokio::test]
+async fn no_version_hands_out_a_sequence_value_twice() {
+    on_every_version(&Cluster::start().await, async |tenant| {
+        let session = tenant.connect("main").await;
+        assert_eq!(major_of(&session).await, tenant.version.major());
+        let copy =
+            "create unlogged sequence ids; select nextval('ids'); alter sequence ids set logged";
+        session.execute(copy).await;
+        session
+            .execute("create table used as select nextval('ids') from generate_series(1, 5)")
+            .await;
+        tenant.fork("fork").await;
+        tenant.kill_main().await;
+        for branch in ["main", "fork"] {
+            let next = tenant.connect(branch).await.number("select nextval('ids')").await;
+            assert!(next > 6, "{} gave {next} again on {branch}", tenant.version);
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn every_version_cancels_a_stalled_read_and_reads_that_page_later() {
+    const PAGE_SERVERS: [&str; 2] = ["pageserver-1", "pageserver-2"];
+    const SCAN: &str = "select count(*) from cold";
+    let builder = Cluster::builder().setting("SILT_PAGE_CACHE", 0);
+    let cluster = builder.setting("SILT_READ_TIMEOUT", "10m").start().await;
+    let readers = on_every_version(&cluster, async |tenant| {
+        let table = "create table cold with (autovacuum_enabled = off) \
+            as select generate_series(1, 50000) n";
+        tenant.connect("main").await.execute(table).await;
+        tenant.kill_main().await;
+        let reader = tenant.connect("main").await;
+        reader.execute(&format!("explain {SCAN}")).await;
+        reader
+    })
+    .await;
+
+    PAGE_SERVERS.into_iter().for_each(|node| cluster.pause_node(node));
+    let limited = format!("set local statement_timeout = '1s'; {SCAN}");
+    let scans = join_all(readers.iter().map(|reader| reader.try_rows(&limited)));
+    for outcome in timeout(PATIENCE, scans).await.expect("every read is cancelled") {
+        assert_eq!(outcome.unwrap_err(), "ERROR: canceling statement due to statement timeout");
+    }
+    PAGE_SERVERS.into_iter().for_each(|node| cluster.resume_node(node));
+    for reader in readers {
+        assert_eq!(reader.number(SCAN).await, 50000);
+    }
+}
+
+#[tokio::test]
+async fn app_manages_roles_alike_on_every_version() {
+    on_every_version(&Cluster::start().await, async |tenant| {
+        let app = tenant.connect("main").await;
+        assert!(app.try_rows("table pg_authid").await.is_err(), "it has granted itself nothing");
+        app.execute("create role reader; grant pg_read_all_data, pg_monitor to reader").await;
+        if tenant.version == PostgresVersion::V15 {
+            app.execute("grant reader to app").await;
+        }
+        app.execute("create schema own authorization reader; set role reader; reset role").await;
+        for role in ["admin", "pg_execute_server_program", "pg_write_all_data", "pg_maintain"] {
+            app.try_rows(&format!("grant {role} to reader")).await.expect_err(role);
+        }
+
+        // The library finds a login's role at another place in most versions.
+        app.execute("create role past login valid until '2001-01-01'").await;
+        let url = tenant.cluster.url(&format!("v{}/main", tenant.version)).await;
+        let refusal = Session::try_connect(&url.replace("//app.", "//past.")).await.err().unwrap();
+        assert!(refusal.contains(r#"authentication failed for user "past""#), "{refusal}");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn neither_a_login_trigger_nor_a_transaction_timeout_keeps_the_host_out() {
+    let cluster = Cluster::start().await;
+    cluster.silt("tenant create shop --postgres 17").await;
+    let url = cluster.url("shop/main --admin").await;
+    let url = silt_api::PostgresUrl::parse(&url).unwrap().with_database("postgres");
+    let admin = Session::connect(&url).await;
+    let obstacles = "create role reader login; create table public.logins (role name);
+        create function note() returns event_trigger language plpgsql
+            as 'begin insert into public.logins values (session_user); end';
+        create event trigger note on login execute function note();
+        alter database postgres set transaction_timeout = '1ms'";
+    admin.execute(obstacles).await;
+
+    // The host asks whether a role other than `app` is a superuser.
+    Session::connect(&cluster.url("shop/main").await.replace("//app.", "//reader.")).await;
+    assert_eq!(admin.rows("table logins").await, [""; 0]);
+    assert!(!cluster.log_of("compute-1").contains("transaction timeout"));
+}
+
+/// Debian has no pgvector for 15.
+#[tokio::test]
+async fn pgvector_finds_the_same_neighbours_on_a_fork_and_after_a_kill() {
+    const NEAREST: &str = "set enable_seqscan = off;
+        select id from items order by embedding <-> '[0.5, 0.5, 0.5]' limit 20;
+        select id from items order by embedding <=> '[0.9, 0.1, 0.4]' limit 20";
+    on_every_version(&Cluster::start().await, async |tenant| {
+        if tenant.version == PostgresVersion::V15 {
+            return;
+        }
+        tenant.connect("main --admin").await.execute("create extension vector").await;
+        let app = tenant.connect("main").await;
+        let fill = "insert into items (embedding) \
+            select array[random(), random(), random()] from generate_series(1, 1000)";
+        for statement in [
+            "create table items (id serial, embedding vector(3)) with (autovacuum_enabled = off)",
+            fill,
+            "create index on items using hnsw (embedding vector_l2_ops)",
+            "create index on items using ivfflat (embedding vector_cosine_ops) with (lists = 4)",
+            "delete from items where id % 3 = 0",
+            "vacuum items",
+            fill,
+        ] {
+            app.execute(statement).await;
+        }
+        let nearest = app.rows(NEAREST).await;
+        assert_eq!(nearest.len(), 40);
+        tenant.fork("fork").await;
+        tenant.kill_main().await;
+        for branch in ["main", "fork"] {
+            assert_eq!(tenant.connect(branch).await.rows(NEAREST).await, nearest);
+        }
+    })
+    .await;
+}
