@@ -27,11 +27,15 @@ const NETWORK_WAITS: [&str; 4] = [
 ];
 const PAGES_FILLED: &str = "silt_compute_pages_filled_total";
 const PAGES_ASKED: &str = "silt_compute_pages_fetched_total";
-/// What is reported, each with the metrics whose sum it is. One that no node has is left out.
-const COSTS: [(&str, &[&str]); 12] = [
+/// What is reported, with the metrics whose sum it is. One that no node has is left out.
+type Cost = (&'static str, &'static [&'static str]);
+/// Only for runs that are made alone, since the primaries' own would drown them.
+const WAITS: &[Cost] = &[
     ("round_trips_waited", &NETWORK_WAITS),
     ("quorum_rounds_waited", &[QUORUM_WAITS]),
     ("object_requests_waited", &[OBJECT_WAITS]),
+];
+const COSTS: &[Cost] = &[
     (
         "catalog_calls",
         &["silt_controller_catalog_reads_total", "silt_controller_catalog_commit_seconds_count"],
@@ -46,8 +50,8 @@ const COSTS: [(&str, &[&str]); 12] = [
     ("object_bytes_read", &["silt_test_s3_read_bytes_total"]),
 ];
 
-fn costs(counters: &Counters) -> impl Iterator<Item = (&'static str, f64)> {
-    COSTS.into_iter().filter_map(|(name, metrics)| {
+fn costs(listed: &[Cost], counters: &Counters) -> impl Iterator<Item = (&'static str, f64)> {
+    listed.iter().filter_map(|&(name, metrics)| {
         Some((name, metrics.iter().map(|it| counters.get(it)).sum::<Option<f64>>()?))
     })
 }
@@ -65,7 +69,7 @@ pub fn per_run(
     let counters = (busy.counters.clone().zip(quiet.counters.as_ref()))
         .map(|(busy, quiet)| busy.plus(-stretch, quiet))
         .unwrap_or_default();
-    for (name, total) in costs(&counters) {
+    for (name, total) in costs(COSTS, &counters) {
         report.figure(format!("{name}_per_run"), total / runs);
     }
     if let Some(bytes) = counters.get("node_network_transmit_bytes_total") {
@@ -102,9 +106,8 @@ pub async fn by_step(report: &mut Report, monitors: &Monitors, runs: &[Arc<Run>]
         run.check(&run.execute_counting(Instant::now(), &mut counts).await?)?;
         for Counts { step, requests, counters } in &counts.steps {
             let row = format!("{}: {step}", run.planned.coldness.name());
-            for (table, value) in
-                [("client_requests", *requests as f64)].into_iter().chain(costs(counters))
-            {
+            let counted = costs(WAITS, counters).chain(costs(COSTS, counters));
+            for (table, value) in counted.chain([("client_requests", *requests as f64)]) {
                 match rows.iter_mut().find(|it| it.0 == table && it.1 == row) {
                     Some((_, _, values)) => values.push(value),
                     None => rows.push((table, row.clone(), vec![value])),
