@@ -13,10 +13,10 @@ use super::Files;
 use crate::host::{Host, Page};
 use crate::scratch::{FileId, Location};
 
-/// After this many consecutive blocks, a skip of up to `SKIP_FACTOR` times as many does not end a
-/// scan. The workers of a parallel scan take such chunks in turn.
-const CHUNK_BLOCKS_MIN: u32 = 8;
-const SKIP_FACTOR: u32 = 8;
+/// The workers of a parallel scan take chunks in turn, of as little as one block. So a scan goes on
+/// while it has skipped at most this many blocks for each that it has read, plus `FREE_SKIPS`.
+const SKIPS_PER_READ: u32 = 8;
+const FREE_SKIPS: u32 = 32;
 /// A shorter scan has nothing fetched beyond the request that it waits for.
 const PREFETCH_AFTER_BLOCKS: u32 = 8;
 
@@ -24,11 +24,13 @@ const PREFETCH_AFTER_BLOCKS: u32 = 8;
 #[derive(Default)]
 pub struct ReadAhead {
     next_block: u32,
-    /// How many blocks its scan has read. It never asks for more than as many again, so at most
-    /// half of what it fetches can be in vain.
+    /// How many blocks its scan has read. It never looks further ahead than as many again.
     streak: u32,
-    /// How many of them came since the last skip.
+    /// How many blocks its scan has passed over.
+    skipped: u32,
+    /// How many blocks it has read since the last skip, and between the last two.
     chunk: u32,
+    previous_chunk: u32,
     /// How far the host has been told to prefetch.
     prefetched_until: u32,
     /// Evicted blocks that Postgres has said it will read, oldest first. No cache can take them
@@ -47,13 +49,32 @@ impl ReadAhead {
     }
 
     pub fn note_read(&mut self, block: u32) {
-        let skip_max = if self.chunk < CHUNK_BLOCKS_MIN { 0 } else { self.chunk * SKIP_FACTOR };
-        if block.checked_sub(self.next_block).is_none_or(|skipped| skipped > skip_max) {
-            (self.streak, self.prefetched_until) = (0, 0);
+        let skipped = block.checked_sub(self.next_block).map(|more| self.skipped + more);
+        let skipped_max = self.streak.saturating_mul(SKIPS_PER_READ).saturating_add(FREE_SKIPS);
+        match skipped.filter(|&skipped| skipped <= skipped_max) {
+            Some(_) if block == self.next_block => {}
+            Some(skipped) => {
+                (self.skipped, self.previous_chunk, self.chunk) = (skipped, self.chunk, 0);
+            }
+            None => {
+                (self.streak, self.prefetched_until) = (0, 0);
+                (self.skipped, self.previous_chunk, self.chunk) = (0, 0, 0);
+            }
         }
-        self.chunk = if block == self.next_block { self.chunk + 1 } else { 1 };
+        self.chunk += 1;
         self.streak += 1;
         self.next_block = block + 1;
+    }
+
+    /// How many blocks to ask for, from the one just noted. Inherited pages are prefetched, so a worker
+    /// takes only the rest of its chunk. Each request for evicted pages costs a round trip.
+    fn batch_blocks(&self, is_inherited: bool) -> u32 {
+        let done = self.chunk - 1;
+        match is_inherited {
+            true if done < self.previous_chunk => self.previous_chunk - done,
+            true => done,
+            false => self.streak - 1,
+        }
     }
 
     /// Reads a page that is inherited or evicted. The caller will read `wanted` from there on.
@@ -88,7 +109,8 @@ impl ReadAhead {
                 }
             }
         } else {
-            for next in block + 1..block + wanted.max(self.streak - 1).min(PAGES_PER_READ_MAX) {
+            let count = wanted.max(self.batch_blocks(is_inherited)).min(PAGES_PER_READ_MAX);
+            for next in block + 1..block + count {
                 match locked.locate(file, next)? {
                     it @ Location::Inherited(_) if is_inherited => batch.push((next, it)),
                     it @ Location::Evicted(_) if !is_inherited => batch.push((next, it)),

@@ -1,7 +1,7 @@
 //! Random histories of one file, against a model that is a plain vector of bytes.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::fs::File;
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
@@ -27,6 +27,12 @@ struct ModelHost {
     offers: RefCell<VecDeque<Vec<Candidate>>>,
     verdicts: Cell<u32>,
     evicted_reads: Cell<u32>,
+    inherited_blocks: Cell<u32>,
+    /// Inherited blocks that have been read or prefetched.
+    cached: RefCell<HashSet<u32>>,
+    /// Reads that had to wait for a page server.
+    misses: Cell<u32>,
+    pages_copied: Cell<u32>,
     /// For this many calls, it answers only offers of pages that it keeps.
     ingest_lag: Cell<u32>,
     keeps: fn(&Candidate) -> bool,
@@ -34,7 +40,7 @@ struct ModelHost {
 }
 
 fn inherited(block: u32) -> Page {
-    [block as u8 + 1; PAGE_BYTES]
+    [(block as u8).wrapping_add(1); PAGE_BYTES]
 }
 
 impl ModelHost {
@@ -58,12 +64,16 @@ impl ModelHost {
 impl Host for ModelHost {
     fn list_files(&self, _: &str, numbers: RangeInclusive<u32>) -> Result<Vec<StoredFile>> {
         let first = PageKey { fork: 1, block: 0 };
-        let file =
-            StoredFile { name: "20000".into(), blocks: INHERITED_BLOCKS, first, is_reset: false };
+        let blocks = self.inherited_blocks.get();
+        let file = StoredFile { name: "20000".into(), blocks, first, is_reset: false };
         Ok(Vec::from_iter(numbers.contains(&20_000).then_some(file)))
     }
 
     fn read_pages(&self, first: PageKey, pages: &mut [Page]) -> Result<()> {
+        let before = self.cached.borrow().len();
+        self.prefetch(first, pages.len() as u32);
+        self.misses.set(self.misses.get() + u32::from(self.cached.borrow().len() > before));
+        self.pages_copied.set(self.pages_copied.get() + pages.len() as u32);
         (first.block..).zip(pages).for_each(|(block, page)| *page = inherited(block));
         Ok(())
     }
@@ -82,7 +92,9 @@ impl Host for ModelHost {
         Ok(blocks.len())
     }
 
-    fn prefetch(&self, _: PageKey, _: u32) {}
+    fn prefetch(&self, first: PageKey, count: u32) {
+        self.cached.borrow_mut().extend(first.block..first.block + count);
+    }
 
     fn offer(&self, candidates: &[Candidate]) -> bool {
         self.offers.borrow_mut().push_back(candidates.into());
@@ -119,6 +131,10 @@ fn files(keeps: fn(&Candidate) -> bool) -> Files<ModelHost> {
         scratch,
         host: ModelHost {
             evicted_reads: 0.into(),
+            inherited_blocks: INHERITED_BLOCKS.into(),
+            cached: RefCell::default(),
+            misses: 0.into(),
+            pages_copied: 0.into(),
             scratch: file,
             stored,
             offers,
@@ -291,6 +307,36 @@ fn a_finished_scan_keeps_no_buffer() {
         most = file.read_ahead.buffered_pages().max(most);
     }
     assert_eq!((most > 0, file.read_ahead.buffered_pages()), (true, 0));
+}
+
+/// Each of `reads` is a process and a block, of a long file that the host has not cached.
+fn host_after(reads: impl Iterator<Item = (u32, u32)>) -> ModelHost {
+    let (files, mut processes) = (files(|_| false), HashMap::new());
+    files.host.inherited_blocks.set(100_000);
+    for (process, block) in reads {
+        let file = processes.entry(process).or_insert_with(|| open(&files, PATH));
+        let mut page = [0; PAGE_BYTES];
+        file.read(&files, u64::from(block) * PAGE, &mut page).unwrap();
+        assert_eq!(page, inherited(block));
+    }
+    files.host
+}
+
+#[test]
+fn a_parallel_scan_misses_only_at_its_start_however_short_the_turns() {
+    const BLOCKS: u32 = 8192;
+    for (workers, turn) in [(1, 1), (2, 1), (3, 1), (3, 4), (8, 2), (3, 16), (3, 256)] {
+        let host = host_after((0..BLOCKS).map(|block| (block / turn % workers, block)));
+        let (misses, copied) = (host.misses.get(), host.pages_copied.get());
+        assert!(misses <= 8 * workers, "{misses} misses of {workers} workers, {turn} a turn");
+        assert!(copied <= BLOCKS + BLOCKS / 8, "{copied} copies for {workers}, {turn} a turn");
+    }
+}
+
+#[test]
+fn sparse_reads_in_ascending_order_are_no_scan() {
+    let host = host_after((0..1000).map(|index| (0, index * 20)));
+    assert_eq!(host.cached.borrow().len(), 1000);
 }
 
 /// As `ANALYZE` reads its sample, and a bitmap scan its pages.
