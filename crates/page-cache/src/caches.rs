@@ -1,36 +1,36 @@
 //! All caches of a host, and the limits on what they take together.
 //!
 //! A cache is *open* while its index is in memory, and *in use* while a compute or a fill has it.
-//! Those that were used longest ago are closed first, and deleted first.
+//! Those that were used longest ago are closed first. Room is made page by page, in open and closed
+//! caches alike.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::fs::{self, DirBuilder};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
-use silt_base::{Context, Error, Result, TenantId, TimelineId};
+use silt_base::{Context, Error, Lsn, Result, TenantId, TimelineId};
 use silt_preload_protocol::PAGE_BYTES;
 
-use crate::fill::{FilledCache, Turns};
 use crate::metrics::METRICS;
+use crate::pacing::{FilledCache, Turns};
 use crate::timeline::{self, Budget, INDEX_EXTENSION, SLOTS_EXTENSION, TimelineCache};
+use crate::usage::{self, Class, Counts, Group, Usage};
 use crate::versions::Knowledge;
 
 const TIMELINES_MAX: usize = 50_000;
 /// Beyond these, open caches that are not in use are closed. Each has a descriptor.
 const OPEN_MAX: usize = 256;
 const INDEX_BYTES_MAX: usize = 1 << 30;
-/// Above this part of the limit caches that are not in use are deleted, and above the second the
-/// largest that is in use is shortened.
-const DELETE_ABOVE_PERCENT: u64 = 80;
-const SHRINK_ABOVE_PERCENT: u64 = 95;
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// How often indexes are saved, which is what a crash of the host can cost.
 const SAVE_EVERY_ROUNDS: u64 = 60;
+const STAT_BLOCK_BYTES: u64 = 512;
 const PAGE: u64 = PAGE_BYTES as u64;
 
 /// The page caches of one compute host.
@@ -38,7 +38,9 @@ pub struct PageCaches {
     directory: PathBuf,
     bytes_max: u64,
     budget: Arc<Budget>,
-    turns: Arc<Turns>,
+    pub(crate) turns: Turns,
+    /// Held while pages are chosen and evicted, and taken before any other lock.
+    evicting: Mutex<()>,
     records: Mutex<HashMap<TimelineId, Arc<Record>>>,
 }
 
@@ -58,12 +60,18 @@ struct State {
 }
 
 enum Stage {
-    Closed {
-        slots: u32,
-    },
+    Closed(Summary),
     Open(Arc<FilledCache>),
     /// And no longer among the records.
     Deleted,
+}
+
+/// What a closed cache holds.
+#[derive(Default)]
+struct Summary {
+    /// The budget is charged for these.
+    counts: Counts,
+    groups: Vec<Group>,
 }
 
 impl PageCaches {
@@ -77,16 +85,16 @@ impl PageCaches {
             let path = file.path();
             let has = |extension| path.with_extension(extension).exists();
             match Record::left_at(&path).filter(|_| has(INDEX_EXTENSION)) {
-                Some((record, slots)) => {
-                    budget.used.fetch_add(slots.into(), Relaxed);
+                Some((record, counts)) => {
+                    budget.recharge(Counts::default(), counts);
                     records.insert(record.timeline, Arc::new(record));
                 }
                 None if path == path.with_extension(INDEX_EXTENSION) && has(SLOTS_EXTENSION) => {}
                 None => drop(fs::remove_file(path)),
             }
         }
-        let (records, turns) = (Mutex::new(records), Arc::default());
-        let caches = Self { directory, bytes_max, budget, turns, records };
+        let (records, (turns, evicting)) = (Mutex::new(records), Default::default());
+        let caches = Self { directory, bytes_max, budget, turns, evicting, records };
         caches.set_limit();
         Ok(Arc::new(caches))
     }
@@ -131,6 +139,14 @@ impl PageCaches {
         self.budget.limit.load(Relaxed)
     }
 
+    /// Evicts pages if `wanted` more would not fit, which upkeep prevents unless they come fast.
+    /// It may wait for the disk.
+    pub(crate) fn make_room(&self, wanted: Counts) {
+        if self.budget.free() < wanted.all.min(self.pages_max()) {
+            self.evict_pages(wanted);
+        }
+    }
+
     /// The cache of `timeline`. One that is new begins with `blank`.
     pub(crate) async fn get(
         self: &Arc<Self>,
@@ -155,7 +171,7 @@ impl PageCaches {
             if matches!(&state.stage, Stage::Open(open) if Arc::ptr_eq(open, &stale)) {
                 tracing::info!(%timeline, "dropping a page cache that does not match the WAL");
                 stale.cache.give_up_path();
-                state.stage = Stage::Closed { slots: 0 };
+                state.stage = Stage::Closed(Summary::default());
             }
         })
         .await;
@@ -168,14 +184,13 @@ impl PageCaches {
         blank: Knowledge,
     ) -> Result<Arc<FilledCache>> {
         loop {
-            let new = || Arc::new(Record::new(tenant, timeline, SystemTime::now(), 0));
+            let new =
+                || Arc::new(Record::new(tenant, timeline, SystemTime::now(), Summary::default()));
             let record = self.records.lock().entry(timeline).or_insert_with(new).clone();
             let mut state = record.state.lock();
-            if let Stage::Closed { slots } = state.stage {
-                let slots_max = u32::try_from(self.bytes_max / PAGE).unwrap_or(u32::MAX);
-                let (path, budget) = (self.path(&record), (self.budget.clone(), slots));
-                let cache = TimelineCache::open(path, blank.clone(), budget, slots_max)?;
-                state.stage = Stage::Open(Arc::new(FilledCache::new(cache, self.turns.clone())));
+            if let Stage::Closed(summary) = &state.stage {
+                let cache = self.load(&record, summary, blank.clone())?;
+                state.stage = Stage::Open(Arc::new(FilledCache::new(cache)));
             }
             if let Some(open) = state.take_up() {
                 return Ok(open);
@@ -183,63 +198,99 @@ impl PageCaches {
         }
     }
 
+    fn load(&self, record: &Record, summary: &Summary, blank: Knowledge) -> Result<TimelineCache> {
+        let slots_max = u32::try_from(self.bytes_max / PAGE).unwrap_or(u32::MAX);
+        let budget = (self.budget.clone(), summary.counts);
+        Ok(TimelineCache::open(self.path(record), blank, budget, slots_max)?)
+    }
+
     fn set_limit(&self) {
         let found = rustix::fs::statvfs(&self.directory);
         let free = found.map_or(0, |found| found.f_bavail * found.f_frsize) / PAGE;
-        let used = self.budget.used.load(Relaxed);
+        let used = self.budget.used().all;
         self.budget.limit.store((self.bytes_max / PAGE).min((used + free) / 2), Relaxed);
         METRICS.bytes.set((used * PAGE) as i64);
     }
 
-    fn trim(&self) {
+    pub(crate) fn trim(&self) {
         self.set_limit();
-        let is_above = |percent| self.budget.used.load(Relaxed) > self.budget.part(percent);
         let (mut records, mut open, mut index_bytes) = (self.all(), 0, 0);
-        records.sort_by_cached_key(|record| record.state.lock().used_at);
-        // The last to be used is not deleted for the sake of room that nobody has asked for.
-        for (record, younger) in records.iter().zip((0..records.len()).rev()) {
+        records.sort_by_cached_key(|record| Reverse(record.state.lock().used_at));
+        for (younger, record) in records.iter().enumerate() {
             let mut state = record.state.lock();
-            let is_in_the_way = younger > 0 && is_above(DELETE_ABOVE_PERCENT);
-            if state.is_in_use() {
+            let is_in_use = state.is_in_use();
+            if is_in_use {
                 state.used_at = SystemTime::now();
-            } else if state.is_unwanted
-                || is_in_the_way
-                || younger >= TIMELINES_MAX
-                || is_above(100)
-            {
+            } else if state.is_unwanted || younger >= TIMELINES_MAX {
                 self.delete(record, &mut state);
             }
-        }
-        let mut largest: Option<Arc<FilledCache>> = None;
-        for record in records.iter().rev() {
-            let mut state = record.state.lock();
             let Stage::Open(it) = &state.stage else { continue };
             (open, index_bytes) = (open + 1, index_bytes + it.cache.index_bytes());
-            let slots = it.cache.versions().slots();
-            if !state.is_in_use() && (open > OPEN_MAX || index_bytes > INDEX_BYTES_MAX && open > 1)
-            {
-                save(&it.cache);
-                state.stage = Stage::Closed { slots };
-            } else if largest.as_ref().is_none_or(|other| other.cache.versions().slots() < slots) {
-                largest = Some(it.clone());
+            if !is_in_use && (open > OPEN_MAX || index_bytes > INDEX_BYTES_MAX && open > 1) {
+                self.close(record, &it.clone().cache, &mut state);
             }
         }
-        if let Some(largest) = largest.filter(|_| is_above(SHRINK_ABOVE_PERCENT)) {
-            let excess = self.budget.used.load(Relaxed).saturating_sub(self.budget.part(90));
-            let slots = u64::from(largest.cache.versions().slots());
-            largest.cache.shrink(slots.saturating_sub(excess) as u32);
+        self.evict_pages(Counts::default());
+    }
+
+    /// Brings the pages within their shares, as if `wanted` had been added.
+    fn evict_pages(&self, wanted: Counts) {
+        let (_evicting, records, limit) = (self.evicting.lock(), self.all(), self.pages_max());
+        records.iter().filter_map(|it| it.if_open()).for_each(|it| it.cache.release_disk());
+        let expected = || {
+            let used = self.budget.used();
+            Counts { all: used.all + wanted.all, read: used.read + wanted.read }
+        };
+        let groups = || Vec::from_iter(records.iter().map(|record| record.groups()));
+        let evict = |mut chosen: Vec<(usize, Group)>| {
+            chosen.sort_unstable_by_key(|(cache, _)| *cache);
+            for of_cache in chosen.chunk_by(|one, next| one.0 == next.0) {
+                let groups = Vec::from_iter(of_cache.iter().map(|(_, group)| *group));
+                self.evict_from(&records[of_cache[0].0], &groups);
+            }
+        };
+        if let excess @ 1.. = expected().read_excess(limit) {
+            evict(usage::choose_read(&groups(), excess, limit));
+        }
+        if let excess @ 1.. = expected().filled_excess(limit) {
+            evict(usage::choose_filled(&groups(), excess));
         }
     }
 
-    fn save_all(&self) {
-        for record in self.all() {
-            // The lock is not held meanwhile, or a compute's start would wait for it.
-            let open = match &record.state.lock().stage {
-                Stage::Open(open) => open.clone(),
-                Stage::Closed { .. } | Stage::Deleted => continue,
-            };
-            save(&open.cache);
+    fn evict_from(&self, record: &Record, groups: &[Group]) {
+        let mut state = record.state.lock();
+        match &state.stage {
+            Stage::Open(open) => {
+                let open = open.clone();
+                drop(state);
+                open.cache.evict(groups);
+            }
+            Stage::Closed(summary) => {
+                // One whose index is lost has no pages, and so is deleted and never saved with this.
+                let blank =
+                    Knowledge { known_through: Lsn::ZERO, fingerprint: None, diverged: None };
+                match self.load(record, summary, blank) {
+                    Ok(cache) => {
+                        cache.evict(groups);
+                        self.close(record, &cache, &mut state);
+                    }
+                    Err(_) => self.delete(record, &mut state),
+                }
+            }
+            Stage::Deleted => {}
         }
+    }
+
+    /// It is not in use. One without pages is not worth its files.
+    fn close(&self, record: &Record, cache: &TimelineCache, state: &mut State) {
+        cache.release_disk();
+        let counts = cache.versions().counts();
+        state.stage = Stage::Closed(Summary { counts, groups: cache.groups() });
+        if counts.all == 0 { self.delete(record, state) } else { save(cache) }
+    }
+
+    fn save_all(&self) {
+        self.all().iter().filter_map(|it| it.if_open()).for_each(|open| save(&open.cache));
     }
 
     fn empty(&self, record: &Record) {
@@ -255,13 +306,13 @@ impl PageCaches {
 
     /// It is not in use.
     fn delete(&self, record: &Record, state: &mut State) {
-        let slots = match std::mem::replace(&mut state.stage, Stage::Deleted) {
-            Stage::Closed { slots } => slots,
-            Stage::Open(open) => open.cache.versions().slots(),
+        let charged = match std::mem::replace(&mut state.stage, Stage::Deleted) {
+            Stage::Closed(summary) => summary.counts,
+            Stage::Open(open) => open.cache.charged(),
             Stage::Deleted => return,
         };
         timeline::remove(&self.path(record));
-        self.budget.used.fetch_sub(slots.into(), Relaxed);
+        self.budget.recharge(charged, Counts::default());
         self.records.lock().remove(&record.timeline);
     }
 
@@ -280,17 +331,36 @@ impl PageCaches {
 }
 
 impl Record {
-    fn new(tenant: TenantId, timeline: TimelineId, used_at: SystemTime, slots: u32) -> Self {
-        let state = State { used_at, stage: Stage::Closed { slots }, is_unwanted: false };
+    fn new(tenant: TenantId, timeline: TimelineId, used_at: SystemTime, summary: Summary) -> Self {
+        let state = State { used_at, stage: Stage::Closed(summary), is_unwanted: false };
         Self { tenant, timeline, state: Mutex::new(state) }
     }
 
-    /// If `path` is a file of slots, its record and its length.
-    fn left_at(path: &Path) -> Option<(Self, u32)> {
+    /// If `path` is a file of slots, its record and what it holds. Until its index is loaded, all
+    /// its pages count as read when the file was last written.
+    fn left_at(path: &Path) -> Option<(Self, Counts)> {
         let name = path.file_name()?.to_str()?.strip_suffix(SLOTS_EXTENSION)?.strip_suffix('.')?;
         let ((tenant, timeline), facts) = (name.split_once('-')?, path.metadata().ok()?);
-        let (slots, used_at) = (u32::try_from(facts.len() / PAGE).ok()?, facts.modified().ok()?);
-        Some((Self::new(tenant.parse().ok()?, timeline.parse().ok()?, used_at, slots), slots))
+        let (pages, used_at) = (facts.blocks() * STAT_BLOCK_BYTES / PAGE, facts.modified().ok()?);
+        let newest = Usage { class: Class::Read, at: used_at.into() };
+        let counts = Counts { all: pages, read: pages };
+        let summary = Summary { counts, groups: vec![Group { newest, pages }] };
+        Some((Self::new(tenant.parse().ok()?, timeline.parse().ok()?, used_at, summary), counts))
+    }
+
+    /// For slow work, which must not hold the lock that a compute's start takes.
+    fn if_open(&self) -> Option<Arc<FilledCache>> {
+        match &self.state.lock().stage {
+            Stage::Open(open) => Some(open.clone()),
+            Stage::Closed(_) | Stage::Deleted => None,
+        }
+    }
+
+    fn groups(&self) -> Vec<Group> {
+        if let Stage::Closed(summary) = &self.state.lock().stage {
+            return summary.groups.clone();
+        }
+        self.if_open().map(|open| open.cache.groups()).unwrap_or_default()
     }
 }
 

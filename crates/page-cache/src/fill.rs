@@ -1,99 +1,59 @@
-//! Fetches a timeline's pages in the background, so that they are on the host before Postgres asks.
+//! Fetches pages in the background, so that they are on the host before Postgres asks.
 //!
-//! The first *pass* fetches all that the cache lacks, and each later one what has changed since the
-//! last. A fill has no credentials of its own: it reads as the newest compute did, at its LSN.
+//! Each compute has a fill of its own, which reads with its credentials and at its LSN, and ends
+//! with it. So a fork of the past is served as one of the head is. A fill takes what is lacking of:
+//!
+//! 1. the pages that computes have read lately and that keep changing;
+//! 2. the catalogs and the smallest relations, which for a small timeline are all;
+//! 3. a stretch of the large indexes that computes have used.
+//!
+//! See `journal/eviction-and-fills.md`.
 
-use std::ops::Range;
+use std::cmp::{Ordering, Reverse};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
-use silt_base::{Error, Key, KeyRange, KeySet, Lsn, Result};
-use silt_page_client::PageClient;
+use silt_base::{Error, Key, Result};
 use silt_postgres::directory::{StoredFork, is_index, written_blocks};
-use tokio::sync::Semaphore;
-use tokio::task::AbortHandle;
+use tokio::task::{consume_budget, spawn_blocking};
 
+use crate::levels::Levels;
 use crate::metrics::METRICS;
 use crate::page::Fetched;
-use crate::timeline::{Cause, TimelineCache};
+use crate::usage::{Access, Time};
+use crate::versions::CHANGING_MAX;
 
-/// A timeline of up to 256 MiB is fetched for any compute. A larger one is only while it is forked.
-const SMALL_PAGES_MAX: u64 = 1 << 15;
-/// How long a large timeline's fill goes on after its last fork has ended.
-const LINGER: Duration = Duration::from_secs(20);
+/// A timeline is small up to a fiftieth of the cache, within these bounds: 32 and 256 MiB.
+const SMALL_PARTS: u64 = 50;
+const SMALL_PAGES_BOUNDS: (u64, u64) = (1 << 12, 1 << 15);
+/// One timeline's small relations take at most one part in this many, and so do its large indexes.
+const TIMELINE_PARTS: u64 = 8;
 const PAGES_PER_BATCH: usize = 128;
-/// For one timeline, and for the host. Reads for Postgres wait for neither.
 const BATCHES_AT_ONCE: usize = 4;
-const HOST_BATCHES_AT_ONCE: usize = 12;
-/// One small record can make a relation four billion pages long. So a pass keeps no absent page of
+/// A fill's first 32 MiB prevent more misses than they delay, and so do not yield to them.
+const URGENT_BATCHES: usize = 32;
+/// One small record can make a relation four billion pages long. So a fill keeps no absent page of
 /// a batch that has little else, and leaves the rest to be read on demand after this many such.
 const HOLLOW_BATCHES_MAX: usize = 32;
 /// Relation forks beyond these are left to be read on demand.
 const FORKS_MAX: usize = 1 << 16;
-/// Forks of up to 1 MiB come before all larger ones, whatever they hold.
-const SMALL_FORK_BLOCKS: u32 = 128;
-/// How many keys are looked up before other tasks get a turn.
-const LOOKUPS_AT_ONCE: u32 = 2048;
 
-/// A cache, with what fills it.
-pub struct FilledCache {
-    pub cache: TimelineCache,
-    turns: Arc<Turns>,
-    state: Mutex<State>,
+struct Fill {
+    levels: Arc<Levels>,
+    batches: AtomicUsize,
+    /// Those that were mostly absent pages.
+    hollow_batches: AtomicUsize,
 }
 
-/// Bounds the fills of all of a host's caches together.
-pub struct Turns(Semaphore);
-
-/// A way to read a timeline at an LSN that its cache's K has reached.
-#[derive(Clone)]
-pub struct Source {
-    pub client: PageClient,
-    pub lsn: Lsn,
-    /// If there are such, all other keys are read from an ancestor's cache.
-    pub only: Option<Arc<KeySet>>,
-}
-
-#[derive(Default)]
-struct State {
-    /// There is one while there is a task.
-    running: Option<(Source, AbortHandle)>,
-    last_pass: Option<Pass>,
-    /// How many forks read the cache, and when the last stopped.
-    forks: usize,
-    fork_ended_at: Option<Instant>,
-}
-
-/// A pass that has fetched all that there was room for.
-#[derive(Clone, Copy)]
-struct Pass {
-    lsn: Lsn,
-    is_whole: bool,
-    is_small: bool,
-}
-
-/// Consecutive blocks of the fork that `key` is in.
-struct Run {
-    key: Key,
-    blocks: Range<u32>,
-}
-
-/// Why a pass ends early.
+/// Why a fill ends early.
 enum Halt {
     NoRoom,
+    NoCredit,
     Hollow,
     Unwanted,
     Failed(Error),
-}
-
-impl Default for Turns {
-    fn default() -> Self {
-        Self(Semaphore::new(HOST_BATCHES_AT_ONCE))
-    }
 }
 
 impl From<Error> for Halt {
@@ -102,188 +62,155 @@ impl From<Error> for Halt {
     }
 }
 
-impl FilledCache {
-    pub fn new(cache: TimelineCache, turns: Arc<Turns>) -> Self {
-        Self { cache, turns, state: Mutex::default() }
+/// Fills the caches for a compute that is starting.
+pub async fn fill(levels: Arc<Levels>, is_fork: bool) {
+    let fill = Fill { levels, batches: 0.into(), hollow_batches: 0.into() };
+    if let Err(Halt::Failed(error)) = fill.run(is_fork).await {
+        tracing::debug!(%error, "cannot fill a page cache");
     }
+}
 
-    /// Brings the cache up to the LSN of `source`, unless it has been filled for a later one.
-    pub fn fill_from(self: &Arc<Self>, source: Source) {
-        if self.cache.fill_limit() == 0 {
-            return;
+impl Fill {
+    async fn run(&self, is_fork: bool) -> Result<(), Halt> {
+        let (base, limit) = (self.levels.base(), self.levels.caches.pages_max());
+        let ((least, most), share) = (SMALL_PAGES_BOUNDS, limit / TIMELINE_PARTS);
+        let small_pages = (limit / SMALL_PARTS).clamp(least, most).min(share);
+        if small_pages == 0 {
+            return Err(Halt::NoRoom);
         }
-        let state = &mut *self.state.lock();
-        match &mut state.running {
-            Some((current, _)) if current.lsn <= source.lsn => *current = source,
-            None if !state.last_pass.is_some_and(|pass| pass.covers(&source)) => {
-                state.running = Some((source, tokio::spawn(self.clone().fill()).abort_handle()));
-            }
-            _ => {}
+        // Nothing has been read from it yet, so it gets an advance.
+        if !base.is_wanted.swap(true, Relaxed) || base.cache.versions().counts().all == 0 {
+            base.credit.set(small_pages);
         }
-    }
+        // These are worth a debt, which the rest must wait to see repaid.
+        self.fetch_lacking(self.likeliest().into_iter(), CHANGING_MAX).await?;
 
-    pub fn note_fork_started(&self) {
-        self.state.lock().forks += 1;
-    }
-
-    pub fn note_fork_ended(&self) {
-        let mut state = self.state.lock();
-        (state.forks, state.fork_ended_at) = (state.forks - 1, Some(Instant::now()));
-    }
-
-    /// Drops all pages. Nothing is fetched in the background until the next compute starts.
-    pub fn empty(&self) {
-        let mut state = self.state.lock();
-        state.running.take().inspect(|(_, task)| task.abort());
-        state.last_pass = None;
-        drop(state);
-        *self.cache.sizes.lock() = Default::default();
-        self.cache.shrink(0);
-    }
-
-    async fn fill(self: Arc<Self>) {
-        while let Ok(source) = self.source() {
-            let outcome = self.pass(&source).await;
-            if let Err(Halt::Failed(error)) = &outcome {
-                tracing::debug!(%error, "cannot fill a page cache");
-            }
-            let mut state = self.state.lock();
-            let Some((newest, _)) = &state.running else { return };
-            if newest.lsn == source.lsn {
-                state.running = None;
-            }
-            state.last_pass = outcome.ok().or(state.last_pass);
-            if state.running.is_none() {
-                return;
-            }
+        let mut small = self.forks().await?;
+        let large = small.split_off(count_within(&small, small_pages));
+        // A primary starts seldom, and then keeps what it needs in its own buffers.
+        if !large.is_empty() && !is_fork {
+            return Ok(());
         }
+        let turn = base.small_relations.lock().await;
+        self.fetch_lacking(keys_from(small, Key::MIN), 0).await?;
+        drop(turn);
+
+        let mut indexes = self.used_indexes(large).await?;
+        indexes.truncate(count_within(&indexes, share));
+        self.fetch_stretch(indexes, small_pages as usize).await
     }
 
-    async fn pass(self: &Arc<Self>, source: &Source) -> Result<Pass, Halt> {
-        let last = self.state.lock().last_pass.filter(|it| it.is_whole || source.only.is_some());
-        let changed =
-            last.map(|last| self.cache.versions().changed_after(last.lsn, Key::MIN..=Key::MAX));
-        let changed = changed.filter(|changed| *changed != KeySet::all());
-        let (runs, is_small) = match (changed.as_ref().or(source.only.as_deref()), last) {
-            (Some(keys), Some(last)) => (written_runs(keys), last.is_small),
-            (Some(keys), None) => {
-                let runs = written_runs(keys);
-                let is_small = page_count(&runs) <= SMALL_PAGES_MAX;
-                (runs, is_small)
-            }
-            (None, _) => self.plan(source).await?,
+    /// The changing pages and what the branch itself wrote, those that were read most first.
+    fn likeliest(&self) -> Vec<Key> {
+        let mut keys = self.levels.base().cache.versions().changing();
+        let written = self.levels.diverged().flat_map(|keys| keys.ranges()).flat_map(|range| {
+            written_blocks(range).into_iter().flatten().map(|block| Key { block, ..*range.start() })
+        });
+        keys.extend(written.take(CHANGING_MAX));
+        keys.sort_unstable();
+        let mut repeats = Vec::from_iter(keys.chunk_by(Key::eq));
+        repeats.sort_by_key(|repeats| Reverse(repeats.len()));
+        repeats.into_iter().map(|repeats| repeats[0]).collect()
+    }
+
+    /// The catalogs and then all other forks, each the smallest first.
+    async fn forks(&self) -> Result<Vec<StoredFork>> {
+        let Levels { client, start, .. } = &*self.levels;
+        let list = || client.scan(StoredFork::SIZES, *start, FORKS_MAX);
+        let sizes = self.levels.sizes().await?;
+        let sizes = match &sizes {
+            Some(sizes) => sizes.values(),
+            None => self.levels.base().many_sizes.get_or_try_init(list).await?,
         };
-        match self.fetch_all(runs, is_small).await {
-            Ok(()) | Err(Halt::NoRoom | Halt::Hollow) => {
-                Ok(Pass { lsn: source.lsn, is_whole: source.only.is_none(), is_small })
-            }
-            Err(halt) => Err(halt),
-        }
-    }
-
-    /// All forks, in the order in which a query is likely to need them: catalogs, small relations,
-    /// indexes and tables. Also says whether the timeline is small.
-    async fn plan(self: &Arc<Self>, source: &Source) -> Result<(Vec<Run>, bool), Halt> {
-        let sizes = source.client.scan(StoredFork::SIZES, source.lsn, FORKS_MAX).await?;
         let forks = sizes.iter().filter_map(|(key, size)| StoredFork::of_size(*key, size));
         let mut forks = Vec::from_iter(forks.filter(|fork| !fork.is_in_template()));
-        let whole = |fork: &StoredFork| Run { key: fork.first, blocks: 0..fork.blocks };
-        let pages: u64 = forks.iter().map(|fork| u64::from(fork.blocks)).sum();
-        let is_small = pages <= SMALL_PAGES_MAX;
-        self.check_wanted(is_small)?;
+        forks.sort_by_key(|fork| (!fork.is_catalog(), fork.blocks));
+        Ok(forks)
+    }
 
-        let is_late = |fork: &StoredFork| !is_small && fork.blocks > SMALL_FORK_BLOCKS;
-        let first_pages = Vec::from_iter(forks.iter().filter(|it| is_late(it)).map(|it| it.first));
-        let first_pages = first_pages.into_iter().map(|key| Run { key, blocks: 0..1 }).collect();
-        let _ = self.fetch_all(first_pages, is_small).await;
-        let (filled, lsn) = (self.clone(), source.lsn);
-        let order = move || {
-            let cache = &filled.cache;
-            let expected = pages.min(cache.fill_limit().into());
-            cache.versions().reserve(expected as usize);
-            forks.sort_by_cached_key(|fork| {
-                let is_table = !is_small
-                    && fork.blocks > SMALL_FORK_BLOCKS
-                    && !cache.read(fork.first, lsn).is_some_and(|page| is_index(&page));
-                (!fork.is_catalog(), is_table, fork.blocks)
-            });
-            forks.iter().map(whole).collect()
+    /// Whoever uses an index reads its first page.
+    async fn used_indexes(&self, mut forks: Vec<StoredFork>) -> Result<Vec<StoredFork>> {
+        let levels = self.levels.clone();
+        let select = move || {
+            forks.retain(|it| levels.read(it.first, access()).is_some_and(|page| is_index(&page)));
+            forks
         };
-        Ok((tokio::task::spawn_blocking(order).await.map_err(Error::internal)?, is_small))
+        spawn_blocking(select).await.map_err(Error::internal)
     }
 
-    async fn fetch_all(self: &Arc<Self>, runs: Vec<Run>, is_small: bool) -> Result<(), Halt> {
-        let pieces = runs.into_iter().flat_map(|Run { key, blocks }| {
-            let piece =
-                move |first: u32| first..blocks.end.min(first.saturating_add(LOOKUPS_AT_ONCE));
-            let firsts = (blocks.start..blocks.end).step_by(LOOKUPS_AT_ONCE as usize);
-            firsts.map(move |first| Run { key, blocks: piece(first) })
-        });
-        let lacking = stream::iter(pieces).then(|Run { key, blocks }| async move {
-            if blocks.len() > PAGES_PER_BATCH {
-                tokio::task::yield_now().await;
-            }
-            let lsn = self.source().map(|source| source.lsn).ok();
-            let keys = blocks.map(move |block| Key { block, ..key });
-            stream::iter(keys.filter(move |&key| lsn.is_some_and(|it| !self.cache.has(key, it))))
-        });
-        let batches = lacking.flatten().chunks(PAGES_PER_BATCH).map(Ok).boxed();
-        let hollow = &AtomicUsize::new(0);
-        let fetch = |keys| self.fetch(keys, is_small, hollow);
-        batches.try_for_each_concurrent(BATCHES_AT_ONCE, fetch).await
+    /// Goes through `pages` of `indexes` from where the last fill stopped, unless another is at it.
+    async fn fetch_stretch(&self, mut indexes: Vec<StoredFork>, pages: usize) -> Result<(), Halt> {
+        let Ok(mut next) = self.levels.base().large_indexes.try_lock() else { return Ok(()) };
+        indexes.sort_by_key(|fork| fork.first);
+        let mut keys = keys_from(indexes, *next);
+        self.fetch_lacking(keys.by_ref().take(pages).inspect(|key| *next = *key), 0).await?;
+        *next = keys.next().unwrap_or(Key::MIN);
+        Ok(())
     }
 
-    /// `hollow` counts the batches that are mostly absent pages.
-    async fn fetch(
-        self: &Arc<Self>,
-        keys: Vec<Key>,
-        is_small: bool,
-        hollow: &AtomicUsize,
+    async fn fetch_lacking(
+        &self,
+        keys: impl Iterator<Item = Key> + Send,
+        debt_max: usize,
     ) -> Result<(), Halt> {
-        let _turn = self.turns.0.acquire().await;
-        self.check_wanted(is_small)?;
-        let Source { client, lsn, .. } = self.source()?;
-        let mut pages = client.for_cache().read(&keys, lsn).await?;
+        let lacking = stream::iter(keys).chunks(PAGES_PER_BATCH).then(|mut keys| async move {
+            consume_budget().await;
+            keys.retain(|key| !self.levels.has(*key));
+            stream::iter(keys)
+        });
+        // Batches that are on their way when the credit runs out are still stored.
+        let mut has_credit = true;
+        let batches = lacking.flatten().chunks(PAGES_PER_BATCH).take_while(|keys| {
+            has_credit = self.levels.base().credit.spend(keys.len(), debt_max);
+            std::future::ready(has_credit)
+        });
+        let batches = batches.map(Ok).boxed();
+        batches.try_for_each_concurrent(BATCHES_AT_ONCE, |keys| self.fetch(keys)).await?;
+        has_credit.then_some(()).ok_or(Halt::NoCredit)
+    }
+
+    async fn fetch(&self, keys: Vec<Key>) -> Result<(), Halt> {
+        let is_urgent = self.batches.fetch_add(1, Relaxed) < URGENT_BATCHES;
+        let (_turn, levels) = (self.levels.caches.turns.take(is_urgent).await, self.levels.clone());
+        levels.base().is_wanted.load(Relaxed).then_some(()).ok_or(Halt::Unwanted)?;
+        let mut pages = levels.client.for_cache().read(&keys, levels.start).await?;
         METRICS.pages_filled.inc_by(pages.len() as u64);
         if pages.iter().filter(|page| page.value.is_none()).count() > PAGES_PER_BATCH / 2 {
-            if hollow.fetch_add(1, Relaxed) >= HOLLOW_BATCHES_MAX {
+            if self.hollow_batches.fetch_add(1, Relaxed) >= HOLLOW_BATCHES_MAX {
                 return Err(Halt::Hollow);
             }
             pages.retain(|page| page.value.is_some());
         }
-        let filled = self.clone();
         let store = move || {
-            let pages = pages.into_iter().filter_map(|page| Fetched::new(page).ok());
-            let copies = pages.filter_map(|page| page.copy(client.lineage(), lsn, lsn));
-            filled.cache.store(&Vec::from_iter(copies), Cause::Fill)
+            levels.base().is_wanted.load(Relaxed).then_some(()).ok_or(Halt::Unwanted)?;
+            let pages = Vec::from_iter(pages.into_iter().filter_map(|it| Fetched::new(it).ok()));
+            levels.store(&pages, levels.start, access()).then_some(()).ok_or(Halt::NoRoom)
         };
-        let has_room = tokio::task::spawn_blocking(store).await.map_err(Error::internal)?;
-        has_room.then_some(()).ok_or(Halt::NoRoom)
-    }
-
-    fn source(&self) -> Result<Source, Halt> {
-        self.state.lock().running.as_ref().map(|(source, _)| source.clone()).ok_or(Halt::Unwanted)
-    }
-
-    fn check_wanted(&self, is_small: bool) -> Result<(), Halt> {
-        let state = self.state.lock();
-        let is_forked =
-            state.forks > 0 || state.fork_ended_at.is_some_and(|at| at.elapsed() < LINGER);
-        (is_small || is_forked).then_some(()).ok_or(Halt::Unwanted)
+        spawn_blocking(store).await.map_err(Error::internal)?
     }
 }
 
-impl Pass {
-    fn covers(self, source: &Source) -> bool {
-        self.lsn >= source.lsn && (self.is_whole || source.only.is_some())
-    }
+fn access() -> Access {
+    Access { at: Time::now(), reader_started: None }
 }
 
-fn written_runs(keys: &KeySet) -> Vec<Run> {
-    let run = |range: &KeyRange| Some(Run { key: *range.start(), blocks: written_blocks(range)? });
-    keys.ranges().iter().filter_map(run).collect()
+/// How many of `forks`, from the first on, fit in `pages`.
+fn count_within(forks: &[StoredFork], pages: u64) -> usize {
+    let take = |left: &mut u64, fork: &StoredFork| {
+        left.checked_sub(fork.blocks.into()).map(|rest| *left = rest)
+    };
+    forks.iter().scan(pages, take).count()
 }
 
-fn page_count(runs: &[Run]) -> u64 {
-    runs.iter().map(|run| run.blocks.len() as u64).sum()
+/// The keys of the pages of `forks`, without those below `least`.
+fn keys_from(forks: Vec<StoredFork>, least: Key) -> impl Iterator<Item = Key> + Send {
+    let keys = move |StoredFork { first, blocks }| {
+        let from = match first.cmp(&Key { block: 0, ..least }) {
+            Ordering::Less => blocks,
+            Ordering::Equal => least.block,
+            Ordering::Greater => 0,
+        };
+        (from..blocks).map(move |block| Key { block, ..first })
+    };
+    forks.into_iter().flat_map(keys)
 }

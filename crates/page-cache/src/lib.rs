@@ -8,20 +8,28 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `view` | the caches that one compute reads, and which of them answers for a key |
-//! | `caches` | opens, closes and deletes caches, to keep within the host's limits |
-//! | `fill` | fetches a timeline's pages in the background |
+//! | `view` | what one compute gets of the caches |
+//! | `fill` | fetches pages for a compute in the background |
+//! | `levels` | the caches that one compute reads, and which of them answers for a key |
+//! | `caches` | opens and closes caches and evicts their pages, to keep within the host's limits |
+//! | `pacing` | how much fills may fetch, and how fast |
 //! | `timeline` | one timeline's files |
 //! | `versions` | which version of a page holds at which LSN, without I/O |
+//! | `usage` | which pages to evict, without I/O |
 //! | `sizes` | the lengths of a timeline's relations |
 //! | `page` | a page as it is cached |
 
 mod caches;
 mod fill;
+mod levels;
 mod metrics;
+mod pacing;
 mod page;
 mod sizes;
+#[cfg(test)]
+mod tests;
 mod timeline;
+mod usage;
 mod versions;
 mod view;
 

@@ -6,6 +6,7 @@ use silt_base::metrics::{Counter, Gauge, Histogram, latency_histogram, register}
 
 pub struct Metrics {
     pub pages_filled: Counter,
+    pub pages_evicted: Counter,
     pub pages_outdated: Counter,
     pub changes_seconds: Histogram,
     pub bytes: Gauge,
@@ -15,6 +16,7 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
     let counter = |name, help| register(name, help, Counter::default());
     Metrics {
         pages_filled: counter("compute_pages_filled", "Pages fetched in the background"),
+        pages_evicted: counter("compute_cache_evictions", "Cached pages that made room for others"),
         pages_outdated: counter("compute_pages_outdated", "Cached pages that were then changed"),
         changes_seconds: register(
             "compute_cache_changes_seconds",

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
 use silt_base::{Key, KeyRange, KeySet, Lsn, Result};
 use silt_page_client::PageClient;
 use silt_postgres::Store;
@@ -17,11 +18,11 @@ const FORKS_MAX: usize = 8192;
 const CHANGES_MAX: usize = 64;
 
 /// The values of [`StoredFork::SIZES`] at one LSN, ascending.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Sizes(Arc<[(Key, Bytes)]>);
 
 /// What a cache remembers.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub enum KnownSizes {
     #[default]
     Unknown,
@@ -30,6 +31,10 @@ pub enum KnownSizes {
 }
 
 impl Sizes {
+    pub(crate) fn values(&self) -> &[(Key, Bytes)] {
+        &self.0
+    }
+
     /// `None` if there are too many.
     pub(crate) async fn read(client: &PageClient, lsn: Lsn) -> Result<Option<Self>> {
         let all = client.scan(StoredFork::SIZES, lsn, FORKS_MAX).await?;

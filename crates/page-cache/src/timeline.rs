@@ -8,6 +8,7 @@
 use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, IoSlice};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
+use rustix::fs::{FallocateFlags, fallocate};
 use silt_base::{BootId, Key, Lsn, checksum};
 use silt_page_client::Changes;
 use silt_preload_protocol::PAGE_BYTES;
@@ -23,15 +25,18 @@ use silt_preload_protocol::PAGE_BYTES;
 use crate::metrics::METRICS;
 use crate::page::PageCopy;
 use crate::sizes::KnownSizes;
-use crate::versions::{CacheEntry, Capacity, Knowledge, Version, Versions};
+use crate::usage::{self, Access, Class, Counts, Group, Time, Usage};
+use crate::versions::{CacheEntry, Knowledge, Version, Versions};
 
 pub const SLOTS_EXTENSION: &str = "pages";
 pub const INDEX_EXTENSION: &str = "index";
 const DRAFT_EXTENSION: &str = "draft";
 /// Changes with the saved index's layout, and with what a page of a given LSN looks like.
-const FORMAT: u8 = 2;
-/// How much of the index is copied for saving before readers get a turn.
+const FORMAT: u8 = 3;
+/// How much of the index is gone through before readers get a turn.
 const CELLS_PER_LOCK: usize = 1 << 14;
+/// About how many pages of a class are looked at, to tell how old all are.
+const SAMPLE_PAGES: usize = 1024;
 /// More than a cluster has controllers.
 const CHECKS_REMEMBERED: usize = 32;
 const PAGE: u64 = PAGE_BYTES as u64;
@@ -39,16 +44,8 @@ const PAGE: u64 = PAGE_BYTES as u64;
 /// The disk that all caches of a host share, in slots.
 #[derive(Default)]
 pub struct Budget {
-    pub used: AtomicU64,
+    used: Mutex<Counts>,
     pub limit: AtomicU64,
-}
-
-/// Why pages are stored.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Cause {
-    /// Postgres has asked for them.
-    Read,
-    Fill,
 }
 
 pub struct TimelineCache {
@@ -57,9 +54,9 @@ pub struct TimelineCache {
     slots: File,
     slots_max: u32,
     budget: Arc<Budget>,
-    /// Held from taking slots until they are entered, and to shorten the file. It has the number of
-    /// slots that the budget is charged for.
-    writing: Mutex<u32>,
+    /// Held from taking slots until they are entered, and to give disk back. It has what the budget
+    /// is charged for.
+    writing: Mutex<Counts>,
     versions: Mutex<Versions>,
     is_unsaved: AtomicBool,
     /// Another cache has its path. It lives on for the computes that read it.
@@ -70,32 +67,35 @@ pub struct TimelineCache {
 }
 
 impl Budget {
-    /// This many hundredths of the limit.
-    pub fn part(&self, percent: u64) -> u64 {
-        self.limit.load(Relaxed) * percent / 100
+    pub fn used(&self) -> Counts {
+        *self.used.lock()
     }
 
-    /// How far a cache of `slots` may grow. Fills leave room for reads, and one cache for others.
-    pub fn slots_max(&self, slots: u32, cause: Cause) -> u32 {
-        let (for_one, for_all) = if cause == Cause::Fill { (70, 90) } else { (75, 100) };
-        let free = self.part(for_all).saturating_sub(self.used.load(Relaxed));
-        u32::try_from(self.part(for_one).min(u64::from(slots) + free)).unwrap_or(u32::MAX)
+    /// Replaces one cache's charge.
+    pub fn recharge(&self, old: Counts, new: Counts) {
+        let mut used = self.used.lock();
+        *used = Counts { all: used.all + new.all - old.all, read: used.read + new.read - old.read };
+    }
+
+    pub fn free(&self) -> u64 {
+        self.limit.load(Relaxed).saturating_sub(self.used().all)
     }
 }
 
 impl TimelineCache {
     /// Takes up what was saved at `path`, or else begins with `blank` and no pages. The budget has
-    /// been charged for `charged` slots of it.
+    /// been charged `charged` for it.
     pub fn open(
         path: PathBuf,
         blank: Knowledge,
-        (budget, charged): (Arc<Budget>, u32),
+        (budget, charged): (Arc<Budget>, Counts),
         slots_max: u32,
     ) -> io::Result<Self> {
         let slots_path = path.with_extension(SLOTS_EXTENSION);
         let mut options = File::options();
         let slots = options.read(true).write(true).create(true).mode(0o600).open(&slots_path)?;
-        let (knowledge, entries) = load(&path).unwrap_or((blank, Vec::new()));
+        let (knowledge, sizes, entries) =
+            load(&path).unwrap_or((blank, KnownSizes::Unknown, Vec::new()));
         let length = slots.metadata()?.len() / PAGE;
         let length = if entries.is_empty() { 0 } else { length.min(slots_max.into()) };
         slots.set_len(length * PAGE)?;
@@ -110,9 +110,9 @@ impl TimelineCache {
             is_unsaved: false.into(),
             is_replaced: false.into(),
             checked_for: Mutex::default(),
-            sizes: Mutex::default(),
+            sizes: Mutex::new(sizes),
         };
-        cache.charge(&mut cache.writing.lock());
+        cache.release_disk();
         Ok(cache)
     }
 
@@ -120,9 +120,9 @@ impl TimelineCache {
         self.versions.lock()
     }
 
-    /// How many pages a fill could bring it to.
-    pub fn fill_limit(&self) -> u32 {
-        self.budget.slots_max(self.versions().slots(), Cause::Fill).min(self.slots_max)
+    /// What the budget is charged for it.
+    pub fn charged(&self) -> Counts {
+        *self.writing.lock()
     }
 
     pub fn index_bytes(&self) -> usize {
@@ -135,8 +135,9 @@ impl TimelineCache {
     }
 
     /// K must have reached `lsn`.
-    pub fn read(&self, key: Key, lsn: Lsn) -> Option<Bytes> {
-        let (entry, mut page) = (self.versions().find(key, lsn)?, Box::new([0; PAGE_BYTES]));
+    pub fn read(&self, key: Key, lsn: Lsn, access: Access) -> Option<Bytes> {
+        let (entry, mut page) =
+            (self.versions().access(key, lsn, access)?, Box::new([0; PAGE_BYTES]));
         let read = self.slots.read_exact_at(&mut page[..], u64::from(entry.slot) * PAGE);
         if read.is_err() || page_checksum(&page[..]) != entry.checksum {
             self.versions().discard(entry);
@@ -159,6 +160,8 @@ impl TimelineCache {
         checked_for.retain(|other| *other != controller);
         checked_for.push_front(controller);
         checked_for.truncate(CHECKS_REMEMBERED);
+        // The compute will change its pages' usage.
+        self.is_unsaved.store(true, Relaxed);
     }
 
     /// Deletes its files. Their room goes back to the budget when it is dropped.
@@ -177,7 +180,7 @@ impl TimelineCache {
     }
 
     /// Returns false if there was no room for all.
-    pub fn store(&self, copies: &[PageCopy], cause: Cause) -> bool {
+    pub fn store(&self, copies: &[PageCopy], access: Access) -> bool {
         let version = |&PageCopy { key, from, until, ref bytes }| Version {
             key,
             from,
@@ -186,9 +189,8 @@ impl TimelineCache {
         };
         let mut new = Vec::from_iter(copies.iter().map(|copy| (version(copy), &copy.bytes)));
         let (mut charged, mut versions) = (self.writing.lock(), self.versions());
-        new.retain(|(version, _)| !versions.confirm(*version));
-        let slots_max = self.budget.slots_max(*charged, cause).min(self.slots_max);
-        let room = Capacity { slots_max, may_evict: cause == Cause::Read };
+        new.retain(|(version, _)| !versions.confirm(*version, access));
+        let room = (charged.all + self.budget.free()).min(self.slots_max.into()) as u32;
         let placed = new.iter().map_while(|page| Some((versions.take_slot(room)?, page)));
         let placed = Vec::from_iter(placed);
         drop(versions);
@@ -198,7 +200,9 @@ impl TimelineCache {
             let pages = Vec::from_iter(run.iter().map(|(_, (_, bytes))| IoSlice::new(bytes)));
             let written = rustix::io::pwritev(&self.slots, &pages, u64::from(run[0].0) * PAGE);
             let (written, mut versions) = (written.unwrap_or(0) / PAGE_BYTES, self.versions());
-            run[..written].iter().for_each(|&(slot, (version, _))| versions.insert(*version, slot));
+            run[..written]
+                .iter()
+                .for_each(|&(slot, (version, _))| versions.insert(*version, slot, access));
             run[written..].iter().for_each(|&(slot, _)| versions.release(slot));
             is_complete &= written == run.len();
         }
@@ -207,12 +211,65 @@ impl TimelineCache {
         is_complete
     }
 
-    /// Gives the disk beyond `slots` back. Computes that read there miss.
-    pub fn shrink(&self, slots: u32) {
+    /// Its pages, by class and age.
+    pub fn groups(&self) -> Vec<Group> {
+        let of_class = |class| {
+            let (pages, mut sample) = (self.versions().count(class), Vec::new());
+            // Cells are in the order of a hash, so any stretch of them is a random sample.
+            self.walk(|versions, cells| {
+                let usages = versions.cells()[cells].iter().flatten().map(|entry| entry.usage);
+                sample.extend(usages.filter(|usage| usage.class == class).take(SAMPLE_PAGES));
+                sample.len() < pages.min(SAMPLE_PAGES)
+            });
+            usage::groups(sample, pages as u64)
+        };
+        Class::ALL.into_iter().flat_map(of_class).collect()
+    }
+
+    /// Evicts the pages of `groups`, except those that have been used since.
+    pub fn evict(&self, groups: &[Group]) {
+        let mut quotas = [(Time(0), 0); Class::ALL.len()];
+        for Group { newest, pages } in groups {
+            let (latest, left) = &mut quotas[newest.class as usize];
+            (*latest, *left) = (newest.at.max(*latest), *left + pages);
+        }
+        self.walk(|versions, cells| {
+            versions.evict(cells, |Usage { class, at }| {
+                let (latest, left) = &mut quotas[class as usize];
+                let is_chosen = at <= *latest && *left > 0;
+                *left -= u64::from(is_chosen);
+                is_chosen
+            });
+            quotas.iter().any(|(_, left)| *left > 0)
+        });
+        let wanted: u64 = groups.iter().map(|group| group.pages).sum();
+        METRICS.pages_evicted.inc_by(wanted - quotas.iter().map(|(_, left)| left).sum::<u64>());
+        self.is_unsaved.store(true, Relaxed);
+        self.release_disk();
+    }
+
+    /// Gives the disk of free slots back, and tells the budget of that and of reads since.
+    pub fn release_disk(&self) {
         let mut charged = self.writing.lock();
-        self.versions().shrink(slots);
+        let holes = self.versions().make_holes();
+        for run in holes.chunk_by(|slot, next| slot + 1 == *next) {
+            let (offset, length) = (u64::from(run[0]) * PAGE, run.len() as u64 * PAGE);
+            let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            if let Err(error) = fallocate(&self.slots, punch, offset, length) {
+                tracing::warn!(%error, "cannot give back the disk of evicted pages");
+                break;
+            }
+        }
         self.charge(&mut charged);
-        let _ = self.slots.set_len(u64::from(*charged) * PAGE);
+    }
+
+    /// Drops all pages and lengths. Computes that read it miss.
+    pub fn clear(&self) {
+        *self.sizes.lock() = KnownSizes::Unknown;
+        let mut charged = self.writing.lock();
+        self.versions().clear();
+        self.charge(&mut charged);
+        let _ = self.slots.set_len(0);
         self.is_unsaved.store(true, Relaxed);
     }
 
@@ -221,16 +278,17 @@ impl TimelineCache {
         if !self.is_unsaved.swap(false, Relaxed) || self.is_replaced.load(Relaxed) {
             return Ok(());
         }
+        // These come first, so that their LSN is not beyond the K that is saved.
+        let sizes = self.sizes.lock().clone();
         // An entry that is seen after K was read is true for that K too, so the lock can be let go.
         let (knowledge, mut entries) = (self.versions().knowledge(), Vec::<CacheEntry>::new());
-        for number in 0.. {
-            let versions = self.versions();
-            let Some(cells) = versions.cells().chunks(CELLS_PER_LOCK).nth(number) else { break };
-            entries
-                .extend(cells.iter().flatten().filter(|it| it.from <= knowledge.known_through.0));
-            MutexGuard::unlock_fair(versions);
-        }
-        let saved = (self.path.file_name().map(|name| name.to_string_lossy()), knowledge, entries);
+        self.walk(|versions, cells| {
+            let found = versions.cells()[cells].iter().flatten();
+            entries.extend(found.filter(|it| it.from <= knowledge.known_through.0));
+            true
+        });
+        let saved =
+            (self.path.file_name().map(|name| name.to_string_lossy()), knowledge, sizes, entries);
         let mut bytes = postcard::to_extend(&saved, vec![FORMAT]).map_err(io::Error::other)?;
         bytes.extend(checksum(&bytes).to_le_bytes());
         let draft = self.path.with_extension(DRAFT_EXTENSION);
@@ -238,17 +296,38 @@ impl TimelineCache {
         fs::rename(draft, self.path.with_extension(INDEX_EXTENSION))
     }
 
-    fn charge(&self, charged: &mut u32) {
-        let slots = self.versions().slots();
-        self.budget.used.fetch_add(slots.into(), Relaxed);
-        self.budget.used.fetch_sub(std::mem::replace(charged, slots).into(), Relaxed);
+    /// Visits the index's cells a stretch at a time, while `visit` returns true. Readers get their
+    /// turn in between, so an entry that moves may be seen twice, or not at all.
+    ///
+    /// It begins anywhere and goes round: evicting from one end of the table would crowd the other.
+    fn walk(&self, mut visit: impl FnMut(&mut Versions, Range<usize>) -> bool) {
+        let all = self.versions().cells().len();
+        let start = rand::random_range(0..=all);
+        let stretches = |Range { start, end }| {
+            (start..end)
+                .step_by(CELLS_PER_LOCK)
+                .map(move |it| it..usize::min(end, it + CELLS_PER_LOCK))
+        };
+        for cells in [start..all, 0..start].into_iter().flat_map(stretches) {
+            // The table never shrinks.
+            let mut versions = self.versions();
+            if !visit(&mut versions, cells) {
+                return;
+            }
+            MutexGuard::unlock_fair(versions);
+        }
+    }
+
+    fn charge(&self, charged: &mut Counts) {
+        let counts = self.versions().counts();
+        self.budget.recharge(std::mem::replace(charged, counts), counts);
     }
 }
 
 impl Drop for TimelineCache {
     fn drop(&mut self) {
         if *self.is_replaced.get_mut() {
-            self.budget.used.fetch_sub((*self.writing.get_mut()).into(), Relaxed);
+            self.budget.recharge(*self.writing.get_mut(), Counts::default());
         }
     }
 }
@@ -267,11 +346,14 @@ pub fn remove(path: &Path) {
 
 /// `None` if the index is missing, damaged, another timeline's, of another format, or cannot be
 /// checked against the WAL.
-fn load(path: &Path) -> Option<(Knowledge, Vec<CacheEntry>)> {
+fn load(path: &Path) -> Option<(Knowledge, KnownSizes, Vec<CacheEntry>)> {
     let bytes = fs::read(path.with_extension(INDEX_EXTENSION)).ok()?;
     let (body, sum) = bytes.split_last_chunk()?;
     let body = body.strip_prefix(&[FORMAT]).filter(|_| checksum(body).to_le_bytes() == *sum)?;
-    let (name, knowledge, entries): (Option<&str>, Knowledge, _) =
+    let (name, knowledge, sizes, entries): (Option<&str>, Knowledge, _, _) =
         postcard::from_bytes(body).ok()?;
-    (name? == path.file_name()? && knowledge.fingerprint.is_some()).then_some((knowledge, entries))
+    // Relations may have been dropped since.
+    let sizes = if matches!(sizes, KnownSizes::TooMany) { KnownSizes::Unknown } else { sizes };
+    (name? == path.file_name()? && knowledge.fingerprint.is_some())
+        .then_some((knowledge, sizes, entries))
 }

@@ -1,47 +1,27 @@
-//! The caches that one compute reads, and which of them answers for a key.
-//!
-//! The first *level* is the cache of the timeline that wrote the compute's starting LSN. If that
-//! timeline has changed few keys, it answers only for those, and the others are read from its
-//! parent's cache at the fork; and so on. So a fork of a fork finds its grandparent's pages.
+//! What one compute gets of its host's caches.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use bytes::Bytes;
-use silt_base::{BootId, Key, KeySet, Lineage, Lsn, Result, TimelineSpec};
+use silt_base::{BootId, Key, Lsn, Result};
 use silt_page_client::PageClient;
-use silt_postgres::directory::StoredFork;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::caches::PageCaches;
-use crate::fill::{FilledCache, Source};
-use crate::metrics::METRICS;
+use crate::fill::fill;
+use crate::levels::Levels;
 use crate::page::Fetched;
-use crate::sizes::{KnownSizes, Sizes};
-use crate::timeline::Cause;
-use crate::versions::Knowledge;
+use crate::sizes::Sizes;
+use crate::usage::{Access, Time};
 
-/// The most caches that one compute reads.
-const LEVELS_MAX: usize = 4;
 /// One request prefetches at most one part in this many of the host's cache.
 const PREFETCH_PARTS: u64 = 8;
 
 /// Gives the pages of one lineage at one LSN.
 pub struct View {
-    caches: Arc<PageCaches>,
-    client: PageClient,
-    start: Lsn,
-    is_fork: bool,
-    /// Invariant: only the last answers for all keys, and each cache's K has reached its LSN.
-    levels: Vec<Level>,
-}
-
-struct Level {
-    filled: Arc<FilledCache>,
-    lsn: Lsn,
-    /// Has every key that this level's timeline changed up to `lsn`.
-    only: Option<Arc<KeySet>>,
-    /// Whether that is the compute's own timeline, whose later LSNs it may read too.
-    is_own: bool,
+    levels: Arc<Levels>,
+    opened_at: Time,
+    _fill: AbortOnDropHandle<()>,
 }
 
 impl View {
@@ -55,157 +35,39 @@ impl View {
         is_fork: bool,
         controller: BootId,
     ) -> Result<Self> {
-        let (lineage, mut levels, mut lsn) = (client.lineage(), Vec::new(), start);
-        loop {
-            let timeline = lineage.writer_before(lsn).unwrap_or(eldest(lineage));
-            let filled = bring_up_to(caches, client, timeline, lsn, controller).await?;
-            let diverged = filled.cache.versions().knowledge().diverged;
-            let only = diverged.filter(|_| levels.len() + 1 < LEVELS_MAX);
-            let (is_last, is_own) = (only.is_none(), timeline.id == lineage.timeline.id);
-            levels.push(Level { filled, lsn, only, is_own });
-            if is_last {
-                break;
-            }
-            lsn = timeline.start;
-        }
-        for Level { filled, lsn, only, .. } in &levels {
-            if is_fork {
-                filled.note_fork_started();
-            }
-            filled.fill_from(Source { client: client.clone(), lsn: *lsn, only: only.clone() });
-        }
-        Ok(Self { caches: caches.clone(), client: client.clone(), start, is_fork, levels })
+        let levels = Arc::new(Levels::open(caches, client, start, controller).await?);
+        let _fill = AbortOnDropHandle::new(tokio::spawn(fill(levels.clone(), is_fork)));
+        Ok(Self { levels, opened_at: Time::now(), _fill })
     }
 
     /// The most pages that are worth prefetching at once.
     pub fn prefetch_pages_max(&self) -> usize {
-        (self.caches.pages_max() / PREFETCH_PARTS) as usize
+        (self.levels.caches.pages_max() / PREFETCH_PARTS) as usize
     }
 
     /// Whether [`Self::read`] is likely to find `key`. It does not wait for the disk.
     pub fn has(&self, key: Key) -> bool {
-        let level = &self.levels[self.level_of(key)];
-        level.filled.cache.has(key, level.lsn)
+        self.levels.has(key)
     }
 
     /// The page as it was at the compute's start. It may wait for the disk.
     pub fn read(&self, key: Key) -> Option<Bytes> {
-        let level = &self.levels[self.level_of(key)];
-        level.filled.cache.read(key, level.lsn)
+        self.levels.read(key, self.access()).inspect(|_| self.levels.base().credit.earn(1))
     }
 
     /// Keeps those of `pages` that are as they were at the compute's start. They were read at
     /// `floor`, which is saved, and not before that start. It may wait for the disk.
     pub fn store(&self, pages: &[Fetched], floor: Lsn) {
-        assert!(floor >= self.start);
-        for (number, level) in self.levels.iter().enumerate() {
-            let own = pages.iter().filter(|page| self.level_of(page.key) == number);
-            // An absent page has no version that would tell since when it has been so.
-            let own = own.filter(|page| page.version.is_some() || floor == self.start);
-            let until = if level.is_own { floor } else { level.lsn };
-            let copies = own.filter_map(|page| page.copy(self.client.lineage(), level.lsn, until));
-            let copies = Vec::from_iter(copies);
-            if !copies.is_empty() {
-                level.filled.cache.store(&copies, Cause::Read);
-            }
-        }
+        self.levels.caches.turns.note_miss();
+        self.levels.store(pages, floor, self.access());
     }
 
     /// The lengths of all relations at the compute's start, unless there are too many.
     pub async fn read_sizes(&self) -> Result<Option<Sizes>> {
-        let (Level { filled, lsn, .. }, earlier) = self.levels.split_last().expect("there is one");
-        let (cache, client, lsn) = (&filled.cache, &self.client, *lsn);
-        let known = cache.sizes.lock().clone();
-        let sizes = match known {
-            KnownSizes::TooMany => None,
-            KnownSizes::Unknown => Sizes::read(client, lsn).await?,
-            KnownSizes::At(then, sizes) if then == lsn => Some(sizes),
-            KnownSizes::At(then, sizes) => {
-                let changed = cache.versions().changed_after(then.min(lsn), StoredFork::SIZES);
-                sizes.update(client, lsn, &changed).await?
-            }
-        };
-        match (&mut *cache.sizes.lock(), &sizes) {
-            (KnownSizes::At(then, _), _) if *then >= lsn => {}
-            (known, Some(sizes)) => *known = KnownSizes::At(lsn, sizes.clone()),
-            (known, None) => *known = KnownSizes::TooMany,
-        }
-        let Some(sizes) = sizes else { return Ok(None) };
-        let diverged = earlier.iter().flat_map(|level| &level.only);
-        let diverged = diverged.flat_map(|only| only.within(StoredFork::SIZES));
-        let diverged = KeySet::default().union(diverged);
-        sizes.update(client, self.start, &diverged).await
+        self.levels.sizes().await
     }
 
-    fn level_of(&self, key: Key) -> usize {
-        let answers = |level: &Level| level.only.as_ref().is_none_or(|only| only.contains(key));
-        self.levels.iter().position(answers).expect("the last level answers for all keys")
+    fn access(&self) -> Access {
+        Access { at: Time::now(), reader_started: Some(self.opened_at) }
     }
-}
-
-impl Drop for View {
-    fn drop(&mut self) {
-        self.levels.iter().filter(|_| self.is_fork).for_each(|it| it.filled.note_fork_ended());
-    }
-}
-
-/// The cache of `timeline`, once its K has reached `lsn` and it is known to match the WAL.
-async fn bring_up_to(
-    caches: &Arc<PageCaches>,
-    client: &PageClient,
-    timeline: &TimelineSpec,
-    lsn: Lsn,
-    controller: BootId,
-) -> Result<Arc<FilledCache>> {
-    // An empty cache may begin anywhere. One with a parent begins at its fork, to learn how it differs.
-    let (known_through, diverged) = match timeline.id == eldest(client.lineage()).id {
-        true => (lsn, None),
-        false => (timeline.start, Some(Arc::default())),
-    };
-    let blank = Knowledge { known_through, fingerprint: None, diverged };
-    loop {
-        let filled = caches.get(client.lineage().tenant, timeline.id, blank.clone()).await?;
-        if check_and_advance(&filled, client, timeline, lsn, controller).await? {
-            filled.cache.note_checked_for(controller);
-            return Ok(filled);
-        }
-        caches.discard(timeline.id, filled).await;
-    }
-}
-
-/// Raises K to `lsn`. Returns false instead if the cache was filled from other WAL, or may have been.
-async fn check_and_advance(
-    filled: &Arc<FilledCache>,
-    client: &PageClient,
-    timeline: &TimelineSpec,
-    lsn: Lsn,
-    controller: BootId,
-) -> Result<bool> {
-    let (is_unused, is_checked) =
-        (filled.cache.is_unused(), filled.cache.is_checked_for(controller));
-    let Knowledge { known_through, fingerprint, .. } = filled.cache.versions().knowledge();
-    // None is loaded without a fingerprint, so an unused one is empty. Any other cannot be checked.
-    if fingerprint.is_none() && !is_unused && !is_checked {
-        return Ok(false);
-    }
-    if lsn <= known_through && is_checked {
-        return Ok(true);
-    }
-    if lsn < known_through {
-        let Some(fingerprint) = fingerprint else { return Ok(true) };
-        return client.has_wal(timeline.id, known_through, fingerprint).await;
-    }
-    let began = Instant::now();
-    let changes = client.changes(known_through, lsn).await?;
-    METRICS.changes_seconds.observe(began.elapsed().as_secs_f64());
-    if fingerprint.is_some() && fingerprint != changes.fingerprint_after {
-        return Ok(false);
-    }
-    let filled = filled.clone();
-    let advanced = tokio::task::spawn_blocking(move || filled.cache.advance(changes)).await;
-    advanced.map(|()| true).map_err(silt_base::Error::internal)
-}
-
-fn eldest(lineage: &Lineage) -> &TimelineSpec {
-    lineage.ancestors.last().unwrap_or(&lineage.timeline)
 }

@@ -61,7 +61,7 @@ impl History {
     }
 
     /// Whether the steps reach back to `lsn`.
-    pub fn covers(&self, lsn: Lsn) -> bool {
+    fn covers(&self, lsn: Lsn) -> bool {
         self.steps.front().map_or(self.known_through, |oldest| oldest.after) <= lsn
     }
 

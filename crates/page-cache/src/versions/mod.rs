@@ -21,7 +21,7 @@ mod tests;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
-use std::ops::RangeInclusive;
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -32,13 +32,13 @@ use silt_preload_protocol::PageKey;
 use self::history::History;
 pub use self::table::CacheEntry;
 use self::table::Table;
-use crate::page::page_key;
+use crate::page::{key_of, page_key};
+use crate::usage::{Access, Class, Counts, Usage};
 
 /// Versions of one key share a run of cells, which must stay short.
 const VERSIONS_PER_KEY_MAX: usize = 4;
-/// Versions that have been superseded are kept for forks of the past. They may be a quarter of all,
-/// within these bounds.
-const SUPERSEDED_LIMITS: RangeInclusive<usize> = 4096..=1 << 17;
+/// How many reads of changing pages are remembered: those of ten or twenty runs on a busy tenant.
+pub const CHANGING_MAX: usize = 2048;
 /// A timeline that differs from its parent in more ranges no longer reads its parent's cache.
 const DIVERGED_RANGES_MAX: usize = 1 << 14;
 
@@ -47,13 +47,13 @@ pub struct Versions {
     history: History,
     fingerprint: Option<WalFingerprint>,
     diverged: Option<Arc<KeySet>>,
-    /// The key and `from` of entries that were closed, the oldest first. Some may be gone.
-    superseded: VecDeque<(PageKey, u64)>,
-    /// Invariant: each slot below `slots` is free, or is one entry's, or is being written.
+    /// A key for each first read of a version that is not the key's only one, the newest first.
+    changing: VecDeque<PageKey>,
+    /// Invariant: each slot below `slots` is free, a hole, one entry's, or being written.
     slots: u32,
+    /// These still take disk.
     free: BinaryHeap<Reverse<u32>>,
-    /// The cell at which the search for an entry to evict goes on.
-    hand: usize,
+    holes: BinaryHeap<Reverse<u32>>,
 }
 
 /// What a cache knows beside its entries.
@@ -77,14 +77,6 @@ pub struct Version {
     pub checksum: u64,
 }
 
-/// Where a slot may come from, when none is free.
-#[derive(Clone, Copy, Debug)]
-pub struct Capacity {
-    pub slots_max: u32,
-    /// Whether a current version may be evicted. Superseded ones always may.
-    pub may_evict: bool,
-}
-
 impl Versions {
     /// `entries` must be true, and begin at or before K. Any beyond `slots` are left out.
     pub fn new(
@@ -97,13 +89,17 @@ impl Versions {
         for entry in entries.iter_mut().filter(|entry| entry.until > known_through.0) {
             (entry.until, entry.is_open) = (known_through.0, true);
         }
-        let (table, history) = (Table::new(slots_max as usize), History::new(known_through));
-        let (superseded, free) = Default::default();
-        let mut versions =
-            Self { table, history, fingerprint, diverged, superseded, slots, free, hand: 0 };
-        versions.table.reserve(entries.len());
-        versions.refill(entries);
-        versions
+        let (mut table, history) = (Table::new(slots_max as usize), History::new(known_through));
+        table.reserve(entries.len());
+        let mut is_used = vec![false; slots as usize];
+        for entry in entries {
+            if let Some(is_used @ false) = is_used.get_mut(entry.slot as usize) {
+                *is_used = table.insert(entry);
+            }
+        }
+        let free = (0..slots).filter(|&slot| !is_used[slot as usize]).map(Reverse).collect();
+        let (changing, holes) = Default::default();
+        Self { table, history, fingerprint, diverged, changing, slots, free, holes }
     }
 
     /// The entries, among empty cells.
@@ -116,15 +112,32 @@ impl Versions {
         Knowledge { known_through, fingerprint: self.fingerprint, diverged }
     }
 
-    /// How long the file is, in slots.
-    pub fn slots(&self) -> u32 {
-        self.slots
+    /// The slots that take disk.
+    pub fn counts(&self) -> Counts {
+        let read = (self.table.len() - self.count(Class::Filled)) as u64;
+        Counts { all: u64::from(self.slots) - self.holes.len() as u64, read }
+    }
+
+    pub fn count(&self, class: Class) -> usize {
+        self.table.count(class)
     }
 
     /// The version of `key` at `lsn`, which K has reached.
     pub fn find(&self, key: Key, lsn: Lsn) -> Option<CacheEntry> {
-        assert!(lsn <= self.history.known_through(), "{lsn} is beyond what the cache knows");
-        self.table.versions(page_key(key)).map(|(_, it)| it).find(|it| it.holds_at(lsn))
+        self.locate(key, lsn).map(|(_, entry)| entry)
+    }
+
+    /// The same, and notes the access.
+    pub fn access(&mut self, key: Key, lsn: Lsn, access: Access) -> Option<CacheEntry> {
+        let (cell, entry) = self.locate(key, lsn)?;
+        self.update(cell, entry, access);
+        Some(entry)
+    }
+
+    /// Keys that computes have read lately, and that differ from one LSN to another. One comes as
+    /// often as versions of it were read.
+    pub fn changing(&self) -> Vec<Key> {
+        self.changing.iter().copied().map(key_of).collect()
     }
 
     /// Every key of `bounds` that changed after `lsn` and up to K.
@@ -146,9 +159,7 @@ impl Versions {
         let last = if planted::is_on("changed-page-is-closed-late") { upto } else { known_through };
         for &(cell, entry) in &outdated {
             self.table.replace(cell, CacheEntry { until: last.0, is_open: false, ..entry });
-            self.superseded.push_back((entry.key, entry.from));
         }
-        self.trim_superseded();
         if !planted::is_on("fork-reads-its-parents-changed-page") {
             let add = |old: Arc<KeySet>| changed.clone().union(old.ranges().iter().cloned());
             let is_small =
@@ -167,8 +178,8 @@ impl Versions {
     }
 
     /// If the cache has this version, notes what is new about it and returns true.
-    pub fn confirm(&mut self, version: Version) -> bool {
-        let new = self.entry_for(version, 0);
+    pub fn confirm(&mut self, version: Version, access: Access) -> bool {
+        let new = self.entry_for(version, 0, access);
         let is_same = |(_, old): &(usize, CacheEntry)| {
             old.checksum == new.checksum
                 && old.from <= new.until
@@ -177,21 +188,20 @@ impl Versions {
         let Some((cell, old)) = self.table.versions(new.key).find(is_same) else { return false };
         let (from, until) = (old.from.min(new.from), old.until.max(new.until));
         let is_open = old.is_open || new.is_open;
-        self.table.replace(cell, CacheEntry { from, until, is_open, ..old });
+        self.update(cell, CacheEntry { from, until, is_open, ..old }, access);
         true
     }
 
     /// A slot to write a page to. It must come back by [`Self::insert`] or [`Self::release`].
-    pub fn take_slot(&mut self, room: Capacity) -> Option<u32> {
-        if self.free.is_empty() && self.slots < room.slots_max {
-            self.slots += 1;
-            return Some(self.slots - 1);
+    /// At most `slots_max` then take disk, unless more did before.
+    pub fn take_slot(&mut self, slots_max: u32) -> Option<u32> {
+        if self.free.is_empty() && self.counts().all >= slots_max.into() {
+            return None;
         }
-        while self.free.is_empty() && self.drop_oldest_superseded() {}
-        if self.free.is_empty() && room.may_evict {
-            self.evict_any();
-        }
-        self.free.pop().map(|Reverse(slot)| slot)
+        let Reverse(slot) =
+            self.free.pop().or_else(|| self.holes.pop()).unwrap_or(Reverse(self.slots));
+        self.slots = self.slots.max(slot + 1);
+        Some(slot)
     }
 
     pub fn release(&mut self, slot: u32) {
@@ -200,30 +210,26 @@ impl Versions {
     }
 
     /// Enters a version that has been written to `slot`. It must have held at or before K.
-    pub fn insert(&mut self, version: Version, slot: u32) {
-        if self.confirm(version) {
+    pub fn insert(&mut self, version: Version, slot: u32, access: Access) {
+        if self.confirm(version, access) {
             return self.release(slot);
         }
-        let entry = self.entry_for(version, slot);
+        let entry = self.entry_for(version, slot, access);
         let others = Vec::from_iter(self.table.versions(entry.key));
-        let oldest = others.iter().min_by_key(|(_, other)| (other.is_open, other.until));
+        let oldest = others.iter().min_by_key(|(_, other)| (other.is_open, other.usage.at));
         if let Some(&(cell, _)) = oldest.filter(|_| others.len() >= VERSIONS_PER_KEY_MAX) {
             self.remove(cell);
         }
-        self.reserve(self.table.len() + 1);
+        self.table
+            .reserve(self.table.len() + 1)
+            .into_iter()
+            .for_each(|lost| self.release(lost.slot));
         if !self.table.insert(entry) {
             return self.release(slot);
         }
-        // One from before the history may well be current, and be all that an old fork has.
-        if !entry.is_open && self.history.covers(version.until) {
-            self.superseded.push_back((entry.key, entry.from));
-            self.trim_superseded();
+        if access.is_read() {
+            self.note_first_read(entry.key);
         }
-    }
-
-    /// Grows the index at once to what `entries` will need.
-    pub fn reserve(&mut self, entries: usize) {
-        self.table.reserve(entries).into_iter().for_each(|lost| self.release(lost.slot));
     }
 
     /// Drops an entry whose slot does not have its page.
@@ -233,66 +239,67 @@ impl Versions {
         found.into_iter().for_each(|(cell, _)| self.remove(cell));
     }
 
-    /// Gives up all slots from `slots` on. None may be taken.
-    pub fn shrink(&mut self, slots: u32) {
-        self.slots = self.slots.min(slots);
-        let entries = self.table.take_all();
-        self.refill(entries);
-    }
-
-    /// The table is empty, and no slot is taken.
-    fn refill(&mut self, entries: Vec<CacheEntry>) {
-        let (mut is_used, mut closed) = (vec![false; self.slots as usize], Vec::new());
-        for entry in entries {
-            if let Some(is_used @ false) = is_used.get_mut(entry.slot as usize) {
-                *is_used = self.table.insert(entry);
-                closed.extend((!entry.is_open).then_some((entry.until, entry.key, entry.from)));
+    /// Drops the entries in `cells` whose usage is chosen.
+    pub fn evict(&mut self, cells: Range<usize>, mut is_chosen: impl FnMut(Usage) -> bool) {
+        for cell in cells.start..cells.end.min(self.cells().len()) {
+            // Another entry may move into the cell.
+            while self.cells()[cell].is_some_and(|entry| is_chosen(entry.usage)) {
+                self.remove(cell);
             }
         }
-        self.free = (0..self.slots).filter(|&slot| !is_used[slot as usize]).map(Reverse).collect();
-        closed.sort_unstable();
-        self.superseded = closed.into_iter().map(|(_, key, from)| (key, from)).collect();
-        self.trim_superseded();
     }
 
-    fn entry_for(&self, Version { key, from, until, checksum }: Version, slot: u32) -> CacheEntry {
+    /// Turns the free slots into holes, and returns them in ascending order.
+    pub fn make_holes(&mut self) -> Vec<u32> {
+        let free = std::mem::take(&mut self.free).into_sorted_vec();
+        self.holes.extend(&free);
+        free.into_iter().rev().map(|Reverse(slot)| slot).collect()
+    }
+
+    /// Gives up all entries and slots. None may be taken.
+    pub fn clear(&mut self) {
+        self.table.take_all();
+        (self.slots, self.free, self.holes, self.changing) = Default::default();
+    }
+
+    fn locate(&self, key: Key, lsn: Lsn) -> Option<(usize, CacheEntry)> {
+        assert!(lsn <= self.history.known_through(), "{lsn} is beyond what the cache knows");
+        self.table.versions(page_key(key)).find(|(_, it)| it.holds_at(lsn))
+    }
+
+    fn update(&mut self, cell: usize, entry: CacheEntry, access: Access) {
+        self.table.replace(cell, CacheEntry { usage: access.after(entry.usage), ..entry });
+        if entry.usage.class == Class::Filled && access.is_read() {
+            self.note_first_read(entry.key);
+        }
+    }
+
+    fn note_first_read(&mut self, key: PageKey) {
+        if self.table.versions(key).count() > 1 {
+            self.changing.truncate(CHANGING_MAX - 1);
+            self.changing.push_front(key);
+        }
+    }
+
+    fn entry_for(&self, version: Version, slot: u32, access: Access) -> CacheEntry {
+        let (Version { key, from, until, checksum }, usage) = (version, access.first());
         let known_through = self.history.known_through();
         assert!(from <= until.min(known_through), "{from} to {until}, at {known_through}");
         let until = self.history.extend(key, until).min(known_through);
         let is_open = until >= known_through;
-        CacheEntry { key: page_key(key), from: from.0, until: until.0, is_open, slot, checksum }
+        CacheEntry {
+            key: page_key(key),
+            from: from.0,
+            until: until.0,
+            is_open,
+            slot,
+            checksum,
+            usage,
+        }
     }
 
     fn remove(&mut self, cell: usize) {
         let entry = self.table.remove(cell);
         self.release(entry.slot);
-    }
-
-    fn trim_superseded(&mut self) {
-        let (least, most) = SUPERSEDED_LIMITS.into_inner();
-        while self.superseded.len() > (self.table.len() / 4).clamp(least, most) {
-            self.drop_oldest_superseded();
-        }
-    }
-
-    /// Returns false if there was none.
-    fn drop_oldest_superseded(&mut self) -> bool {
-        let Some((key, from)) = self.superseded.pop_front() else { return false };
-        let found = self.table.versions(key).find(|(_, it)| it.from == from && !it.is_open);
-        found.into_iter().for_each(|(cell, _)| self.remove(cell));
-        true
-    }
-
-    /// The host does not hear of hits, so it evicts at random. The hand moves in long strides:
-    /// emptying the table from one end would crowd the rest.
-    fn evict_any(&mut self) {
-        const STRIDE: usize = 2_147_483_647;
-        let cells = self.cells().len();
-        while self.table.len() > 0 {
-            self.hand = (self.hand + STRIDE) % cells;
-            if self.cells()[self.hand].is_some() {
-                return self.remove(self.hand);
-            }
-        }
     }
 }

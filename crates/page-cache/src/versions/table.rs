@@ -8,6 +8,7 @@ use silt_base::{KeySet, Lsn};
 use silt_preload_protocol::PageKey;
 
 use crate::page::{key_of, page_key};
+use crate::usage::{Class, Usage};
 
 const CELLS_MIN: usize = 4096;
 /// No entry is this many cells or more after the one at which a search for its key begins.
@@ -26,6 +27,7 @@ pub struct CacheEntry {
     /// Where the page was put. The slot may have been reused or damaged since.
     pub slot: u32,
     pub checksum: u64,
+    pub usage: Usage,
 }
 
 /// Invariant: no empty cell lies between an entry and the cell at which a search for it begins. So
@@ -33,7 +35,8 @@ pub struct CacheEntry {
 pub struct Table {
     cells: Vec<Option<CacheEntry>>,
     cells_max: usize,
-    entries: usize,
+    /// For each class.
+    entries: [usize; Class::ALL.len()],
     /// For each relation fork that has entries.
     extents: BTreeMap<u128, Extent>,
 }
@@ -56,7 +59,7 @@ impl Table {
     pub fn new(entries_max: usize) -> Self {
         let cells_max = Self::cells_for(entries_max);
         let cells = vec![None; CELLS_MIN.min(cells_max)];
-        Self { cells, cells_max, entries: 0, extents: BTreeMap::new() }
+        Self { cells, cells_max, entries: [0; _], extents: BTreeMap::new() }
     }
 
     /// How many cells a table needs for `entries`. It is never more than two thirds full.
@@ -75,7 +78,11 @@ impl Table {
     }
 
     pub fn len(&self) -> usize {
-        self.entries
+        self.entries.iter().sum()
+    }
+
+    pub fn count(&self, class: Class) -> usize {
+        self.entries[class as usize]
     }
 
     /// Returns false if there is no room near its key's cell.
@@ -83,7 +90,7 @@ impl Table {
         let is_free = |cell: &usize| self.cells[*cell].is_none();
         let Some(cell) = self.probes(entry.key).find(is_free) else { return false };
         self.cells[cell] = Some(entry);
-        self.entries += 1;
+        self.entries[entry.usage.class as usize] += 1;
         let extent = self.extents.entry(entry.key.fork).or_default();
         *extent = Extent {
             entries: extent.entries + 1,
@@ -94,8 +101,10 @@ impl Table {
 
     /// `entry` has the key of the one that it replaces.
     pub fn replace(&mut self, cell: usize, entry: CacheEntry) {
-        assert_eq!(self.cells[cell].map(|old| old.key), Some(entry.key));
-        self.cells[cell] = Some(entry);
+        let old = self.cells[cell].replace(entry).expect("the cell has an entry");
+        assert_eq!(old.key, entry.key);
+        self.entries[old.usage.class as usize] -= 1;
+        self.entries[entry.usage.class as usize] += 1;
     }
 
     /// Later entries move up to close the gap, so other cells' numbers no longer hold.
@@ -116,7 +125,7 @@ impl Table {
             }
             next = (next + 1) % cells;
         }
-        self.entries -= 1;
+        self.entries[removed.usage.class as usize] -= 1;
         if let Entry::Occupied(mut extent) = self.extents.entry(removed.key.fork) {
             extent.get_mut().entries -= 1;
             if extent.get().entries == 0 {
@@ -141,7 +150,7 @@ impl Table {
 
     pub fn take_all(&mut self) -> Vec<CacheEntry> {
         self.extents.clear();
-        self.entries = 0;
+        self.entries = [0; _];
         self.cells.iter_mut().filter_map(Option::take).collect()
     }
 

@@ -5,6 +5,7 @@ mod admission;
 mod clean_stops;
 mod copies;
 mod extensions;
+mod fills;
 mod host;
 mod interruptions;
 mod library;

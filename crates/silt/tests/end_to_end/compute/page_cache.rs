@@ -5,7 +5,7 @@ use std::fs::{self, Metadata};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
-use silt_testkit::{Cluster, Session, bytes_under, files_under, until};
+use silt_testkit::{Cluster, Session, files_under, until};
 
 pub const HOST: &str = "compute-1";
 /// One row to a page.
@@ -48,8 +48,10 @@ fn cache_files(cluster: &Cluster) -> Vec<PathBuf> {
     files_under(&cluster.dir_of(HOST).join("page-cache"))
 }
 
-fn cached_pages(cluster: &Cluster) -> i64 {
-    (bytes_under(&cluster.dir_of(HOST).join("page-cache")) / 8192) as i64
+/// By the disk that they take: an evicted page leaves a hole.
+pub fn cached_pages(cluster: &Cluster) -> i64 {
+    let blocks = |file: &PathBuf| Some(file.metadata().ok()?.blocks());
+    (cache_files(cluster).iter().filter_map(blocks).sum::<u64>() * 512 / 8192) as i64
 }
 
 /// A cluster whose host has every page of the table. Returns a session of `main` too.

@@ -1,0 +1,115 @@
+//! How much fills may fetch, and how fast.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicI64};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use silt_base::Key;
+use tokio::sync::{Mutex as AsyncMutex, OnceCell, Semaphore};
+use tokio::time::Instant;
+
+use crate::timeline::TimelineCache;
+
+/// For all of a host's fills. Reads for Postgres do not wait for them.
+const HOST_BATCHES_AT_ONCE: usize = 12;
+/// For this long after a miss, more are expected.
+const MISSES_EXPECTED_FOR: Duration = Duration::from_millis(100);
+
+/// A cache, with what the fills of its computes share.
+pub struct FilledCache {
+    pub cache: TimelineCache,
+    pub credit: Credit,
+    /// Whether a compute has started since the cache was opened or emptied.
+    pub is_wanted: AtomicBool,
+    /// Held to fill small relations, so that forks that start together fetch them once.
+    pub small_relations: AsyncMutex<()>,
+    /// Held to fill large indexes. It has the key at which the next fill goes on.
+    pub large_indexes: AsyncMutex<Key>,
+    /// The sizes of a timeline that has too many for each compute to list.
+    pub many_sizes: OnceCell<Vec<(Key, Bytes)>>,
+}
+
+/// How many pages a timeline's fills may still fetch. Each page that Postgres reads earns one.
+#[derive(Default)]
+pub struct Credit(AtomicI64);
+
+/// Bounds the fills of all of a host's caches together.
+pub struct Turns {
+    batches: Semaphore,
+    /// Held by the one batch that is not urgent, and is on its way beside misses.
+    beside_misses: AsyncMutex<()>,
+    missed_at: Mutex<Option<Instant>>,
+}
+
+impl FilledCache {
+    pub fn new(cache: TimelineCache) -> Self {
+        let (credit, is_wanted, small_relations, many_sizes) = Default::default();
+        let large_indexes = AsyncMutex::new(Key::MIN);
+        Self { cache, credit, is_wanted, small_relations, large_indexes, many_sizes }
+    }
+
+    /// Drops all pages. Nothing is fetched in the background until the next compute starts.
+    pub fn empty(&self) {
+        self.is_wanted.store(false, Relaxed);
+        self.cache.clear();
+    }
+}
+
+impl Credit {
+    pub fn earn(&self, pages: usize) {
+        self.0.fetch_add(pages as i64, Relaxed);
+    }
+
+    pub fn set(&self, pages: u64) {
+        self.0.store(pages as i64, Relaxed);
+    }
+
+    /// Takes `pages`, unless that would leave a debt of more than `debt_max`.
+    pub fn spend(&self, pages: usize, debt_max: usize) -> bool {
+        let rest = |credit| Some(credit - pages as i64).filter(|it| *it >= -(debt_max as i64));
+        self.0.fetch_update(Relaxed, Relaxed, rest).is_ok()
+    }
+}
+
+impl Default for Turns {
+    fn default() -> Self {
+        let (beside_misses, missed_at) = Default::default();
+        Self { batches: Semaphore::new(HOST_BATCHES_AT_ONCE), beside_misses, missed_at }
+    }
+}
+
+impl Turns {
+    pub fn note_miss(&self) {
+        *self.missed_at.lock() = Some(Instant::now());
+    }
+
+    /// The right to have a batch on its way. A miss queues behind those in the network, so while
+    /// there are misses the host has only one that is not urgent.
+    pub async fn take(&self, is_urgent: bool) -> impl Send {
+        let is_missing = self.missed_at.lock().is_some_and(|at| at.elapsed() < MISSES_EXPECTED_FOR);
+        let only =
+            if is_missing && !is_urgent { Some(self.beside_misses.lock().await) } else { None };
+        (only, self.batches.acquire().await)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn fills_yield_while_computes_miss() {
+        let turns = Turns::default();
+        let at_once = |is_urgent| {
+            Vec::from_iter(std::iter::from_fn(|| turns.take(is_urgent).now_or_never())).len()
+        };
+        turns.note_miss();
+        assert_eq!((at_once(false), at_once(true)), (1, HOST_BATCHES_AT_ONCE));
+        tokio::time::advance(MISSES_EXPECTED_FOR).await;
+        assert_eq!(at_once(false), HOST_BATCHES_AT_ONCE);
+    }
+}

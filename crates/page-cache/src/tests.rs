@@ -1,0 +1,175 @@
+//! Eviction over a whole host, on real files.
+
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use silt_base::{Key, Lsn, TenantId, TimelineId};
+use silt_page_client::WalFingerprint;
+use silt_preload_protocol::PAGE_BYTES;
+use tempfile::TempDir;
+
+use crate::PageCaches;
+use crate::pacing::FilledCache;
+use crate::page::PageCopy;
+use crate::sizes::KnownSizes;
+use crate::usage::{Access, Counts, Time};
+use crate::versions::Knowledge;
+
+const LIMIT: u32 = 1000;
+const LSN: Lsn = Lsn(100);
+
+struct Host {
+    directory: TempDir,
+    caches: Arc<PageCaches>,
+    now: Time,
+}
+
+fn key(block: u32) -> Key {
+    Key { block, ..Key::MIN }
+}
+
+fn page(block: u32) -> Bytes {
+    (block + 1).to_le_bytes().repeat(PAGE_BYTES / 4).into()
+}
+
+impl Host {
+    fn start(directory: TempDir) -> Self {
+        let bytes = u64::from(LIMIT) * PAGE_BYTES as u64;
+        let caches = PageCaches::open(directory.path().into(), bytes).unwrap();
+        Self { directory, caches, now: Time(0) }
+    }
+
+    fn new() -> Self {
+        Self::start(tempfile::tempdir().unwrap())
+    }
+
+    async fn restart(self) -> Self {
+        self.caches.save().await;
+        Self { now: Time::now(), ..Self::start(self.directory) }
+    }
+
+    async fn cache(&self, timeline: u8) -> Arc<FilledCache> {
+        let fingerprint = Some(WalFingerprint(1));
+        let blank = Knowledge { known_through: LSN, fingerprint, diverged: None };
+        self.caches.get(TenantId(1), TimelineId(timeline.into()), blank).await.unwrap()
+    }
+
+    fn tick(&mut self) -> Time {
+        self.now.0 += 1;
+        self.now
+    }
+
+    async fn access(&mut self, timeline: u8, blocks: Range<u32>, is_read: bool) {
+        let (filled, reader_started) = (self.cache(timeline).await, is_read.then(|| self.tick()));
+        for block in blocks {
+            let (key, bytes) = (key(block), page(block));
+            let access = Access { at: self.tick(), reader_started };
+            if let Some(found) = filled.cache.read(key, LSN, access) {
+                assert_eq!(found, bytes);
+                continue;
+            }
+            self.caches.make_room(Counts { all: 1, read: is_read.into() });
+            assert!(filled.cache.store(&[PageCopy { key, from: LSN, until: LSN, bytes }], access));
+            assert!(
+                self.disk_pages() <= self.caches.pages_max() * 102 / 100,
+                "a little is the file system's"
+            );
+        }
+        self.caches.trim();
+    }
+
+    /// A new compute reads these.
+    async fn read(&mut self, timeline: u8, blocks: Range<u32>) {
+        self.access(timeline, blocks, true).await;
+    }
+
+    async fn fill(&mut self, timeline: u8, blocks: Range<u32>) {
+        self.access(timeline, blocks, false).await;
+    }
+
+    async fn cached(&self, timeline: u8, blocks: Range<u32>) -> usize {
+        let (filled, look) =
+            (self.cache(timeline).await, Access { at: self.now, reader_started: None });
+        blocks.filter(|&it| filled.cache.read(key(it), LSN, look) == Some(page(it))).count()
+    }
+
+    fn disk_pages(&self) -> u64 {
+        let files = self.directory.path().read_dir().unwrap();
+        let blocks: u64 = files.map(|file| file.unwrap().metadata().unwrap().blocks()).sum();
+        blocks * 512 / PAGE_BYTES as u64
+    }
+}
+
+#[tokio::test]
+async fn filled_pages_evict_only_each_other() {
+    let mut host = Host::new();
+    host.fill(1, 0..400).await;
+    host.read(1, 0..390).await;
+    host.read(2, 0..390).await;
+    host.fill(3, 0..3 * LIMIT).await;
+    assert_eq!((host.cached(1, 0..400).await, host.cached(2, 0..390).await), (390, 390));
+}
+
+#[tokio::test]
+async fn a_cache_that_is_full_of_read_pages_has_room_to_fill_for_a_new_tenant() {
+    let mut host = Host::new();
+    host.read(1, 0..3 * LIMIT).await;
+    let before = host.cached(1, 0..3 * LIMIT).await;
+    host.fill(2, 0..LIMIT / 8).await;
+    assert_eq!(host.cached(2, 0..LIMIT).await, LIMIT as usize / 8);
+    assert_eq!(host.cached(1, 0..3 * LIMIT).await, before);
+}
+
+#[tokio::test]
+async fn a_scan_of_several_times_the_cache_spares_its_neighbours_and_what_runs_share() {
+    let mut host = Host::new();
+    host.read(1, 0..200).await;
+    host.read(2, 0..100).await;
+    host.read(2, 0..100).await;
+    host.read(2, 100..4 * LIMIT).await;
+    assert_eq!((host.cached(1, 0..200).await, host.cached(2, 0..100).await), (200, 100));
+}
+
+#[tokio::test]
+async fn the_pages_that_were_read_longest_ago_go_first_whichever_timeline_has_them() {
+    let mut host = Host::new();
+    for timeline in 1..=20 {
+        host.read(timeline, 0..100).await;
+        host.read(timeline, 0..100).await;
+        host.read(1, 0..30).await;
+    }
+    assert_eq!((host.cached(1, 0..100).await, host.cached(2, 0..100).await), (30, 0));
+    for timeline in 15..=20 {
+        assert_eq!(host.cached(timeline, 0..100).await, 100);
+    }
+}
+
+/// The ages of so many pages are only sampled.
+#[tokio::test]
+async fn no_part_of_a_large_index_escapes_eviction() {
+    const PAGES: u32 = 4096;
+    let mut host = Host::new();
+    let bytes = u64::from(PAGES) * PAGE_BYTES as u64;
+    host.caches = PageCaches::open(host.directory.path().into(), bytes).unwrap();
+    host.read(1, 0..6 * PAGES).await;
+    assert_eq!(host.cached(1, 0..3 * PAGES).await, 0);
+}
+
+#[tokio::test]
+async fn a_closed_cache_loses_its_unused_pages_and_keeps_the_rest_and_its_lengths() {
+    let mut host = Host::new();
+    host.read(1, 0..50).await;
+    host.read(1, 0..200).await;
+    host.fill(1, 200..600).await;
+    let no_relations = postcard::from_bytes(&[0]).unwrap();
+    *host.cache(1).await.cache.sizes.lock() = KnownSizes::At(LSN, no_relations);
+    let mut host = host.restart().await;
+    for timeline in 2..12 {
+        host.fill(timeline, 0..300).await;
+        host.read(timeline, 0..200).await;
+    }
+    assert_eq!((host.cached(1, 0..50).await, host.cached(1, 50..600).await), (50, 0));
+    assert!(matches!(*host.cache(1).await.cache.sizes.lock(), KnownSizes::At(LSN, _)));
+}

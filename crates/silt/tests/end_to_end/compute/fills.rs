@@ -1,0 +1,83 @@
+//! What the host's page cache fetches in the background, and what it keeps when not all fits.
+
+use silt_testkit::{Cluster, Session, until};
+
+use super::page_cache::{cached_pages, host_counter, warm_cluster};
+
+/// One row to a page.
+async fn create_tenant(cluster: &Cluster, name: &str, pages: i64) {
+    let create = format!(
+        "CREATE TABLE t (id int PRIMARY KEY, n int, padding text)
+            WITH (autovacuum_enabled = off, fillfactor = 10);
+        INSERT INTO t SELECT id, 1, repeat('x', 500) FROM generate_series(1, {pages}) id"
+    );
+    cluster.create_tenant(name).await.execute(&create).await;
+    cluster.silt(&format!("compute stop {name}/main")).await;
+}
+
+/// The sum of `n` in `count` pages from `first` on, and how many pages were missed for it.
+async fn read(cluster: &Cluster, session: &Session, first: i64, count: i64) -> (i64, i64) {
+    let before = host_counter(cluster, "pages_fetched").await;
+    let sum = format!(
+        "SELECT sum((SELECT n FROM t WHERE ctid = format('(%s,1)', block)::tid))
+        FROM generate_series({first} + {count} - 1, {first}, -1) block"
+    );
+    (session.number(&sum).await, host_counter(cluster, "pages_fetched").await - before)
+}
+
+/// Reads on a fork of its own, and returns the misses.
+async fn run(cluster: &Cluster, tenant: &str, first: i64, count: i64) -> i64 {
+    cluster.silt(&format!("branch create {tenant}/run --from main")).await;
+    let session = cluster.connect(&format!("{tenant}/run")).await;
+    let (sum, misses) = read(cluster, &session, first, count).await;
+    assert_eq!(sum, count);
+    drop(session);
+    cluster.silt(&format!("branch delete {tenant}/run")).await;
+    misses
+}
+
+#[tokio::test]
+async fn beside_a_tenant_of_three_times_the_cache_repeat_runs_find_their_pages() {
+    const CACHE_PAGES: i64 = 4096;
+    const SHARED: i64 = 400;
+    const FRESH: i64 = 1500;
+    const ROUNDS: i64 = 3;
+    let cluster = Cluster::builder().setting("SILT_PAGE_CACHE", CACHE_PAGES * 8192).start().await;
+    create_tenant(&cluster, "large", 3 * CACHE_PAGES).await;
+    create_tenant(&cluster, "small", SHARED).await;
+    for round in 0..ROUNDS {
+        for tenant in ["small", "large"] {
+            let misses = run(&cluster, tenant, 0, SHARED).await;
+            assert!(
+                round == 0 || misses < SHARED / 10,
+                "{tenant} missed {misses} in round {round}"
+            );
+        }
+        run(&cluster, "large", 0, SHARED).await;
+        run(&cluster, "large", CACHE_PAGES + round * FRESH, FRESH).await;
+        assert!(cached_pages(&cluster) <= CACHE_PAGES * 101 / 100, "a little is the indexes'");
+    }
+    let filled = host_counter(&cluster, "pages_filled").await;
+    assert!(filled <= ROUNDS * (3 * SHARED + FRESH), "{filled} pages were filled");
+    assert!(host_counter(&cluster, "cache_evictions").await > 0);
+}
+
+#[tokio::test]
+async fn a_fork_of_the_past_is_filled_with_the_versions_that_no_other_fork_has_seen() {
+    const CHANGED: i64 = 500;
+    let (cluster, main) = warm_cluster().await;
+    let change = format!("UPDATE t SET n = n + 1 WHERE id <= {CHANGED}");
+    for branch in ["past", "head"] {
+        main.execute(&change).await;
+        cluster.silt(&format!("branch create shop/{branch} --from main")).await;
+    }
+    for (branch, n) in [("head", 2), ("past", 1)] {
+        let before = cached_pages(&cluster);
+        let session = cluster.connect(&format!("shop/{branch}")).await;
+        until("its versions are cached", async || cached_pages(&cluster) >= before + CHANGED).await;
+        let before = host_counter(&cluster, "pages_fetched").await;
+        assert_eq!(session.number("SELECT sum(n) FROM t").await, n * CHANGED);
+        let misses = host_counter(&cluster, "pages_fetched").await - before;
+        assert!(misses < CHANGED / 3, "{branch} missed {misses}");
+    }
+}
