@@ -4,19 +4,19 @@
 //! only looks in the page cache: the process asks on its channel for whatever is not there, and so
 //! does one that has no mailbox. See `journal/mailboxes.md`.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use silt_base::scheduling::Slice;
 use silt_base::waits::{self, On};
+use silt_base::{FairShare, Place, TenantId, TimelineId};
 use silt_preload_protocol::mailbox::{Lease, MAILBOXES_MAX, Mailbox, Query};
 use silt_preload_protocol::{ControlBlock, PREFETCHED_PAGES_MAX};
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::metrics::METRICS;
 use crate::storage::Storage;
@@ -24,7 +24,7 @@ use crate::storage::Storage;
 /// A lease ends after this long without a query, so an idle compute has no thread and no pages here.
 const IDLE_MAX: Duration = Duration::from_secs(2);
 /// For all of a host's computes. Their mailboxes take up to 128 MiB.
-static HOST_THREADS: Semaphore = Semaphore::const_new(1024);
+static HOST_THREADS: LazyLock<FairShare<TenantId>> = LazyLock::new(|| FairShare::new(1024));
 
 /// One compute's.
 pub struct Mailboxes {
@@ -51,7 +51,7 @@ struct Server {
     mailboxes: Arc<Mailboxes>,
     lease: Lease,
     is_ended: Arc<AtomicBool>,
-    _place: SemaphorePermit<'static>,
+    _place: Place<TenantId>,
 }
 
 impl Mailboxes {
@@ -60,9 +60,10 @@ impl Mailboxes {
         Self { control, storage, leases }
     }
 
-    /// Starts to serve a mailbox, unless the compute or the host has too many.
+    /// Starts to serve a mailbox, unless the compute or its tenant has its share.
     pub fn lease(self: &Arc<Self>) -> Option<Leased> {
-        let _place = HOST_THREADS.try_acquire().ok()?;
+        let lineage = self.storage.client.lineage();
+        let _place = take_thread(lineage.tenant, lineage.timeline.id)?;
         let (lease, is_ended) = (self.leases.lock().take()?, Arc::<AtomicBool>::default());
         let server = Server { mailboxes: self.clone(), lease, is_ended: is_ended.clone(), _place };
         server.mailbox().open();
@@ -132,6 +133,10 @@ impl Drop for Server {
     }
 }
 
+fn take_thread(tenant: TenantId, timeline: TimelineId) -> Option<Place<TenantId>> {
+    HOST_THREADS.take_for_part(tenant, [timeline.0])
+}
+
 /// Postgres names the processor, and must not move a thread to one that the host may not use.
 fn affinity_for(processor: usize, allowed: CpuSet) -> CpuSet {
     if processor >= CpuSet::MAX_CPU || !allowed.is_set(processor) {
@@ -145,6 +150,18 @@ fn affinity_for(processor: usize, allowed: CpuSet) -> CpuSet {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn busy_computes_leave_threads_for_their_siblings_and_for_other_tenants() {
+        let take_all = |tenant, timeline| {
+            let take = |_| take_thread(TenantId(tenant), TimelineId(timeline));
+            Vec::from_iter((0..MAILBOXES_MAX).map_while(take))
+        };
+        let _readers_of_one_branch = Vec::from_iter((0..100).map(|_| take_all(1, 0)));
+        assert_eq!(take_all(1, 1).len(), MAILBOXES_MAX);
+        let _forks = Vec::from_iter((1..100).map(|timeline| take_all(1, timeline)));
+        assert_eq!(take_all(2, 100).len(), MAILBOXES_MAX);
+    }
 
     #[test]
     fn a_thread_follows_only_to_processors_that_the_host_may_use() {
