@@ -23,7 +23,7 @@ use crate::storage::Storage;
 
 /// A lease ends after this long without a query, so an idle compute has no thread and no pages here.
 const IDLE_MAX: Duration = Duration::from_secs(2);
-/// For all of a host's computes. Their mailboxes take up to 128 MiB.
+/// For all of a host's computes. Their mailboxes take up to 512 MiB, if all serve scans.
 static HOST_THREADS: LazyLock<FairShare<TenantId>> = LazyLock::new(|| FairShare::new(1024));
 
 /// One compute's.

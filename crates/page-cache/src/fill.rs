@@ -132,7 +132,7 @@ impl Fill {
     async fn used_indexes(&self, mut forks: Vec<StoredFork>) -> Result<Vec<StoredFork>> {
         let levels = self.levels.clone();
         let select = move || {
-            forks.retain(|it| levels.read(it.first, access()).is_some_and(|page| is_index(&page)));
+            forks.retain(|it| levels.read(&[it.first], access()).iter().any(|it| is_index(it)));
             forks
         };
         spawn_blocking(select).await.map_err(Error::internal)

@@ -89,10 +89,17 @@ impl Levels {
         level.filled.cache.has(key, level.lsn)
     }
 
-    /// The page as it was at the compute's start. It may wait for the disk.
-    pub fn read(&self, key: Key, access: Access) -> Option<Bytes> {
-        let level = &self.levels[self.level_of(key)];
-        level.filled.cache.read(key, level.lsn, access)
+    /// The pages of `keys`, up to the first that is not cached. It may wait for the disk.
+    pub fn read(&self, keys: &[Key], access: Access) -> Vec<Bytes> {
+        let mut pages = Vec::new();
+        for keys in keys.chunk_by(|key, next| self.level_of(*key) == self.level_of(*next)) {
+            let (level, before) = (&self.levels[self.level_of(keys[0])], pages.len());
+            pages.extend(level.filled.cache.read(keys, level.lsn, access));
+            if pages.len() < before + keys.len() {
+                break;
+            }
+        }
+        pages
     }
 
     /// See [`crate::View::store`]. Returns false if there was no room for all.

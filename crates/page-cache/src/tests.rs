@@ -1,7 +1,7 @@
-//! Eviction over a whole host, on real files.
+//! Reads and eviction over a whole host, on real files.
 
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -66,7 +66,7 @@ impl Host {
         for block in blocks {
             let (key, bytes) = (key(block), page(block));
             let access = Access { at: self.tick(), reader_started };
-            if let Some(found) = filled.cache.read(key, LSN, access) {
+            if let Some(found) = filled.cache.read(&[key], LSN, access).pop() {
                 assert_eq!(found, bytes);
                 continue;
             }
@@ -92,7 +92,7 @@ impl Host {
     async fn cached(&self, timeline: u8, blocks: Range<u32>) -> usize {
         let (filled, look) =
             (self.cache(timeline).await, Access { at: self.now, reader_started: None });
-        blocks.filter(|&it| filled.cache.read(key(it), LSN, look) == Some(page(it))).count()
+        blocks.filter(|&it| filled.cache.read(&[key(it)], LSN, look) == [page(it)]).count()
     }
 
     fn disk_pages(&self) -> u64 {
@@ -172,4 +172,25 @@ async fn a_closed_cache_loses_its_unused_pages_and_keeps_the_rest_and_its_length
     }
     assert_eq!((host.cached(1, 0..50).await, host.cached(1, 50..600).await), (50, 0));
     assert!(matches!(*host.cache(1).await.cache.sizes.lock(), KnownSizes::At(LSN, _)));
+}
+
+#[tokio::test]
+async fn a_read_of_many_pages_ends_before_one_that_is_lacking_cut_off_or_damaged() {
+    let mut host = Host::new();
+    host.fill(1, 0..4).await;
+    host.fill(1, 8..12).await;
+    host.fill(1, 4..8).await;
+    host.fill(1, 13..16).await;
+    let (filled, keys) = (host.cache(1).await, Vec::from_iter((0..16).map(key)));
+    let ends_at = |end| {
+        let pages = filled.cache.read(&keys, LSN, Access { at: host.now, reader_started: None });
+        pages == Vec::from_iter((0..end).map(page))
+    };
+    assert!(ends_at(12));
+    let path = host.directory.path().read_dir().unwrap().next().unwrap().unwrap().path();
+    let slots = std::fs::File::options().write(true).open(path).unwrap();
+    slots.set_len(10 * PAGE_BYTES as u64 + 100).unwrap();
+    assert!(ends_at(6));
+    slots.write_all_at(b"damage", 2 * PAGE_BYTES as u64 + 100).unwrap();
+    assert!(ends_at(2));
 }

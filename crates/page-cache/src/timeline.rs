@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, IoSlice};
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -17,7 +17,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
+use rustix::buffer::spare_capacity;
 use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::pread;
 use silt_base::{BootId, Key, Lsn, checksum};
 use silt_page_client::Changes;
 use silt_preload_protocol::PAGE_BYTES;
@@ -134,16 +136,26 @@ impl TimelineCache {
         self.versions().find(key, lsn).is_some()
     }
 
-    /// K must have reached `lsn`.
-    pub fn read(&self, key: Key, lsn: Lsn, access: Access) -> Option<Bytes> {
-        let (entry, mut page) =
-            (self.versions().access(key, lsn, access)?, Box::new([0; PAGE_BYTES]));
-        let read = self.slots.read_exact_at(&mut page[..], u64::from(entry.slot) * PAGE);
-        if read.is_err() || page_checksum(&page[..]) != entry.checksum {
-            self.versions().discard(entry);
-            return None;
+    /// The pages of `keys`, up to the first that is not cached. K must have reached `lsn`.
+    pub fn read(&self, keys: &[Key], lsn: Lsn, access: Access) -> Vec<Bytes> {
+        let (mut versions, mut pages) = (self.versions(), Vec::new());
+        let entries =
+            Vec::from_iter(keys.iter().map_while(|key| versions.access(*key, lsn, access)));
+        drop(versions);
+        for run in entries.chunk_by(|entry, next| entry.slot + 1 == next.slot) {
+            let mut bytes = Vec::with_capacity(run.len() * PAGE_BYTES);
+            // A read that fails or is short leaves pages out, and those are misses.
+            let _ = pread(&self.slots, spare_capacity(&mut bytes), u64::from(run[0].slot) * PAGE);
+            let mut bytes = Bytes::from(bytes);
+            for entry in run {
+                if bytes.get(..PAGE_BYTES).map(page_checksum) != Some(entry.checksum) {
+                    self.versions().discard(*entry);
+                    return pages;
+                }
+                pages.push(bytes.split_to(PAGE_BYTES));
+            }
         }
-        Some(Bytes::from(page as Box<[u8]>))
+        pages
     }
 
     /// Whether no compute has been let at it since it was made or loaded.

@@ -16,6 +16,8 @@ use crate::usage::{Access, Time};
 
 /// One request prefetches at most one part in this many of the host's cache.
 const PREFETCH_PARTS: u64 = 8;
+/// So few stay in the processor's cache from their read to their checksum and their copy.
+const PAGES_AT_ONCE: usize = 16;
 
 /// Gives the pages of one lineage at one LSN.
 pub struct View {
@@ -52,7 +54,23 @@ impl View {
 
     /// The page as it was at the compute's start. It may wait for the disk.
     pub fn read(&self, key: Key) -> Option<Bytes> {
-        self.levels.read(key, self.access()).inspect(|_| self.levels.base().credit.earn(1))
+        self.read_run(std::iter::once(key)).next()
+    }
+
+    /// The same for each of `keys`, up to the first that is not cached. Neighbours are read together.
+    pub fn read_run(&self, mut keys: impl Iterator<Item = Key>) -> impl Iterator<Item = Bytes> {
+        let (access, mut has_missed) = (self.access(), false);
+        let read_some = move || {
+            let keys = Vec::from_iter(keys.by_ref().take(PAGES_AT_ONCE));
+            if has_missed || keys.is_empty() {
+                return None;
+            }
+            let pages = self.levels.read(&keys, access);
+            self.levels.base().credit.earn(pages.len());
+            has_missed = pages.len() < keys.len();
+            Some(pages)
+        };
+        std::iter::from_fn(read_some).flatten()
     }
 
     /// Keeps those of `pages` that are as they were at the compute's start. They were read at

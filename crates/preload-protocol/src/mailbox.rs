@@ -18,7 +18,7 @@ use crate::{PAGE_BYTES, PageKey};
 /// How many of a compute's processes can have a mailbox at once.
 pub const MAILBOXES_MAX: usize = 64;
 /// The most pages in one answer.
-pub const MAILBOX_PAGES: usize = 16;
+pub const MAILBOX_PAGES: usize = 64;
 /// A process that sleeps is woken on some idle processor, which costs more than the page does. So
 /// it first offers its own processor to the host's thread, this many times.
 const YIELDS_MAX: usize = 16;

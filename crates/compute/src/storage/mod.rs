@@ -116,8 +116,8 @@ impl Storage {
     ///
     /// The floor has no part in this: the cache gives each page as it was at the compute's start.
     pub fn read_cached(&self, first: PageKey, count: u32) -> impl Iterator<Item = Bytes> {
-        consecutive(first, count).map_while(|key| {
-            let page = self.inherited.view_if_ready()?.read(key)?;
+        let pages = self.inherited.view_if_ready().map(|it| it.read_run(consecutive(first, count)));
+        consecutive(first, count).zip(pages.into_iter().flatten()).map_while(|(key, page)| {
             // Correcting a sequence takes page servers.
             (!self.sequences.is_behind(key, &page)).then(|| self.as_shown(key, page))
         })
