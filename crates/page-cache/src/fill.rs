@@ -155,7 +155,8 @@ impl Fill {
     ) -> Result<(), Halt> {
         let lacking = stream::iter(keys).chunks(PAGES_PER_BATCH).then(|mut keys| async move {
             consume_budget().await;
-            keys.retain(|key| !self.levels.has(*key));
+            keys.drain(..self.levels.count(&keys));
+            keys.retain(|key| self.levels.count(&[*key]) == 0);
             stream::iter(keys)
         });
         // Batches that are on their way when the credit runs out are still stored.

@@ -83,22 +83,19 @@ impl Levels {
         self.levels.iter().filter_map(|level| level.only.as_deref())
     }
 
-    /// Whether [`Self::read`] is likely to find `key`. It does not wait for the disk.
-    pub fn has(&self, key: Key) -> bool {
-        let level = &self.levels[self.level_of(key)];
-        level.filled.cache.has(key, level.lsn)
+    /// How many pages [`Self::read`] is likely to give. It does not wait for the disk.
+    pub fn count(&self, keys: &[Key]) -> usize {
+        self.until_miss(keys, |level, keys| level.filled.cache.count(keys, level.lsn))
     }
 
     /// The pages of `keys`, up to the first that is not cached. It may wait for the disk.
     pub fn read(&self, keys: &[Key], access: Access) -> Vec<Bytes> {
         let mut pages = Vec::new();
-        for keys in keys.chunk_by(|key, next| self.level_of(*key) == self.level_of(*next)) {
-            let (level, before) = (&self.levels[self.level_of(keys[0])], pages.len());
+        self.until_miss(keys, |level, keys| {
+            let before = pages.len();
             pages.extend(level.filled.cache.read(keys, level.lsn, access));
-            if pages.len() < before + keys.len() {
-                break;
-            }
-        }
+            pages.len() - before
+        });
         pages
     }
 
@@ -148,6 +145,20 @@ impl Levels {
         let diverged = self.diverged().flat_map(|only| only.within(StoredFork::SIZES));
         let diverged = KeySet::default().union(diverged);
         sizes.update(client, self.start, &diverged).await
+    }
+
+    /// Passes each stretch of `keys` to `find` with its level, until that finds fewer than it was
+    /// given. Returns how many it found in all.
+    fn until_miss(&self, keys: &[Key], mut find: impl FnMut(&Level, &[Key]) -> usize) -> usize {
+        let (mut asked, mut found) = (0, 0);
+        for keys in keys.chunk_by(|key, next| self.level_of(*key) == self.level_of(*next)) {
+            asked += keys.len();
+            found += find(&self.levels[self.level_of(keys[0])], keys);
+            if found < asked {
+                break;
+            }
+        }
+        found
     }
 
     fn level_of(&self, key: Key) -> usize {

@@ -131,14 +131,17 @@ impl TimelineCache {
         size_of_val(self.versions().cells())
     }
 
-    /// Whether [`Self::read`] is likely to find `key`. K must have reached `lsn`.
-    pub fn has(&self, key: Key, lsn: Lsn) -> bool {
-        self.versions().find(key, lsn).is_some()
+    /// How many pages [`Self::read`] is likely to give.
+    pub fn count(&self, keys: &[Key], lsn: Lsn) -> usize {
+        let versions = self.versions();
+        versions.preload(keys);
+        keys.iter().map_while(|key| versions.find(*key, lsn)).count()
     }
 
     /// The pages of `keys`, up to the first that is not cached. K must have reached `lsn`.
     pub fn read(&self, keys: &[Key], lsn: Lsn, access: Access) -> Vec<Bytes> {
         let (mut versions, mut pages) = (self.versions(), Vec::new());
+        versions.preload(keys);
         let entries =
             Vec::from_iter(keys.iter().map_while(|key| versions.access(*key, lsn, access)));
         drop(versions);

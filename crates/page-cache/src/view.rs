@@ -49,7 +49,12 @@ impl View {
 
     /// Whether [`Self::read`] is likely to find `key`. It does not wait for the disk.
     pub fn has(&self, key: Key) -> bool {
-        self.levels.has(key)
+        self.levels.count(&[key]) == 1
+    }
+
+    /// How many pages [`Self::read_run`] is likely to give. It does not wait for the disk.
+    pub fn count_run(&self, keys: &[Key]) -> usize {
+        self.levels.count(keys)
     }
 
     /// The page as it was at the compute's start. It may wait for the disk.

@@ -126,7 +126,7 @@ impl Storage {
     /// How many pages [`Self::read_cached`] is likely to give.
     pub fn count_cached(&self, first: PageKey, count: u32) -> u32 {
         let Some(view) = self.inherited.view_if_ready() else { return 0 };
-        consecutive(first, count).take_while(|key| view.has(*key)).count() as u32
+        view.count_run(&Vec::from_iter(consecutive(first, count))) as u32
     }
 
     /// See [`Self::hides_brin_summaries`].

@@ -134,6 +134,11 @@ impl Versions {
         Some(entry)
     }
 
+    /// Speeds up the searches for `keys` that are to follow.
+    pub fn preload(&self, keys: &[Key]) {
+        self.table.preload(keys);
+    }
+
     /// Keys that computes have read lately, and that differ from one LSN to another. One comes as
     /// often as versions of it were read.
     pub fn changing(&self) -> Vec<Key> {

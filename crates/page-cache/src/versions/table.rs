@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::hint::black_box;
 
 use serde::{Deserialize, Serialize};
-use silt_base::{KeySet, Lsn};
+use silt_base::{Key, KeySet, Lsn};
 use silt_preload_protocol::PageKey;
 
 use crate::page::{key_of, page_key};
@@ -13,6 +14,8 @@ use crate::usage::{Class, Usage};
 const CELLS_MIN: usize = 4096;
 /// No entry is this many cells or more after the one at which a search for its key begins.
 const PROBES_MAX: usize = 256;
+/// Most searches end within these.
+const PRELOADED_CELLS: usize = 2;
 
 /// One version of one page.
 ///
@@ -77,6 +80,17 @@ impl Table {
         occupied.filter(move |(_, entry)| entry.key == key)
     }
 
+    /// Brings the first cells of each key into the processor's cache. These loads overlap, whereas
+    /// one search after another would wait for memory each time.
+    pub fn preload(&self, keys: &[Key]) {
+        let homes = Vec::from_iter(keys.iter().map(|key| self.home(page_key(*key))));
+        for home in homes {
+            for cell in self.cells[home..].iter().take(PRELOADED_CELLS) {
+                black_box(*cell);
+            }
+        }
+    }
+
     pub fn len(&self) -> usize {
         self.entries.iter().sum()
     }
@@ -117,8 +131,7 @@ impl Table {
         while distance(gap, next) < PROBES_MAX
             && let Some(entry) = self.cells[next]
         {
-            let home = self.probes(entry.key).next().expect("there are cells");
-            if distance(home, next) >= distance(gap, next) {
+            if distance(self.home(entry.key), next) >= distance(gap, next) {
                 self.cells[gap] = Some(entry);
                 self.cells[next] = None;
                 gap = next;
@@ -175,11 +188,15 @@ impl Table {
 
     /// The cells in which an entry of `key` can be, in the order in which they are searched.
     fn probes(&self, key: PageKey) -> impl Iterator<Item = usize> + use<> {
+        let home = self.home(key);
+        (home..self.cells.len()).chain(0..home).take(PROBES_MAX)
+    }
+
+    /// The first of those.
+    fn home(&self, key: PageKey) -> usize {
         let mix = |word: u64| (word ^ word >> 32).wrapping_mul(0x9E37_79B9_7F4A_7C15);
         let hash = mix(mix(mix((key.fork >> 64) as u64) ^ key.fork as u64) ^ u64::from(key.block));
-        let cells = self.cells.len();
-        let home = ((u128::from(mix(hash)) * cells as u128) >> 64) as usize;
-        (home..cells).chain(0..home).take(PROBES_MAX)
+        ((u128::from(mix(hash)) * self.cells.len() as u128) >> 64) as usize
     }
 
     fn sift(&self, keys: &KeySet) -> Vec<(usize, CacheEntry)> {
