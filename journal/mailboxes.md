@@ -63,7 +63,7 @@ and threads changed processor 34 to 45 times, where they had 850 to 2,600. A fir
 ## What it costs
 
 - A process that reads after a pause waits for one request and a new thread. A miss takes two more context switches.
-- A mailbox in use takes a thread and up to 128 KiB, and a host has at most 1,024. Beyond the limits, reads are as slow as before.
+- A mailbox in use takes a thread and up to 128 KiB ([now 512](scans-through-the-mailbox.md)), and a host has at most 1,024. Beyond the limits, reads are as slow as before.
   Tenants and their branches share them as they do a controller's connections. Before that, 16 busy forks could take all.
 - The threads run at the host's priority, as the blocking pool's did, and their time is not charged to the compute.
 - A scan's pages are copied on the backend's processor, one `pread` each. A hint still takes two context switches.
