@@ -272,8 +272,8 @@ impl Computes {
         tenants: HashSet<TenantId>,
     ) -> Result<HashMap<TenantId, ComputeAdvice>> {
         // One tenant for each report, and a hash set's first is a different one each time.
-        if let Some(&any) = tenants.iter().next().filter(|_| self.shards.may_relieve()) {
-            self.shards.relieve(any).await.ok();
+        if let Some(&any) = tenants.iter().next() {
+            self.shards.relieve_beside(any);
         }
         let advise = |tenant| async move {
             match self.shards.routes(tenant).await {

@@ -149,7 +149,12 @@ impl Shared {
         let dialer = node.dialer().clone();
         let (acceptors, servers) = (Acceptors::new(&dialer), Servers::new(dialer.clone()));
         let nodes = Arc::new(Nodes::new(node, rows.clone(), options));
-        let shards = Arc::new(Shards::new(rows.clone(), nodes.clone(), dialer.clone()));
+        let shards = Arc::new(Shards::new(
+            rows.clone(),
+            nodes.clone(),
+            dialer.clone(),
+            options.standby_from,
+        ));
         let search = Arc::new(WalSearch {
             rows: rows.clone(),
             nodes: nodes.clone(),

@@ -43,6 +43,9 @@ pub struct Options {
     /// The shortest time between two cleanups of one timeline
     #[arg(long, env = "SILT_CLEANUP_PERIOD", default_value = "30s", value_parser = parse_duration)]
     pub cleanup_period: Duration,
+    /// An active shard of this size or more is also kept on the disk of a second page server
+    #[arg(long, env = "SILT_STANDBY_FROM", default_value = "1GiB", value_parser = silt_base::parse_size)]
+    pub standby_from: u64,
     /// The most requests in progress at once, each for tenants' tokens, for operators and for logins
     #[arg(long, env = "SILT_REQUESTS_MAX", default_value_t = 4096)]
     pub requests_max: usize,

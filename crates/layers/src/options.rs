@@ -1,6 +1,7 @@
 //! A store's limits, and the sizes that shape its layers.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
@@ -14,8 +15,10 @@ pub struct Options {
     /// Says how much is free on the directory's disk, if that is known. Tests pretend a small one.
     pub free_bytes: fn(&Path) -> Option<u64>,
     pub memory_cache_bytes: u64,
-    /// The cache takes less if the disk would otherwise lack room for spilled layers.
+    /// The cache takes less to leave a fifth of the disk free, and room for spilled layers.
     pub disk_cache_bytes: u64,
+    /// How long a timeline stays resident after its last use.
+    pub resident_for: Duration,
     /// The limit on all memtables together.
     pub unflushed_bytes: u64,
     /// The limit on all layers that are flushed but not uploaded.
@@ -32,6 +35,7 @@ impl Options {
             free_bytes,
             memory_cache_bytes: GIB,
             disk_cache_bytes: 8 * GIB,
+            resident_for: Duration::from_hours(4 * 24),
             unflushed_bytes: GIB / 2,
             spill_bytes: 8 * GIB,
             background_threads: 4,

@@ -3,18 +3,22 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use silt_base::{Error, ImageId, Replay, Result, TenantId};
+use silt_base::{Error, ImageId, Replay, Result, Shard, TenantId, TimelineId};
 use silt_objects::{Hedge, Objects};
 
 use crate::background::{Budget, Threads, Turns};
 use crate::metrics::METRICS;
-use crate::storage::{Cache, Spill, layers_of};
+use crate::residency::{Listing, Residency, ResidencyTotals, ShardResidency, Use};
+use crate::sorted_run::SortedRun;
+use crate::storage::{Cache, Home, Spill, layers_of};
 use crate::timeline::{Core, OwnerEpochs, Writers};
 use crate::{Image, Options, Origin, Timeline, TimelineName, Tuning};
 
 /// Prefetch requests under way, of up to 2 MiB each. One tenant gets half of them.
 const PREFETCHES_AT_ONCE: usize = 32;
+const MANIFESTS_AT_ONCE: usize = 16;
 
 /// Opens timelines and images. It keeps nothing of one that nobody holds.
 #[derive(Clone)]
@@ -25,8 +29,7 @@ pub struct Shared {
     pub replay: Arc<dyn Replay>,
     pub tuning: Tuning,
     pub cache: Cache,
-    /// Merges larger than this bypass the disk cache, which they would otherwise empty.
-    pub cached_merge_bytes: u64,
+    pub residency: Arc<Residency>,
     pub spill: Spill,
     pub unflushed: Arc<Budget>,
     pub writers: Writers,
@@ -53,8 +56,8 @@ impl Store {
         tuning.memtable_bytes = tuning.memtable_bytes.min(smaller_budget as usize / 4);
         let cache = Cache::new(objects.clone(), &options)?;
         Ok(Self(Arc::new(Shared {
-            cached_merge_bytes: options.disk_cache_bytes / 4,
             spill: Spill::new(&options, cache.chunks.clone())?,
+            residency: Residency::new(cache.chunks.clone(), &options),
             cache,
             unflushed: Budget::new(options.unflushed_bytes, &METRICS.unflushed_bytes),
             writers: Writers::default(),
@@ -106,11 +109,66 @@ impl Store {
         self.0.cache.disk_bytes() + self.0.spill.budget.used()
     }
 
-    /// Frees the memory in which closed timelines and images are still cached, and fits the disk
-    /// cache to what others have left of the disk. It may visit every cached item, so call it every
-    /// few seconds, and where blocking is allowed.
+    /// The size that the disk cache may reach now.
+    pub fn disk_cache_limit(&self) -> u64 {
+        self.0.cache.chunks.capacity_bytes()
+    }
+
+    /// The memory that the disk cache's index takes.
+    pub fn disk_index_bytes(&self) -> u64 {
+        self.0.cache.chunks.index_bytes()
+    }
+
+    /// Makes timelines of a shard resident as their newest manifests list them, and opens none. The
+    /// shard is then a standby: it gives way to others, until [`Timeline::make_resident`].
+    pub async fn mirror(
+        &self,
+        tenant: TenantId,
+        shard: Shard,
+        timelines: Vec<TimelineId>,
+        image: Option<ImageId>,
+    ) -> Result<()> {
+        let list = |timeline| async move {
+            let home = Home::Timeline(TimelineName { tenant, timeline, shard });
+            let (name, manifest) = home.newest_manifest(&self.0.objects, None).await?.unzip();
+            let runs = manifest.unwrap_or_default().runs.into_iter();
+            let runs = Vec::from_iter(runs.map(|run| SortedRun::from_record(home, run)));
+            Result::<_>::Ok((home, Listing::new(&runs, name, false)))
+        };
+        let listings = stream::iter(timelines).map(list).buffer_unordered(MANIFESTS_AT_ONCE);
+        let mut homes: Vec<_> = listings.try_collect().await?;
+        if let Some(id) = image {
+            homes.push((Home::Image(id), self.image(id).await?.0.listing()));
+        }
+        self.0.residency.note_use((tenant, shard), Use::Standby, homes.into_iter());
+        Ok(())
+    }
+
+    /// `None` unless the shard is active here.
+    pub fn residency(&self, tenant: TenantId, shard: Shard) -> Option<ShardResidency> {
+        self.0.residency.of((tenant, shard))
+    }
+
+    pub fn residency_totals(&self) -> ResidencyTotals {
+        self.0.residency.totals()
+    }
+
+    /// Lets a shard's layers be evicted again.
+    pub fn release_shard(&self, tenant: TenantId, shard: Shard) {
+        self.0.residency.release_shard((tenant, shard));
+    }
+
+    /// The same for a timeline that was deleted.
+    pub fn release_timeline(&self, tenant: TenantId, timeline: TimelineId) {
+        self.0.residency.release(tenant, Some(timeline));
+    }
+
+    /// Frees the memory in which closed timelines and images are still cached, fits the disk cache
+    /// to what others have left of the disk, and expires and saves residency. It may visit every
+    /// cached item, so call it every few seconds, and where blocking is allowed.
     pub fn shed(&self) {
         self.0.spill.fit_cache(0);
+        self.0.residency.maintain();
         self.0.cache.shed();
     }
 
@@ -122,6 +180,7 @@ impl Store {
 
     /// Empties the caches of a tenant's stored layers, so that its next reads are cold.
     pub async fn forget(&self, tenant: TenantId) -> Result<()> {
+        self.0.residency.release(tenant, None);
         let (timelines, layers) = layers_of(&self.0.objects, tenant).await?.into_iter().unzip();
         self.0.cache.evict(&layers, &timelines);
         Ok(())

@@ -155,6 +155,34 @@ impl pages::Service for Scripted {
         Ok(ScrubReport::default())
     }
 
+    async fn warm(&self, _: &Principal, _: Subject, _: Lsn) -> Result<pages::ShardResidency> {
+        Ok(pages::ShardResidency::default())
+    }
+
+    async fn mirror(
+        &self,
+        _: &Principal,
+        _: TenantId,
+        _: Shard,
+        _: Vec<TimelineId>,
+        _: Option<ImageId>,
+    ) -> Result<pages::ShardResidency> {
+        Ok(pages::ShardResidency::default())
+    }
+
+    async fn residency(
+        &self,
+        _: &Principal,
+        _: TenantId,
+        _: Shard,
+    ) -> Result<pages::ShardResidency> {
+        Ok(pages::ShardResidency::default())
+    }
+
+    async fn end_residency(&self, _: &Principal, _: TenantId, _: Shard) -> Result<()> {
+        Ok(())
+    }
+
     async fn forget(&self, _: &Principal, _: TenantId, _: Option<TimelineId>) -> Result<()> {
         Ok(())
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use silt_layers::{Backlog, Store, TimelineName};
 use silt_wire::Node;
+use silt_wire::protocol::pages::{RESIDENT_BYTES, RESIDENT_LIMIT_BYTES, SHARDS_WITHOUT_ROOM};
 use tokio::task::JoinHandle;
 
 use crate::Options;
@@ -104,7 +105,8 @@ async fn relieve(resident: Arc<Resident>) {
 }
 
 fn publish(node: &Node, all: &[Arc<Resident>], open_timelines: &OpenTimelines, options: &Options) {
-    let disk_bytes = open_timelines.store().disk_bytes();
+    let store = open_timelines.store();
+    let (disk_bytes, residency) = (store.disk_bytes(), store.residency_totals());
     let lag = all.iter().map(|resident| resident.feed.lag()).max().unwrap_or(0);
     let failed = all.iter().filter(|resident| resident.feed.has_failed()).count();
     let unuploaded = all.iter().map(|resident| bytes(&resident.layers.backlog())).sum();
@@ -120,8 +122,13 @@ fn publish(node: &Node, all: &[Arc<Resident>], open_timelines: &OpenTimelines, o
             ("upload_lag_bytes", unuploaded),
             ("disk_bytes", disk_bytes),
             ("failed_timelines", failed as u64),
-            ("cache_limit_bytes", options.memory_cache + options.disk_cache),
-            ("memory_limit_bytes", options.memory_limit()),
+            ("cache_limit_bytes", options.memory_cache + store.disk_cache_limit()),
+            ("memory_limit_bytes", options.memory_limit() + store.disk_index_bytes()),
+            ("resident_shards", residency.resident_shards),
+            (RESIDENT_BYTES, residency.resident_bytes),
+            (RESIDENT_LIMIT_BYTES, residency.limit_bytes),
+            (SHARDS_WITHOUT_ROOM, residency.refused_shards),
+            ("bytes_without_room", residency.refused_bytes),
         ];
         status.figures.extend(figures.map(|(name, value)| (name.to_owned(), value)));
     });

@@ -22,6 +22,7 @@ pub(crate) async fn keep_below(limit: u64, store: Store) -> Infallible {
     loop {
         METRICS.memory_cache_percent.set(applied as i64);
         tokio::time::sleep(INTERVAL).await;
+        let limit = limit + store.disk_index_bytes();
         let percent = resident_bytes().map_or(100, |resident| cache_percent(resident, limit));
         if percent != applied {
             let store = store.clone();

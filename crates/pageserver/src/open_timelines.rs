@@ -136,6 +136,7 @@ impl OpenTimelines {
         *resident.last_used.lock() = Some(Instant::now());
         if target.is_for_compute {
             resident.layers.prefetch();
+            resident.layers.stay_resident();
         }
         Ok(resident)
     }
@@ -164,8 +165,9 @@ impl OpenTimelines {
         if any_found {
             self.evict(|resident| resident.is_idle_for(Duration::MAX));
         }
-        if timeline.is_none() {
-            self.store.forget(tenant).await?;
+        match timeline {
+            Some(timeline) => self.store.release_timeline(tenant, timeline),
+            None => self.store.forget(tenant).await?,
         }
         Ok(())
     }

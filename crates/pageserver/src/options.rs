@@ -15,12 +15,16 @@ const WORKING_MEMORY: u64 = 512 << 20;
 #[group(id = "pageserver")]
 pub struct Options {
     /// Memory for blocks of layers and for pages. Less is used while the process nears its limit,
-    /// which is this, plus --unflushed-memory, plus 512 MiB
+    /// which is this, plus --unflushed-memory, plus 512 MiB, plus 256 MiB for each TiB on the disk
     #[arg(long, env = "SILT_MEMORY_CACHE", default_value = "1GiB", value_parser = parse_size)]
     pub memory_cache: u64,
-    /// Local disk for blocks of layers. Less is used if the disk lacks room for --spill-disk too
-    #[arg(long, env = "SILT_DISK_CACHE", default_value = "10GiB", value_parser = parse_size)]
-    pub disk_cache: u64,
+    /// The most local disk for layers; active shards may take 80% of it [default: all but
+    /// --spill-disk and a fifth of what others leave of the disk]
+    #[arg(long, env = "SILT_DISK_CACHE", value_parser = parse_size)]
+    pub disk_cache: Option<u64>,
+    /// How long a branch's layers are kept on the local disk after it was last forked, woken or read
+    #[arg(long, env = "SILT_RESIDENT_FOR", default_value = "4days", value_parser = parse_duration)]
+    pub resident_for: Duration,
     /// Memory for what has been ingested but is in no layer yet, over all timelines
     #[arg(long, env = "SILT_UNFLUSHED_MEMORY", default_value = "512MiB", value_parser = parse_size)]
     pub unflushed_memory: u64,
@@ -58,7 +62,8 @@ impl Options {
     pub(crate) fn for_layers(&self, node_directory: &Path) -> silt_layers::Options {
         silt_layers::Options {
             memory_cache_bytes: self.memory_cache,
-            disk_cache_bytes: self.disk_cache,
+            disk_cache_bytes: self.disk_cache.unwrap_or(u64::MAX),
+            resident_for: self.resident_for,
             unflushed_bytes: self.unflushed_memory,
             spill_bytes: self.spill_disk,
             ..silt_layers::Options::new(node_directory.join("cache"))

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use silt_base::{Error, Key, KeyRange, Lsn, Result, Retention, TenantId, TimelineId};
+use silt_base::{
+    Error, ImageId, Key, KeyRange, Lsn, Result, Retention, Shard, TenantId, TimelineId,
+};
 use silt_objects::Objects;
 use silt_wire::protocol::pages::{
     BYTES_PER_SCAN_MAX, Changes, KEYS_PER_READ_MAX, KEYS_PER_SCAN_MAX, Moment, Page, Pages,
-    Scanned, ScrubReport, Service, Subject, WalFingerprint,
+    Scanned, ScrubReport, Service, ShardResidency, Subject, WalFingerprint,
 };
 use silt_wire::{Principal, Role};
 
@@ -220,6 +222,50 @@ impl Service for PageServer {
         let target = Target::to_manage(caller, subject)?;
         let resident = self.open_timelines.find(&target, &target.lineage().timeline);
         Ok(resident.map(|resident| resident.layers.ingested()))
+    }
+
+    async fn warm(&self, caller: &Principal, subject: Subject, at: Lsn) -> Result<ShardResidency> {
+        let target = Target::to_manage(caller, subject)?;
+        let layers = &self.open_timelines.open(&target, target.holder_of(at)?).await?.layers;
+        layers.prefetch();
+        layers.make_resident();
+        self.residency(caller, layers.name().tenant, layers.name().shard).await
+    }
+
+    async fn mirror(
+        &self,
+        caller: &Principal,
+        tenant: TenantId,
+        shard: Shard,
+        timelines: Vec<TimelineId>,
+        image: Option<ImageId>,
+    ) -> Result<ShardResidency> {
+        caller.require(&[Role::Controller])?;
+        Box::pin(self.open_timelines.store().mirror(tenant, shard, timelines, image)).await?;
+        self.residency(caller, tenant, shard).await
+    }
+
+    async fn residency(
+        &self,
+        caller: &Principal,
+        tenant: TenantId,
+        shard: Shard,
+    ) -> Result<ShardResidency> {
+        caller.require(&[Role::Controller])?;
+        let silt_layers::ShardResidency { is_resident, bytes, bytes_on_disk, timelines, image } =
+            self.open_timelines.store().residency(tenant, shard).unwrap_or_default();
+        Ok(ShardResidency { is_resident, bytes, bytes_on_disk, timelines, image })
+    }
+
+    async fn end_residency(
+        &self,
+        caller: &Principal,
+        tenant: TenantId,
+        shard: Shard,
+    ) -> Result<()> {
+        caller.require(&[Role::Controller])?;
+        self.open_timelines.store().release_shard(tenant, shard);
+        Ok(())
     }
 
     async fn ping(&self, _caller: &Principal) -> Result<()> {

@@ -107,6 +107,15 @@ impl Client {
         self.call(Method::GET, &["tenants", tenant, "storage"], patiently).await
     }
 
+    pub async fn residency(&self, tenant: &str) -> Result<Residency> {
+        self.call(Method::GET, &["tenants", tenant, "residency"], nothing).await
+    }
+
+    /// Has page servers begin to download a branch, and keep it on their disks.
+    pub async fn warm(&self, tenant: &str, branch: &str) -> Result<Residency> {
+        self.call(Method::POST, &["tenants", tenant, "branches", branch, "warm"], patiently).await
+    }
+
     /// Has every page server drop the tenant from its memory and caches. Nothing is lost.
     pub async fn evict(&self, tenant: &str) -> Result<()> {
         self.call(Method::POST, &["tenants", tenant, "evict"], nothing).await.map(|Done {}| ())

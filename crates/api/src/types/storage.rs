@@ -1,7 +1,7 @@
 //! What page servers and object storage hold.
 
 use serde::{Deserialize, Serialize};
-use silt_base::Lsn;
+use silt_base::{Lsn, NodeName};
 use utoipa::ToSchema;
 
 /// One page, and what it took to build.
@@ -41,6 +41,40 @@ pub struct Cleaned {
 pub struct Storage {
     pub objects: u64,
     pub bytes: u64,
+}
+
+/// What page servers hold of a tenant on their disks.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Residency {
+    /// For each shard its owner's, and then any standby's.
+    pub copies: Vec<ShardCopy>,
+}
+
+/// One shard on one page server's disk.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ShardCopy {
+    pub shard: u8,
+    #[schema(value_type = String)]
+    pub node: NodeName,
+    pub is_owner: bool,
+    pub state: ResidencyState,
+    /// The disk that the branches in use need, with their ancestors.
+    pub bytes: u64,
+    pub bytes_on_disk: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ResidencyState {
+    /// It has not been used lately, so nothing keeps it on the disk.
+    Idle,
+    Downloading,
+    /// All of it is on the disk, and is not evicted.
+    Resident,
+    /// It is in use but does not fit, so reads may wait for object storage.
+    NoRoom,
+    /// The page server did not answer.
+    Unknown,
 }
 
 /// The outcome of checking all that a tenant's branches can reach.

@@ -1,4 +1,4 @@
-//! Takes work off a page server whose machine is much busier than others.
+//! Takes work off a page server whose machine is much busier than others, or whose disk is full.
 //!
 //! Any page server can read for any shard, once it follows the log too. That is worth its cost for
 //! a popular tenant, whom no move would help, so others stand in for some of its forks. The shards
@@ -9,6 +9,7 @@ use std::time::Duration;
 use silt_api::Timestamp;
 use silt_base::{NodeName, TenantId};
 use silt_wire::Role;
+use silt_wire::protocol::pages::{RESIDENT_BYTES, RESIDENT_LIMIT_BYTES, SHARDS_WITHOUT_ROOM};
 
 use super::roster::{Health, Known, Roster};
 use crate::rows::Owner;
@@ -18,6 +19,10 @@ const SHARES_READS_FROM_PERCENT: u8 = 50;
 const SHEDS_SHARDS_FROM_PERCENT: u8 = 70;
 /// A shard that is itself the cause of the work moves no more often than this.
 const STAY_MIN: Duration = Duration::from_secs(300);
+/// Disks count as equally full within so many steps, so that a burst of new tenants still spreads.
+const FULLNESS_STEPS: u64 = 4;
+/// A shard moves for lack of room only to where it can grow by one part in this many.
+const GROWTH_DIVISOR: u64 = 4;
 
 /// The server that a new fork should read from in place of the owner, who is first in `route`.
 ///
@@ -58,6 +63,39 @@ pub fn new_owner(
     others.min_by_key(|other| other.status.busy_percent).map(|other| other.row.name)
 }
 
+/// Whether a page server has active shards that it cannot hold on its disk.
+pub fn lacks_room(server: &Known) -> bool {
+    figure(server, SHARDS_WITHOUT_ROOM) > 0
+}
+
+/// Ranks page servers by how much of their disks resident shards take, the emptiest first.
+pub fn fullness(server: &Known) -> (bool, u64) {
+    let limit = figure(server, RESIDENT_LIMIT_BYTES).max(1);
+    (lacks_room(server), figure(server, RESIDENT_BYTES).saturating_mul(FULLNESS_STEPS) / limit)
+}
+
+/// Where a shard of `bytes` should go because its owner's disk has no room for it.
+pub fn roomier_owner(
+    roster: &Roster,
+    current: Owner,
+    siblings: &[NodeName],
+    bytes: u64,
+) -> Option<NodeName> {
+    let room =
+        |it: &Known| figure(it, RESIDENT_LIMIT_BYTES).saturating_sub(figure(it, RESIDENT_BYTES));
+    let others = roster.of(Role::PageServer).filter(|other| {
+        let is_fit = other.health == Health::Up && other.takes_work();
+        is_fit
+            && other.row.name != current.node
+            && room(other) >= bytes.saturating_add(bytes / GROWTH_DIVISOR)
+    });
+    others.max_by_key(|it| (!siblings.contains(&it.row.name), room(it))).map(|it| it.row.name)
+}
+
+fn figure(server: &Known, name: &str) -> u64 {
+    server.status.figures.get(name).copied().unwrap_or_default()
+}
+
 fn can_help(other: &Known, owner: &Known) -> bool {
     other.health == Health::Up && other.takes_work() && owner.is_busier_than(other)
 }
@@ -93,6 +131,22 @@ mod tests {
         assert_eq!(chosen([80, 20, 0], ORDINARY, 0.0), None);
         assert_eq!(chosen([40, 0, 0], POPULAR, 0.0), None);
         assert_eq!(chosen([95, 94, 93], POPULAR, 0.0), None, "they may share one machine");
+    }
+
+    #[test]
+    fn shards_go_where_the_disk_has_room() {
+        let mut roster = roster_of(Role::PageServer, &[]);
+        for (server, bytes, timelines) in [("a", 900, 1), ("b", 600, 2), ("c", 200, 50)] {
+            hear(&mut roster, Role::PageServer, server, |node| {
+                let figures = [(RESIDENT_BYTES.into(), bytes), (RESIDENT_LIMIT_BYTES.into(), 1000)];
+                (node.status.figures, node.status.load) = (figures.into(), timelines);
+            });
+        }
+        assert_eq!(crate::cluster::placement::owner(&roster, &[]), Some(name("c")));
+        let owner = Owner { node: name("a"), generation: Generation(1), since: Timestamp(0) };
+        assert_eq!(roomier_owner(&roster, owner, &[], 300), Some(name("c")));
+        assert_eq!(roomier_owner(&roster, owner, &[name("c")], 300), Some(name("b")));
+        assert_eq!(roomier_owner(&roster, owner, &[], 700), None, "it could not grow");
     }
 
     #[test]

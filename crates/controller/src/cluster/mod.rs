@@ -13,6 +13,8 @@ mod memberships;
 mod nodes;
 pub mod placement;
 mod reach;
+mod relief;
+mod residency;
 pub mod roster;
 mod shards;
 mod skew;

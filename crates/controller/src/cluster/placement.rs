@@ -1,4 +1,4 @@
-//! Chooses storage nodes, by health first, then by zone, then by their work and their load.
+//! Chooses storage nodes, by health first, then by zone, then by their work, disk and load.
 
 #[cfg(test)]
 mod tests;
@@ -9,6 +9,7 @@ use silt_base::{Error, Member, Membership, NodeName, Result, TenantId};
 use silt_consensus::reconfiguration::{self, Fleet, Liveness, NodeView};
 use silt_wire::Role;
 
+use super::balance;
 use super::roster::{Health, Known, Roster};
 use crate::rows::Owner;
 
@@ -167,16 +168,28 @@ pub fn owner(roster: &Roster, siblings: &[NodeName]) -> Option<NodeName> {
     let servers = Vec::from_iter(roster.of(Role::PageServer).filter(|node| node.takes_work()));
     let best = servers.iter().min_by_key(|node| {
         let crowd = (count_of(node.row.name, siblings), same_zone(roster, node, siblings));
-        (node.health, crowd, node.is_overworked_among(&servers), node.load())
+        let is_overworked = node.is_overworked_among(&servers);
+        (node.health, crowd, is_overworked, balance::fullness(node), node.load())
     });
     best.map(|node| node.row.name)
 }
 
-/// Where a shard must go because its owner is down or draining.
-pub fn rescuer(roster: &Roster, current: Owner, siblings: &[NodeName]) -> Option<NodeName> {
-    let stays =
-        roster.get(current.node).is_some_and(|node| !node.is_down() && !node.row.is_draining);
-    if stays { None } else { owner(roster, siblings) }
+/// Where a shard must go because its owner is down or draining. That is its standby if possible,
+/// which computes turn to by themselves, and which has a large shard on its disk.
+pub fn rescuer(
+    roster: &Roster,
+    tenant: TenantId,
+    current: Owner,
+    siblings: &[NodeName],
+) -> Option<NodeName> {
+    if roster.get(current.node).is_some_and(|node| !node.is_down() && !node.row.is_draining) {
+        return None;
+    }
+    let is_fit = |name: &NodeName| {
+        roster.get(*name).is_some_and(|node| node.health == Health::Up && node.takes_work())
+    };
+    let standby = route(roster, tenant, current.node).get(1).copied();
+    standby.filter(is_fit).or_else(|| owner(roster, siblings))
 }
 
 /// Where a shard would go to even out load. It goes only to a server that joined after it was

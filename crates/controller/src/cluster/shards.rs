@@ -5,38 +5,42 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use parking_lot::Mutex;
 use silt_api::Timestamp;
 use silt_base::{Error, ErrorKind, Generation, NodeName, Result, Shard, TenantId, TimelineId};
 use silt_wire::protocol::pages::{self, Routes};
 use silt_wire::{Dialer, Role};
 
+use super::residency::Residency;
 use super::roster::Roster;
 use super::{Nodes, balance, placement};
 use crate::metrics::METRICS;
 use crate::rows::{Owned, Owner, Owners, Row, Rows, Transaction};
 
-/// The pause between two moves for balance, in which heartbeats show the effect of the first.
-const RELIEF_INTERVAL: Duration = Duration::from_secs(1);
 const FORGET_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Picks a new owner for a shard, given its owner and those of its siblings.
-trait Mover: Fn(&Roster, Owner, &[NodeName]) -> Option<NodeName> + Copy {}
+/// Picks a new owner for a shard, given its number, its owner and those of its siblings.
+pub(super) trait Mover:
+    Fn(&Roster, usize, Owner, &[NodeName]) -> Option<NodeName> + Copy
+{
+}
 
-impl<F: Fn(&Roster, Owner, &[NodeName]) -> Option<NodeName> + Copy> Mover for F {}
+impl<F: Fn(&Roster, usize, Owner, &[NodeName]) -> Option<NodeName> + Copy> Mover for F {}
 
 pub struct Shards {
     rows: Rows,
-    nodes: Arc<Nodes>,
+    pub(super) nodes: Arc<Nodes>,
     dialer: Dialer,
-    last_relief: Mutex<Instant>,
+    pub residency: Arc<Residency>,
+    /// Held while a shard is moved for balance.
+    pub(super) relieving: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Shards {
-    pub fn new(rows: Rows, nodes: Arc<Nodes>, dialer: Dialer) -> Self {
-        Self { rows, nodes, dialer, last_relief: Mutex::new(Instant::now()) }
+    pub fn new(rows: Rows, nodes: Arc<Nodes>, dialer: Dialer, standby_from: u64) -> Self {
+        let residency = Residency::new(dialer.clone(), standby_from);
+        Self { rows, nodes, dialer, residency, relieving: Arc::default() }
     }
 
     /// Owners for the shards of a new tenant.
@@ -54,36 +58,18 @@ impl Shards {
 
     /// The tenant's owners, after replacing any that are down or draining.
     pub async fn owners(&self, tenant: TenantId) -> Result<Owners> {
-        Ok(self.move_shards(tenant, placement::rescuer, usize::MAX).await?.0)
-    }
-
-    /// Moves one shard of an awake tenant to another page server, if work or load calls for it.
-    pub async fn relieve(&self, tenant: TenantId) -> Result<()> {
-        let mover = |roster: &Roster, owner, siblings: &[NodeName]| {
-            balance::new_owner(roster, tenant, owner, siblings, Timestamp::now())
-                .or_else(|| placement::reliever(roster, owner, siblings))
+        let mover = |roster: &Roster, _, owner, siblings: &[NodeName]| {
+            placement::rescuer(roster, tenant, owner, siblings)
         };
-        if self.move_shards(tenant, mover, 1).await?.1 > 0 {
-            *self.last_relief.lock() = Instant::now();
-        }
-        Ok(())
+        self.move_shards(tenant, mover).await
     }
 
-    pub fn may_relieve(&self) -> bool {
-        self.last_relief.lock().elapsed() >= RELIEF_INTERVAL
-    }
-
-    /// Returns the owners afterwards, and how many shards moved.
-    async fn move_shards(
-        &self,
-        tenant: TenantId,
-        mover: impl Mover,
-        moves_max: usize,
-    ) -> Result<(Owners, usize)> {
+    /// Returns the owners afterwards.
+    pub(super) async fn move_shards(&self, tenant: TenantId, mover: impl Mover) -> Result<Owners> {
         // An old owner is only asked in vain: generations are checked in transactions of their own.
         let update = self.rows.transact_single_member(|transaction| async move {
             let before = stored_owners(&transaction, tenant).await?;
-            let (after, moves) = plan_moves(&mut self.nodes.roster(), &before, mover, moves_max);
+            let (after, moves) = plan_moves(&mut self.nodes.roster(), &before, mover);
             if moves > 0 {
                 set_owners(&transaction, Some(&before), Some(&after));
             }
@@ -91,7 +77,7 @@ impl Shards {
         });
         let (owners, moves) = update.await?;
         METRICS.shards_moved.inc_by(moves as u64);
-        Ok((owners, moves))
+        Ok(owners)
     }
 
     pub async fn routes(&self, tenant: TenantId) -> Result<Routes> {
@@ -261,7 +247,7 @@ impl Shards {
         })
     }
 
-    async fn route(&self, tenant: TenantId, shard: Shard) -> Result<Vec<NodeName>> {
+    pub(super) async fn route(&self, tenant: TenantId, shard: Shard) -> Result<Vec<NodeName>> {
         let owner = owner_of(&mut self.owners(tenant).await?, shard)?.node;
         Ok(placement::route(&self.nodes.roster(), tenant, owner))
     }
@@ -289,20 +275,15 @@ pub fn set_owners(transaction: &Transaction, before: Option<&Owners>, after: Opt
     }
 }
 
-fn plan_moves(
-    roster: &mut Roster,
-    before: &Owners,
-    mover: impl Mover,
-    limit: usize,
-) -> (Owners, usize) {
+fn plan_moves(roster: &mut Roster, before: &Owners, mover: impl Mover) -> (Owners, usize) {
     // Each move may delete one index row and add another, all in one transaction.
-    let limit = limit.min(silt_catalog::TRANSACTION_KEYS_MAX / 2 - 1);
+    let limit = silt_catalog::TRANSACTION_KEYS_MAX / 2 - 1;
     let mut after = before.clone();
     let mut moves = 0;
     for (number, &owner) in before.shards.iter().enumerate() {
         let mut siblings = Vec::from_iter(after.shards.iter().map(|owner| owner.node));
         siblings.remove(number);
-        if let Some(node) = mover(roster, owner, &siblings).filter(|_| moves < limit) {
+        if let Some(node) = mover(roster, number, owner, &siblings).filter(|_| moves < limit) {
             let generation = owner.generation.next();
             after.shards[number] = Owner { node, generation, since: Timestamp::now() };
             roster.count_placed(node);

@@ -14,9 +14,11 @@ use crate::rows::Read;
 
 /// The last segments of the paths of operations that act on running nodes. An old catalog undoes
 /// nothing that they promise, and some must work while object storage is down.
-const ACTIONS: [&str; 7] = ["start", "stop", "vouch", "evict", "scrub", "upload", "cleanup"];
+const ACTIONS: [&str; 8] =
+    ["start", "stop", "vouch", "evict", "warm", "scrub", "upload", "cleanup"];
 /// Likewise of reads that measure, or show how the nodes are doing. They go by what is in effect.
-const LIVE_READS: [&str; 5] = ["storage", "authority", "nodes", "held-logs", "stranded-timelines"];
+const LIVE_READS: [&str; 6] =
+    ["storage", "residency", "authority", "nodes", "held-logs", "stranded-timelines"];
 /// Likewise of reads that lead to a branch's data. They show no settings, so they wait for none.
 const DATA_READS: [&str; 5] = ["url", "lsn", "{key}", "export", "compute"];
 

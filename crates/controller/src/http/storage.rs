@@ -3,12 +3,12 @@
 use axum::Json;
 use axum::extract::State;
 use serde::Deserialize;
-use silt_api::{AtQuery, Cleaned, Page, Uploaded};
+use silt_api::{AtQuery, Cleaned, Page, Residency, Uploaded};
 use silt_base::{Error, Result};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::extract::{BranchName, OnBranch, Path, Query, TenantName};
+use super::extract::{BranchName, OnBranch, OnTenant, Path, Query, TenantName};
 use super::{Reply, Routes, Shared};
 use crate::rows::Timeline;
 
@@ -17,6 +17,8 @@ pub fn routes() -> Routes {
         .routes(routes!(get_page))
         .routes(routes!(upload_branch))
         .routes(routes!(clean_branch))
+        .routes(routes!(warm_branch))
+        .routes(routes!(get_residency))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -65,6 +67,27 @@ async fn clean_branch(State(controller): State<Shared>, on: OnBranch) -> Reply<C
         own.get_or_insert(Cleaned { horizon: kept.horizon, points: kept.points.len() as u64 });
     }
     Ok(Json(own.expect("an ancestry holds the timeline itself")))
+}
+
+/// Has page servers download a branch and keep it on their disks, as a fork or a wake of it would.
+/// It returns once they have begun.
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/warm", tag = "storage",
+    params(TenantName, BranchName), responses((status = OK, body = Residency)))]
+async fn warm_branch(State(controller): State<Shared>, on: OnBranch) -> Reply<Residency> {
+    on.call.caller.require_operator()?;
+    let timeline = controller.branches.timeline(on.path()).await?;
+    let lineage = controller.history.ancestry(&timeline).await?.lineage();
+    let routes = controller.shards.routes(lineage.tenant).await?;
+    controller.shards.residency.warm(&lineage, &routes).await?;
+    Ok(Json(controller.shards.residency.report(lineage.tenant, &routes).await))
+}
+
+/// Shows how much of a tenant is on page servers' disks.
+#[utoipa::path(get, path = "/v1/tenants/{tenant}/residency", tag = "storage", params(TenantName),
+    responses((status = OK, body = Residency)))]
+async fn get_residency(State(controller): State<Shared>, on: OnTenant) -> Reply<Residency> {
+    let routes = controller.shards.routes(on.tenant.facts.id).await?;
+    Ok(Json(controller.shards.residency.report(on.tenant.facts.id, &routes).await))
 }
 
 async fn upload(controller: &Shared, timeline: &Timeline) -> Result<Uploaded> {

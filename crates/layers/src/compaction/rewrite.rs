@@ -67,7 +67,8 @@ impl<'a> Output<'a> {
             core,
             destination,
             writer: RunWriter::new(core.shared.tuning, core.shard(), erasures),
-            is_hot: bytes <= core.shared.cached_merge_bytes,
+            // A larger merge would empty the disk cache.
+            is_hot: bytes <= core.shared.cache.chunks.unpinned_bytes() / 4,
         }
     }
 

@@ -3,9 +3,9 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use silt_base::{Error, Generation, Key, Lsn, Result, Retention, Shard, checksum};
+use silt_base::{Generation, Key, Lsn, Result, Retention, Shard};
 
-use super::{Extent, decode_versioned, encode_versioned};
+use super::{Extent, decode_sealed, encode_sealed};
 
 const VERSION: u8 = 1;
 
@@ -74,19 +74,11 @@ pub struct Survey {
 
 impl Manifest {
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = encode_versioned(VERSION, self);
-        bytes.extend(checksum(&bytes).to_le_bytes());
-        bytes
+        encode_sealed(VERSION, self)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        match bytes.split_last_chunk() {
-            Some((body, sum)) if checksum(body).to_le_bytes() == *sum => {
-                let (_, serialized) = decode_versioned(VERSION, body)?;
-                postcard::from_bytes(&serialized).map_err(Error::damaged)
-            }
-            _ => Err(Error::damaged("it fails its checksum")),
-        }
+        decode_sealed(VERSION, bytes)
     }
 }
 
@@ -127,6 +119,8 @@ impl LayerRecord {
 
 #[cfg(test)]
 mod tests {
+    use silt_base::checksum;
+
     use super::*;
 
     #[test]

@@ -11,6 +11,7 @@ mod writer;
 
 use std::ops::Range;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use silt_base::{Error, Result, checksum};
 
@@ -73,5 +74,22 @@ fn decode_versioned(newest: u8, bytes: &[u8]) -> Result<(u8, Vec<u8>)> {
             "it is in format {version}, and this release reads only up to format {newest}"
         ))),
         None => Err(Error::damaged("it is empty")),
+    }
+}
+
+/// A whole file or object: a version, `value`, and a checksum of both.
+pub fn encode_sealed(version: u8, value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = encode_versioned(version, value);
+    bytes.extend(checksum(&bytes).to_le_bytes());
+    bytes
+}
+
+pub fn decode_sealed<T: DeserializeOwned>(version: u8, bytes: &[u8]) -> Result<T> {
+    match bytes.split_last_chunk() {
+        Some((body, sum)) if checksum(body).to_le_bytes() == *sum => {
+            let (_, serialized) = decode_versioned(version, body)?;
+            postcard::from_bytes(&serialized).map_err(Error::damaged)
+        }
+        _ => Err(Error::damaged("it fails its checksum")),
     }
 }

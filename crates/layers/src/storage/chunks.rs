@@ -17,9 +17,22 @@ use silt_objects::{Hedge, Objects};
 use super::Layer;
 use super::disk_cache::DiskCache;
 use super::labels::ChunkName;
+use super::slots::BYTES_PER_SLOT;
 use crate::Options;
 use crate::format::LayerId;
 use crate::metrics::METRICS;
+
+/// One prefetch asks for up to this many chunks: 2 MiB.
+const CHUNKS_PER_REQUEST: u64 = 16;
+
+/// Consecutive chunks of a layer.
+pub type Span = (Arc<Layer>, Range<u64>);
+
+/// Cuts a span into those that one prefetch asks for.
+pub fn requests_for((layer, numbers): Span) -> impl Iterator<Item = Span> {
+    let firsts = numbers.clone().step_by(CHUNKS_PER_REQUEST as usize);
+    firsts.map(move |first| (layer.clone(), first..numbers.end.min(first + CHUNKS_PER_REQUEST)))
+}
 
 /// One request to object storage, for consecutive chunks. It ends when nobody waits for it.
 type Request = BoxFuture<'static, Result<Fetched>>;
@@ -51,6 +64,19 @@ struct Registration {
     names: Vec<ChunkName>,
 }
 
+/// Keeps a layer's chunks from being evicted, those that arrive later too.
+pub struct Pin {
+    chunks: Arc<Chunks>,
+    layer: LayerId,
+    count: u64,
+}
+
+impl Drop for Pin {
+    fn drop(&mut self) {
+        self.chunks.disk.table.lock().unpin(self.layer, self.count);
+    }
+}
+
 impl Chunks {
     pub fn new(objects: Objects, options: &Options) -> Result<Arc<Self>> {
         let chunk_bytes = options.tuning.chunk_bytes as u64;
@@ -67,6 +93,37 @@ impl Chunks {
 
     pub fn disk_bytes(&self) -> u64 {
         self.disk.bytes()
+    }
+
+    /// The memory that the disk cache's index takes.
+    pub fn index_bytes(&self) -> u64 {
+        self.disk.bytes() / self.chunk_bytes * BYTES_PER_SLOT
+    }
+
+    pub fn pin(self: &Arc<Self>, layer: &Layer) -> Pin {
+        let (layer, count) = (layer.record.id, self.slot_bytes(layer) / self.chunk_bytes);
+        self.disk.table.lock().pin(layer, count);
+        Pin { chunks: self.clone(), layer, count }
+    }
+
+    /// What all pinned layers take once they are cached.
+    pub fn pinned_bytes(&self) -> u64 {
+        self.disk.table.lock().pinned() * self.chunk_bytes
+    }
+
+    /// The capacity that is left for all other layers.
+    pub fn unpinned_bytes(&self) -> u64 {
+        self.capacity_bytes().saturating_sub(self.pinned_bytes())
+    }
+
+    /// The capacity that a whole layer takes.
+    pub fn slot_bytes(&self, layer: &Layer) -> u64 {
+        layer.record.bytes().next_multiple_of(self.chunk_bytes)
+    }
+
+    /// The capacity that a layer takes now.
+    pub fn cached_bytes(&self, layer: &Layer) -> u64 {
+        self.disk.table.lock().count_of(layer.record.id) * self.chunk_bytes
     }
 
     /// The numbers of the chunks that hold `range`.
@@ -138,6 +195,7 @@ impl Chunks {
         if let Some(bytes) = self.disk.read(name, piece.start - start..piece.end - start).await {
             return Ok(bytes);
         }
+        METRICS.awaited_chunks.inc();
         let fetch_alone = || self.fetch(layer, number..number + 1);
         let first = async {
             let (request, is_wide) = self.join_or_start(layer, number);

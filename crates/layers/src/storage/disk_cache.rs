@@ -1,4 +1,4 @@
-//! Chunks of layers in the equal slots of one file, evicted by the clock algorithm.
+//! Chunks of layers in the equal slots of one file.
 //!
 //! A slot may be reused while it is being read. No lock prevents that, because whatever is read
 //! here is verified against a checksum that is kept elsewhere, and fetched again if it fails.
@@ -12,12 +12,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
 use silt_base::{Context, Result};
 
 use super::files;
 use super::labels::{ChunkName, Labels};
+use super::slots::Slots;
 use crate::format::LayerId;
 
 /// The unit of `st_blocks`.
@@ -31,23 +31,7 @@ pub struct DiskCache {
     resizing: Mutex<()>,
     /// Shared by all who have a slot to themselves, so that a resize drops none under them.
     slots_in_use: RwLock<()>,
-    table: Mutex<Table>,
-}
-
-#[derive(Default)]
-struct Table {
-    capacity: usize,
-    index: HashMap<ChunkName, usize>,
-    slots: Vec<Slot>,
-    free: Vec<usize>,
-    hand: usize,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Slot {
-    /// `None` while the slot is free or being filled.
-    holds: Option<ChunkName>,
-    was_read: bool,
+    pub(super) table: Mutex<Slots>,
 }
 
 impl DiskCache {
@@ -56,17 +40,11 @@ impl DiskCache {
         let file = Arc::new(files::open(path)?);
         let labels = Labels::open(&path.with_extension("labels"), chunk_bytes)?;
         let length = file.metadata().context(path.display())?.len();
-        let mut table = Table { capacity: (limit / chunk_bytes) as usize, ..Table::default() };
-        let slots = table.capacity.min(length.div_ceil(chunk_bytes) as usize);
-        for (slot, label) in labels.keep_first(slots)?.into_iter().enumerate() {
-            let holds = label.filter(|name| !table.index.contains_key(name));
-            table.slots.push(Slot { holds, was_read: false });
-            match holds {
-                Some(name) => drop(table.index.insert(name, slot)),
-                None => table.free.push(slot),
-            }
-        }
-        file.set_len(length.min(table.slots.len() as u64 * chunk_bytes)).context(path.display())?;
+        let mut table = Slots::default();
+        table.resize((limit / chunk_bytes) as usize);
+        let slots = table.capacity().min(length.div_ceil(chunk_bytes) as usize);
+        labels.keep_first(slots)?.into_iter().for_each(|label| table.restore(label));
+        file.set_len(length.min(table.allocated() as u64 * chunk_bytes)).context(path.display())?;
         let (resizing, slots_in_use) = Default::default();
         Ok(Self { file, labels, chunk_bytes, resizing, slots_in_use, table: Mutex::new(table) })
     }
@@ -87,7 +65,7 @@ impl DiskCache {
     }
 
     pub fn capacity_bytes(&self) -> u64 {
-        self.table.lock().capacity as u64 * self.chunk_bytes
+        self.table.lock().capacity() as u64 * self.chunk_bytes
     }
 
     /// What the file takes of the disk. A layer's last chunk leaves a hole in its slot.
@@ -96,12 +74,12 @@ impl DiskCache {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.table.lock().slots.len() as u64 * self.chunk_bytes
+        self.table.lock().allocated() as u64 * self.chunk_bytes
     }
 
     /// This does not count as a use.
     pub fn contains(&self, name: ChunkName) -> bool {
-        self.table.lock().index.contains_key(&name)
+        self.table.lock().slot_of(name).is_some()
     }
 
     /// Part of a chunk, unverified.
@@ -124,76 +102,21 @@ impl DiskCache {
         let written = self.file.write_all_at(chunk, slot as u64 * self.chunk_bytes);
         let is_wanted = written.is_ok() && !self.contains(name);
         self.labels.set(slot, is_wanted.then_some(name));
-        let mut table = self.table.lock();
-        if !is_wanted || table.index.contains_key(&name) {
-            table.free.push(slot);
-        } else {
-            table.slots[slot] = Slot { holds: Some(name), was_read: false };
-            table.index.insert(name, slot);
-        }
+        self.table.lock().give_back(slot, is_wanted.then_some(name));
         written.is_ok()
     }
 
     pub fn remove_layers(&self, layers: &HashSet<LayerId>) {
-        let mut names: Vec<_> = self.table.lock().index.keys().copied().collect();
-        names.retain(|(layer, _)| layers.contains(layer));
-        names.into_iter().for_each(|name| self.remove(name));
+        for &layer in layers {
+            let names = self.table.lock().names_of(layer);
+            names.into_iter().for_each(|name| self.remove(name));
+        }
     }
 
     pub fn remove(&self, name: ChunkName) {
         let _in_use = self.slots_in_use.read();
         let Some(slot) = self.table.lock().take(name) else { return };
         self.labels.set(slot, None);
-        self.table.lock().free.push(slot);
-    }
-}
-
-impl Table {
-    /// Returns whether slots were dropped.
-    fn resize(&mut self, capacity: usize) -> bool {
-        self.capacity = capacity;
-        if self.slots.len() <= capacity {
-            return false;
-        }
-        for name in self.slots.drain(capacity..).filter_map(|slot| slot.holds) {
-            self.index.remove(&name);
-        }
-        self.free.retain(|slot| *slot < capacity);
-        true
-    }
-
-    fn find(&mut self, name: ChunkName) -> Option<usize> {
-        let slot = *self.index.get(&name)?;
-        self.slots[slot].was_read = true;
-        Some(slot)
-    }
-
-    /// Empties the slot that holds `name`, which is then the caller's alone.
-    fn take(&mut self, name: ChunkName) -> Option<usize> {
-        let slot = self.index.remove(&name)?;
-        self.slots[slot] = Slot::default();
-        Some(slot)
-    }
-
-    /// A slot that is the caller's alone.
-    fn vacate(&mut self) -> Option<usize> {
-        if let Some(slot) = self.free.pop() {
-            return Some(slot);
-        }
-        if self.slots.len() < self.capacity {
-            self.slots.push(Slot::default());
-            return Some(self.slots.len() - 1);
-        }
-        for _ in 0..2 * self.slots.len() {
-            self.hand = (self.hand + 1) % self.slots.len();
-            let slot = &mut self.slots[self.hand];
-            if !std::mem::take(&mut slot.was_read)
-                && let Some(name) = slot.holds.take()
-            {
-                self.index.remove(&name);
-                return Some(self.hand);
-            }
-        }
-        None
+        self.table.lock().give_back(slot, None);
     }
 }

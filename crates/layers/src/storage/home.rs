@@ -20,6 +20,7 @@ use std::fmt;
 use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutMode};
+use serde::{Deserialize, Serialize};
 use silt_base::{Context, Error, ErrorKind, ImageId, Lsn, Result, Shard, TenantId, TimelineId};
 use silt_objects::{Objects, classify, delete_all, list, newest_first};
 
@@ -33,7 +34,7 @@ const HOLD: &str = "-upto-";
 const END_OF_LAYERS: &str = "end";
 
 /// One shard of one timeline.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TimelineName {
     pub tenant: TenantId,
     pub timeline: TimelineId,
@@ -41,7 +42,7 @@ pub struct TimelineName {
 }
 
 /// What a set of objects belongs to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Home {
     Image(ImageId),
     Timeline(TimelineName),
@@ -57,7 +58,7 @@ struct Beyond {
 }
 
 /// The greatest name is the newest manifest.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ManifestName {
     pub owner_epoch: OwnerEpoch,
     pub sequence: u64,

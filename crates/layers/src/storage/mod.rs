@@ -7,9 +7,11 @@ mod files;
 mod home;
 mod labels;
 mod layer;
+mod slots;
 mod spill;
 
 pub use cache::{Cache, Item, Part, Reuse, VersionName};
+pub use chunks::{Chunks, Pin, Span, requests_for};
 pub use home::{Home, ManifestName, TimelineName, layers_of, overflow_of};
 pub use layer::Layer;
 pub use silt_objects::delete_all;

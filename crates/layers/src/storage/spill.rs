@@ -20,6 +20,10 @@ use crate::metrics::METRICS;
 const FOLDER: &str = "spill";
 /// What the cache leaves free for the node's other files, on a disk that is large enough.
 const HEADROOM_BYTES: u64 = 1 << 30;
+/// It also leaves one part in this many, since other roles may share the disk.
+const HEADROOM_DIVISOR: u64 = 5;
+/// For a cache that has no limit, on a file system that gives no size.
+const BLIND_CACHE_BYTES: u64 = 10 << 30;
 
 pub struct Spill {
     /// The store's own, which holds the cache too.
@@ -44,6 +48,9 @@ impl Spill {
             chunks,
             cache_bytes_max: options.disk_cache_bytes,
         };
+        if spill.cache_bytes_max == u64::MAX && spill.available_bytes().is_none() {
+            spill.chunks.disk.resize(BLIND_CACHE_BYTES)?;
+        }
         spill.fit_cache(0);
         Ok(spill)
     }
@@ -96,7 +103,10 @@ impl Spill {
     pub fn fit_cache(&self, incoming: u64) {
         let Some(available) = self.available_bytes() else { return };
         let unused_budget = self.budget.limit.saturating_sub(self.budget.used());
-        let spare = available.saturating_sub(unused_budget.saturating_add(HEADROOM_BYTES));
+        // Spilling within the budget must not move the limit, or it would drop resident chunks.
+        let headroom = available.saturating_add(self.budget.used()) / HEADROOM_DIVISOR;
+        let reserve = unused_budget.saturating_add(headroom.max(HEADROOM_BYTES));
+        let spare = available.saturating_sub(reserve);
         let limit = spare.max(available.saturating_sub(incoming) / 2).min(self.cache_bytes_max);
         if let Err(error) = self.chunks.disk.resize(limit) {
             tracing::warn!(%error, "the disk cache cannot make room");

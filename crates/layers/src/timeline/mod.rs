@@ -14,6 +14,7 @@ mod owner_epoch;
 mod prefetch;
 mod pressure;
 mod reload;
+mod resident;
 mod snapshot;
 
 use std::sync::Arc;
@@ -81,6 +82,7 @@ pub struct Core {
     flush_chore: Chore,
     upkeep_chore: Chore,
     prefetch: Prefetch,
+    residency_renewed: parking_lot::Mutex<Option<tokio::time::Instant>>,
 }
 
 impl Timeline {
@@ -294,6 +296,7 @@ impl Core {
             flush_chore: Chore::default(),
             upkeep_chore: Chore::default(),
             prefetch: Prefetch::default(),
+            residency_renewed: parking_lot::Mutex::default(),
         }))
     }
 
@@ -323,10 +326,15 @@ impl Core {
         let outcome = change(&mut next);
         next.assert_ordered();
         self.announce(&next);
+        let is_same_stored =
+            next.stored.iter().map(Arc::as_ptr).eq(current.stored.iter().map(Arc::as_ptr));
         let replaced = std::mem::replace(&mut *current, Arc::new(next));
         // Freeing a memtable takes a while, and reads should not wait for it.
         drop(current);
         drop(replaced);
+        if !is_same_stored {
+            self.note_stored_layers();
+        }
         outcome
     }
 

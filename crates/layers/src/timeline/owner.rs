@@ -22,7 +22,7 @@ use super::{Core, Snapshot};
 use crate::format::{LayerId, LayerRecord, OwnerEpoch};
 use crate::metrics::METRICS;
 use crate::sorted_run::SortedRun;
-use crate::storage::{Layer, ManifestName, delete_all};
+use crate::storage::{Layer, ManifestName, Pin, delete_all};
 
 /// Asks the catalog whether a generation is still the shard's newest, and fails with `Superseded`
 /// if not. The answer must be read after the call, never remembered.
@@ -66,6 +66,8 @@ struct Ledger {
 pub struct Uploads {
     owner: Owner,
     layers: Vec<Arc<Layer>>,
+    /// Keep a resident timeline's new layers in the disk cache until it lists them.
+    pins: Vec<Pin>,
 }
 
 impl Core {
@@ -193,7 +195,7 @@ impl Owner {
     }
 
     pub(crate) fn uploads(&self) -> Uploads {
-        Uploads { owner: self.clone(), layers: Vec::new() }
+        Uploads { owner: self.clone(), layers: Vec::new(), pins: Vec::new() }
     }
 
     /// Has the next manifest look for orphans again.
@@ -356,7 +358,7 @@ impl Uploads {
         &self.owner
     }
 
-    /// Uploads the next layer, and copies it to the disk cache if `is_hot`.
+    /// Uploads the next layer, and copies it to the disk cache if `is_hot` or resident.
     pub async fn put(&mut self, record: LayerRecord, bytes: Bytes, is_hot: bool) -> Result<()> {
         let Owner { core, ownership } = &self.owner;
         self.owner.snapshot()?;
@@ -364,7 +366,9 @@ impl Uploads {
         let layer = Layer::stored(core.home, record);
         self.layers.push(layer.clone());
         layer.put(&core.shared.objects, bytes.clone()).await?;
-        if is_hot {
+        let pin = core.shared.residency.pin_upload(&layer);
+        if is_hot || pin.is_some() {
+            self.pins.extend(pin);
             core.shared.cache.keep_layer(layer.record.id, bytes).await;
         }
         Ok(())

@@ -2,6 +2,8 @@
 //!
 //! A request to object storage takes about as long for 2 MiB as for one chunk, so few large ones go
 //! side by side. No read waits for a turn here: it joins a request that is under way, or makes its own.
+//!
+//! Shares of the disk cache are of what resident shards leave of it.
 
 use std::collections::{HashSet, VecDeque};
 use std::ops::Range;
@@ -15,11 +17,9 @@ use tokio::time::Instant;
 use super::Core;
 use crate::background::Chore;
 use crate::format::{Extent, LayerId};
-use crate::storage::Layer;
+use crate::storage::{Layer, Span, requests_for};
 use crate::store::Shared;
 
-/// One request asks for up to this many chunks: 2 MiB.
-const CHUNKS_PER_REQUEST: u64 = 16;
 /// What a lineage may fetch before any read has missed, and at most an eighth of the disk cache.
 const OPENING_BYTES_MAX: u64 = 128 << 20;
 /// A timeline up to this size, and half of the disk cache, is fetched whole if reads keep missing.
@@ -33,9 +33,6 @@ const SCANS_MAX: usize = 32;
 const READ_AHEAD_FACTOR: u64 = 4;
 /// Beyond this, the least urgent requests are dropped.
 const QUEUE_MAX: usize = 8192;
-
-/// Consecutive chunks of a layer.
-type Span = (Arc<Layer>, Range<u64>);
 
 /// What one timeline or image has yet to prefetch. It ends when that is closed.
 #[derive(Default)]
@@ -80,7 +77,7 @@ impl Core {
     /// they are small, and otherwise its directories.
     pub(super) fn begin_prefetch(self: &Arc<Self>) {
         let chunks = &self.shared.cache.chunks;
-        let mut budget = OPENING_BYTES_MAX.min(chunks.capacity_bytes() / 8);
+        let mut budget = OPENING_BYTES_MAX.min(chunks.unpinned_bytes() / 8);
         let mut next = Some(self);
         while let Some(core) = next.filter(|core| core.prefetch.tenant.set(self.tenant()).is_ok()) {
             let is_small = core.stored_bytes() <= budget;
@@ -109,7 +106,7 @@ impl Core {
         let Some(missed) = numbers.find(|&number| !chunks.has(layer, number)) else { return };
         let all_of = |layer: &Layer| chunks.numbers(0..layer.record.bytes());
         let (next, end) = (chunks.numbers(extent.range()).end, all_of(layer).end);
-        let fits = self.stored_bytes() <= WHOLE_BYTES_MAX.min(chunks.capacity_bytes() / 2);
+        let fits = self.stored_bytes() <= WHOLE_BYTES_MAX.min(chunks.unpinned_bytes() / 2);
         let is_block = extent.offset != layer.record.directory.offset;
         self.enqueue(|state| {
             if state.last_miss.replace(Instant::now()).is_some_and(|last| last.elapsed() >= QUIET) {
@@ -163,11 +160,6 @@ impl Core {
     fn stored_layers(&self) -> Vec<Arc<Layer>> {
         self.snapshot().stored.iter().rev().flat_map(|run| run.layers.iter().cloned()).collect()
     }
-}
-
-fn requests_for((layer, numbers): Span) -> impl Iterator<Item = Span> {
-    let firsts = numbers.clone().step_by(CHUNKS_PER_REQUEST as usize);
-    firsts.map(move |first| (layer.clone(), first..numbers.end.min(first + CHUNKS_PER_REQUEST)))
 }
 
 /// Starts the queued requests as turns come free. It does not keep the timeline open.

@@ -11,6 +11,7 @@ mod model;
 mod overflow;
 mod ownership;
 mod reads;
+mod residency;
 mod salvage;
 mod small_disk;
 mod support;

@@ -8,6 +8,7 @@ use serde::Serialize;
 use serde_json::json;
 use silt_api::{CATALOG_SNAPSHOT_AGE, Client, MIGRATIONS_PENDING, TIMELINES_TO_UPLOAD};
 use silt_base::{Error, NodeName, Result};
+use silt_wire::protocol::pages::SHARDS_WITHOUT_ROOM;
 
 use crate::context::Context;
 use crate::interruption::StopRequests;
@@ -164,7 +165,10 @@ pub async fn status(context: &Context) -> Result<()> {
         [name, role, state, cell(node.zone.as_ref()), cell(node.address.as_ref()), cell(node.pid)]
     });
     let mut text = table(["NAME", "ROLE", "STATE", "ZONE", "ADDRESS", "PID"], rows);
-    for NodeStatus { name, problem, waiting, protection, .. } in &nodes {
+    for NodeStatus { name, problem, waiting, protection, load, .. } in &nodes {
+        text.extend(load.get(SHARDS_WITHOUT_ROOM).filter(|count| **count > 0).map(|count| {
+            format!("\n{name} has no room on its disk for some active shards ({count}), so they are slower")
+        }));
         text.extend(protection.iter().map(|it| format!("\n{name} confines computes by {it}")));
         text.extend(problem.iter().map(|problem| format!("\n{name} is unhealthy: {problem}")));
         text.extend(waiting.iter().map(|waiting| format!("\nSome branches wait: {waiting}")));

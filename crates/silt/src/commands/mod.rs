@@ -20,6 +20,7 @@ mod sanitize;
 mod security;
 mod storage;
 mod tenant;
+mod warm;
 
 use std::process::ExitCode;
 

@@ -11,6 +11,7 @@ use super::deleted::{deleted_table, show_deletion};
 use super::export::Export;
 use super::import::Import;
 use super::sanitize::Sanitize;
+use super::warm::{Warm, residency_table};
 use crate::context::Context;
 use crate::output::{table, time};
 
@@ -48,8 +49,10 @@ pub enum Command {
         #[arg(long)]
         deleted: bool,
     },
-    /// Show a tenant, and what it keeps in object storage
+    /// Show a tenant, what it keeps in object storage, and how much of that is on page servers' disks
     Show { name: String },
+    /// Download a tenant to page servers' disks, so that even its first run is fast
+    Warm(Warm),
     /// Change a tenant's settings
     Update {
         name: String,
@@ -102,6 +105,7 @@ impl Command {
             Self::Import(import) => import.run(context).await,
             Self::Export(export) => export.run(context).await,
             Self::Sanitize(sanitize) => sanitize.run(context).await,
+            Self::Warm(warm) => warm.run(context).await,
             Self::List { prefix, deleted: true } => {
                 let deleted = client.deleted_tenants(&prefix).await?;
                 output.show(&json!({ "tenants": deleted }), deleted_table(&deleted))
@@ -111,12 +115,18 @@ impl Command {
                 output.show(&json!({ "tenants": tenants }), listing(&tenants))
             }
             Self::Show { name } => {
-                let (tenant, storage) =
-                    tokio::try_join!(client.tenant(&name), client.storage(&name))?;
-                let both = json!({ "tenant": tenant, "storage": storage });
+                let (tenant, storage, residency) = tokio::try_join!(
+                    client.tenant(&name),
+                    client.storage(&name),
+                    client.residency(&name)
+                )?;
+                let both = json!({ "tenant": tenant, "storage": storage, "residency": residency });
                 let (bytes, objects) = (storage.bytes, storage.objects);
-                let text = listing(&[tenant]);
-                output.show(&both, format_args!("{text}\n\n{bytes} bytes in {objects} objects"))
+                let (text, copies) = (listing(&[tenant]), residency_table(&residency));
+                output.show(
+                    &both,
+                    format_args!("{text}\n\n{bytes} bytes in {objects} objects\n\n{copies}"),
+                )
             }
             Self::Update { name, settings } => {
                 let request = UpdateTenant {

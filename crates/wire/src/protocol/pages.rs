@@ -5,7 +5,9 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use silt_base::{Key, KeyRange, KeySet, Lineage, Lsn, NodeName, Retention, TenantId, TimelineId};
+use silt_base::{
+    ImageId, Key, KeyRange, KeySet, Lineage, Lsn, NodeName, Retention, Shard, TenantId, TimelineId,
+};
 
 use crate::{Protocol, Role};
 
@@ -18,6 +20,12 @@ pub const BYTES_PER_SCAN_MAX: usize = 48 << 20;
 pub const CHANGED_RANGES_MAX: usize = 1 << 17;
 /// How many connections a client keeps to one server.
 pub const CONNECTIONS_PER_CLIENT: usize = 4;
+
+/// Figures in a page server's heartbeat: what its resident shards take and may take of its disk,
+/// and how many active shards it has no room for.
+pub const RESIDENT_BYTES: &str = "resident_shard_bytes";
+pub const RESIDENT_LIMIT_BYTES: &str = "resident_limit_bytes";
+pub const SHARDS_WITHOUT_ROOM: &str = "shards_without_room";
 
 /// For each shard of a tenant, the page servers to ask, in order. The first is its owner.
 pub type Routes = Vec<Vec<NodeName>>;
@@ -102,6 +110,24 @@ pub struct ScrubReport {
     pub reaches: Lsn,
 }
 
+/// How much of a shard one page server holds on its disk. All is empty unless it is active there.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardResidency {
+    /// False if the disk has no room for it.
+    pub is_resident: bool,
+    pub bytes: u64,
+    pub bytes_on_disk: u64,
+    /// Those that have lately been used, and their ancestors.
+    pub timelines: Vec<TimelineId>,
+    pub image: Option<ImageId>,
+}
+
+impl ShardResidency {
+    pub fn is_active(&self) -> bool {
+        !self.timelines.is_empty()
+    }
+}
+
 crate::service! {
     Protocol { role: Role::PageServer, number: 0 };
 
@@ -156,4 +182,22 @@ crate::service! {
         fingerprint: WalFingerprint,
         patience: Duration,
     ) -> bool;
+
+    /// Opens the timeline that holds `at`, and has its layers and its ancestors' downloaded and
+    /// kept on the disk. It does not wait for the download.
+    fn warm(subject: Subject, at: Lsn) -> ShardResidency;
+
+    /// As `warm`, for a server that may take the shard over. It opens no timeline.
+    fn mirror(
+        tenant: TenantId,
+        shard: Shard,
+        timelines: Vec<TimelineId>,
+        image: Option<ImageId>,
+    ) -> ShardResidency;
+
+    /// Changes nothing, and needs no object storage.
+    fn residency(tenant: TenantId, shard: Shard) -> ShardResidency;
+
+    /// Lets a shard's layers be evicted again.
+    fn end_residency(tenant: TenantId, shard: Shard) -> ();
 }

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use silt_base::waits::{self, Waits};
-use silt_base::{BootId, Error, ErrorKind, Result, Term, planted};
+use silt_base::{BootId, Error, ErrorKind, Lsn, Result, Term, planted};
 use silt_wire::protocol::compute::{ComputeInfo, ComputeSpec};
 use silt_wire::protocol::pages::Routes;
 use silt_wire::{Access, Principal};
@@ -52,7 +52,10 @@ impl Waker {
         let row = timeline.clone();
         let reads = tokio::spawn(waits::apart(async move {
             let routes = shards.routes(timeline.tenant.id);
-            tokio::try_join!(history.ancestry(&timeline), routes)
+            let at = if is_first_writer { timeline.start } else { Lsn::MAX };
+            tokio::try_join!(history.ancestry(&timeline), routes).inspect(|(ancestry, routes)| {
+                shards.residency.warm_beside(ancestry.lineage(), routes.clone(), at);
+            })
         }));
         Preparation { reads: AbortOnDropHandle::new(reads), timeline: row, is_first_writer }
     }

@@ -100,9 +100,9 @@ fn shards_of_one_tenant_go_to_different_servers_and_zones() {
 fn a_shard_stays_through_a_restart_and_leaves_a_server_that_is_down() {
     let mut roster = roster_of(Role::PageServer, &[("a", 0), ("b", 0)]);
     hear(&mut roster, Role::PageServer, "a", |node| node.health = Health::Starting);
-    assert_eq!(rescuer(&roster, owned_by("a", 0), &[]), None);
+    assert_eq!(rescuer(&roster, TenantId(1), owned_by("a", 0), &[]), None);
     hear(&mut roster, Role::PageServer, "a", |node| node.health = Health::Down);
-    assert_eq!(rescuer(&roster, owned_by("a", 0), &[]), Some(name("b")));
+    assert_eq!(rescuer(&roster, TenantId(1), owned_by("a", 0), &[]), Some(name("b")));
 }
 
 #[test]
@@ -167,4 +167,17 @@ fn members_are_spread_over_one_more_zone_only_while_all_are_well() {
     hear(&mut roster, Role::Acceptor, "b1", |node| node.health = Health::Up);
     hear(&mut roster, Role::Acceptor, "c1", |node| node.health = Health::Down);
     assert_eq!(spread(&roster, &crowded), None);
+}
+
+#[test]
+fn a_shard_fails_over_to_the_server_that_was_second_in_its_route() {
+    let mut roster = roster_of(Role::PageServer, &[]);
+    for (server, load) in [("a", 0), ("b", 0), ("c", 50), ("d", 90)] {
+        hear(&mut roster, Role::PageServer, server, |node| node.status.load = load);
+    }
+    let tenants = || (0..20).map(TenantId);
+    let standbys = Vec::from_iter(tenants().map(|it| route(&roster, it, name("a"))[1]));
+    hear(&mut roster, Role::PageServer, "a", |node| node.row.is_draining = true);
+    let rescuers = tenants().filter_map(|it| rescuer(&roster, it, owned_by("a", 0), &[]));
+    assert_eq!(Vec::from_iter(rescuers), standbys);
 }

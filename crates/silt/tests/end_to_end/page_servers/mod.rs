@@ -8,5 +8,6 @@ mod insider;
 mod limits;
 mod mounts;
 mod neighbours;
+mod residency;
 mod support;
 mod upgrades;

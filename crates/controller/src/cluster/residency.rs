@@ -1,0 +1,155 @@
+//! Has page servers hold active shards on their disks.
+//!
+//! Which shards are active is known only to page servers, so none of this writes to the catalog. A
+//! call that is lost costs reads from object storage until the next start, and never a wrong answer.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use quick_cache::sync::Cache;
+use silt_api::{ResidencyState, ShardCopy};
+use silt_base::{Error, Lineage, Lsn, NodeName, Result, Shard, TenantId};
+use silt_wire::Dialer;
+use silt_wire::protocol::pages::{self, Routes, ShardResidency, Subject};
+
+/// For calls that read manifests from object storage, and for those that do not.
+const OPEN_TIMEOUT: Duration = Duration::from_secs(20);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Starts bring a shard's standby up to date at most this often.
+const STANDBY_INTERVAL: Duration = Duration::from_secs(10);
+const STANDBYS_REMEMBERED: usize = 4096;
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A download that fetches nothing for this long is given up.
+const STALL_MAX: Duration = Duration::from_secs(60);
+
+pub struct Residency {
+    dialer: Dialer,
+    /// The size from which a shard is also held by the second server of its route.
+    standby_from: u64,
+    standbys_updated: Cache<(TenantId, Shard, NodeName), Instant>,
+}
+
+impl Residency {
+    pub fn new(dialer: Dialer, standby_from: u64) -> Arc<Self> {
+        Arc::new(Self { dialer, standby_from, standbys_updated: Cache::new(STANDBYS_REMEMBERED) })
+    }
+
+    /// Has the owners open what a starting compute will read at `at`. Nobody waits for that.
+    pub fn warm_beside(self: &Arc<Self>, lineage: Arc<Lineage>, routes: Routes, at: Lsn) {
+        let this = self.clone();
+        tokio::spawn(async move {
+            if let Err(error) = this.warm_shards(&lineage, &routes, at, STANDBY_INTERVAL).await {
+                tracing::debug!(tenant = %lineage.tenant, %error, "cannot warm a tenant");
+            }
+        });
+    }
+
+    /// Makes a whole lineage resident. It returns once the downloads have begun.
+    pub async fn warm(&self, lineage: &Arc<Lineage>, routes: &Routes) -> Result<()> {
+        self.warm_shards(lineage, routes, Lsn::MAX, Duration::ZERO).await
+    }
+
+    async fn warm_shards(
+        &self,
+        lineage: &Arc<Lineage>,
+        routes: &Routes,
+        at: Lsn,
+        standby_interval: Duration,
+    ) -> Result<()> {
+        let shards = Shard::all(lineage.shard_count).zip(routes).map(|(shard, route)| async move {
+            let subject = Subject { lineage: Some(lineage.clone()), shard: shard.number };
+            let held = self.server(route[0], OPEN_TIMEOUT).warm(subject, at).await?;
+            let Some(&standby) = route.get(1).filter(|_| held.bytes >= self.standby_from) else {
+                return Ok(());
+            };
+            let key = (lineage.tenant, shard, standby);
+            if self.standbys_updated.get(&key).is_none_or(|at| at.elapsed() >= standby_interval) {
+                self.standbys_updated.insert(key, Instant::now());
+                let standby = self.server(standby, OPEN_TIMEOUT);
+                standby.mirror(lineage.tenant, shard, held.timelines, held.image).await?;
+            }
+            Ok(())
+        });
+        join_all(shards).await.into_iter().collect()
+    }
+
+    /// What each shard's owner holds of it, and any other server of its route that holds some.
+    pub async fn report(&self, tenant: TenantId, routes: &Routes) -> silt_api::Residency {
+        let shards = Shard::all(routes.len() as u8).zip(routes);
+        let places = shards.flat_map(|(shard, route)| {
+            route.iter().map(move |&node| (shard, node, node == route[0]))
+        });
+        let copies = Vec::from_iter(places).into_iter().map(|(shard, node, is_owner)| async move {
+            let answer = self.held_by(node, tenant, shard).await;
+            let state = match &answer {
+                Err(_) => ResidencyState::Unknown,
+                Ok(held) if !held.is_active() => ResidencyState::Idle,
+                Ok(held) if !held.is_resident => ResidencyState::NoRoom,
+                Ok(held) if held.bytes_on_disk < held.bytes => ResidencyState::Downloading,
+                Ok(_) => ResidencyState::Resident,
+            };
+            let held = answer.unwrap_or_default();
+            let (shard, bytes, bytes_on_disk) = (shard.number, held.bytes, held.bytes_on_disk);
+            (is_owner || held.is_active()).then_some(ShardCopy {
+                shard,
+                node,
+                is_owner,
+                state,
+                bytes,
+                bytes_on_disk,
+            })
+        });
+        silt_api::Residency { copies: join_all(copies).await.into_iter().flatten().collect() }
+    }
+
+    pub async fn held_by(
+        &self,
+        node: NodeName,
+        tenant: TenantId,
+        shard: Shard,
+    ) -> Result<ShardResidency> {
+        self.server(node, REPORT_TIMEOUT).residency(tenant, shard).await
+    }
+
+    /// Has `node` download what is `held` elsewhere, and waits for that. False if it has no room.
+    pub async fn copy_to(
+        &self,
+        node: NodeName,
+        tenant: TenantId,
+        shard: Shard,
+        held: &ShardResidency,
+    ) -> Result<bool> {
+        let server = self.server(node, OPEN_TIMEOUT);
+        let mut copy = server.mirror(tenant, shard, held.timelines.clone(), held.image).await?;
+        let mut progress = (copy.bytes_on_disk, Instant::now());
+        while copy.is_resident && copy.bytes_on_disk < copy.bytes {
+            if copy.bytes_on_disk > progress.0 {
+                progress = (copy.bytes_on_disk, Instant::now());
+            } else if progress.1.elapsed() > STALL_MAX {
+                return Err(Error::unavailable(format_args!("{node} has stopped downloading")));
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+            copy = server.residency(tenant, shard).await?;
+        }
+        Ok(copy.is_resident)
+    }
+
+    /// Frees a former owner's disk of a shard that is `held`, unless it is now the standby.
+    pub async fn release(
+        &self,
+        node: NodeName,
+        (tenant, shard): (TenantId, Shard),
+        held: &ShardResidency,
+        route: &[NodeName],
+    ) -> Result<()> {
+        if route[0] == node || route.get(1) == Some(&node) && held.bytes >= self.standby_from {
+            return Ok(());
+        }
+        self.server(node, REPORT_TIMEOUT).end_residency(tenant, shard).await
+    }
+
+    fn server(&self, node: NodeName, timeout: Duration) -> pages::Client {
+        pages::Client::new(&self.dialer, node).with_timeout(timeout)
+    }
+}

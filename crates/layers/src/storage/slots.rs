@@ -1,0 +1,233 @@
+//! Which chunk each slot of the disk cache holds, and which slot to reuse next.
+//!
+//! Eviction is first in, first out, with a second chance for a chunk that was read. Chunks of
+//! pinned layers stay out of that queue, so a disk that is full of them makes no eviction slower.
+
+use std::collections::VecDeque;
+
+use foldhash::HashMap;
+
+use super::labels::ChunkName;
+use crate::format::LayerId;
+
+/// The memory that a slot takes here.
+pub const BYTES_PER_SLOT: u64 = (size_of::<Slot>() + 2 * size_of::<u32>()) as u64;
+const NO_SLOT: u32 = u32::MAX;
+
+/// Invariant: a slot is in `queue` at most once, and is there if it holds a chunk with no pin.
+#[derive(Default)]
+pub struct Slots {
+    capacity: usize,
+    slots: Vec<Slot>,
+    /// Only layers that have a chunk here, or a pin.
+    layers: HashMap<LayerId, LayerSlots>,
+    free: Vec<usize>,
+    queue: VecDeque<u32>,
+    /// The chunks of all pinned layers, whether they are here yet or not.
+    pinned: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Slot {
+    /// `None` while the slot is free or being filled.
+    layer: Option<LayerId>,
+    number: u32,
+    was_read: bool,
+    is_queued: bool,
+}
+
+#[derive(Default)]
+struct LayerSlots {
+    by_number: Vec<u32>,
+    filled: u32,
+    pins: u32,
+}
+
+impl Slots {
+    pub fn capacity(&self) -> usize {
+        self.capacity
+    }
+
+    /// How many slots the file has.
+    pub fn allocated(&self) -> usize {
+        self.slots.len()
+    }
+
+    pub fn pinned(&self) -> u64 {
+        self.pinned
+    }
+
+    /// Adds a slot as an earlier process left it.
+    pub fn restore(&mut self, label: Option<ChunkName>) {
+        self.slots.push(Slot::default());
+        self.give_back(self.slots.len() - 1, label);
+    }
+
+    /// Returns whether slots were dropped. A pin does not prevent that.
+    pub fn resize(&mut self, capacity: usize) -> bool {
+        self.capacity = capacity.min(NO_SLOT as usize);
+        if self.slots.len() <= capacity {
+            return false;
+        }
+        (capacity..self.slots.len()).for_each(|slot| self.empty(slot));
+        self.slots.truncate(capacity);
+        self.free.retain(|slot| *slot < capacity);
+        self.queue.retain(|slot| (*slot as usize) < capacity);
+        true
+    }
+
+    /// This does not count as a use.
+    pub fn slot_of(&self, (layer, number): ChunkName) -> Option<usize> {
+        let slot = *self.layers.get(&layer)?.by_number.get(number as usize)?;
+        (slot != NO_SLOT).then_some(slot as usize)
+    }
+
+    pub fn find(&mut self, name: ChunkName) -> Option<usize> {
+        let slot = self.slot_of(name)?;
+        self.slots[slot].was_read = true;
+        Some(slot)
+    }
+
+    /// How many of a layer's chunks are here.
+    pub fn count_of(&self, layer: LayerId) -> u64 {
+        self.layers.get(&layer).map_or(0, |it| it.filled.into())
+    }
+
+    pub fn names_of(&self, layer: LayerId) -> Vec<ChunkName> {
+        let slots = self.layers.get(&layer).into_iter().flat_map(|it| &it.by_number);
+        (0..).zip(slots).filter(|(_, slot)| **slot != NO_SLOT).map(|(it, _)| (layer, it)).collect()
+    }
+
+    /// Empties the slot that holds `name`, which is then the caller's alone.
+    pub fn take(&mut self, name: ChunkName) -> Option<usize> {
+        self.slot_of(name).inspect(|&slot| self.empty(slot))
+    }
+
+    /// A slot that is the caller's alone.
+    pub fn vacate(&mut self) -> Option<usize> {
+        if let Some(slot) = self.free.pop() {
+            return Some(slot);
+        }
+        if self.slots.len() < self.capacity {
+            self.slots.push(Slot::default());
+            return Some(self.slots.len() - 1);
+        }
+        loop {
+            let next = self.queue.pop_front()? as usize;
+            let slot = &mut self.slots[next];
+            slot.is_queued = false;
+            if slot.layer.is_none_or(|layer| self.layers[&layer].pins > 0) {
+                continue;
+            }
+            if !std::mem::take(&mut slot.was_read) {
+                self.empty(next);
+                return Some(next);
+            }
+            self.enqueue(next);
+        }
+    }
+
+    /// Ends the caller's use of a slot, which now `holds` a chunk or nothing.
+    pub fn give_back(&mut self, slot: usize, holds: Option<ChunkName>) {
+        let Some((id, number)) = holds.filter(|name| self.slot_of(*name).is_none()) else {
+            return self.free.push(slot);
+        };
+        let layer = self.layers.entry(id).or_default();
+        layer.by_number.resize(layer.by_number.len().max(number as usize + 1), NO_SLOT);
+        layer.by_number[number as usize] = slot as u32;
+        layer.filled += 1;
+        self.slots[slot] =
+            Slot { layer: Some(id), number: number as u32, was_read: false, ..self.slots[slot] };
+        if layer.pins == 0 {
+            self.enqueue(slot);
+        }
+    }
+
+    pub fn pin(&mut self, id: LayerId, chunks: u64) {
+        let layer = self.layers.entry(id).or_default();
+        layer.pins += 1;
+        if layer.pins == 1 {
+            self.pinned += chunks;
+        }
+    }
+
+    pub fn unpin(&mut self, id: LayerId, chunks: u64) {
+        let layer = self.layers.get_mut(&id).expect("a pinned layer is listed");
+        layer.pins -= 1;
+        if layer.pins == 0 {
+            self.pinned -= chunks;
+            let slots = layer.by_number.clone().into_iter().filter(|slot| *slot != NO_SLOT);
+            slots.for_each(|slot| self.enqueue(slot as usize));
+            self.drop_if_unused(id);
+        }
+    }
+
+    fn enqueue(&mut self, slot: usize) {
+        if !std::mem::replace(&mut self.slots[slot].is_queued, true) {
+            self.queue.push_back(slot as u32);
+        }
+    }
+
+    fn empty(&mut self, slot: usize) {
+        let Some(id) = self.slots[slot].layer.take() else { return };
+        let layer = self.layers.get_mut(&id).expect("a cached layer is listed");
+        layer.by_number[self.slots[slot].number as usize] = NO_SLOT;
+        layer.filled -= 1;
+        self.drop_if_unused(id);
+    }
+
+    fn drop_if_unused(&mut self, id: LayerId) {
+        if matches!(self.layers[&id], LayerSlots { filled: 0, pins: 0, .. }) {
+            self.layers.remove(&id);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use rand::rngs::SmallRng;
+    use rand::{RngCore, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn eviction_takes_no_pinned_chunk_and_finds_any_other() {
+        const CHUNKS: u64 = 8;
+        let mut random = SmallRng::seed_from_u64(1);
+        let (mut slots, mut pinned) = (Slots::default(), HashSet::new());
+        let mut model = std::collections::HashMap::<usize, ChunkName>::new();
+        for _ in 0..20_000 {
+            let mut below = |limit: u64| random.next_u64() % limit;
+            let name @ (layer, _) = (LayerId([below(6) as u8; 16]), below(CHUNKS));
+            let known = model.iter().find(|(_, it)| **it == name).map(|(slot, _)| *slot);
+            assert_eq!(slots.find(name), known);
+            match below(20) {
+                0 => {
+                    slots.resize(below(40) as usize);
+                    model.retain(|slot, _| *slot < slots.capacity());
+                }
+                1 if pinned.insert(layer) => slots.pin(layer, CHUNKS),
+                2 if pinned.remove(&layer) => slots.unpin(layer, CHUNKS),
+                3 if known.is_some() => {
+                    let slot = slots.take(name).unwrap();
+                    slots.give_back(slot, None);
+                    model.remove(&slot);
+                }
+                _ if known.is_some() => {}
+                _ => match slots.vacate() {
+                    Some(slot) => {
+                        assert!(model.insert(slot, name).is_none_or(|it| !pinned.contains(&it.0)));
+                        slots.give_back(slot, Some(name));
+                    }
+                    None => {
+                        let unevictable = model.values().filter(|it| pinned.contains(&it.0));
+                        assert_eq!(unevictable.count(), slots.capacity());
+                    }
+                },
+            }
+            assert_eq!(slots.pinned(), pinned.len() as u64 * CHUNKS);
+        }
+    }
+}

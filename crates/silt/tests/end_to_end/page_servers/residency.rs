@@ -1,0 +1,100 @@
+//! Active tenants on page servers' disks. To show that a read needs no layer from object storage,
+//! these tests take the layers away.
+
+use std::fs;
+
+use silt_api::{ResidencyState, ShardCopy};
+use silt_testkit::{Builder, Cluster, eventually, files_under, until};
+
+use super::support::*;
+
+/// About 6 MiB in layers.
+const ROWS: u32 = 20_000;
+
+/// Every read reaches a page server's disk, and no cleanup reads layers by itself.
+fn builder() -> Builder {
+    let builder = without_host_cache().embedded().setting("SILT_MEMORY_CACHE", "1MiB");
+    builder.setting("SILT_CLEANUP_PERIOD", "1h")
+}
+
+/// Makes a tenant that is only in object storage.
+async fn create_sleeper(cluster: &Cluster, tenant: &str, rows: u32) {
+    create_table(&cluster.create_tenant(tenant).await, rows).await;
+    cluster.silt(&format!("compute stop {tenant}/main")).await;
+    cluster.api().await.upload(tenant, "main").await.unwrap();
+    cluster.api().await.evict(tenant).await.unwrap();
+}
+
+async fn copies(cluster: &Cluster) -> Vec<ShardCopy> {
+    cluster.api().await.residency("shop").await.unwrap().copies
+}
+
+async fn read_fork(cluster: &Cluster, branch: &str) {
+    cluster.silt(&format!("branch create {branch} --from main")).await;
+    assert_eq!(try_version(&cluster.connect(branch).await).await, Ok(0));
+}
+
+async fn read_fork_without_layers(cluster: &Cluster) {
+    for path in files_under(&cluster.dir().join("objects")) {
+        if path.parent().unwrap().ends_with("layers") {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    assert!(!cluster.tenant_objects().iter().any(|it| it.parent().unwrap().ends_with("layers")));
+    read_fork(cluster, "shop/last").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_woken_tenant_stays_on_the_disk_through_a_neighbour_s_scan() {
+    let cluster = builder().setting("SILT_DISK_CACHE", "24MiB").arguments("--pageservers 1");
+    let cluster = cluster.start().await;
+    create_sleeper(&cluster, "shop", ROWS).await;
+    create_sleeper(&cluster, "large", 8 * ROWS).await;
+    assert_eq!(copies(&cluster).await[0].state, ResidencyState::Idle);
+
+    cluster.connect("shop/main").await;
+    until("it is resident", async || copies(&cluster).await[0].state == ResidencyState::Resident)
+        .await;
+    read_fork(&cluster, "large/scan").await;
+    let refusal = cluster.try_silt("tenant warm large").await.failure();
+    assert!(refusal.contains("has no room for shard 0"), "{refusal}");
+    until("the status says so", async || cluster.silt("status").await.contains("has no room"))
+        .await;
+    read_fork_without_layers(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_shard_fails_over_to_a_standby_that_has_it_on_its_disk() {
+    let cluster = builder().setting("SILT_STANDBY_FROM", "1MiB").arguments("--pageservers 3");
+    let cluster = cluster.start().await;
+    create_sleeper(&cluster, "shop", ROWS).await;
+    cluster.silt("tenant warm shop").await;
+    let [owner, standby] = copies(&cluster).await[..] else { panic!("there should be two copies") };
+    assert_eq!([owner.state, standby.state], [ResidencyState::Resident; 2]);
+    assert!(cluster.silt("tenant show shop").await.contains("standby"));
+
+    cluster.kill_node(owner.node.as_str()).await;
+    until("the standby owns it", async || copies(&cluster).await[0].node == standby.node).await;
+    read_fork_without_layers(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_shard_without_room_moves_once_another_server_has_downloaded_it() {
+    let cluster = builder().start().await;
+    for server in SERVERS {
+        cluster.kill_node(server).await;
+    }
+    let mut small = cluster.command("node start pageserver-1");
+    assert!(small.env("SILT_DISK_CACHE", "2MiB").output().await.unwrap().status.success());
+    create_sleeper(&cluster, "shop", ROWS).await;
+    let _awake = cluster.connect("shop/main").await;
+    until("it has no room", async || copies(&cluster).await[0].state == ResidencyState::NoRoom)
+        .await;
+
+    cluster.start_node(SERVERS[1]).await;
+    let moved =
+        async || Some(copies(&cluster).await[0]).filter(|it| it.node.as_str() == SERVERS[1]);
+    assert_eq!(eventually("it has moved", moved).await.state, ResidencyState::Resident);
+    until("the first server has let go", async || copies(&cluster).await.len() == 1).await;
+    read_fork_without_layers(&cluster).await;
+}
