@@ -61,12 +61,15 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
         let caller = incoming.principal.clone();
         async move { connections.admit(&caller, pages::serve(incoming, server)).await }
     };
-    tokio::select! {
+    let served = tokio::select! {
         served = node.serve(answer) => served,
         never = housekeeping::run(&node, &open_timelines, &options) => match never {},
         never = memory::keep_below(options.memory_limit(), store.clone()) => match never {},
-        never = housekeeping::shed(store) => match never {},
-    }
+        never = housekeeping::shed(store.clone()) => match never {},
+    };
+    // Saves which shards have become resident in the last few seconds.
+    let _ = tokio::task::spawn_blocking(move || store.shed()).await;
+    served
 }
 
 /// Learns where the acceptors are, in case the disk is empty and no controller answers. Until one

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use futures::future::{BoxFuture, join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::{Mutex, RwLock};
+use silt_base::waits::{self, Wait, Waits};
 use silt_base::{Context, Error, ErrorKind, Result, TenantId, TimelineId, TimelineSpec};
 use silt_layers::{Origin, Store, Timeline, TimelineName};
 use silt_wire::Node;
@@ -45,6 +46,8 @@ pub(crate) struct Resident {
     found_spare: Mutex<Option<Instant>>,
     /// When a full server last looked for that.
     last_sought: Mutex<Option<Instant>>,
+    /// What opening it waited for, which counts for all who waited meanwhile.
+    opening: Waits,
     _parent: Option<Arc<Resident>>,
     _stop_ingest: DropGuard,
 }
@@ -237,8 +240,12 @@ impl OpenTimelines {
         parent: PendingParent,
     ) -> Result<Arc<Resident>> {
         let slot = self.slot(target.name_of(timeline)).await?;
+        let wait = (!slot.initialized()).then(Wait::begin);
         let resident = slot.get_or_try_init(|| self.load(target, timeline, parent)).await;
         let resident = resident.context(format_args!("open timeline {}", timeline.id))?;
+        if let Some(wait) = wait {
+            wait.end(resident.opening);
+        }
         resident.feed.learn(timeline.membership.as_ref());
         Ok(Arc::clone(resident))
     }
@@ -257,7 +264,9 @@ impl OpenTimelines {
                 None => Origin::Image(self.store.image(target.lineage().image).await?),
             })
         };
-        let layers = self.store.timeline_beside(target.name_of(timeline), origin).await?;
+        let open = self.store.timeline_beside(target.name_of(timeline), origin);
+        let (layers, opening) = waits::apart(open).await;
+        let layers = layers?;
         tracing::debug!(timeline = %timeline.id, ingested = %layers.ingested(), "opened");
         let tenant = self.tenants.get(target.lineage().tenant);
         let parent_feed = parent.as_ref().map(|parent| Arc::clone(&parent.feed));
@@ -271,6 +280,7 @@ impl OpenTimelines {
             last_used: Mutex::new(Some(Instant::now())),
             found_spare: Mutex::default(),
             last_sought: Mutex::default(),
+            opening,
             _parent: parent,
             _stop_ingest,
         }))

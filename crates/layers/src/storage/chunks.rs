@@ -11,6 +11,7 @@ use foldhash::HashMap;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared, try_join_all};
 use parking_lot::Mutex;
+use silt_base::waits::{self, Waits};
 use silt_base::{Error, Result};
 use silt_objects::{Hedge, Objects};
 
@@ -35,7 +36,7 @@ pub fn requests_for((layer, numbers): Span) -> impl Iterator<Item = Span> {
 }
 
 /// One request to object storage, for consecutive chunks. It ends when nobody waits for it.
-type Request = BoxFuture<'static, Result<Fetched>>;
+type Request = BoxFuture<'static, (Result<Fetched>, Waits)>;
 
 /// The request for each chunk that is on its way, and whether it is for other chunks too.
 type InFlight = HashMap<ChunkName, (WeakShared<Request>, bool)>;
@@ -160,7 +161,7 @@ impl Chunks {
     /// Brings those of `numbers` that are lacking to the disk, with at most one request.
     pub async fn prefetch(self: &Arc<Self>, layer: &Arc<Layer>, numbers: Range<u64>) -> Result<()> {
         let Some(request) = self.request_lacking(layer, numbers) else { return Ok(()) };
-        let fetched = request.await?;
+        let fetched = request.await.0?;
         METRICS.prefetched_bytes.inc_by(fetched.bytes.len() as u64);
         fetched.is_on_disk.then_some(()).ok_or_else(|| Error::busy("the disk cache takes no more"))
     }
@@ -199,7 +200,9 @@ impl Chunks {
         let fetch_alone = || self.fetch(layer, number..number + 1);
         let first = async {
             let (request, is_wide) = self.join_or_start(layer, number);
-            match request.await {
+            let (outcome, took) = request.await;
+            waits::add(took);
+            match outcome {
                 // It may have failed for the sake of other chunks.
                 Err(_) if is_wide => fetch_alone().await,
                 outcome => outcome,
@@ -252,7 +255,7 @@ impl Chunks {
             let registration = registration;
             registration.chunks.fetch(&layer, span).await
         };
-        let request = request.boxed().shared();
+        let request = waits::apart(request).boxed().shared();
         let entry = (request.downgrade().expect("it was never polled"), numbers.len() > 1);
         in_flight.extend(names.into_iter().map(|name| (name, entry.clone())));
         request

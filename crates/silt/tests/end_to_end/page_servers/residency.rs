@@ -1,10 +1,10 @@
 //! Active tenants on page servers' disks. To show that a read needs no layer from object storage,
-//! these tests take the layers away.
+//! most of these tests take the layers away.
 
 use std::fs;
 
-use silt_api::{ResidencyState, ShardCopy};
-use silt_testkit::{Builder, Cluster, eventually, files_under, until};
+use silt_api::{Compute, ResidencyState, ShardCopy};
+use silt_testkit::{Builder, Cluster, eventually, files_under, run, until};
 
 use super::support::*;
 
@@ -97,4 +97,30 @@ async fn a_shard_without_room_moves_once_another_server_has_downloaded_it() {
     assert_eq!(eventually("it has moved", moved).await.state, ResidencyState::Resident);
     until("the first server has let go", async || copies(&cluster).await.len() == 1).await;
     read_fork_without_layers(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_fork_and_a_restart_a_run_s_reads_never_wait_for_s3() {
+    let cluster = builder().distributed().arguments("--pageservers 1").start().await;
+    create_sleeper(&cluster, "shop", ROWS).await;
+    let timing_of = async |sql: &str| {
+        let mut command = cluster.command("--json run --timing shop/main -- psql -XAtqc");
+        let outcome = run(command.arg(sql)).await;
+        let report: serde_json::Value = serde_json::from_str(&outcome.stderr).unwrap();
+        assert_eq!(outcome.success(), ROWS.to_string());
+        serde_json::from_value::<Compute>(report["compute"].clone()).unwrap().timing.unwrap()
+    };
+    timing_of(&format!("select {ROWS}")).await;
+    let lists = cluster.dir_of(SERVERS[0]).join("cache/resident");
+    let is_resident = async || copies(&cluster).await[0].state == ResidencyState::Resident;
+    until("it is resident", is_resident).await;
+    cluster.silt(&format!("node stop {}", SERVERS[0])).await;
+    assert_eq!(files_under(&lists).len(), 1);
+    cluster.start_node(SERVERS[0]).await;
+    until("it is still resident", is_resident).await;
+
+    let scan = "select count(text) from notes";
+    let (first, second) = (timing_of(scan).await, timing_of(scan).await);
+    assert!(first.misses.count > 0 && first.misses.object_requests == 0, "{first}");
+    assert_eq!(second.opening.object_requests + second.misses.object_requests, 0, "{second}");
 }

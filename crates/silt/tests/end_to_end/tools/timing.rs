@@ -6,7 +6,8 @@ use silt_testkit::{Cluster, run};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_run_says_where_it_waited_only_if_asked() {
-    let cluster = Cluster::builder().distributed().start().await;
+    // With a disk cache the tenant could be downloaded before the run has waited for any of it.
+    let cluster = Cluster::builder().distributed().setting("SILT_DISK_CACHE", "0").start().await;
     let main = cluster.create_tenant("shop").await;
     main.execute("create table items as select generate_series(1, 5000) id").await;
     drop(main);
