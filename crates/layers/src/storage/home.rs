@@ -131,7 +131,7 @@ impl Home {
     pub async fn manifest(self, objects: &Objects, name: ManifestName) -> Result<Manifest> {
         let path = self.manifest_path(name);
         let bytes = objects.get(&path).await.map_err(classify)?.bytes().await.map_err(classify)?;
-        Manifest::decode(&bytes).context(format_args!("read {path}"))
+        decode_manifest(&path, &bytes)
     }
 
     /// The newest manifest, unless there is none or it is the one called `known`.
@@ -144,9 +144,17 @@ impl Home {
         known: Option<ManifestName>,
     ) -> Result<Option<(ManifestName, Manifest)>> {
         for _ in 0..LISTINGS_MAX {
-            let newest = self.newest_manifest_name(objects).await?;
+            let (paths, read) = match known {
+                None => newest_first::newest_with_contents(objects, &self.manifests()).await?,
+                Some(_) => (newest_first::newest(objects, &self.manifests(), 1).await?, None),
+            };
+            let newest = paths.iter().filter_map(ManifestName::parse).max();
             let Some(name) = newest.filter(|_| newest != known) else { return Ok(None) };
-            match self.manifest(objects, name).await {
+            let manifest = match read.filter(|(path, _)| *path == self.manifest_path(name)) {
+                Some((path, bytes)) => bytes.and_then(|bytes| decode_manifest(&path, &bytes)),
+                None => self.manifest(objects, name).await,
+            };
+            match manifest {
                 Err(error) if error.kind() == ErrorKind::NotFound => continue,
                 result => return result.map(|manifest| Some((name, manifest))),
             }
@@ -290,6 +298,10 @@ pub async fn overflow_of(objects: &Objects, tenant: TenantId) -> Result<Vec<(Tim
     };
     let paths = list(objects, &silt_objects::tenant_prefix(tenant)).await?;
     Ok(paths.into_iter().filter_map(identify).collect())
+}
+
+fn decode_manifest(path: &Path, bytes: &[u8]) -> Result<Manifest> {
+    Manifest::decode(bytes).context(format_args!("read {path}"))
 }
 
 fn split_name(path: &Path) -> Option<(OwnerEpoch, &str)> {
