@@ -25,6 +25,8 @@
 # SILT is the binary that runs the nodes, and BENCH the one that measures them, if that is another.
 # Nodes take their settings from SILT_* variables. Bytes over the network and processor time are
 # reported if every machine has prometheus-node-exporter.
+# With STANDBYS=1, as `bench commit` needs, stock Postgres waits for one of two standbys on the first
+# two acceptors' machines.
 set -euo pipefail
 
 here=$(dirname "$(realpath "$0")")
@@ -97,10 +99,25 @@ start_control() {
 start_stock() {
   local as_postgres=(setpriv --reuid postgres --regid postgres --init-groups env -C "$data/stock")
   install -d -o postgres "$data/stock" "$data/stock/memory"
+  local server=("${as_postgres[@]}" "$POSTGRES_BIN/postgres" -D data -h '*' -p "$STOCK_PORT" -k ''
+    -c shared_buffers=2GB -c min_wal_size=1GB -c full_page_writes=off -c log_checkpoints=off)
+  if [ "$self" != "$stock_host" ]; then
+    until PGPASSWORD=$(<"$secrets/stock.password") "${as_postgres[@]}" "$POSTGRES_BIN/pg_basebackup" \
+      -h "$stock_host" -p $STOCK_PORT -U postgres -D data -R -c fast 2>"$logs/stock.log"; do
+      ((SECONDS < 120)) || fail "$(<"$logs/stock.log")"
+      sleep 1
+    done
+    launch stock "${server[@]}"
+    return
+  fi
   install -o postgres -m 600 "$secrets/stock.password" "$data/stock/password"
   "${as_postgres[@]}" "$POSTGRES_BIN/initdb" data --pwfile=password --auth=md5 --no-sync \
     --encoding=UTF8 --locale=C.UTF-8 >"$logs/stock.log"
-  echo 'host all postgres all md5' >>"$data/stock/data/pg_hba.conf"
+  echo 'host all,replication postgres all md5' >>"$data/stock/data/pg_hba.conf"
+  if [ -n "${STANDBYS:-}" ]; then
+    launch stock "${server[@]}" -c max_wal_size=16GB -c 'synchronous_standby_names=any 1 (*)'
+    return
+  fi
   # Each run's copy is made in memory. Only this server sees the mount, which ends with it.
   # The working directory stays under the mount, so tar brings the tablespace up from there.
   local memory=$data/stock/memory
@@ -108,9 +125,7 @@ start_stock() {
     <<<"create tablespace memory location '${memory//\'/\'\'}'"
   launch stock unshare --mount sh -c \
     'cd "$0" && mount -t tmpfs stock "$0" && tar c . | tar x -C "$0" && exec "$@"' "$memory" \
-    "${as_postgres[@]}" "$POSTGRES_BIN/postgres" -D data -h '*' -p $STOCK_PORT -k '' \
-    -c shared_buffers=2GB -c min_wal_size=1GB -c full_page_writes=off -c autovacuum=off \
-    -c max_connections=600 -c log_checkpoints=off
+    "${server[@]}" -c autovacuum=off -c max_connections=600
 }
 
 start() {
@@ -132,7 +147,8 @@ start() {
   ! has_role pageservers || serve pageserver 7402
   ! has_role compute || serve compute 7403
   ! has_role compute || serve gateway 7404 --postgres-listen 0.0.0.0:5432
-  [ "$self" != "$stock_host" ] || start_stock
+  option[stock]=$stock_host${STANDBYS:+,$(cut -d, -f1,2 <<<"${option[acceptors]}")}
+  ! has_role stock || start_stock
 }
 
 stop() {
@@ -156,6 +172,7 @@ bench() {
   SILT_MONITOR_URLS=$(IFS=, && echo "${urls[*]}")
   SILT_STOCK_URL=postgres://postgres:$(<"$secrets/stock.password")@$stock_host:$STOCK_PORT/postgres
   export SILT_URL SILT_TOKEN SILT_MONITOR_URLS SILT_STOCK_URL
+  [ -z "${STANDBYS:-}" ] || export SILT_REPLICATED_URL=$SILT_STOCK_URL
   export SILT_STOCK_TABLESPACE=memory SILT_CA_FILE=$secrets/authority.pem SILT_SECRETS=$secrets
 
   up() { "$SILT" --json status | jq '[.nodes[] | select(.state == "up")] | length'; }

@@ -154,6 +154,7 @@ cluster() {
   for host in "${starts[@]}"; do wait "$host"; done
 }
 
+[ "${*:1:2}" != "bench commit" ] || export STANDBYS=1
 case ${1:-} in
 up | run | check | down) "$@" ;;
 cluster) cluster; trap - EXIT ;;

@@ -14,8 +14,10 @@ use crate::harness::{
     Cluster, Report, Samples, Session, StockOptions, StockPostgres, choose_seed, progress,
 };
 
-const ALONE_GOAL: f64 = 0.8;
+const ALONE_GOAL: f64 = 0.9;
 const STANDBYS_GOAL: f64 = 1.0;
+/// Lower, since each of Silt's statements also waits for a round that confirms its term.
+const FAR_STANDBYS_GOAL: f64 = 0.7;
 const SELECT_ONLY_GOAL: f64 = 0.9;
 const CONNECT_GOAL: f64 = 1.2;
 const CONNECTIONS_PER_TURN_SECOND: u32 = 10;
@@ -133,7 +135,8 @@ async fn compare(
         report.rounds(&format!("{}_tps_with_{clients}", servers[side].name), &speeds[side])
     });
     report.goal_at_least(format!("over_stock_with_{clients}"), silt / stock, ALONE_GOAL);
-    report.goal_at_least(format!("over_standbys_with_{clients}"), silt / standbys, STANDBYS_GOAL);
+    let goal = if options.replicated_url.is_some() { FAR_STANDBYS_GOAL } else { STANDBYS_GOAL };
+    report.goal_at_least(format!("over_standbys_with_{clients}"), silt / standbys, goal);
     Ok(())
 }
 
