@@ -24,6 +24,9 @@ use crate::{
 const HEARTBEAT: Duration = Duration::from_millis(250);
 /// A new saved position waits this long for an append to ride on before it is sent by itself.
 const ANNOUNCE_DELAY: Duration = Duration::from_millis(1);
+/// And this long after the last such wait. A busy writer's appends carry the position anyway, and
+/// each announcement wakes the writer's timer and every acceptor.
+const ANNOUNCE_SPACING: Duration = Duration::from_millis(10);
 /// An acceptor that is being caught up is asked this often, so that it is fed as soon as it can be.
 const STRANDED_PROBE: Duration = Duration::from_millis(10);
 /// How long a rival that holds a higher promise is given to take over, before we outbid it.
@@ -44,6 +47,7 @@ pub struct Proposer {
     patience: Duration,
     heartbeat_at: Duration,
     announce_at: Option<Duration>,
+    announce_not_before: Duration,
     probe_stranded_at: Option<Duration>,
     /// A quorum has confirmed the term in answer to this request or later ones.
     confirmed: RequestId,
@@ -75,6 +79,7 @@ impl Proposer {
             patience,
             heartbeat_at: now + HEARTBEAT,
             announce_at: None,
+            announce_not_before: now,
             probe_stranded_at: None,
             confirmed: RequestId::default(),
             round: None,
@@ -253,7 +258,7 @@ impl Proposer {
         let committed = quorum::committed_in(self.membership(), self.term(), self.peers.statuses());
         if let Some(committed) = committed.filter(|&committed| committed > self.saved()) {
             (self.source.saved, self.progress_at) = (committed, now);
-            self.announce_at.get_or_insert(now + ANNOUNCE_DELAY);
+            self.announce_at.get_or_insert(self.announce_not_before.max(now + ANNOUNCE_DELAY));
         }
         let needed = self.streams.values().map(Stream::acknowledged).fold(self.saved(), Lsn::min);
         let oldest_kept = Lsn(self.saved().0.saturating_sub(self.laggard_bytes));
@@ -348,6 +353,7 @@ impl Client for Proposer {
             return;
         }
         if self.announce_at.take_if(|at| *at <= now).is_some() {
+            self.announce_not_before = now + ANNOUNCE_SPACING;
             self.each_stream(Stream::announce);
         }
         if self.probe_stranded_at.take_if(|at| *at <= now).is_some() {
