@@ -35,6 +35,24 @@ Transactions a second with 16 clients on one busy machine, in builds without ful
 One client's inserts did not change (1,075 and 994, against 1,009 and 981), though the host's WAL thread now wakes 1.7 times for each and not 3.4.
 
 **A wrong guess** was that the lock kept the benchmark's primary at 9,200 records a second with 1.5 ms between machines. Overlapped, it reached 9,700, and its commits' p90 fell from 9.0 to 6.7 ms.
-With sessions' rounds switched off as well it held its 20,000. Its writers pipeline six statements, and [each waits for a round](one-round-for-each-request.md) in turn.
+With sessions' rounds switched off as well it held its 20,000. Its writers pipeline six statements, and [each waited for a round](one-round-for-a-pipeline.md) in turn.
 
-**Tests.** `log/overlapping_flushes`.
+**What a commit costs now.** A release build on the same busy machine, with one client. Each cell is microseconds of processor time and times scheduled, for one transaction.
+
+| Threads | An insert | TPC-B |
+|---|---|---|
+| Three acceptors' lanes | 759, 13.4 | 1,946, 35.8 |
+| The host's runtime | 254, 8.1 | 1,219, 40.0 |
+| The host's lane, which reads acknowledgements | 176, 4.2 | 601, 18.7 |
+| The host's WAL thread | 122, 2.2 | 164, 2.6 |
+| Page servers' ingest | 40, 0.5 | 164, 1.9 |
+
+Three fifths of the lanes' time is in system calls, and the largest single item is waking another thread. The commit itself has four wake-ups in a row: the WAL thread, an acceptor, the lane and the backend.
+The rest is sessions' rounds, which pass through the host's runtime both ways. They are about three quarters of TPC-B's column, and the next thing to shorten.
+
+A trace also showed the saved position being announced a millisecond after commits, which wakes the host's runtime and every acceptor. A busy writer now announces at most 100 times a second, not 1,000. That was not timed by itself.
+
+**Against standbys.** `scripts/far.sh bench commit` with 16 clients at scale 20 gave 0.39, 0.56 and 0.55 of stock Postgres with two standbys, in three short runs of differing builds. The first was on the quietest machine. **The goal of 0.7 is missed.**
+With the client a round trip away, stock waits for eight round trips in a transaction and Silt for thirteen, since five statements each confirm the term. That puts the roofline near 0.62.
+
+**Tests.** `log/overlapping_flushes`, on Postgres 15 to 18.

@@ -5,6 +5,7 @@
 
 pub mod interrupts;
 pub mod logins;
+pub mod reminder;
 pub mod statements;
 pub mod wal_write;
 

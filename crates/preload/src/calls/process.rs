@@ -67,6 +67,14 @@ unsafe extern "C" fn after_fork() {
     }
 }
 
+/// For a process that may be about to sleep.
+pub fn send_held_replies(compute: &Compute) {
+    if let Some(client) = compute.sessions.client() {
+        let (client, flags) = (unsafe { BorrowedFd::borrow_raw(client) }, SendFlags::DONTWAIT);
+        compute.sessions.send_held(&compute.files.host, |it| rustix::net::send(client, it, flags));
+    }
+}
+
 interpose! { compute;
     /// Only the postmaster listens, and on one socket. Nobody can then connect to that: every
     /// session comes through the host.
@@ -95,6 +103,7 @@ interpose! { compute;
     fn [recv](socket: c_int, buffer: *mut c_void, length: usize, flags: c_int) -> isize {
         (compute.sessions.is_client(socket) && length > 0).then(|| {
             let client = BorrowedFd::borrow_raw(socket);
+            send_held_replies(compute);
             let flags = RecvFlags::from_bits_retain(flags as u32);
             let receive = |buffer: &mut [u8]| Ok(rustix::net::recv(client, buffer, flags)?.0);
             let buffer = from_raw_parts_mut(buffer.cast(), length);

@@ -29,6 +29,7 @@ interpose! { compute;
             return None;
         }
         let wait = libc_function!(epoll_wait(c_int, *mut c_void, c_int, c_int) -> c_int);
+        super::process::send_held_replies(compute);
         compute.sessions.note(Event::Sleep);
         // Nothing after the wait may change `errno`.
         let is_worker = statements::is_parallel_worker();

@@ -5,6 +5,7 @@ const HEADER_BYTES: usize = 5;
 
 const QUERY: u8 = b'Q';
 const PARSE: u8 = b'P';
+const SYNC: u8 = b'S';
 const TERMINATE: u8 = b'X';
 
 const BACKEND_KEY_DATA: u8 = b'K';
@@ -46,6 +47,38 @@ impl Request {
             found = Self::TransactionControl;
         }
         if bytes.is_empty() { found } else { Self::Other }
+    }
+}
+
+/// Finds the bounds of the messages that a client sends after its startup packet.
+#[derive(Default)]
+pub struct Requests {
+    /// The current message's header, as far as it has come.
+    header: Vec<u8>,
+    /// What is still to come of its body.
+    owed: usize,
+}
+
+impl Requests {
+    /// How many messages `bytes` complete that ask for a `ReadyForQuery`. `None` if they end the session.
+    pub fn follow(&mut self, mut bytes: &[u8]) -> Option<usize> {
+        let mut count = 0;
+        while !bytes.is_empty() {
+            if self.header.len() < HEADER_BYTES {
+                let wanted = (HEADER_BYTES - self.header.len()).min(bytes.len());
+                self.header.extend(bytes.split_off(..wanted)?);
+                let Ok(header) = self.header[..].try_into() else { break };
+                self.owed = body_length(header);
+            }
+            self.owed -= bytes.split_off(..self.owed.min(bytes.len()))?.len();
+            if self.owed == 0 {
+                match self.header.drain(..).next()? {
+                    TERMINATE => return None,
+                    kind => count += usize::from([QUERY, SYNC].contains(&kind)),
+                }
+            }
+        }
+        Some(count)
     }
 }
 
@@ -91,6 +124,7 @@ pub struct Replies {
     owed: usize,
     is_after_statement: bool,
     has_begun_another: bool,
+    last_kind: u8,
 }
 
 impl Replies {
@@ -100,6 +134,13 @@ impl Replies {
 
     pub fn note_request(&mut self) {
         self.is_after_statement = false;
+    }
+
+    /// Whether `bytes` end with `ReadyForQuery`. Postgres sends at once after each.
+    pub fn would_end_reply(&self, bytes: &[u8]) -> bool {
+        let mut after = self.clone();
+        after.follow(bytes);
+        after.is_between_messages() && after.last_kind == READY_FOR_QUERY
     }
 
     /// Looks at `bytes` before they are sent.
@@ -150,6 +191,7 @@ impl Replies {
     }
 
     fn begin_message(&mut self, kind: u8) {
+        self.last_kind = kind;
         match kind {
             PARAMETER_STATUS | CLOSE_COMPLETE => {}
             READY_FOR_QUERY => self.is_after_statement = true,
@@ -185,6 +227,19 @@ mod tests {
                 assert_eq!(replies.is_between_messages(), is_at_an_end);
             }
             assert_eq!(keys, [b"pid-key!"]);
+        }
+    }
+
+    #[test]
+    fn requests_are_counted_however_they_are_cut() {
+        let stream = frames("QSSSSSSSS. B E S dQQQQQQQ c S H");
+        for size in 1..=stream.len() {
+            let mut requests = Requests::default();
+            assert_eq!(
+                stream.chunks(size).map(|it| requests.follow(it)).sum::<Option<usize>>(),
+                Some(3)
+            );
+            assert_eq!(requests.follow(&frames("S S X")), None);
         }
     }
 

@@ -4,6 +4,7 @@
 //! confirmed before it answers, and tells the host where its messages end.
 
 mod messages;
+mod pipeline;
 mod term;
 
 use std::collections::VecDeque;
@@ -19,10 +20,12 @@ use silt_preload_protocol::{
     monotonic_nanos,
 };
 
-use self::messages::{Outgoing, Replies};
+use self::messages::Replies;
+use self::pipeline::Pipeline;
 pub use self::term::Event;
 use self::term::{TermGuard, Wait};
 use crate::link::{Link, exit, lock};
+use crate::postgres::reminder;
 use crate::postgres::statements::is_in_transaction;
 
 const NO_DESCRIPTOR: RawFd = -1;
@@ -46,8 +49,18 @@ struct Session {
     channel: Option<OwnedFd>,
     replies: Replies,
     term: TermGuard,
+    pipeline: Pipeline,
     /// The compute's count as of the last read from the client, or write to it.
     worker_wakes: u32,
+}
+
+impl Session {
+    fn end_sending(&self) {
+        if self.replies.is_between_messages() {
+            self.slot.end_message();
+        }
+        self.slot.answered_at.store(monotonic_nanos(), Relaxed);
+    }
 }
 
 impl Sessions {
@@ -55,8 +68,13 @@ impl Sessions {
         Self { arrivals, control, client: NO_DESCRIPTOR.into(), current: Mutex::new(None) }
     }
 
+    /// The client's socket, which stays open until [`Self::forget`].
+    pub fn client(&self) -> Option<RawFd> {
+        Some(self.client.load(Relaxed)).filter(|&it| it != NO_DESCRIPTOR)
+    }
+
     pub fn is_client(&self, descriptor: RawFd) -> bool {
-        descriptor != NO_DESCRIPTOR && self.client.load(Relaxed) == descriptor
+        self.client() == Some(descriptor)
     }
 
     /// For the postmaster: takes the next session, and returns its client's socket.
@@ -75,6 +93,7 @@ impl Sessions {
             channel: Some(channel),
             replies: Replies::default(),
             term: TermGuard::new(self.control.round_nanos_max.load(Relaxed)),
+            pipeline: Pipeline::default(),
             worker_wakes: 0,
         });
         self.client.store(client.as_raw_fd(), Relaxed);
@@ -104,8 +123,12 @@ impl Sessions {
         let session = current.as_mut().ok_or(Errno::BADF)?;
         let early = std::io::Read::read(&mut session.unread, buffer);
         drop(current);
-        let length = early.ok().filter(|&length| length > 0).map_or_else(|| receive(buffer), Ok)?;
+        let early = early.ok().filter(|&length| length > 0);
+        let length = early.map_or_else(|| receive(buffer), Ok)?;
         if let Some(session) = lock(&self.current).as_mut() {
+            if early.is_none() {
+                session.pipeline.note_received(&buffer[..length]);
+            }
             session.slot.answered_at.store(0, Relaxed);
             session.replies.note_request();
             session.worker_wakes = self.control.term.worker_wakes();
@@ -123,6 +146,10 @@ impl Sessions {
     pub fn note(&self, event: Event) {
         if let Some(session) = lock(&self.current).as_mut() {
             session.term.note(event, monotonic_nanos());
+            // The commit record was made after all that is held.
+            if let Event::SavedCommit = event {
+                session.pipeline.wait = Wait::Nothing;
+            }
         }
     }
 
@@ -131,32 +158,74 @@ impl Sessions {
         &self,
         link: &Link,
         bytes: &[u8],
-        send: impl FnOnce(&[u8]) -> Result<usize>,
+        send: impl Fn(&[u8]) -> Result<usize>,
     ) -> Result<usize> {
         // Postgres's handler of SIGQUIT sends a last warning, and may have interrupted a send.
         let mut current = self.current.try_lock().map_err(|_| Errno::PIPE)?;
         let session = current.as_mut().ok_or(Errno::PIPE)?;
-        // This comes before the message is begun, so that the host can still say why it fails.
         if self.must_confirm(&mut session.term) {
             // It may be another session's worker, which only costs a round.
             let wakes = self.control.term.worker_wakes();
             if std::mem::replace(&mut session.worker_wakes, wakes) != wakes {
                 session.term.note(Event::WorkerSleep, monotonic_nanos());
             }
-            self.confirm_term(link, &mut session.term, session.replies.preview(bytes))?;
+            let reply = session.replies.preview(bytes);
+            let wait = session.term.before_send(reply, is_in_transaction(), monotonic_nanos());
+            if wait != Wait::Nothing {
+                session.pipeline.require(wait);
+                session.term.note_confirmed();
+            }
         }
-        if !session.slot.begin_sending() {
-            return Err(Errno::PIPE);
-        }
-        let sent = send(bytes);
+        let Session { pipeline, replies, .. } = session;
+        let is_before_another = pipeline.has_further_request() && replies.would_end_reply(bytes);
+        let sent = if is_before_another && pipeline.is_worth_holding(bytes) && reminder::start() {
+            pipeline.hold(bytes);
+            Ok(bytes.len())
+        } else {
+            self.begin_sending(link, session, &send)?;
+            send(bytes)
+        };
         if let Some(key) = session.replies.follow(&bytes[..sent.unwrap_or(0)]) {
             drop(link.send(&Request::CancelKey(key)));
         }
-        if session.replies.is_between_messages() {
-            session.slot.end_message();
+        if is_before_another && sent == Ok(bytes.len()) {
+            session.pipeline.note_answered();
         }
-        session.slot.answered_at.store(monotonic_nanos(), Relaxed);
+        if !session.pipeline.is_holding() {
+            session.end_sending();
+        }
         sent
+    }
+
+    /// Sends the replies that are held, as far as the socket has room. The reminder sees to the rest,
+    /// and Postgres learns of a broken socket by itself.
+    pub fn send_held(&self, link: &Link, send: impl Fn(&[u8]) -> Result<usize>) {
+        if let Ok(mut current) = self.current.try_lock()
+            && let Some(session) = current.as_mut().filter(|it| it.pipeline.is_holding())
+            && self.begin_sending(link, session, send).is_ok()
+        {
+            session.end_sending();
+        }
+    }
+
+    /// Waits for the term to be confirmed, and sends what is held.
+    fn begin_sending(
+        &self,
+        link: &Link,
+        session: &mut Session,
+        send: impl Fn(&[u8]) -> Result<usize>,
+    ) -> Result<()> {
+        // This comes before a message is begun, so that the host can still say why it fails.
+        self.confirm_term(link, session.pipeline.wait)?;
+        session.pipeline.wait = Wait::Nothing;
+        if !session.slot.begin_sending() {
+            return Err(Errno::PIPE);
+        }
+        if session.pipeline.is_holding() {
+            session.pipeline.send_held(send)?;
+            reminder::stop();
+        }
+        Ok(())
     }
 
     /// The answer can change at any time, so a guard that misses a step keeps no proof.
@@ -168,13 +237,11 @@ impl Sessions {
         !is_free
     }
 
-    fn confirm_term(&self, link: &Link, guard: &mut TermGuard, reply: Outgoing) -> Result<()> {
-        // The handler of SIGQUIT may also have interrupted a request to the host.
-        if link.is_in_use() {
-            return Err(Errno::PIPE);
-        }
-        let ticket = match guard.before_send(reply, is_in_transaction(), monotonic_nanos()) {
+    fn confirm_term(&self, link: &Link, wait: Wait) -> Result<()> {
+        let ticket = match wait {
             Wait::Nothing => return Ok(()),
+            // The handler of SIGQUIT may also have interrupted a request to the host.
+            _ if link.is_in_use() => return Err(Errno::PIPE),
             Wait::Round(ticket) => ticket,
             Wait::NewRound => self.ask(link)?,
         };
@@ -183,7 +250,6 @@ impl Sessions {
             link.send(&Request::ConfirmTerm)?;
         }
         self.control.term.note_awaited(monotonic_nanos().saturating_sub(began));
-        guard.note_confirmed();
         Ok(())
     }
 

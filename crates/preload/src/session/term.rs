@@ -26,8 +26,9 @@ pub enum Event {
     UnsavedCommit,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Wait {
+    #[default]
     Nothing,
     /// For the round that was last asked for, which no reply has waited for yet.
     Round(Ticket),
@@ -140,7 +141,7 @@ impl TermGuard {
         wait
     }
 
-    /// The round that [`Self::before_send`] named has succeeded.
+    /// The round that [`Self::before_send`] named will succeed before anything more leaves.
     pub fn note_confirmed(&mut self) {
         (self.proof, self.has_unannounced_commit) = (Proof::Confirmed, false);
     }

@@ -14,6 +14,7 @@ mod local_state;
 mod mailboxes;
 mod page_cache;
 mod patches;
+mod pipelines;
 mod postgres_state;
 mod restored_cluster;
 mod scans;

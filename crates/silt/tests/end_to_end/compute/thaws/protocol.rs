@@ -45,6 +45,7 @@ fn cases() -> Vec<Case> {
     let (head, tail) = read.split_at(8);
     let twice = &parse("table rows union all table rows");
     let cursor = &query("begin; declare c cursor for table rows");
+    let nap = &query("select pg_sleep(0.01)");
     let copy_in = &query("begin; copy rows from stdin");
     vec![
         // As asyncpg prepares, which leaves a transaction open.
@@ -52,6 +53,8 @@ fn cases() -> Vec<Case> {
         case("describe", &[prepare, sync], b'Z', &[describe, sync]),
         case("parse behind begin", &[read], b'Z', &[prepare, &parse("begin"), bind, execute, sync]),
         case("pipeline", &[read], b'Z', &[begin, read]),
+        case("pipeline that ends bare", &[read], b'Z', &[read, read, begin]),
+        case("pipeline that sleeps", &[nap], b'Z', &[read, nap]),
         case("request in pieces", &[read, head], b'Z', &[tail]),
         case("suspended portal", &[begin, twice, bind, one_row, sync], b's', &[one_row, sync]),
         case("fetch", &[cursor], b'Z', &[&query("fetch c")]),

@@ -1,0 +1,48 @@
+//! Requests that a client sends without waiting for replies.
+
+use futures::FutureExt;
+use futures::future::join_all;
+use silt_testkit::{Cluster, PATIENCE};
+use tokio::time::timeout;
+
+/// With one thread, the driver has queued all requests before it writes any.
+#[tokio::test]
+async fn a_pipeline_shares_a_round_and_no_statement_keeps_earlier_replies_back() {
+    let cluster = Cluster::start().await;
+    let (session, api) = (cluster.create_tenant("shop").await, cluster.api().await);
+    let rounds =
+        async || api.compute("shop", "main").await.unwrap().timing.unwrap().quorum_rounds.count;
+    let pipeline = async |count: usize, width: usize| {
+        let requests = Vec::from_iter((0..count).map(|n| format!("select rpad('{n}', {width})")));
+        let before = rounds().await;
+        let replies = join_all(requests.iter().map(|sql| session.value(sql))).await;
+        assert!(replies.into_iter().eq((0..count).map(|n| format!("{n:<width$}"))));
+        rounds().await - before
+    };
+    // On a starved machine, one that takes long sends some of its replies early.
+    let mut fewest = u64::MAX;
+    for _ in 0..20 {
+        fewest = fewest.min(pipeline(10, 5).await);
+    }
+    assert_eq!(fewest, 1);
+    // More than one read of requests, and more than may be held of replies.
+    pipeline(2000, 3000).await;
+
+    let holder = cluster.connect("shop/main").await;
+    let spin = "do 'begin while not pg_try_advisory_xact_lock(8) loop end loop; end'";
+    for check_interval in ["'1h'", "0"] {
+        session.execute(&format!("set client_connection_check_interval = {check_interval}")).await;
+        for endless in [spin, "select pg_advisory_xact_lock(8)"] {
+            holder.execute("select pg_advisory_lock(8)").await;
+            let earlier = ["select 1", "select 1 / 0", "select 3"].map(|sql| session.try_rows(sql));
+            let (mut earlier, mut last) = (join_all(earlier), Box::pin(session.execute(endless)));
+            assert!(
+                (&mut earlier).now_or_never().is_none() && (&mut last).now_or_never().is_none()
+            );
+            let replies = timeout(PATIENCE, earlier).await.expect(endless);
+            assert!(replies.iter().map(Result::is_ok).eq([true, false, true]), "{replies:?}");
+            holder.execute("select pg_advisory_unlock(8)").await;
+            last.await;
+        }
+    }
+}
