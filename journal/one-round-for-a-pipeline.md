@@ -10,7 +10,9 @@ and Postgres began the next only when that was over. So a transaction waited for
 | A round for each statement, in turn | 8 | 9,676 | |
 | No rounds at all | 8 | 20,400 | unsafe |
 | Requests that arrived together share the first one's round | 8 | 20,134 | the only figure from a release build |
-| **Hold the replies, and ask once after the last** | 32 | 19,067 | 9,605 beside a test suite, which doubled each commit's time |
+| **Hold the replies, and ask once after the last** | 32 | 19,067; 14,674; 9,605 | with median commits of 6.1, 7.3 and 10.6 ms |
+
+So holding has not yet been seen to reach the goal. In its second turn, all nodes and Postgres together used up to 2.4 cores.
 
 Sharing the first round is shorter, and that round runs beside the work. But a deposed compute could then finish a whole pipeline, where the fault model allows one statement.
 It is in [`one-round-for-a-pipeline-shared.patch`](one-round-for-a-pipeline-shared.patch). Holding changes no rule: every reply still leaves after a round that was asked for no earlier than before.
