@@ -21,10 +21,30 @@ pub struct Compute {
     /// The position that it shows, if it is read-only.
     #[schema(value_type = Option<String>)]
     pub read_only_at: Option<Lsn>,
-    /// Where it has waited so far: `start_micros`, and the `count`, `micros` and `object_requests` of
-    /// each of `opening`, `misses`, `cached_reads`, `commits` and `quorum_rounds`.
-    #[schema(value_type = Option<Object>)]
+    /// Where it has waited so far.
+    #[schema(value_type = Option<ComputeTiming>)]
     pub timing: Option<Timing>,
+}
+
+/// A compute's waits. Those of sessions that wait side by side add up.
+#[derive(ToSchema)]
+#[expect(dead_code, reason = "it is only the schema of `Timing`")]
+struct ComputeTiming {
+    start_micros: u64,
+    opening: Waited,
+    misses: Waited,
+    cached_reads: Waited,
+    commits: Waited,
+    quorum_rounds: Waited,
+}
+
+/// Some waits of one kind, and the requests to S3 behind them.
+#[derive(ToSchema)]
+#[expect(dead_code, reason = "it is only a schema")]
+struct Waited {
+    count: u64,
+    micros: u64,
+    object_requests: u64,
 }
 
 fn is_zero(pid: &u32) -> bool {

@@ -44,7 +44,7 @@ async fn fleet_of_tenants_and_floor() {
         "cold_tenant_excess_p99_ms",
         "pages_asked_over_read",
         "processor_over_floor",
-        "largest_tenant_dependent_reads_p99",
+        "active_tenant_object_reads_waited_p99",
         "quorum_rounds_per_commit",
         "round_trips_to_first_answer",
         "pages_filled_over_read",
