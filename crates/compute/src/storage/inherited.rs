@@ -23,6 +23,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
 
+use super::index_scans::IndexScans;
 use crate::metrics::METRICS;
 
 /// How long after its start a compute waits for its caches, before it reads without them.
@@ -55,6 +56,7 @@ pub struct Inherited {
     in_flight: Mutex<HashMap<Key, (Batch, usize)>>,
     /// Bounds the pages on their way for reads, which go on when their request is abandoned.
     read_room: Arc<Semaphore>,
+    pub index_scans: IndexScans,
     /// Pages read from page servers for Postgres.
     pub pages_fetched: AtomicU64,
     /// Cancelling it ends the background work.
@@ -77,6 +79,7 @@ impl Inherited {
             view_due: Instant::now() + VIEW_PATIENCE,
             in_flight: Mutex::default(),
             read_room: Arc::new(Semaphore::new(IN_FLIGHT_MAX)),
+            index_scans: IndexScans::default(),
             pages_fetched: AtomicU64::new(0),
             ended: CancellationToken::new(),
         });
@@ -126,10 +129,19 @@ impl Inherited {
             self.begin_fetch(&mut in_flight, new, floor, false, room);
             Vec::from_iter(lacking.iter().map(|key| in_flight[key].clone()))
         };
+        // The guesses go in a request of their own, so that the miss does not wait for them.
+        if let Some((missed, (batch, _))) = lacking.first().zip(places.first())
+            && !batch.is_prefetch
+        {
+            self.prefetch(self.index_scans.likely_after(*missed).into_iter(), floor);
+        }
         for (page, (batch, place)) in cached.iter_mut().filter(|it| it.is_none()).zip(places) {
+            let came_in_time = batch.is_prefetch && batch.pages.clone().now_or_never().is_some();
             match batch.pages.await.map_err(Error::unavailable)? {
                 Ok((pages, took)) => {
-                    wait.end(took);
+                    if !came_in_time {
+                        wait.end(took);
+                    }
                     *page = Some(pages[place].bytes.clone());
                 }
                 // The lease on an earlier floor may have ended.

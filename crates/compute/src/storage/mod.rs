@@ -6,6 +6,7 @@
 
 mod eviction;
 mod follower;
+mod index_scans;
 mod inherited;
 mod keys;
 
@@ -129,8 +130,9 @@ impl Storage {
         view.count_run(&Vec::from_iter(consecutive(first, count))) as u32
     }
 
-    /// See [`Self::hides_brin_summaries`].
+    /// Each inherited page passes here on its way to Postgres. See [`Self::hides_brin_summaries`].
     fn as_shown(&self, key: Key, page: Bytes) -> Bytes {
+        self.inherited.index_scans.note_read(key, &page);
         let may_hide = self.hides_brin_summaries && key.kind == Key::STRIPED;
         may_hide.then(|| stale_brin::blank_map(&page)).flatten().map_or(page, |(_, blank)| blank)
     }

@@ -8,7 +8,7 @@ use crate::redo::delta::Delta;
 use crate::redo::edit::Edit;
 
 const SPECIAL_BYTES: u8 = 16;
-const SPECIAL: usize = PAGE_BYTES - SPECIAL_BYTES as usize;
+pub const SPECIAL: usize = PAGE_BYTES - SPECIAL_BYTES as usize;
 pub const LEFT: Field<u32> = Field::at(SPECIAL);
 pub const RIGHT: Field<u32> = Field::at(SPECIAL + 4);
 const LEVEL: Field<u32> = Field::at(SPECIAL + 8);
@@ -18,7 +18,7 @@ pub const VACUUM_CYCLE: Field<u16> = Field::at(SPECIAL + 14);
 /// Block zero is the metapage, so it can stand for no sibling.
 pub const NO_SIBLING: u32 = 0;
 
-const LEAF: u16 = 1 << 0;
+pub const LEAF: u16 = 1 << 0;
 pub const ROOT: u16 = 1 << 1;
 pub const DELETED: u16 = 1 << 2;
 const META: u16 = 1 << 3;

@@ -4,11 +4,13 @@ mod deletion;
 mod edit;
 mod insertion;
 mod layout;
+mod leaf;
 mod posting;
 
 use silt_base::Result;
 
 pub(super) use self::edit::BtreeEdit;
+pub use self::leaf::{BtreeLeaf, LeafEntry};
 use super::translation::Translation;
 use crate::wal::operation::btree;
 

@@ -1,6 +1,8 @@
-//! Reading whole tables on a new compute.
+//! Scans of tables and indexes on a new compute.
 
 use silt_testkit::Cluster;
+
+use super::compute_of;
 
 const FILL: &str = "CREATE TABLE t (id int PRIMARY KEY, n int, padding text)
     WITH (autovacuum_enabled = off, fillfactor = 10);
@@ -38,4 +40,30 @@ async fn a_scan_that_writes_loses_nothing_to_the_pages_that_it_reads_ahead() {
     assert_eq!(fork.number("SELECT count(*) FROM t WHERE n = id").await, 18000);
     let main = cluster.connect("shop/main").await;
     assert_eq!(main.number("SELECT count(*) FROM t WHERE n = 0").await, 18000);
+}
+
+/// Each of 300 owners has 20 rows, far apart, in a table of six times the host's cache.
+#[tokio::test]
+async fn an_index_scan_does_not_wait_for_each_row_of_an_uncached_table() {
+    let cluster = Cluster::builder().setting("SILT_PAGE_CACHE", "8MiB").start().await;
+    let main = cluster.create_tenant("shop").await;
+    main.execute(&FILL.replace("id, 0,", "id, id % 300,").replace("18000", "6000")).await;
+    main.execute("CREATE INDEX ON t (n)").await;
+    cluster.silt("branch create shop/fork --from main").await;
+
+    let fork = cluster.connect("shop/fork").await;
+    fork.execute("SET enable_seqscan = off; SET enable_bitmapscan = off").await;
+    let read = async |owner: i64| {
+        let sum = fork.number(&format!("SELECT sum(id) FROM t WHERE n = {owner}")).await;
+        assert_eq!(sum, (0..20).map(|row| row * 300 + owner).sum::<i64>());
+    };
+    let misses = async || compute_of(&cluster, "fork").await.unwrap().timing.unwrap().misses.count;
+    read(299).await;
+    let before = misses().await;
+    for owner in 1..=20 {
+        read(owner * 14).await;
+    }
+    let waits = misses().await - before;
+    println!("{waits} waits for 400 rows");
+    assert!((1..=100).contains(&waits));
 }
