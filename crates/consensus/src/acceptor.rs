@@ -306,7 +306,7 @@ impl Turn<'_> {
             return Outcome::Stranger;
         }
         if request.action == Action::Poll {
-            return Outcome::Done;
+            return Outcome::Polled;
         }
         let current = self.configure(&request);
         match request.action {

@@ -119,6 +119,8 @@ pub enum Outcome {
     Refused,
     /// The node's disk is not the incarnation that was addressed. The status means nothing.
     Stranger,
+    /// The answer to a poll. It may overtake the answers to earlier requests, which wait for the disk.
+    Polled,
 }
 
 /// One acceptor's view of one timeline. `trimmed <= commit <= end`.

@@ -10,7 +10,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Counting every request as at least this limits their number too.
 const REQUEST_BYTES_MIN: usize = 8 << 10;
-/// A compute needs two. The rest is for those that it has given up on and we have not.
+/// A compute needs three. The rest is for those that it has given up on and we have not.
 const CONNECTIONS_PER_COMPUTE: usize = 16;
 
 /// A limit on bytes in memory.

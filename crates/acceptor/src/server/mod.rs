@@ -4,6 +4,7 @@ mod access;
 mod channel;
 mod claims;
 mod limits;
+mod polls;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -47,6 +48,7 @@ pub struct Server {
     connections: Connections,
     /// For writers' connections, whose threads also write their small commits.
     lanes: Lanes,
+    poll_lanes: Lanes,
     /// Each of these may hold the disk open.
     tasks: TaskTracker,
 }
@@ -72,6 +74,7 @@ impl Server {
             budget,
             connections,
             lanes: Lanes::shared(),
+            poll_lanes: Lanes::shared(),
             tasks,
         }
     }
@@ -121,6 +124,9 @@ impl Server {
         } else if incoming.protocol == log::WRITER_PROTOCOL {
             let serving = channel::serve(incoming, self.clone(), Handle::current());
             self.lanes.run(self.tasks.track_future(serving)).await?;
+        } else if incoming.protocol == log::POLL_PROTOCOL {
+            let serving = polls::serve(incoming, self.clone());
+            self.poll_lanes.run(self.tasks.track_future(serving)).await?;
         }
         Ok(())
     }

@@ -19,7 +19,7 @@ use crate::group::{Group, START, Timeline, name, until};
 const LIMIT: u64 = 256 << 20;
 
 /// Makes the client's connections to a stopped acceptor hang, as if it were frozen.
-async fn freeze(group: &Group, index: usize) -> TcpListener {
+pub async fn freeze(group: &Group, index: usize) -> TcpListener {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let entry =
         NodeEntry { role: Role::Acceptor, address: listener.local_addr().unwrap().to_string() };

@@ -268,7 +268,7 @@ impl Group {
 
     pub async fn status(&self, index: usize, timeline: &Timeline) -> Option<Status> {
         let reply = self.poll(index, timeline).await?;
-        (reply.outcome == Outcome::Done).then_some(reply.status)
+        (reply.outcome == Outcome::Polled).then_some(reply.status)
     }
 
     /// Gives one acceptor alone the first term's WAL, uncommitted, in runs of 1 MiB. Stops after

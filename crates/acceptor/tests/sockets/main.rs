@@ -7,5 +7,6 @@ mod faults;
 mod group;
 mod hostile;
 mod minority;
+mod polls;
 mod recovery;
 mod space;

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use silt_base::{Error, Lsn, Result};
+use silt_log_client::Writer;
 use tokio::time::{sleep, timeout};
 
 use super::Wal;
@@ -18,11 +19,12 @@ const SAVE_TIMEOUT: Duration = Duration::from_secs(5);
 const SAVED_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 
 impl Wal {
-    pub(super) fn announce_asynchronous_commit(&self) {
+    /// Returns the writer if it has such a commit to tell of. No poll does that.
+    pub(super) fn announce_asynchronous_commit(&self) -> Option<&Writer> {
         let end = self.asynchronous_commit();
-        if let Some(writer) = self.writer().filter(|_| end > Lsn::ZERO) {
-            writer.note_asynchronous_commit(end);
-        }
+        let writer = self.writer().filter(|writer| end > writer.saved())?;
+        writer.note_asynchronous_commit(end);
+        Some(writer)
     }
 
     /// Returns once every commit that has returned is saved.

@@ -116,8 +116,13 @@ impl Wal {
 
     /// Returns once a quorum, asked after this call began, has confirmed the term.
     pub async fn confirm(&self) -> Result<()> {
-        self.announce_asynchronous_commit();
-        self.end_on_failure(self.termination.guard(self.role.confirm()).await?)
+        let confirm = async {
+            match self.announce_asynchronous_commit() {
+                Some(writer) => writer.confirm().await.map(drop),
+                None => self.role.confirm().await,
+            }
+        };
+        self.end_on_failure(self.termination.guard(confirm).await?)
     }
 
     /// Runs the rounds that backends ask for. One that fails has ended the compute.

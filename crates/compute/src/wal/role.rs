@@ -85,7 +85,7 @@ impl Role {
     /// Returns once a majority, asked now, has shown that the compute misses no commit.
     pub async fn confirm(&self) -> Result<()> {
         match self {
-            Self::Writer(writer) => writer.confirm().await.map(drop),
+            Self::Writer(writer) => writer.poll().await,
             Self::ReadOnlyFallback { log, head } if log.head_unless_sealed().await? != *head => {
                 Err(Error::superseded("its branch has moved on"))
             }

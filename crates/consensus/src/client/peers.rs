@@ -118,6 +118,16 @@ impl Peers {
 
     /// Also dates the reply.
     pub fn receive(&mut self, reply: &mut Reply, now: Duration) -> News {
+        let news = self.screen(reply, now);
+        if news == News::Answer && self.answered(&reply.from) < Some(reply.id) {
+            self.answered.insert(reply.from, reply.id);
+            self.statuses.insert(reply.from, reply.status.clone());
+        }
+        news
+    }
+
+    /// Like [`Self::receive`], but does not keep the status.
+    pub fn screen(&mut self, reply: &mut Reply, now: Duration) -> News {
         reply.status.recovery_status.received = now;
         if reply.outcome == Outcome::Stranger {
             return News::Nothing;
@@ -140,10 +150,6 @@ impl Peers {
             && !planted::is_on("old-catalog-reuses-generations");
         if reply.id < self.first_id || is_rival {
             return News::Nothing;
-        }
-        if self.answered(&reply.from) < Some(reply.id) {
-            self.answered.insert(reply.from, reply.id);
-            self.statuses.insert(reply.from, reply.status.clone());
         }
         News::Answer
     }

@@ -1,4 +1,4 @@
-//! The writer's own connection to each acceptor.
+//! The writer's own connections to each acceptor: one for its WAL, and one for its polls.
 
 use std::collections::{HashMap, VecDeque};
 use std::convert::Infallible;
@@ -8,8 +8,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use silt_base::{Error, Membership, NodeName, Result};
 use silt_consensus::{Action, Reply, Request, RequestId};
-use silt_wire::protocol::log::{Envelope, WRITER_PROTOCOL};
-use silt_wire::{Receiver, Sender, channel};
+use silt_wire::protocol::log::{Envelope, POLL_PROTOCOL, WRITER_PROTOCOL};
+use silt_wire::{Protocol, Receiver, Sender, channel};
 use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
@@ -28,6 +28,7 @@ const UNANSWERED_MAX: usize = 1024;
 
 /// A request for an acceptor that is not connected is dropped. The proposer sends it again.
 pub(super) struct Links {
+    protocol: Protocol,
     log: Log,
     runtime: Handle,
     /// Who gets the replies, once the election is won.
@@ -46,12 +47,25 @@ struct Link {
 
 impl Links {
     pub fn open(log: &Log, membership: &Membership) -> Self {
-        let (log, runtime) = (log.clone(), Handle::current());
-        let mut links = Self { log, runtime, writer: Arc::default(), open: HashMap::new() };
+        let (protocol, log, runtime) = (WRITER_PROTOCOL, log.clone(), Handle::current());
+        let mut links =
+            Self { protocol, log, runtime, writer: Arc::default(), open: HashMap::new() };
         for member in membership.everyone() {
             links.link(member.node);
         }
         links
+    }
+
+    /// Links for the same writer's polls. None is open yet.
+    pub fn for_polls(&self) -> Self {
+        let (log, runtime, writer) = (self.log.clone(), self.runtime.clone(), self.writer.clone());
+        Self { protocol: POLL_PROTOCOL, log, runtime, writer, open: HashMap::new() }
+    }
+
+    /// Begins to connect to every member, and says whether a quorum is connected already.
+    pub fn connect(&mut self, membership: &Membership) -> bool {
+        membership.everyone().for_each(|member| _ = self.link(member.node));
+        membership.is_quorum(|member| self.open[&member.node].sender.lock().is_some())
     }
 
     pub fn deliver_to(&mut self, writer: &Arc<Shared>) {
@@ -70,6 +84,7 @@ impl Links {
             Action::Append { bytes, .. } => bytes.is_empty(),
             // Each heartbeat repeats it, until the acceptor follows.
             Action::Adopt { .. } => true,
+            Action::Poll => true,
             _ => false,
         };
         if is_heartbeat && unanswered.len() >= UNANSWERED_MAX {
@@ -98,6 +113,10 @@ impl Links {
         }
     }
 
+    fn awaits(&self, node: NodeName) -> bool {
+        self.open.get(&node).is_some_and(|link| !link.unanswered.is_empty())
+    }
+
     /// Their replies will never come.
     pub fn forget_unanswered(&mut self, node: NodeName) {
         self.open.entry(node).and_modify(|link| {
@@ -115,7 +134,13 @@ impl Links {
         self.open.entry(node).or_insert_with(|| {
             let sender = Arc::default();
             let (log, writer) = (self.log.clone(), self.writer.clone());
-            let connection = Connection { log, node, writer, sender: Arc::clone(&sender) };
+            let connection = Connection {
+                protocol: self.protocol,
+                log,
+                node,
+                writer,
+                sender: Arc::clone(&sender),
+            };
             let _task = AbortOnDropHandle::new(self.runtime.spawn(connection.run()));
             Link { sender, unanswered: VecDeque::new(), announcements: VecDeque::new(), _task }
         })
@@ -123,6 +148,7 @@ impl Links {
 }
 
 struct Connection {
+    protocol: Protocol,
     log: Log,
     node: NodeName,
     writer: Arc<SetOnce<Weak<Shared>>>,
@@ -149,14 +175,14 @@ impl Connection {
                 broken.close();
             }
             if let Some(writer) = self.writer.get().and_then(Weak::upgrade) {
-                writer.state.lock().links.forget_unanswered(self.node);
+                writer.state.lock().links_of(self.protocol).forget_unanswered(self.node);
             }
             sleep(REDIAL_PAUSE).await;
         }
     }
 
     async fn connect_and_listen(&self) -> Result<()> {
-        let stream = self.log.dialer.dial(self.node, WRITER_PROTOCOL).await?.stream;
+        let stream = self.log.dialer.dial(self.node, self.protocol).await?.stream;
         let (sender, mut replies): (_, Receiver<Reply>) = channel(stream);
         *self.sender.lock() = Some(sender.clone());
         let has_missed_requests = self.writer.initialized();
@@ -167,9 +193,13 @@ impl Connection {
         loop {
             let queued = sender.queued_bytes();
             match timeout(SILENCE_MAX, replies.receive()).await {
-                Ok(reply) => writer.receive(self.node, reply?),
+                Ok(reply) => writer.receive(self.protocol, self.node, reply?),
                 // A long run is still on its way over a slow network.
                 Err(_) if sender.queued_bytes() < queued => {}
+                // No heartbeats come this way.
+                Err(_)
+                    if self.protocol == POLL_PROTOCOL
+                        && !writer.state.lock().poll_links.awaits(self.node) => {}
                 Err(_) => return Err(Error::unavailable("it has gone silent")),
             }
         }

@@ -16,7 +16,7 @@ use silt_consensus::{Backpressure, Candidacy, Goal};
 use tokio::sync::oneshot;
 
 use self::link::Links;
-use self::shared::{Shared, is_hidden};
+use self::shared::{Shared, State, is_hidden};
 use crate::{Log, PATIENCE, now};
 
 /// How long closing waits for acceptors to confirm that they know the saved position.
@@ -134,6 +134,21 @@ impl Writer {
             self.shared().carry_out(state);
         }
         waits::on(On::Quorum, outcome).await.map_err(Error::internal)?.map(|()| self.saved())
+    }
+
+    /// Like [`Self::confirm`], but need not tell the acceptors anything, nor wait for their disks.
+    pub async fn poll(&self) -> Result<()> {
+        let (done, outcome) = oneshot::channel();
+        {
+            let mut state = self.shared().state.lock();
+            let State { proposer, poll_links, awaiting_poll, .. } = &mut *state;
+            // A sole writer asks too seldom for more connections to pay.
+            let can_poll = !proposer.has_claim() && poll_links.connect(proposer.membership());
+            let asked = if can_poll { proposer.poll() } else { proposer.probe() };
+            awaiting_poll.push(asked, Box::new(|result| drop(done.send(result))));
+            self.shared().carry_out(state);
+        }
+        waits::on(On::Quorum, outcome).await.map_err(Error::internal)?
     }
 
     pub fn has_claim(&self) -> bool {

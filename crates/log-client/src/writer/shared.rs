@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use silt_base::{Error, ErrorKind, Lsn, NodeName, Result, planted};
-use silt_consensus::{Client, Proposer, Reply, RequestId};
+use silt_consensus::{Action, Client, Proposer, Reply, RequestId};
+use silt_wire::Protocol;
+use silt_wire::protocol::log::POLL_PROTOCOL;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
@@ -31,11 +33,19 @@ pub(super) struct Shared {
 pub(super) struct State {
     pub proposer: Proposer,
     pub links: Links,
+    pub poll_links: Links,
     pub awaiting_save: Waiters<Lsn>,
     pub awaiting_confirmation: Waiters<RequestId>,
+    pub awaiting_poll: Waiters<RequestId>,
     /// The next append waits until then, if acceptors are short of room.
     pub paced_until: Duration,
     timer_at: Duration,
+}
+
+impl State {
+    pub fn links_of(&mut self, protocol: Protocol) -> &mut Links {
+        if protocol == POLL_PROTOCOL { &mut self.poll_links } else { &mut self.links }
+    }
 }
 
 /// Callbacks, ordered by what each waits for.
@@ -70,7 +80,9 @@ impl Shared {
             log,
             state: Mutex::new(State {
                 proposer,
+                poll_links: links.for_polls(),
                 links,
+                awaiting_poll: Waiters::default(),
                 awaiting_save: Waiters::default(),
                 awaiting_confirmation: Waiters::default(),
                 paced_until: Duration::ZERO,
@@ -92,9 +104,9 @@ impl Shared {
         shared
     }
 
-    pub fn receive(&self, node: NodeName, reply: Reply) {
+    pub fn receive(&self, protocol: Protocol, node: NodeName, reply: Reply) {
         let mut state = self.state.lock();
-        state.links.note_reply(node, reply.id);
+        state.links_of(protocol).note_reply(node, reply.id);
         state.proposer.receive(reply, now());
         if state.proposer.has_stranded_acceptor() {
             self.acceptor_stranded.notify_one();
@@ -124,18 +136,31 @@ impl Shared {
     /// Does what the proposer has decided. Requests leave under the lock, which keeps them in
     /// order; callbacks run outside it, so they may use the writer.
     pub fn carry_out(&self, mut guard: MutexGuard<'_, State>) {
-        let State { proposer, links, awaiting_save, awaiting_confirmation, timer_at, .. } =
-            &mut *guard;
+        let State {
+            proposer,
+            links,
+            poll_links,
+            awaiting_poll,
+            awaiting_save,
+            awaiting_confirmation,
+            timer_at,
+            ..
+        } = &mut *guard;
         for request in proposer.take_requests() {
-            links.send(request);
+            match request.action {
+                Action::Poll => poll_links.send(request),
+                _ => links.send(request),
+            }
         }
         let mut decided = Vec::new();
         awaiting_save.decide(proposer.saved(), proposer.failure(), &mut decided);
         awaiting_confirmation.decide(proposer.confirmed(), proposer.failure(), &mut decided);
+        awaiting_poll.decide(proposer.confirmed_poll(), proposer.failure(), &mut decided);
         let is_sooner = proposer.wake_at() < *timer_at;
         *timer_at = proposer.wake_at().min(*timer_at);
         if proposer.failure().is_some() {
             links.close();
+            poll_links.close();
             self.stopped.cancel();
         }
         drop(guard);

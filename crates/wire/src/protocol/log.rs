@@ -16,6 +16,9 @@ use crate::{Protocol, Role};
 /// back. Requests are handled in order, and a commit never queues behind another client's.
 pub const WRITER_PROTOCOL: Protocol = Protocol { role: Role::Acceptor, number: 1 };
 
+/// The same for a writer's polls alone, which then queue behind no WAL and no sync.
+pub const POLL_PROTOCOL: Protocol = Protocol { role: Role::Acceptor, number: 2 };
+
 /// A request, with the timeline that it is about.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Envelope {

@@ -1,5 +1,6 @@
 //! The elected writer of a timeline.
 
+mod polls;
 mod stream;
 mod tail;
 
@@ -10,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use silt_base::{Error, Lsn, Member, Membership, Result, Term};
 
+use self::polls::Polls;
 use self::stream::{Source, Stream};
 use self::tail::Tail;
 use super::Client;
@@ -17,8 +19,8 @@ use super::election::Election;
 use super::peers::{News, Peers};
 use crate::quorum::{self, quorum_value};
 use crate::{
-    Backpressure, Intent, RUN_BYTES_MAX, Reply, Request, RequestId, TermHistory, TimelineState,
-    WRITER_SILENCE,
+    Action, Backpressure, Intent, Outcome, RUN_BYTES_MAX, Reply, Request, RequestId, Status,
+    TermHistory, TimelineState, WRITER_SILENCE,
 };
 
 const HEARTBEAT: Duration = Duration::from_millis(250);
@@ -51,6 +53,9 @@ pub struct Proposer {
     probe_stranded_at: Option<Duration>,
     /// A quorum has confirmed the term in answer to this request or later ones.
     confirmed: RequestId,
+    polls: Polls,
+    /// The same for polls.
+    confirmed_by_polls: RequestId,
     /// The oldest round of heartbeats that is not confirmed: its first request, and when it left.
     round: Option<(RequestId, Duration)>,
     /// When the last confirmed round left. No other writer had been elected by then.
@@ -82,6 +87,8 @@ impl Proposer {
             announce_not_before: now,
             probe_stranded_at: None,
             confirmed: RequestId::default(),
+            polls: Polls::default(),
+            confirmed_by_polls: RequestId::default(),
             round: None,
             lease_from: now,
             progress_at: now,
@@ -186,6 +193,21 @@ impl Proposer {
         self.confirmed
     }
 
+    /// Like [`Self::probe`], but tells the acceptors nothing, and so waits for none of their syncs.
+    /// The answers are in once [`Self::confirmed_poll`] reaches the result.
+    pub fn poll(&mut self) -> RequestId {
+        let first = self.peers.next_id();
+        for &member in self.streams.keys().filter(|_| self.failure.is_none()) {
+            self.peers.send(member, Action::Poll);
+        }
+        first
+    }
+
+    /// Polls are not repeated: the next heartbeats stand in for lost ones.
+    pub fn confirmed_poll(&self) -> RequestId {
+        self.confirmed_by_polls.max(self.confirmed)
+    }
+
     /// When the last round of heartbeats left that a quorum has confirmed.
     pub fn lease_from(&self) -> Duration {
         self.lease_from
@@ -221,17 +243,16 @@ impl Proposer {
             TimelineState::Open if rival > self.term() => Some(Error::superseded(format_args!(
                 "another writer has taken over, in term {rival}"
             ))),
-            TimelineState::Open => self
-                .is_outrun()
-                .then(|| Error::superseded("this writer's machine has gone back to a snapshot")),
+            TimelineState::Open => {
+                self.peers.statuses().values().any(|it| self.is_outrun_by(it)).then(outrun)
+            }
         }
     }
 
     /// Whether an acceptor has WAL of our term that we have not written. It would take whatever we
     /// append there for a repeat, and acknowledge it.
-    fn is_outrun(&self) -> bool {
-        let mut statuses = self.peers.statuses().values();
-        statuses.any(|status| status.history.term() == self.term() && status.end > self.end())
+    fn is_outrun_by(&self, status: &Status) -> bool {
+        status.history.term() == self.term() && status.end > self.end()
     }
 
     fn take_answer(&mut self, reply: &Reply, now: Duration) {
@@ -252,6 +273,21 @@ impl Proposer {
         self.advance_saved(now);
         self.advance_confirmed();
         self.defend_term(reply, now);
+    }
+
+    fn take_poll(&mut self, reply: Reply) {
+        // The answer to that tells whether we are deposed, or it only lacks our history.
+        if !reply.status.follows(self.term())
+            && let Some(stream) = self.streams.get_mut(&reply.from)
+        {
+            stream.heartbeat(&mut self.peers, &self.source);
+        }
+        if self.is_outrun_by(&reply.status) {
+            return self.stop(outrun());
+        }
+        self.polls.note(reply);
+        let confirmed = self.polls.confirmed(self.membership(), self.term());
+        self.confirmed_by_polls = self.confirmed_by_polls.max(confirmed.unwrap_or_default());
     }
 
     fn advance_saved(&mut self, now: Duration) {
@@ -329,16 +365,27 @@ impl Proposer {
     }
 }
 
+fn outrun() -> Error {
+    Error::superseded("this writer's machine has gone back to a snapshot")
+}
+
 impl Client for Proposer {
     fn receive(&mut self, mut reply: Reply, now: Duration) {
         if self.failure.is_some() {
             return;
         }
-        match self.peers.receive(&mut reply, now) {
+        let is_poll = reply.outcome == Outcome::Polled;
+        let news = if is_poll {
+            self.peers.screen(&mut reply, now)
+        } else {
+            self.peers.receive(&mut reply, now)
+        };
+        match news {
+            News::Answer if is_poll => self.take_poll(reply),
             News::Answer => self.take_answer(&reply, now),
             // The term stays valid: a hand-over carries every promise to the successors.
             News::Membership => {
-                self.election = None;
+                (self.election, self.polls) = (None, Polls::default());
                 self.open_streams();
             }
             News::Nothing => {}

@@ -281,7 +281,8 @@ impl State {
         let answer = |to: Member| {
             let reply = Node::clone(&self.nodes[index_of(to)]).handle(to, membership, Action::Poll);
             let is_current = reply.status.membership.generation <= membership.generation;
-            (is_current && reply.outcome == Outcome::Done).then_some((to, reply.status))
+            (is_current && matches!(reply.outcome, Outcome::Done | Outcome::Polled))
+                .then_some((to, reply.status))
         };
         membership.everyone().filter_map(answer).collect()
     }

@@ -10,7 +10,7 @@ mod disks;
 mod healing;
 mod old_catalog;
 mod old_disks;
-mod sole_writers;
+mod reads;
 mod storm;
 
 use std::ops::Range;

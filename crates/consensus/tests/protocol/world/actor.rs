@@ -31,6 +31,7 @@ pub struct Writer {
     acknowledged: Lsn,
     unacknowledged: Vec<u8>,
     probe: Option<(RequestId, Past)>,
+    poll: Option<(RequestId, Past)>,
 }
 
 impl Actor {
@@ -96,7 +97,14 @@ impl Writer {
         proposer.set_laggard_bytes(LAGGARD_BYTES);
         let acknowledged = proposer.saved();
         oracle.elect(proposer.term(), acknowledged, proposer.has_claim().then_some(id));
-        Self { proposer, catch_up: None, acknowledged, unacknowledged: Vec::new(), probe: None }
+        Self {
+            proposer,
+            catch_up: None,
+            acknowledged,
+            unacknowledged: Vec::new(),
+            probe: None,
+            poll: None,
+        }
     }
 
     pub fn append(&mut self, run: Bytes, now: Duration) {
@@ -109,6 +117,10 @@ impl Writer {
         self.probe = Some((self.proposer.probe(), past));
     }
 
+    pub fn poll(&mut self, past: Past) {
+        self.poll = Some((self.proposer.poll(), past));
+    }
+
     fn report(&mut self, oracle: &mut Oracle) {
         let (term, saved) = (self.proposer.term(), self.proposer.saved());
         if saved > self.acknowledged {
@@ -117,6 +129,10 @@ impl Writer {
             self.acknowledged = saved;
         }
         if let Some((_, past)) = self.probe.take_if(|(id, _)| *id <= self.proposer.confirmed()) {
+            oracle.confirm(term, past);
+        }
+        if let Some((_, past)) = self.poll.take_if(|(id, _)| *id <= self.proposer.confirmed_poll())
+        {
             oracle.confirm(term, past);
         }
     }

@@ -106,6 +106,8 @@ pub struct World {
     /// The time that restores have taken, which only epochs show. Clients need not sit it out.
     skipped: Duration,
     pub claims: Claims,
+    /// Whether writers poll after each append.
+    pub has_polls: bool,
     pub is_tracing: bool,
     events: BTreeMap<(Duration, u64), Box<Event>>,
     scheduled: u64,
@@ -136,6 +138,7 @@ impl World {
             refuses_news: false,
             skipped: Duration::ZERO,
             claims: Claims::Released(Term(0)),
+            has_polls: false,
             is_tracing: false,
             events: BTreeMap::new(),
             scheduled: 0,
@@ -180,6 +183,9 @@ impl World {
         self.consider_release(id);
         if let Some(writer) = &mut self.actors[id].writer {
             writer.append(run, self.now);
+            if self.has_polls {
+                writer.poll(self.oracle.past());
+            }
             self.serve_client(id);
         }
     }

@@ -104,7 +104,9 @@ async fn abuse_every_port(cluster: &Cluster) {
 async fn abuse_every_protocol(cluster: &Cluster) {
     let dialer = Credentials::of_writer(cluster, "shop").await.dialer;
     let calls = [control::PROTOCOL, log::PROTOCOL, pages::PROTOCOL, compute::PROTOCOL];
-    for protocol in calls.into_iter().chain([log::WRITER_PROTOCOL, compute::SESSION]) {
+    for protocol in
+        calls.into_iter().chain([log::WRITER_PROTOCOL, log::POLL_PROTOCOL, compute::SESSION])
+    {
         let node = dialer.directory().nodes_of(protocol.role)[0];
         for abuse in [Abuse::Noise, Abuse::Flood(HUGE_LENGTH)] {
             abuse.inflict(dialer.dial(node, protocol).await.unwrap().stream, node.as_str()).await;

@@ -1,4 +1,4 @@
-//! Every kind of storm again, with writers that claim the timeline.
+//! Every kind of storm again, with writers that claim the timeline or that poll for their reads.
 
 use silt_base::planted;
 
@@ -9,14 +9,21 @@ use crate::world::Claims;
 
 fn add_claims(storm: &mut Storm) {
     storm.world.claims = Claims::AtRandom;
-    storm.world.is_tracing = setting("SILT_SEED").is_some();
 }
 
-fn run(seed: u64) -> u64 {
+fn add_polls(storm: &mut Storm) {
+    storm.world.has_polls = true;
+}
+
+fn run(seed: u64, add: fn(&mut Storm)) -> u64 {
+    let prepare = |storm: &mut Storm| {
+        add(storm);
+        storm.world.is_tracing = setting("SILT_SEED").is_some();
+    };
     let storm = match seed % 5 {
         0 => {
             let mut storm = Storm::new(seed);
-            add_claims(&mut storm);
+            prepare(&mut storm);
             storm.rage();
             calm::end_faults(&mut storm);
             storm.world.let_go_of_all_claims();
@@ -25,20 +32,20 @@ fn run(seed: u64) -> u64 {
         }
         1 => {
             let mut run = Healing::new(seed);
-            add_claims(&mut run.storm);
+            prepare(&mut run.storm);
             run.rage();
             run.storm
         }
         2 => {
             let mut run = OldCatalog::new(seed);
-            add_claims(&mut run.storm);
+            prepare(&mut run.storm);
             run.rage();
             run.storm
         }
         kind => {
             let mut run =
                 if kind == 3 { OldDisks::new(seed) } else { OldDisks::with_snapshots(seed) };
-            add_claims(&mut run.storm);
+            prepare(&mut run.storm);
             run.rage();
             run.storm
         }
@@ -48,12 +55,20 @@ fn run(seed: u64) -> u64 {
 
 #[test]
 fn a_sole_writer_has_no_successor_until_it_lets_go() {
-    check_every_seed(run);
+    check_every_seed(|seed| run(seed, add_claims));
 }
 
 #[test]
-fn an_election_that_drops_a_claim_is_caught() {
-    let bug = "elections-drop-claims";
-    let seed = first_failure(0..SEEDS, |seed| _ = planted::with(bug, || run(seed)));
-    println!("{bug} is caught by seed {}", seed.unwrap_or_else(|| panic!("{bug} was missed")));
+fn no_poll_confirms_a_deposed_writer_or_holds_up_a_commit() {
+    check_every_seed(|seed| run(seed, add_polls));
+}
+
+#[test]
+fn each_planted_bug_is_caught() {
+    for (bug, add) in
+        [("elections-drop-claims", add_claims as fn(&mut Storm)), ("any-poll-confirms", add_polls)]
+    {
+        let seed = first_failure(0..SEEDS, |seed| _ = planted::with(bug, || run(seed, add)));
+        println!("{bug} is caught by seed {}", seed.unwrap_or_else(|| panic!("{bug} was missed")));
+    }
 }
