@@ -5,6 +5,9 @@ DO $$
 BEGIN
     IF to_regrole('admin') IS NULL THEN CREATE ROLE admin; END IF;
     IF to_regrole('app') IS NULL THEN CREATE ROLE app; END IF;
+    IF current_setting('server_version_num')::int < 160000 THEN RETURN; END IF;
+    IF to_regrole('silt_role_admin') IS NULL THEN CREATE ROLE silt_role_admin; END IF;
+    ALTER ROLE silt_role_admin NOSUPERUSER NOLOGIN;
 END $$;
 
 ALTER ROLE admin SUPERUSER LOGIN CONNECTION LIMIT -1 VALID UNTIL 'infinity';
@@ -23,8 +26,9 @@ WHERE roleid IN (SELECT oid FROM pg_authid WHERE rolsuper)
   AND member IN (SELECT oid FROM pg_authid WHERE NOT rolsuper);
 
 -- From 16 on, CREATEROLE manages only the roles on which it has the ADMIN option. So that `app` can
--- do what it can in 15, it gets that option, and by itself no privilege. Of the newer built-in roles,
--- `pg_maintain` could lock every login out, and `pg_create_subscription` is of no use here.
+-- do what it can in 15, it inherits that option, and with it no privilege. Had it such a grant itself,
+-- a later `GRANT pg_monitor TO app` would keep that grant's options, and so do nothing. Of the newer
+-- built-in roles, `pg_maintain` could lock every login out, and `pg_create_subscription` is of no use.
 DO $$
 DECLARE
     managed name;
@@ -32,13 +36,13 @@ BEGIN
     IF current_setting('server_version_num')::int < 160000 THEN RETURN; END IF;
     DELETE FROM pg_shdepend
     WHERE classid = 'pg_auth_members'::regclass AND objid NOT IN (SELECT oid FROM pg_auth_members);
+    EXECUTE 'GRANT silt_role_admin TO app WITH INHERIT true, SET false';
     FOR managed IN
         SELECT rolname FROM pg_authid
-        WHERE NOT rolsuper AND NOT pg_has_role(oid, 'app', 'member')
+        WHERE NOT rolsuper AND NOT pg_has_role(oid, 'silt_role_admin', 'member')
             AND rolname NOT IN ('pg_database_owner', 'pg_maintain', 'pg_create_subscription')
     LOOP
-        EXECUTE format('GRANT %I TO app WITH ADMIN true%s', managed,
-            CASE WHEN NOT pg_has_role('app', managed, 'member') THEN ', INHERIT false, SET false' END);
+        EXECUTE format('GRANT %I TO silt_role_admin WITH ADMIN true, INHERIT false, SET false', managed);
     END LOOP;
     ALTER ROLE app SET createrole_self_grant = 'set, inherit';
 END $$;
