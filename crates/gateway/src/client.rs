@@ -96,7 +96,20 @@ async fn secure(
     identity: Option<&Identity>,
     mut socket: TcpStream,
 ) -> Result<(Stream, Result<Opening>)> {
+    /// Begins a TLS handshake, and no startup packet: its length would be far too large.
+    const TLS_HANDSHAKE: [u8; 1] = [0x16];
     silt_wire::transport::keep_alive(&socket)?;
+    // With `sslnegotiation=direct`, a client of Postgres 17 does not ask first.
+    let mut first = [0];
+    if let Some(identity) = identity
+        && socket.peek(&mut first).await? > 0
+        && first == TLS_HANDSHAKE
+    {
+        let tls = identity.acceptor_for(b"postgresql").accept(socket).await?;
+        let mut client: Stream = Either::Right(Box::new(tls.into()));
+        let opening = Opening::read(&mut client).await;
+        return Ok((client, opening));
+    }
     let mut opening = Opening::read(&mut socket).await;
     if opening == Ok(Opening::Gss) {
         send(&mut socket, b"N").await?;

@@ -76,6 +76,13 @@ impl Identity {
         self.config.clone().into()
     }
 
+    /// One that agrees on `protocol` by ALPN.
+    pub fn acceptor_for(&self, protocol: &[u8]) -> TlsAcceptor {
+        let mut config = ServerConfig::clone(&self.config);
+        config.alpn_protocols = vec![protocol.into()];
+        Arc::new(config).into()
+    }
+
     /// The `tls-server-end-point` data of RFC 5929.
     pub fn channel_binding(&self) -> &[u8] {
         self.channel_binding.as_ref()
