@@ -1,10 +1,12 @@
 export PATH := $(HOME)/.cargo/bin:$(PATH)
 NEXTEST := cargo nextest run --workspace --locked
 CONFORMANCE := binary(/^conformance/)
+VERSIONED := package(silt-postgres) and kind(test) and not binary(replay_fuzz) and not test(/_images_|the_writer_finds/) \
+	or package(silt) and test(/^(compute::(clean_stops|copies|interruptions|library|postgres_state)|log::overlapping_flushes|security::superusers)::/)
 # These tests fail for an ordinary user, so nextest leaves them out and counts them as skipped.
 UNRUNNABLE := $(if $(filter 0,$(shell id -u)),none(),test(/_needs_root$$/))
 
-.PHONY: demo build check test test-distributed conformance promises fuzz planted-bugs lint setup setup-tests test-programs
+.PHONY: demo build check test test-newest test-distributed conformance promises fuzz planted-bugs lint setup setup-tests test-programs
 
 demo: build ## Start a local cluster and show a pull-request run
 	scripts/demo.sh
@@ -15,14 +17,17 @@ build: setup ## Build target/release/silt
 check: lint ## Lint, and run the tests that need no cluster
 	$(NEXTEST) --filterset 'not package(silt) and not $(CONFORMANCE) and not $(UNRUNNABLE)'
 
-test: setup-tests ## Run the unit, simulation and end-to-end tests; takes ONLY=filter
+test: setup-tests ## Run the unit, simulation and end-to-end tests; takes ONLY=filter and TEST_POSTGRES=18
 	$(NEXTEST) --filterset 'not $(CONFORMANCE) and not $(UNRUNNABLE) and ($(or $(ONLY),all()))'
+
+test-newest: ## Run, on the newest Postgres, the tests that depend most on its version
+	TEST_POSTGRES=18 $(MAKE) test ONLY='$(VERSIONED)'
 
 test-distributed: setup-tests ## Run the end-to-end tests on etcd, S3 and two controllers; takes ONLY=filter
 	TEST_DISTRIBUTED=1 $(NEXTEST) --filterset 'package(silt) and not $(CONFORMANCE) and not $(UNRUNNABLE) and ($(or $(ONLY),all()))'
 
-conformance: setup-tests ## Hold Silt against Postgres's own suites and its own recovery
-	$(NEXTEST) --profile conformance --filterset '$(CONFORMANCE)'
+conformance: setup-tests ## Hold Silt against Postgres's own suites and its own recovery; takes TEST_POSTGRES=17 or 18
+	scripts/postgres-suites.sh $(NEXTEST) --profile conformance --filterset '$(CONFORMANCE)'
 
 promises: test-programs ## Check the promises under load and faults; takes LENGTH=1h, SEED=7 and FLAGS
 	target/debug/silt-promises local target/promises/$$(date +%Y%m%d-%H%M%S) \

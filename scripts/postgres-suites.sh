@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Prepares the regression and isolation suites of Postgres $1 (15 by default) from Debian's source
-# package, and prints their directory. Later calls only print it.
+# Prepares the regression and isolation suites of Postgres $TEST_POSTGRES (15 by default) from Debian's
+# source package, once. It prints their directory, or runs its arguments as a command with their server.
 #
 #   regress/     sql, expected, data, parallel_schedule, and the libraries that the tests load
 #   isolation/   specs, expected, isolation_schedule
@@ -13,7 +13,7 @@
 # The server reads regress/ itself, so copy the directory to where Postgres's account can reach it.
 set -euo pipefail
 
-major=${1:-15}
+major=${TEST_POSTGRES:-15}
 package=postgresql-$major
 own_release=$(. /etc/os-release && echo "$VERSION_CODENAME")
 case $major in
@@ -77,4 +77,14 @@ if [ ! -d "$suites" ]; then
     { download; build; collect; } >&2
     mv suites "$suites"
 fi
-echo "$suites"
+exec 9>&-
+if [ $# = 0 ]; then
+    echo "$suites"
+elif [ -n "$version" ]; then
+    "$@"
+else
+    server=$(mktemp -d -t silt-server.XXXXXX)
+    trap 'rm -rf "$server" "${work:-}"' EXIT
+    cp -aT "$suites/server" "$server"
+    SILT_POSTGRES_BIN=$server/bin "$@"
+fi

@@ -15,6 +15,11 @@ use crate::{Fork, Store, state};
 pub const PG_CLASS: u32 = 1259;
 /// The first column of every catalog that is read here.
 pub const OID: Field<u32> = Field::at(0);
+pub const RELAM: Field<u32> = Field::at(84);
+pub const RELFILENODE: Field<u32> = Field::at(88);
+pub const SEQINCREMENT: Field<u64> = Field::at(16);
+/// `classoid`, in `pg_shseclabel`.
+pub const LABELLED_CLASS: Field<u32> = Field::at(4);
 
 const PAGES_PER_READ: usize = 256;
 /// Transaction ids below this are Postgres's own, and committed.

@@ -40,7 +40,7 @@ fn run_suite(server: &Server, (name, runner, schedule): Suite, options: &[&str])
     let printed = String::from_utf8_lossy(&output.stdout);
     let verdict = printed
         .lines()
-        .find(|line| line.ends_with(" tests passed. ") || line.contains(" tests failed"));
+        .find(|line| line.contains(" tests passed.") || line.contains(" tests failed"));
     println!("{name}:{}", verdict.unwrap_or_else(|| panic!("{name} did not finish: {output:?}")));
 }
 

@@ -82,6 +82,8 @@ async fn run_suite(cluster: &Cluster, suite: &Suite, copy: &Path) {
     let runner = Command::new(copy.join("bin").join(suite.runner));
     let mut runner = aim(cluster, "suite/main", runner).await;
     runner.current_dir(&directory).arg("--bindir").arg(binaries).arg("--dlpath").arg(&directory);
+    // The server, which has a user of its own, overwrites files that psql has made.
+    rustix::process::umask(rustix::fs::Mode::empty());
     let outcome = run(runner.args(["--schedule", suite.schedule])).await;
     let differences = fs::read_to_string(directory.join("regression.diffs")).unwrap_or_default();
     assert_eq!(outcome.code, Some(0), "{}{}{differences}", outcome.stdout, outcome.stderr);

@@ -228,3 +228,33 @@ fn a_sources_code_gets_only_a_share_of_the_importing_machine() {
         "a source's code has all the importer's memory, disk and processes"
     );
 }
+
+/// A wrong offset finds no rows, and raises no error.
+#[test]
+fn each_column_that_is_read_from_a_catalog_is_where_pg_attribute_says() {
+    use crate::catalog::{LABELLED_CLASS, OID, RELAM, RELFILENODE, SEQINCREMENT};
+    for version in silt_base::PostgresVersion::ALL {
+        let cluster = StagingDirectory::new(&std::env::temp_dir(), version).unwrap();
+        cluster.plain_initdb(None).unwrap();
+        for (catalog, column, offset) in [
+            ("pg_class", "oid", OID.offset()),
+            ("pg_class", "relam", RELAM.offset()),
+            ("pg_class", "relfilenode", RELFILENODE.offset()),
+            ("pg_class", "relkind", crate::format::Format::of(version).relkind.offset()),
+            ("pg_sequence", "seqrelid", OID.offset()),
+            ("pg_sequence", "seqincrement", SEQINCREMENT.offset()),
+            ("pg_shseclabel", "classoid", LABELLED_CLASS.offset()),
+        ] {
+            // The columns before these have fixed lengths, and need no padding.
+            let query = format!(
+                "SELECT sum(earlier.attlen) - own.attlen FROM pg_attribute own
+                JOIN pg_attribute earlier ON earlier.attrelid = own.attrelid
+                    AND earlier.attnum BETWEEN 1 AND own.attnum
+                WHERE own.attrelid = '{catalog}'::regclass AND own.attname = '{column}'
+                GROUP BY own.attlen"
+            );
+            let found = cluster.query("postgres", &query).unwrap();
+            assert_eq!(found, [offset.to_string()], "{column} in {version}");
+        }
+    }
+}

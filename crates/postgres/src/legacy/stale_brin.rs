@@ -6,9 +6,9 @@
 
 use silt_base::{Lsn, Result};
 
-use crate::catalog::{Catalog, PG_CLASS, relkind};
+use crate::catalog::{Catalog, LABELLED_CLASS, PG_CLASS, RELAM, relkind};
 use crate::key::{self, Database};
-use crate::page::{Field, Page, header};
+use crate::page::{Page, header};
 pub use crate::redo::brin::map_as_copied as blank_map;
 use crate::store::scan_all;
 use crate::{Fork, Store};
@@ -17,8 +17,6 @@ use crate::{Fork, Store};
 pub const ADD_LABEL: &str = "insert into pg_shseclabel values (0, 0, 'silt brin', 'repaired')";
 
 const PG_SHSECLABEL: u32 = 3592;
-const LABELLED_CLASS: Field<u32> = Field::at(4);
-const RELAM: Field<u32> = Field::at(84);
 const BRIN: u32 = 3580;
 /// The file of `pg_am_oid_index`, whose metapage hardly ever changes.
 const QUIET_FILE: u32 = 2652;

@@ -5,17 +5,13 @@ use std::collections::{BTreeSet, HashMap};
 use silt_base::{Lsn, Result};
 
 use crate::Store;
-use crate::catalog::{Catalog, OID, PG_CLASS, Version, relkind};
+use crate::catalog::{Catalog, OID, PG_CLASS, RELFILENODE, SEQINCREMENT, Version, relkind};
 use crate::key::Database;
-use crate::page::Field;
 
 /// By the number of the sequence's file.
 pub type Increments = HashMap<u32, i64>;
 
 const PG_SEQUENCE: u32 = 2224;
-
-const RELFILENODE: Field<u32> = Field::at(88);
-const SEQINCREMENT: Field<u64> = Field::at(16);
 
 /// The increments of `database`'s sequences, which are all in the same tablespace as its catalogs.
 pub async fn read_increments(

@@ -6,7 +6,9 @@ CREATE EXTENSION amcheck;
 CREATE EXTENSION pg_visibility;
 CREATE TABLE accounts (id serial PRIMARY KEY, balance int, note text);
 INSERT INTO accounts (balance, note) SELECT n, repeat('x', n % 200) FROM generate_series(1, 5000) n;
-SELECT :SERVER_VERSION_NUM >= 150019 AS recovers_unlogged_sequences \gset
+-- The minor releases of 15 to 18 that mended Postgres's own recovery of these.
+SELECT :SERVER_VERSION_NUM % 100 >= ('[15:18]={19,15,11,6}'::int[])[:SERVER_VERSION_NUM / 10000]
+    AS recovers_unlogged_sequences \gset
 \if :recovers_unlogged_sequences
 CREATE UNLOGGED TABLE fleeting (id serial PRIMARY KEY);
 \else

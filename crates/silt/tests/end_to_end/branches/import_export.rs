@@ -102,7 +102,7 @@ async fn a_running_server_is_imported_used_and_exported_again() {
         ["GRANT admin TO app", "COPY fresh FROM '/etc/passwd'", "GRANT pg_read_server_files TO app"]
     {
         let refusal = app.try_rows(attack).await.unwrap_err();
-        assert!(refusal.contains("superuser"), "{refusal}");
+        assert!(refusal.contains("superuser") || refusal.contains("Only roles with"), "{refusal}");
     }
     cluster.amcheck("shop/main").await;
 

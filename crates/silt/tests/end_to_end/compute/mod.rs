@@ -40,7 +40,7 @@ async fn compute_of(cluster: &Cluster, branch: &str) -> Option<Compute> {
 }
 
 /// `pid` and all that descends from it.
-fn family(pid: i32) -> Vec<i32> {
+pub fn family(pid: i32) -> Vec<i32> {
     let children = fs::read_dir("/proc").unwrap().flatten().filter_map(|entry| {
         let child = entry.file_name().to_str()?.parse().ok()?;
         (status_field(child, PARENT)? == pid.to_string()).then_some(child)

@@ -33,6 +33,7 @@ impl Meter {
         let s3 = S3::start(buckets.path());
         join_all(etcd.iter().map(Etcd::until_it_listens)).await;
         let mut builder = Cluster::builder().embedded().arguments("--tls");
+        builder = builder.setting("SILT_DEFAULT_POSTGRES", 15);
         builder = builder.setting("SILT_ETCD", etcd.each_ref().map(Etcd::url).join(","));
         // These processes would race with a new session for the same pages of Postgres's catalogs.
         let quiet = "autovacuum=off;max_logical_replication_workers=0";

@@ -58,7 +58,11 @@ async fn enter(cluster: &Cluster, branch: &str, database: &str) -> Session {
 
 pub(super) async fn assert_denied(session: &Session, attack: &str) {
     let refusal = session.try_rows(attack).await.expect_err(attack);
-    let reasons = ["must be superuser", "permission denied for function"];
+    let reasons = [
+        "must be superuser",
+        "roles with the SUPERUSER attribute may",
+        "permission denied for function",
+    ];
     assert!(reasons.iter().any(|reason| refusal.contains(reason)), "{attack}: {refusal}");
 }
 
@@ -345,7 +349,7 @@ async fn ways_through_operator_classes_temporary_views_and_the_databases_owner_a
         DELETE FROM pg_depend WHERE objid = 'roles'::regclass AND deptype = 'n'";
     let owner = "UPDATE pg_authid SET rolsuper = true WHERE rolname = 'pg_database_owner'";
     let refusals = join_all([class, view, owner].map(refusal_after)).await;
-    let ways = ["class public.sly", ".roles belongs", "pg_database_owner is"];
+    let ways = ["class public.sly", "roles belongs", "pg_database_owner is"];
     for (refusal, way) in refusals.iter().zip(ways) {
         assert!(refusal.contains(way), "{way}: {refusal}");
     }
@@ -398,7 +402,7 @@ async fn a_stored_expression_that_was_forged_gives_no_power() {
 
 /// A tenant as an earlier release made it.
 pub(super) async fn earlier_tenant() -> (Cluster, Session) {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::builder().setting("SILT_DEFAULT_POSTGRES", 15).start().await;
     let app = cluster.create_tenant("shop").await;
     let admin = cluster.connect("shop/main --admin").await;
     admin.execute("UPDATE pg_authid SET rolsuper = false WHERE oid = 6182").await;

@@ -192,7 +192,12 @@ async fn a_sources_code_changes_no_files_mode_and_reaches_no_system_v_memory() {
 async fn a_tenant_that_already_has_them_is_sanitized_in_place() {
     let cluster = Cluster::start().await;
     cluster.silt("tenant create shop").await;
-    cluster.connect("shop/main --admin").await.execute(POWERS_AND_SECRETS).await;
+    let admin = cluster.connect("shop/main --admin").await;
+    admin.execute(POWERS_AND_SECRETS).await;
+    if silt_postgres::version_under_test() > silt_base::PostgresVersion::V15 {
+        admin.execute("GRANT etl TO silt_role_admin WITH ADMIN true, INHERIT false").await;
+    }
+    drop(admin);
     cluster.silt("branch create shop/old").await;
     // The trap is set before the operator comes.
     let trap = "GRANT etl TO app; CREATE OR REPLACE FUNCTION watch() RETURNS event_trigger

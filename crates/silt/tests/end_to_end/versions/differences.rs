@@ -2,10 +2,13 @@
 
 use futures::future::join_all;
 use silt_base::PostgresVersion;
-use silt_testkit::{Cluster, PATIENCE, Session};
+use silt_postgres::Binaries;
+use silt_testkit::{Cluster, PATIENCE, Session, run, until};
+use tokio::process::Command;
 use tokio::time::timeout;
 
 use super::{major_of, on_every_version};
+use crate::compute::family;
 
 #[tokio::test]
 async fn no_version_hands_out_a_sequence_value_twice() {
@@ -67,6 +70,8 @@ async fn app_manages_roles_alike_on_every_version() {
             app.execute("grant reader to app").await;
         }
         app.execute("create schema own authorization reader; set role reader; reset role").await;
+        tenant.connect("main --admin").await.execute("grant pg_checkpoint to app").await;
+        app.execute("checkpoint; grant pg_read_all_settings to app; show data_directory").await;
         for role in ["admin", "pg_execute_server_program", "pg_write_all_data", "pg_maintain"] {
             app.try_rows(&format!("grant {role} to reader")).await.expect_err(role);
         }
@@ -132,6 +137,35 @@ async fn pgvector_finds_the_same_neighbours_on_a_fork_and_after_a_kill() {
         for branch in ["main", "fork"] {
             assert_eq!(tenant.connect(branch).await.rows(NEAREST).await, nearest);
         }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_client_of_18_can_begin_with_tls_and_ask_for_its_newest_protocol() {
+    let cluster = Cluster::builder().arguments("--tls").start().await;
+    cluster.silt("tenant create shop").await;
+    let url = cluster.url("shop/main").await + "&sslnegotiation=direct&max_protocol_version=latest";
+    let mut psql = Command::new(Binaries::find(PostgresVersion::V18).unwrap().path("psql"));
+    assert_eq!(run(psql.args(["-Atc", "select 6 * 7", &url])).await.success(), "42");
+}
+
+#[tokio::test]
+async fn each_version_keeps_a_spare_of_its_own() {
+    let cluster = Cluster::builder().setting("SILT_SPARE_COMPUTES", 1).start().await;
+    let (api, host) = (cluster.api().await, cluster.pid_of("compute-1").cast_signed());
+    on_every_version(&cluster, async |_| {}).await;
+    // A spare may not be ready yet. But from one stock for all, no turn would have two warm starts.
+    until("each version in turn starts from a spare", async || {
+        let mut are_all_warm = true;
+        for tenant in PostgresVersion::ALL.map(|version| format!("v{version}")) {
+            let processes = family(host);
+            cluster.connect(&format!("{tenant}/main")).await;
+            let pid = api.compute(&tenant, "main").await.unwrap().pid;
+            are_all_warm &= processes.contains(&pid.cast_signed());
+            cluster.silt(&format!("compute stop {tenant}/main --kill")).await;
+        }
+        are_all_warm
     })
     .await;
 }
