@@ -16,6 +16,7 @@ pub mod reconfiguration;
 mod recovery;
 mod rollback;
 mod uptime;
+pub mod witness;
 
 pub use acceptor::{Acceptor, Head, Record, RequestContext, Step};
 pub use claim::{Candidacy, Claim, ClaimHolder, LockId};

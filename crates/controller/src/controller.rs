@@ -13,9 +13,9 @@ use crate::audit_log::AuditLog;
 use crate::background::{
     Cleaner, GcSchedule, Healer, Inspector, Reclaimer, Rescuer, StorageLimits, Uploader, Worker,
 };
-use crate::bootstrap::{Bootstrap, CatalogRollbackGuard};
+use crate::bootstrap::{Bootstrap, CatalogRollbackGuard, Witnesses};
 use crate::branches::{Announcements, Branches, Logins, Waker};
-use crate::cluster::{Clocks, Marks, Memberships, Nodes, Shards, WalSearch};
+use crate::cluster::{AcceptorNames, Clocks, Marks, Memberships, Nodes, Shards, WalSearch};
 use crate::computes::Computes;
 use crate::history::History;
 use crate::migrations::VersionKeeper;
@@ -84,10 +84,19 @@ impl Controller {
         staging_files: StagingFiles,
         options: &Options,
     ) -> Self {
+        let nodes = Arc::new(Nodes::new(&node, rows.clone(), options));
+        let witnesses = Witnesses { nodes: nodes.clone(), dialer: node.dialer().clone() };
         let rollback_guard =
-            CatalogRollbackGuard::new(&rows, objects.clone(), options.lost_catalog_edition);
-        let shared =
-            Shared::new(&node, rows.clone(), objects.clone(), rollback_guard.clone(), options);
+            CatalogRollbackGuard::new(&rows, objects.clone(), options.lost_catalog_edition)
+                .with_witnesses(witnesses, options.catalog.etcd.is_empty());
+        let shared = Shared::new(
+            &node,
+            nodes,
+            rows.clone(),
+            objects.clone(),
+            rollback_guard.clone(),
+            options,
+        );
         let bootstrap = Arc::new(Bootstrap::new(
             node.clone(),
             rows,
@@ -141,6 +150,7 @@ impl Controller {
 impl Shared {
     fn new(
         node: &Node,
+        nodes: Arc<Nodes>,
         rows: Rows,
         objects: Objects,
         rollback_guard: CatalogRollbackGuard,
@@ -148,7 +158,6 @@ impl Shared {
     ) -> Self {
         let dialer = node.dialer().clone();
         let (acceptors, servers) = (Acceptors::new(&dialer), Servers::new(dialer.clone()));
-        let nodes = Arc::new(Nodes::new(node, rows.clone(), options));
         let shards = Arc::new(Shards::new(
             rows.clone(),
             nodes.clone(),
@@ -156,6 +165,7 @@ impl Shared {
             options.standby_from,
         ));
         let search = Arc::new(WalSearch {
+            acceptor_names: AcceptorNames::new(objects.clone()),
             rows: rows.clone(),
             nodes: nodes.clone(),
             acceptors: acceptors.clone(),

@@ -80,6 +80,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
             probe,
             nodes.keep_time(&node),
             nodes.keep_in_sync(),
+            controller.history.search.acceptor_names.keep_current(nodes),
             controller.rows.keep_counting_time(),
             controller.history.clocks.keep_comparing(),
             controller.version.run(),

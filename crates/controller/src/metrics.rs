@@ -11,6 +11,7 @@ pub struct Metrics {
     pub catalog_conflicts: Counter,
     pub catalog_commit_seconds: Histogram,
     pub catalog_snapshot_age_seconds: Gauge,
+    pub catalog_witnesses: Gauge,
     pub request_seconds: Histogram,
     pub requests_failed: Counter,
     pub requests_refused: Counter,
@@ -34,6 +35,8 @@ impl Metrics {
             node.update_status(|status| {
                 status.figures.insert("logs_moved".into(), self.memberships_changed.get());
                 status.figures.insert("shards_moved".into(), self.shards_moved.get());
+                let witnesses = self.catalog_witnesses.get() as u64;
+                status.figures.insert("catalog_witnesses".into(), witnesses);
                 let crowded = self.timelines_in_too_few_zones.get() as u64;
                 status.figures.insert("timelines_in_too_few_zones".into(), crowded);
             });
@@ -54,6 +57,10 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
         catalog_snapshot_age_seconds: gauge(
             "catalog_snapshot_age_seconds",
             "Time since a snapshot last had every change to the catalog; 0 unless it leads",
+        ),
+        catalog_witnesses: gauge(
+            "catalog_witnesses",
+            "Acceptors that confirm changes; 0 while changes wait for object storage",
         ),
         request_seconds: seconds("request_seconds", "Time to answer an API request"),
         requests_failed: counter(

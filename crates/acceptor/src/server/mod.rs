@@ -13,6 +13,7 @@ use std::time::{Duration, Instant, SystemTime};
 use bytes::Bytes;
 use silt_base::{Error, Lsn, Member, Result, TenantId, TimelineId};
 use silt_consensus::dates::StampReport;
+use silt_consensus::witness::CatalogMark;
 use silt_consensus::{
     Action, BATCH_BYTES, DiskWatermark, Epoch, Outcome, RUN_BYTES_MAX, Reply, TimelineState, Uptime,
 };
@@ -45,6 +46,8 @@ pub struct Server {
     /// Set once the catalog itself has found nothing against it.
     confirmed: watch::Sender<Option<Arc<Engine>>>,
     budget: Budget,
+    /// Held while the catalog's mark is read or written.
+    storing_mark: Mutex<()>,
     connections: Connections,
     /// For writers' connections, whose threads also write their small commits.
     lanes: Lanes,
@@ -71,6 +74,7 @@ impl Server {
             witness,
             trusted,
             confirmed,
+            storing_mark: Mutex::default(),
             budget,
             connections,
             lanes: Lanes::shared(),
@@ -246,6 +250,20 @@ impl log::Service for Calls {
         let engine = running_as(&self.server.confirmed, member).await?;
         tracing::warn!("an operator vouches that this disk is no old copy");
         engine.check(engine.store.vouch())
+    }
+
+    async fn witness_catalog(
+        &self,
+        caller: &Principal,
+        member: Member,
+        shown: Option<CatalogMark>,
+    ) -> Result<CatalogMark> {
+        caller.require(&[Role::Controller])?;
+        let store = running_as(&self.server.trusted, member).await?.store.clone();
+        // So a disk that hangs holds one thread.
+        let turn = timeout(START_PATIENCE, self.server.storing_mark.lock()).await;
+        let _turn = turn.map_err(|_| Error::busy("the disk is slow"))?;
+        blocking(move || store.catalog_witness.show(shown)).await
     }
 
     async fn marks_of(&self, caller: &Principal, member: Member) -> Result<Vec<DiskWatermark>> {

@@ -7,6 +7,7 @@
 //!   timelines leave memory, and frees segments.
 
 mod boot_witness;
+mod catalog_witness;
 mod clock;
 mod committer;
 mod draws;
@@ -28,6 +29,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use catalog_witness::CatalogWitness;
 pub use clock::Now;
 use clock::StampClock;
 pub use committer::{Answer, Committer, Task};
@@ -119,6 +121,7 @@ impl Draft {
 
 pub struct Store {
     pub clock: StampClock,
+    pub catalog_witness: CatalogWitness,
     me: Member,
     key: MarkKey,
     is_new: bool,
@@ -159,6 +162,7 @@ impl Store {
         if me.node != node {
             return Err(Error::invalid(format_args!("this disk belongs to {}", me.node)));
         }
+        let catalog_witness = CatalogWitness::new(disk.clone());
         let (index, segments) = (Arc::new(index), Arc::new(Segments::open(disk, summary.layout)?));
         let (opened, checkpoint) = (Instant::now(), summary.position);
         let mut tables = Tables::load(index.clone(), summary, opened)?;
@@ -167,6 +171,7 @@ impl Store {
         })?;
         let store = Arc::new(Self {
             clock: StampClock::default(),
+            catalog_witness,
             me,
             key,
             is_new,

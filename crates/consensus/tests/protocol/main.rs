@@ -3,10 +3,13 @@
 //! - [`transcripts`] tell one race each, as a story.
 //! - [`simulation`] draws faults from a seed, in a [`world`] of simulated time, disks and network.
 //! - [`model`] tries every order of events in a small configuration.
+//!
+//! [`witnesses`] simulates another protocol, by which acceptors expose an old catalog.
 
 mod model;
 mod simulation;
 mod transcripts;
+mod witnesses;
 mod world;
 
 use silt_base::{Incarnation, Lsn, Member};

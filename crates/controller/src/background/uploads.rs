@@ -16,7 +16,9 @@ use super::storage_limit::is_check_due;
 use super::{GcSchedule, LONG_CALL, Running, within};
 use crate::cluster::Shards;
 use crate::history::{History, window};
-use crate::rows::{Key, LostEdition, Owners, Rows, Tenant, Timeline, TimelineRef, Uploads, Work};
+use crate::rows::{
+    Announcement, Key, LostEdition, Owners, Rows, Tenant, Timeline, TimelineRef, Uploads, Work,
+};
 
 /// Reports repeat, so a timeline that finds no room is uploaded on a later one.
 /// One page server may have 38% of these, so one that is stuck leaves room for the others.
@@ -161,6 +163,12 @@ impl Uploader {
                 return Ok(Err(Error::not_found("the timeline was deleted")));
             };
             Shards::check_generation(&transaction, reference.tenant, shard, generation).await?;
+            // Acceptors will trim the WAL, and only this keeps an old catalog from sweeping the layers.
+            if timeline.announcement == Some(Announcement::Due) {
+                self.history.search.store_first_members(&timeline).await?;
+                let announcement = Some(Announcement::Made);
+                transaction.put(&Timeline { announcement, ..timeline.clone() });
+            }
             let stored = transaction.get(&Uploads::at(reference.id)).await?;
             let mut uploads = stored.unwrap_or_else(|| Uploads::none(&timeline));
             uploads.aged = uploads.aged.or(Some(uploads.latest()));

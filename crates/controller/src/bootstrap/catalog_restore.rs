@@ -6,7 +6,7 @@ use silt_consensus::old_catalog::{generation_floor, skip_past};
 
 use super::deadlines;
 use crate::rows::{
-    Edition, Key, LostEdition, Owners, Raises, Row, Rows, Timeline, Transaction, Work,
+    Appointment, Edition, Key, LostEdition, Owners, Raises, Row, Rows, Timeline, Transaction, Work,
 };
 
 const ROWS_AT_ONCE: usize = 32;
@@ -54,6 +54,7 @@ impl CatalogRestore {
                 transaction.put(&LostEdition(self.lost));
                 transaction.put(&Edition(self.lost));
                 transaction.put(&Raises::since(self.lost + 1));
+                transaction.delete(Key::<Appointment>::all());
             }
             Ok(())
         });

@@ -57,7 +57,9 @@ impl EditionCopies {
         // Puts overlap, and may end in any order.
         let mut own = self.own.lock();
         let place = own.partition_point(|older| *older > path);
-        own.insert(place, path);
+        if own.get(place) != Some(&path) {
+            own.insert(place, path);
+        }
         Ok(())
     }
 

@@ -6,6 +6,7 @@ mod deadlines;
 mod edition_copies;
 mod rollback_guard;
 mod shared_raises;
+mod witnesses;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -21,6 +22,7 @@ use tokio::time::Instant;
 pub use self::catalog_restore::CatalogRestore;
 pub use self::edition_copies::EditionCopies;
 pub use self::rollback_guard::CatalogRollbackGuard;
+pub use self::witnesses::Witnesses;
 use crate::cluster::Nodes;
 use crate::rows::{Cluster, ClusterId, Founder, Image, Key, Restoring, Rows};
 use crate::tenants::write_empty_image;
@@ -74,8 +76,9 @@ impl Bootstrap {
         self.cluster_id.get().copied()
     }
 
+    /// Whether background work may begin, some of which destroys data.
     pub fn is_laid(&self) -> bool {
-        matches!(*self.image.borrow(), Some(Ok(_)))
+        self.rollback_guard.is_vouched_for() && matches!(*self.image.borrow(), Some(Ok(_)))
     }
 
     pub async fn empty_image(&self) -> Result<Image> {
@@ -90,10 +93,9 @@ impl Bootstrap {
         let check = async {
             self.migrate().await?;
             self.check_objects(self.update_cluster(None).await?).await?;
-            self.rollback_guard.vouch().await?;
             // Whoever uses the catalog takes a node that the roster lacks for gone.
             self.nodes.learn(self.rows.all(Key::all()).await?);
-            Ok(())
+            self.rollback_guard.vouch().await
         };
         let verdict = check.await;
         self.rows.set_trust(verdict.clone());

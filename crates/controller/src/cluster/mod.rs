@@ -3,6 +3,7 @@
 //! [`roster`], `diagnosis`, `reach`, [`placement`], [`hosts`], `balance` and `skew` decide and do no
 //! I/O. The rest act on what they decide.
 
+mod acceptor_names;
 mod balance;
 mod clocks;
 mod diagnosis;
@@ -20,6 +21,7 @@ mod shards;
 mod skew;
 mod wal_search;
 
+pub use acceptor_names::AcceptorNames;
 pub use clocks::Clocks;
 pub use marks::Marks;
 pub use memberships::{Memberships, crowding, set_membership, unindex};

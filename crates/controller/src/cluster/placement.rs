@@ -36,6 +36,15 @@ pub fn members(roster: &Roster) -> Result<Vec<Member>> {
     Ok(chosen)
 }
 
+/// The acceptors that are to witness the catalog's edition.
+pub fn witnesses(roster: &Roster) -> Option<Vec<Member>> {
+    let mut chosen = Vec::new();
+    while chosen.len() < MEMBERS {
+        chosen.push(best_acceptor(roster, &chosen, |_| true)?.row.member()?);
+    }
+    Some(chosen)
+}
+
 fn too_few(roster: &Roster) -> Error {
     let joined = roster.of(Role::Acceptor).filter(|node| node.row.member().is_some());
     if joined.count() < MEMBERS {

@@ -2,8 +2,9 @@
 //!
 //! A timeline that has no members in the old catalog may have been written since. To take it for
 //! empty would drop those commits and use their LSNs again. So its first membership is put in
-//! object storage before any writer starts, as a format byte and a postcard record. From there, as
-//! from the old catalog's, [`silt_consensus::old_catalog`] finds the present one.
+//! object storage, as a format byte and a postcard record: beside its first writer's start, and at
+//! the latest before an upload counts. From there, from the old catalog's, or by asking every
+//! acceptor, [`silt_consensus::old_catalog`] finds the present one.
 //!
 //! How each change of members ended is stored in the same form.
 
@@ -21,7 +22,7 @@ use silt_objects::{
     Objects, classify, first_members_path, later_members_prefix, make_durable, timeline_prefix,
 };
 
-use super::{Nodes, set_membership};
+use super::{AcceptorNames, Nodes, set_membership};
 use crate::bootstrap::CatalogRollbackGuard;
 use crate::rows::{Row, Rows, Timeline, TimelineRef, Uploads, Work, WriteOff};
 
@@ -34,6 +35,7 @@ pub struct WalSearch {
     pub nodes: Arc<Nodes>,
     pub acceptors: Acceptors,
     pub objects: Objects,
+    pub acceptor_names: AcceptorNames,
     pub rollback_guard: CatalogRollbackGuard,
 }
 
@@ -41,7 +43,9 @@ impl WalSearch {
     /// Returns once object storage shows that the timeline may be written, and that the catalog
     /// has it: a client can connect to a branch whose creation was never confirmed.
     pub async fn announce_writer(&self, timeline: &Timeline, is_first: bool) -> Result<()> {
-        let Some(members) = &timeline.membership else { return Ok(()) };
+        if timeline.membership.is_none() {
+            return Ok(());
+        }
         // Whoever recorded the first writer may have died before this step.
         let has_commits = async {
             let saved = self.log(timeline).last_known_saved(timeline.start + 1).await;
@@ -50,10 +54,20 @@ impl WalSearch {
         if !is_first && has_commits.await {
             return Ok(());
         }
-        let path = first_members_path(timeline.tenant.id, timeline.id);
         let (created, confirmed) =
-            tokio::join!(self.create(&path, members), self.rollback_guard.confirm());
+            tokio::join!(self.store_first_members(timeline), self.rollback_guard.confirm());
         created.and(confirmed)
+    }
+
+    /// Whether the timeline may take commits before its first members are stored.
+    pub fn may_store_members_later(&self, timeline: &Timeline) -> bool {
+        self.rollback_guard.witnessed_since().is_some()
+            && timeline.membership.as_ref().is_some_and(|it| self.acceptor_names.include_all(it))
+    }
+
+    pub async fn store_first_members(&self, timeline: &Timeline) -> Result<()> {
+        let Some(members) = &timeline.membership else { return Ok(()) };
+        self.create(&first_members_path(timeline.tenant.id, timeline.id), members).await.map(drop)
     }
 
     /// The membership that ends the change `joint`: `proposed`, unless another got its generation first.
@@ -91,7 +105,11 @@ impl WalSearch {
     /// Fails unless the row may be believed about where the timeline's WAL is, or that it has none.
     /// If an old copy of the catalog has passed for current, it puts the row in doubt.
     pub async fn check_known(&self, timeline: &Timeline) -> Result<()> {
+        // Witnesses that have confirmed every change since it was made would have refused the copy.
+        let since = self.rollback_guard.witnessed_since();
+        let is_witnessed = since.zip(timeline.created_at).is_some_and(|(since, made)| since < made);
         if timeline.membership.is_none()
+            && !is_witnessed
             && let Some(first) = self.first_members(timeline.reference()).await?
         {
             self.store(timeline, Some(first), Some(Generation(0))).await?;
@@ -126,6 +144,10 @@ impl WalSearch {
         if known == Membership::UNKNOWN {
             known = self.first_members(timeline).await?.unwrap_or(known);
         }
+        let unknown_acceptor = match known == Membership::UNKNOWN {
+            true => self.acceptor_names.find_unknown(&self.nodes).await?,
+            false => None,
+        };
         let census =
             self.census(&Timeline { membership: Some(known.clone()), ..row.clone() }).await?;
         let floor = row.unverified_generation.unwrap_or(Generation(0));
@@ -155,7 +177,12 @@ impl WalSearch {
             Finding::Unheard if census.silent.len() + census.displaced.len() > 0 => {
                 "an acceptor that may have it is silent"
             }
-            Finding::Unheard => return self.store(row, None, None).await,
+            Finding::Unheard => match unknown_acceptor {
+                Some(object) => {
+                    &format!("the object {object} names an acceptor that has not joined")
+                }
+                None => return self.store(row, None, None).await,
+            },
         };
         Err(Error::unavailable(format_args!(
             "the WAL of timeline {timeline} is not found: {obstacle}; start every acceptor on its \

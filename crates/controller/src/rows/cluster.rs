@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use silt_base::{NodeName, PostgresVersion};
+pub use silt_consensus::witness::{Appointment, Raise, Raises};
 
 use super::{Image, Key, Row};
 
@@ -95,46 +96,11 @@ impl Row for Edition {
     }
 }
 
-/// The making of one edition.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Raise {
-    pub edition: u64,
-    /// The start of the controller that made it.
-    pub start: u64,
-    /// Counts that controller's attempts, since it may never learn that one was committed.
-    pub attempt: u64,
-}
+impl Row for Appointment {
+    const TABLE: &str = "witnesses";
 
-/// Tells the catalog from another that has made the same editions. Each raise is here before it is
-/// in object storage.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Raises {
-    /// Editions before this are settled: a later one is in object storage, or they were given up.
-    since: u64,
-    /// The last raise of each controller that has made an edition from `since` on.
-    last: Vec<Raise>,
-}
-
-impl Raises {
-    pub fn since(since: u64) -> Self {
-        Self { since, last: Vec::new() }
-    }
-
-    pub fn has_settled(&self, raise: &Raise) -> bool {
-        raise.edition < self.since
-    }
-
-    /// Whether `raise` was made on another catalog.
-    pub fn lacks(&self, raise: &Raise) -> bool {
-        let covers = |last: &Raise| last.start == raise.start && last.attempt >= raise.attempt;
-        !self.has_settled(raise) && !self.last.iter().any(covers)
-    }
-
-    /// `copied` is an edition of this catalog that is in object storage.
-    pub fn add(&mut self, raise: Raise, copied: u64) {
-        self.since = self.since.max(copied);
-        self.last.retain(|last| last.start != raise.start && last.edition >= self.since);
-        self.last.push(raise);
+    fn key(&self) -> Key<Self> {
+        Key::all()
     }
 }
 

@@ -48,8 +48,7 @@ pub struct Timeline {
     /// Its states from this position on have no known way to a superuser. The position may lie in an
     /// ancestor, and is never beyond the head. `None` if that is known of no state.
     pub sanitized_from: Option<Lsn>,
-    /// Only for a timeline that was made with its members. Any other's first writer is announced
-    /// before it starts.
+    /// Set with its first members, except by earlier releases.
     pub announcement: Option<Announcement>,
 }
 

@@ -21,7 +21,7 @@ tokio::task_local! {
     static READS: RefCell<BTreeSet<Read>>;
 }
 
-/// Commits with each change to its subject, and goes only once a later edition is in object storage.
+/// Commits with each change to its subject, and goes only once a later edition is confirmed.
 /// So what was read is confirmed if no such row is found afterwards.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unconfirmed {
@@ -93,7 +93,7 @@ impl Rows {
         Ok(changes.await?.iter().any(Option::is_some))
     }
 
-    /// `changes` must have been read before the commit of an edition that is now in object storage.
+    /// `changes` must have been read before the commit of an edition that is now confirmed.
     pub async fn forget_confirmed(&self, changes: &[Unconfirmed]) -> Result<()> {
         for changes in changes.chunks(DELETIONS_PER_TRANSACTION) {
             let forget = self.transact(|transaction| async move {

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use silt_base::{Lsn, Member, Membership, TenantId, TimelineId};
 use silt_consensus::dates::{StampReport, WallTime};
+use silt_consensus::witness::CatalogMark;
 use silt_consensus::{DiskWatermark, Epoch, RecoveryResponse, Uptime};
 
 use crate::{Protocol, Role};
@@ -104,4 +105,8 @@ crate::service! {
 
     /// An operator's word that `member`'s disk is no old copy.
     fn vouch(member: Member) -> ();
+
+    /// From a controller: has `member` store `shown` if it follows the mark that it holds. Returns
+    /// the one that it holds then.
+    fn witness_catalog(member: Member, shown: Option<CatalogMark>) -> CatalogMark;
 }

@@ -114,6 +114,7 @@ impl Rescuer {
         }
         let survey = self.survey_for(timeline, agreed).await?;
         check_loss(survey.donor().map_or(survey.end, |(_, status)| status.end), agreed)?;
+        self.history.search.rollback_guard.stop_waiting_for_witnesses().await?;
         let is_wanted = !self.history.is_unreachable(timeline).await?;
         if is_wanted {
             insist(|| self.secure_ancestors(timeline, &survey)).await?;

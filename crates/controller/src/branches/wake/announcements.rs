@@ -1,8 +1,10 @@
-//! Announces a fork's first writer while that writer starts.
+//! Announces a timeline's first writer: has its members confirmed, and puts them in object storage.
+//! Nobody waits for the put if an old catalog could find the WAL without it.
 //!
 //! A fork that is started as it is made has its members in the transaction that makes it. So no
 //! copy of the catalog can give it others, and its writer may be elected at once. Only clients must
 //! wait: no gateway is told of the compute while the timeline's [`Announcement`] is due.
+//! Any other first writer starts only afterwards.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -13,10 +15,11 @@ use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use silt_base::waits::{self, Waits};
 use silt_base::{Result, TimelineId};
+use silt_objects::{delete_all, first_members_path};
 use tokio::time::timeout;
 
 use crate::cluster::WalSearch;
-use crate::rows::{Announcement, Row, Timeline};
+use crate::rows::{Announcement, Pin, Row, Timeline};
 
 /// For requests that read the row just before it changed.
 const REMEMBERED_FOR: Duration = Duration::from_secs(1);
@@ -62,22 +65,39 @@ impl Announcements {
     /// Makes the announcement in the background. Later logins share this attempt.
     pub(super) fn begin(self: &Arc<Self>, timeline: &Timeline) -> Outcome {
         let (search, row) = (self.search.clone(), timeline.clone());
-        let announce = waits::apart(async move { search.announce_writer(&row, true).await });
+        let puts_later = search.may_store_members_later(timeline);
+        let announce = waits::apart(async move {
+            match puts_later {
+                true => search.rollback_guard.confirm().await,
+                false => search.announce_writer(&row, true).await,
+            }
+        });
         let outcome = announce.boxed().shared();
         self.own.lock().insert(timeline.id, outcome.clone());
-        tokio::spawn(self.clone().record(timeline.clone(), outcome.clone()));
+        tokio::spawn(self.clone().record(timeline.clone(), outcome.clone(), puts_later));
         outcome
     }
 
     /// Tells other controllers of a success. After any failure, the next wake announces again.
-    async fn record(self: Arc<Self>, timeline: Timeline, outcome: Outcome) {
+    async fn record(self: Arc<Self>, timeline: Timeline, outcome: Outcome, puts_later: bool) {
         let (key, rows) = (&timeline.key(), self.search.rows.speculative());
-        let record = rows.transact(|transaction| async move {
-            if let Some(row) = transaction.get(key).await? {
+        let record = async {
+            if puts_later {
+                self.search.store_first_members(&timeline).await?;
+            }
+            let record = rows.transact(|transaction| async move {
+                let Some(row) = transaction.get(key).await? else { return Ok(true) };
+                let is_ended = row.is_ended;
                 transaction.put(&Timeline { announcement: Some(Announcement::Made), ..row });
+                Ok(is_ended)
+            });
+            // A short run may have been reclaimed before the put landed.
+            if record.await? && rows.first(&Pin::on(timeline.id)).await?.is_none() {
+                let path = first_members_path(timeline.tenant.id, timeline.id);
+                delete_all(&self.search.objects, vec![path]).await?;
             }
             Ok(())
-        });
+        };
         match outcome.clone().map(|it| it.0).and_then(|()| record).await {
             Ok(()) => tokio::time::sleep(REMEMBERED_FOR).await,
             Err(error) => tracing::debug!(timeline = %timeline.id, %error, "cannot announce"),

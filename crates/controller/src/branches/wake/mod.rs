@@ -93,7 +93,6 @@ impl Waker {
             place.as_ref()?;
             transaction.expect_absent(Slot::at(timeline.id, None));
             let slot = Slot::empty(timeline.id, None);
-            let timeline = Timeline { announcement: Some(Announcement::Due), ..timeline };
             self.record_writer(transaction, timeline, slot, PlacementHints::default()).ok()
         };
         let (branch, reserved) =
@@ -308,7 +307,8 @@ impl Waker {
         });
         let (reserved, woken, timeline) = reserve.await?;
         if reserved.compute.pin.is_none() {
-            self.announcements.finish(&timeline).await.context(format_args!("start {path}"))?;
+            let timeline = reserved.fresh.as_ref().map_or(&timeline, |it| &it.timeline);
+            self.announcements.finish(timeline).await.context(format_args!("start {path}"))?;
         }
         Ok((reserved, woken))
     }
@@ -358,6 +358,7 @@ impl Waker {
             let members = placement::members(&roster)?;
             members.iter().for_each(|member| roster.count_placed(member.node));
             let first = Membership { generation: Generation(1), members, successors: None };
+            timeline.announcement = Some(Announcement::Due);
             set_membership(transaction, &roster, &mut timeline, first);
         }
         transaction.put(&compute);

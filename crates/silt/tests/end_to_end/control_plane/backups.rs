@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use silt_api::{At, Client, CreateBranch, CreateTenant, RestoreBranch, UpdateTenant};
 use silt_base::ErrorKind::{Denied, NotFound, Unavailable};
-use silt_testkit::{Cluster, Session, repository_file, run, until};
+use silt_testkit::{Builder, Cluster, Session, repository_file, run, until};
 use tokio::process::Command;
 
 use super::{Shop, assert_fails};
@@ -14,14 +14,14 @@ const CONTROLLER: &str = "controller-1";
 
 impl Shop {
     /// Stops the controller, and copies one file of its directory over another.
-    async fn copy_catalog(&self, from: &str, to: &str) {
+    pub(super) async fn copy_catalog(&self, from: &str, to: &str) {
         self.cluster.kill_node(CONTROLLER).await;
         let dir = self.cluster.dir_of(CONTROLLER);
         std::fs::copy(dir.join(from), dir.join(to)).unwrap();
     }
 
     /// Returns the edition that the controller names as lost.
-    async fn expect_refusal(&self) -> String {
+    pub(super) async fn expect_refusal(&self) -> String {
         let refusal = self.cluster.try_silt("node start controller-1").await;
         assert!(refusal.code != Some(0) && refusal.stderr.contains("is an old copy"));
         refusal.stderr.split_whitespace().last().unwrap().to_owned()
@@ -119,21 +119,31 @@ async fn a_fork_that_was_first_written_after_the_backup_keeps_its_wal() {
     assert_eq!(shop.steps("unwritten").await, "1,4");
 }
 
+/// Object storage then confirms every change, as it does while most acceptors are down.
+fn without_witnesses() -> Builder {
+    Cluster::builder().embedded().setting("SILT_PLANTED_BUG", "no-witnesses")
+}
+
 /// Returns the file that is in their way. The rest of object storage stays within reach, since page
 /// servers that lack a layer could serve no wake.
 fn block_editions(cluster: &Cluster) -> PathBuf {
-    let editions = cluster.dir().join("objects/catalog-editions");
-    std::fs::rename(&editions, cluster.dir().join("away")).unwrap();
+    block_folder(cluster, "catalog-editions")
+}
+
+pub(super) fn block_folder(cluster: &Cluster, name: &str) -> PathBuf {
+    let folder = cluster.dir().join("objects").join(name);
+    std::fs::create_dir_all(&folder).unwrap();
+    std::fs::rename(&folder, cluster.dir().join(name)).unwrap();
     // A put may have made the folder again.
-    while std::fs::write(&editions, "not a directory").is_err() {
-        std::fs::remove_dir_all(&editions).ok();
+    while std::fs::write(&folder, "not a directory").is_err() {
+        std::fs::remove_dir_all(&folder).ok();
     }
-    editions
+    folder
 }
 
 #[tokio::test]
 async fn with_object_storage_down_branches_wake_and_commit_and_no_change_is_confirmed() {
-    let builder = Cluster::builder().embedded();
+    let builder = without_witnesses();
     let shop = Shop::start_with(builder, CreateTenant::named("shop")).await;
     shop.write("main", 1).await;
     let token = shop.api.create_token(&Default::default()).await.unwrap();
@@ -158,7 +168,7 @@ async fn with_object_storage_down_branches_wake_and_commit_and_no_change_is_conf
 
 #[tokio::test]
 async fn a_list_that_cannot_be_confirmed_names_the_way_to_see_it_and_branches_stay_in_reach() {
-    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    let shop = Shop::start_with(without_witnesses(), CreateTenant::named("shop")).await;
     let lsn = shop.write("main", 1).await;
     shop.api.stop_compute("shop", "main", Default::default()).await.unwrap();
     let editions = block_editions(&shop.cluster);
@@ -184,7 +194,7 @@ async fn a_list_that_cannot_be_confirmed_names_the_way_to_see_it_and_branches_st
 
 #[tokio::test]
 async fn no_url_position_or_export_shows_a_fork_a_restore_or_a_password_that_is_unconfirmed() {
-    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    let shop = Shop::start_with(without_witnesses(), CreateTenant::named("shop")).await;
     let lsn = shop.write("main", 1).await;
     for name in ["restored", "rotated", "deleted"] {
         shop.fork(name, "main", None).await.unwrap();
@@ -228,7 +238,7 @@ async fn no_url_position_or_export_shows_a_fork_a_restore_or_a_password_that_is_
 
 #[tokio::test]
 async fn a_tenant_whose_undelete_is_unconfirmed_takes_no_commit() {
-    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    let shop = Shop::start_with(without_witnesses(), CreateTenant::named("shop")).await;
     shop.write("main", 1).await;
     let url = shop.url("main", None).await.unwrap();
     shop.api.remove_tenant("shop", false).await.unwrap();
@@ -257,7 +267,7 @@ async fn fork_and_start(shop: &Shop, name: &str) -> String {
 
 #[tokio::test]
 async fn a_forks_compute_starts_before_the_fork_is_confirmed_and_admits_nobody_until_then() {
-    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    let shop = Shop::start_with(without_witnesses(), CreateTenant::named("shop")).await;
     let editions = block_editions(&shop.cluster);
     let url = fork_and_start(&shop, "new").await;
     assert!(Session::try_connect(&url).await.is_err(), "an old catalog would lack its commits");
@@ -269,7 +279,7 @@ async fn a_forks_compute_starts_before_the_fork_is_confirmed_and_admits_nobody_u
 
 #[tokio::test]
 async fn nor_until_its_first_members_are_stored_which_the_next_controller_sees_to() {
-    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    let shop = Shop::start_with(without_witnesses(), CreateTenant::named("shop")).await;
     let folder = shop.cluster.dir().join("objects/first-members");
     std::fs::remove_dir_all(&folder).unwrap();
     std::fs::write(&folder, "not a directory").unwrap();
@@ -293,7 +303,7 @@ async fn nor_until_its_first_members_are_stored_which_the_next_controller_sees_t
 
 #[tokio::test]
 async fn a_look_at_the_past_is_no_change_that_lists_wait_for() {
-    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    let shop = Shop::start_with(without_witnesses(), CreateTenant::named("shop")).await;
     let lsn = shop.write("main", 1).await;
     block_editions(&shop.cluster);
     let impatient = shop.api.retrying_for(Duration::ZERO);
@@ -305,7 +315,7 @@ async fn a_look_at_the_past_is_no_change_that_lists_wait_for() {
 
 #[tokio::test]
 async fn the_console_shows_the_nodes_while_the_tenants_cannot_be_confirmed() {
-    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    let shop = Shop::start_with(without_witnesses(), CreateTenant::named("shop")).await;
     let (cluster, impatient) = (&shop.cluster, shop.api.retrying_for(Duration::ZERO));
     block_editions(cluster);
     impatient.remove_tenant("shop", true).await.unwrap_err();
@@ -321,7 +331,7 @@ async fn the_console_shows_the_nodes_while_the_tenants_cannot_be_confirmed() {
 /// As when object storage is full: only a purge can then make room for a confirmation.
 #[tokio::test]
 async fn while_nothing_is_confirmed_a_run_leaves_no_fork_and_a_purge_frees_its_space() {
-    let shop = Shop::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
+    let shop = Shop::start_with(without_witnesses(), CreateTenant::named("shop")).await;
     shop.write("main", 1).await;
     shop.api.upload("shop", "main").await.unwrap();
     assert!(!shop.cluster.tenant_objects().is_empty());

@@ -21,6 +21,7 @@ mod snapshots;
 mod stamps;
 mod times;
 mod undelete;
+mod witnesses;
 
 use silt_api::{At, Client, CreateBranch, CreateTenant, UrlQuery};
 use silt_base::{ErrorKind, Lsn, Result};

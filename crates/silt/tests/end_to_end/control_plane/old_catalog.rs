@@ -36,7 +36,7 @@ impl Shop {
     }
 
     /// Follows the runbook, and leaves the acceptors to the caller. If the copy is to pass for
-    /// current, object storage forgets the editions, as if it had been down.
+    /// current, object storage and the witnesses forget the editions.
     async fn restore_catalog(&self, is_noticed: bool, acceptors: &[&str]) {
         let (cluster, catalog) =
             (&self.cluster, self.cluster.dir_of(CONTROLLER).join("catalog.redb"));
@@ -48,6 +48,9 @@ impl Shop {
             start.env("SILT_LOST_CATALOG_EDITION", refusal.split_whitespace().last().unwrap());
         } else {
             fs::remove_dir_all(cluster.dir().join("objects/catalog-editions")).unwrap();
+            for acceptor in FIRST.iter().chain(&LATER) {
+                fs::remove_file(cluster.dir_of(acceptor).join("journal/catalog-mark")).ok();
+            }
         }
         silt_testkit::run(&mut start).await.success();
         for node in
@@ -57,7 +60,7 @@ impl Shop {
         }
     }
 
-    async fn empty_disk_of(&self, acceptor: &str) {
+    pub(super) async fn empty_disk_of(&self, acceptor: &str) {
         self.cluster.kill_node(acceptor).await;
         fs::remove_dir_all(self.cluster.dir_of(acceptor)).unwrap();
     }

@@ -22,11 +22,11 @@ use self::psql::Psql;
 #[rustfmt::skip]
 const COSTS: &[Row] = &[
     //                                       quorum catalog objects node host mailbox
-    ("a tenant's first fork",               [     0,      9,      7,   0,   0,      0]),
+    ("a tenant's first fork",               [     1,      8,      0,   0,   0,      0]),
 
-    ("a fork",                              [     1,      5,      5,   0,   0,      0]),
+    ("a fork",                              [     2,      4,      0,   0,   0,      0]),
 
-    ("a first connection",                  [     5,      8,      7,   6,  11,     56]),
+    ("a first connection",                  [     6,      7,      0,   6,  11,     56]),
 
     ("a select",                            [     1,      0,      0,   0,   0,      0]),
 
@@ -42,9 +42,9 @@ const COSTS: &[Row] = &[
 
     ("a disposable fork's transaction",     [     1,      0,      0,   0,   1,      0]),
 
-    ("a drop",                              [     3,      8,      5,   1,   0,      0]),
+    ("a drop",                              [     4,      7,      0,   1,   0,      0]),
 
-    ("a started fork, to its first answer", [     5,      7,      5,   5,  11,     60]),
+    ("a started fork, to its first answer", [     6,      6,      0,   5,  11,     60]),
 ];
 
 const SCHEMA: &str = "

@@ -1,26 +1,32 @@
 //! Exposes a catalog that has gone back in time, as one restored from a backup has.
 //!
-//! After a controller has changed the catalog, it raises a count there and then copies the count
-//! to object storage. So the true catalog is never behind any copy, and a backup soon is. A client
-//! is told that its change was made only after that.
+//! After a controller has changed the catalog, it raises a count there, shows the count to a
+//! majority of the acceptors that are its witnesses, and copies it to object storage. So the true
+//! catalog is never behind either, and a backup soon is. A client is told that its change was made
+//! once the witnesses have the count or, if there are none, once object storage has it.
 //!
 //! A count orders the copies of one history. After a restore there are two, and the lost one may have
 //! counted further while puts failed. So each copy also names the raise that made it, and a catalog
 //! that lacks a raise is refused whatever its count.
+
+mod appointments;
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
+use silt_api::Timestamp;
 use silt_base::{Error, ErrorKind, Result};
+use silt_consensus::witness::{Lease, Proof};
 use silt_objects::Objects;
 use tokio::sync::{Mutex, Semaphore, watch};
 
-use super::CatalogRestore;
 use super::edition_copies::{EditionCopies, Listing};
 use super::shared_raises::{Need, SharedRaises};
-use crate::rows::{Edition, Key, Raise, Raises, Rows, Unconfirmed};
+use super::{CatalogRestore, Witnesses};
+use crate::rows::{Appointment, Edition, Key, Raise, Raises, Rows, Unconfirmed};
 
 /// Less than it takes to restore a catalog.
 const LISTING_LIFE: Duration = Duration::from_millis(500);
@@ -37,6 +43,16 @@ const RAISES_AT_ONCE: u32 = 4;
 pub struct CatalogRollbackGuard {
     rows: Rows,
     copies: Arc<EditionCopies>,
+    /// `None` where no node can be called, as in a restore.
+    witnesses: Option<Arc<Witnesses>>,
+    have_witnesses_failed: Arc<AtomicBool>,
+    /// Its times count from `created`. It has no duration if the catalog is embedded.
+    lease: Arc<parking_lot::Mutex<Lease>>,
+    lease_duration: Option<Duration>,
+    created: Instant,
+    witnessed_since: Arc<parking_lot::Mutex<Option<Timestamp>>>,
+    /// The newest raise that only witnesses have confirmed, and the commits that it covers.
+    uncopied: watch::Sender<Option<(Raise, u64)>>,
     /// The edition that the operator has given up for lost.
     lost: Option<u64>,
     raises: Arc<SharedRaises>,
@@ -45,6 +61,7 @@ pub struct CatalogRollbackGuard {
     seen: Arc<Mutex<Seen>>,
     /// How many of this controller's commits its copies of the count cover.
     commits_copied: Arc<AtomicU64>,
+    commits_confirmed: Arc<AtomicU64>,
     /// This controller's start, and whether no raise has succeeded since.
     start: u64,
     is_start_unrecorded: Arc<AtomicBool>,
@@ -60,6 +77,15 @@ struct Seen {
     attempts: u64,
     /// The last one that it knows to be committed. Its copy may still be on its way.
     last_raise: Option<Raise>,
+    /// The newest of a listing that the catalog has passed.
+    copied: Option<Raise>,
+}
+
+/// The catalog, as a raise has left it.
+struct Raised {
+    raise: Raise,
+    raises: Raises,
+    appointment: Option<Appointment>,
 }
 
 impl CatalogRollbackGuard {
@@ -67,6 +93,14 @@ impl CatalogRollbackGuard {
         Self {
             rows: rows.unguarded(),
             copies: Arc::new(EditionCopies::new(objects)),
+            witnesses: None,
+            have_witnesses_failed: Arc::default(),
+            lease: Arc::new(Lease::new(Duration::ZERO).into()),
+            lease_duration: None,
+            created: Instant::now(),
+            witnessed_since: Arc::default(),
+            uncopied: watch::Sender::default(),
+            commits_confirmed: Arc::default(),
             lost,
             raises: Arc::default(),
             places: Arc::new(Semaphore::new(RAISES_AT_ONCE as usize)),
@@ -78,7 +112,7 @@ impl CatalogRollbackGuard {
         }
     }
 
-    /// Fails with `Damaged` if object storage has seen a later catalog than this one.
+    /// Fails with `Damaged` if object storage or a witness has seen a later catalog than this one.
     ///
     /// It does without puts, since it takes a controller to make room in a store that is full.
     pub async fn vouch(&self) -> Result<()> {
@@ -98,9 +132,14 @@ impl CatalogRollbackGuard {
         let _no_raise = self.places.acquire_many(RAISES_AT_ONCE).await;
         let mut seen = self.seen.lock().await;
         let listing = self.copies.list().await?;
-        (seen.edition, seen.last_raise) = (listing.latest, None);
-        match self.check_against(&listing).await {
+        (seen.edition, seen.last_raise, seen.copied) = (listing.latest, None, None);
+        let verdict = match self.ask_witnesses(&mut seen).await {
+            Ok(()) => self.check_against(&listing).await,
+            refusal => refusal,
+        };
+        match verdict {
             Err(error) if error.kind() == ErrorKind::Damaged && self.lost == Some(seen.edition) => {
+                seen.last_raise = None;
                 let restore = CatalogRestore { rows: self.rows.clone(), lost: seen.edition };
                 restore.run().await.map(|()| true)
             }
@@ -110,12 +149,21 @@ impl CatalogRollbackGuard {
 
     /// Fails with `Damaged` if the catalog has gone back. It writes nothing.
     pub async fn check_current(&self) -> Result<()> {
-        self.check_against(&self.copies.list().await?).await
+        let listing = self.copies.list().await?;
+        self.check_against(&listing).await?;
+        self.seen.lock().await.copied = listing.raises.into_iter().max_by_key(|it| it.edition);
+        Ok(())
     }
 
-    /// Returns once the catalog that this controller started on would be refused.
+    /// Since when the same witnesses have confirmed all of this controller's changes, if they do.
+    pub fn witnessed_since(&self) -> Option<Timestamp> {
+        *self.witnessed_since.lock()
+    }
+
+    /// Returns once object storage would refuse the catalog that this controller started on.
     pub async fn confirm_start(&self) -> Result<()> {
-        if self.is_start_unrecorded.load(Ordering::SeqCst) { self.confirm().await } else { Ok(()) }
+        let is_due = self.is_start_unrecorded.load(Ordering::SeqCst);
+        if is_due { self.confirm().await } else { Ok(()) }
     }
 
     /// Returns once a catalog that lacks any commit so far, whoever made it, would be refused.
@@ -125,12 +173,21 @@ impl CatalogRollbackGuard {
         outcome.map_err(|_| Error::unavailable("object storage does not answer"))?
     }
 
-    /// Returns once a catalog that lacks any commit of this controller's so far would be refused.
+    /// Returns once object storage would refuse a catalog that lacks any commit of this
+    /// controller's so far. That holds even if all witnesses are lost.
     pub async fn record(&self) -> Result<()> {
         let commits = self.rows.commits();
+        self.confirm_own(commits).await?;
+        if self.commits_copied.load(Ordering::SeqCst) < commits {
+            self.copy_witnessed().await?;
+        }
+        Ok(())
+    }
+
+    async fn confirm_own(&self, commits: u64) -> Result<()> {
         if self.is_start_unrecorded.load(Ordering::SeqCst) {
             self.cover(Need::Everything).await
-        } else if self.commits_copied.load(Ordering::SeqCst) < commits {
+        } else if self.commits_confirmed.load(Ordering::SeqCst) < commits {
             self.cover(Need::Commits(commits)).await
         } else {
             Ok(())
@@ -146,6 +203,9 @@ impl CatalogRollbackGuard {
     pub async fn watch(&self) -> Error {
         tokio::select! {
             error = self.record_and_check() => error,
+            error = self.keep_observing() => error,
+            error = self.keep_witnesses() => error,
+            error = self.keep_copying() => error,
             never = self.forget_confirmed() => match never {},
             never = self.copies.keep_deleting_old() => match never {},
         }
@@ -163,6 +223,26 @@ impl CatalogRollbackGuard {
         }
     }
 
+    async fn keep_copying(&self) -> Error {
+        let mut uncopied = self.uncopied.subscribe();
+        loop {
+            uncopied.wait_for(Option::is_some).await.map(drop).expect("the sender is in `self`");
+            match self.copy_witnessed().await {
+                Err(error) if error.kind() == ErrorKind::Damaged => return error,
+                Err(_) => tokio::time::sleep(INTERVAL).await,
+                Ok(()) => {}
+            }
+        }
+    }
+
+    async fn copy_witnessed(&self) -> Result<()> {
+        let Some((raise, commits)) = *self.uncopied.borrow() else { return Ok(()) };
+        self.copies.put(raise).await?;
+        self.commits_copied.fetch_max(commits, Ordering::SeqCst);
+        self.uncopied.send_if_modified(|newest| newest.take_if(|it| it.0 == raise).is_some());
+        self.check_current().await
+    }
+
     async fn record_and_check(&self) -> Error {
         let mut listed_at = Instant::now();
         loop {
@@ -170,7 +250,8 @@ impl CatalogRollbackGuard {
             let look = async {
                 let seen = self.seen.lock().await.edition;
                 check(self.edition().await?, seen)?;
-                self.record().await?;
+                self.confirm_own(self.rows.commits()).await?;
+                self.forget_witnessed().await?;
                 if listed_at.elapsed() >= LIST_INTERVAL {
                     self.check_current().await?;
                     listed_at = Instant::now();
@@ -189,51 +270,112 @@ impl CatalogRollbackGuard {
         }
     }
 
+    /// A raise that only witnesses confirm has no time to note its changes, so a later one does.
+    async fn forget_witnessed(&self) -> Result<()> {
+        if !self.lease.lock().is_held() {
+            return Ok(());
+        }
+        let changes = self.rows.page(&Key::all(), None, CHANGES_NOTED_MAX).await?;
+        if !changes.is_empty() {
+            self.confirm().await?;
+        }
+        self.rows.forget_confirmed(&changes).await
+    }
+
     async fn edition(&self) -> Result<u64> {
         Ok(self.rows.get(&Key::<Edition>::all()).await?.unwrap_or_default().0)
     }
 
     async fn cover(&self, need: Need) -> Result<()> {
-        self.raises.cover(need, || self.clone().raise_and_copy()).await
+        let cover = || self.raises.cover(need, || self.clone().raise_and_confirm().boxed());
+        match cover().await {
+            Err(error)
+                if error.kind() == ErrorKind::Unavailable
+                    && self.have_witnesses_failed.load(Ordering::SeqCst)
+                    && Box::pin(self.dismiss_witnesses()).await? =>
+            {
+                cover().await
+            }
+            outcome => outcome,
+        }
     }
 
-    async fn raise_and_copy(self) -> Result<()> {
+    async fn raise_and_confirm(self) -> Result<()> {
         let _place = self.places.acquire().await;
-        let listed_at = Instant::now();
+        let mut seen = self.seen.lock().await;
+        if !self.lease.lock().is_held() {
+            drop(seen);
+            return self.raise_and_copy(None).await;
+        }
+        let commits = self.raises.close(|| self.rows.commits());
+        let Raised { raise, raises, appointment } = self.raise(&mut seen, None).await?;
+        let appointment = appointment.filter(|_| self.lease.lock().is_held());
+        drop(seen);
+        let Some(appointment) = appointment else {
+            return self.raise_and_copy(Some(commits)).await;
+        };
+        self.have_witnessed(&appointment, raises, 0).await?;
+        self.uncopied.send_modify(|newest| {
+            *newest =
+                newest.iter().copied().chain([(raise, commits)]).max_by_key(|it| it.0.attempt);
+        });
+        self.commits_confirmed.fetch_max(commits, Ordering::SeqCst);
+        Ok(())
+    }
+
+    /// A raise without the lease. `commits` is given if the shared raise has been closed.
+    async fn raise_and_copy(&self, commits: Option<u64>) -> Result<()> {
+        let (listed_at, all) = (Instant::now(), Key::all());
         // Or a catalog that went back under this controller could catch up with another's copies.
         let listing = self.copies.list().await?;
+        let changes = self.rows.page(&all, None, CHANGES_NOTED_MAX).await?;
         let mut seen = self.seen.lock().await;
-        let commits = self.raises.close(|| self.rows.commits());
+        let commits = commits.unwrap_or_else(|| self.raises.close(|| self.rows.commits()));
         let is_first = self.is_start_unrecorded.load(Ordering::SeqCst);
-        let (raise, changes) = self.raise(&mut seen, &listing).await?;
+        let Raised { raise, raises, appointment } = self.raise(&mut seen, Some(&listing)).await?;
         drop(seen);
         if listed_at.elapsed() > LISTING_LIFE {
             self.check_unused(raise.edition).await?;
         }
+        match &appointment {
+            Some(appointment) => self.have_witnessed(appointment, raises, listing.latest).await?,
+            None => self.have_witnesses_failed.store(false, Ordering::SeqCst),
+        }
         self.copies.put(raise).await?;
-        if is_first {
-            // Of two catalogs that start together, at least one sees the other's copy here.
+        if is_first || appointment.is_some() {
+            // Of two catalogs that start or appoint together, at least one sees the other's copy here.
             self.check_current().await?;
+        }
+        if is_first {
             self.is_start_unrecorded.store(false, Ordering::SeqCst);
         }
+        if let Some(appointment) = appointment.filter(|_| self.is_vouched_for()) {
+            self.lease.lock().prove(&appointment, Proof::WitnessesAndCopy);
+            self.witnessed_since.lock().get_or_insert_with(Timestamp::now);
+        }
         self.commits_copied.fetch_max(commits, Ordering::SeqCst);
+        self.commits_confirmed.fetch_max(commits, Ordering::SeqCst);
         self.confirmed.send_if_modified(|latest| {
             (latest.0 < raise.attempt).then(|| *latest = (raise.attempt, changes)).is_some()
         });
         Ok(())
     }
 
-    /// Commits the next edition, and also returns changes that its copy will confirm.
-    async fn raise(&self, seen: &mut Seen, listing: &Listing) -> Result<(Raise, Vec<Unconfirmed>)> {
+    /// Commits the next edition. Without a `listing`, the last one stands in.
+    async fn raise(&self, seen: &mut Seen, listing: Option<&Listing>) -> Result<Raised> {
+        let latest = seen.copied.map_or(0, |raise| raise.edition);
+        let last_listing = Listing { latest, raises: Vec::from_iter(seen.copied) };
+        let listing = listing.unwrap_or(&last_listing);
         seen.edition = seen.edition.max(listing.latest);
         seen.attempts += 1;
-        let Seen { edition: least, attempts: attempt, last_raise } = *seen;
-        let raise = self.rows.transact(|transaction| async move {
+        let Seen { edition: least, attempts: attempt, last_raise, .. } = *seen;
+        let (began, rows) = (self.created.elapsed(), self.rows.speculative());
+        let raise = rows.transact(|transaction| async move {
             let keys = (Key::all(), Key::all(), Key::all());
-            let (edition, raises, changes) = tokio::try_join!(
+            let (edition, raises, appointment) = tokio::try_join!(
                 transaction.get(&keys.0),
                 transaction.get(&keys.1),
-                self.rows.page(&keys.2, None, CHANGES_NOTED_MAX),
+                transaction.get(&keys.2),
             )?;
             let Edition(edition) = edition.unwrap_or_default();
             check(edition, least)?;
@@ -246,11 +388,12 @@ impl CatalogRollbackGuard {
             raises.add(raise, listing.latest);
             transaction.put(&raises);
             transaction.put(&Edition(raise.edition));
-            Ok((raise, changes))
+            Ok(Raised { raise, raises, appointment })
         });
-        let (raise, changes) = raise.await?;
-        (seen.edition, seen.last_raise) = (raise.edition, Some(raise));
-        Ok((raise, changes))
+        let raised = raise.await?;
+        (seen.edition, seen.last_raise) = (raised.raise.edition, Some(raised.raise));
+        self.note_appointment(raised.appointment.as_ref(), began);
+        Ok(raised)
     }
 
     /// For an edition that this controller has made and not put yet, so that no other can have.

@@ -1,0 +1,186 @@
+//! The rules by which acceptors witness the catalog's edition, so that an old copy of the catalog
+//! is refused although no change waits for object storage.
+//!
+//! The catalog names its witnesses in an [`Appointment`]. While it has one, a raise is confirmed by
+//! a majority of them, and only then copied to object storage. While it has none, the copy confirms
+//! it. So object storage vouches for the appointment, and the witnesses for all that came after.
+//!
+//! `docs/internals/witnesses.md` explains why the rules are safe.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use silt_base::{Member, planted};
+
+/// The making of one edition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Raise {
+    pub edition: u64,
+    /// The start of the controller that made it.
+    pub start: u64,
+    /// Counts that controller's attempts, since it may never learn that one was committed.
+    pub attempt: u64,
+}
+
+/// Tells the catalog from another that has made the same editions. Each raise is here before it is
+/// anywhere else.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Raises {
+    /// Editions before this are settled: a later one is in object storage, or they were given up.
+    since: u64,
+    /// The last raise of each controller that has made an edition from `since` on, oldest first.
+    last: Vec<Raise>,
+}
+
+impl Raises {
+    pub fn since(since: u64) -> Self {
+        Self { since, last: Vec::new() }
+    }
+
+    pub fn newest(&self) -> Option<Raise> {
+        self.last.last().copied()
+    }
+
+    pub fn has_settled(&self, raise: &Raise) -> bool {
+        raise.edition < self.since
+    }
+
+    /// Whether `raise` was made on another catalog.
+    pub fn lacks(&self, raise: &Raise) -> bool {
+        !self.has_settled(raise) && !self.lists(raise)
+    }
+
+    fn lists(&self, raise: &Raise) -> bool {
+        self.last.iter().any(|last| last.start == raise.start && last.attempt >= raise.attempt)
+    }
+
+    /// `copied` is an edition of this catalog that is in object storage.
+    pub fn add(&mut self, raise: Raise, copied: u64) {
+        self.since = self.since.max(copied);
+        self.last.retain(|last| last.start != raise.start && last.edition >= self.since);
+        self.last.push(raise);
+    }
+}
+
+/// The disks that witness the catalog. They are never changed: it is ended, and another is made.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Appointment {
+    /// The catalog's edition when it was made, so a later appointment has a higher one.
+    pub generation: u64,
+    pub members: Vec<Member>,
+    /// From then on a raise needs object storage too. It is never unset.
+    pub is_ending: bool,
+}
+
+impl Appointment {
+    pub fn majority(&self) -> usize {
+        if planted::is_on("one-witness-is-enough") { 1 } else { self.members.len() / 2 + 1 }
+    }
+}
+
+/// What a controller shows a witness of the catalog. A witness keeps the latest.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogMark {
+    /// That of the [`Appointment`].
+    pub generation: u64,
+    pub raises: Raises,
+}
+
+/// What a witness does with a mark that it is shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// It agrees, once it has stored the mark in place of its own.
+    Store,
+    /// It agrees, since its own mark is a later one of the same catalog.
+    Covered,
+    Refuse,
+}
+
+impl CatalogMark {
+    pub fn edition(&self) -> u64 {
+        self.raises.newest().map_or(0, |raise| raise.edition)
+    }
+
+    /// The verdict of a witness that holds this mark.
+    pub fn judge(&self, shown: &Self) -> Verdict {
+        let is_same_generation = self.generation == shown.generation;
+        let follows = match self.raises.newest() {
+            _ if planted::is_on("witness-compares-counts") => shown.edition() > self.edition(),
+            held => held.is_none_or(|held| !shown.raises.lacks(&held)),
+        };
+        if shown.generation > self.generation || is_same_generation && follows {
+            Verdict::Store
+        } else if is_same_generation
+            && shown.raises.newest().is_some_and(|it| self.raises.lists(&it))
+        {
+            Verdict::Covered
+        } else {
+            Verdict::Refuse
+        }
+    }
+}
+
+/// What one controller may conclude from having watched the catalog without a gap.
+///
+/// Witnesses that were dismissed while they were down do not know it, and would confirm a backup
+/// that still names them. So whoever dismisses them first waits for as long as a lease lasts. By
+/// then every other controller has seen that the appointment is ending, or has lost its lease.
+#[derive(Clone, Debug)]
+pub struct Lease {
+    duration: Duration,
+    /// When the latest read of the appointment began, and the generation that it found.
+    read_at: Duration,
+    generation: Option<u64>,
+    is_ending: bool,
+    proof: Proof,
+}
+
+/// Who has found the catalog current since the last gap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Proof {
+    None,
+    /// A majority of the witnesses, or an operator in their place.
+    Witnesses,
+    /// Object storage too, which now has an edition with this appointment.
+    WitnessesAndCopy,
+}
+
+impl Lease {
+    pub fn new(duration: Duration) -> Self {
+        let (read_at, proof) = (Duration::ZERO, Proof::None);
+        Self { duration, read_at, generation: None, is_ending: false, proof }
+    }
+
+    /// Notes a read of the appointment. Reads must not overlap.
+    pub fn observe(&mut self, found: Option<&Appointment>, began: Duration, ended: Duration) {
+        let generation = found.map(|it| it.generation);
+        let has_lapsed = ended.saturating_sub(self.read_at) >= self.duration
+            && !planted::is_on("witness-lease-never-lapses");
+        if has_lapsed || generation != self.generation {
+            (self.proof, self.is_ending) = (Proof::None, false);
+        }
+        self.is_ending |= found.is_some_and(|it| it.is_ending);
+        (self.read_at, self.generation) = (began, generation);
+    }
+
+    pub fn prove(&mut self, appointment: &Appointment, proof: Proof) {
+        if self.generation == Some(appointment.generation) {
+            self.proof = self.proof.max(proof);
+        }
+    }
+
+    /// Whether a majority of the witnesses confirms a raise without object storage.
+    pub fn is_held(&self) -> bool {
+        let needs_copy = !planted::is_on("appointment-needs-no-copy");
+        let needed = if needs_copy { Proof::WitnessesAndCopy } else { Proof::Witnesses };
+        self.proof >= needed && !self.is_ending
+    }
+
+    /// Whether the catalog is known to have all that its witnesses have confirmed, if it has any.
+    /// Only then may they be dismissed unheard.
+    pub fn is_catalog_vouched_for(&self) -> bool {
+        self.generation.is_none()
+            || self.proof >= Proof::Witnesses
+            || planted::is_on("anyone-dismisses-witnesses")
+    }
+}

@@ -1,0 +1,92 @@
+//! Chooses the acceptors that witness the catalog's edition, and calls them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use silt_base::waits::{self, On};
+use silt_base::{Member, planted};
+use silt_consensus::witness::{Appointment, CatalogMark, Verdict};
+use silt_wire::Dialer;
+use silt_wire::protocol::log;
+
+use crate::cluster::{Nodes, placement};
+
+const PATIENCE: Duration = Duration::from_secs(2);
+
+pub struct Witnesses {
+    pub nodes: Arc<Nodes>,
+    pub dialer: Dialer,
+}
+
+impl Witnesses {
+    /// Acceptors in as many zones as there are, if enough of them are well.
+    pub fn candidates(&self) -> Option<Vec<Member>> {
+        let roster = self.nodes.roster();
+        let chosen = placement::witnesses(&roster).filter(|_| !planted::is_on("no-witnesses"))?;
+        placement::are_all_well(&roster, &chosen).then_some(chosen)
+    }
+
+    /// Whether one is lost or leaving, and others could take over.
+    pub fn should_be_replaced(&self, appointment: &Appointment) -> bool {
+        let is_retired = |it: &Member| placement::is_retired(&self.nodes.roster(), *it);
+        appointment.members.iter().any(is_retired) && self.candidates().is_some()
+    }
+
+    /// Whether most are on other disks or have been removed, so that no waiting would bring their word.
+    pub fn are_lost(&self, appointment: &Appointment) -> bool {
+        let roster = self.nodes.roster();
+        let is_in_place =
+            |it: &&Member| roster.get(it.node).is_some_and(|at| at.row.member() == Some(**it));
+        appointment.members.iter().filter(is_in_place).count() < appointment.majority()
+    }
+
+    pub fn are_down(&self, appointment: &Appointment) -> bool {
+        let roster = self.nodes.roster();
+        let running = appointment.members.iter().filter(|it| !roster.is_down(it.node));
+        running.count() < appointment.majority()
+    }
+
+    /// Succeeds once a majority has stored `mark`. Otherwise returns what those hold that refuse it.
+    pub async fn show(
+        &self,
+        appointment: &Appointment,
+        mark: &CatalogMark,
+    ) -> Result<(), Vec<CatalogMark>> {
+        waits::on(On::Quorum, self.tally(appointment, mark, Some(mark))).await
+    }
+
+    /// Like [`Self::show`], but they store nothing.
+    pub async fn ask(
+        &self,
+        appointment: &Appointment,
+        mark: &CatalogMark,
+    ) -> Result<(), Vec<CatalogMark>> {
+        self.tally(appointment, mark, None).await
+    }
+
+    async fn tally(
+        &self,
+        appointment: &Appointment,
+        mark: &CatalogMark,
+        shown: Option<&CatalogMark>,
+    ) -> Result<(), Vec<CatalogMark>> {
+        // In tasks of their own, so that the slowest witness gets the mark too.
+        let mut calls = FuturesUnordered::from_iter(appointment.members.iter().map(|&member| {
+            let client = log::Client::new(&self.dialer, member.node).with_timeout(PATIENCE);
+            let shown = shown.cloned();
+            tokio::spawn(async move { client.witness_catalog(member, shown).await })
+        }));
+        let (mut agreed, mut refusals) = (0, Vec::new());
+        while agreed < appointment.majority() {
+            match calls.next().await {
+                Some(Ok(Ok(held))) if held.judge(mark) == Verdict::Refuse => refusals.push(held),
+                Some(Ok(Ok(_))) => agreed += 1,
+                Some(failure) => tracing::debug!(?failure, "a witness does not answer"),
+                None => return Err(refusals),
+            }
+        }
+        Ok(())
+    }
+}
