@@ -31,4 +31,8 @@ With those, 20,000 seeds pass, and each of five planted bugs is caught.
 **Cost.** Two reads of the catalog a second for the lease, two for the appointment and two for unconfirmed changes. One more raise follows a burst of changes, to forget them.
 A change that S3 lacks is protected by two disks only.
 
-**Not done.** The raise is still a commit of its own, after the change's.
+**A raise beside the seal.** A deletion is decided by its first commit, since any catalog that has that finishes it. So its raise runs beside the seal, which by itself takes a deletion from
+4 rounds to acceptors and 7 to etcd down to 3 and 5. A started fork's answer and its announcement share one raise in the same way.
+
+**Not done.** From a started fork to its first answer the nodes wait for 17 round trips, where they waited for 22 and the goal is 10. The raise is still a commit of its own, which is two
+of them: inside the fork's transaction it would make all forks conflict on one row. Nothing here was timed with real round trips.

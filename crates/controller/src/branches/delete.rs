@@ -8,7 +8,9 @@ use super::protection::check_unprotected;
 use super::undelete::Purge;
 use super::{BranchPath, Branches};
 use crate::history;
-use crate::rows::{AuditEntry, Branch, Change, Receipt, RequestId, Timeline, Transaction};
+use crate::rows::{
+    AuditEntry, Branch, Change, Decision, Receipt, RequestId, Timeline, Transaction,
+};
 
 /// Why Silt deletes a branch that nobody named.
 #[derive(Clone, Copy)]
@@ -55,7 +57,15 @@ impl Branches {
         });
         match begin.await {
             Ok((Some((branch, timeline)), purge_at)) => {
-                self.seal_and_move(&branch, &timeline).await.map(|()| purge_at)
+                // A catalog that has the decision finishes the deletion by itself.
+                let (decision, guard) =
+                    (Decision(self.rows.commits()), self.history.search.rollback_guard.clone());
+                tokio::spawn(async move { guard.confirm_through(Some(decision)).await });
+                self.seal_and_move(&branch, &timeline).await?;
+                if purge_at.is_none() {
+                    decision.note();
+                }
+                Ok(purge_at)
             }
             Ok((None, purge_at)) => {
                 self.finish_change(path.tenant.facts.id, path.name).await.map(|()| purge_at)

@@ -10,7 +10,7 @@ use silt_api::SHOW_UNCONFIRMED;
 use silt_base::Result;
 
 use super::{Refusal, Shared};
-use crate::rows::Read;
+use crate::rows::{Decision, Read};
 
 /// The last segments of the paths of operations that act on running nodes. An old catalog undoes
 /// nothing that they promise, and some must work while object storage is down.
@@ -37,7 +37,7 @@ pub async fn confirm_changes(
         true => takes_unconfirmed || LIVE_READS.contains(&last),
         false => ACTIONS.contains(&last),
     };
-    let (response, reads) = Read::all_of(next.run(request)).await;
+    let ((response, reads), decision) = Decision::of(Read::all_of(next.run(request))).await;
     let status = response.status();
     let tells_outcome =
         status.is_success() || matches!(status, StatusCode::NOT_FOUND | StatusCode::CONFLICT);
@@ -47,9 +47,14 @@ pub async fn confirm_changes(
     let shows_settings = !DATA_READS.contains(&last);
     let outcome = match is_read {
         true => confirm_shown(&controller, &reads, shows_settings).await,
-        false => controller.bootstrap.rollback_guard.confirm().await.map_err(|error| {
-            error.context("the request may have taken effect, but cannot be confirmed yet")
-        }),
+        false => controller
+            .bootstrap
+            .rollback_guard
+            .confirm_through(decision.filter(|_| status.is_success()))
+            .await
+            .map_err(|error| {
+                error.context("the request may have taken effect, but cannot be confirmed yet")
+            }),
     };
     outcome.map_or_else(|error| Refusal(error).into_response(), |()| response)
 }

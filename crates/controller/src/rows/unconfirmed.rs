@@ -1,6 +1,6 @@
 //! Tells whether a read has met a change that an old copy of the catalog could still undo unnoticed.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
@@ -19,6 +19,7 @@ const DELETIONS_PER_TRANSACTION: usize = 100;
 
 tokio::task_local! {
     static READS: RefCell<BTreeSet<Read>>;
+    static DECISION: Cell<Option<Decision>>;
 }
 
 /// Commits with each change to its subject, and goes only once a later edition is confirmed.
@@ -63,6 +64,7 @@ pub enum Read {
 impl Read {
     pub(super) fn note(kind: fn(String) -> Self, key: &str) {
         if let Some(subject) = subject_of(key) {
+            DECISION.try_with(Cell::take).ok();
             READS.try_with(|reads| reads.borrow_mut().insert(kind(subject.into()))).ok();
         }
     }
@@ -70,6 +72,22 @@ impl Read {
     /// Runs `work`, and also returns what it read within its own task.
     pub async fn all_of<T>(work: impl Future<Output = T>) -> (T, BTreeSet<Self>) {
         READS.scope(RefCell::default(), async { (work.await, READS.with(RefCell::take)) }).await
+    }
+}
+
+/// The commit that decided a request, as a count of [`Rows::commits`]. The request shows nothing that
+/// it read afterwards, so a raise that covers this commit covers its answer.
+#[derive(Clone, Copy)]
+pub struct Decision(pub u64);
+
+impl Decision {
+    pub fn note(self) {
+        DECISION.try_with(|decision| decision.set(Some(self))).ok();
+    }
+
+    /// Runs `work`, and also returns the decision that was noted after its last [`Read`], if any.
+    pub async fn of<T>(work: impl Future<Output = T>) -> (T, Option<Self>) {
+        DECISION.scope(Cell::default(), async { (work.await, DECISION.with(Cell::get)) }).await
     }
 }
 

@@ -26,7 +26,7 @@ use tokio::sync::{Mutex, Semaphore, watch};
 use super::edition_copies::{EditionCopies, Listing};
 use super::shared_raises::{Need, SharedRaises};
 use super::{CatalogRestore, Witnesses};
-use crate::rows::{Appointment, Edition, Key, Raise, Raises, Rows, Unconfirmed};
+use crate::rows::{Appointment, Decision, Edition, Key, Raise, Raises, Rows, Unconfirmed};
 
 /// Less than it takes to restore a catalog.
 const LISTING_LIFE: Duration = Duration::from_millis(500);
@@ -169,7 +169,18 @@ impl CatalogRollbackGuard {
     /// Returns once a catalog that lacks any commit so far, whoever made it, would be refused.
     /// Calls that wait together share one raise.
     pub async fn confirm(&self) -> Result<()> {
-        let outcome = tokio::time::timeout(CONFIRM_PATIENCE, self.cover(Need::Everything)).await;
+        self.confirm_through(None).await
+    }
+
+    /// Like [`Self::confirm`], but a raise that began after `decision` will do.
+    pub async fn confirm_through(&self, decision: Option<Decision>) -> Result<()> {
+        let confirm = async {
+            match decision {
+                Some(Decision(commits)) => self.confirm_own(commits).await,
+                None => self.cover(Need::Everything).await,
+            }
+        };
+        let outcome = tokio::time::timeout(CONFIRM_PATIENCE, confirm).await;
         outcome.map_err(|_| Error::unavailable("object storage does not answer"))?
     }
 

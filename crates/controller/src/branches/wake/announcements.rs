@@ -19,7 +19,7 @@ use silt_objects::{delete_all, first_members_path};
 use tokio::time::timeout;
 
 use crate::cluster::WalSearch;
-use crate::rows::{Announcement, Pin, Row, Timeline};
+use crate::rows::{Announcement, Decision, Pin, Row, Timeline};
 
 /// For requests that read the row just before it changed.
 const REMEMBERED_FOR: Duration = Duration::from_secs(1);
@@ -56,19 +56,23 @@ impl Announcements {
         let shared = OptionFuture::from(under_way.map(|it| timeout(SHARED_FOR, it))).await;
         let (outcome, took) = match shared {
             Some(Ok(made @ (Ok(()), _))) => made,
-            _ => self.begin(timeline).await,
+            _ => self.begin(timeline, None).await,
         };
         waits::add(took);
         outcome
     }
 
     /// Makes the announcement in the background. Later logins share this attempt.
-    pub(super) fn begin(self: &Arc<Self>, timeline: &Timeline) -> Outcome {
+    pub(super) fn begin(
+        self: &Arc<Self>,
+        timeline: &Timeline,
+        made_by: Option<Decision>,
+    ) -> Outcome {
         let (search, row) = (self.search.clone(), timeline.clone());
         let puts_later = search.may_store_members_later(timeline);
         let announce = waits::apart(async move {
             match puts_later {
-                true => search.rollback_guard.confirm().await,
+                true => search.rollback_guard.confirm_through(made_by).await,
                 false => search.announce_writer(&row, true).await,
             }
         });

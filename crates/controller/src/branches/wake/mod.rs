@@ -26,8 +26,8 @@ use crate::computes::Computes;
 use crate::history::History;
 use crate::metrics::METRICS;
 use crate::rows::{
-    Announcement, Branch, Compute, Holder, Receipt, RequestId, Rows, Slot, Tenant, Timeline,
-    Transaction, Unconfirmed,
+    Announcement, Branch, Compute, Decision, Holder, Receipt, RequestId, Rows, Slot, Tenant,
+    Timeline, Transaction, Unconfirmed,
 };
 
 /// Long enough for a silent host to be found down, and shorter than a gateway waits.
@@ -98,7 +98,10 @@ impl Waker {
         let (branch, reserved) =
             self.branches.create_with(tenant, wanted, request, reserve).await?;
         let Some(Reserved { compute, fresh }) = reserved else { return Ok((branch, None)) };
-        drop(fresh.as_ref().map(|it| self.announcements.begin(&it.timeline)));
+        // So the answer and the announcement share one raise.
+        let decision = Decision(self.rows.commits());
+        decision.note();
+        drop(fresh.as_ref().map(|it| self.announcements.begin(&it.timeline, Some(decision))));
         let (waker, tenant, name, host) =
             (self.clone(), tenant.clone(), branch.name.clone(), compute.host);
         let disposability = branch.disposability;

@@ -42,7 +42,7 @@ const COSTS: &[Row] = &[
 
     ("a disposable fork's transaction",     [     1,      0,      0,   0,   1,      0]),
 
-    ("a drop",                              [     4,      7,      0,   1,   0,      0]),
+    ("a drop",                              [     3,      5,      0,   1,   0,      0]),
 
     ("a started fork, to its first answer", [     6,      6,      0,   5,  11,     60]),
 ];
