@@ -223,7 +223,10 @@ async fn try_library(sandboxes: &Sandboxes, library: &Path) -> Result<()> {
 fn installation(postgres: &Path) -> Vec<PathBuf> {
     let bin = postgres.with_file_name("");
     let others = ["lib", "lib64", "share"].map(|name| bin.with_file_name(name));
-    others.into_iter().filter(|path| path.is_dir()).chain([bin]).collect()
+    // A build that cannot be relocated looks for them where a link leads.
+    let links = others.iter().filter(|path| path.is_symlink());
+    let targets = Vec::from_iter(links.filter_map(|link| link.canonicalize().ok()));
+    others.into_iter().chain(targets).filter(|path| path.is_dir()).chain([bin]).collect()
 }
 
 fn create_scratch(directory: &Path) -> std::io::Result<File> {

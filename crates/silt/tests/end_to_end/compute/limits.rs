@@ -123,7 +123,9 @@ async fn a_subtransaction_too_many_fails_alone() {
 #[tokio::test]
 async fn what_a_transactions_end_would_drop_counts_beside_its_subtransactions() {
     let cluster = with_low_limits().await;
-    let session = cluster.create_tenant("shop").await;
+    // The sizes below are not those of 18.
+    cluster.silt("tenant create shop --postgres 15").await;
+    let session = cluster.connect("shop/main").await;
     let each = |count: u32, sql: &str| {
         format!("FOR i IN 1..{count} LOOP EXECUTE format('{sql}', i); END LOOP;")
     };

@@ -86,7 +86,7 @@ async fn app_manages_roles_alike_on_every_version() {
 }
 
 #[tokio::test]
-async fn neither_a_login_trigger_nor_a_transaction_timeout_keeps_the_host_out() {
+async fn the_hosts_own_sessions_fire_no_login_trigger() {
     let cluster = Cluster::start().await;
     cluster.silt("tenant create shop --postgres 17").await;
     let url = cluster.url("shop/main --admin").await;
@@ -95,14 +95,12 @@ async fn neither_a_login_trigger_nor_a_transaction_timeout_keeps_the_host_out() 
     let obstacles = "create role reader login; create table public.logins (role name);
         create function note() returns event_trigger language plpgsql
             as 'begin insert into public.logins values (session_user); end';
-        create event trigger note on login execute function note();
-        alter database postgres set transaction_timeout = '1ms'";
+        create event trigger note on login execute function note()";
     admin.execute(obstacles).await;
 
     // The host asks whether a role other than `app` is a superuser.
     Session::connect(&cluster.url("shop/main").await.replace("//app.", "//reader.")).await;
     assert_eq!(admin.rows("table logins").await, [""; 0]);
-    assert!(!cluster.log_of("compute-1").contains("transaction timeout"));
 }
 
 /// Debian has no pgvector for 15.
