@@ -54,14 +54,16 @@ impl Wal {
         let last_page = end.saturating_sub(PAGE_BYTES as u64) + 1..=end;
         match WalWrite::current(&self.sent.written_lsn_address, last_page) {
             // At a segment's end Postgres flushes amid its loop over pages, which needs the lock.
-            Some(write) if !write.lsn().is_multiple_of(WAL_SEGMENT_BYTES) => self.overlap(&write),
+            Some(write) if !write.lsn().is_multiple_of(WAL_SEGMENT_BYTES) => {
+                self.overlap(write.lsn(), |wait| write.unlocked(wait))
+            }
             _ => self.wait_for_all(),
         }
         self.saved.end()
     }
 
-    fn overlap(&self, write: &WalWrite) {
-        let own = write.lsn();
+    /// Flushes up to `own`, and waits inside `unlocked`, which is [`WalWrite::unlocked`].
+    fn overlap(&self, own: u64, unlocked: impl FnOnce(&dyn Fn()) -> u64) {
         if self.sent.flushing_lsn.fetch_max(own, Relaxed) < own {
             self.sent.flushing_count.store(self.sent.count.load(Relaxed), Relaxed);
         }
@@ -69,10 +71,10 @@ impl Wal {
             return;
         }
         let count = self.sent.flushing_count.load(Relaxed);
-        write.unlocked(|| self.wait_for(count));
+        let written = unlocked(&|| self.wait_for(count));
         // Postgres will now call all that others have written meanwhile flushed. One that only
         // needed room in the WAL buffers has not waited for its write.
-        if write.lsn() > own.max(self.saved.end()) {
+        if written > own.max(self.saved.end()) {
             self.wait_for_all();
         }
     }
@@ -89,5 +91,32 @@ impl Wal {
                 exit();
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::net::UnixStream;
+    use std::thread;
+
+    use super::*;
+
+    #[test]
+    fn a_flush_also_waits_for_a_write_that_was_made_meanwhile_without_a_flush() {
+        let control = &*Box::leak(Box::new(ControlBlock::create().unwrap().0));
+        let (socket, _host) = UnixStream::pair().unwrap();
+        let (wal, saved) = (Wal::new(socket.into(), control), &control.saved_writes);
+        wal.write(0, &[1; 100]);
+        wal.overlap(100, |wait| {
+            wal.write(0, &[1; 200]);
+            saved.advance(1, 100);
+            wait();
+            thread::spawn(|| {
+                thread::sleep(Duration::from_millis(100));
+                saved.advance(2, 200);
+            });
+            200
+        });
+        assert_eq!(saved.end(), 200);
     }
 }

@@ -50,8 +50,8 @@ impl WalWrite {
         unsafe { self.written_lsn.read_volatile() }
     }
 
-    /// Runs `wait` without the lock. [`Self::lsn`] then includes what others have written.
-    pub fn unlocked(&self, wait: impl FnOnce()) {
+    /// Runs `wait` without the lock. Returns [`Self::lsn`], which then includes others' writes.
+    pub fn unlocked(&self, wait: impl FnOnce()) -> u64 {
         let (own, lock) = (self.lsn(), self.symbols.lock());
         (self.symbols.release)(lock);
         wait();
@@ -60,6 +60,7 @@ impl WalWrite {
         // SAFETY: as in `lsn`. `XLogWrite` reads it again after the flush, since for all that its
         // compiler knows, a function of libc's may call `GetXLogWriteRecPtr`.
         unsafe { self.written_lsn.write_volatile(own.max(shared)) };
+        self.lsn()
     }
 }
 
