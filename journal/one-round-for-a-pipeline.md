@@ -21,6 +21,6 @@ It is in [`one-round-for-a-pipeline-shared.patch`](one-round-for-a-pipeline-shar
 A signal handler could not safely ask for a round or encrypt. So a timeout of Postgres's only brings forward its check that the client is still there, which runs where cancels do, and calls `epoll_wait`.
 In a session that sets `client_connection_check_interval` to zero, nothing is held. Nor is anything held before a `Terminate`, after which Postgres would exit without another call.
 
-**Cost.** The one round comes after the work. An early reply can be 10 ms late, or longer while the next statement waits for a page server or a commit.
+**Cost.** The one round comes after the work. An early reply can be 10 ms late, or longer while the next statement waits for a commit or a lightweight lock.
 
 **Tests.** `compute/pipelines` counts one round for ten requests, where there were ten. `compute/thaws` has pipelines on a deposed compute.

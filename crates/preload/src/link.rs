@@ -3,7 +3,7 @@
 use std::io::IoSliceMut;
 use std::ops::RangeInclusive;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::{Mutex, MutexGuard, PoisonError, TryLockError};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError, TryLockError};
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -22,6 +22,13 @@ use crate::postgres;
 
 /// A read of a channel returns this often while it waits.
 const CANCEL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Sees to a session's held replies before a read from storage, and whenever its wait is interrupted.
+pub static WHILE_READING: OnceLock<fn()> = OnceLock::new();
+
+fn while_reading() {
+    WHILE_READING.get().inspect(|run| run());
+}
 
 pub struct Link {
     channels: OwnedFd,
@@ -83,6 +90,10 @@ impl Link {
             Request::FetchPages { .. } | Request::ReadEvicted { .. } => true,
             _ => false,
         };
+        if may_abandon {
+            // Storage may take long, and no round can be asked for while the channel is in use.
+            while_reading();
+        }
         let channel = Channel { socket: lock(&self.channel), may_abandon };
         channel.write(request);
         Ok(channel)
@@ -117,7 +128,8 @@ impl Channel<'_> {
         let received = loop {
             match readv(self, &mut [IoSliceMut::new(&mut header), IoSliceMut::new(buffer)]) {
                 Ok(received @ 1..) => break received,
-                Err(Errno::INTR | Errno::AGAIN) => {}
+                // While replies are held, their reminder interrupts this wait.
+                Err(Errno::INTR | Errno::AGAIN) => while_reading(),
                 _ => exit(),
             }
             if self.may_abandon && !is_abandoned && postgres::is_cancelled(began) {

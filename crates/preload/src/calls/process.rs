@@ -42,6 +42,7 @@ extern "C" fn start() {
             crate::link::exit()
         }
     }
+    crate::link::WHILE_READING.get_or_init(|| send_confirmed_replies);
     unsafe { libc::pthread_atfork(None, None, Some(after_fork)) };
     POSTMASTER.store(unsafe { libc::getpid() }, Relaxed);
     unsafe { libc::atexit(before_exit) };
@@ -64,6 +65,15 @@ fn inherit(which: Inherited) -> io::Result<OwnedFd> {
 unsafe extern "C" fn after_fork() {
     if let Some(compute) = COMPUTE.get() {
         compute.files.host.set_channel(compute.sessions.take_channel());
+    }
+}
+
+/// For a process that reads from storage. It may hold buffers' locks, so it waits for no round.
+fn send_confirmed_replies() {
+    if let Some(compute) = COMPUTE.get()
+        && compute.sessions.may_send_held(&compute.files.host)
+    {
+        send_held_replies(compute);
     }
 }
 

@@ -208,6 +208,25 @@ impl Sessions {
         }
     }
 
+    /// Whether replies are held whose round is confirmed. Asks for that round if `link` is free.
+    pub fn may_send_held(&self, link: &Link) -> bool {
+        let Ok(mut current) = self.current.try_lock() else { return false };
+        let Some(Session { pipeline, .. }) = current.as_mut() else { return false };
+        match pipeline.wait {
+            _ if !pipeline.is_holding() => false,
+            Wait::Nothing => true,
+            Wait::Round(ticket) if self.control.term.wait(ticket, Duration::ZERO) => {
+                pipeline.wait = Wait::Nothing;
+                true
+            }
+            Wait::NewRound if !link.is_in_use() => {
+                pipeline.wait = self.ask(link).map_or(Wait::NewRound, Wait::Round);
+                false
+            }
+            Wait::Round(_) | Wait::NewRound => false,
+        }
+    }
+
     /// Waits for the term to be confirmed, and sends what is held.
     fn begin_sending(
         &self,

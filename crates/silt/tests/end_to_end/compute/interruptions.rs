@@ -8,14 +8,14 @@ use tokio::time::timeout;
 
 use super::{STATE, compute_of, family, status_field};
 
-const PAGE_SERVERS: [&str; 2] = ["pageserver-1", "pageserver-2"];
-const SCAN: &str = "select count(*) from cold";
+pub(super) const PAGE_SERVERS: [&str; 2] = ["pageserver-1", "pageserver-2"];
+pub(super) const SCAN: &str = "select count(*) from cold";
 const READING: &str = "select count(*) from pg_stat_activity where wait_event = 'DataFileRead'";
 const EXCLUSIVE_LOCKS: &str =
     "select count(*) from pg_locks where mode = 'AccessExclusiveLock' and pid is null";
 
 /// A session that has all that it needs for [`SCAN`] but the table's pages.
-async fn reader_of_a_cold_table(cluster: &Cluster) -> Session {
+pub(super) async fn reader_of_a_cold_table(cluster: &Cluster) -> Session {
     let table = "create table cold with (autovacuum_enabled = off) \
         as select generate_series(1, 100000) n";
     cluster.create_tenant("shop").await.execute(table).await;

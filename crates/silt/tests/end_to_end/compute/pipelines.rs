@@ -5,6 +5,8 @@ use futures::future::join_all;
 use silt_testkit::{Cluster, PATIENCE};
 use tokio::time::timeout;
 
+use super::interruptions::{PAGE_SERVERS, SCAN, reader_of_a_cold_table};
+
 /// With one thread, the driver has queued all requests before it writes any.
 #[tokio::test]
 async fn a_pipeline_shares_a_round_and_no_statement_keeps_earlier_replies_back() {
@@ -45,4 +47,21 @@ async fn a_pipeline_shares_a_round_and_no_statement_keeps_earlier_replies_back()
             last.await;
         }
     }
+}
+
+#[tokio::test]
+async fn a_wait_for_page_servers_keeps_no_earlier_reply_back() {
+    let builder = Cluster::builder().setting("SILT_PAGE_CACHE", 0);
+    let cluster = builder.setting("SILT_READ_TIMEOUT", "1h").start().await;
+    let session = reader_of_a_cold_table(&cluster).await;
+    session.execute("select 1").await;
+
+    PAGE_SERVERS.into_iter().for_each(|node| cluster.pause_node(node));
+    let mut earlier = join_all(["select 1", "select 2"].map(|sql| session.number(sql)));
+    let mut last = Box::pin(session.number(SCAN));
+    assert!((&mut earlier).now_or_never().is_none() && (&mut last).now_or_never().is_none());
+    assert_eq!(timeout(PATIENCE, earlier).await.expect("the earlier replies"), [1, 2]);
+    assert!((&mut last).now_or_never().is_none(), "the table was cached");
+    PAGE_SERVERS.into_iter().for_each(|node| cluster.resume_node(node));
+    assert_eq!(last.await, 100_000);
 }
