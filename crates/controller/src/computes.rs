@@ -240,7 +240,10 @@ impl Computes {
             ended: ended.iter().copied().collect(),
             at: Timestamp::now(),
         };
-        let recorded = self.rows.all(Compute::on(host)).await?;
+        let (recorded, ()) = tokio::try_join!(
+            self.rows.all(Compute::on(host)),
+            self.withdraw_declaration(host, boot)
+        )?;
         let (gone, leased): (Vec<_>, Vec<_>) =
             recorded.into_iter().partition(|compute| report.shows_gone(compute));
         let end_lease = async |compute: &Compute| {

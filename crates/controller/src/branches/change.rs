@@ -304,8 +304,7 @@ impl Branches {
             }
         }
         if let Some(unused) = take_heir(transaction, &old, None).await? {
-            transaction.put(&Work::Reclaim(unused.reference()).now());
-            transaction.put(&Timeline { is_ended: true, horizon: Lsn::MAX, ..unused });
+            discard(transaction, unused);
         }
         transaction.put(&Work::Reclaim(old.reference()).now());
         transaction.put(&Timeline { is_ended: true, ..old });
@@ -394,6 +393,12 @@ impl Branches {
         }
         self.open(transaction, parent).await
     }
+}
+
+/// Ends a timeline that was prepared for a name and never got it.
+pub(super) fn discard(transaction: &Transaction, unused: Timeline) {
+    transaction.put(&Work::Reclaim(unused.reference()).now());
+    transaction.put(&Timeline { is_ended: true, horizon: Lsn::MAX, ..unused });
 }
 
 /// Whether the branch's change leaves a branch at the end of its present timeline.

@@ -38,7 +38,12 @@ impl Branches {
             if let Some(receipt) = receipt {
                 return Ok((None, receipt.made.and_then(|time| time.parse().ok())));
             }
-            let branch = self.settled(&transaction, path).await?;
+            let branch = match self.settled(&transaction, path).await {
+                Ok(branch) => branch,
+                Err(error) => {
+                    Box::pin(self.abandon_change(&transaction, path.key(), error)).await?
+                }
+            };
             request.caller.require_access(&branch)?;
             check_unprotected(path, &branch, "deleted")?;
             if purge {
@@ -86,8 +91,11 @@ impl Branches {
     }
 
     /// Deletes the branch for good even if it is protected, since its tenant is being purged.
-    pub async fn delete_with_tenant(&self, tenant: TenantId, name: &str) -> Result<()> {
-        self.delete_unasked(tenant, name, Reason::TenantPurge).await
+    pub async fn delete_with_tenant(&self, branch: &Branch) -> Result<()> {
+        if let Some(Change::ReservedBy(restored)) = &branch.change {
+            self.delete_unasked(branch.tenant, restored, Reason::TenantPurge).await?;
+        }
+        self.delete_unasked(branch.tenant, &branch.name, Reason::TenantPurge).await
     }
 
     async fn delete_unasked(&self, tenant: TenantId, name: &str, reason: Reason) -> Result<()> {
@@ -96,11 +104,15 @@ impl Branches {
             Reason::TenantPurge => Ok(true),
         };
         loop {
-            self.finish_change(tenant, name).await?;
+            let finished = &self.finish_change(tenant, name).await;
             let begin = self.rows.transact(|transaction| async move {
-                let branch = transaction.get(&Branch::at(tenant, name)).await?;
+                let key = Branch::at(tenant, name);
+                let mut branch = transaction.get(&key).await?;
                 if !branch.as_ref().map_or(Ok(false), is_doomed)? {
-                    return Ok(false);
+                    return finished.clone().map(|()| false);
+                }
+                if let Err(error) = finished.clone() {
+                    branch = Some(Box::pin(self.abandon_change(&transaction, key, error)).await?);
                 }
                 match (branch.filter(|branch| branch.change.is_none()), reason) {
                     (Some(branch), Reason::Expiry) => {

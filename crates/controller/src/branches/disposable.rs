@@ -7,9 +7,12 @@
 use silt_base::{Error, Result, Term};
 use silt_log_client::Head;
 
+use super::change::discard;
 use super::{BranchPath, Branches};
+use crate::history;
 use crate::rows::{
-    Branch, Change, Compute, DeletedBranch, Disposability, RequestId, Timeline, TimelineRef,
+    Branch, Change, Compute, DeletedBranch, Disposability, Key, RequestId, Timeline, TimelineRef,
+    Transaction,
 };
 
 impl Branches {
@@ -61,6 +64,28 @@ impl Branches {
             Some(claim) => self.computes.end_holder(&claim).await,
             None => Ok(()),
         }
+    }
+
+    /// Gives up a reset or a restore that waits for a sole writer's host, or else fails with `error`.
+    /// The log may be sealed already, so `transaction` must go on to record the branch's deletion.
+    pub(super) async fn abandon_change(
+        &self,
+        transaction: &Transaction,
+        key: Key<Branch>,
+        error: Error,
+    ) -> Result<Branch> {
+        let Some(mut branch) = transaction.get(&key).await? else { return Err(error) };
+        let Some(Change::Replace { timeline: id, keep_as, .. }) = branch.change.take() else {
+            return Err(error);
+        };
+        let old = history::row_of(transaction, branch.timeline_ref()).await?;
+        if self.check_replaceable(&branch, &old).await.is_ok() {
+            return Err(error);
+        }
+        let tenant = branch.tenant;
+        discard(transaction, history::row_of(transaction, TimelineRef { tenant, id }).await?);
+        keep_as.inspect(|reserved| transaction.delete(Branch::at(tenant, reserved)));
+        Ok(branch)
     }
 
     /// Must succeed before an undelete, since the deletion did not wait for the host.
@@ -127,7 +152,8 @@ impl Branches {
             Ok(branch)
         });
         let branch = update.await?;
-        // A writer may have started meanwhile. One that is later still keeps its claim until it ends.
+        // A writer that was recorded before that commit may not have made its claim yet.
+        self.computes.await_start(branch.timeline).await?;
         self.release_claim(path).await.map(|()| branch)
     }
 

@@ -3,12 +3,17 @@
 //! Only its host's word counts, or an operator's. The catalog's own rows prove nothing: a lease ends
 //! unheard once its host is silent, and that node can then be removed, or its name given to another.
 
-use silt_base::{Error, Result};
+use std::time::{Duration, Instant};
+
+use silt_base::{BootId, Error, NodeName, Result, TimelineId};
 use silt_consensus::{Claim, ClaimHolder, SOLE_WRITER_LEASE};
 use silt_wire::protocol::compute;
 
 use super::{Computes, PROMPT_ANSWER};
-use crate::rows::EndedBoot;
+use crate::rows::{EndedBoot, Row};
+
+const START_PATIENCE: Duration = Duration::from_secs(10);
+const START_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Computes {
     /// Succeeds once the holder can no longer answer a client.
@@ -34,6 +39,30 @@ impl Computes {
         let ClaimHolder { host, compute, .. } = claim.holder;
         let client = compute::Client::new(&self.dialer, host);
         self.nodes.unless_down(host, client.release_claim(compute)).await
+    }
+
+    /// Returns once the writer that is recorded now has been elected, or has lost its lease.
+    pub async fn await_start(&self, timeline: TimelineId) -> Result<()> {
+        let Some(writer) = self.writer(timeline).await? else { return Ok(()) };
+        let began = Instant::now();
+        while let Err(error) = self.inspect(&writer).await
+            && self.writer(timeline).await?.is_some_and(|it| it.id == writer.id)
+        {
+            if began.elapsed() > START_PATIENCE {
+                return Err(Error::unavailable(format_args!("a writer is starting: {error}")));
+            }
+            tokio::time::sleep(START_CHECK_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// For a run of a host that is heard. A declaration would otherwise void its later claims too.
+    pub(super) async fn withdraw_declaration(&self, host: NodeName, boot: BootId) -> Result<()> {
+        if let Some(mistaken) = self.rows.get(&EndedBoot::at(host, boot)).await? {
+            tracing::warn!(%host, "a host that was declared off is running");
+            self.rows.write(|transaction| transaction.delete(mistaken.key())).await?;
+        }
+        Ok(())
     }
 
     async fn ask_for(&self, holder: ClaimHolder, kill: bool) -> Result<()> {

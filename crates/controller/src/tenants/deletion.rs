@@ -209,9 +209,8 @@ impl Tenants {
 
     /// The deleted ones go last, since a deletion that was under way may add to them.
     async fn purge_branches(&self, tenant: TenantId) -> Result<()> {
-        let delete = |branch: Branch| async move {
-            self.branches.delete_with_tenant(tenant, &branch.name).await
-        };
+        let delete =
+            |branch: Branch| async move { self.branches.delete_with_tenant(&branch).await };
         self.rows
             .scan(Branch::of(tenant))
             .try_for_each_concurrent(BRANCHES_AT_ONCE, delete)

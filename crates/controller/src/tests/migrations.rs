@@ -276,6 +276,24 @@ async fn a_backup_from_before_the_upgrade_is_refused_until_the_newest_catalog_is
 }
 
 #[tokio::test]
+async fn a_catalog_of_version_1_is_raised_before_it_is_opened() {
+    let fixture = Fixture::new().await;
+    let old = ClusterVersion::TAGGED_ROWS;
+    fixture.put(&Version { cluster: old, ..migrations::version_of_a_new_cluster() }).await;
+    // A node that has yet to be started again must not hold this step up.
+    let stopped = Heartbeat { cluster_versions: old..=old, ..heartbeat(Role::Acceptor, "stopped") };
+    fixture.put(&Node::heard(None, &stopped, Timestamp::now())).await;
+
+    let controller = fixture.another_controller();
+    let stored = async || controller.rows.get(&Key::<Version>::all()).await;
+    stored().await.unwrap_err();
+    controller.bootstrap.check_catalog().await.unwrap();
+    let raised = stored().await.unwrap().unwrap();
+    assert_eq!(raised.cluster, ClusterVersion::WITNESSES);
+    assert_eq!(raised.migrated, migrations::version_of_a_new_cluster().migrated);
+}
+
+#[tokio::test]
 async fn a_cluster_that_is_too_new_is_refused_and_left_alone() {
     let fixture = Fixture::new().await;
     let next = ClusterVersion(ClusterVersion::SUPPORTED.end().0 + 1);

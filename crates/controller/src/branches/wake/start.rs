@@ -125,7 +125,8 @@ impl Waker {
             announced.map_err(|error| error.context(format_args!("start {}", branch.path)))?;
         }
         let mut released = Term(0);
-        if branch.disposability.may_have_claim() && !preparation.is_first_writer {
+        let is_later_writer = compute.pin.is_none() && !preparation.is_first_writer;
+        if is_later_writer && branch.disposability.may_have_claim() {
             match Box::pin(self.branches.clear_way_for(compute, &preparation.timeline)).await {
                 Ok(term) => released = term,
                 Err(error) => return self.computes.record_gone(compute).await.and(Err(error)),

@@ -2,12 +2,15 @@
 
 use std::fs;
 
-use silt_api::UpdateBranch;
+use silt_api::{CreateBranch, UpdateBranch};
 use silt_base::ErrorKind;
 use silt_testkit::{Cluster, PATIENCE, Session, until};
 use tokio::time::timeout;
 
 use super::{Freeze, READ};
+use crate::log::rescue::lose_two_disks;
+
+const ACCEPTORS: [&str; 3] = ["acceptor-1", "acceptor-2", "acceptor-3"];
 
 impl Freeze {
     /// Makes `shop/run`, whose row is 7, and a session that has the pages to read it.
@@ -30,11 +33,36 @@ impl Freeze {
         (freeze, session)
     }
 
+    /// A restore is recorded, as if the host had frozen just after it was asked.
+    async fn frozen_in_a_restore() -> Self {
+        let (freeze, _session) = Self::frozen_disposable().await;
+        let cluster = &freeze.cluster;
+        let restore = format!("branch restore shop/run --at {}", cluster.lsn("shop/run").await);
+        for verb in ["upload", "protect", "unprotect"] {
+            cluster.silt(&format!("branch {verb} shop/run")).await;
+        }
+        for acceptor in ACCEPTORS {
+            cluster.kill_node(acceptor).await;
+        }
+        assert!(cluster.try_silt(&restore).await.failure().contains("the change will finish"));
+        for acceptor in ACCEPTORS {
+            cluster.start_node(acceptor).await;
+        }
+        freeze.assert_tied("compute start shop/run").await;
+        freeze
+    }
+
     /// Returns the operator's command that the refusal names.
     async fn assert_tied(&self, line: &str) -> String {
         let refusal = self.cluster.try_silt(line).await.failure();
         assert!(refusal.contains(&format!("may still run on {}", self.host)), "{line}: {refusal}");
         refusal.split('`').nth(1).unwrap().strip_prefix("silt ").unwrap().to_owned()
+    }
+
+    async fn remove_host(&self) {
+        self.cluster.silt(&format!("node drain {}", self.host)).await;
+        let api = self.cluster.api().await;
+        until("it is removed", async || api.remove_node(&self.host).await.is_ok()).await;
     }
 
     async fn read(&self, branch: &str) -> i64 {
@@ -74,12 +102,10 @@ async fn it_answers_on_a_frozen_host_and_gets_no_successor_until_that_is_back() 
 #[tokio::test]
 async fn neither_an_ended_lease_nor_a_removed_node_frees_it_but_an_operator_does() {
     let (freeze, _session) = Freeze::frozen_disposable().await;
-    let Freeze { cluster, host } = &freeze;
+    let cluster = &freeze.cluster;
     cluster.silt("compute stop shop/run --kill").await;
     freeze.assert_tied("compute start shop/run").await;
-    cluster.silt(&format!("node drain {host}")).await;
-    let api = cluster.api().await;
-    until("it is removed", async || api.remove_node(host).await.is_ok()).await;
+    freeze.remove_host().await;
     let declaration = freeze.assert_tied("compute start shop/run").await;
     cluster.silt(&declaration).await;
     assert_eq!(freeze.read("shop/run").await, 7);
@@ -108,7 +134,7 @@ async fn a_restart_of_its_host_frees_it_and_a_replacement_of_the_same_name_does_
     let (lock, aside) = (cluster.dir_of(host).join("host.lock"), cluster.dir().join("aside"));
     cluster.kill_node(host).await;
     // The claim must come back from their disks.
-    for acceptor in ["acceptor-1", "acceptor-2", "acceptor-3"] {
+    for acceptor in ACCEPTORS {
         cluster.kill_node(acceptor).await;
         cluster.start_node(acceptor).await;
     }
@@ -179,9 +205,80 @@ async fn a_fork_of_it_has_every_asynchronous_commit_that_returned() {
     session.execute("set synchronous_commit = off").await;
     for n in 0..5 {
         session.execute(&format!("update rows set n = {n}")).await;
-        api.create_branch("shop", &silt_api::CreateBranch::fork(format!("child-{n}"), "run"))
-            .await
-            .unwrap();
+        api.create_branch("shop", &CreateBranch::fork(format!("child-{n}"), "run")).await.unwrap();
         assert_eq!(freeze.read(&format!("shop/child-{n}")).await, n);
     }
+}
+
+#[tokio::test]
+async fn a_host_that_was_declared_off_and_came_back_keeps_its_later_claims() {
+    let (freeze, _session) = Freeze::frozen_disposable().await;
+    let Freeze { cluster, host } = &freeze;
+    cluster.silt(&freeze.assert_tied("compute start shop/run --takeover").await).await;
+    cluster.resume_node(host);
+    let is_noticed = async || cluster.log_of("controller-1").contains("declared off is running");
+    until("its report is heard", is_noticed).await;
+
+    let api = cluster.api().await;
+    let other = if host == "compute-1" { "compute-2" } else { "compute-1" };
+    api.drain_node(other).await.unwrap();
+    let start = async || cluster.try_silt("compute start shop/run").await.code == Some(0);
+    until("it runs there again", start).await;
+    api.resume_node(other).await.unwrap();
+    cluster.lose_touch_with_host(host).await;
+    freeze.assert_tied("compute start shop/run --takeover").await;
+}
+
+#[tokio::test]
+async fn one_that_is_made_ordinary_as_it_starts_is_tied_to_no_host() {
+    let (freeze, _session) = Freeze::disposable("").await;
+    let (cluster, api) = (&freeze.cluster, freeze.cluster.api().await);
+    let names = ["a", "b", "c", "d", "e", "f"];
+    for name in names {
+        let fork =
+            CreateBranch { start: true, disposable: true, ..CreateBranch::fork(name, "main") };
+        let ordinary = UpdateBranch::make_ordinary();
+        let keep = async { while api.update_branch("shop", name, &ordinary).await.is_err() {} };
+        let (made, kept) = tokio::join!(api.create_branch("shop", &fork), timeout(PATIENCE, keep));
+        assert!(made.is_ok() && kept.is_ok(), "{made:?}");
+        assert_eq!(freeze.read(&format!("shop/{name}")).await, 1);
+    }
+    for host in ["compute-1", "compute-2"] {
+        cluster.kill_node(host).await;
+        fs::rename(cluster.dir_of(host).join("host.lock"), cluster.dir_of(host).join("aside"))
+            .unwrap();
+        cluster.start_node(host).await;
+    }
+    for name in names {
+        assert_eq!(freeze.read(&format!("shop/{name}")).await, 1);
+    }
+}
+
+#[tokio::test]
+async fn a_rescue_waits_for_its_host_although_that_was_removed() {
+    let (freeze, _session) = Freeze::frozen_disposable().await;
+    let Freeze { cluster, host } = &freeze;
+    cluster.silt("branch upload shop/main").await;
+    freeze.remove_host().await;
+    lose_two_disks(cluster).await;
+    freeze.assert_tied("rescue shop/run --accept-loss").await;
+    cluster.silt(&format!("rescue shop --accept-loss --switched-off {host}")).await;
+    assert_eq!(freeze.read("shop/run").await, 7);
+}
+
+#[tokio::test]
+async fn a_restore_that_waits_for_its_host_gives_way_to_a_deletion() {
+    let freeze = Freeze::frozen_in_a_restore().await;
+    freeze.cluster.silt("branch delete shop/run").await;
+    assert!(!freeze.cluster.silt("branch list shop").await.contains("run"));
+    freeze.cluster.silt(&freeze.assert_tied("branch undelete shop/run").await).await;
+    freeze.cluster.silt("branch undelete shop/run").await;
+    assert_eq!(freeze.read("shop/run").await, 7);
+}
+
+#[tokio::test]
+async fn a_restore_that_waits_for_its_host_does_not_keep_the_tenant_from_being_purged() {
+    let Freeze { cluster, .. } = Freeze::frozen_in_a_restore().await;
+    cluster.silt("tenant delete shop --purge").await;
+    until("its objects are gone", async || cluster.tenant_objects().is_empty()).await;
 }
