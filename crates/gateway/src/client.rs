@@ -5,18 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use silt_base::{Error, Result, waits};
-use silt_wire::Stream;
 use silt_wire::protocol::compute::SessionRequest;
 use silt_wire::protocol::control::Login;
 use silt_wire::security::{Identity, Stranger, fail_login};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout, timeout_at};
-use tokio_util::either::Either;
 
 use crate::messages::{self, CancelKey, Message, Opening, SaslStep, Startup, malformed, send, tag};
 use crate::routing::Credential;
 use crate::session::Attached;
+use crate::tls::{Client, ClientStream, Negotiation, begins_with_handshake};
 use crate::{Gateway, METRICS, scram};
 
 /// A client has this long to prove its password.
@@ -47,7 +46,7 @@ pub async fn serve(gateway: Arc<Gateway>, socket: TcpStream, stranger: Stranger)
 }
 
 /// `None` if the client was refused, or only came to cancel a query.
-async fn log_in(gateway: &Gateway, socket: TcpStream) -> Option<(Stream, Credential, Startup)> {
+async fn log_in(gateway: &Gateway, socket: TcpStream) -> Option<(Client, Credential, Startup)> {
     let (peer, deadline) = (socket.peer_addr().ok()?, Instant::now() + LOGIN_TIMEOUT);
     let identity = gateway.tls.current();
     let (mut client, opening) =
@@ -55,7 +54,7 @@ async fn log_in(gateway: &Gateway, socket: TcpStream) -> Option<(Stream, Credent
     let error = match opening {
         Ok(Opening::Startup(mut startup)) => {
             let binding = identity.as_deref().map(Identity::channel_binding);
-            let login = authenticate(gateway, peer, binding, &mut client, &mut startup);
+            let login = authenticate(gateway, peer, binding, &mut client.stream, &mut startup);
             match timeout_at(deadline, login).await {
                 Ok(Ok(credential)) => return Some((client, credential, startup)),
                 Ok(Err(error)) => error,
@@ -76,17 +75,17 @@ async fn log_in(gateway: &Gateway, socket: TcpStream) -> Option<(Stream, Credent
     None
 }
 
-async fn refuse(client: Stream, error: &Error) {
+async fn refuse(client: Client, error: &Error) {
     METRICS.refusals.inc();
     tracing::debug!(%error, "refused a client");
     hang_up(client, &Message::refusal(error).encode()).await;
 }
 
 /// Without TLS's `close_notify`, a client takes the end for a failure, even of a cancel that worked.
-async fn hang_up(mut client: Stream, last_words: &[u8]) {
+async fn hang_up(mut client: Client, last_words: &[u8]) {
     let farewell = async {
-        client.write_all(last_words).await?;
-        client.shutdown().await
+        client.stream.write_all(last_words).await?;
+        client.stream.shutdown().await
     };
     let _ = timeout(FAREWELL_TIMEOUT, farewell).await;
 }
@@ -95,19 +94,14 @@ async fn hang_up(mut client: Stream, last_words: &[u8]) {
 async fn secure(
     identity: Option<&Identity>,
     mut socket: TcpStream,
-) -> Result<(Stream, Result<Opening>)> {
-    /// Begins a TLS handshake, and no startup packet: its length would be far too large.
-    const TLS_HANDSHAKE: [u8; 1] = [0x16];
+) -> Result<(Client, Result<Opening>)> {
     silt_wire::transport::keep_alive(&socket)?;
     // With `sslnegotiation=direct`, a client of Postgres 17 does not ask first.
-    let mut first = [0];
     if let Some(identity) = identity
-        && socket.peek(&mut first).await? > 0
-        && first == TLS_HANDSHAKE
+        && begins_with_handshake(&socket).await?
     {
-        let tls = identity.acceptor_for(b"postgresql").accept(socket).await?;
-        let mut client: Stream = Either::Right(Box::new(tls.into()));
-        let opening = Opening::read(&mut client).await;
+        let mut client = Client::accept(identity, socket, Negotiation::Direct).await?;
+        let opening = Opening::read(&mut client.stream).await;
         return Ok((client, opening));
     }
     let mut opening = Opening::read(&mut socket).await;
@@ -118,19 +112,19 @@ async fn secure(
     let mut client = match (&opening, identity) {
         (Ok(Opening::Tls), Some(identity)) => {
             send(&mut socket, b"S").await?;
-            Either::Right(Box::new(identity.acceptor().accept(socket).await?.into()))
+            Client::accept(identity, socket, Negotiation::Postgres).await?
         }
         (Ok(Opening::Tls), None) => {
             send(&mut socket, b"N").await?;
-            Either::Left(socket)
+            Client::plain(socket)
         }
         (Ok(Opening::Startup(_)), Some(_)) => {
             let refusal = Error::denied("this gateway needs TLS: use sslmode=require or stricter");
-            return Ok((Either::Left(socket), Err(refusal)));
+            return Ok((Client::plain(socket), Err(refusal)));
         }
-        _ => return Ok((Either::Left(socket), opening)),
+        _ => return Ok((Client::plain(socket), opening)),
     };
-    let opening = Opening::read(&mut client).await;
+    let opening = Opening::read(&mut client.stream).await;
     Ok((client, opening))
 }
 
@@ -139,7 +133,7 @@ async fn authenticate(
     gateway: &Gateway,
     peer: SocketAddr,
     binding: Option<&[u8]>,
-    client: &mut Stream,
+    client: &mut ClientStream,
     startup: &mut Startup,
 ) -> Result<Credential> {
     let login: Login = startup.get("user")?.parse()?;
@@ -189,7 +183,7 @@ async fn authenticate(
 async fn challenge(
     gateway: &Gateway,
     binding: Option<&[u8]>,
-    client: &mut Stream,
+    client: &mut ClientStream,
 ) -> Result<(scram::Exchange, String)> {
     let offer = format!("{}\0\0", scram::mechanisms(binding).join("\0"));
     let choice = ask(client, Message::sasl(SaslStep::Offer, &offer)).await?;
@@ -208,7 +202,7 @@ async fn challenge(
     Ok((exchange, proof))
 }
 
-async fn ask(client: &mut Stream, question: Message) -> Result<Message> {
+async fn ask(client: &mut ClientStream, question: Message) -> Result<Message> {
     send(client, &question.encode()).await?;
     let answer = Message::read(client).await?;
     if answer.tag == tag::PASSWORD { Ok(answer) } else { Err(malformed()) }

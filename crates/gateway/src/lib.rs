@@ -1,9 +1,8 @@
 //! The gateway: one stable Postgres URL for each branch.
 //!
 //! It reads the branch from the user name, checks the password, has a controller wake the compute,
-//! and from then on only copies bytes. Without TLS it does not even do that, but hands the
-//! client's socket to the compute's host. With TLS, a host on the same machine gets one end of a
-//! pair of sockets, so that the gateway's is the only relay.
+//! and hands the client's socket and the session's TLS keys to the compute's host. Where it cannot,
+//! as for a host on another machine, it relays the session.
 
 mod backend;
 mod cancel;
@@ -12,6 +11,7 @@ mod messages;
 mod routing;
 mod scram;
 mod session;
+mod tls;
 
 use std::net::SocketAddr;
 use std::sync::{Arc, LazyLock};

@@ -1,22 +1,24 @@
 //! The session of a client that has proven its password.
 
+use std::net::Shutdown;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 
 use silt_base::{Error, NodeName, Place, Result};
+use silt_tls_records::Keys;
 use silt_wire::Stream;
 use silt_wire::health::{Check, Health};
 use silt_wire::protocol::compute::{Session, SessionRequest};
 use silt_wire::protocol::control::{Login, Placement};
-use silt_wire::transport::handover::Ticket;
+use silt_wire::transport::handover::{Courier, Ticket};
 use silt_wire::transport::{lanes, read_message};
 use tokio::io::AsyncReadExt;
-use tokio_util::either::Either;
 
 use crate::backend::{self, Greeting};
 use crate::messages::Startup;
 use crate::routing::Credential;
+use crate::tls::Client;
 use crate::{Gateway, METRICS};
 
 /// A session ends once its host has answered no ping for this long. TCP would take half a minute
@@ -36,8 +38,8 @@ pub struct Attached<'a> {
 
 /// How a session's bytes reach its backend.
 enum Path {
-    /// The backend has the client's own socket.
-    Direct,
+    /// The backend gets the client's own socket, and the session's TLS keys.
+    Direct(Courier),
     /// The backend has the other end of this socket.
     Relayed(UnixStream),
     /// The host is on another machine, and relays too.
@@ -47,7 +49,7 @@ enum Path {
 impl<'a> Attached<'a> {
     pub async fn start(
         gateway: &'a Gateway,
-        client: &Stream,
+        client: &Client,
         credential: &Credential,
         startup: &Startup,
     ) -> Result<Self> {
@@ -66,7 +68,7 @@ impl<'a> Attached<'a> {
             let (placement, Session { stream: mut host, ticket }) =
                 gateway.router.attach(credential, &request).await?;
             let path = match ticket.filter(|_| request.wants_ticket) {
-                Some(ticket) => hand_over(ticket, client).ok(),
+                Some(ticket) => local_path(ticket, client).ok(),
                 None => tokio::select! {
                     greeting = backend::read_greeting(&mut host) => Some(Path::RelayedTwice(greeting?)),
                     () = until_host_is_lost(gateway.node.health(), placement.host) => {
@@ -84,7 +86,7 @@ impl<'a> Attached<'a> {
     }
 
     /// Either side may hang up at any byte, so there is no place left for an error message.
-    pub async fn run(self, client: Stream) {
+    pub async fn run(self, client: Client) {
         let Self { gateway, placement, host, path, _slot } = self;
         let register = |key| gateway.cancel_keys.register(key, placement);
         // Hanging up on the host ends the session, as a key that is taken must.
@@ -97,10 +99,14 @@ impl<'a> Attached<'a> {
         let host_hangs = until_host_is_lost(gateway.node.health(), placement.host);
         count_session(gateway, 1);
         match path {
-            Path::Direct => {
-                drop(client);
-                hold_key(host).await;
-            }
+            Path::Direct(courier) => match hand_over(courier, client) {
+                Ok(None) => hold_key(host).await,
+                Ok(Some(socket)) => tokio::select! {
+                    () = hold_key(host) => {}
+                    () = host_hangs => drop(socket.shutdown(Shutdown::Both)),
+                },
+                Err(error) => tracing::debug!(%error, "cannot hand a client over"),
+            },
             Path::Relayed(backend) => tokio::select! {
                 _ = gateway.lanes.run(relay_to_backend(client, backend)) => {}
                 () = host_hangs => {}
@@ -141,13 +147,23 @@ async fn until_host_is_lost(health: &Health, host: NodeName) {
 }
 
 /// Fails if the host only seemed to be on this machine.
-fn hand_over(ticket: Ticket, client: &Stream) -> std::io::Result<Path> {
-    if let Either::Left(plain) = client {
-        return ticket.hand_over(plain).map(|()| Path::Direct);
+fn local_path(ticket: Ticket, client: &Client) -> std::io::Result<Path> {
+    let courier = ticket.connect()?;
+    if client.can_be_handed_over() {
+        return Ok(Path::Direct(courier));
     }
     let (ours, theirs) = UnixStream::pair()?;
     ours.set_nonblocking(true)?;
-    ticket.hand_over(&theirs).map(|()| Path::Relayed(ours))
+    courier.hand_over(&theirs, &[]).map(|()| Path::Relayed(ours))
+}
+
+/// With TLS it returns a copy of the socket, by which to free the client of a host that hangs.
+fn hand_over(courier: Courier, client: Client) -> Result<Option<std::net::TcpStream>> {
+    let (socket, keys) = client.into_parts()?;
+    // A socket that the runtime still watched would wake it for each query.
+    let socket = socket.into_std()?;
+    courier.hand_over(&socket, &keys.as_ref().map(Keys::encode).unwrap_or_default())?;
+    Ok(keys.map(|_| socket))
 }
 
 fn take_place(gateway: &Gateway, login: &Login) -> Result<Place<String>> {
@@ -161,19 +177,19 @@ fn take_place(gateway: &Gateway, login: &Login) -> Result<Place<String>> {
     })
 }
 
-async fn relay_to_backend(mut client: Stream, backend: UnixStream) -> Result<()> {
-    lanes::adopt(&mut client)?;
+async fn relay_to_backend(mut client: Client, backend: UnixStream) -> Result<()> {
+    lanes::adopt_socket(client.socket())?;
     let socket = backend.try_clone()?.into();
-    Ok(lanes::relay(client, tokio::net::UnixStream::from_std(backend)?, socket).await?)
+    Ok(lanes::relay(client.stream, tokio::net::UnixStream::from_std(backend)?, socket).await?)
 }
 
-async fn relay_to_host(mut client: Stream, mut host: Stream, greeting: Vec<u8>) -> Result<()> {
-    lanes::adopt(&mut client)?;
+async fn relay_to_host(mut client: Client, mut host: Stream, greeting: Vec<u8>) -> Result<()> {
+    lanes::adopt_socket(client.socket())?;
     lanes::adopt(&mut host)?;
     let socket = lanes::socket_of(&host).as_fd().try_clone_to_owned()?;
     let (replies, requests) = tokio::io::split(host);
     let host = tokio::io::join(greeting.as_slice().chain(replies), requests);
-    Ok(lanes::relay(client, host, socket).await?)
+    Ok(lanes::relay(client.stream, host, socket).await?)
 }
 
 fn count_session(gateway: &Gateway, change: i64) {

@@ -5,7 +5,7 @@ use std::ops::Deref;
 use std::os::fd::{AsFd, OwnedFd};
 use std::ptr::{NonNull, null_mut};
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Release};
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
@@ -86,6 +86,11 @@ pub struct SessionSlot {
     /// From the library: when the backend last sent something, or zero if it has received
     /// something since.
     pub answered_at: AtomicU64,
+    /// The [`silt_tls_records::Position`] of the next record to the client. The host sets the first.
+    /// The library changes it only between [`Self::begin_sending`] and [`Self::end_message`].
+    pub tls_position: AtomicU64,
+    /// From the library: the TLS alert that is to end the session. Zero is `close_notify`.
+    pub tls_alert: AtomicU8,
 }
 
 const BETWEEN_MESSAGES: u32 = 0;
@@ -97,6 +102,7 @@ impl SessionSlot {
     pub fn reset(&self) {
         self.state.store(BETWEEN_MESSAGES, Release);
         self.answered_at.store(0, Release);
+        self.tls_alert.store(0, Release);
     }
 
     /// For the backend, before it sends. If this returns false it must send nothing.

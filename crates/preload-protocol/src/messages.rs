@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use silt_tls_records::Keys;
 
 /// The most pages that one request reads.
 pub const PAGES_PER_READ_MAX: u32 = 64;
@@ -120,6 +121,8 @@ pub struct NewSession {
     pub slot: u32,
     /// What the backend is to read before anything from the socket.
     pub startup_packet: Vec<u8>,
+    /// Given if the socket carries TLS.
+    pub tls: Option<Keys>,
 }
 
 /// A page in the scratch file that the library would like to evict.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use silt_base::{Error, Result};
+use silt_tls_records::Keys;
 use silt_wire::protocol::compute::SessionRequest;
 use silt_wire::transport::handover::Inbox;
 use silt_wire::transport::lanes::{self, Lanes};
@@ -14,7 +15,7 @@ use tokio::time::timeout;
 
 use super::roster::Entry;
 use crate::compute::Compute;
-use crate::session::{Session, over};
+use crate::session::{Client, Session, over};
 
 /// Less than a gateway waits for a host.
 const REPAIR_PATIENCE: Duration = Duration::from_secs(8);
@@ -41,16 +42,19 @@ pub async fn attach(
         return lanes.run(relay(gateway, backend.into_std()?)).await;
     };
     let (keys, mut silence) = channel::<CancelKey, ()>(gateway);
-    let client = tokio::select! {
+    let (socket, state) = tokio::select! {
         biased;
         handed = entry.closing.interrupt(inbox.receive()) => handed??,
         _ = silence.receive() => return Ok(()),
     };
+    let decode =
+        || Keys::decode(&state).ok_or_else(|| Error::invalid("a session's keys are damaged"));
+    let tls = (!state.is_empty()).then(decode).transpose()?;
     let report_key = move |key: Vec<u8>| {
         drop(key.first_chunk().map(|key| keys.send(&CancelKey::from_be_bytes(*key))));
     };
     let abandoned = async move { drop(silence.receive().await) };
-    session.start(client, request.packet, report_key, abandoned);
+    session.start(Client { socket, tls, startup_packet: request.packet }, report_key, abandoned);
     Ok(())
 }
 

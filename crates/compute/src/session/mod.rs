@@ -13,6 +13,7 @@ use std::time::Duration;
 use rustix::net::{SendFlags, Shutdown};
 use silt_base::{Error, Result, waits};
 use silt_preload_protocol::{NewSession, SESSIONS_MAX, monotonic_nanos};
+use silt_tls_records::{Keys, Writer};
 use tokio::net::UnixStream;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -44,6 +45,14 @@ enum Owner {
     Client,
     /// The host's own session keeps no compute awake, and outlasts an orderly stop's beginning.
     Host,
+}
+
+/// A connection whose login is done.
+pub struct Client {
+    pub socket: OwnedFd,
+    pub tls: Option<Keys>,
+    /// Empty unless it has been read from the socket already.
+    pub startup_packet: Vec<u8>,
 }
 
 /// A place for one session. It counts as open until it is dropped.
@@ -125,39 +134,42 @@ impl Session {
     /// Starts a backend on one end of a new pair of sockets, and returns the other.
     pub fn connect(self) -> Result<UnixStream> {
         let (ours, theirs) = requests::channel()?;
-        self.start(theirs, Vec::new(), drop, std::future::pending());
+        let client = Client { socket: theirs, tls: None, startup_packet: Vec::new() };
+        self.start(client, drop, std::future::pending());
         Ok(ours)
     }
 
-    /// Starts a backend on `client`, from which `startup_packet` has been read. The client is cut
-    /// off when the backend has gone, when the compute closes, or when `abandoned` returns.
+    /// Starts a backend on `client`, which is cut off when the backend has gone, when the compute
+    /// closes, or when `abandoned` returns.
     ///
     /// It has a task of its own, which nobody can drop: a backend whose channel closes exits, and
     /// Postgres takes that for a crash.
     pub fn start(
         self,
-        client: OwnedFd,
-        startup_packet: Vec<u8>,
+        client: Client,
         on_cancel_key: impl Fn(Vec<u8>) + Send + Sync + 'static,
         abandoned: impl Future<Output = ()> + Send + 'static,
     ) {
-        tokio::spawn(self.run(client, startup_packet, on_cancel_key, abandoned));
+        tokio::spawn(self.run(client, on_cancel_key, abandoned));
     }
 
     async fn run(
         self,
-        client: OwnedFd,
-        startup_packet: Vec<u8>,
+        client: Client,
         on_cancel_key: impl Fn(Vec<u8>),
         abandoned: impl Future<Output = ()>,
     ) {
         let Sessions { closing, postmaster, requests, .. } = &*self.sessions;
         let slot = &postmaster.control.sessions[self.slot];
+        let Client { socket, tls, startup_packet } = client;
         slot.reset();
+        if let Some(keys) = &tls {
+            slot.tls_position.store(Writer::new(keys).position().0, Relaxed);
+        }
         let serve = async {
             let (channel, theirs) = requests::channel()?;
-            let session = NewSession { slot: self.slot as u32, startup_packet };
-            postmaster.hand_over(&session, client.as_fd(), theirs.as_fd()).await?;
+            let session = NewSession { slot: self.slot as u32, startup_packet, tls: tls.clone() };
+            postmaster.hand_over(&session, socket.as_fd(), theirs.as_fd()).await?;
             drop(theirs);
             waits::operation("postgres_session", requests.serve(channel, on_cancel_key)).await;
             Ok(())
@@ -174,11 +186,12 @@ impl Session {
             () = abandoned => (None, false),
         };
         // Postgres shares the socket's flags and options, so nothing here may rely on them.
-        if let Some(farewell) = farewell.filter(|_| slot.cut_off()) {
-            let _ =
-                rustix::net::send(&client, &farewell, SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
+        if slot.cut_off()
+            && let Some(last) = farewell::last_bytes(farewell, tls.as_ref(), slot)
+        {
+            let _ = rustix::net::send(&socket, &last, SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
         }
-        let _ = rustix::net::shutdown(&client, Shutdown::Both);
+        let _ = rustix::net::shutdown(&socket, Shutdown::Both);
         self.release_client();
         if !has_gone {
             let _ = serve.await;

@@ -6,6 +6,7 @@
 mod messages;
 mod pipeline;
 mod term;
+mod tls;
 
 use std::collections::VecDeque;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
@@ -24,6 +25,7 @@ use self::messages::Replies;
 use self::pipeline::Pipeline;
 pub use self::term::Event;
 use self::term::{TermGuard, Wait};
+use self::tls::Tls;
 use crate::link::{Link, exit, lock};
 use crate::postgres::reminder;
 use crate::postgres::statements::is_in_transaction;
@@ -39,6 +41,7 @@ pub struct Sessions {
     control: &'static ControlBlock,
     client: AtomicI32,
     current: Mutex<Option<Session>>,
+    tls: Tls,
 }
 
 struct Session {
@@ -65,7 +68,13 @@ impl Session {
 
 impl Sessions {
     pub fn new(arrivals: OwnedFd, control: &'static ControlBlock) -> Self {
-        Self { arrivals, control, client: NO_DESCRIPTOR.into(), current: Mutex::new(None) }
+        Self {
+            arrivals,
+            control,
+            client: NO_DESCRIPTOR.into(),
+            current: Mutex::new(None),
+            tls: Tls::default(),
+        }
     }
 
     /// The client's socket, which stays open until [`Self::forget`].
@@ -85,10 +94,13 @@ impl Sessions {
             Ok((0, _)) | Err(_) => exit(),
             Ok(received) => received,
         };
-        let NewSession { slot, startup_packet } = decode(&message[..length]).ok_or(Errno::PROTO)?;
+        let NewSession { slot, startup_packet, tls } =
+            decode(&message[..length]).ok_or(Errno::PROTO)?;
         let [client, channel] = <[OwnedFd; 2]>::try_from(descriptors).map_err(|_| Errno::MFILE)?;
+        let slot = &self.control.sessions[slot as usize];
+        self.tls.begin(tls, slot);
         *lock(&self.current) = Some(Session {
-            slot: &self.control.sessions[slot as usize],
+            slot,
             unread: startup_packet.into(),
             channel: Some(channel),
             replies: Replies::default(),
@@ -110,6 +122,7 @@ impl Sessions {
         self.client.store(NO_DESCRIPTOR, Relaxed);
         let session = lock(&self.current).take();
         drop(session);
+        self.tls.forget();
     }
 
     /// Reads from the client, with `receive` once the startup packet is used up.
@@ -124,7 +137,7 @@ impl Sessions {
         let early = std::io::Read::read(&mut session.unread, buffer);
         drop(current);
         let early = early.ok().filter(|&length| length > 0);
-        let length = early.map_or_else(|| receive(buffer), Ok)?;
+        let length = early.map_or_else(|| self.tls.receive(buffer, receive), Ok)?;
         if let Some(session) = lock(&self.current).as_mut() {
             if early.is_none() {
                 session.pipeline.note_received(&buffer[..length]);
@@ -183,7 +196,7 @@ impl Sessions {
             Ok(bytes.len())
         } else {
             self.begin_sending(link, session, &send)?;
-            send(bytes)
+            self.tls.send(bytes, send)
         };
         if let Some(key) = session.replies.follow(&bytes[..sent.unwrap_or(0)]) {
             drop(link.send(&Request::CancelKey(key)));
@@ -241,7 +254,7 @@ impl Sessions {
             return Err(Errno::PIPE);
         }
         if session.pipeline.is_holding() {
-            session.pipeline.send_held(send)?;
+            session.pipeline.send_held(|held| self.tls.send(held, &send))?;
             reminder::stop();
         }
         Ok(())

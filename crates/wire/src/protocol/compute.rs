@@ -114,9 +114,9 @@ crate::service! {
 /// `Result<Option<Ticket>>`, which is `NotFound` if that compute is over. Without a ticket, the
 /// stream then carries Postgres's own protocol, from the answer to the request's packet on.
 ///
-/// With one, the gateway hands over a socket for the backend, and the host is out of the path of
-/// every query. The stream then carries only the backend's cancel key, as one message, and the
-/// session lasts until either end closes it.
+/// With one, the gateway hands over a socket for the backend, with any TLS keys as its state, and the
+/// host is out of the path of every query. The stream then carries only the backend's cancel key, as
+/// one message, and the session lasts until either end closes it.
 pub const SESSION: Protocol = Protocol { role: Role::Compute, number: 1 };
 
 /// What a gateway asks of a compute for one client.

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::Interest;
 
 const SECRET_BYTES: usize = 16;
+const STATE_BYTES_MAX: usize = 256;
 
 /// Lets its holder put one connection in an [`Inbox`].
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -31,16 +32,30 @@ impl Ticket {
         SocketAddr::from_abstract_name(format!("silt-{:032x}", u128::from_be_bytes(self.name)))
     }
 
-    /// Sends `socket`. After a success the caller must only close its own copy, and after a failure
-    /// nothing has been sent.
-    pub fn hand_over(&self, socket: &impl AsFd) -> io::Result<()> {
-        let courier = UnixDatagram::unbound()?;
-        courier.connect_addr(&self.address()?)?;
-        let (sockets, parts) = ([socket.as_fd()], [IoSlice::new(&self.secret)]);
+    /// Fails unless the inbox is on this machine.
+    pub fn connect(&self) -> io::Result<Courier> {
+        let socket = UnixDatagram::unbound()?;
+        socket.connect_addr(&self.address()?)?;
+        Ok(Courier { socket, secret: self.secret })
+    }
+}
+
+/// A way to an [`Inbox`] that has been found.
+pub struct Courier {
+    socket: UnixDatagram,
+    secret: [u8; SECRET_BYTES],
+}
+
+impl Courier {
+    /// Sends `socket`, with the `state` that the taker needs to go on with it. After a success the
+    /// caller must neither read nor write its own copy, and after a failure nothing has been sent.
+    pub fn hand_over(self, socket: &impl AsFd, state: &[u8]) -> io::Result<()> {
+        assert!(state.len() <= STATE_BYTES_MAX);
+        let (sockets, parts) = ([socket.as_fd()], [&self.secret, state].map(IoSlice::new));
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let mut enclosed = SendAncillaryBuffer::new(&mut space);
         enclosed.push(SendAncillaryMessage::ScmRights(&sockets));
-        Ok(sendmsg(&courier, &parts, &mut enclosed, SendFlags::DONTWAIT).map(drop)?)
+        Ok(sendmsg(&self.socket, &parts, &mut enclosed, SendFlags::DONTWAIT).map(drop)?)
     }
 }
 
@@ -64,20 +79,23 @@ impl Inbox {
         self.ticket
     }
 
-    /// Waits for the ticket's holder, and returns its socket.
-    pub async fn receive(self) -> io::Result<OwnedFd> {
+    /// Waits for the ticket's holder, and returns its socket and state.
+    pub async fn receive(self) -> io::Result<(OwnedFd, Vec<u8>)> {
         loop {
             let (socket, message) =
                 self.socket.async_io(Interest::READABLE, || self.take_message()).await?;
-            if verify_slices_are_equal(&message, &self.ticket.secret).is_ok() {
+            if let Some((secret, state)) = message.split_at_checked(SECRET_BYTES)
+                && verify_slices_are_equal(secret, &self.ticket.secret).is_ok()
+            {
                 // The kernel drops a descriptor for which this process has no room.
-                return socket.ok_or_else(|| io::Error::other("no connection came"));
+                let socket = socket.ok_or_else(|| io::Error::other("no connection came"))?;
+                return Ok((socket, state.to_vec()));
             }
         }
     }
 
     fn take_message(&self) -> io::Result<(Option<OwnedFd>, Vec<u8>)> {
-        let mut message = vec![0; SECRET_BYTES];
+        let mut message = vec![0; SECRET_BYTES + STATE_BYTES_MAX];
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let mut enclosed = RecvAncillaryBuffer::new(&mut space);
         let parts = &mut [IoSliceMut::new(&mut message)];
@@ -104,12 +122,14 @@ mod tests {
         let (inbox, genuine) = (Inbox::open().unwrap(), connect().await);
 
         let guess = Ticket { secret: [0; SECRET_BYTES], ..inbox.ticket() };
-        guess.hand_over(&connect().await).unwrap();
+        guess.connect().unwrap().hand_over(&connect().await, b"false").unwrap();
         UnixDatagram::unbound().unwrap().send_to_addr(b"", &guess.address().unwrap()).unwrap();
-        inbox.ticket().hand_over(&genuine).unwrap();
+        inbox.ticket().connect().unwrap().hand_over(&genuine, b"state").unwrap();
 
-        let socket = std::net::TcpStream::from(inbox.receive().await.unwrap());
+        let (socket, state) = inbox.receive().await.unwrap();
+        assert_eq!(state, b"state");
+        let socket = std::net::TcpStream::from(socket);
         assert_eq!(socket.local_addr().unwrap(), genuine.local_addr().unwrap());
-        assert!(guess.hand_over(&genuine).is_err());
+        assert!(guess.connect().is_err());
     }
 }

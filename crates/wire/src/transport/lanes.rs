@@ -271,10 +271,14 @@ pub fn socket_of(stream: &Stream) -> &TcpStream {
 
 /// Has the current runtime watch the stream's socket, in place of the one that opened it.
 pub fn adopt(stream: &mut Stream) -> std::io::Result<()> {
-    let socket = match stream {
+    adopt_socket(match stream {
         Either::Left(plain) => plain,
         Either::Right(encrypted) => encrypted.get_mut().0,
-    };
+    })
+}
+
+/// As [`adopt`].
+pub fn adopt_socket(socket: &mut TcpStream) -> std::io::Result<()> {
     *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
     Ok(())
 }

@@ -117,7 +117,7 @@ async fn a_driver_may_send_the_urls_connect_timeout_to_the_server() {
 }
 
 #[tokio::test]
-async fn a_relayed_session_ends_when_its_host_freezes() {
+async fn a_session_with_tls_ends_when_its_host_freezes() {
     let cluster = Cluster::builder().arguments("--tls").start().await;
     cluster.silt("tenant create shop").await;
     let freeze = format!("\\! kill -STOP {}", cluster.pid_of("compute-1"));

@@ -160,7 +160,6 @@ async fn queries_pass_a_frozen_gateway_but_sessions_end_with_it() {
     until("the session has ended", async || session.try_rows("select 1").await.is_err()).await;
 }
 
-/// Only with TLS does the gateway carry a session's bytes itself.
 #[tokio::test]
 async fn copy_and_cancel_pass_through_tls() {
     copy_and_cancel(Cluster::builder().arguments("--tls").start().await).await;

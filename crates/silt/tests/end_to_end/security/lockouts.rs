@@ -31,7 +31,7 @@ async fn a_fork_that_takes_every_session_it_can_leaves_room_for_all_others() {
     }
 }
 
-/// With TLS the gateway relays, and so holds the client's connection itself.
+/// With TLS the gateway keeps a copy of the client's socket.
 #[tokio::test]
 async fn a_session_that_postgres_has_ended_frees_its_place_though_the_client_stays() {
     let cluster = Cluster::builder().arguments("--tls").start().await;

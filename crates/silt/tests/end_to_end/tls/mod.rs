@@ -2,6 +2,7 @@
 
 mod certificates;
 mod drivers;
+mod sessions;
 
 use std::fs;
 use std::path::PathBuf;

@@ -72,15 +72,13 @@ impl Identity {
         })
     }
 
-    pub fn acceptor(&self) -> TlsAcceptor {
-        self.config.clone().into()
+    /// For a server that adjusts it for each connection.
+    pub fn config(&self) -> &ServerConfig {
+        &self.config
     }
 
-    /// One that agrees on `protocol` by ALPN.
-    pub fn acceptor_for(&self, protocol: &[u8]) -> TlsAcceptor {
-        let mut config = ServerConfig::clone(&self.config);
-        config.alpn_protocols = vec![protocol.into()];
-        Arc::new(config).into()
+    pub fn acceptor(&self) -> TlsAcceptor {
+        self.config.clone().into()
     }
 
     /// The `tls-server-end-point` data of RFC 5929.
