@@ -236,7 +236,7 @@ impl PageCaches {
     /// Brings the pages within their shares, as if `wanted` had been added.
     fn evict_pages(&self, wanted: Counts) {
         let (_evicting, records, limit) = (self.evicting.lock(), self.all(), self.pages_max());
-        records.iter().filter_map(|it| it.if_open()).for_each(|it| it.cache.release_disk());
+        records.iter().filter_map(|it| it.if_open()).for_each(|it| _ = it.cache.release_disk());
         let expected = || {
             let used = self.budget.used();
             Counts { all: used.all + wanted.all, read: used.read + wanted.read }

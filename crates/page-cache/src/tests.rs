@@ -194,3 +194,16 @@ async fn a_read_of_many_pages_ends_before_one_that_is_lacking_cut_off_or_damaged
     slots.write_all_at(b"damage", 2 * PAGE_BYTES as u64 + 100).unwrap();
     assert!(ends_at(2));
 }
+
+#[test]
+fn the_limit_holds_on_a_file_system_that_cannot_punch_holes() {
+    let read_much = async {
+        let mut host = Host::new();
+        for timeline in 1..=6 {
+            host.read(timeline, 0..LIMIT / 2).await;
+        }
+        assert!(host.disk_pages() <= LIMIT.into());
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    silt_base::planted::with("holes-cannot-be-punched", || runtime.block_on(read_much));
+}

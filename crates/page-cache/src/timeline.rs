@@ -20,7 +20,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rustix::buffer::spare_capacity;
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::pread;
-use silt_base::{BootId, Key, Lsn, checksum};
+use silt_base::{BootId, Key, Lsn, checksum, planted};
 use silt_page_client::Changes;
 use silt_preload_protocol::PAGE_BYTES;
 
@@ -260,22 +260,29 @@ impl TimelineCache {
         let wanted: u64 = groups.iter().map(|group| group.pages).sum();
         METRICS.pages_evicted.inc_by(wanted - quotas.iter().map(|(_, left)| left).sum::<u64>());
         self.is_unsaved.store(true, Relaxed);
-        self.release_disk();
+        if !self.release_disk() {
+            tracing::warn!("cannot punch holes in {}, so all its pages go", self.path.display());
+            self.clear();
+        }
     }
 
-    /// Gives the disk of free slots back, and tells the budget of that and of reads since.
-    pub fn release_disk(&self) {
+    /// Gives the disk of free slots back, and tells the budget of that and of reads since. Returns
+    /// false if the file system refuses. The slots then stay free, and the budget is charged for them.
+    pub fn release_disk(&self) -> bool {
         let mut charged = self.writing.lock();
-        let holes = self.versions().make_holes();
-        for run in holes.chunk_by(|slot, next| slot + 1 == *next) {
-            let (offset, length) = (u64::from(run[0]) * PAGE, run.len() as u64 * PAGE);
-            let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-            if let Err(error) = fallocate(&self.slots, punch, offset, length) {
-                tracing::warn!(%error, "cannot give back the disk of evicted pages");
-                break;
-            }
-        }
+        let free = self.versions().take_free();
+        let runs = free.chunk_by(|slot, next| slot + 1 == *next);
+        let punched = runs.take_while(|run| self.punch(run)).map(<[u32]>::len).sum();
+        self.versions().return_free(&free[..punched], &free[punched..]);
         self.charge(&mut charged);
+        punched == free.len()
+    }
+
+    fn punch(&self, slots: &[u32]) -> bool {
+        let (offset, length) = (u64::from(slots[0]) * PAGE, slots.len() as u64 * PAGE);
+        let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        !planted::is_on("holes-cannot-be-punched")
+            && fallocate(&self.slots, punch, offset, length).is_ok()
     }
 
     /// Drops all pages and lengths. Computes that read it miss.

@@ -254,11 +254,15 @@ impl Versions {
         }
     }
 
-    /// Turns the free slots into holes, and returns them in ascending order.
-    pub fn make_holes(&mut self) -> Vec<u32> {
+    /// The free slots in ascending order. They must come back by [`Self::return_free`].
+    pub fn take_free(&mut self) -> Vec<u32> {
         let free = std::mem::take(&mut self.free).into_sorted_vec();
-        self.holes.extend(&free);
         free.into_iter().rev().map(|Reverse(slot)| slot).collect()
+    }
+
+    pub fn return_free(&mut self, holes: &[u32], on_disk: &[u32]) {
+        self.holes.extend(holes.iter().copied().map(Reverse));
+        self.free.extend(on_disk.iter().copied().map(Reverse));
     }
 
     /// Gives up all entries and slots. None may be taken.
