@@ -25,9 +25,13 @@ pub struct Image(pub(crate) Arc<Core>);
 impl Image {
     pub(crate) async fn open(shared: Arc<Shared>, id: ImageId) -> Result<Self> {
         let fetch = || image_manifest(&shared.objects, id);
-        let manifest = shared.manifest_hedge.race(fetch(), fetch()).await?;
+        let remembered = shared.residency.last_manifest(Home::Image(id));
+        let manifest = match remembered.and_then(|last| last.lock().clone()) {
+            Some((_, manifest)) => manifest,
+            None => shared.manifest_hedge.race(fetch(), fetch()).await?,
+        };
         let start = manifest.start;
-        let manifest = Some((ManifestName::default(), manifest));
+        let manifest = Arc::new(Some((ManifestName::default(), manifest)).into());
         Core::new(shared, Home::Image(id), None, start, manifest).map(Self)
     }
 

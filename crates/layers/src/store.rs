@@ -88,7 +88,8 @@ impl Store {
         Ok(image)
     }
 
-    /// Opens a timeline's shard as a reader, from its newest manifest or else from its fork.
+    /// Opens a timeline's shard as a reader, from its newest manifest or else from its fork. One
+    /// that is active begins with the last manifest that this store knows, and so waits for no request.
     ///
     /// Each call makes a separate handle with a memtable of its own, so keep one for each name.
     pub async fn timeline(&self, name: TimelineName, origin: Origin) -> Result<Timeline> {
@@ -151,6 +152,11 @@ impl Store {
 
     pub fn residency_totals(&self) -> ResidencyTotals {
         self.0.residency.totals()
+    }
+
+    /// Has closed timelines read their manifests when they are next opened.
+    pub fn forget_manifests(&self) {
+        self.0.residency.forget_manifests();
     }
 
     /// Lets a shard's layers be evicted again.

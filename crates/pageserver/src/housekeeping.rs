@@ -32,6 +32,10 @@ pub(crate) async fn run(
     let mut search: Option<JoinHandle<()>> = None;
     loop {
         open_timelines.evict(|it| it.is_idle_for(options.timeline_idle) && !it.may_be_last_copy());
+        // The cluster may be being restored from a backup, which leaves no controller running.
+        if node.controllers().are_all_silent() {
+            open_timelines.store().forget_manifests();
+        }
         let all = open_timelines.all();
         if search.as_ref().is_none_or(JoinHandle::is_finished) {
             let idle = all.iter().filter(|it| it.is_idle_for(options.timeline_idle));

@@ -66,6 +66,11 @@ impl Controllers {
         self.client.0.suspects_all()
     }
 
+    /// Whether the last heartbeat to each controller has failed.
+    pub fn are_all_silent(&self) -> bool {
+        self.verdicts.lock().is_empty()
+    }
+
     /// What the cluster's object storage is marked with, once a controller has said so.
     pub fn cluster_id(&self) -> watch::Receiver<Option<u128>> {
         self.cluster_id.subscribe()

@@ -54,16 +54,21 @@ impl Shards {
             });
             let Some(node) = for_room.flatten().or(for_work) else { continue };
             let download = async || self.residency.copy_to(node, tenant, shard, &held).await;
-            // The second download fetches what was uploaded during the first.
-            let is_ready = !held.is_active() || download().await? && download().await?;
-            let mut unneeded = node;
-            if is_ready || !held.is_resident && for_work == Some(node) {
-                self.hand_over(tenant, shard, owner, node).await?;
-                unneeded = owner.node;
-            }
+            let attempt = async {
+                // The second download fetches what was uploaded during the first.
+                let is_ready = !held.is_active() || download().await? && download().await?;
+                if is_ready || !held.is_resident && for_work == Some(node) {
+                    self.hand_over(tenant, shard, owner, node).await?;
+                }
+                Ok(true)
+            };
+            let outcome = attempt.await;
+            // However that has ended, the route says who needs no copy.
             let route = self.route(tenant, shard).await?;
-            self.residency.release(unneeded, (tenant, shard), &held, &route).await.ok();
-            return Ok(true);
+            for server in [owner.node, node] {
+                self.residency.release(server, (tenant, shard), &held, &route).await.ok();
+            }
+            return outcome;
         }
         Ok(false)
     }

@@ -9,14 +9,14 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use quick_cache::sync::Cache;
 use silt_api::{ResidencyState, ShardCopy};
-use silt_base::{Error, Lineage, Lsn, NodeName, Result, Shard, TenantId};
+use silt_base::{Error, Lineage, Lsn, NodeName, Result, Shard, TenantId, TimelineId};
 use silt_wire::Dialer;
 use silt_wire::protocol::pages::{self, Routes, ShardResidency, Subject};
 
 /// For calls that read manifests from object storage, and for those that do not.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(20);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
-/// Starts bring a shard's standby up to date at most this often.
+/// Starts bring a standby's copy of one lineage up to date at most this often.
 const STANDBY_INTERVAL: Duration = Duration::from_secs(10);
 const STANDBYS_REMEMBERED: usize = 4096;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -27,7 +27,7 @@ pub struct Residency {
     dialer: Dialer,
     /// The size from which a shard is also held by the second server of its route.
     standby_from: u64,
-    standbys_updated: Cache<(TenantId, Shard, NodeName), Instant>,
+    standbys_updated: Cache<(TimelineId, Shard, NodeName), Instant>,
 }
 
 impl Residency {
@@ -63,11 +63,16 @@ impl Residency {
             let Some(&standby) = route.get(1).filter(|_| held.bytes >= self.standby_from) else {
                 return Ok(());
             };
-            let key = (lineage.tenant, shard, standby);
+            // The tenant's other branches may be idle, and thousands.
+            let timelines =
+                lineage.chain().map(|it| it.id).filter(|it| held.timelines.contains(it));
+            let timelines = Vec::from_iter(timelines);
+            let Some(&youngest) = timelines.first() else { return Ok(()) };
+            let key = (youngest, shard, standby);
             if self.standbys_updated.get(&key).is_none_or(|at| at.elapsed() >= standby_interval) {
                 self.standbys_updated.insert(key, Instant::now());
                 let standby = self.server(standby, OPEN_TIMEOUT);
-                standby.mirror(lineage.tenant, shard, held.timelines, held.image).await?;
+                standby.mirror(lineage.tenant, shard, timelines, held.image).await?;
             }
             Ok(())
         });
@@ -135,7 +140,7 @@ impl Residency {
         Ok(copy.is_resident)
     }
 
-    /// Frees a former owner's disk of a shard that is `held`, unless it is now the standby.
+    /// Frees a server's disk of a shard that is `held`, unless it is the owner or the standby.
     pub async fn release(
         &self,
         node: NodeName,

@@ -10,7 +10,7 @@ use super::ShardName;
 use crate::storage::Home;
 
 /// A shard that is unused for this long gives way to any that was used later.
-const IN_USE_FOR: Duration = Duration::from_hours(6);
+pub const IN_USE_FOR: Duration = Duration::from_hours(6);
 /// A shard in use gives way only to one that is this many times smaller, so two never trade places.
 const INCUMBENT_ADVANTAGE: u64 = 2;
 

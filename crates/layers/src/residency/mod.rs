@@ -4,10 +4,11 @@
 //! while `admission` finds room for it too: its layers are then pinned, and `download` fetches those
 //! that are lacking. None of that needs an open timeline, and `saved` carries it over a restart.
 //!
-//! All of this only guides the cache. No read relies on a list that is kept here.
+//! Its lists only guide the cache. It also keeps each timeline's [`LastManifest`], to reopen it from.
 
 mod admission;
 mod download;
+mod manifests;
 mod saved;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -20,9 +21,11 @@ use silt_base::{ImageId, Shard, TenantId, TimelineId};
 use tokio::time::Instant;
 
 use self::admission::Candidate;
+pub use self::manifests::LastManifest;
 use self::saved::Saved;
 use crate::Options;
 use crate::background::{Chore, Turns};
+use crate::format::LayerId;
 use crate::metrics::METRICS;
 use crate::sorted_run::SortedRun;
 use crate::storage::{Chunks, Home, Layer, ManifestName, Pin};
@@ -43,7 +46,7 @@ pub enum Use {
     Start,
     /// This server may have to take over from the owner.
     Standby,
-    /// A compute reads. That makes no shard active, but keeps it so.
+    /// A compute reads, or its WAL is uploaded. That makes no shard active, but keeps it so.
     Read,
 }
 
@@ -76,12 +79,14 @@ pub struct Listing {
     manifest: Option<ManifestName>,
     /// An owner is ahead of its manifest, and frees the layers that it replaces by itself.
     is_owners: bool,
+    /// `None` unless the timeline was opened to make this list.
+    pub last_manifest: Option<LastManifest>,
 }
 
 impl Listing {
     pub fn new(runs: &[Arc<SortedRun>], manifest: Option<ManifestName>, is_owners: bool) -> Self {
         let layers = runs.iter().rev().flat_map(|run| run.layers.iter().cloned()).collect();
-        Self { layers, manifest, is_owners }
+        Self { layers, manifest, is_owners, last_manifest: None }
     }
 }
 
@@ -118,6 +123,8 @@ impl ActiveShard {
 struct State {
     shards: BTreeMap<ShardName, ActiveShard>,
     unsaved: HashSet<ShardName>,
+    /// Deleted layers. Until their slots are free, the cache would grow rather than reuse them.
+    unwanted: HashSet<LayerId>,
 }
 
 /// Its lock is taken before a snapshot's and the disk cache's.
@@ -183,12 +190,17 @@ impl Residency {
             .then(|| self.chunks.pin(layer))
     }
 
-    /// Ends the residency of one timeline, or of a whole tenant.
+    /// Ends the residency of a tenant, or of a deleted timeline, whose chunks [`Self::maintain`] frees.
     pub fn release(&self, tenant: TenantId, timeline: Option<TimelineId>) {
         let is_meant = |home| matches!(home, Home::Timeline(it) if timeline.is_none_or(|id| id == it.timeline));
         let names = (tenant, Shard { number: 0, count: 0 })
             ..=(tenant, Shard { number: u8::MAX, count: u8::MAX });
-        self.state.lock().remove_members(names, |home, _| is_meant(home));
+        let mut state = self.state.lock();
+        let layers = state.shards.range(names.clone()).flat_map(|(_, shard)| shard.layers());
+        let ids = Vec::from_iter(layers.filter(|it| is_meant(it.home)).map(|it| it.record.id));
+        // A whole tenant may be wanted again before then.
+        state.unwanted.extend(ids.into_iter().filter(|_| timeline.is_some()));
+        state.remove_members(names, |home, _| is_meant(home));
     }
 
     pub fn release_shard(&self, name: ShardName) {
@@ -200,7 +212,9 @@ impl Residency {
         let mut state = self.state.lock();
         state.remove_members(.., |_, member| self.unused_for(member) >= self.resident_for);
         self.admit(&mut state, None);
+        let unwanted = std::mem::take(&mut state.unwanted);
         drop(state);
+        self.chunks.remove_layers(&unwanted);
         self.save();
     }
 
@@ -290,6 +304,9 @@ impl Residency {
             });
             losers = admission::losers(candidates.collect(), limit);
         }
+        if losers.iter().filter(|&&name| self.drop_unused_timelines(state, name)).count() > 0 {
+            return self.admit(state, applicant);
+        }
         let winner = applicant.filter(|name| !losers.contains(name));
         for name in winner.into_iter().chain(losers) {
             let shard = state.shards.get_mut(&name).expect("only active shards compete");
@@ -300,6 +317,20 @@ impl Residency {
             }
             state.unsaved.insert(name);
         }
+    }
+
+    /// Shrinks a shard to the timelines that are in use, if some are and some are not. A use of a
+    /// timeline is one of its ancestors and its image too, so those stay.
+    fn drop_unused_timelines(&self, state: &mut State, name: ShardName) -> bool {
+        let since = self.now() - admission::IN_USE_FOR;
+        let mut timelines =
+            state.shards[&name].members.iter().filter(|it| shard_of(*it.0).is_some());
+        let is_mixed = timelines.clone().any(|(_, it)| it.last_used < since)
+            && timelines.any(|(_, it)| it.last_used >= since);
+        if is_mixed {
+            state.remove_members(name..=name, |_, member| member.last_used < since);
+        }
+        is_mixed
     }
 
     fn pins_for(&self, listing: &Listing) -> Vec<Pin> {

@@ -62,7 +62,7 @@ impl Residency {
         let mut shard = ActiveShard { is_resident: true, is_standby, ..ActiveShard::default() };
         for SavedMember { home, last_used, manifest, layers } in members {
             let layers = layers.into_iter().map(|record| Layer::stored(home, record)).collect();
-            let listing = Listing { layers, manifest, is_owners: false };
+            let listing = Listing { layers, manifest, is_owners: false, last_manifest: None };
             self.set_member(&mut shard, home, listing, last_used.min(self.now()));
         }
         self.state.lock().shards.insert(name, shard);

@@ -22,6 +22,8 @@ use crate::format::LayerId;
 
 /// The unit of `st_blocks`.
 const STAT_BLOCK_BYTES: u64 = 512;
+/// Ingest may wait for a resize, so pinned chunks beyond these are dropped, and downloaded again.
+const MOVED_BYTES_MAX: u64 = 1 << 30;
 
 pub struct DiskCache {
     file: Arc<File>,
@@ -52,16 +54,30 @@ impl DiskCache {
     /// Sets the limit, and gives what lies beyond it back to the disk. Blocks its thread.
     pub fn resize(&self, limit: u64) -> Result<()> {
         let (_resizing, capacity) = (self.resizing.lock(), (limit / self.chunk_bytes) as usize);
-        let has_shrunk = {
-            let _unused = self.slots_in_use.write();
-            self.table.lock().resize(capacity)
+        let (pinned, has_shrunk) = {
+            let (_unused, mut table) = (self.slots_in_use.write(), self.table.lock());
+            let pinned =
+                table.pinned_from(capacity).take((MOVED_BYTES_MAX / self.chunk_bytes) as usize);
+            (Vec::from_iter(pinned), table.resize(capacity))
         };
         if has_shrunk {
+            self.move_down(pinned);
             self.labels.truncate(capacity)?;
             let length = capacity as u64 * self.chunk_bytes;
             self.file.set_len(length).context("shorten the disk cache")?;
         }
         Ok(())
+    }
+
+    /// Copies chunks out of slots that are about to be cut off, while there is room for them.
+    fn move_down(&self, chunks: Vec<(usize, ChunkName)>) {
+        let mut chunk = vec![0; self.chunk_bytes as usize];
+        for (slot, name) in chunks {
+            let read = self.file.read_at(&mut chunk, slot as u64 * self.chunk_bytes);
+            if !read.is_ok_and(|length| self.insert(name, &chunk[..length])) {
+                return;
+            }
+        }
     }
 
     pub fn capacity_bytes(&self) -> u64 {

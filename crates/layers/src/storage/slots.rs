@@ -63,6 +63,14 @@ impl Slots {
         self.give_back(self.slots.len() - 1, label);
     }
 
+    /// The pinned chunks in slot `first` and beyond.
+    pub fn pinned_from(&self, first: usize) -> impl Iterator<Item = (usize, ChunkName)> {
+        self.slots.iter().enumerate().skip(first).filter_map(|(index, slot)| {
+            let layer = slot.layer.filter(|layer| self.layers[layer].pins > 0)?;
+            Some((index, (layer, slot.number.into())))
+        })
+    }
+
     /// Returns whether slots were dropped. A pin does not prevent that.
     pub fn resize(&mut self, capacity: usize) -> bool {
         self.capacity = capacity.min(NO_SLOT as usize);

@@ -264,8 +264,8 @@ impl Successor<'_> {
 
     /// A timeline that holds `next`, and has locks of its own.
     fn twin(&self) -> Result<Arc<Core>> {
-        let Core { shared, home, parent, start, .. } = self.core;
-        let twin = Core::new(shared.clone(), *home, parent.clone(), *start, None)?;
+        let Core { shared, home, parent, start, last_manifest, .. } = self.core;
+        let twin = Core::new(shared.clone(), *home, parent.clone(), *start, last_manifest.clone())?;
         let open = self.empty_after(self.next.open.after);
         twin.update(|snapshot| *snapshot = Snapshot { open, ..self.next.clone() });
         twin.allows_overflow.store(self.may_overflow, Relaxed);

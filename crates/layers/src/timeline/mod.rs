@@ -34,8 +34,8 @@ use self::prefetch::Prefetch;
 pub use self::pressure::{Backlog, Writers};
 pub use self::snapshot::Snapshot;
 use crate::background::Chore;
-use crate::format::Manifest;
-use crate::storage::{Home, ManifestName, Reuse};
+use crate::residency::LastManifest;
+use crate::storage::{Home, Reuse};
 use crate::store::Shared;
 use crate::{Batch, Image, Read, TimelineName};
 
@@ -61,6 +61,7 @@ pub struct Core {
     /// Its own versions all lie after this position.
     pub start: Lsn,
     snapshot: RwLock<Arc<Snapshot>>,
+    last_manifest: LastManifest,
     /// Follows the snapshot, and is set only under its lock.
     ingested: watch::Sender<Lsn>,
     /// Held to write to the open memtable, or to freeze it.
@@ -93,7 +94,14 @@ impl Timeline {
     ) -> Result<Self> {
         let home = Home::Timeline(name);
         let fetch = || home.newest_manifest(&shared.objects, None);
-        let manifest = Box::pin(shared.manifest_hedge.race(fetch(), fetch()));
+        let remembered = shared.residency.last_manifest(home);
+        let may_be_behind = remembered.is_some();
+        let manifest = Box::pin(async {
+            match remembered {
+                Some(last) => Ok(last),
+                None => Ok(Arc::new(shared.manifest_hedge.race(fetch(), fetch()).await?.into())),
+            }
+        });
         let (origin, manifest) = futures::future::try_join(origin, manifest).await?;
         let (start, parent) = match origin {
             Origin::Image(image) => (image.position(), image.0),
@@ -102,7 +110,11 @@ impl Timeline {
                 return Err(Error::invalid(format_args!("{name} cannot fork {}", parent.name)));
             }
         };
-        Ok(Self { name, core: Core::new(shared, home, Some(parent), start, manifest)? })
+        let core = Core::new(shared, home, Some(parent), start, manifest)?;
+        if may_be_behind {
+            core.refresh_in_background();
+        }
+        Ok(Self { name, core })
     }
 
     pub fn name(&self) -> TimelineName {
@@ -124,8 +136,7 @@ impl Timeline {
     /// Whether all that is ingested is in object storage, where another server can find it.
     /// That may take [`Self::salvage`].
     pub fn is_uploaded(&self) -> bool {
-        let snapshot = self.core.snapshot();
-        snapshot.open.ingested() == snapshot.published_upto
+        !self.core.snapshot().has_more_than_published()
     }
 
     pub fn watch_ingested(&self) -> watch::Receiver<Lsn> {
@@ -273,8 +284,9 @@ impl Core {
         home: Home,
         parent: Option<Arc<Core>>,
         start: Lsn,
-        manifest: Option<(ManifestName, Manifest)>,
+        last_manifest: LastManifest,
     ) -> Result<Arc<Self>> {
+        let manifest = last_manifest.lock().clone();
         let snapshot = Snapshot::new(&shared, home, start, manifest)?;
         shared.cache.note_opened(home);
         Ok(Arc::new(Self {
@@ -284,6 +296,7 @@ impl Core {
             start,
             ingested: watch::Sender::new(snapshot.stored_upto),
             snapshot: RwLock::new(Arc::new(snapshot)),
+            last_manifest,
             appending: Mutex::default(),
             flushing: Mutex::default(),
             publishing: Mutex::default(),

@@ -21,6 +21,7 @@ use super::owner_epoch::HeldOwnerEpoch;
 use super::{Core, Snapshot};
 use crate::format::{LayerId, LayerRecord, OwnerEpoch};
 use crate::metrics::METRICS;
+use crate::residency::Use;
 use crate::sorted_run::SortedRun;
 use crate::storage::{Layer, ManifestName, Pin, delete_all};
 
@@ -133,6 +134,10 @@ impl Owner {
 
     /// Uploads all that is ingested. Returns the position up to which the log may be trimmed.
     pub async fn upload(&self) -> Result<Lsn> {
+        // A branch's compute may have written without ever reading from its own timeline.
+        if self.core.snapshot().has_more_than_published() {
+            self.core.note_use(Use::Read);
+        }
         let owner = self.clone();
         self.core.shared.threads.run(async move { owner.flush_and_publish().await }).await
     }
@@ -159,6 +164,8 @@ impl Owner {
             current.published_upto = snapshot.stored_upto;
             current.unconfirmed.retain(|run| run.upto > snapshot.stored_upto);
         });
+        *self.core.last_manifest.lock() =
+            snapshot.manifest.map(|name| (name, snapshot.to_manifest(self.core.start)));
         for layer in snapshot.stored.iter().flat_map(|run| &run.layers) {
             unlisted.remove(&layer.record.id);
         }
@@ -288,7 +295,7 @@ impl Owner {
             return Err(Error::unavailable(error).context("upload a manifest"));
         }
         self.core.update(|snapshot| snapshot.manifest = Some(name));
-        Ok(snapshot)
+        Ok(Arc::new(Snapshot { manifest: Some(name), ..Snapshot::clone(&snapshot) }))
     }
 
     /// The caller holds `publishing`.

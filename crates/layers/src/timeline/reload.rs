@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures::TryFutureExt;
 use silt_base::{Error, ErrorKind, Lsn, Result};
 
 use super::{Core, Snapshot};
+use crate::format::Manifest;
 use crate::memtable::Memtable;
 use crate::metrics::METRICS;
 use crate::storage::{Home, Layer, ManifestName};
@@ -29,16 +31,45 @@ impl Core {
     /// Leaves a manifest alone unless it goes further than `position`.
     pub(super) async fn refresh_beyond(&self, position: Lsn) -> Result<()> {
         let _publishing = self.publishing.lock().await;
+        let known = self.snapshot().manifest;
+        let newest = self.home.newest_manifest(&self.shared.objects, known).await?;
+        self.adopt_if_newer(newest, position).await
+    }
+
+    /// For a timeline that was opened from a remembered manifest. It is as safe as a reader that
+    /// stayed open: it refuses LSNs that it lacks, and reloads when a layer or the WAL is gone. So
+    /// nothing waits for this, which only spares it those detours.
+    pub(super) fn refresh_in_background(self: &Arc<Self>) {
+        let (home, objects) = (self.home, self.shared.objects.clone());
+        let (core, known) = (Arc::downgrade(self), self.snapshot().manifest);
+        let refresh = async move {
+            let newest = home.newest_manifest(&objects, known).await?;
+            let Some(core) = core.upgrade().filter(|_| newest.is_some()) else { return Ok(()) };
+            let _publishing = core.publishing.lock().await;
+            core.adopt_if_newer(newest, Lsn::ZERO).await
+        };
+        tokio::spawn(
+            refresh.inspect_err(move |error| tracing::debug!(%error, "cannot refresh {home}")),
+        );
+    }
+
+    /// The caller holds `publishing`.
+    async fn adopt_if_newer(
+        &self,
+        newest: Option<(ManifestName, Manifest)>,
+        position: Lsn,
+    ) -> Result<()> {
         let (known, owner_epoch) = {
             let snapshot = self.snapshot();
             (snapshot.manifest, snapshot.ownership.as_ref().map(|it| it.owner_epoch()))
         };
-        let newest = self.home.newest_manifest(&self.shared.objects, known).await?;
         // An owner is ahead of every manifest but a successor's.
         let news =
             newest.filter(|(name, _)| Some(*name) > known && Some(name.owner_epoch) > owner_epoch);
         if news.as_ref().is_some_and(|(_, manifest)| manifest.position > position) {
-            self.adopt(Snapshot::new(&self.shared, self.home, self.start, news)?, None).await?;
+            self.adopt(Snapshot::new(&self.shared, self.home, self.start, news.clone())?, None)
+                .await?;
+            *self.last_manifest.lock() = news;
         }
         Ok(())
     }

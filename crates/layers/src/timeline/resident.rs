@@ -6,6 +6,7 @@ use tokio::time::Instant;
 
 use super::{Core, Timeline};
 use crate::residency::{Listing, Use};
+use crate::storage::Home;
 
 /// How often reads renew a timeline's residency.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
@@ -30,10 +31,20 @@ impl Timeline {
 }
 
 impl Core {
-    fn note_use(&self, usage: Use) {
+    pub(super) fn note_use(&self, usage: Use) {
         let lineage = std::iter::successors(Some(self), |core| core.parent.as_deref());
-        let homes = lineage.map(|core| (core.home, core.listing()));
+        let homes = lineage
+            .skip_while(|core| core.is_unstored_fork())
+            .map(|core| (core.home, core.listing()));
         self.shared.residency.note_use((self.tenant(), self.shard()), usage, homes);
+    }
+
+    /// Most are deleted before their first upload, which adds the others.
+    fn is_unstored_fork(&self) -> bool {
+        let (snapshot, parent) = (self.snapshot(), self.parent.as_ref().map(|it| it.home));
+        matches!(parent, Some(Home::Timeline(_)))
+            && snapshot.manifest.is_none()
+            && snapshot.ownership.is_none()
     }
 
     /// The caller must not hold the snapshot's lock.
@@ -43,6 +54,9 @@ impl Core {
 
     pub fn listing(&self) -> Listing {
         let snapshot = self.snapshot();
-        Listing::new(&snapshot.stored, snapshot.manifest, snapshot.ownership.is_some())
+        let mut listing =
+            Listing::new(&snapshot.stored, snapshot.manifest, snapshot.ownership.is_some());
+        listing.last_manifest = Some(self.last_manifest.clone());
+        listing
     }
 }

@@ -104,6 +104,10 @@ impl Snapshot {
         self.spilled.iter().rev().chain(self.stored.iter().rev())
     }
 
+    pub fn has_more_than_published(&self) -> bool {
+        self.open.ingested() != self.published_upto
+    }
+
     pub fn is_owned_by(&self, ownership: &Arc<Ownership>) -> bool {
         self.ownership.as_ref().is_some_and(|current| Arc::ptr_eq(current, ownership))
     }

@@ -193,3 +193,90 @@ async fn a_restart_copes_with_a_damaged_list_and_with_a_smaller_cache() {
     assert_eq!([1, 2, 3].map(|tenant| is_resident(&node, tenant)), [false, false, true]);
     assert!(gets_to_read(&node, 1, PAGES, 0).await > 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_active_shard_s_timelines_reopen_while_object_storage_is_down() {
+    let node = small_node(&world_with(&[100]).await);
+    let parent = activate(&node, 1).await;
+    let (name, fork) = (TimelineName { tenant: TenantId(1), ..name(9) }, parent.ingested());
+    let child = node.fork(name, &parent, fork).await;
+    let uploaded = write_pages(&child, 0..50, 1).await;
+    node.own(&child).await.upload().await.unwrap();
+    write_pages(&child, 0..50, 2).await;
+    node.lose_catalog();
+    child.owner().unwrap().upload().await.unwrap_err();
+    drop((parent, child));
+    quiesce().await;
+
+    node.cut_after(0);
+    let child = node.fork(name, &node.root(of_tenant(1)).await, fork).await;
+    assert_eq!(child.ingested(), uploaded, "only a confirmed manifest is remembered");
+    assert_pages(&child, 0..50, 1, uploaded).await;
+    assert_pages(&child, 50..100, 0, uploaded).await;
+
+    drop(child);
+    node.store.forget_manifests();
+    assert!(node.store.image(IMAGE).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_timeline_that_reopens_behind_another_owner_refuses_later_reads_and_catches_up() {
+    let world = world_with(&[100]).await;
+    let (node, successor) = (small_node(&world), world.node());
+    let before = activate(&node, 1).await.ingested();
+    let moved = successor.root(of_tenant(1)).await;
+    let after = write_pages(&moved, 0..100, 1).await;
+    successor.own(&moved).await.upload().await.unwrap();
+
+    node.cut_after(0);
+    let cut_off = node.root(of_tenant(1)).await;
+    assert_pages(&cut_off, 0..100, 0, before).await;
+    assert!(cut_off.get(key(0), after).await.is_err_and(|error| error.is_retryable()));
+    drop(cut_off);
+    node.heal();
+    let timeline = node.root(of_tenant(1)).await;
+    quiesce().await;
+    assert_pages(&timeline, 0..100, 1, after).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cache_that_shrinks_for_a_neighbour_on_the_disk_keeps_resident_shards() {
+    let node = world_with(&[PAGES / 4, 4 * PAGES]).await.node_with(0, |options| {
+        (options.memory_cache_bytes, options.disk_cache_bytes) = (50_000, DISK_BYTES);
+        options.free_bytes = |it| Some(if it.join("full").exists() { 0 } else { 1 << 40 });
+    });
+    gets_to_read(&node, 2, PAGES * 5 / 4, 0).await;
+    activate(&node, 1).await;
+    fs::write(node.directory.path().join("full"), "").unwrap();
+    node.store.shed();
+    assert!(node.store.disk_bytes() <= DISK_BYTES / 2);
+    assert_eq!(gets_to_read(&node, 1, PAGES / 4, 0).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleted_timelines_do_not_fill_the_disk() {
+    let node = world_with(&[PAGES / 4; 4]).await.node();
+    let mut sizes = Vec::new();
+    for tenant in 1..=4 {
+        let TimelineName { tenant, timeline, .. } = activate(&node, tenant).await.name();
+        node.store.release_timeline(tenant, timeline);
+        node.store.shed();
+        sizes.push(node.store.disk_bytes());
+    }
+    assert!(sizes[3] < sizes[0] * 5 / 4, "{sizes:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_gives_up_its_unused_branches_before_its_place() {
+    let node = small_node(&world_with(&[PAGES / 2]).await);
+    let main = activate(&node, 1).await;
+    for number in 10..14 {
+        let name = TimelineName { tenant: TenantId(1), ..name(number) };
+        let branch = node.fork(name, &main, main.ingested()).await;
+        branch.make_resident();
+        write_pages(&branch, 0..PAGES / 2, 1).await;
+        node.own(&branch).await.upload().await.unwrap();
+        tokio::time::sleep(Duration::from_hours(7)).await;
+        assert!(is_resident(&node, 1), "with branch {number}");
+    }
+}

@@ -4,6 +4,7 @@
 use std::fs;
 
 use silt_api::{Compute, ResidencyState, ShardCopy};
+use silt_base::timing::Timing;
 use silt_testkit::{Builder, Cluster, eventually, files_under, run, until};
 
 use super::support::*;
@@ -42,6 +43,15 @@ async fn read_fork_without_layers(cluster: &Cluster) {
     }
     assert!(!cluster.tenant_objects().iter().any(|it| it.parent().unwrap().ends_with("layers")));
     read_fork(cluster, "shop/last").await;
+}
+
+/// `sql` must give [`ROWS`].
+async fn timing_of_run(cluster: &Cluster, parent: &str, sql: &str) -> Timing {
+    let mut command = cluster.command(&format!("--json run --timing {parent} -- psql -XAtqc"));
+    let outcome = run(command.arg(sql)).await;
+    let report: serde_json::Value = serde_json::from_str(&outcome.stderr).unwrap();
+    assert_eq!(outcome.success(), ROWS.to_string());
+    serde_json::from_value::<Compute>(report["compute"].clone()).unwrap().timing.unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -103,13 +113,7 @@ async fn a_shard_without_room_moves_once_another_server_has_downloaded_it() {
 async fn after_a_fork_and_a_restart_a_run_s_reads_never_wait_for_s3() {
     let cluster = builder().distributed().arguments("--pageservers 1").start().await;
     create_sleeper(&cluster, "shop", ROWS).await;
-    let timing_of = async |sql: &str| {
-        let mut command = cluster.command("--json run --timing shop/main -- psql -XAtqc");
-        let outcome = run(command.arg(sql)).await;
-        let report: serde_json::Value = serde_json::from_str(&outcome.stderr).unwrap();
-        assert_eq!(outcome.success(), ROWS.to_string());
-        serde_json::from_value::<Compute>(report["compute"].clone()).unwrap().timing.unwrap()
-    };
+    let timing_of = async |sql: &str| timing_of_run(&cluster, "shop/main", sql).await;
     timing_of(&format!("select {ROWS}")).await;
     let lists = cluster.dir_of(SERVERS[0]).join("cache/resident");
     let is_resident = async || copies(&cluster).await[0].state == ResidencyState::Resident;
@@ -123,4 +127,41 @@ async fn after_a_fork_and_a_restart_a_run_s_reads_never_wait_for_s3() {
     let (first, second) = (timing_of(scan).await, timing_of(scan).await);
     assert!(first.misses.count > 0 && first.misses.object_requests == 0, "{first}");
     assert_eq!(second.opening.object_requests + second.misses.object_requests, 0, "{second}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fork_of_a_sleeping_branch_waits_for_no_s3_after_its_lineage_has_left_memory() {
+    let cluster = builder().distributed().setting("SILT_TIMELINE_IDLE", "1s");
+    let cluster = cluster.arguments("--pageservers 1").start().await;
+    create_sleeper(&cluster, "shop", ROWS).await;
+    cluster.silt("tenant warm shop").await;
+    cluster.silt("branch create shop/preview --from main").await;
+    set_version(&cluster.connect("shop/preview").await, 1).await;
+    cluster.silt("compute stop shop/preview").await;
+    cluster.api().await.upload("shop", "preview").await.unwrap();
+    until("none is open", async || cluster.try_figure(SERVERS[0], "timelines").await == Some(0))
+        .await;
+    let sql = "select count(*) from notes where version = 1";
+    let timing = timing_of_run(&cluster, "shop/preview", sql).await;
+    assert_eq!(timing.opening.object_requests + timing.misses.object_requests, 0, "{timing}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_start_has_the_standby_read_no_manifest_of_other_branches() {
+    let cluster = builder().setting("SILT_STANDBY_FROM", "1MiB").start().await;
+    create_sleeper(&cluster, "shop", ROWS).await;
+    let of_main = cluster.tenant_objects();
+    cluster.silt("branch create shop/idle --from main").await;
+    set_version(&cluster.connect("shop/idle").await, 1).await;
+    cluster.silt("compute stop shop/idle").await;
+    cluster.api().await.upload("shop", "idle").await.unwrap();
+    let mut manifests = cluster.tenant_objects();
+    manifests.retain(|it| {
+        it.parent().unwrap().ends_with("manifests")
+            && of_main.iter().all(|other| other.parent() != it.parent())
+    });
+    assert!(!manifests.is_empty());
+    manifests.iter().for_each(|path| fs::write(path, "unreadable").unwrap());
+    cluster.silt("tenant warm shop").await;
+    assert_eq!(copies(&cluster).await[1].state, ResidencyState::Resident);
 }
