@@ -12,6 +12,8 @@ use silt_base::Key;
 use silt_postgres::redo::{BtreeLeaf, LeafEntry};
 
 const LEAVES_MAX: usize = 16;
+/// How many of a missed block's rows are considered.
+const ROWS_MAX: usize = 64;
 /// How many entries with the same first column are fetched on each side of a miss.
 const SAME_KEY_ENTRIES_MAX: usize = 24;
 /// A miss this few entries outside those already fetched continues their scan.
@@ -30,15 +32,15 @@ pub struct IndexScans {
 struct RecentLeaf {
     key: Key,
     leaf: BtreeLeaf,
-    /// The entries that its latest scan has read or prefetched.
-    fetched: Mutex<Range<usize>>,
+    /// For each scan that its latest miss may belong to, the entries read or prefetched so far.
+    scans: Mutex<Vec<Range<usize>>>,
 }
 
 impl IndexScans {
     /// Takes note of a page on its way to Postgres. A leaf is parsed only after a miss.
     pub fn note_read(&self, key: Key, page: &[u8]) {
         let Some(leaf) = BtreeLeaf::new(page) else { return };
-        let recent = Arc::new(RecentLeaf { key, leaf, fetched: Mutex::default() });
+        let recent = Arc::new(RecentLeaf { key, leaf, scans: Mutex::default() });
         let mut leaves = self.leaves.lock();
         leaves.truncate(LEAVES_MAX - 1);
         leaves.push_front(recent);
@@ -47,40 +49,56 @@ impl IndexScans {
     /// The pages that are likely to be read after `missed`, each once.
     pub fn likely_after(&self, missed: Key) -> Vec<Key> {
         let leaves = self.leaves.lock().clone();
-        let found = leaves.iter().find_map(|recent| {
+        let blocks = leaves.iter().find_map(|recent| {
             let Key { space, object, part, .. } = recent.key;
             let may_index = (space, part) == (missed.space, missed.part) && object != missed.object;
-            let mut entries = may_index.then(|| recent.leaf.entries())?;
-            Some((recent, entries.position(|entry| entry.block == missed.block)?))
+            (may_index && recent.leaf.entries().any(|it| it.block == missed.block)).then(|| {
+                let entries = Vec::from_iter(recent.leaf.entries());
+                blocks_after(&mut recent.scans.lock(), &entries, missed.block)
+            })
         });
-        let Some((recent, at)) = found else { return Vec::new() };
-        let entries = Vec::from_iter(recent.leaf.entries());
-        let wanted = &entries[advance(&mut recent.fetched.lock(), &entries, at)];
-        let mut keys = Vec::from_iter(wanted.iter().map(|it| Key { block: it.block, ..missed }));
-        keys.sort_unstable();
-        keys.dedup();
-        keys
+        blocks.into_iter().flatten().map(|block| Key { block, ..missed }).collect()
     }
 }
 
-/// The entries to fetch after a miss of the one `at`. They are added to `fetched`, or replace it.
-fn advance(fetched: &mut Range<usize>, entries: &[LeafEntry], at: usize) -> Range<usize> {
-    let Range { start, end } = *fetched;
+/// The blocks to fetch after a miss. A block has rows of several keys, and Postgres may be after
+/// any of them, so each gets its place in `scans`.
+fn blocks_after(scans: &mut Vec<Range<usize>>, entries: &[LeafEntry], missed: u32) -> Vec<u32> {
+    let (earlier, mut blocks) = (std::mem::take(scans), Vec::new());
+    for at in (0..entries.len()).filter(|&at| entries[at].block == missed).take(ROWS_MAX) {
+        let continued = earlier.iter().find_map(|scan| continued(scan, entries.len(), at));
+        let (scan, wanted) = continued.unwrap_or_else(|| {
+            let same = same_first_column(entries, at);
+            (same.clone(), same)
+        });
+        blocks.extend(entries[wanted].iter().map(|entry| entry.block));
+        scans.push(scan);
+    }
+    blocks.sort_unstable();
+    blocks.dedup();
+    blocks
+}
+
+/// If the entry `at` continues `scan`, the longer scan and the entries that it is to fetch.
+fn continued(
+    &Range { start, end }: &Range<usize>,
+    entries: usize,
+    at: usize,
+) -> Option<(Range<usize>, Range<usize>)> {
     let reach = ((end - start + 1) * SCAN_GROWTH).min(SCAN_ENTRIES_MAX);
-    if start < end && (end..=end + SCAN_GAP_MAX).contains(&at) {
-        fetched.end = (at + 1 + reach).min(entries.len());
-        return at..fetched.end;
+    let (first, last) = (at.saturating_sub(reach), (at + 1 + reach).min(entries));
+    if (end..=end + SCAN_GAP_MAX).contains(&at) {
+        return Some((start..last, at..last));
     }
-    if (at + 1..=at + 1 + SCAN_GAP_MAX).contains(&start) {
-        fetched.start = at.saturating_sub(reach);
-        return fetched.start..at + 1;
-    }
+    (at + 1..=at + 1 + SCAN_GAP_MAX).contains(&start).then_some((first..end, first..at + 1))
+}
+
+fn same_first_column(entries: &[LeafEntry], at: usize) -> Range<usize> {
     let column = first_column(entries[at].key);
     let is_same = |entry: &&LeafEntry| entry.key.starts_with(column);
     let before = entries[..at].iter().rev().take(SAME_KEY_ENTRIES_MAX).take_while(is_same);
     let after = entries[at + 1..].iter().take(SAME_KEY_ENTRIES_MAX).take_while(is_same);
-    *fetched = at - before.count()..at + 1 + after.count();
-    fetched.clone()
+    at - before.count()..at + 1 + after.count()
 }
 
 /// The bytes that tell one value of a key's first column from the next. Its type is unknown: this
@@ -95,20 +113,32 @@ fn first_column(key: &[u8]) -> &[u8] {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::HashSet;
+
     use super::*;
 
-    /// How many misses it takes to read these entries, and how many entries are fetched.
-    fn cost(key: fn(u32) -> Vec<u8>, reads: impl IntoIterator<Item = usize>) -> (usize, usize) {
+    /// How many misses it takes to read these entries, and how many blocks are fetched.
+    fn cost_with_blocks(
+        key: fn(u32) -> Vec<u8>,
+        block: fn(u32) -> u32,
+        reads: impl IntoIterator<Item = u32>,
+    ) -> (usize, usize) {
         let keys = Vec::from_iter((0..400).map(key));
-        let entries = Vec::from_iter(keys.iter().map(|key| LeafEntry { key, block: 0 }));
-        let (mut fetched, mut is_cached, mut misses) = (0..0, [false; 400], 0);
-        for at in reads {
-            if !is_cached[at] {
-                is_cached[advance(&mut fetched, &entries, at)].fill(true);
+        let entries = (0..).zip(&keys).map(|(at, key)| LeafEntry { key, block: block(at) });
+        let entries = Vec::from_iter(entries);
+        let (mut scans, mut cached, mut misses) = (Vec::new(), HashSet::<u32>::new(), 0);
+        for block in reads.into_iter().map(block) {
+            if !cached.contains(&block) {
+                cached.extend(blocks_after(&mut scans, &entries, block));
                 misses += 1;
             }
         }
-        (misses, is_cached.iter().filter(|it| **it).count())
+        (misses, cached.len())
+    }
+
+    /// With one row to a block.
+    fn cost(key: fn(u32) -> Vec<u8>, reads: impl IntoIterator<Item = u32>) -> (usize, usize) {
+        cost_with_blocks(key, |at| at, reads)
     }
 
     fn number(value: u32) -> Vec<u8> {
@@ -126,6 +156,18 @@ mod tests {
         let two_columns = |n: u32| [n / 10, n].map(u32::to_le_bytes).concat();
         assert_eq!(cost(two_columns, 130..140), (1, 10));
         assert_eq!(cost(two_columns, (130..140).rev()), (1, 10));
+    }
+
+    /// Sixteen keys take turns at five rows each, and seven rows fill a block.
+    #[test]
+    fn rows_come_together_also_when_other_keys_share_their_blocks() {
+        let block = |at| (at / 80 * 80 + at % 5 * 16 + at / 5 % 16) / 7;
+        for key in 0..80 {
+            let (misses, blocks) =
+                cost_with_blocks(|at| number(at / 5), block, key * 5..key * 5 + 5);
+            assert!(misses == 1 && blocks <= 20, "key {key}: {misses} misses, {blocks} blocks");
+        }
+        assert_eq!(cost_with_blocks(number, |at| at / 7, [0, 200, 17, 399]), (4, 4));
     }
 
     #[test]

@@ -42,6 +42,11 @@ async fn a_scan_that_writes_loses_nothing_to_the_pages_that_it_reads_ahead() {
     assert_eq!(main.number("SELECT count(*) FROM t WHERE n = 0").await, 18000);
 }
 
+/// How often the compute of `fork` has waited for a page server.
+async fn misses(cluster: &Cluster) -> u64 {
+    compute_of(cluster, "fork").await.unwrap().timing.unwrap().misses.count
+}
+
 /// Each of 300 owners has 20 rows, far apart, in a table of six times the host's cache.
 #[tokio::test]
 async fn an_index_scan_does_not_wait_for_each_row_of_an_uncached_table() {
@@ -57,13 +62,48 @@ async fn an_index_scan_does_not_wait_for_each_row_of_an_uncached_table() {
         let sum = fork.number(&format!("SELECT sum(id) FROM t WHERE n = {owner}")).await;
         assert_eq!(sum, (0..20).map(|row| row * 300 + owner).sum::<i64>());
     };
-    let misses = async || compute_of(&cluster, "fork").await.unwrap().timing.unwrap().misses.count;
     read(299).await;
-    let before = misses().await;
+    let before = misses(&cluster).await;
     for owner in 1..=20 {
         read(owner * 14).await;
     }
-    let waits = misses().await - before;
+    let waits = misses(&cluster).await - before;
     println!("{waits} waits for 400 rows");
     assert!((1..=100).contains(&waits));
+}
+
+/// Groups of 20 owners take turns at five rows each, and seven rows fill a page.
+#[tokio::test]
+async fn rows_that_share_pages_with_other_keys_come_together_and_parallel_scans_read_ahead() {
+    let cluster = Cluster::builder().setting("SILT_PAGE_CACHE", "16MiB").start().await;
+    let create = "CREATE TABLE t (id int, n int, padding text) WITH (autovacuum_enabled = off);
+        INSERT INTO t SELECT id, id / 100 * 20 + id % 20, repeat('x', 1000)
+        FROM generate_series(0, 27999) id;
+        CREATE INDEX ON t (n, id)";
+    cluster.create_tenant("shop").await.execute(create).await;
+    cluster.silt("branch create shop/fork --from main").await;
+
+    let fork = cluster.connect("shop/fork").await;
+    fork.execute("SET enable_seqscan = off; SET enable_bitmapscan = off").await;
+    let read = async |owner: i64| {
+        let count = format!("SELECT count(padding) FROM t WHERE n = {owner}");
+        assert_eq!(fork.number(&count).await, 5);
+    };
+    read(0).await;
+    let before = misses(&cluster).await;
+    // Downwards, so that nothing is read ahead.
+    for lookup in (1..=40).rev() {
+        read(lookup * 23).await;
+    }
+    let waits = misses(&cluster).await - before;
+    assert!((1..=65).contains(&waits), "{waits} waits for 40 lookups and their leaves");
+
+    fork.execute("RESET ALL; SET parallel_setup_cost = 0; SET max_parallel_workers_per_gather = 4")
+        .await;
+    let before = misses(&cluster).await;
+    let plan = fork.rows("EXPLAIN ANALYZE SELECT count(padding) FROM t").await.concat();
+    assert!(plan.contains("Workers Launched") && !plan.contains("Workers Launched: 0"), "{plan}");
+    let scan_waits = misses(&cluster).await - before;
+    println!("{waits} waits for the lookups, and {scan_waits} for 4,000 pages");
+    assert!(scan_waits < 400);
 }
