@@ -5,7 +5,8 @@
 //!
 //! 1. the pages that computes have read lately and that keep changing;
 //! 2. the catalogs and the smallest relations, which for a small timeline are all;
-//! 3. a stretch of the large indexes that computes have used.
+//! 3. a stretch of the large indexes that computes have used. Those outlast pages that were read
+//!    once, since a leaf serves many more rows than a table's page does.
 //!
 //! See `journal/eviction-and-fills.md`.
 
@@ -22,14 +23,16 @@ use tokio::task::{consume_budget, spawn_blocking};
 use crate::levels::Levels;
 use crate::metrics::METRICS;
 use crate::page::Fetched;
-use crate::usage::{Access, Time};
+use crate::usage::{Access, PROTECTED_PERCENT, Time};
 use crate::versions::CHANGING_MAX;
 
 /// A timeline is small up to a fiftieth of the cache, within these bounds: 32 and 256 MiB.
 const SMALL_PARTS: u64 = 50;
 const SMALL_PAGES_BOUNDS: (u64, u64) = (1 << 12, 1 << 15);
-/// One timeline's small relations take at most one part in this many, and so do its large indexes.
+/// One timeline's small relations take at most one part in this many.
 const TIMELINE_PARTS: u64 = 8;
+/// How much of the large indexes one fill looks through, if its credit lasts: 256 MiB.
+const STRETCH_PAGES: usize = 1 << 15;
 const PAGES_PER_BATCH: usize = 128;
 const BATCHES_AT_ONCE: usize = 4;
 /// A fill's first 32 MiB prevent more misses than they delay, and so do not yield to them.
@@ -45,6 +48,14 @@ struct Fill {
     batches: AtomicUsize,
     /// Those that were mostly absent pages.
     hollow_batches: AtomicUsize,
+}
+
+/// The steps above.
+#[derive(Clone, Copy, PartialEq)]
+enum Step {
+    Changing,
+    Small,
+    Indexes,
 }
 
 /// Why a fill ends early.
@@ -82,8 +93,7 @@ impl Fill {
         if !base.is_wanted.swap(true, Relaxed) || base.cache.versions().counts().all == 0 {
             base.credit.set(small_pages);
         }
-        // These are worth a debt, which the rest must wait to see repaid.
-        self.fetch_lacking(self.likeliest().into_iter(), CHANGING_MAX).await?;
+        self.fetch_lacking(self.likeliest().into_iter(), Step::Changing).await?;
 
         let mut small = self.forks().await?;
         let large = small.split_off(count_within(&small, small_pages));
@@ -92,12 +102,12 @@ impl Fill {
             return Ok(());
         }
         let turn = base.small_relations.lock().await;
-        self.fetch_lacking(keys_from(small, Key::MIN), 0).await?;
+        self.fetch_lacking(keys_from(small, Key::MIN), Step::Small).await?;
         drop(turn);
 
         let mut indexes = self.used_indexes(large).await?;
-        indexes.truncate(count_within(&indexes, share));
-        self.fetch_stretch(indexes, small_pages as usize).await
+        indexes.truncate(count_within(&indexes, limit * PROTECTED_PERCENT / 100));
+        self.fetch_stretch(indexes).await
     }
 
     /// The changing pages and what the branch itself wrote, those that were read most first.
@@ -138,12 +148,13 @@ impl Fill {
         spawn_blocking(select).await.map_err(Error::internal)
     }
 
-    /// Goes through `pages` of `indexes` from where the last fill stopped, unless another is at it.
-    async fn fetch_stretch(&self, mut indexes: Vec<StoredFork>, pages: usize) -> Result<(), Halt> {
+    /// Goes through a stretch of `indexes` from where the last fill stopped, unless another is at it.
+    async fn fetch_stretch(&self, mut indexes: Vec<StoredFork>) -> Result<(), Halt> {
         let Ok(mut next) = self.levels.base().large_indexes.try_lock() else { return Ok(()) };
         indexes.sort_by_key(|fork| fork.first);
         let mut keys = keys_from(indexes, *next);
-        self.fetch_lacking(keys.by_ref().take(pages).inspect(|key| *next = *key), 0).await?;
+        let stretch = keys.by_ref().take(STRETCH_PAGES).inspect(|key| *next = *key);
+        self.fetch_lacking(stretch, Step::Indexes).await?;
         *next = keys.next().unwrap_or(Key::MIN);
         Ok(())
     }
@@ -151,8 +162,10 @@ impl Fill {
     async fn fetch_lacking(
         &self,
         keys: impl Iterator<Item = Key> + Send,
-        debt_max: usize,
+        step: Step,
     ) -> Result<(), Halt> {
+        // Changing pages are worth a debt, which the rest must wait to see repaid.
+        let debt_max = if step == Step::Changing { CHANGING_MAX } else { 0 };
         let lacking = stream::iter(keys).chunks(PAGES_PER_BATCH).then(|mut keys| async move {
             consume_budget().await;
             keys.drain(..self.levels.count(&keys));
@@ -166,11 +179,11 @@ impl Fill {
             std::future::ready(has_credit)
         });
         let batches = batches.map(Ok).boxed();
-        batches.try_for_each_concurrent(BATCHES_AT_ONCE, |keys| self.fetch(keys)).await?;
+        batches.try_for_each_concurrent(BATCHES_AT_ONCE, |keys| self.fetch(keys, step)).await?;
         has_credit.then_some(()).ok_or(Halt::NoCredit)
     }
 
-    async fn fetch(&self, keys: Vec<Key>) -> Result<(), Halt> {
+    async fn fetch(&self, keys: Vec<Key>, step: Step) -> Result<(), Halt> {
         let is_urgent = self.batches.fetch_add(1, Relaxed) < URGENT_BATCHES;
         let (_turn, levels) = (self.levels.caches.turns.take(is_urgent).await, self.levels.clone());
         levels.base().is_wanted.load(Relaxed).then_some(()).ok_or(Halt::Unwanted)?;
@@ -185,7 +198,11 @@ impl Fill {
         let store = move || {
             levels.base().is_wanted.load(Relaxed).then_some(()).ok_or(Halt::Unwanted)?;
             let pages = Vec::from_iter(pages.into_iter().filter_map(|it| Fetched::new(it).ok()));
-            levels.store(&pages, levels.start, access()).then_some(()).ok_or(Halt::NoRoom)
+            let had_room = levels.store(&pages, levels.start, access());
+            if step == Step::Indexes {
+                levels.protect(&keys);
+            }
+            had_room.then_some(()).ok_or(Halt::NoRoom)
         };
         spawn_blocking(store).await.map_err(Error::internal)?
     }

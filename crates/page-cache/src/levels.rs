@@ -118,6 +118,14 @@ impl Levels {
         had_room
     }
 
+    /// Has filled pages outlast those that were read only once.
+    pub fn protect(&self, keys: &[Key]) {
+        for &key in keys {
+            let level = &self.levels[self.level_of(key)];
+            level.filled.cache.versions().protect(key, level.lsn);
+        }
+    }
+
     /// The lengths of all relations at the compute's start, unless there are too many.
     pub async fn sizes(&self) -> Result<Option<Sizes>> {
         self.sizes.get_or_try_init(|| self.read_sizes()).await.cloned()

@@ -1,7 +1,7 @@
 //! How pages have been used, and which of a host's pages to evict. There is no I/O here.
 //!
-//! Pages that Postgres has read are evicted only when *they* exceed their share of the cache. So a
-//! fill never displaces one, and there is always room to fill for a tenant that is new to the host.
+//! Pages that Postgres has read are evicted only when *they* exceed their share of the cache. So there
+//! is always room to fill for a tenant that is new to the host, and that displaces none of them.
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 const READ_PERCENT: (u64, u64) = (80, 75);
 const ALL_PERCENT: (u64, u64) = (95, 90);
 /// Up to this share, pages that several computes have read outlast all that only one has.
-const PROTECTED_PERCENT: u64 = 50;
+pub const PROTECTED_PERCENT: u64 = 50;
 /// What one timeline has read only once beyond this share goes first, so a scan evicts itself.
 const SCAN_PERCENT: u64 = 25;
 /// Into how many groups a cache's pages of one class are divided by age.
@@ -22,7 +22,7 @@ pub enum Class {
     /// Fetched in the background, and not read since.
     Filled,
     Read,
-    /// Read again by a compute that started after an earlier read.
+    /// Read again by a compute that started after an earlier read, or filled as part of an index in use.
     Reread,
 }
 

@@ -134,6 +134,15 @@ impl Versions {
         Some(entry)
     }
 
+    /// Gives that version the standing of one that several computes have read, if none has read it.
+    pub fn protect(&mut self, key: Key, lsn: Lsn) {
+        let found = self.locate(key, lsn).filter(|(_, it)| it.usage.class == Class::Filled);
+        if let Some((cell, entry)) = found {
+            let usage = Usage { class: Class::Reread, ..entry.usage };
+            self.table.replace(cell, CacheEntry { usage, ..entry });
+        }
+    }
+
     /// Speeds up the searches for `keys` that are to follow.
     pub fn preload(&self, keys: &[Key]) {
         self.table.preload(keys);

@@ -81,3 +81,48 @@ async fn a_fork_of_the_past_is_filled_with_the_versions_that_no_other_fork_has_s
         assert!(misses < CHANGED / 3, "{branch} missed {misses}");
     }
 }
+
+/// The index takes a quarter of the cache, and then a cache's worth of other pages is read.
+#[tokio::test]
+async fn a_large_index_in_use_is_filled_and_outlasts_pages_that_are_read_once() {
+    const CACHE_PAGES: i64 = 4096;
+    const FRESH: i64 = CACHE_PAGES / 3;
+    const ROUNDS: i64 = 4;
+    const LEAVES: i64 = 1000;
+    let cluster = Cluster::builder().setting("SILT_PAGE_CACHE", CACHE_PAGES * 8192).start().await;
+    create_tenant(&cluster, "shop", ROUNDS * FRESH).await;
+    let create = format!(
+        "CREATE TABLE keys AS SELECT generate_series(1, {LEAVES} * 40) id;
+        CREATE INDEX ON keys (id) WITH (fillfactor = 10)"
+    );
+    let main = cluster.connect("shop/main").await;
+    for sql in [&create, "VACUUM ANALYZE keys", "CREATE TABLE to_flush_the_log ()"] {
+        main.execute(sql).await;
+    }
+    let look_up = async |fork: i64, leaves: i64| {
+        cluster.silt(&format!("branch create shop/fork{fork} --from main")).await;
+        let session = cluster.connect(&format!("shop/fork{fork}")).await;
+        let count = format!(
+            "SELECT count((SELECT id FROM keys WHERE id = leaf * 40))
+            FROM generate_series({leaves}, 1, -1) leaf"
+        );
+        let before = host_counter(&cluster, "pages_fetched").await;
+        assert_eq!(session.number(&count).await, leaves);
+        host_counter(&cluster, "pages_fetched").await - before
+    };
+    // Cached reads earn the credit for the fill.
+    for _ in 0..6 {
+        run(&cluster, "shop", 0, FRESH / 2).await;
+    }
+    let before = host_counter(&cluster, "pages_filled").await;
+    look_up(1, 1).await;
+    look_up(2, 1).await;
+    let is_filled = async || host_counter(&cluster, "pages_filled").await >= before + LEAVES;
+    until("the index is filled", is_filled).await;
+    let reader = cluster.connect("shop/fork2").await;
+    assert_eq!(read(&cluster, &reader, FRESH, 3 * FRESH).await.0, 3 * FRESH);
+    let before = host_counter(&cluster, "pages_filled").await;
+    let misses = look_up(3, LEAVES).await;
+    let refilled = host_counter(&cluster, "pages_filled").await - before;
+    assert!(misses + refilled < LEAVES / 2, "{misses} missed, and {refilled} filled again");
+}
