@@ -23,7 +23,7 @@ use tokio::task::{consume_budget, spawn_blocking};
 use crate::levels::Levels;
 use crate::metrics::METRICS;
 use crate::page::Fetched;
-use crate::usage::{Access, PROTECTED_PERCENT, Time};
+use crate::usage::{Access, Class, PROTECTED_PERCENT, Time};
 use crate::versions::CHANGING_MAX;
 
 /// A timeline is small up to a fiftieth of the cache, within these bounds: 32 and 256 MiB.
@@ -33,6 +33,8 @@ const SMALL_PAGES_BOUNDS: (u64, u64) = (1 << 12, 1 << 15);
 const TIMELINE_PARTS: u64 = 8;
 /// How much of the large indexes one fill looks through, if its credit lasts: 256 MiB.
 const STRETCH_PAGES: usize = 1 << 15;
+/// About as many catalog pages as an application reads.
+const WARM_PAGES: usize = 256;
 const PAGES_PER_BATCH: usize = 128;
 const BATCHES_AT_ONCE: usize = 4;
 /// A fill's first 32 MiB prevent more misses than they delay, and so do not yield to them.
@@ -96,6 +98,12 @@ impl Fill {
         self.fetch_lacking(self.likeliest().into_iter(), Step::Changing).await?;
 
         let mut small = self.forks().await?;
+        // The catalog pages that computes need are here by now. The others would be evicted unread,
+        // and take each fill's credit.
+        let is_warm = base.cache.versions().count(Class::Reread) >= WARM_PAGES;
+        if is_warm && count_within(&small, small_pages) < small.len() {
+            small.retain(|fork| !fork.is_catalog());
+        }
         let large = small.split_off(count_within(&small, small_pages));
         // A primary starts seldom, and then keeps what it needs in its own buffers.
         if !large.is_empty() && !is_fork {
