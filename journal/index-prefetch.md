@@ -17,7 +17,7 @@ four times as many as the scan has passed. The guesses go in a request of their 
 These are counts from one loaded machine with no added distance, and the benchmark ran once each way. Its times were noise: the median excess was 1,193 ms without and 1,339 with.
 
 **The roofline** is one wait for each lookup in a table, plus one for each uncached leaf: a little over 20 in the first row.
-The goal for a run is 75, and this alone does not get there. What is left has not been traced.
+The goal for a run is 75, and this alone does not get there. [What is left](keeping-indexes-cached.md) was traced later.
 
 **Not built.** Fetching a miss's neighbouring blocks helped less in a prototype (120 misses against 83), and depends on how rows are laid out.
 A hook in the executor would know the scan's bounds and the key's type, but would depend on each version's structures.

@@ -8,4 +8,5 @@ keys, so it mostly prefetched another key's rows. Every test had one row to a pa
 
 **The fix.** The host cannot tell which of those entries is meant, so it follows each, up to 64. Keys that share one block mostly share the others, so few more pages are fetched.
 
-RESULT
+Forty such lookups in `compute/scans` wait 46 times, leaves included, where they waited 95 times. In the benchmark a run's median fell from 155 waits to 126,
+and the pages asked for rose from 467 to 506.
