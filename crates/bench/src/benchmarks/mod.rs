@@ -59,6 +59,7 @@ impl Benchmark {
     /// Deletes the tenants that it made, however it ends.
     pub async fn run(self, cluster: &Cluster) -> Result<Report> {
         let measure = async {
+            cluster.until_witnessed().await?;
             match self {
                 Self::PrRun(options) => pr_run::run(cluster, options).await,
                 Self::Peak(options) => pr_run::peak::run(cluster, options).await,

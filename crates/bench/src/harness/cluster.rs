@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use silt_api::{
-    At, Cleaned, Client, Compute, CreateBranch, CreateTenant, FIRST_BRANCH, NodeRole, StopCompute,
-    UrlQuery,
+    At, Cleaned, Client, Compute, CreateBranch, CreateTenant, FIRST_BRANCH, Node, NodeRole,
+    NodeState, StopCompute, UrlQuery,
 };
 use silt_base::{Context, Error, Lsn, Result};
 
@@ -14,6 +14,8 @@ use super::{Credentials, Insider, LocalNode, Monitors, Session, processes};
 
 const RUN_TTL_SECONDS: u64 = 3600;
 const DELETIONS_AT_ONCE: usize = 16;
+const WITNESS_PATIENCE: Duration = Duration::from_secs(60);
+const WITNESS_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub struct Cluster {
@@ -42,6 +44,23 @@ impl Cluster {
     #[must_use]
     pub fn with_monitors(self, monitors: Option<Monitors>) -> Self {
         Self { monitors, ..self }
+    }
+
+    /// Waits until no change needs object storage, as each does in a cluster's first seconds.
+    /// Earlier releases have no witnesses and report no such figure.
+    pub(crate) async fn until_witnessed(&self) -> Result<()> {
+        let lacks_them =
+            |it: &Node| it.state == NodeState::Up && it.load.get("catalog_witnesses") == Some(&0);
+        let wait = async {
+            while self.api.nodes().await?.iter().any(lacks_them) {
+                tokio::time::sleep(WITNESS_PAUSE).await;
+            }
+            Ok(())
+        };
+        tokio::time::timeout(WITNESS_PATIENCE, wait).await.unwrap_or_else(|_| {
+            super::progress(format_args!("no witnesses, so every change waits for object storage"));
+            Ok(())
+        })
     }
 
     /// Direct access to the storage of `branch`.
