@@ -20,15 +20,15 @@ is skipped for a timeline that is younger than the controller's lease.
 
 **Simulation.** Up to three controllers crash and pause, requests and puts arrive late, disks are lost, and any backup is put back at any step. Its first version failed in 259
 of 3,000 seeds, since its controllers did not look for their own last raise, as the real ones do. Five seeds still failed then, in two ways that the rules do not prevent,
-and that the simulation now leaves out:
+and that the simulation left out:
 
-- A restore that takes no time, while a raise is on its way to witnesses who are then dismissed as silent. Hence the assumption that etcd takes 4 s to restore.
+- A restore that takes no time, while a raise is on its way to witnesses who are then dismissed as silent. Hence the assumption that etcd takes 4 s to restore, which [has since gone](bugs/witnesses-dismissed-by-a-clock.md).
 - A controller pauses before its put, through a restore and two raises of the successor, and then takes its put for a confirmation. The simulation lacks the second listing
   and the 10 s limit that guard against this in a real controller, with or without witnesses.
 
 With those, 20,000 seeds pass, and each of five planted bugs is caught.
 
-**Cost.** Two reads of the catalog a second for the lease, two for the appointment and two for unconfirmed changes. One more raise follows a burst of changes, to forget them.
+**Cost.** Two reads of the catalog a second for the appointment, and two for unconfirmed changes. One more raise follows a burst of changes, to forget them.
 A change that S3 lacks is protected by two disks only.
 
 **A raise beside the seal.** A deletion is decided by its first commit, since any catalog that has that finishes it. So its raise runs beside the seal, which by itself takes a deletion from

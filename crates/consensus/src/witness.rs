@@ -7,10 +7,10 @@
 //!
 //! `docs/internals/witnesses.md` explains why the rules are safe.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use silt_base::{Member, planted};
+use silt_base::{Member, NodeName, planted};
 
 /// The making of one edition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,9 +70,22 @@ pub struct Appointment {
     pub members: Vec<Member>,
     /// From then on a raise needs object storage too. It is never unset.
     pub is_ending: bool,
+    /// The controllers that may hold a [`Lease`], each with its start.
+    #[serde(default)]
+    pub holders: BTreeMap<NodeName, u64>,
 }
 
 impl Appointment {
+    pub fn new(generation: u64, members: Vec<Member>) -> Self {
+        Self { generation, members, is_ending: false, holders: BTreeMap::new() }
+    }
+
+    /// Whether the witnesses may be dismissed unheard. Each holder has found its own raises in this
+    /// catalog as it gave up its lease, so they have confirmed nothing that it lacks.
+    pub fn is_released(&self) -> bool {
+        self.is_ending && (self.holders.is_empty() || planted::is_on("anyone-dismisses-witnesses"))
+    }
+
     pub fn majority(&self) -> usize {
         if planted::is_on("one-witness-is-enough") { 1 } else { self.members.len() / 2 + 1 }
     }
@@ -120,52 +133,64 @@ impl CatalogMark {
     }
 }
 
-/// What one controller may conclude from having watched the catalog without a gap.
+/// One controller's right to have raises confirmed by the witnesses alone.
 ///
 /// Witnesses that were dismissed while they were down do not know it, and would confirm a backup
-/// that still names them. So whoever dismisses them first waits for as long as a lease lasts. By
-/// then every other controller has seen that the appointment is ending, or has lost its lease.
+/// that still names them. So the catalog lists the holders, and each must give its lease up first.
+/// A lease does not expire: a frozen machine's clock stops, and a restore may take no time.
 #[derive(Clone, Debug)]
 pub struct Lease {
-    duration: Duration,
-    /// When the latest read of the appointment began, and the generation that it found.
-    read_at: Duration,
+    /// That of this controller.
+    start: u64,
+    /// That of the appointment that was read last.
     generation: Option<u64>,
     is_ending: bool,
     proof: Proof,
 }
 
-/// Who has found the catalog current since the last gap.
+/// Who has found the catalog current under this appointment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Proof {
     None,
-    /// A majority of the witnesses, or an operator in their place.
+    /// A majority of the witnesses.
     Witnesses,
-    /// Object storage too, which now has an edition with this appointment.
+    /// Object storage too, which now has an edition that lists this holder.
     WitnessesAndCopy,
 }
 
 impl Lease {
-    pub fn new(duration: Duration) -> Self {
-        let (read_at, proof) = (Duration::ZERO, Proof::None);
-        Self { duration, read_at, generation: None, is_ending: false, proof }
+    pub fn new(start: u64) -> Self {
+        Self { start, generation: None, is_ending: false, proof: Proof::None }
     }
 
     /// Notes a read of the appointment. Reads must not overlap.
-    pub fn observe(&mut self, found: Option<&Appointment>, began: Duration, ended: Duration) {
+    pub fn observe(&mut self, found: Option<&Appointment>) {
         let generation = found.map(|it| it.generation);
-        let has_lapsed = ended.saturating_sub(self.read_at) >= self.duration
-            && !planted::is_on("witness-lease-never-lapses");
-        if has_lapsed || generation != self.generation {
-            (self.proof, self.is_ending) = (Proof::None, false);
+        if generation != self.generation {
+            *self = Self { generation, ..Self::new(self.start) };
         }
         self.is_ending |= found.is_some_and(|it| it.is_ending);
-        (self.read_at, self.generation) = (began, generation);
     }
 
+    /// Joins the holders, or leaves them if the appointment is ending. It is part of a raise, which
+    /// fails on a catalog that lacks this controller's earlier ones.
+    pub fn join_or_leave(&mut self, appointment: &mut Appointment, controller: NodeName) {
+        if appointment.is_ending {
+            // At once, since the controller may never learn that this raise was committed.
+            self.is_ending |= self.generation == Some(appointment.generation);
+            appointment.holders.retain(|_, start| *start != self.start);
+        } else {
+            // An earlier start keeps its place, since this one does not know its raises.
+            appointment.holders.entry(controller).or_insert(self.start);
+        }
+    }
+
+    /// `appointment` is as the raise that was proved has left it.
     pub fn prove(&mut self, appointment: &Appointment, proof: Proof) {
+        let is_holder = appointment.holders.values().any(|start| *start == self.start)
+            || planted::is_on("anyone-holds-a-lease");
         if self.generation == Some(appointment.generation) {
-            self.proof = self.proof.max(proof);
+            self.proof = self.proof.max(if is_holder { proof } else { Proof::Witnesses });
         }
     }
 
@@ -176,11 +201,8 @@ impl Lease {
         self.proof >= needed && !self.is_ending
     }
 
-    /// Whether the catalog is known to have all that its witnesses have confirmed, if it has any.
-    /// Only then may they be dismissed unheard.
+    /// Whether the catalog's witnesses have found it current, if it has any.
     pub fn is_catalog_vouched_for(&self) -> bool {
-        self.generation.is_none()
-            || self.proof >= Proof::Witnesses
-            || planted::is_on("anyone-dismisses-witnesses")
+        self.generation.is_none() || self.proof >= Proof::Witnesses
     }
 }

@@ -85,10 +85,14 @@ impl Controller {
         options: &Options,
     ) -> Self {
         let nodes = Arc::new(Nodes::new(&node, rows.clone(), options));
-        let witnesses = Witnesses { nodes: nodes.clone(), dialer: node.dialer().clone() };
+        let witnesses = Witnesses {
+            controller: node.name(),
+            nodes: nodes.clone(),
+            dialer: node.dialer().clone(),
+        };
         let rollback_guard =
             CatalogRollbackGuard::new(&rows, objects.clone(), options.lost_catalog_edition)
-                .with_witnesses(witnesses, options.catalog.etcd.is_empty());
+                .with_witnesses(witnesses);
         let shared = Shared::new(
             &node,
             nodes,

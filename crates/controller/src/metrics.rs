@@ -12,6 +12,7 @@ pub struct Metrics {
     pub catalog_commit_seconds: Histogram,
     pub catalog_snapshot_age_seconds: Gauge,
     pub catalog_witnesses: Gauge,
+    pub catalog_witnesses_silent: Gauge,
     pub request_seconds: Histogram,
     pub requests_failed: Counter,
     pub requests_refused: Counter,
@@ -37,6 +38,8 @@ impl Metrics {
                 status.figures.insert("shards_moved".into(), self.shards_moved.get());
                 let witnesses = self.catalog_witnesses.get() as u64;
                 status.figures.insert("catalog_witnesses".into(), witnesses);
+                let silent = self.catalog_witnesses_silent.get() as u64;
+                status.figures.insert("catalog_witnesses_silent".into(), silent);
                 let crowded = self.timelines_in_too_few_zones.get() as u64;
                 status.figures.insert("timelines_in_too_few_zones".into(), crowded);
             });
@@ -61,6 +64,10 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
         catalog_witnesses: gauge(
             "catalog_witnesses",
             "Acceptors that confirm changes; 0 while changes wait for object storage",
+        ),
+        catalog_witnesses_silent: gauge(
+            "catalog_witnesses_silent",
+            "1 while no change is confirmed because most of the catalog's witnesses do not answer",
         ),
         request_seconds: seconds("request_seconds", "Time to answer an API request"),
         requests_failed: counter(

@@ -5,19 +5,16 @@
 //! that were confirmed, one must have been made on a catalog that had the other.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
-use silt_base::{Incarnation, Member, planted};
+use silt_base::{Incarnation, Member, NodeName, planted};
 use silt_consensus::witness::{Appointment, CatalogMark, Lease, Proof, Raise, Raises, Verdict};
 
 use crate::member;
 
 const SEEDS: u64 = 3000;
 const STEPS: usize = 2000;
-const TICK: Duration = Duration::from_millis(100);
-const LEASE: Duration = Duration::from_secs(4);
 const ACCEPTORS: usize = 5;
 
 #[derive(Clone, Default)]
@@ -44,10 +41,11 @@ enum Next {
     Ask { raised: Catalog, is_listed: bool },
     Put(Catalog),
     ListAgain(Catalog),
-    Dismiss { ending: Appointment, due: Duration },
+    Dismiss { generation: u64, is_heard: bool },
 }
 
 struct Controller {
+    name: NodeName,
     start: u64,
     attempts: u64,
     lease: Lease,
@@ -64,7 +62,6 @@ enum Late {
 
 struct World {
     random: ChaCha8Rng,
-    now: Duration,
     is_calm: bool,
     catalog: Catalog,
     backups: Vec<Catalog>,
@@ -90,7 +87,6 @@ impl World {
     fn new(seed: u64) -> Self {
         Self {
             random: ChaCha8Rng::seed_from_u64(seed),
-            now: LEASE,
             is_calm: false,
             catalog: Catalog::default(),
             backups: vec![Catalog::default()],
@@ -113,9 +109,12 @@ impl World {
         !self.is_calm && self.random.random_bool(chance)
     }
 
-    fn start(&mut self) -> Controller {
-        let (start, lease) = (self.random.random(), Lease::new(LEASE));
-        Controller { start, attempts: 0, lease, seen: None, listing: Vec::new(), next: Next::List }
+    fn start(&mut self, index: usize) -> Controller {
+        // The third has the name of the first, like the replacement for a frozen machine.
+        let name = format!("controller-{}", index % 2).parse().unwrap();
+        let start = self.random.random();
+        let (lease, listing) = (Lease::new(start), Vec::new());
+        Controller { name, start, attempts: 0, lease, seen: None, listing, next: Next::List }
     }
 
     fn descends(&self, mut history: usize, ancestor: usize) -> bool {
@@ -163,7 +162,7 @@ impl World {
             return None;
         }
         controller.seen = raises.newest();
-        controller.lease.observe(appointment.as_ref(), self.now, self.now);
+        controller.lease.observe(appointment.as_ref());
         Some(())
     }
 
@@ -197,25 +196,24 @@ impl World {
                 controller.listing = self.copies.clone();
                 self.read(controller)?;
                 match &raised.appointment {
-                    Some(it) if controller.lease.is_catalog_vouched_for() => {
-                        controller.lease.prove(it, Proof::WitnessesAndCopy);
-                    }
-                    Some(_) => {}
+                    Some(it) => controller.lease.prove(it, Proof::WitnessesAndCopy),
                     None => self.count(BY_COPY),
                 }
-                // Its request has timed out long before a restored catalog can settle its edition.
+                // Left out: a put that is paused until a restored catalog has settled its edition.
+                // No rule tells that from a late put, with or without witnesses.
                 if raised.raises.newest().is_some_and(|it| !self.catalog.raises.has_settled(&it)) {
                     self.confirm(raised);
                 }
                 Next::Choose
             }
-            Next::Dismiss { ending, due } => {
+            Next::Dismiss { generation, is_heard } => {
                 self.read(controller)?;
-                if self.now < due {
-                    return Some(Next::Dismiss { ending, due });
-                }
-                if controller.lease.is_catalog_vouched_for() {
-                    self.catalog.appointment.take_if(|it| *it == ending);
+                let dismissed = self
+                    .catalog
+                    .appointment
+                    .take_if(|it| it.generation == generation && (is_heard || it.is_released()));
+                if dismissed.is_some() && !is_heard {
+                    self.count(UNHEARD);
                 }
                 Next::List
             }
@@ -230,9 +228,7 @@ impl World {
                 let mut members = Vec::from_iter(self.disks.keys().copied());
                 members.shuffle(&mut self.random);
                 members.truncate(3);
-                let generation = self.catalog.edition;
-                self.catalog.appointment =
-                    Some(Appointment { generation, members, is_ending: false });
+                self.catalog.appointment = Some(Appointment::new(self.catalog.edition, members));
             }
             None => {}
         }
@@ -248,6 +244,9 @@ impl World {
         let copied = controller.listing.iter().map(|it| it.edition).max().unwrap_or(0);
         catalog.raises.add(Raise { edition: catalog.edition, start, attempt }, copied);
         controller.seen = catalog.raises.newest();
+        if let Some(appointment) = &mut catalog.appointment {
+            controller.lease.join_or_leave(appointment, controller.name);
+        }
         self.parents.push(std::mem::replace(&mut catalog.history, self.parents.len()));
     }
 
@@ -258,20 +257,19 @@ impl World {
         is_listed: bool,
     ) -> Next {
         let (appointment, mark) = raised.appointment.clone().zip(raised.mark()).unwrap();
-        let ending = Appointment { is_ending: true, ..appointment.clone() };
+        let generation = appointment.generation;
         if !self.ask(&appointment, &mark) {
-            if !controller.lease.is_catalog_vouched_for() || self.is_store_down {
+            if self.is_store_down {
                 return Next::Choose;
             }
-            if self.catalog.appointment == Some(appointment) {
-                self.catalog.appointment = Some(ending.clone());
+            if let Some(current) = &mut self.catalog.appointment {
+                current.is_ending |= current.generation == generation;
             }
-            self.count(UNHEARD);
-            return Next::Dismiss { ending, due: self.now + LEASE };
+            return Next::Dismiss { generation, is_heard: false };
         }
         controller.lease.prove(&appointment, Proof::Witnesses);
         if appointment.is_ending {
-            return Next::Dismiss { ending, due: self.now };
+            return Next::Dismiss { generation, is_heard: true };
         }
         if is_listed {
             return Next::Put(raised);
@@ -283,17 +281,8 @@ impl World {
     }
 
     /// Puts back the catalog with all that is confirmed, or a backup, most often a recent one.
-    ///
-    /// If that takes no time, it leaves no gap. A controller that was not looking then has no way
-    /// to tell, should the witnesses fall silent as well. So only then must a restore take time.
+    /// It takes no time, so no controller notices a gap.
     fn restore(&mut self) {
-        let is_uncopied = |it: &Catalog| {
-            it.appointment.is_some()
-                && it.raises.newest().is_some_and(|it| !self.copies.contains(&it))
-        };
-        if is_uncopied(&self.confirmed) || is_uncopied(&self.catalog) {
-            self.now += LEASE;
-        }
         let age =
             self.random.random_range(0..self.backups.len()).min(self.random.random_range(0..12));
         self.catalog = match self.random.random_bool(0.6) {
@@ -328,7 +317,6 @@ impl World {
     fn run(&mut self, controllers: &mut [Controller], steps: usize) {
         let mut paused = None;
         for _ in 0..steps {
-            self.now += TICK;
             if !self.is_calm {
                 self.disturb();
             }
@@ -340,7 +328,7 @@ impl World {
                 let controller = &mut controllers[index];
                 match self.step(controller).filter(|_| !self.is_unlucky(0.01)) {
                     Some(next) => controller.next = next,
-                    None => *controller = self.start(),
+                    None => *controller = self.start(index),
                 }
             }
         }
@@ -349,7 +337,7 @@ impl World {
 
 fn storm(seed: u64) -> World {
     let mut world = World::new(seed);
-    let mut controllers = Vec::from_iter((0..=seed % 3).map(|_| world.start()));
+    let mut controllers = Vec::from_iter((0..=seed as usize % 3).map(|it| world.start(it)));
     world.run(&mut controllers, STEPS);
     world
 }
@@ -369,7 +357,7 @@ fn no_old_catalog_is_confirmed() {
 fn witnesses_are_appointed_where_there_are_none_and_again_when_all_are_lost() {
     for seed in 0..20 {
         let mut world = World { is_calm: true, ..World::new(seed) };
-        let mut controllers = [world.start(), world.start()];
+        let mut controllers = [world.start(0), world.start(1)];
         for life in 1..4 {
             world.run(&mut controllers, 300);
             world.counts.clear();
@@ -388,7 +376,7 @@ fn each_rule_is_needed() {
     for bug in [
         "one-witness-is-enough",
         "witness-compares-counts",
-        "witness-lease-never-lapses",
+        "anyone-holds-a-lease",
         "appointment-needs-no-copy",
         "anyone-dismisses-witnesses",
     ] {

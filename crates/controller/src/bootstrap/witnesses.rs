@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use silt_base::waits::{self, On};
-use silt_base::{Member, planted};
+use silt_base::{Member, NodeName, planted};
 use silt_consensus::witness::{Appointment, CatalogMark, Verdict};
 use silt_wire::Dialer;
 use silt_wire::protocol::log;
@@ -16,6 +16,8 @@ use crate::cluster::{Nodes, placement};
 const PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Witnesses {
+    /// The one that calls them.
+    pub controller: NodeName,
     pub nodes: Arc<Nodes>,
     pub dialer: Dialer,
 }
@@ -46,6 +48,15 @@ impl Witnesses {
         let roster = self.nodes.roster();
         let running = appointment.members.iter().filter(|it| !roster.is_down(it.node));
         running.count() < appointment.majority()
+    }
+
+    /// Whether a controller has gone with its lease, so that they cannot be dismissed unheard.
+    pub fn has_lost_a_holder(&self, appointment: &Appointment, own_start: u64) -> bool {
+        let is_leader = self.nodes.is_leader();
+        appointment.holders.iter().any(|(&holder, &start)| match holder == self.controller {
+            true => start != own_start,
+            false => is_leader && self.nodes.roster().is_down(holder),
+        })
     }
 
     /// Succeeds once a majority has stored `mark`. Otherwise returns what those hold that refuse it.

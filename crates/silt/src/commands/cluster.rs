@@ -169,6 +169,12 @@ pub async fn status(context: &Context) -> Result<()> {
         text.extend(load.get(SHARDS_WITHOUT_ROOM).filter(|count| **count > 0).map(|count| {
             format!("\n{name} has no room on its disk for some active shards ({count}), so they are slower")
         }));
+        text.extend(load.get("catalog_witnesses_silent").filter(|it| **it > 0).map(|_| {
+            format!(
+                "\n{name} confirms no change, since most acceptors that witness the catalog do not \
+                 answer. Start them, or read \"The catalog's witnesses are silent\" in docs/runbook.md."
+            )
+        }));
         text.extend(protection.iter().map(|it| format!("\n{name} confines computes by {it}")));
         text.extend(problem.iter().map(|problem| format!("\n{name} is unhealthy: {problem}")));
         text.extend(waiting.iter().map(|waiting| format!("\nSome branches wait: {waiting}")));

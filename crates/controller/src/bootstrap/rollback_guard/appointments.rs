@@ -5,23 +5,22 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use silt_base::{Error, ErrorKind, Result};
-use silt_consensus::witness::{CatalogMark, Lease, Proof};
+use silt_consensus::witness::{CatalogMark, Proof};
+use tokio::time::Instant;
 
 use super::{CatalogRollbackGuard, INTERVAL, Seen, check_raises};
 use crate::bootstrap::Witnesses;
 use crate::metrics::METRICS;
 use crate::rows::{Appointment, Edition, Key, Raises};
 
-/// Less than it takes to restore etcd, and many times the interval at which the catalog is read.
-const LEASE: Duration = Duration::from_secs(4);
+/// How long a dismissal waits for other controllers to give up their leases, and how often it looks.
+const RELEASE_PATIENCE: Duration = Duration::from_secs(4);
+const RELEASE_PAUSE: Duration = Duration::from_millis(100);
 
 impl CatalogRollbackGuard {
-    /// An embedded catalog has no second controller, and cannot be replaced under its only one.
     #[must_use]
-    pub fn with_witnesses(self, witnesses: Witnesses, is_embedded: bool) -> Self {
-        let lease_duration = (!is_embedded).then_some(LEASE);
-        *self.lease.lock() = Lease::new(lease_duration.unwrap_or(Duration::MAX));
-        Self { witnesses: Some(Arc::new(witnesses)), lease_duration, ..self }
+    pub fn with_witnesses(self, witnesses: Witnesses) -> Self {
+        Self { witnesses: Some(Arc::new(witnesses)), ..self }
     }
 
     /// False while the catalog may lack changes that only its witnesses know of.
@@ -31,20 +30,19 @@ impl CatalogRollbackGuard {
 
     /// An operator has given a majority of acceptors up, so silent witnesses are not waited for.
     pub async fn stop_waiting_for_witnesses(&self) -> Result<()> {
-        if let Some(appointment) = self.observe().await?.0 {
-            self.lease.lock().prove(&appointment, Proof::Witnesses);
-        }
-        Ok(())
-    }
-
-    /// Renews the lease, and returns only if the catalog has gone back.
-    pub(super) async fn keep_observing(&self) -> Error {
-        until_damaged(|| self.observe()).await
+        Box::pin(self.dismiss_witnesses(true)).await.map(drop)
     }
 
     /// Keeps sound witnesses in office, and returns only if the catalog has gone back.
     pub(super) async fn keep_witnesses(&self) -> Error {
-        until_damaged(|| self.tend_witnesses()).await
+        loop {
+            match self.tend_witnesses().await {
+                Err(error) if error.kind() == ErrorKind::Damaged => return error,
+                Err(error) => tracing::debug!(%error, "cannot look after the catalog's witnesses"),
+                Ok(()) => {}
+            }
+            tokio::time::sleep(INTERVAL).await;
+        }
     }
 
     async fn observe(&self) -> Result<(Option<Appointment>, Raises)> {
@@ -52,7 +50,7 @@ impl CatalogRollbackGuard {
     }
 
     async fn observe_with(&self, seen: &mut Seen) -> Result<(Option<Appointment>, Raises)> {
-        let (began, rows) = (self.created.elapsed(), self.rows.speculative());
+        let rows = self.rows.speculative();
         let read = rows.transact(|transaction| async move {
             let keys = (Key::<Appointment>::all(), Key::<Raises>::all());
             tokio::try_join!(transaction.get(&keys.0), transaction.get(&keys.1))
@@ -61,15 +59,17 @@ impl CatalogRollbackGuard {
         let raises = raises.unwrap_or_default();
         check_raises(&raises, seen.last_raise.iter(), seen.edition)?;
         seen.last_raise = raises.newest().or(seen.last_raise);
-        self.note_appointment(appointment.as_ref(), began);
+        self.note_appointment(appointment.as_ref());
         Ok((appointment, raises))
     }
 
-    pub(super) fn note_appointment(&self, found: Option<&Appointment>, read_began: Duration) {
+    pub(super) fn note_appointment(&self, found: Option<&Appointment>) {
         let mut lease = self.lease.lock();
-        lease.observe(found, read_began, self.created.elapsed());
+        lease.observe(found);
         let in_use = found.filter(|_| lease.is_held()).map_or(0, |it| it.members.len());
         METRICS.catalog_witnesses.set(in_use as i64);
+        let are_silent = found.is_some() && self.have_witnesses_failed.load(Ordering::SeqCst);
+        METRICS.catalog_witnesses_silent.set(i64::from(are_silent));
         if !lease.is_held() {
             *self.witnessed_since.lock() = None;
         }
@@ -93,7 +93,14 @@ impl CatalogRollbackGuard {
         raises: Raises,
         copied: u64,
     ) -> Result<()> {
-        let silent = || Error::unavailable("most acceptors that witness the catalog do not answer");
+        let silent = || {
+            let names = Vec::from_iter(appointment.members.iter().map(|it| it.node.as_str()));
+            Error::unavailable(format_args!(
+                "most acceptors that witness the catalog do not answer ({}): start them, or read \
+                 \"The catalog's witnesses are silent\" in docs/runbook.md",
+                names.join(", ")
+            ))
+        };
         let mark = CatalogMark { generation: appointment.generation, raises };
         let outcome = self.witnesses.as_ref().ok_or_else(silent)?.show(appointment, &mark).await;
         self.have_witnesses_failed.store(outcome.is_err(), Ordering::SeqCst);
@@ -116,13 +123,13 @@ impl CatalogRollbackGuard {
         let Some(witnesses) = &self.witnesses else { return Ok(()) };
         match self.observe().await?.0 {
             Some(appointment) => {
-                if witnesses.are_lost(&appointment) {
-                    self.lease.lock().prove(&appointment, Proof::Witnesses);
-                }
-                let is_unfit =
-                    witnesses.should_be_replaced(&appointment) || witnesses.are_down(&appointment);
-                let must_end = appointment.is_ending || is_unfit && witnesses.nodes.is_leader();
-                if must_end && self.dismiss_witnesses().await? || self.lease.lock().is_held() {
+                let is_unfit = witnesses.should_be_replaced(&appointment)
+                    || witnesses.are_down(&appointment)
+                    || witnesses.are_lost(&appointment);
+                let must_end = appointment.is_ending
+                    || is_unfit && witnesses.nodes.is_leader()
+                    || witnesses.has_lost_a_holder(&appointment, self.start);
+                if must_end && self.dismiss_witnesses(false).await? || self.lease.lock().is_held() {
                     return Ok(());
                 }
             }
@@ -133,11 +140,7 @@ impl CatalogRollbackGuard {
                     if transaction.get(&Key::<Appointment>::all()).await?.is_none() {
                         let Edition(generation) =
                             transaction.get(&Key::all()).await?.unwrap_or_default();
-                        transaction.put(&Appointment {
-                            generation,
-                            members: members.clone(),
-                            is_ending: false,
-                        });
+                        transaction.put(&Appointment::new(generation, members.clone()));
                     }
                     Ok(())
                 });
@@ -150,61 +153,66 @@ impl CatalogRollbackGuard {
     }
 
     /// Leaves object storage to confirm changes alone. Returns false if that is not allowed.
-    pub(super) async fn dismiss_witnesses(&self) -> Result<bool> {
+    pub(super) async fn dismiss_witnesses(&self, are_given_up: bool) -> Result<bool> {
         let (Some(witnesses), (Some(appointment), _)) = (&self.witnesses, self.observe().await?)
         else {
             return Ok(true);
         };
-        if !self.is_vouched_for() {
-            return Ok(false);
-        }
-        // Without object storage, even poor witnesses are better than none.
-        self.copy_witnessed().await?;
+        let are_given_up = are_given_up || witnesses.are_lost(&appointment);
         self.check_current().await?;
-        let ending = Appointment { is_ending: true, ..appointment.clone() };
-        self.replace_appointment(&appointment, Some(&ending)).await?;
-        let leases_end = tokio::time::Instant::now() + self.lease_duration.unwrap_or_default();
-        let raises = self.raise(&mut *self.seen.lock().await, None).await?.raises;
+        // Unless object storage takes puts, even poor witnesses are better than none.
+        let copied = self.seen.lock().await.copied;
+        if let Some(copied) = copied.filter(|_| !are_given_up && !appointment.is_ending) {
+            tokio::try_join!(self.copies.put(copied), self.copy_witnessed())?;
+        }
+        let generation = appointment.generation;
+        self.change_appointment(generation, |it| Some(Appointment { is_ending: true, ..it }))
+            .await?;
+        let raised = self.raise(&mut *self.seen.lock().await, None).await?;
+        let Some(ending) = raised.appointment.filter(|it| it.generation == generation) else {
+            return Ok(true);
+        };
         // A majority that has this raise refuses every catalog in which they are not ending.
-        let mark = CatalogMark { generation: ending.generation, raises };
-        if let Err(refusals) = witnesses.show(&ending, &mark).await {
-            self.check_refusals(&refusals, 0).await?;
-            tokio::time::sleep_until(leases_end).await;
+        let shown =
+            witnesses.show(&ending, &CatalogMark { generation, raises: raised.raises }).await;
+        if let Err(refusals) = &shown {
+            self.check_refusals(refusals, 0).await?;
         }
-        self.observe().await?;
-        let is_allowed = self.is_vouched_for();
-        if is_allowed {
-            self.replace_appointment(&ending, None).await?;
-            tracing::info!(members = ?ending.members, "dismissed the witnesses of the catalog");
-        }
-        Ok(is_allowed)
-    }
-
-    async fn replace_appointment(
-        &self,
-        old: &Appointment,
-        new: Option<&Appointment>,
-    ) -> Result<()> {
-        let replace = self.rows.transact(|transaction| async move {
-            if transaction.get(&Key::<Appointment>::all()).await?.as_ref() == Some(old) {
-                match new {
-                    Some(new) => transaction.put(new),
-                    None => transaction.delete(Key::<Appointment>::all()),
-                }
+        let needs_release = !(are_given_up || shown.is_ok() && ending.is_ending);
+        let unless_released = |it: Appointment| (needs_release && !it.is_released()).then_some(it);
+        let deadline = Instant::now() + RELEASE_PATIENCE;
+        while self.change_appointment(generation, unless_released).await?.is_some() {
+            if Instant::now() >= deadline || witnesses.has_lost_a_holder(&ending, self.start) {
+                return Ok(false);
             }
-            Ok(())
-        });
-        replace.await
-    }
-}
-
-async fn until_damaged<T, F: Future<Output = Result<T>>>(step: impl Fn() -> F) -> Error {
-    loop {
-        match step().await.map(drop) {
-            Err(error) if error.kind() == ErrorKind::Damaged => return error,
-            Err(error) => tracing::debug!(%error, "cannot look after the catalog's witnesses"),
-            Ok(()) => {}
+            tokio::time::sleep(RELEASE_PAUSE).await;
         }
-        tokio::time::sleep(INTERVAL).await;
+        tracing::info!(members = ?ending.members, "dismissed the witnesses of the catalog");
+        Ok(true)
+    }
+
+    /// Changes or deletes the appointment of `generation`, and returns what is left of it.
+    async fn change_appointment(
+        &self,
+        generation: u64,
+        change: impl Fn(Appointment) -> Option<Appointment> + Copy,
+    ) -> Result<Option<Appointment>> {
+        let Seen { edition, last_raise, .. } = *self.seen.lock().await;
+        let change = self.rows.transact(|transaction| async move {
+            let keys = (Key::<Appointment>::all(), Key::<Raises>::all());
+            let (found, raises) =
+                tokio::try_join!(transaction.get(&keys.0), transaction.get(&keys.1))?;
+            // What the witnesses said of this catalog does not hold for one that was put back since.
+            check_raises(&raises.unwrap_or_default(), last_raise.iter(), edition)?;
+            let Some(old) = found.filter(|it| it.generation == generation) else { return Ok(None) };
+            let new = change(old.clone());
+            match &new {
+                Some(new) if *new == old => {}
+                Some(new) => transaction.put(new),
+                None => transaction.delete(keys.0),
+            }
+            Ok(new)
+        });
+        change.await
     }
 }

@@ -46,10 +46,7 @@ pub struct CatalogRollbackGuard {
     /// `None` where no node can be called, as in a restore.
     witnesses: Option<Arc<Witnesses>>,
     have_witnesses_failed: Arc<AtomicBool>,
-    /// Its times count from `created`. It has no duration if the catalog is embedded.
     lease: Arc<parking_lot::Mutex<Lease>>,
-    lease_duration: Option<Duration>,
-    created: Instant,
     witnessed_since: Arc<parking_lot::Mutex<Option<Timestamp>>>,
     /// The newest raise that only witnesses have confirmed, and the commits that it covers.
     uncopied: watch::Sender<Option<(Raise, u64)>>,
@@ -90,14 +87,13 @@ struct Raised {
 
 impl CatalogRollbackGuard {
     pub fn new(rows: &Rows, objects: Objects, lost: Option<u64>) -> Self {
+        let start = rand::random();
         Self {
             rows: rows.unguarded(),
             copies: Arc::new(EditionCopies::new(objects)),
             witnesses: None,
             have_witnesses_failed: Arc::default(),
-            lease: Arc::new(Lease::new(Duration::ZERO).into()),
-            lease_duration: None,
-            created: Instant::now(),
+            lease: Arc::new(Lease::new(start).into()),
             witnessed_since: Arc::default(),
             uncopied: watch::Sender::default(),
             commits_confirmed: Arc::default(),
@@ -106,7 +102,7 @@ impl CatalogRollbackGuard {
             places: Arc::new(Semaphore::new(RAISES_AT_ONCE as usize)),
             seen: Arc::default(),
             commits_copied: Arc::default(),
-            start: rand::random(),
+            start,
             is_start_unrecorded: Arc::default(),
             confirmed: watch::Sender::default(),
         }
@@ -214,7 +210,6 @@ impl CatalogRollbackGuard {
     pub async fn watch(&self) -> Error {
         tokio::select! {
             error = self.record_and_check() => error,
-            error = self.keep_observing() => error,
             error = self.keep_witnesses() => error,
             error = self.keep_copying() => error,
             never = self.forget_confirmed() => match never {},
@@ -303,7 +298,7 @@ impl CatalogRollbackGuard {
             Err(error)
                 if error.kind() == ErrorKind::Unavailable
                     && self.have_witnesses_failed.load(Ordering::SeqCst)
-                    && Box::pin(self.dismiss_witnesses()).await? =>
+                    && Box::pin(self.dismiss_witnesses(false)).await? =>
             {
                 cover().await
             }
@@ -360,7 +355,7 @@ impl CatalogRollbackGuard {
         if is_first {
             self.is_start_unrecorded.store(false, Ordering::SeqCst);
         }
-        if let Some(appointment) = appointment.filter(|_| self.is_vouched_for()) {
+        if let Some(appointment) = appointment {
             self.lease.lock().prove(&appointment, Proof::WitnessesAndCopy);
             self.witnessed_since.lock().get_or_insert_with(Timestamp::now);
         }
@@ -380,10 +375,10 @@ impl CatalogRollbackGuard {
         seen.edition = seen.edition.max(listing.latest);
         seen.attempts += 1;
         let Seen { edition: least, attempts: attempt, last_raise, .. } = *seen;
-        let (began, rows) = (self.created.elapsed(), self.rows.speculative());
+        let rows = self.rows.speculative();
         let raise = rows.transact(|transaction| async move {
-            let keys = (Key::all(), Key::all(), Key::all());
-            let (edition, raises, appointment) = tokio::try_join!(
+            let keys = (Key::all(), Key::all(), Key::<Appointment>::all());
+            let (edition, raises, mut appointment) = tokio::try_join!(
                 transaction.get(&keys.0),
                 transaction.get(&keys.1),
                 transaction.get(&keys.2),
@@ -399,11 +394,20 @@ impl CatalogRollbackGuard {
             raises.add(raise, listing.latest);
             transaction.put(&raises);
             transaction.put(&Edition(raise.edition));
+            if let Some((appointment, witnesses)) =
+                appointment.as_mut().zip(self.witnesses.as_ref())
+            {
+                let holders = appointment.holders.len();
+                self.lease.lock().join_or_leave(appointment, witnesses.controller);
+                if appointment.holders.len() != holders {
+                    transaction.put(&*appointment);
+                }
+            }
             Ok(Raised { raise, raises, appointment })
         });
         let raised = raise.await?;
         (seen.edition, seen.last_raise) = (raised.raise.edition, Some(raised.raise));
-        self.note_appointment(raised.appointment.as_ref(), began);
+        self.note_appointment(raised.appointment.as_ref());
         Ok(raised)
     }
 

@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use silt_api::{CreateBranch, CreateTenant};
+use silt_api::{CreateBranch, CreateTenant, NodeState};
 use silt_base::ErrorKind::Unavailable;
 use silt_testkit::{Cluster, files_under, until};
 
@@ -21,14 +21,35 @@ impl Shop {
         shop
     }
 
+    fn has_mark(&self, acceptor: &str) -> bool {
+        self.cluster.dir_of(acceptor).join("journal/catalog-mark").exists()
+    }
+
     async fn until_witnessed_by(&self, acceptors: &[&str]) {
-        let has_mark = |it: &&str| self.cluster.dir_of(it).join("journal/catalog-mark").exists();
         until("they are witnesses", async || {
             self.api.create_token(&Default::default()).await.unwrap();
-            acceptors.iter().all(has_mark)
+            acceptors.iter().all(|it| self.has_mark(it))
                 && self.cluster.try_figure(CONTROLLER, "catalog_witnesses").await == Some(3)
         })
         .await;
+    }
+
+    async fn until_status_names_silent_witnesses(&self, does: bool) {
+        until("the status tells", async || {
+            self.cluster.silt("status").await.contains("witnesses are silent") == does
+        })
+        .await;
+    }
+
+    /// Two controllers on etcd and S3, each with a lease.
+    async fn with_two_holders() -> Self {
+        let builder = Cluster::builder().distributed();
+        let shop = Self::start_with(builder, CreateTenant::named("shop")).await;
+        for controller in [CONTROLLER, "controller-2"] {
+            let figure = async || shop.cluster.try_figure(controller, "catalog_witnesses").await;
+            until("it has a lease", async || figure().await == Some(3)).await;
+        }
+        shop
     }
 
     /// Leaves the backups `old` and `newest`. Only witnesses know that `old` lacks a token.
@@ -110,4 +131,81 @@ async fn a_controller_that_has_not_heard_the_witnesses_serves_the_past_and_confi
     }
     until("it is refused", async || shop.cluster.log_of(CONTROLLER).contains("is an old copy"))
         .await;
+}
+
+#[tokio::test]
+async fn runs_go_on_without_s3_also_after_a_controller_has_lost_sight_of_the_catalog() {
+    let mut shop = Shop::with_two_holders().await;
+    let run = "run shop/main -- psql -c analyze";
+    shop.cluster.silt(run).await;
+    shop.api.warm("shop", "main").await.unwrap();
+    shop.cluster.s3().stop();
+    shop.cluster.silt(run).await;
+
+    shop.cluster.etcd().kill();
+    // The outage is the fault here, and a lease that went by a clock would end in it.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    shop.cluster.etcd().restart();
+    shop.api.create_token(&Default::default()).await.unwrap();
+    shop.cluster.silt(run).await;
+    assert_eq!(shop.api.all_branches("shop", "").await.unwrap().len(), 1);
+}
+
+/// Only they could tell that etcd has gone back since the paused controller's last change.
+#[tokio::test]
+async fn silent_witnesses_are_not_dismissed_behind_the_back_of_a_paused_controller() {
+    let shop = Shop::with_two_holders().await;
+    shop.cluster.pause_node("controller-2");
+    for acceptor in &ACCEPTORS[..2] {
+        shop.cluster.kill_node(acceptor).await;
+    }
+    let mut options = silt_api::ClientOptions::new(&shop.cluster.api_url().await);
+    options.token = Some(shop.cluster.secret("operator.token"));
+    options.ca_file = Some(shop.cluster.dir().join("secrets/authority.pem"));
+    let first = silt_api::Client::new(options).unwrap().retrying_for(Duration::ZERO);
+    assert_fails(first.create_token(&Default::default()).await, Unavailable, "cannot be confirmed");
+
+    shop.cluster.resume_node("controller-2");
+    shop.api.create_token(&Default::default()).await.unwrap();
+}
+
+#[tokio::test]
+async fn witnesses_that_were_lost_with_the_controller_are_drained_and_removed_with_no_loss() {
+    let cluster = Cluster::builder().embedded().arguments("--acceptors 5").start().await;
+    let api = cluster.api().await.retrying_for(silt_testkit::PATIENCE);
+    let shop = Shop { cluster, api };
+    let cluster = &shop.cluster;
+    shop.until_witnessed_by(&[]).await;
+    let all = ACCEPTORS.into_iter().chain(["acceptor-4", "acceptor-5"]);
+    let (witnesses, spares): (Vec<_>, Vec<_>) = all.partition(|it| shop.has_mark(it));
+    // So `main` is on only one of the two that are lost.
+    cluster.kill_node(witnesses[0]).await;
+    until("it is down", async || {
+        shop.api.nodes().await.unwrap().iter().any(|it| it.state == NodeState::Down)
+    })
+    .await;
+    cluster.create_tenant("shop").await.execute("create table steps as select 1 step").await;
+    let url = cluster.url("shop/main").await;
+    for node in [CONTROLLER, witnesses[1]] {
+        cluster.kill_node(node).await;
+    }
+    cluster.start_node(CONTROLLER).await;
+    shop.until_status_names_silent_witnesses(true).await;
+    silt_testkit::Session::connect(&url).await.execute("insert into steps values (2)").await;
+
+    let impatient = shop.api.retrying_for(Duration::ZERO);
+    for lost in &witnesses[..2] {
+        assert_fails(impatient.drain_node(lost).await, Unavailable, lost);
+    }
+    for lost in &witnesses[..2] {
+        until("it is removed", async || {
+            impatient.remove_node(lost).await.ok();
+            shop.api.nodes().await.unwrap().iter().all(|it| it.name.as_str() != *lost)
+        })
+        .await;
+    }
+    shop.until_witnessed_by(&spares).await;
+    shop.until_status_names_silent_witnesses(false).await;
+    shop.cool(&["main"]).await;
+    assert_eq!(shop.steps("main").await, "1,2");
 }
