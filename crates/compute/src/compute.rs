@@ -28,7 +28,7 @@ use crate::identity::HostIdentity;
 use crate::legacy::brin_repair::Repair;
 use crate::metrics::METRICS;
 use crate::options::Options;
-use crate::postmaster::{Endpoints, Postmaster, Roles, Spares, Statistics};
+use crate::postmaster::{Endpoints, LogTail, Postmaster, Roles, Spares, Statistics};
 use crate::requests::Requests;
 use crate::scratch_disk::{Allotment, Disk};
 use crate::session::Sessions;
@@ -273,6 +273,10 @@ impl Compute {
             termination.spawn(async move { ending.end(writer.failed().await) });
         }
         compute
+    }
+
+    pub fn log(&self) -> &Arc<LogTail> {
+        &self.postmaster.log
     }
 
     pub fn termination(&self) -> &Termination {

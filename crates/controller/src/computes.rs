@@ -13,7 +13,7 @@ use futures::future::{join_all, try_join_all};
 use silt_api::Timestamp;
 use silt_base::{BootId, ComputeId, Error, ErrorKind, Lsn, NodeName, Result, TenantId, TimelineId};
 use silt_log_client::Head;
-use silt_wire::protocol::compute::{self, ComputeInfo};
+use silt_wire::protocol::compute::{self, ComputeInfo, ServerLog};
 use silt_wire::protocol::control::ComputeAdvice;
 use silt_wire::{Dialer, Role};
 
@@ -201,6 +201,18 @@ impl Computes {
             host.with_timeout(PROMPT_ANSWER).forget(timeline, is_read).await
         };
         join_all(self.hosts_that_are_up().into_iter().map(forget)).await;
+    }
+
+    /// The Postgres logs that hosts hold for a timeline, and whether one that may hold more is silent.
+    pub async fn server_logs(&self, timeline: TimelineId) -> Result<(Vec<ServerLog>, bool)> {
+        let ask = |host: compute::Client| async move {
+            host.with_timeout(PROMPT_ANSWER).server_logs(timeline).await
+        };
+        let writer = self.writer(timeline).await?;
+        let is_down = writer.is_some_and(|writer| self.nodes.roster().is_down(writer.host));
+        let answers = join_all(self.hosts_that_are_up().into_iter().map(ask)).await;
+        let is_partial = is_down || answers.iter().any(Result::is_err);
+        Ok((answers.into_iter().flatten().flatten().collect(), is_partial))
     }
 
     /// Has hosts delete the tenant's cached pages.

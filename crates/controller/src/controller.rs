@@ -20,6 +20,7 @@ use crate::computes::Computes;
 use crate::history::History;
 use crate::migrations::VersionKeeper;
 use crate::rows::Rows;
+use crate::server_logs::ServerLogs;
 use crate::snapshots::SnapshotTaker;
 use crate::tenants::{EmptyImages, Tenants};
 use crate::tokens::Tokens;
@@ -32,6 +33,7 @@ pub struct Controller {
     pub admission: Admission,
     pub tokens: Tokens,
     pub audit_log: AuditLog,
+    pub server_logs: ServerLogs,
     pub marks: Marks,
     pub version: VersionKeeper,
     pub nodes: Arc<Nodes>,
@@ -119,6 +121,7 @@ impl Controller {
                 secrets: node.secrets().clone(),
             },
             audit_log: from_shared!(shared, AuditLog { rows, objects }),
+            server_logs: from_shared!(shared, ServerLogs { rows, objects, computes }),
             version: VersionKeeper::new(shared.rows.clone()),
             marks: Marks::new(shared.rows.clone()),
             empty_images: from_shared!(shared, EmptyImages { rows, objects; default_postgres: options.default_postgres, turn: Arc::default() }),

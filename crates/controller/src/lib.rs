@@ -35,6 +35,7 @@ mod metrics;
 mod migrations;
 mod options;
 mod rows;
+mod server_logs;
 mod service;
 pub mod snapshots;
 mod tenants;

@@ -8,6 +8,7 @@ use silt_base::{
     BootId, ComputeId, Error, Generation, Lineage, Lsn, Member, Membership, MountedPath, NodeName,
     Result, Shard, TenantId, TimelineId,
 };
+use silt_wire::protocol::compute::ServerLog;
 use silt_wire::protocol::control::{
     ComputeAdvice, Heartbeat, HeartbeatReply, LogAdvice, LogReport, Login, Lookup, Password,
     Placement, Service, Upload,
@@ -142,6 +143,17 @@ impl Service for Controller {
     ) -> Result<Vec<ComputeAdvice>> {
         caller.require(&[Role::Compute])?;
         self.computes.hear_report(host, boot, &running, &ended).await
+    }
+
+    async fn save_server_log(
+        &self,
+        caller: &Principal,
+        tenant: TenantId,
+        timeline: TimelineId,
+        log: ServerLog,
+    ) -> Result<()> {
+        caller.require(&[Role::Compute])?;
+        self.server_logs.save(TimelineRef { tenant, id: timeline }, log).await
     }
 
     async fn password(&self, caller: &Principal, login: Login) -> Result<Lookup> {

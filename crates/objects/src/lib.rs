@@ -186,6 +186,11 @@ pub fn timeline_prefix(tenant: TenantId, timeline: TimelineId) -> Path {
     Path::from(format!("tenants/{tenant}/{timeline}"))
 }
 
+/// Has a folder of Postgres logs for each timeline.
+pub fn server_logs_prefix(tenant: TenantId) -> Path {
+    Path::from(format!("server-logs/{tenant}"))
+}
+
 pub fn first_members_prefix(tenant: TenantId) -> Path {
     Path::from(format!("first-members/{tenant}"))
 }

@@ -42,6 +42,8 @@ pub enum Inherited {
     Tables,
     /// Memory that holds the [`ControlBlock`].
     Control,
+    /// A pipe that takes the place of standard error in the backends of a tenant's sessions.
+    TenantsOutput,
 }
 
 /// Only what is used takes memory: about 8 bytes for each page that the compute has written.

@@ -123,6 +123,8 @@ pub struct NewSession {
     pub startup_packet: Vec<u8>,
     /// Given if the socket carries TLS.
     pub tls: Option<Keys>,
+    /// Neither an operator's nor the host's, so the tenant may read what its backend logs.
+    pub is_tenants: bool,
 }
 
 /// A page in the scratch file that the library would like to evict.

@@ -56,7 +56,11 @@ impl Compute {
         let host = Link::new(channels, evictions, control);
         Ok(Self {
             files: Files { scratch, host },
-            sessions: Sessions::new(inherit(Inherited::Sessions)?, control),
+            sessions: Sessions::new(
+                inherit(Inherited::Sessions)?,
+                inherit(Inherited::TenantsOutput)?,
+                control,
+            ),
             limits: Limits::new(control),
             wal: Wal::new(inherit(Inherited::Wal)?, control),
             readiness: Readiness::new(),

@@ -259,6 +259,11 @@ impl Client {
         self.call(Method::GET, &["tenants", tenant, "branches", branch, "compute"], nothing).await
     }
 
+    /// The end of the branch's Postgres log. It wakes nothing.
+    pub async fn server_log(&self, tenant: &str, branch: &str) -> Result<ServerLog> {
+        self.call(Method::GET, &["tenants", tenant, "branches", branch, "logs"], nothing).await
+    }
+
     pub async fn start_compute(
         &self,
         tenant: &str,

@@ -37,7 +37,7 @@ pub async fn attach(
     let session = admitted?;
 
     let Some(inbox) = inbox else {
-        let mut backend = session.connect()?;
+        let mut backend = session.connect(request.is_tenants)?;
         backend.write_all(&request.packet).await?;
         return lanes.run(relay(gateway, backend.into_std()?)).await;
     };
@@ -54,7 +54,8 @@ pub async fn attach(
         drop(key.first_chunk().map(|key| keys.send(&CancelKey::from_be_bytes(*key))));
     };
     let abandoned = async move { drop(silence.receive().await) };
-    session.start(Client { socket, tls, startup_packet: request.packet }, report_key, abandoned);
+    let SessionRequest { packet: startup_packet, is_tenants, .. } = request;
+    session.start(Client { socket, tls, startup_packet, is_tenants }, report_key, abandoned);
     Ok(())
 }
 

@@ -8,6 +8,7 @@ mod line;
 mod report;
 mod roster;
 mod scratches;
+mod server_logs;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -17,7 +18,7 @@ use silt_base::{ComputeId, Error, ErrorKind, Result, TenantId, TimelineId, waits
 use silt_consensus::ClaimHolder;
 use silt_page_cache::PageCaches;
 use silt_page_client::Servers;
-use silt_wire::protocol::compute::{self, ComputeInfo, ComputeSpec};
+use silt_wire::protocol::compute::{self, ComputeInfo, ComputeSpec, ServerLog};
 use silt_wire::transport::lanes::Lanes;
 use silt_wire::transport::{Tagged, read_message, write_message};
 use silt_wire::{Access, Incoming, Node, Principal, Role};
@@ -26,6 +27,7 @@ use tokio::time::timeout;
 
 use self::admission::Admission;
 use self::roster::{Entry, Roster};
+use self::server_logs::ServerLogs;
 use crate::compute::{Compute, HostServices};
 use crate::identity::HostIdentity;
 use crate::metrics::METRICS;
@@ -44,6 +46,7 @@ struct Host {
     roster: Mutex<Roster>,
     admission: Admission,
     lanes: Lanes,
+    server_logs: Arc<ServerLogs>,
     /// Signalled when the controller should hear from this host soon.
     has_news: Notify,
 }
@@ -85,6 +88,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
             statistics: Arc::new(statistics),
         },
         roster: Mutex::default(),
+        server_logs: ServerLogs::new(node.clone()),
         has_news: Notify::new(),
     });
     host.publish_status();
@@ -106,7 +110,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
         () = host.services.page_caches.maintain_forever() => {}
     }
     host.services.spares.close().await;
-    host.report_last().await;
+    tokio::join!(host.report_last(), host.server_logs.close());
     host.services.page_caches.save().await;
     Ok(())
 }
@@ -164,6 +168,9 @@ impl Host {
                 tracing::info!(compute = spec.label, took = ?began.elapsed(), "started");
                 entry.announce(Ok(compute.clone()));
                 place.note_started();
+                // A read-only compute's timeline may be an ancestor's, whose log has other readers.
+                let _log =
+                    entry.writes.map(|_| self.server_logs.hold(&spec, compute.log().clone()));
                 if entry.writes.is_some() {
                     let renewal = credentials::renew_forever(self.node.clone(), dialer, spec.token);
                     compute.termination().spawn(renewal);
@@ -211,6 +218,7 @@ async fn live(compute: &Compute, entry: &Entry, host: &HostServices) -> Error {
             reason
         }
     };
+    compute.log().push(None, &format!("SILT:  the compute has stopped: {reason}"), true);
     compute.end(reason.clone(), &entry.killed).await;
     entry.silenced.cancel();
     tracing::info!(compute = compute.label, timing = %compute.timing(), "waited");
@@ -295,6 +303,15 @@ impl compute::Service for Calls {
         tokio::task::spawn_blocking(move || statistics.forget(timeline))
             .await
             .map_err(Error::internal)
+    }
+
+    async fn server_logs(
+        &self,
+        caller: &Principal,
+        timeline: TimelineId,
+    ) -> Result<Vec<ServerLog>> {
+        caller.require(&[Role::Controller])?;
+        Ok(self.0.server_logs.of(timeline))
     }
 
     async fn evict(&self, caller: &Principal, tenant: TenantId) -> Result<()> {

@@ -16,11 +16,13 @@ use silt_postgres::directory::PostmasterConfig;
 use silt_preload_protocol::{ControlBlock, ENABLING_VARIABLE, Inherited, PAGE_BYTES, TABLES_BYTES};
 use silt_sandbox::{Limits, Sandbox, Sandboxes, Spec};
 use tokio::io::AsyncReadExt;
-use tokio::process::ChildStderr;
+use tokio::net::unix::pipe;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use super::{Endpoints, MessageSocket, Postmaster, data_directory, imports, output, settings};
+use super::{
+    Endpoints, LogTail, MessageSocket, Postmaster, data_directory, imports, output, settings,
+};
 use crate::options::Options;
 use crate::termination::Termination;
 
@@ -107,13 +109,17 @@ impl Launcher {
         let directory = self.root.join(ComputeId::generate().to_string());
         let files = Removal(directory.clone());
         let scratch = Arc::new(create_scratch(&directory).context(directory.display())?);
-        let (control, endpoints, sessions, descriptors) = self.connect(&scratch)?;
+        let (their_output, tenants_output) = pipe::pipe()?;
+        let (control, endpoints, sessions, descriptors) =
+            self.connect(&scratch, their_output.into_blocking_fd()?)?;
         control.postgres_major.store(version.major(), Relaxed);
         let spec = self.spec(postgres, postmaster_config, descriptors);
         let mut sandbox = self.sandboxes.spawn(spec).await?;
         let stderr = sandbox.take_stderr().ok_or_else(|| Error::internal("there is no stderr"))?;
         let sandbox = Arc::new(sandbox);
-        let watch = supervise(sandbox.clone(), stderr, ready.clone(), termination.clone(), files);
+        let log = Arc::<LogTail>::default();
+        let output = output::follow(stderr, tenants_output, log.clone(), ready.clone());
+        let watch = supervise(sandbox.clone(), output, termination.clone(), files);
         self.supervisors.spawn(watch);
 
         let postmaster = Postmaster {
@@ -122,6 +128,7 @@ impl Launcher {
             control,
             scratch,
             directory,
+            log,
             sandbox,
             sessions,
             ready,
@@ -144,6 +151,7 @@ impl Launcher {
     fn connect(
         &self,
         scratch: &File,
+        tenants_output: OwnedFd,
     ) -> std::io::Result<(Arc<ControlBlock>, Endpoints, MessageSocket, Vec<OwnedFd>)> {
         let (control, their_control) = ControlBlock::create()?;
         control.preallocated_bytes.store(self.options.spare_memory, Relaxed);
@@ -164,6 +172,7 @@ impl Launcher {
             (Inherited::Scratch, scratch.try_clone()?.into()),
             (Inherited::Tables, tables),
             (Inherited::Control, their_control),
+            (Inherited::TenantsOutput, tenants_output),
         ];
         assert!(inherited.iter().zip(3..).all(|((which, _), number)| *which as i32 == number));
         let descriptors = inherited.map(|(_, descriptor)| descriptor).into();
@@ -238,12 +247,11 @@ fn create_scratch(directory: &Path) -> std::io::Result<File> {
 /// Ties Postgres's life to `termination`, both ways. Returns once no process or file is left.
 async fn supervise(
     sandbox: Arc<Sandbox>,
-    stderr: ChildStderr,
-    ready: CancellationToken,
+    output: impl Future<Output = Option<String>>,
     termination: Termination,
     files: Removal,
 ) {
-    if let Ok(cause) = termination.interrupt(output::follow(stderr, ready)).await {
+    if let Ok(cause) = termination.interrupt(output).await {
         let status = sandbox.cleared().await.map(|status| format!("Postgres ended with {status}"));
         termination
             .end(Error::unavailable(cause.or(status).unwrap_or("Postgres was killed".into())));

@@ -7,6 +7,7 @@ mod admin;
 mod data_directory;
 mod imports;
 mod launcher;
+mod log_tail;
 mod output;
 mod settings;
 mod socket;
@@ -28,6 +29,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::admin::{AdminSession, Backend, Roles, failed};
 pub use self::launcher::{LIBRARY, Launcher};
+pub use self::log_tail::LogTail;
 pub use self::socket::MessageSocket;
 pub use self::spares::Spares;
 pub use self::statistics::Statistics;
@@ -42,6 +44,7 @@ pub struct Postmaster {
     pub scratch: Arc<File>,
     /// Holds the scratch file.
     pub directory: PathBuf,
+    pub log: Arc<LogTail>,
     sandbox: Arc<Sandbox>,
     sessions: MessageSocket,
     /// Cancelled once Postgres accepts connections.

@@ -16,7 +16,7 @@ const PINNED: &[(&str, &str)] = &[
     ("dynamic_shared_memory_type", "mmap"),
     ("logging_collector", "off"),
     ("log_destination", "stderr"),
-    ("log_line_prefix", ""),
+    ("log_line_prefix", super::output::LINE_PREFIX),
     // The library takes this call, and no other, for the flush that waits for the acceptors.
     ("wal_sync_method", "fdatasync"),
     // Segments hold nothing for a standby to read.

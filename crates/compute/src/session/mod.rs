@@ -53,6 +53,8 @@ pub struct Client {
     pub tls: Option<Keys>,
     /// Empty unless it has been read from the socket already.
     pub startup_packet: Vec<u8>,
+    /// Neither an operator's nor the host's.
+    pub is_tenants: bool,
 }
 
 /// A place for one session. It counts as open until it is dropped.
@@ -104,7 +106,7 @@ impl Sessions {
     /// A new backend, for the host's own questions.
     pub fn connect_host(self: &Arc<Self>) -> Result<Backend> {
         Ok(Backend {
-            socket: self.admit(Owner::Host)?.connect()?,
+            socket: self.admit(Owner::Host)?.connect(false)?,
             version: self.postmaster.version,
         })
     }
@@ -132,9 +134,9 @@ impl Sessions {
 
 impl Session {
     /// Starts a backend on one end of a new pair of sockets, and returns the other.
-    pub fn connect(self) -> Result<UnixStream> {
+    pub fn connect(self, is_tenants: bool) -> Result<UnixStream> {
         let (ours, theirs) = requests::channel()?;
-        let client = Client { socket: theirs, tls: None, startup_packet: Vec::new() };
+        let client = Client { socket: theirs, tls: None, startup_packet: Vec::new(), is_tenants };
         self.start(client, drop, std::future::pending());
         Ok(ours)
     }
@@ -161,14 +163,15 @@ impl Session {
     ) {
         let Sessions { closing, postmaster, requests, .. } = &*self.sessions;
         let slot = &postmaster.control.sessions[self.slot];
-        let Client { socket, tls, startup_packet } = client;
+        let Client { socket, tls, startup_packet, is_tenants } = client;
         slot.reset();
         if let Some(keys) = &tls {
             slot.tls_position.store(Writer::new(keys).position().0, Relaxed);
         }
         let serve = async {
             let (channel, theirs) = requests::channel()?;
-            let session = NewSession { slot: self.slot as u32, startup_packet, tls: tls.clone() };
+            let session =
+                NewSession { slot: self.slot as u32, startup_packet, tls: tls.clone(), is_tenants };
             postmaster.hand_over(&session, socket.as_fd(), theirs.as_fd()).await?;
             drop(theirs);
             waits::operation("postgres_session", requests.serve(channel, on_cancel_key)).await;

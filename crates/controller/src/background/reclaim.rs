@@ -13,7 +13,8 @@ use silt_base::{Error, ErrorKind, Result, Shard, TenantId};
 use silt_layers::TimelineName;
 use silt_objects::{
     Objects, StagingFiles, classify, first_members_path, first_members_prefix,
-    later_members_of_tenant, later_members_prefix, tenant_prefix, timeline_prefix,
+    later_members_of_tenant, later_members_prefix, server_logs_prefix, tenant_prefix,
+    timeline_prefix,
 };
 
 use super::GcSchedule;
@@ -24,6 +25,7 @@ use crate::rows::{
     ClockUncertainties, Eras, Owners, PurgedTenant, Row, Rows, Timeline, TimelineRef, Uploads,
     Work, WriteOff,
 };
+use crate::server_logs;
 
 /// A merge or a cleanup under way may upload a layer after the sweep, before it finds its input gone.
 const LATE_UPLOADS_WITHIN: Duration = Duration::from_secs(60);
@@ -56,6 +58,9 @@ impl Reclaimer {
             self.computes.forget(timeline.id, is_read).await;
         }
         if is_read {
+            if timeline.is_ended {
+                self.delete_objects(&server_logs::prefix(reference)).await?;
+            }
             let task = self.gc_schedule.prompt_cleanup(reference);
             return self.rows.write(|transaction| transaction.put(&task)).await;
         }
@@ -85,6 +90,7 @@ impl Reclaimer {
         if is_wanted {
             return Ok(());
         }
+        self.delete_objects(&server_logs::prefix(timeline)).await?;
         self.delete_objects(&timeline_prefix(timeline.tenant, timeline.id)).await?;
         self.delete_objects(&later_members_prefix(timeline.tenant, timeline.id)).await
     }
@@ -98,6 +104,7 @@ impl Reclaimer {
         }
         self.shards.forget(id, None).await.ok();
         self.delete_objects(&tenant_prefix(id)).await?;
+        self.delete_objects(&server_logs_prefix(id)).await?;
         self.delete_objects(&first_members_prefix(id)).await?;
         self.delete_objects(&later_members_of_tenant(id)).await?;
         if tenant.owns_image {
@@ -189,7 +196,7 @@ impl Reclaimer {
     /// Clears up after uploads that were killed, in timelines that live on.
     pub async fn collect_staging_files(&self) {
         loop {
-            for prefix in ["images", "tenants"] {
+            for prefix in ["images", "tenants", "server-logs"] {
                 if let Err(error) =
                     self.staging_files.collect(&prefix.into(), STAGING_FILE_AGE).await
                 {

@@ -1,8 +1,8 @@
-//! `/v1/tenants/{tenant}/branches/{branch}/compute`
+//! `/v1/tenants/{tenant}/branches/{branch}/compute` and `/logs`
 
 use axum::Json;
 use axum::extract::State;
-use silt_api::{Compute, Done, StartCompute, StopCompute};
+use silt_api::{Compute, Done, ServerLog, StartCompute, StopCompute};
 use silt_base::Error;
 use silt_wire::protocol::compute::ComputeInfo;
 use utoipa_axum::routes;
@@ -17,6 +17,7 @@ pub fn routes() -> Routes {
         .routes(routes!(get_compute))
         .routes(routes!(start_compute))
         .routes(routes!(stop_compute))
+        .routes(routes!(get_logs))
 }
 
 /// Shows a branch's writer. Fails with `not_found` while the branch is asleep.
@@ -75,6 +76,16 @@ async fn stop_compute(
     // It has stopped all the same, so this is no refusal of the request.
     controller.rows.answer(request, stop).await?.map_or(Ok(()), Err)?;
     Ok(Json(Done {}))
+}
+
+/// Gives the end of a branch's Postgres log, without waking it. Only operators get more than what
+/// the tenant's own sessions logged.
+#[utoipa::path(get, path = "/v1/tenants/{tenant}/branches/{branch}/logs", tag = "computes",
+    params(TenantName, BranchName), responses((status = OK, body = ServerLog)))]
+async fn get_logs(State(controller): State<Shared>, on: OnBranch) -> Reply<ServerLog> {
+    let branch = controller.branches.get(on.path()).await?;
+    on.call.caller.require_access(&branch)?;
+    Ok(Json(controller.server_logs.read(branch.timeline_ref(), on.call.caller).await?))
 }
 
 fn show(on: &OnBranch, compute: &rows::Compute, info: ComputeInfo) -> Compute {

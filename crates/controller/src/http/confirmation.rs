@@ -20,7 +20,7 @@ const ACTIONS: [&str; 8] =
 const LIVE_READS: [&str; 6] =
     ["storage", "residency", "authority", "nodes", "held-logs", "stranded-timelines"];
 /// Likewise of reads that lead to a branch's data. They show no settings, so they wait for none.
-const DATA_READS: [&str; 5] = ["url", "lsn", "{key}", "export", "compute"];
+const DATA_READS: [&str; 6] = ["url", "lsn", "{key}", "export", "compute", "logs"];
 
 /// A change waits even if it wrote nothing. That may be a repeat, and the controller that made the
 /// change may have died before this step. A repeat without a key learns the outcome from a refusal.

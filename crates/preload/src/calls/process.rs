@@ -65,6 +65,10 @@ fn inherit(which: Inherited) -> io::Result<OwnedFd> {
 unsafe extern "C" fn after_fork() {
     if let Some(compute) = COMPUTE.get() {
         compute.files.host.set_channel(compute.sessions.take_channel());
+        if let Some(output) = compute.sessions.tenants_output() {
+            // SAFETY: standard error stays open, and is still a pipe to the host.
+            unsafe { libc::dup2(output, libc::STDERR_FILENO) };
+        }
     }
 }
 

@@ -38,6 +38,7 @@ const HOST_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Sessions {
     /// Sessions arrive on this socket.
     pub arrivals: OwnedFd,
+    tenants_output: OwnedFd,
     control: &'static ControlBlock,
     client: AtomicI32,
     current: Mutex<Option<Session>>,
@@ -50,6 +51,7 @@ struct Session {
     unread: VecDeque<u8>,
     /// Until a backend has taken it.
     channel: Option<OwnedFd>,
+    is_tenants: bool,
     replies: Replies,
     term: TermGuard,
     pipeline: Pipeline,
@@ -67,9 +69,10 @@ impl Session {
 }
 
 impl Sessions {
-    pub fn new(arrivals: OwnedFd, control: &'static ControlBlock) -> Self {
+    pub fn new(arrivals: OwnedFd, tenants_output: OwnedFd, control: &'static ControlBlock) -> Self {
         Self {
             arrivals,
+            tenants_output,
             control,
             client: NO_DESCRIPTOR.into(),
             current: Mutex::new(None),
@@ -94,7 +97,7 @@ impl Sessions {
             Ok((0, _)) | Err(_) => exit(),
             Ok(received) => received,
         };
-        let NewSession { slot, startup_packet, tls } =
+        let NewSession { slot, startup_packet, tls, is_tenants } =
             decode(&message[..length]).ok_or(Errno::PROTO)?;
         let [client, channel] = <[OwnedFd; 2]>::try_from(descriptors).map_err(|_| Errno::MFILE)?;
         let slot = &self.control.sessions[slot as usize];
@@ -103,6 +106,7 @@ impl Sessions {
             slot,
             unread: startup_packet.into(),
             channel: Some(channel),
+            is_tenants,
             replies: Replies::default(),
             term: TermGuard::new(self.control.round_nanos_max.load(Relaxed)),
             pipeline: Pipeline::default(),
@@ -115,6 +119,11 @@ impl Sessions {
     /// For a process that has just been forked: its session's channel, if it is a backend.
     pub fn take_channel(&self) -> Option<OwnedFd> {
         lock(&self.current).as_mut()?.channel.take()
+    }
+
+    /// For a process that has just been forked: where it is to log, if it serves a tenant.
+    pub fn tenants_output(&self) -> Option<RawFd> {
+        lock(&self.current).as_ref()?.is_tenants.then(|| self.tenants_output.as_raw_fd())
     }
 
     /// The client's socket is being closed in this process.

@@ -13,6 +13,7 @@ mod diff;
 mod doctor;
 mod export;
 mod import;
+mod logs;
 mod node;
 mod rescue;
 mod run;
@@ -60,6 +61,8 @@ pub enum Command {
     Diff(diff::Diff),
     /// Run a command against a fork of its own, then delete the fork
     Run(run::Run),
+    /// Print a branch's Postgres log
+    Logs(logs::Logs),
     /// Show, start or stop a branch's Postgres server
     #[command(subcommand)]
     Compute(compute::Command),
@@ -114,6 +117,7 @@ impl Command {
             Self::Psql(psql) => psql.run(context).await?,
             Self::Lsn(position) => position.run(context).await?,
             Self::Run(run) => return run.run(context).await,
+            Self::Logs(logs) => logs.run(context).await?,
             Self::Compute(command) => command.run(context).await?,
             Self::Page(command) => command.run(context).await?,
             Self::Scrub(scrub) => scrub.run(context).await?,

@@ -71,6 +71,27 @@ pub struct ComputeInfo {
     pub timing: Box<Timing>,
 }
 
+/// The end of what one compute's Postgres has logged. Object storage keeps these too, as JSON.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ServerLog {
+    pub compute: ComputeId,
+    /// In microseconds since 1970.
+    pub started_at: u64,
+    /// How many lines came before these, and were dropped for room.
+    pub dropped: u64,
+    pub lines: Vec<ServerLogLine>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ServerLogLine {
+    /// In microseconds since 1970.
+    pub time: u64,
+    pub pid: Option<u32>,
+    /// If not, only operators may read it.
+    pub is_tenants: bool,
+    pub text: String,
+}
+
 crate::service! {
     Protocol { role: Role::Compute, number: 0 };
 
@@ -106,6 +127,9 @@ crate::service! {
 
     /// Has a sole writer go on as an ordinary one. Fails with `NotFound` if it is not running.
     fn release_claim(id: ComputeId) -> ();
+
+    /// The logs of the timeline's writers that run here, or have ended and are still being saved.
+    fn server_logs(timeline: TimelineId) -> Vec<ServerLog>;
 }
 
 /// A gateway's connection to one Postgres backend.

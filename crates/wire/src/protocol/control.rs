@@ -15,6 +15,7 @@ use silt_base::{
     TimelineId, checksum,
 };
 
+use super::compute::ServerLog;
 use super::pages::Routes;
 use crate::health::Symptom;
 use crate::{NodeEntry, Protocol, Role, Token};
@@ -270,4 +271,7 @@ crate::service! {
     /// From an acceptor, before this disk may be given WAL. Records where the disk lies, or
     /// returns the mount point of the node's volume if that is missing.
     fn register_disk(member: Member, directory: MountedPath) -> Option<PathBuf>;
+
+    /// From a compute host: stores a writer's log, unless its timeline has ended.
+    fn save_server_log(tenant: TenantId, timeline: TimelineId, log: ServerLog) -> ();
 }

@@ -1,9 +1,11 @@
 //! `silt run`: one pull-request run.
 //!
-//! The fork goes however this process ends. Normally it is deleted here. If this process is killed,
-//! a small watcher that it started deletes it. If the machine dies, the fork's time to live does.
+//! Unless a failure keeps it, the fork goes however this process ends. Normally it is deleted here.
+//! If this process is killed, a small watcher that it started deletes it. If the machine dies, the
+//! fork's time to live does.
 
 mod environment;
+mod failure;
 mod timing;
 mod trust;
 
@@ -21,6 +23,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
 
 use self::environment::{give_only_the_fork, hide_own_secrets};
+use self::failure::FailureReport;
 use self::timing::RunTiming;
 use self::trust::Trust;
 use super::arguments::{BranchAt, BranchPath};
@@ -52,6 +55,10 @@ pub struct Run {
     /// At the end, print to standard error where the run waited
     #[arg(long)]
     timing: bool,
+    /// If the command fails, keep the fork for this long [default: 1h]
+    #[arg(long, value_name = "DURATION", num_args = 0..=1, require_equals = true,
+        default_missing_value = "1h", value_parser = failure::parse_time_to_live)]
+    keep_on_failure: Option<Duration>,
     /// The program and its arguments; its exit code becomes that of `silt run`
     #[arg(last = true, required = true)]
     command: Vec<String>,
@@ -96,12 +103,23 @@ impl Run {
         let compute = self.timing.then(|| client.compute(&fork.tenant, &fork.branch));
         let compute = OptionFuture::from(compute).await;
 
+        let has_failed = status.as_ref().is_ok_and(|status| !status.success());
+        let keep_for = self.keep_on_failure.filter(|_| has_failed);
+        if keep_for.is_some() {
+            watcher.kill().await?;
+        }
+        if has_failed {
+            FailureReport::gather(&client, &fork, keep_for).await.show(context.output);
+        }
+
         let dropping = Instant::now();
-        match client.delete_branch(&fork.tenant, &fork.branch).await {
-            Err(error) if error.kind() != ErrorKind::NotFound => {
-                eprintln!("warning: {fork} is left to expire: {error}");
+        if keep_for.is_none() {
+            match client.delete_branch(&fork.tenant, &fork.branch).await {
+                Err(error) if error.kind() != ErrorKind::NotFound => {
+                    eprintln!("warning: {fork} is left to expire: {error}");
+                }
+                _ => watcher.kill().await?,
             }
-            _ => watcher.kill().await?,
         }
         if let Some(compute) = compute {
             RunTiming { fork: forked - began, command, drop: dropping.elapsed(), compute }

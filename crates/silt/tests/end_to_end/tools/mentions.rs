@@ -31,7 +31,7 @@ fn code_in(markdown: &str) -> Vec<&str> {
 
 fn has_option(help: &str, word: &str) -> bool {
     let option = word.split('=').next().unwrap().trim_end_matches([']', ')', '"', ',']);
-    help.split([' ', '\n', ']']).any(|listed| listed == option)
+    help.split([' ', '\n', '[', ']']).any(|listed| listed == option)
 }
 
 /// Whether `line`, which follows the word `silt`, names a command and only options of it.

@@ -2,6 +2,7 @@
 
 mod benchmarks;
 mod documents;
+mod failed_runs;
 mod fleet;
 mod integrations;
 mod local_cluster;

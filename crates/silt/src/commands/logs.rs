@@ -1,0 +1,44 @@
+//! `silt logs`.
+
+use silt_api::ServerLogLine;
+use silt_base::Result;
+
+use super::arguments::BranchPath;
+use crate::context::Context;
+use crate::output::cell;
+
+#[derive(clap::Args)]
+pub struct Logs {
+    #[arg(value_name = "TENANT/BRANCH")]
+    path: BranchPath,
+}
+
+impl Logs {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let log = context.client()?.server_log(&self.path.tenant, &self.path.branch).await?;
+        if log.is_partial {
+            eprintln!("warning: a compute host is silent, so the newest lines may be missing");
+        }
+        context.output.show(&log, to_text(&log.lines))
+    }
+}
+
+pub fn to_text(lines: &[ServerLogLine]) -> String {
+    let show = |line: &ServerLogLine| {
+        let time = humantime::format_rfc3339_millis(line.time.into());
+        format!("{time} [{}] {}", cell(line.pid), printable(&line.text))
+    };
+    Vec::from_iter(lines.iter().map(show)).join("\n")
+}
+
+/// Escapes whatever a terminal would obey rather than show.
+fn printable(text: &str) -> String {
+    let mut shown = String::with_capacity(text.len());
+    for character in text.chars() {
+        match character {
+            '\t' | '\\' | '\'' | '"' => shown.push(character),
+            _ => shown.extend(character.escape_debug()),
+        }
+    }
+    shown
+}

@@ -1,0 +1,97 @@
+//! What `silt run` does and says when its command has failed.
+
+use std::time::Duration;
+
+use futures::future::OptionFuture;
+use serde::Serialize;
+use silt_api::{Client, ServerLogLine, Timestamp, UpdateBranch};
+use silt_base::{Error, Result};
+use tokio::time::timeout;
+
+use crate::commands::arguments::BranchPath;
+use crate::commands::logs;
+use crate::output::{Output, time};
+
+const LOG_PATIENCE: Duration = Duration::from_secs(5);
+const ERROR_LINES_MAX: usize = 30;
+const ERRORS: [&str; 3] = ["ERROR:", "FATAL:", "PANIC:"];
+/// The other words with which a message begins. Any other line continues one.
+const LESSER_SEVERITIES: [&str; 6] = ["WARNING:", "NOTICE:", "INFO:", "LOG:", "DEBUG:", "SILT:"];
+
+pub fn parse_time_to_live(text: &str) -> Result<Duration> {
+    let time = humantime::parse_duration(text).map_err(Error::invalid)?;
+    (time.as_secs() > 0).then_some(time).ok_or_else(|| Error::invalid("give at least a second"))
+}
+
+#[derive(Serialize)]
+pub struct FailureReport {
+    branch: String,
+    errors: Vec<ServerLogLine>,
+    kept_until: Option<Timestamp>,
+}
+
+impl FailureReport {
+    /// Only warns of what goes wrong, since the run's outcome is the command's.
+    pub async fn gather(client: &Client, fork: &BranchPath, keep_for: Option<Duration>) -> Self {
+        let (log, kept) = tokio::join!(
+            timeout(LOG_PATIENCE, client.server_log(&fork.tenant, &fork.branch)),
+            OptionFuture::from(keep_for.map(|time| keep(client, fork, time)))
+        );
+        let log = log.map_err(Error::unavailable).flatten();
+        let log = log.inspect_err(|error| eprintln!("warning: cannot read {fork}'s log: {error}"));
+        let kept = kept.transpose();
+        let kept = kept.inspect_err(|error| eprintln!("warning: {fork} may not be kept: {error}"));
+        Self {
+            branch: fork.to_string(),
+            errors: log.map(|log| last_errors(log.lines)).unwrap_or_default(),
+            kept_until: kept.ok().flatten().flatten(),
+        }
+    }
+
+    /// Prints to standard error, since standard output is the command's. It names no URL, whose
+    /// password would end up in CI's logs.
+    pub fn show(&self, output: Output) {
+        let Self { branch, errors, kept_until } = self;
+        if output == Output::Json {
+            return eprintln!("{}", serde_json::json!(self));
+        }
+        if !errors.is_empty() {
+            eprintln!("Postgres's last errors:\n{}", logs::to_text(errors));
+        }
+        if let Some(until) = kept_until.map(time) {
+            eprintln!(
+                "{branch} is kept until {until}:\n  silt psql {branch}\n  silt logs {branch}"
+            );
+        }
+    }
+}
+
+/// Returns when the fork expires.
+async fn keep(client: &Client, fork: &BranchPath, time: Duration) -> Result<Option<Timestamp>> {
+    let update = async |change| client.update_branch(&fork.tenant, &fork.branch, &change).await;
+    // Two requests, so that a silent host does not cost the fork its time.
+    let renewed = update(UpdateBranch::expire_after(Some(time.as_secs()))).await;
+    match (renewed, update(UpdateBranch::make_ordinary()).await) {
+        (Ok(_), Ok(branch)) => Ok(branch.expires_at),
+        (Ok(branch), Err(error)) => {
+            eprintln!("warning: {fork} stays disposable: {error}");
+            Ok(branch.expires_at)
+        }
+        (Err(error), Ok(branch)) => {
+            eprintln!("warning: {fork} keeps its earlier time to live: {error}");
+            Ok(branch.expires_at)
+        }
+        (Err(error), Err(_)) => Err(error),
+    }
+}
+
+/// With their details and statements.
+fn last_errors(mut lines: Vec<ServerLogLine>) -> Vec<ServerLogLine> {
+    let mut is_in_error = false;
+    lines.retain(|line| {
+        let begins = |words: &[&str]| words.iter().any(|word| line.text.starts_with(word));
+        is_in_error = begins(&ERRORS) || is_in_error && !begins(&LESSER_SEVERITIES);
+        is_in_error
+    });
+    lines.split_off(lines.len().saturating_sub(ERROR_LINES_MAX))
+}

@@ -1,0 +1,115 @@
+//! What can be examined after a failure: a kept fork, and a branch's Postgres log.
+
+use serde_json::Value;
+use silt_testkit::{Cluster, Outcome, Session, files_under, run, until};
+
+async fn token(cluster: &Cluster, rights: &str) -> String {
+    cluster.silt(&format!("token create --tenant shop {rights}")).await
+}
+
+async fn with_token(cluster: &Cluster, token: &str, line: &str, more: &[&str]) -> Outcome {
+    run(cluster.command(line).args(more).env("SILT_TOKEN", token)).await
+}
+
+fn saved_logs(cluster: &Cluster) -> Vec<String> {
+    let files = files_under(&cluster.dir().join("objects/server-logs"));
+    files.into_iter().filter_map(|path| std::fs::read_to_string(path).ok()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_failed_run_shows_its_errors_and_keeps_its_fork_if_asked() {
+    let cluster = Cluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    main.execute("create table items (id int)").await;
+    let ci = token(&cluster, "--forks-only").await;
+    let job = async |flags: &str, sql: &str| {
+        let line = format!("run shop/main {flags} -- psql -Xq -c");
+        with_token(&cluster, &ci, &line, &["insert into items values (7)", "-c", sql]).await
+    };
+
+    job("--keep-on-failure", "select 1").await.success();
+    let told = job("", "select 1 / 0").await.failure();
+    assert!(told.contains("] STATEMENT:  select 1 / 0") && !told.contains("kept"), "{told}");
+    let refusal = job("--keep-on-failure=0s", "select 1").await.failure();
+    assert!(refusal.contains("at least a second"), "{refusal}");
+    assert!(!cluster.silt("branch list shop").await.contains("run-"));
+
+    let told = job("--json --keep-on-failure=2d", "select 1 / 0").await.failure();
+    assert!(!told.contains("warning") && !told.contains("://"), "{told}");
+    let report: Value = serde_json::from_str(told.lines().last().unwrap()).unwrap();
+    let fork = report["branch"].as_str().unwrap();
+    let api = cluster.api().await;
+    let kept = api.branch("shop", fork.strip_prefix("shop/").unwrap()).await.unwrap();
+    let hours = (kept.expires_at.unwrap().0 - kept.created_at.0 + 1_800_000_000) / 3_600_000_000;
+    assert_eq!((kept.disposable, hours), (false, 48));
+    assert_eq!(cluster.connect(fork).await.number("select id from items").await, 7);
+
+    let log = with_token(&cluster, &ci, "logs", &[fork]).await.success();
+    assert!(log.contains("ERROR:  division by zero"), "{log}");
+    let refusal = with_token(&cluster, &ci, "logs shop/main", &[]).await.failure();
+    assert!(refusal.contains("forks-only"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tenant_reads_only_its_own_lines_escaped_and_bounded() {
+    let cluster = Cluster::start().await;
+    let app = cluster.create_tenant("shop").await;
+    let admin = Session::connect(&cluster.silt("url shop/main --admin").await).await;
+    let tenants = token(&cluster, "").await;
+    let read = async || with_token(&cluster, &tenants, "logs shop/main", &[]).await.success();
+
+    admin.try_rows("alter role nobody password 'hunter2'").await.unwrap_err();
+    admin.execute("set session authorization app").await;
+    admin.try_rows("select 'hunter3'::int").await.unwrap_err();
+    app.try_rows("select '\u{1b}[2J\r\u{9b}\u{202e}é'::int").await.unwrap_err();
+    until("an operator reads all of it", async || {
+        let log = cluster.silt("logs shop/main").await;
+        ["hunter2", "hunter3", "é'::int"].iter().all(|text| log.contains(text))
+    })
+    .await;
+    let (log, pid) = (read().await, app.number("select pg_backend_pid()").await);
+    let escaped = r"STATEMENT:  select '\u{1b}[2J\r\u{9b}\u{202e}é'::int";
+    assert!(log.contains(&format!("Z [{pid}] {escaped}")) && !log.contains("hunter"), "{log}");
+
+    app.execute("do $$ begin for n in 1..20000 loop raise log 'line %', n; end loop; end $$").await;
+    until("the flood has passed", async || read().await.contains("line 20000")).await;
+    let log = read().await;
+    assert!(log.len() < 300_000 && log.contains("earlier lines were dropped"), "{}", log.len());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_last_computes_logs_outlive_their_host_but_not_their_branch() {
+    let cluster = Cluster::start_embedded().await;
+    cluster.silt("tenant create shop").await;
+    let fail_and_sleep = async |branch: &str, text: &str| {
+        cluster.connect(branch).await.try_rows(text).await.unwrap_err();
+        cluster.silt(&format!("compute stop {branch}")).await;
+    };
+    cluster.silt("branch create shop/work --from main").await;
+    for round in 0..9 {
+        fail_and_sleep("shop/work", &format!("round{round}")).await;
+    }
+    cluster.silt("branch create shop/child --from work").await;
+    fail_and_sleep("shop/child", "childish").await;
+    until("eight of the one and one of the other are saved", async || {
+        let logs = saved_logs(&cluster);
+        let has = |text| logs.iter().any(|log| log.contains(text));
+        logs.len() == 9 && has("childish") && !has("round0")
+    })
+    .await;
+
+    let nodes = cluster.json("status").await;
+    for host in nodes["nodes"].as_array().unwrap().iter().filter(|it| it["role"] == "compute") {
+        cluster.kill_node(host["name"].as_str().unwrap()).await;
+        cluster.start_node(host["name"].as_str().unwrap()).await;
+    }
+    let log = cluster.silt("logs shop/work").await;
+    let statements = log.lines().filter_map(|line| Some(line.split_once("STATEMENT:  round")?.1));
+    assert_eq!(String::from_iter(statements), "12345678");
+
+    // The first one's pages live on in its child.
+    for (branch, left) in [("work", 1), ("child", 0)] {
+        cluster.silt(&format!("branch delete shop/{branch}")).await;
+        until("its log is gone", async || saved_logs(&cluster).len() == left).await;
+    }
+}
