@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use silt_base::{Error, PostgresVersion, Result};
+use silt_postgres::directory::superuser_options;
 use silt_postgres::image::{ADMIN_ROLE, APP_DATABASE};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::net::UnixStream;
@@ -14,13 +15,6 @@ use tokio_util::task::AbortOnDropHandle;
 
 /// Any will do, but each of them can be dropped or closed.
 const DATABASES: [&str; 3] = ["postgres", "template1", APP_DATABASE];
-
-/// These outrank whatever was set for the role or the database.
-const SETTINGS: &str = "-c search_path=pg_catalog -c synchronous_commit=on -c jit=off \
-    -c default_transaction_read_only=off -c default_transaction_isolation=read\\ committed \
-    -c statement_timeout=0 -c lock_timeout=0 -c max_parallel_workers_per_gather=0 -c role=none \
-    -c client_min_messages=error -c local_preload_libraries= -c idle_session_timeout=0";
-const SETTINGS_SINCE_17: &str = " -c transaction_timeout=0 -c event_triggers=off";
 
 /// Postgres may be hostile, and the client library would buffer all that it sends.
 /// This is the answer to some 10,000 questions.
@@ -68,9 +62,8 @@ impl AdminSession {
 
     pub async fn enter(database: &[u8], backend: Backend) -> Result<Self> {
         let Backend { socket: backend, version } = backend;
-        let newer = if version >= PostgresVersion::V17 { SETTINGS_SINCE_17 } else { "" };
         let mut config = Config::new();
-        config.user(ADMIN_ROLE).application_name("silt").options([SETTINGS, newer].concat());
+        config.user(ADMIN_ROLE).application_name("silt").options(superuser_options(version));
         let (ours, theirs) = tokio::io::duplex(RELAYED_BYTES);
         let _relay = AbortOnDropHandle::new(tokio::spawn(relay(theirs, backend, database.into())));
         let (reader, writer) = tokio::io::split(ours);

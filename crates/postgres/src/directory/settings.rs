@@ -42,3 +42,15 @@ pub fn pinned(version: PostgresVersion) -> impl Iterator<Item = (&'static str, &
 
 /// Postgres does not start with fewer slots than it has prepared transactions.
 pub const PREPARED_TRANSACTIONS_MIN: usize = 100;
+
+/// The `options` of Silt's own sessions. They outrank whatever was set for the role or the database.
+pub fn superuser_options(version: PostgresVersion) -> String {
+    const ALWAYS: &str = "-c search_path=pg_catalog -c synchronous_commit=on -c jit=off \
+        -c default_transaction_read_only=off -c default_transaction_isolation=read\\ committed \
+        -c statement_timeout=0 -c lock_timeout=0 -c max_parallel_workers_per_gather=0 -c role=none \
+        -c client_min_messages=error -c local_preload_libraries= -c idle_session_timeout=0 \
+        -c idle_in_transaction_session_timeout=0";
+    // A login trigger would run the tenant's code as a superuser.
+    const SINCE_17: &str = " -c transaction_timeout=0 -c event_triggers=off";
+    [ALWAYS, if version >= PostgresVersion::V17 { SINCE_17 } else { "" }].concat()
+}

@@ -6,7 +6,8 @@ use std::io::{Seek, Write};
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use serde_json::json;
 use silt_api::{Branch, PostgresUrl, SanitizedBranch, SanitizingStep, UpdateTenant, UrlQuery};
-use silt_base::{Context as _, Error, ErrorKind, Result};
+use silt_base::{Context as _, Error, ErrorKind, PostgresVersion, Result};
+use silt_postgres::directory::superuser_options;
 use silt_postgres::image::{CLOSE_DATABASES, OPEN_DATABASES, Sanitizer, SuperuserAccess};
 use tokio::task::spawn_blocking;
 
@@ -74,7 +75,7 @@ impl Sanitize {
                     answer => answer?.url,
                 };
                 let its_url = url.clone();
-                let work = move || (sanitize_branch(&mut sanitizer, &its_url), sanitizer);
+                let work = move || (sanitize_branch(&mut sanitizer, &its_url, version), sanitizer);
                 let outcome;
                 (outcome, sanitizer) = spawn_blocking(work).await.map_err(Error::internal)?;
                 let path = format!("{tenant}/{name}");
@@ -85,7 +86,7 @@ impl Sanitize {
                     let done = SanitizedBranch { timeline: *timeline, has_changed };
                     client.record_sanitized(tenant, name, &done).await?;
                     if has_changed {
-                        let forget = move || psql(&url, &Sanitizer::forget_removals());
+                        let forget = move || psql(&url, version, &Sanitizer::forget_removals());
                         spawn_blocking(forget).await.map_err(Error::internal)??;
                     }
                     Ok::<_, Error>(())
@@ -120,15 +121,19 @@ impl Sanitize {
 }
 
 /// Returns this run's changes, and whether the past has something harmful that the present has not.
-fn sanitize_branch(sanitizer: &mut Sanitizer, url: &str) -> Result<(Vec<String>, bool)> {
-    let branch = RunningBranch(PostgresUrl::parse(url)?);
-    psql(url, &[CLOSE_DATABASES, OPEN_DATABASES].concat())?;
+fn sanitize_branch(
+    sanitizer: &mut Sanitizer,
+    url: &str,
+    version: PostgresVersion,
+) -> Result<(Vec<String>, bool)> {
+    let branch = RunningBranch(PostgresUrl::parse(url)?, version);
+    psql(url, version, &[CLOSE_DATABASES, OPEN_DATABASES].concat())?;
     let mut sanitize = || {
         let (mut changes, mut was_harmful) = (Vec::new(), false);
         // A session that began before a change may have used what it removed.
         for _ in 0..ROUNDS_MAX {
             let mut round = sanitizer.clear_catalogs(&branch)?;
-            psql(url, END_SESSIONS)?;
+            psql(url, version, END_SESSIONS)?;
             round.extend(sanitizer.sanitize(&branch, None)?);
             if round.is_empty() {
                 // Such a session may also have deleted the label.
@@ -140,32 +145,27 @@ fn sanitize_branch(sanitizer: &mut Sanitizer, url: &str) -> Result<(Vec<String>,
         Err(Error::conflict("its sessions keep bringing back what is removed"))
     };
     let changes = sanitize();
-    psql(url, CLOSE_DATABASES)?;
+    psql(url, version, CLOSE_DATABASES)?;
     changes
 }
 
-struct RunningBranch<'a>(PostgresUrl<'a>);
+struct RunningBranch<'a>(PostgresUrl<'a>, PostgresVersion);
 
 impl SuperuserAccess for RunningBranch<'_> {
     fn run_script(&self, database: &[u8], script: &str) -> Result<String> {
         let name = percent_encode(database, NON_ALPHANUMERIC).to_string();
-        psql(&self.0.with_database(&name), script)
+        psql(&self.0.with_database(&name), self.1, script)
     }
 }
 
 /// What `script` prints.
-fn psql(url: &str, script: &str) -> Result<String> {
+fn psql(url: &str, version: PostgresVersion, script: &str) -> Result<String> {
     let mut input = tempfile::tempfile()?;
     input.write_all(script.as_bytes())?;
     input.rewind()?;
     let mut psql = postgres_client("psql", url);
-    // These outrank what the tenant has set for the database.
-    psql.env("PGCLIENTENCODING", "SQL_ASCII").env(
-        "PGOPTIONS",
-        "-c role=none -c default_transaction_read_only=off -c statement_timeout=0 \
-         -c lock_timeout=10s -c synchronous_commit=on -c local_preload_libraries= \
-         -c idle_session_timeout=0 -c idle_in_transaction_session_timeout=0",
-    );
+    let options = superuser_options(version) + " -c lock_timeout=10s";
+    psql.env("PGCLIENTENCODING", "SQL_ASCII").env("PGOPTIONS", options);
     psql.args(["--no-psqlrc", "--quiet", "--no-align", "--tuples-only", "--set=ON_ERROR_STOP=1"]);
     let output = psql.stdin(input).output().context("run psql")?;
     if !output.status.success() {

@@ -44,7 +44,9 @@ SELECT 0, 'ALTER ROLE app NOSUPERUSER' FROM pg_authid WHERE rolname = 'app' AND 
 UNION ALL SELECT 0, format('REVOKE %s FROM %s%s', roleid::regrole, member::regrole, CASE
     WHEN current_setting('server_version_num')::int >= 160000 THEN format(' GRANTED BY %s CASCADE', grantor::regrole) END)
 FROM pg_auth_members
-WHERE roleid IN (TABLE superusers) AND (member NOT IN (TABLE superusers) OR member = to_regrole('app'))
+-- These two are `pg_maintain` and `pg_create_subscription`, which `roles.sql` keeps from `app`.
+WHERE (roleid IN (TABLE superusers) OR roleid IN (6337, 6304))
+    AND (member NOT IN (TABLE superusers) OR member = to_regrole('app'))
 -- An event trigger runs as whoever fires it, and a trusted extension's script runs as a superuser.
 UNION ALL SELECT 1, format('DROP EVENT TRIGGER %I', evtname)
 FROM pg_event_trigger
@@ -85,6 +87,11 @@ BEGIN
             INSERT INTO removed VALUES (next.statement);
         END LOOP;
     END LOOP;
+    -- No login trigger is left to fire. Postgres leaves the flag for the next login to clear, and
+    -- 17.10 tries that on a read-only compute too, where every login then fails.
+    IF current_setting('server_version_num')::int >= 170000 THEN
+        UPDATE pg_database SET dathasloginevt = false WHERE dathasloginevt AND datname = current_database();
+    END IF;
 END $$;
 
 -- Settings that load code, and the search path of a superuser. Postgres reads `-` in a name as `_`.

@@ -100,7 +100,22 @@ async fn the_hosts_own_sessions_fire_no_login_trigger() {
 
     // The host asks whether a role other than `app` is a superuser.
     Session::connect(&cluster.url("shop/main").await.replace("//app.", "//reader.")).await;
-    assert_eq!(admin.rows("table logins").await, [""; 0]);
+    Session::connect(&url).await;
+    assert_eq!(admin.rows("table logins").await, ["admin"], "only the client's login fires it");
+}
+
+#[tokio::test]
+async fn sanitizing_fires_no_login_trigger_and_has_no_transaction_timeout() {
+    let cluster = Cluster::start().await;
+    cluster.silt("tenant create shop --postgres 17").await;
+    let obstacles = "create function refuse() returns event_trigger language plpgsql
+            as 'begin raise ''it ran as %'', current_user; end';
+        create event trigger refuse on login execute function refuse();
+        alter database template1 set transaction_timeout = '1ms'";
+    cluster.connect("shop/main --admin").await.execute(obstacles).await;
+
+    assert!(cluster.silt("tenant sanitize shop").await.contains("DROP EVENT TRIGGER refuse"));
+    cluster.connect("shop/main").await;
 }
 
 /// Debian has no pgvector for 15.

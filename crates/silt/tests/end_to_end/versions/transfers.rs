@@ -67,3 +67,30 @@ async fn every_version_is_imported_read_in_the_past_and_exported_with_its_prepar
     }))
     .await;
 }
+
+/// On 17, whose packaged release has the fault with login triggers.
+async fn import_after(statements: &str) -> Cluster {
+    let (cluster, source) = tokio::join!(Cluster::start(), source(PostgresVersion::V17));
+    let from = url_of(&source, "postgres");
+    Session::connect(&from).await.execute(statements).await;
+    cluster.silt(&format!("tenant import shop --from {from}")).await;
+    cluster
+}
+
+#[tokio::test]
+async fn the_first_moment_of_an_import_that_had_a_login_trigger_can_be_read() {
+    let trigger = "create function greet() returns event_trigger language plpgsql as 'begin end';
+        create event trigger greet on login execute function greet()";
+    let cluster = import_after(trigger).await;
+    let first = cluster.lsn("shop/main").await;
+    assert_eq!(cluster.connect(&format!("shop/main --at {first}")).await.number(COUNT).await, 1000);
+}
+
+#[tokio::test]
+async fn an_import_gives_app_no_way_to_the_built_in_roles_that_a_new_tenant_lacks() {
+    let cluster =
+        import_after("grant pg_maintain, pg_create_subscription, pg_monitor to clerk").await;
+    let held = "select * from unnest('{pg_maintain, pg_create_subscription, pg_monitor}'::name[])
+        where pg_has_role(unnest, 'usage')";
+    assert_eq!(cluster.connect("shop/main").await.rows(held).await, ["pg_monitor"]);
+}
