@@ -2,6 +2,8 @@
 # Installs what building and running Silt need on Debian, and with --tests what testing it needs.
 # With --postgres it adds only the newer versions of Postgres. Does nothing if all is there.
 set -euo pipefail
+# Postgres runs as another account, which must be able to read what is installed.
+umask 022
 
 PACKAGES=(
   build-essential ca-certificates curl pkg-config    # the build
