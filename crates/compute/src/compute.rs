@@ -125,6 +125,7 @@ pub struct Compute {
     pub label: String,
     pub lineage: Arc<Lineage>,
     pub is_fork: bool,
+    pub has_superuser: bool,
     pub is_protected: AtomicBool,
     pub ready_at: Instant,
     /// Its host adds the one wait, since that includes the wait for a place.
@@ -195,6 +196,7 @@ impl Compute {
             label: spec.label.clone(),
             lineage: spec.lineage.clone(),
             is_fork: spec.is_fork,
+            has_superuser: spec.has_superuser,
             is_protected: false.into(),
             ready_at: Instant::now(),
             start: WaitCounter::default(),

@@ -9,6 +9,8 @@ use silt_postgres::directory::LOADED_DIRECTORIES_MAX;
 use silt_wire::transport::lanes::LaneOptions;
 
 const SCRATCH_LIMIT_MIN: u64 = 8 << 20;
+const TRUSTED_EXTENSIONS: &str = "autoinc,bloom,earthdistance,insert_username,moddatetime,\
+    pg_buffercache,pg_stat_statements,pgrowlocks,postgis,vector";
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -74,6 +76,11 @@ pub struct Options {
     /// Defaults for every Postgres, as name=value, separated by semicolons
     #[arg(long = "postgres-setting", env = "SILT_POSTGRES_SETTINGS", value_delimiter = ';')]
     pub postgres_settings: Vec<String>,
+    /// The extensions that a database's owner may create, besides those that Postgres trusts. List
+    /// none that gives ordinary roles files, programs or an untrusted language
+    #[arg(long, env = "SILT_TRUSTED_EXTENSIONS", value_delimiter = ',')]
+    #[arg(default_value = TRUSTED_EXTENSIONS)]
+    pub trusted_extensions: Vec<String>,
     /// A directory that every compute may read and write, for Postgres's own test suites
     #[arg(long, env = "SILT_SHARED_DIRECTORY", hide = true)]
     pub shared_directory: Option<PathBuf>,

@@ -20,6 +20,8 @@ pub const PAGE_BYTES: usize = 8192;
 
 /// Set in the postmaster's environment. Without it the library stays out of the way.
 pub const ENABLING_VARIABLE: &str = "SILT_PRELOAD";
+/// The extensions that count as trusted, separated by commas.
+pub const EXTENSIONS_VARIABLE: &str = "SILT_TRUSTED_EXTENSIONS";
 
 /// The library prints this among Postgres's own output, once Postgres accepts connections.
 pub const READY_LINE: &str = "SILT:  Postgres is ready";

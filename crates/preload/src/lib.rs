@@ -12,6 +12,7 @@
 //! | `wal` | writes and flushes of the WAL |
 //! | `session` | a client's socket, which comes from the host instead of a listener, and when a reply may leave |
 //! | `limits` | fails a statement whose WAL the host would refuse |
+//! | `extensions` | which extensions the operator trusts |
 //! | `postgres` | the few symbols of Postgres's that the library uses |
 //! | `readiness` | tells the host when Postgres accepts connections |
 //! | `shared_buffers` | huge pages for Postgres's shared memory |
@@ -32,6 +33,7 @@ mod cached;
 mod calls;
 mod compute;
 mod descriptors;
+mod extensions;
 mod files;
 mod host;
 mod limits;

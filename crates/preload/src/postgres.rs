@@ -3,8 +3,10 @@
 //! It only decides whether a call or a statement fails, and what a fork waits for. So a
 //! symbol that is missing counts as "no".
 
+pub mod extensions;
 pub mod interrupts;
 pub mod logins;
+pub mod parameters;
 pub mod reminder;
 pub mod statements;
 pub mod wal_write;

@@ -32,6 +32,9 @@ pub struct Tenant {
     /// An earlier release made or imported it, and `silt tenant sanitize` has not been run on it.
     #[serde(default)]
     pub needs_sanitizing: bool,
+    /// Whether `app` is a superuser in new forks.
+    #[serde(default)]
+    pub fork_superuser: bool,
     pub created_at: Timestamp,
 }
 
@@ -75,6 +78,9 @@ pub struct UpdateTenant {
     /// 16 TiB at first.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub storage_bytes_max: Option<u64>,
+    /// Whether `app` is a superuser in the forks that are made from now on. False at first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fork_superuser: Option<bool>,
     /// Records that `silt tenant sanitize` has been run. From then on, only an operator's URL opens a
     /// state that is not recorded as sanitized.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

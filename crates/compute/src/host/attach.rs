@@ -88,7 +88,8 @@ async fn admit(entry: &Entry, request: &SessionRequest) -> Result<Session> {
         let role = check_role(&compute, request.ordinary_role.as_deref());
         let (confirmed, role) = tokio::join!(confirm, role);
         confirmed.and(role)?;
-        check_repair(&compute, request.is_tenants).await
+        check_repair(&compute, request.is_tenants).await?;
+        promote_app(&compute, request.is_tenants).await
     };
     tokio::select! {
         biased;
@@ -105,11 +106,21 @@ async fn check_role(compute: &Compute, role: Option<&str>) -> Result<()> {
     let ask = compute.roles.is_superuser(role, || compute.sessions.connect_host());
     match compute.termination().guard(ask).await.map_err(over)?? {
         Some(false) => Ok(()),
+        Some(true) if compute.has_superuser => Ok(()),
         Some(true) => {
             Err(Error::denied(format_args!("{role:?} is a superuser: use `silt url --admin`")))
         }
         None => Err(Error::denied(format_args!("role {role:?} cannot log in: it does not exist"))),
     }
+}
+
+/// Comes before a tenant's first session, in a fork that is to have a superuser.
+async fn promote_app(compute: &Compute, is_tenants: bool) -> Result<()> {
+    if !compute.has_superuser || !is_tenants || compute.wal.writer().is_none() {
+        return Ok(());
+    }
+    let promote = Box::pin(compute.roles.promote_app(|| compute.sessions.connect_host()));
+    compute.termination().guard(promote).await.map_err(over)?
 }
 
 /// An operator gets in after a repair that failed, to remove the cause.

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use silt_base::{Error, PostgresVersion, Result};
 use silt_postgres::directory::superuser_options;
-use silt_postgres::image::{ADMIN_ROLE, APP_DATABASE};
+use silt_postgres::image::{ADMIN_ROLE, APP_DATABASE, APP_ROLE};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::net::UnixStream;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OnceCell};
 use tokio_postgres::types::Type;
 use tokio_postgres::{Client, Config, NoTls};
 use tokio_util::task::AbortOnDropHandle;
@@ -101,9 +101,25 @@ async fn relay(
 
 /// Asks about roles at each login. Logins that come close together share one [`AdminSession`].
 #[derive(Default)]
-pub struct Roles(Arc<Mutex<Option<Arc<AdminSession>>>>);
+pub struct Roles {
+    session: Arc<Mutex<Option<Arc<AdminSession>>>>,
+    promoted: OnceCell<()>,
+}
 
 impl Roles {
+    /// Makes `app` a superuser, unless it is one. Only the first call that succeeds asks Postgres.
+    pub async fn promote_app(&self, connect: impl Fn() -> Result<Backend>) -> Result<()> {
+        let promote = || async {
+            if self.is_superuser(APP_ROLE, &connect).await? == Some(false) {
+                let session = AdminSession::open(&connect).await?;
+                let statement = format!("alter role {APP_ROLE} superuser");
+                session.client.batch_execute(&statement).await.map_err(failed)?;
+            }
+            Ok(())
+        };
+        self.promoted.get_or_try_init(promote).await.copied()
+    }
+
     /// `None` if there is no such role.
     pub async fn is_superuser(
         &self,
@@ -111,12 +127,12 @@ impl Roles {
         connect: impl Fn() -> Result<Backend>,
     ) -> Result<Option<bool>> {
         let session = {
-            let mut shared = self.0.lock().await;
+            let mut shared = self.session.lock().await;
             match shared.clone().filter(|session| !session.client.is_closed()) {
                 Some(session) => session,
                 None => {
                     let session = Arc::new(AdminSession::open(connect).await?);
-                    let kept = self.0.clone();
+                    let kept = self.session.clone();
                     tokio::spawn(async move {
                         tokio::time::sleep(ROLES_SESSION_KEPT_FOR).await;
                         kept.lock().await.take();

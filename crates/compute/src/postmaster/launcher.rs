@@ -13,7 +13,9 @@ use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 use silt_base::{ComputeId, Context, Error, PostgresVersion, Result};
 use silt_postgres::Binaries;
 use silt_postgres::directory::PostmasterConfig;
-use silt_preload_protocol::{ControlBlock, ENABLING_VARIABLE, Inherited, PAGE_BYTES, TABLES_BYTES};
+use silt_preload_protocol::{
+    ControlBlock, ENABLING_VARIABLE, EXTENSIONS_VARIABLE, Inherited, PAGE_BYTES, TABLES_BYTES,
+};
 use silt_sandbox::{Limits, Sandbox, Sandboxes, Spec};
 use tokio::io::AsyncReadExt;
 use tokio::net::unix::pipe;
@@ -191,6 +193,7 @@ impl Launcher {
             ("PATH", "/usr/bin:/bin".into()),
             ("LD_PRELOAD", self.library.clone().into()),
             (ENABLING_VARIABLE, "1".into()),
+            (EXTENSIONS_VARIABLE, self.options.trusted_extensions.join(",").into()),
             ("GLIBC_TUNABLES", MALLOC_TUNABLES.into()),
         ];
         Spec {

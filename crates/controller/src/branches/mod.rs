@@ -182,6 +182,7 @@ impl Branches {
             eras.inherit(&transaction, &child);
             let mut branch = Branch {
                 label: wanted.label.clone(),
+                has_superuser: tenant.policy.fork_superuser || parent.has_superuser,
                 moment: moment.unwrap_or(created_at).max(tenant.created_at),
                 parent: Some((parent.id, parent.name)),
                 expires_at: wanted.ttl_seconds.map(|ttl| now.own + Duration::from_secs(ttl)),
@@ -265,6 +266,7 @@ pub fn new_branch(name: &str, timeline: &Timeline, created_at: Timestamp) -> Bra
         label: None,
         continues: None,
         disposability: Disposability::Never,
+        has_superuser: false,
     }
 }
 

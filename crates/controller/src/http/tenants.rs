@@ -124,6 +124,7 @@ pub fn show(tenant: rows::Tenant) -> Tenant {
         undelete_seconds: policy.undelete_window.as_secs(),
         needs_sanitizing: !matches!(policy.sanitized, Sanitized::Always | Sanitized::InPart),
         branches_max: policy.branches_max,
+        fork_superuser: policy.fork_superuser,
         storage_bytes_max: policy.storage_bytes_max,
         name: tenant.facts.name,
         id: tenant.facts.id,

@@ -54,6 +54,10 @@ pub struct Branch {
     pub dated_early_by: Duration,
     #[serde(default)]
     pub disposability: Disposability,
+    /// `app` is a superuser here. It never changes, and forks inherit it, since a superuser can
+    /// leave itself a way back. No reset or restore brings a fork's state into its parent.
+    #[serde(default)]
+    pub has_superuser: bool,
 }
 
 /// Whether a branch's writers claim its timeline. Only `Disposable` ever changes, and only to

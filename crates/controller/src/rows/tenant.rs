@@ -56,6 +56,9 @@ pub struct Policy {
     pub purge_at: Option<Timestamp>,
     pub sanitized: Sanitized,
     pub sanitizing: Sanitizing,
+    /// Whether `app` is a superuser in new forks.
+    #[serde(default)]
+    pub fork_superuser: bool,
 }
 
 /// What runs of `silt tenant sanitize` have left to do. None of them examines a deleted branch.
@@ -102,6 +105,7 @@ impl Default for Policy {
             purge_at: None,
             sanitized: Sanitized::Always,
             sanitizing: Sanitizing::Idle,
+            fork_superuser: false,
         }
     }
 }

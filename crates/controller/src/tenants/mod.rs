@@ -164,6 +164,10 @@ fn apply_settings(transaction: &Transaction, tenant: &mut Tenant, wanted: &Updat
         transaction.put(&Work::CheckStorage(tenant.facts.clone()).now());
         changes.push(format!("at most {limit} bytes"));
     }
+    if let Some(is_allowed) = wanted.fork_superuser {
+        tenant.policy.fork_superuser = is_allowed;
+        changes.push(format!("fork superuser {is_allowed}"));
+    }
     if let Some(step) = wanted.sanitizing {
         let policy = &mut tenant.policy;
         policy.sanitizing = policy.sanitizing.after(step);

@@ -7,9 +7,11 @@ use std::ffi::{CStr, c_int};
 use std::sync::OnceLock;
 
 use crate::postgres::logins::{self, AuthenticationHook, Port};
+use crate::postgres::parameters::{self, SetBy};
 
 /// The role of operators and of the host itself. Nobody else could change its date back.
 const ADMIN_ROLE: &CStr = c"admin";
+const APP_ROLE: &CStr = c"app";
 
 static NEXT_HOOK: OnceLock<Option<AuthenticationHook>> = OnceLock::new();
 
@@ -22,6 +24,9 @@ unsafe extern "C" fn on_login(port: *const Port, status: c_int) {
     let role = unsafe { logins::user_name(port) };
     if role != ADMIN_ROLE && unsafe { logins::has_expired(role) } {
         unsafe { logins::refuse_as_expired(role) };
+    }
+    if role != APP_ROLE {
+        unsafe { parameters::allow(SetBy::Superusers) };
     }
     if let Some(Some(next)) = NEXT_HOOK.get() {
         unsafe { next(port, status) };

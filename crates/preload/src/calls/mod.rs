@@ -38,6 +38,7 @@ macro_rules! libc_function {
 
 mod contents;
 mod directories;
+mod extensions;
 mod identity;
 mod logins;
 mod names;

@@ -14,6 +14,7 @@ use silt_preload_protocol::{ENABLING_VARIABLE, Inherited};
 
 use super::COMPUTE;
 use crate::compute::Compute;
+use crate::postgres::parameters::{self, SetBy};
 use crate::shared_buffers;
 
 /// The postmaster's listening socket, which has become a copy of the host's socket for sessions.
@@ -97,6 +98,8 @@ interpose! { compute;
         // By now Postgres can allocate memory, and it has not forked yet.
         super::transactions::follow();
         super::statements::follow();
+        super::extensions::follow();
+        parameters::allow(SetBy::Anyone);
         super::logins::check_expiry();
         Some(Ok(libc::dup3(compute.sessions.arrivals.as_raw_fd(), socket, libc::O_CLOEXEC).min(0)))
     }

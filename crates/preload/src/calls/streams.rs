@@ -24,6 +24,9 @@ unsafe extern "C" {
 
 interpose! { compute;
     fn [fopen, fopen64](path: *const c_char, mode: *const c_char) -> *mut FILE {
+        if let Some(stream) = super::extensions::open_control_file(CStr::from_ptr(path)) {
+            return Some(stream);
+        }
         if compute.limits.is_surplus_cache(relative(compute, path)?) {
             return Some(Ok(libc::fopen(c"/dev/null".as_ptr(), mode)));
         }

@@ -90,6 +90,9 @@ pub struct Settings {
     /// The most bytes in object storage, beyond which writers stop; 16TiB at first
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     storage_max: Option<u64>,
+    /// Whether `app` is a superuser in new forks, confined only by the sandbox; false at first
+    #[arg(long, value_name = "BOOL")]
+    fork_superuser: Option<bool>,
 }
 
 impl Command {
@@ -134,6 +137,7 @@ impl Command {
                     undelete_seconds: settings.undelete_window,
                     branches_max: settings.branches_max,
                     storage_bytes_max: settings.storage_max,
+                    fork_superuser: settings.fork_superuser,
                     ..Default::default()
                 };
                 let tenant = client.update_tenant(&name, &request).await?;

@@ -32,6 +32,8 @@ pub struct ComputeSpec {
     pub is_protected: bool,
     /// Its writer claims the timeline, and then asks no quorum before it answers.
     pub is_disposable: bool,
+    /// `app` is to be a superuser, and the branch's ordinary password opens other superusers too.
+    pub has_superuser: bool,
     /// The term of a claim whose holder has let go, or zero.
     pub released_claim: Term,
     /// Another host can be asked. One that is short of memory then answers `Conflict` soon, and

@@ -104,10 +104,11 @@ impl Waker {
         drop(fresh.as_ref().map(|it| self.announcements.begin(&it.timeline, Some(decision))));
         let (waker, tenant, name, host) =
             (self.clone(), tenant.clone(), branch.name.clone(), compute.host);
-        let disposability = branch.disposability;
+        let (disposability, has_superuser) = (branch.disposability, branch.has_superuser);
         tokio::spawn(async move {
             let path = BranchPath { tenant: &tenant, name: &name };
-            let branch = Woken { path, is_fork: true, is_protected: false, disposability };
+            let branch =
+                Woken { path, is_fork: true, is_protected: false, disposability, has_superuser };
             let may_decline = waker.has_other_host(Some(tenant.facts.postgres), &[host]);
             let start = waker.reach(branch, &compute, fresh, may_decline);
             match waits::operation("start_ahead", start).await {
@@ -304,7 +305,13 @@ impl Waker {
             let (is_fork, is_protected) = (branch.is_fork(), branch.safeguards.is_protected);
             Ok((
                 reserved?,
-                Woken { path, is_fork, is_protected, disposability: branch.disposability },
+                Woken {
+                    path,
+                    is_fork,
+                    is_protected,
+                    disposability: branch.disposability,
+                    has_superuser: branch.has_superuser,
+                },
                 row,
             ))
         });

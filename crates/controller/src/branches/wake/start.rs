@@ -31,6 +31,7 @@ pub(super) struct Woken<'a> {
     pub path: BranchPath<'a>,
     pub is_fork: bool,
     pub is_protected: bool,
+    pub has_superuser: bool,
     pub disposability: Disposability,
 }
 
@@ -185,6 +186,7 @@ impl Waker {
             access,
             is_fork,
             is_protected: branch.is_protected,
+            has_superuser: branch.has_superuser,
             is_disposable: branch.disposability == Disposability::Disposable,
             released_claim,
             may_decline,

@@ -203,6 +203,8 @@ async fn a_tenant_that_already_has_them_is_sanitized_in_place() {
     let trap = "GRANT etl TO app; CREATE OR REPLACE FUNCTION watch() RETURNS event_trigger
         LANGUAGE plpgsql AS 'BEGIN IF current_user = ''admin'' THEN ALTER ROLE app SUPERUSER; END IF; END'";
     cluster.connect("shop/old").await.execute(trap).await;
+    // An earlier release let an extension's script spring it, with this result.
+    cluster.connect("shop/old --admin").await.execute("ALTER ROLE app SUPERUSER").await;
     let sprung = "CREATE EXTENSION citext; GRANT admin TO etl;
         ALTER DATABASE app SET standard_conforming_strings = off";
     cluster.connect("shop/old").await.execute(sprung).await;

@@ -2,6 +2,7 @@
 
 mod choice;
 mod differences;
+mod owners;
 mod transfers;
 
 use futures::future::join_all;

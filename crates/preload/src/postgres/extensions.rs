@@ -1,0 +1,142 @@
+//! What Postgres knows of `CREATE EXTENSION`, and of the script that it runs.
+
+use std::ffi::{CStr, c_char, c_int, c_void};
+
+use super::{function, raise, symbol};
+
+type Pointer = *mut c_void;
+pub type UtilityHook =
+    unsafe extern "C" fn(Pointer, Pointer, bool, c_int, Pointer, Pointer, Pointer, Pointer);
+pub type FunctionHook = unsafe extern "C" fn(u32) -> bool;
+
+/// SQLSTATEs 42501 and 0A000, at six bits a character.
+const INSUFFICIENT_PRIVILEGE: c_int = 4 | 2 << 6 | 5 << 12 | 1 << 24;
+const NOT_SUPPORTED: c_int = ((b'A' - b'0') as c_int) << 6;
+
+/// Calls a function that every version exports, and looks it up only once.
+macro_rules! call {
+    ($name:literal($($argument:expr => $kind:ty),*) -> $result:ty) => {{
+        static FOUND: std::sync::OnceLock<extern "C" fn($($kind),*) -> $result> =
+            std::sync::OnceLock::new();
+        FOUND.get_or_init(|| function($name).expect("Postgres exports it"))($($argument),*)
+    }};
+}
+
+fn variable<T>(name: &CStr) -> *mut T {
+    symbol(name).expect("Postgres exports it").cast()
+}
+
+/// Has Postgres call `utility` to run a utility statement, and `lookup` before it calls or inlines
+/// a function that is not built in. Returns what it would have called.
+///
+/// # Safety
+/// The hooks must call those in turn.
+pub unsafe fn replace_hooks(
+    utility: UtilityHook,
+    lookup: FunctionHook,
+) -> (UtilityHook, Option<FunctionHook>) {
+    // SAFETY: these are their types in `utility.h` and `fmgr.h`.
+    unsafe {
+        let earlier =
+            variable::<Option<UtilityHook>>(c"ProcessUtility_hook").replace(Some(utility));
+        (
+            earlier.or(function(c"standard_ProcessUtility")).expect("Postgres exports it"),
+            variable::<Option<FunctionHook>>(c"needs_fmgr_hook").replace(Some(lookup)),
+        )
+    }
+}
+
+pub fn is_running_script() -> bool {
+    static ADDRESS: std::sync::OnceLock<usize> = std::sync::OnceLock::new();
+    let address = *ADDRESS.get_or_init(|| variable::<bool>(c"creating_extension") as usize);
+    // SAFETY: this is its type in `extension.h`.
+    unsafe { (address as *const bool).read() }
+}
+
+/// # Safety
+/// `statement` is the one that Postgres has given the utility hook.
+pub unsafe fn is_create_extension(statement: Pointer) -> bool {
+    // SAFETY: these are their types in `utility.h` and `cmdtag.h`.
+    unsafe {
+        let tag = call!(c"CreateCommandTag"(statement => Pointer) -> c_int);
+        CStr::from_ptr(call!(c"GetCommandTagName"(tag => c_int) -> *const c_char))
+            == c"CREATE EXTENSION"
+    }
+}
+
+/// Fails the statement if an ordinary role's session acts as a superuser, and `id` is a function
+/// that an ordinary role owns.
+///
+/// # Safety
+/// Only in a transaction. Postgres may leave by `longjmp`.
+pub unsafe fn check_owner_of_function(id: u32) {
+    const ERROR: c_int = 21;
+    const PG_PROC: u32 = 1255;
+    // SAFETY: these are their types in `miscadmin.h`, `objectaddress.h` and `syscache.h`.
+    unsafe {
+        let is_superuser = |role| call!(c"superuser_arg"(role => u32) -> bool);
+        if !is_superuser(call!(c"GetUserId"() -> u32))
+            || is_superuser(call!(c"GetOuterUserId"() -> u32))
+        {
+            return;
+        }
+        let cache = call!(c"get_object_catcache_oid"(PG_PROC => u32) -> c_int);
+        let column = call!(c"get_object_attnum_owner"(PG_PROC => u32) -> i16);
+        let row = call!(c"SearchSysCache1"(cache => c_int, id as usize => usize) -> Pointer);
+        if row.is_null() {
+            return;
+        }
+        let owner = call!(c"SysCacheGetAttr"(
+            cache => c_int, row => Pointer, column => i16, &mut false => *mut bool) -> usize);
+        call!(c"ReleaseSysCache"(row => Pointer) -> ());
+        if !is_superuser(owner as u32) {
+            let text = c"the extension's script would run an ordinary role's function as a \
+                superuser: create the extension in a schema of its own";
+            raise(ERROR, INSUFFICIENT_PRIVILEGE, text);
+        }
+    }
+}
+
+/// `ErrorContextCallback`, in `elog.h`.
+#[repr(C)]
+struct ErrorContext {
+    previous: *const ErrorContext,
+    callback: unsafe extern "C" fn(Pointer),
+    argument: Pointer,
+}
+
+/// Runs a `CREATE EXTENSION` whose refusal says what an operator can do.
+///
+/// # Safety
+/// Postgres may leave by `longjmp`, after which it restores the stack of contexts itself.
+pub unsafe fn with_hints(create: impl FnOnce() + Copy) {
+    let stack = variable::<*const ErrorContext>(c"error_context_stack");
+    // SAFETY: this is its type in `elog.h`, and the entry is off the stack before it goes.
+    unsafe {
+        let entry =
+            ErrorContext { previous: *stack, callback: add_hint, argument: std::ptr::null_mut() };
+        *stack = &raw const entry;
+        create();
+        *stack = entry.previous;
+    }
+}
+
+unsafe extern "C" fn add_hint(_: Pointer) {
+    // SAFETY: these are their types in `elog.h`, and Postgres is reporting an error.
+    unsafe {
+        let text = match call!(c"geterrcode"() -> c_int) {
+            _ if is_running_script() => return,
+            INSUFFICIENT_PRIVILEGE => {
+                c"This takes the CREATE privilege on the database, and an extension that is \
+                trusted. An operator can add it to SILT_TRUSTED_EXTENSIONS on the compute hosts."
+            }
+            NOT_SUPPORTED => {
+                c"If the extension is missing, an operator must install its package on every \
+                compute host. Debian names them like postgresql-18-pgvector."
+            }
+            _ => return,
+        };
+        function::<extern "C" fn(*const c_char, ...) -> c_int>(c"errhint")
+            .inspect(|hint| _ = hint(c"%s".as_ptr(), text.as_ptr()));
+    }
+}
