@@ -41,6 +41,7 @@ mod link;
 mod path;
 #[allow(unsafe_code)]
 mod postgres;
+mod query_texts;
 mod readiness;
 mod scratch;
 mod session;

@@ -1,6 +1,7 @@
 //! Calls that take a file's descriptor.
 
 use std::ffi::{c_int, c_uint, c_void};
+use std::os::fd::BorrowedFd;
 use std::slice::{from_raw_parts, from_raw_parts_mut};
 
 use libc::{iovec, off_t};
@@ -9,6 +10,7 @@ use rustix::io::{Errno, Result};
 use super::names::describe;
 use crate::compute::Compute;
 use crate::descriptors::{self, Descriptor, Target};
+use crate::query_texts;
 
 interpose! { compute;
     fn [pread, pread64](file: c_int, buffer: *mut c_void, length: usize, offset: off_t) -> isize {
@@ -39,7 +41,12 @@ interpose! { compute;
     }
 
     fn [pwrite, pwrite64](file: c_int, bytes: *mut c_void, length: usize, offset: off_t) -> isize {
+        let skip = || {
+            let end = u64::try_from(offset).ok().filter(|_| file >= 0)? + length as u64;
+            query_texts::would_overflow(BorrowedFd::borrow_raw(file), end).then_some(Ok(length as isize))
+        };
         with(file, |it| write_at(compute, it, &[iovec { iov_base: bytes, iov_len: length }], offset))
+            .or_else(skip)
     }
 
     fn [pwritev, pwritev64](file: c_int, parts: *const iovec, count: c_int, offset: off_t) -> isize {

@@ -32,7 +32,7 @@ pub fn to_text(lines: &[ServerLogLine]) -> String {
 }
 
 /// Escapes whatever a terminal would obey rather than show.
-fn printable(text: &str) -> String {
+pub fn printable(text: &str) -> String {
     let mut shown = String::with_capacity(text.len());
     for character in text.chars() {
         match character {

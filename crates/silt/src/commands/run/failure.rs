@@ -8,6 +8,7 @@ use silt_api::{Client, ServerLogLine, Timestamp, UpdateBranch};
 use silt_base::{Error, Result};
 use tokio::time::timeout;
 
+use super::statements::{self, Statement};
 use crate::commands::arguments::BranchPath;
 use crate::commands::logs;
 use crate::output::{Output, time};
@@ -27,12 +28,18 @@ pub fn parse_time_to_live(text: &str) -> Result<Duration> {
 pub struct FailureReport {
     branch: String,
     errors: Vec<ServerLogLine>,
+    slowest_statements: Vec<Statement>,
     kept_until: Option<Timestamp>,
 }
 
 impl FailureReport {
     /// Only warns of what goes wrong, since the run's outcome is the command's.
-    pub async fn gather(client: &Client, fork: &BranchPath, keep_for: Option<Duration>) -> Self {
+    pub async fn gather(
+        client: &Client,
+        fork: &BranchPath,
+        keep_for: Option<Duration>,
+        slowest: impl Future<Output = Result<Vec<Statement>>>,
+    ) -> Self {
         let (log, kept) = tokio::join!(
             timeout(LOG_PATIENCE, client.server_log(&fork.tenant, &fork.branch)),
             OptionFuture::from(keep_for.map(|time| keep(client, fork, time)))
@@ -41,9 +48,14 @@ impl FailureReport {
         let log = log.inspect_err(|error| eprintln!("warning: cannot read {fork}'s log: {error}"));
         let kept = kept.transpose();
         let kept = kept.inspect_err(|error| eprintln!("warning: {fork} may not be kept: {error}"));
+        // After the log is read, so that no error of this is taken for the command's.
+        let slowest = slowest
+            .await
+            .inspect_err(|error| eprintln!("warning: cannot list slow statements: {error}"));
         Self {
             branch: fork.to_string(),
             errors: log.map(|log| last_errors(log.lines)).unwrap_or_default(),
+            slowest_statements: slowest.unwrap_or_default(),
             kept_until: kept.ok().flatten().flatten(),
         }
     }
@@ -51,12 +63,15 @@ impl FailureReport {
     /// Prints to standard error, since standard output is the command's. It names no URL, whose
     /// password would end up in CI's logs.
     pub fn show(&self, output: Output) {
-        let Self { branch, errors, kept_until } = self;
+        let Self { branch, errors, slowest_statements, kept_until } = self;
         if output == Output::Json {
             return eprintln!("{}", serde_json::json!(self));
         }
         if !errors.is_empty() {
             eprintln!("Postgres's last errors:\n{}", logs::to_text(errors));
+        }
+        if !slowest_statements.is_empty() {
+            eprintln!("{}", statements::to_text(slowest_statements));
         }
         if let Some(until) = kept_until.map(time) {
             eprintln!(

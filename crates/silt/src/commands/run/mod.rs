@@ -6,6 +6,7 @@
 
 mod environment;
 mod failure;
+mod statements;
 mod timing;
 mod trust;
 
@@ -96,7 +97,8 @@ impl Run {
 
         let mut command = Command::new(&self.command[0]);
         command.args(&self.command[1..]);
-        let _files = give_only_the_fork(command.as_std_mut(), &url, self.driver, trust?)?;
+        let trust = trust?;
+        let _files = give_only_the_fork(command.as_std_mut(), &url, self.driver, trust.clone())?;
         command.env("SILT_BRANCH", fork.to_string());
         let status = supervise(command, &client, &fork).await.context(&self.command[0]);
         let command = forked.elapsed();
@@ -109,7 +111,8 @@ impl Run {
             watcher.kill().await?;
         }
         if has_failed {
-            FailureReport::gather(&client, &fork, keep_for).await.show(context.output);
+            let slowest = statements::slowest(&url, trust);
+            FailureReport::gather(&client, &fork, keep_for, slowest).await.show(context.output);
         }
 
         let dropping = Instant::now();

@@ -3,6 +3,7 @@
 use silt_api::{Client, ClientOptions};
 use silt_base::{Context, Result, pem};
 
+#[derive(Clone)]
 pub struct Trust {
     /// The cluster's authority and those in `SILT_CA_FILE`, which may only be a balancer's.
     pub pem: String,

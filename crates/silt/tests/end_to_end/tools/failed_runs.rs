@@ -30,6 +30,7 @@ async fn a_failed_run_shows_its_errors_and_keeps_its_fork_if_asked() {
     job("--keep-on-failure", "select 1").await.success();
     let told = job("", "select 1 / 0").await.failure();
     assert!(told.contains("] STATEMENT:  select 1 / 0") && !told.contains("kept"), "{told}");
+    assert!(told.contains("  1      insert into items values ($1)"), "{told}");
     let refusal = job("--keep-on-failure=0s", "select 1").await.failure();
     assert!(refusal.contains("at least a second"), "{refusal}");
     assert!(!cluster.silt("branch list shop").await.contains("run-"));
@@ -43,6 +44,8 @@ async fn a_failed_run_shows_its_errors_and_keeps_its_fork_if_asked() {
     let hours = (kept.expires_at.unwrap().0 - kept.created_at.0 + 1_800_000_000) / 3_600_000_000;
     assert_eq!((kept.disposable, hours), (false, 48));
     assert_eq!(cluster.connect(fork).await.number("select id from items").await, 7);
+    let extensions = "select count(*) from pg_extension where extname = 'pg_stat_statements'";
+    assert_eq!(cluster.connect(fork).await.number(extensions).await, 0);
 
     let log = with_token(&cluster, &ci, "logs", &[fork]).await.success();
     assert!(log.contains("ERROR:  division by zero"), "{log}");
@@ -112,4 +115,23 @@ async fn the_last_computes_logs_outlive_their_host_but_not_their_branch() {
         cluster.silt(&format!("branch delete shop/{branch}")).await;
         until("its log is gone", async || saved_logs(&cluster).len() == left).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_texts_of_statements_are_bounded_and_hold_no_password() {
+    let cluster = Cluster::start().await;
+    let app = cluster.create_tenant("shop").await;
+    let admin = Session::connect(&cluster.silt("url shop/main --admin").await).await;
+    admin
+        .execute("create extension pg_stat_statements; create role other password 'hunter2'")
+        .await;
+    let comment = "x".repeat(1 << 20);
+    for columns in 0..12 {
+        app.execute(&format!("select /* {comment} */ 1{}", ", 1".repeat(columns))).await;
+    }
+    let size = "select size from pg_stat_file('pg_stat_tmp/pgss_query_texts.stat')";
+    assert_eq!(admin.number(size).await >> 20, 3);
+    let count = "select count(*) from pg_stat_statements where";
+    assert_eq!(admin.number(&format!("{count} userid = 'app'::regrole")).await, 12);
+    assert_eq!(admin.number(&format!("{count} query like '%hunter2%'")).await, 0);
 }
