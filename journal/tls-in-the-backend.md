@@ -44,5 +44,5 @@ Whether the rates reach 0.9 times stock's has to be seen on an idle machine. Abo
 - *rustls does not say whether it holds part of a record*, and extraction would lose that. The gateway follows the records' lengths, and relays a client whose bytes it has read too early.
 - *A frozen host.* The gateway keeps a copy of the socket, which it does not watch, and shuts it down.
 
-**Cost.** The library grows from 0.7 to 1.8 MB, and a clean build compiles AWS-LC once more. Key derivation uses two functions of `rustls::internal`, which
-has no promise of stability. A compute that is taken over knows its own sessions' traffic secrets, whose plain text it had anyway, and its clients' addresses.
+**Cost.** The library grows from 0.7 to 1.8 MB, and a clean build compiles AWS-LC once more, which took 34 s on a loaded machine. Key derivation uses two functions of `rustls::internal`, which
+has no promise of stability. Its stable interface makes no key of 16 bytes, which AES-128 needs, so its version is pinned. A compute that is taken over knows its own sessions' traffic secrets, whose plain text it had anyway, and its clients' addresses.

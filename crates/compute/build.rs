@@ -7,11 +7,14 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 const LIBRARY: &str = "libsilt_preload.so";
+/// It must name every crate of this workspace that the library is built from.
+const INPUTS: [&str; 5] =
+    ["../preload", "../preload-protocol", "../tls-records", "../../Cargo.toml", "../../Cargo.lock"];
 /// From `OUT_DIR`, which is `<target>/<profile>/build/<package>/out`, up to `<target>`.
 const LEVELS_BELOW_TARGET: usize = 4;
 
 fn main() {
-    for input in ["../preload", "../preload-protocol", "../../Cargo.toml", "../../Cargo.lock"] {
+    for input in INPUTS {
         println!("cargo::rerun-if-changed={input}");
     }
     let variable = |name| env::var_os(name).unwrap_or_else(|| panic!("Cargo sets {name}"));
