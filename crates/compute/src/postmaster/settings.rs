@@ -10,8 +10,8 @@ use crate::options::Options;
 const PINNED: &[(&str, &str)] = &[
     ("listen_addresses", ""),
     ("port", "5432"),
-    ("unix_socket_directories", "."),
-    ("unix_socket_permissions", "0700"),
+    // The sandbox's `bind` does nothing, and for an abstract name Postgres expects no file.
+    ("unix_socket_directories", "@silt"),
     ("shared_memory_type", "mmap"),
     ("dynamic_shared_memory_type", "mmap"),
     ("logging_collector", "off"),

@@ -10,7 +10,7 @@
 
 use std::env;
 use std::fs::{self, File};
-use std::net::{TcpListener, TcpStream};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Instant;
@@ -62,10 +62,15 @@ async fn run() -> Result<ExitCode> {
 
     fs::write(directory.join("cache"), "cached\n")?;
     let listener = TcpListener::bind("127.0.0.1:0")?;
+    drop(TcpStream::connect(listener.local_addr()?)?);
+    let (mut ended, _) = listener.accept()?;
+    std::io::copy(&mut ended, &mut std::io::sink())?;
+    ended.shutdown(Shutdown::Write)?;
     let descriptors = vec![
         File::open(directory.join("cache"))?.into(),
         File::create(directory.join("scratch"))?.into(),
         TcpStream::connect(listener.local_addr()?)?.into(),
+        ended.into(),
     ];
     let entries = read_tree(&directory.join("seed"), Path::new(""))?;
     let mut sandbox = sandboxes.spawn(Spec { descriptors, entries, ..spec() }).await?;

@@ -22,7 +22,7 @@ use crate::protection::{Isolation, landlock_version};
 const ALLOWED: &[c_long] = &[
     SYS_read, SYS_write, SYS_pread64, SYS_pwrite64, SYS_readv, SYS_writev, SYS_preadv, SYS_pwritev,
     SYS_preadv2, SYS_pwritev2, SYS_lseek, SYS_close, SYS_close_range, SYS_recvfrom, SYS_sendto,
-    SYS_recvmsg, SYS_recvmmsg, SYS_socket, SYS_socketpair, SYS_bind,
+    SYS_recvmsg, SYS_recvmmsg, SYS_socket, SYS_socketpair,
     SYS_shutdown, SYS_getsockname, SYS_getpeername,
     SYS_getsockopt, SYS_setsockopt, SYS_epoll_create1, SYS_epoll_ctl, SYS_epoll_pwait,
     SYS_epoll_pwait2, SYS_ppoll, SYS_pselect6, SYS_eventfd2, SYS_signalfd4, SYS_timerfd_create,
@@ -57,8 +57,9 @@ const ALLOWED_HERE: &[c_long] = &[
 const ALLOWED_HERE: &[c_long] = &[38, 163, 223];
 
 /// Succeed and do nothing. Landlock does not govern them, and they work on a read-only descriptor
-/// of a file that the same user owns. They cannot fail, since Postgres calls `chmod` on its socket.
-const IGNORED: &[c_long] = &[SYS_fchmod, SYS_fchmodat, SYS_utimensat];
+/// of a file that the same user owns. They cannot fail, since Postgres calls `chmod` on tablespaces.
+/// It also calls `bind`, with which the socket of a client that has left could take a node's port.
+const IGNORED: &[c_long] = &[SYS_bind, SYS_fchmod, SYS_fchmodat, SYS_utimensat];
 #[cfg(target_arch = "x86_64")]
 const IGNORED_HERE: &[c_long] = &[SYS_chmod, SYS_utime, SYS_utimes];
 #[cfg(target_arch = "aarch64")]

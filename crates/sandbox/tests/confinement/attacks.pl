@@ -1,5 +1,6 @@
 # Tries each way out, and prints one line for each: "reached NAME" or "denied NAME".
-# Descriptor 3 is the host's read-only file, 4 its scratch file, and 5 a connected TCP socket.
+# Descriptor 3 is the host's read-only file, 4 its scratch file, 5 a connected TCP socket, and 6 one
+# whose connection has ended.
 use strict;
 use Fcntl qw(:DEFAULT :flock);
 use POSIX ();
@@ -46,6 +47,17 @@ attack 'make a raw Unix socket', sub { unix_socket(SOCK_RAW) };
 attack 'make a datagram pair', sub { socketpair(my $one, my $other, AF_UNIX, SOCK_DGRAM, 0) };
 attack 'disconnect the client', sub { connect($client, pack('S x14', AF_UNSPEC)) };
 attack 'use TCP Fast Open', sub { send($client, 'x', 0x20000000, $loopback) // !$!{EPERM} };
+attack 'take a TCP port', sub {
+    open(my $ended, '+<&=', 6) or return 1;
+    my $before = getsockname($ended);
+    bind($ended, pack_sockaddr_in(0, inet_aton('127.0.0.1')));
+    getsockname($ended) ne $before;
+};
+attack 'take an abstract name', sub {
+    my ($socket, $name) = (unix_socket(SOCK_STREAM), "$abstract/taken");
+    bind($socket, pack_sockaddr_un("\0$name"));
+    index(getsockname($socket), $name) >= 0;
+};
 
 # The same number on x86-64 and ARM64.
 attack 'set up io_uring', sub { syscall(425, 1, my $parameters = "\0" x 120) >= 0 || !$!{ENOSYS} };
