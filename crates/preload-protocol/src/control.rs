@@ -86,7 +86,7 @@ pub struct SessionSlot {
     /// From the library: when the backend last sent something, or zero if it has received
     /// something since.
     pub answered_at: AtomicU64,
-    /// The [`silt_tls_records::Position`] of the next record to the client. The host sets the first.
+    /// The `silt_tls_records::Position` of the next record to the client. The host sets the first.
     /// The library changes it only between [`Self::begin_sending`] and [`Self::end_message`].
     pub tls_position: AtomicU64,
     /// From the library: the TLS alert that is to end the session. Zero is `close_notify`.

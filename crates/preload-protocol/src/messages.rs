@@ -4,7 +4,6 @@ use std::ops::RangeInclusive;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use silt_tls_records::Keys;
 
 /// The most pages that one request reads.
 pub const PAGES_PER_READ_MAX: u32 = 64;
@@ -121,8 +120,9 @@ pub struct NewSession {
     pub slot: u32,
     /// What the backend is to read before anything from the socket.
     pub startup_packet: Vec<u8>,
-    /// Given if the socket carries TLS.
-    pub tls: Option<Keys>,
+    /// If so, the session's keys wait in its channel. They are not in this message, since every later
+    /// backend inherits the postmaster's memory.
+    pub has_tls: bool,
     /// Neither an operator's nor the host's, so the tenant may read what its backend logs.
     pub is_tenants: bool,
 }

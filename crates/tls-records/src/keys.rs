@@ -20,8 +20,10 @@ pub struct Keys {
 }
 
 impl Keys {
+    pub const ENCODED_BYTES_MAX: usize = 128;
+
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("keys can be encoded")
+        postcard::to_slice(self, &mut [0; Self::ENCODED_BYTES_MAX]).expect("keys fit").to_vec()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {

@@ -14,6 +14,7 @@ use rustix::net::{SendFlags, Shutdown};
 use silt_base::{Error, Result, waits};
 use silt_preload_protocol::{NewSession, SESSIONS_MAX, monotonic_nanos};
 use silt_tls_records::{Keys, Writer};
+use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -169,9 +170,16 @@ impl Session {
             slot.tls_position.store(Writer::new(keys).position().0, Relaxed);
         }
         let serve = async {
-            let (channel, theirs) = requests::channel()?;
-            let session =
-                NewSession { slot: self.slot as u32, startup_packet, tls: tls.clone(), is_tenants };
+            let (mut channel, theirs) = requests::channel()?;
+            if let Some(keys) = &tls {
+                channel.write_all(&keys.encode()).await?;
+            }
+            let session = NewSession {
+                slot: self.slot as u32,
+                startup_packet,
+                has_tls: tls.is_some(),
+                is_tenants,
+            };
             postmaster.hand_over(&session, socket.as_fd(), theirs.as_fd()).await?;
             drop(theirs);
             waits::operation("postgres_session", requests.serve(channel, on_cancel_key)).await;

@@ -51,6 +51,8 @@ struct Session {
     unread: VecDeque<u8>,
     /// Until a backend has taken it.
     channel: Option<OwnedFd>,
+    /// Whether TLS keys wait in that channel.
+    has_unread_keys: bool,
     is_tenants: bool,
     replies: Replies,
     term: TermGuard,
@@ -60,6 +62,12 @@ struct Session {
 }
 
 impl Session {
+    fn read_keys(&mut self, tls: &Tls) {
+        if std::mem::take(&mut self.has_unread_keys) {
+            tls.begin(self.channel.as_ref().expect("keys are read first"), self.slot);
+        }
+    }
+
     fn end_sending(&self) {
         if self.replies.is_between_messages() {
             self.slot.end_message();
@@ -97,15 +105,15 @@ impl Sessions {
             Ok((0, _)) | Err(_) => exit(),
             Ok(received) => received,
         };
-        let NewSession { slot, startup_packet, tls, is_tenants } =
+        let NewSession { slot, startup_packet, has_tls, is_tenants } =
             decode(&message[..length]).ok_or(Errno::PROTO)?;
         let [client, channel] = <[OwnedFd; 2]>::try_from(descriptors).map_err(|_| Errno::MFILE)?;
         let slot = &self.control.sessions[slot as usize];
-        self.tls.begin(tls, slot);
         *lock(&self.current) = Some(Session {
             slot,
             unread: startup_packet.into(),
             channel: Some(channel),
+            has_unread_keys: has_tls,
             is_tenants,
             replies: Replies::default(),
             term: TermGuard::new(self.control.round_nanos_max.load(Relaxed)),
@@ -118,7 +126,10 @@ impl Sessions {
 
     /// For a process that has just been forked: its session's channel, if it is a backend.
     pub fn take_channel(&self) -> Option<OwnedFd> {
-        lock(&self.current).as_mut()?.channel.take()
+        let mut current = lock(&self.current);
+        let session = current.as_mut()?;
+        session.read_keys(&self.tls);
+        session.channel.take()
     }
 
     /// For a process that has just been forked: where it is to log, if it serves a tenant.
@@ -185,6 +196,8 @@ impl Sessions {
         // Postgres's handler of SIGQUIT sends a last warning, and may have interrupted a send.
         let mut current = self.current.try_lock().map_err(|_| Errno::PIPE)?;
         let session = current.as_mut().ok_or(Errno::PIPE)?;
+        // The postmaster itself refuses a client for which it cannot fork.
+        session.read_keys(&self.tls);
         if self.must_confirm(&mut session.term) {
             // It may be another session's worker, which only costs a round.
             let wakes = self.control.term.worker_wakes();

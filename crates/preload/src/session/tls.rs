@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::io::Read;
+use std::os::fd::OwnedFd;
 use std::sync::Mutex;
 use std::sync::atomic::Ordering::Release;
 
@@ -29,8 +30,12 @@ struct Connection {
 }
 
 impl Tls {
-    pub fn begin(&self, keys: Option<Keys>, slot: &'static SessionSlot) {
-        *lock(&self.0) = keys.map(|keys| Connection {
+    /// The host has written the keys, and nothing else, to `channel` before it handed that over.
+    pub fn begin(&self, channel: &OwnedFd, slot: &'static SessionSlot) {
+        let mut encoded = [0; Keys::ENCODED_BYTES_MAX];
+        let length = rustix::io::read(channel, &mut encoded).unwrap_or(0);
+        let keys = Keys::decode(&encoded[..length]).expect("the host sends whole keys");
+        *lock(&self.0) = Some(Connection {
             slot,
             reader: Reader::new(&keys),
             unread: VecDeque::new(),

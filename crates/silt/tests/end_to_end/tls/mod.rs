@@ -4,8 +4,9 @@ mod certificates;
 mod drivers;
 mod sessions;
 
-use std::fs;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::{fs, io};
 
 use silt_testkit::{Cluster, Outcome, postgres_program, run};
 use silt_wire::{Role, Secrets};
@@ -15,6 +16,7 @@ use tokio::net::TcpStream;
 use tokio::process::Command;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
+use tokio_rustls::rustls::ClientConfig;
 
 const ECDSA: &str = "ec -pkeyopt ec_paramgen_curve:P-256";
 const TLS_REQUEST: [u8; 8] = [0, 0, 0, 8, 4, 210, 22, 47];
@@ -86,9 +88,18 @@ async fn connect_to_gateway(cluster: &Cluster) -> TlsStream<TcpStream> {
     let mut socket = TcpStream::connect(public_address(cluster, "gateway-1")).await.unwrap();
     socket.write_all(&TLS_REQUEST).await.unwrap();
     assert_eq!(socket.read_u8().await.unwrap(), b'S');
+    shake_hands(cluster, socket, |_| ()).await.unwrap()
+}
+
+async fn shake_hands(
+    cluster: &Cluster,
+    socket: TcpStream,
+    adjust: impl FnOnce(&mut ClientConfig),
+) -> io::Result<TlsStream<TcpStream>> {
     let secrets = Secrets::load(&cluster.dir().join("secrets"), Role::Gateway).unwrap();
-    let connector = TlsConnector::from(secrets.tls_client().unwrap());
-    connector.connect("gateway.silt".try_into().unwrap(), socket).await.unwrap()
+    let mut config = secrets.tls_client().unwrap();
+    adjust(Arc::make_mut(&mut config));
+    TlsConnector::from(config).connect("gateway.silt".try_into().unwrap(), socket).await
 }
 
 async fn psql(url: &str) -> Outcome {

@@ -1,6 +1,8 @@
 //! A backend continues the TLS session that its gateway began.
 
-use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, Mutex};
+use std::{fs, io};
 
 use silt_testkit::{Cluster, PATIENCE, Session, postgres_program, run, until};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -9,19 +11,30 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use tokio_postgres::{Config, NoTls};
 use tokio_rustls::client::TlsStream;
+use tokio_rustls::rustls::{ClientConfig, KeyLog};
 
-use super::{cluster_with_tls, connect_to_gateway};
+use super::{cluster_with_tls, connect_to_gateway, public_address, shake_hands};
+use crate::compute::family;
 
 /// The startup packet, and SCRAM's two messages.
 const LOGIN_WRITES: usize = 3;
+
+type BeforeWrite = fn(usize, &mut TlsStream<TcpStream>, &mut Vec<u8>);
 
 /// `before_write` gets each write of the client's, counted from 1. The task succeeds if the session
 /// ends with `close_notify`.
 async fn connect(
     cluster: &Cluster,
-    before_write: fn(usize, &mut TlsStream<TcpStream>, &mut Vec<u8>),
+    before_write: BeforeWrite,
 ) -> (Session, JoinHandle<io::Result<()>>) {
-    let mut tls = connect_to_gateway(cluster).await;
+    log_in(cluster, connect_to_gateway(cluster).await, before_write).await
+}
+
+async fn log_in(
+    cluster: &Cluster,
+    mut tls: TlsStream<TcpStream>,
+    before_write: BeforeWrite,
+) -> (Session, JoinHandle<io::Result<()>>) {
     let (plain, mut driver) = tokio::io::duplex(1 << 20);
     let carrier = tokio::spawn(async move {
         let mut writes = 0;
@@ -132,4 +145,97 @@ async fn a_pipeline_gets_each_reply_once_and_in_order() {
         assert!(reply == number.to_string().repeat(count));
     };
     futures::future::join_all((0..200).map(check)).await;
+}
+
+/// Fails with `SILT_PLANTED_BUG=answers-go-unconfirmed`.
+#[tokio::test]
+async fn no_reply_leaves_without_its_round_and_the_client_is_told_why() {
+    let cluster = cluster_with_tls("").await;
+    let (single, single_ended) = connect(&cluster, |_, _, _| ()).await;
+    let (pipeline, pipeline_ended) = connect(&cluster, |_, _, _| ()).await;
+    tokio::join!(single.execute("select 1"), pipeline.execute("select 1"));
+    ["acceptor-1", "acceptor-2"].into_iter().for_each(|node| cluster.pause_node(node));
+    let requests = [&single, &pipeline, &pipeline].map(|it| it.try_rows("select 1"));
+    let replies = futures::future::join_all(requests).await;
+    ["acceptor-1", "acceptor-2"].into_iter().for_each(|node| cluster.resume_node(node));
+    let errors = Vec::from_iter(replies.into_iter().map(Result::unwrap_err));
+    assert!(errors[..2].iter().all(|it| it.contains("majority")), "{errors:?}");
+    single_ended.await.unwrap().unwrap();
+    pipeline_ended.await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn a_new_password_ends_a_session() {
+    let cluster = cluster_with_tls("").await;
+    let (_session, ended) = connect(&cluster, |_, _, _| ()).await;
+    cluster.silt("branch rotate-password shop/main").await;
+    timeout(PATIENCE, ended).await.unwrap().unwrap().unwrap();
+}
+
+/// As `sslnegotiation=direct` does.
+async fn begin_with_handshake(
+    cluster: &Cluster,
+    protocols: &[&str],
+    secrets: Arc<TrafficSecrets>,
+) -> io::Result<TlsStream<TcpStream>> {
+    let socket = TcpStream::connect(public_address(cluster, "gateway-1")).await?;
+    let adjust = |config: &mut ClientConfig| {
+        config.alpn_protocols = protocols.iter().map(|&it| it.into()).collect();
+        config.key_log = secrets;
+    };
+    shake_hands(cluster, socket, adjust).await
+}
+
+#[tokio::test]
+async fn a_direct_handshake_must_name_postgres_as_its_protocol() {
+    /// It names no user, so it gets an error from any gateway that reads it.
+    const STARTUP: &[u8] = &[0, 0, 0, 9, 0, 3, 0, 0, 0];
+    let cluster = Cluster::builder().arguments("--tls").start().await;
+    let first_reply = async |protocols| {
+        let mut tls = begin_with_handshake(&cluster, protocols, Arc::default()).await?;
+        tls.write_all(STARTUP).await?;
+        tls.read_u8().await
+    };
+    assert_eq!(first_reply(&["postgresql"]).await.unwrap(), b'E');
+    first_reply(&["http/1.1"]).await.unwrap_err();
+    first_reply(&[]).await.unwrap_err();
+}
+
+#[derive(Debug, Default)]
+struct TrafficSecrets(Mutex<Vec<Vec<u8>>>);
+
+impl KeyLog for TrafficSecrets {
+    fn log(&self, label: &str, _client_random: &[u8], secret: &[u8]) {
+        self.0.lock().unwrap().extend(label.ends_with("_TRAFFIC_SECRET_0").then(|| secret.into()));
+    }
+}
+
+impl TrafficSecrets {
+    /// Looks for their ends, since `free` overwrites the beginning of a block.
+    fn are_known_to(&self, process: i32) -> bool {
+        const END_BYTES: usize = 16;
+        let secrets = self.0.lock().unwrap();
+        let ends = Vec::from_iter(secrets.iter().map(|it| &it[it.len() - END_BYTES..]));
+        let Ok(memory) = fs::File::open(format!("/proc/{process}/mem")) else { return false };
+        let maps = fs::read_to_string(format!("/proc/{process}/maps")).unwrap_or_default();
+        maps.lines().filter_map(|it| it.split_once(" rw-p")?.0.split_once('-')).any(|range| {
+            let [start, end] = [range.0, range.1].map(|it| u64::from_str_radix(it, 16).unwrap());
+            let mut bytes = vec![0; (end - start) as usize];
+            memory.read_exact_at(&mut bytes, start).is_ok()
+                && ends.iter().any(|end| memchr::memmem::find(&bytes, end).is_some())
+        })
+    }
+}
+
+/// Each backend begins with a copy of the postmaster's memory.
+#[tokio::test]
+async fn only_its_own_backend_knows_a_sessions_secrets_needs_root() {
+    let (cluster, secrets) = (cluster_with_tls("").await, Arc::<TrafficSecrets>::default());
+    let tls = begin_with_handshake(&cluster, &["postgresql"], secrets.clone()).await.unwrap();
+    let _first = log_in(&cluster, tls, |_, _, _| ()).await;
+    let postmaster = cluster.api().await.compute("shop", "main").await.unwrap().pid.cast_signed();
+    let knowing = || family(postmaster).into_iter().filter(|&it| secrets.are_known_to(it)).count();
+    let at_first = knowing();
+    let _second = connect(&cluster, |_, _, _| ()).await;
+    assert_eq!([at_first, knowing()], [1, 1]);
 }
