@@ -1,6 +1,6 @@
 # The sanitizer missed features of Postgres 16 and 17
 
-**Seen.** A review found the first by reading, and the others by importing a source with the newer features.
+**Seen.** The first was found by reading the code, and the others by importing a source with the newer features.
 
 | Fault | Fix |
 |---|---|
