@@ -18,6 +18,8 @@ import subprocess
 import tarfile
 import tempfile
 import time
+from collections.abc import Callable
+from contextlib import suppress
 from datetime import datetime, timezone
 from pathlib import Path
 from typing import Any
@@ -31,6 +33,7 @@ CENTURY = "36500days"
 SETTINGS = {"SILT_LOG_UPLOAD_AGE": "1h", "SILT_TIMELINE_IDLE": "1h"}
 # Longer than any release's tolerance for clocks.
 QUIET_SECONDS = 0.6
+TIMEOUT_SECONDS = 60
 # Spans the three acceptors' copies of a journal segment.
 DICTIONARY_BYTES = 64 << 20
 
@@ -74,6 +77,9 @@ class Recorder:
 
     def offers(self, command: str, word: str) -> bool:
         return word in self.silt(f"{command} --help")
+
+    def nodes(self) -> Any:
+        return json.loads(self.silt("status --json"))["nodes"]
 
     def sql(self, branch: str, *statements: str, database: str = "app") -> list[str]:
         """The last statement's rows, as `psql --no-align` prints them."""
@@ -132,6 +138,14 @@ class Recorder:
         self.write(f"{name}/main")
 
 
+def wait_until(what: str, is_so: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not is_so():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"gave up waiting until {what}")
+        time.sleep(QUIET_SECONDS)
+
+
 def fill_shop(cluster: Recorder) -> None:
     """One shard, and every way to make a branch."""
     cluster.create_tenant("shop", shards=1)
@@ -186,8 +200,29 @@ def fill_wide(cluster: Recorder) -> None:
     cluster.moment("wide/copied")
 
 
+def fill_disposable(cluster: Recorder) -> str:
+    """A disposable fork that was written, and its saved log. Returns an error from that log."""
+    error = "recorded for later releases"
+    cluster.fork("shop/disposable", "main", "--disposable")
+    cluster.write("shop/disposable")
+    with suppress(psycopg.errors.RaiseException):
+        cluster.sql("shop/disposable", f"do $$ begin raise '{error}'; end $$")
+    # Killed while it runs, the fork would stay tied to the recording machine.
+    cluster.silt("compute stop shop/disposable")
+    wait_until("a log is saved", lambda: any(it.is_file() for it in cluster.home.glob("**/server-logs/**/*")))
+    return error
+
+
+def has_witnesses(cluster: Recorder) -> bool:
+    return any(node.get("load", {}).get("catalog_witnesses") for node in cluster.nodes())
+
+
 def fill(cluster: Recorder) -> dict[str, Any]:
+    is_version_2_or_later = cluster.offers("branch create", "--disposable")
+    if is_version_2_or_later:
+        wait_until("the catalog has witnesses", lambda: has_witnesses(cluster))
     fill_shop(cluster)
+    logged_error = fill_disposable(cluster) if is_version_2_or_later else None
     fill_wide(cluster)
     cluster.create_tenant("idle", shards=1)
     cluster.sql("idle/main", "insert into scratch select from generate_series(1, 100)")
@@ -235,11 +270,12 @@ def fill(cluster: Recorder) -> dict[str, Any]:
         "void_url": void_url,
         "tokens": tokens,
         "unlogged_rows": int(unlogged_rows),
+        "logged_error": logged_error,
     }
 
 
 def kill_nodes(cluster: Recorder) -> None:
-    for node in json.loads(cluster.silt("status --json"))["nodes"]:
+    for node in cluster.nodes():
         if node.get("pid"):
             os.kill(node["pid"], signal.SIGKILL)
 

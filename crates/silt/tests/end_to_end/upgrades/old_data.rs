@@ -34,6 +34,7 @@ releases!(
     from_83129c8: "83129c8",
     from_76ae5b6: "76ae5b6",
     from_version_1: "version-1",
+    from_version_2: "version-2",
 );
 
 #[test]
@@ -102,6 +103,11 @@ async fn check_branch_settings(upgraded: &Upgraded) {
     for branch in ["expiring", "unwritten", "reset"] {
         let expiry = api.branch("shop", branch).await.unwrap().expires_at;
         assert_eq!(expiry.is_some(), branch == "expiring");
+    }
+    if let Some(error) = &answers.logged_error {
+        assert!(api.branch("shop", "disposable").await.unwrap().disposable);
+        let log = cluster.silt("logs shop/disposable").await;
+        assert!(log.contains(error), "{log}");
     }
     // Releases that could undelete could also protect.
     if let Some(state) = &answers.deleted {

@@ -34,6 +34,8 @@ pub struct Answers {
     pub tokens: BTreeMap<String, String>,
     /// What the release kept of an unlogged table through an orderly stop of `idle/main`.
     pub unlogged_rows: i64,
+    /// From the saved log of `shop/disposable`, if the release had such forks and logs.
+    pub logged_error: Option<String>,
 }
 
 #[derive(Deserialize)]
