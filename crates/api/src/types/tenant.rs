@@ -15,6 +15,7 @@ pub struct Tenant {
     pub shards: u8,
     /// The major version of its Postgres.
     #[schema(value_type = String, example = "18")]
+    #[serde(default = "PostgresVersion::unstated")]
     pub postgres: PostgresVersion,
     /// The database that its URLs name: `app`, unless it was imported.
     pub database: String,
@@ -51,9 +52,11 @@ pub struct CreateTenant {
     pub history_seconds: Option<u64>,
     /// The major version of Postgres, from 15 to 18: the cluster's default unless given.
     #[schema(value_type = Option<String>, example = "18")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub postgres: Option<PostgresVersion>,
     /// The ICU locale by which its databases sort text. Unless given, they sort by code point.
     #[schema(example = "en-US")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub icu_locale: Option<String>,
 }
 
@@ -96,4 +99,22 @@ pub enum SanitizingStep {
     Begun,
     EndedForOneBranch,
     EndedForAllBranches,
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_server_without_versions_and_locales_can_create_a_tenant() {
+        let request = json!({"name": "shop", "shards": null, "history_seconds": null});
+        assert_eq!(json!(CreateTenant::named("shop")), request);
+        let reply = json!({
+            "name": "shop", "id": TenantId::generate(), "shards": 1, "database": "app",
+            "history_seconds": 60, "created_at": Timestamp(0),
+        });
+        assert_eq!(serde_json::from_value::<Tenant>(reply).unwrap().postgres, PostgresVersion::V15);
+    }
 }
