@@ -21,8 +21,9 @@ struct State {
     is_eventful: bool,
 }
 
-fn size(line: &ServerLogLine) -> usize {
-    size_of::<ServerLogLine>() + line.text.len()
+/// The room that a line takes.
+pub fn size(text: &str) -> usize {
+    size_of::<ServerLogLine>() + text.len()
 }
 
 fn micros(time: SystemTime) -> u64 {
@@ -35,11 +36,11 @@ impl LogTail {
         let line =
             ServerLogLine { time: micros(SystemTime::now()), pid, is_tenants, text: text.into() };
         let mut state = self.0.lock();
-        state.bytes += size(&line);
+        state.bytes += size(text);
         state.lines.push_back(line);
         while state.bytes > BYTES_MAX {
             let oldest = state.lines.pop_front().expect("only lines have a size");
-            state.bytes -= size(&oldest);
+            state.bytes -= size(&oldest.text);
             state.dropped += 1;
         }
     }

@@ -11,11 +11,13 @@ use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader};
 use tokio::task::coop::consume_budget;
 use tokio_util::sync::CancellationToken;
 
-use super::LogTail;
+use super::log_tail::{LogTail, size};
 
 /// A process that has no client stops at `%q`.
 pub const LINE_PREFIX: &str = "[%p] %qclient ";
 const LINE_BYTES_MAX: u64 = 2048;
+/// So that a long statement does not push its own error out of the log.
+const MESSAGE_BYTES_MAX: usize = 64 << 10;
 
 struct Reader {
     log: Arc<LogTail>,
@@ -38,40 +40,65 @@ pub async fn follow(
 impl Reader {
     async fn drain(&self, output: impl AsyncRead + Unpin, is_tenants: bool) {
         let mut output = BufReader::new(output);
-        let (mut bytes, mut pid) = (Vec::new(), None);
+        let (mut bytes, mut pid, mut room) = (Vec::new(), None, Some(MESSAGE_BYTES_MAX));
         let limit =
             if planted::is_on("output-lines-have-no-limit") { u64::MAX } else { LINE_BYTES_MAX };
         while (&mut output).take(limit).read_until(b'\n', &mut bytes).await.unwrap_or(0) > 0 {
-            let line = String::from_utf8_lossy(&bytes);
+            let length = without_cut_character(&bytes);
+            let line = String::from_utf8_lossy(&bytes[..length]);
             let mut line = line.trim_end();
             // A line without a prefix continues the one before.
             if let Some((writer, rest)) = split_pid(line) {
-                (pid, line) = (Some(writer), rest);
+                (pid, line, room) = (Some(writer), rest, Some(MESSAGE_BYTES_MAX));
             }
             if line == READY_LINE {
                 self.ready.cancel();
             } else if !line.is_empty() {
-                self.note(pid, line, is_tenants);
+                let text = self.note(line);
+                if let Some(left) = room {
+                    room = left.checked_sub(size(text));
+                    let text = if room.is_some() { text } else { "\t(the rest was dropped)" };
+                    self.log.push(pid, text, is_tenants);
+                }
             }
-            bytes.clear();
+            bytes.drain(..length);
             // One read can bring thousands of lines, and other computes share this thread.
             consume_budget().await;
         }
     }
 
-    fn note(&self, pid: Option<u32>, line: &str, is_tenants: bool) {
+    /// Returns the line without the rest of its prefix.
+    fn note<'a>(&self, line: &'a str) -> &'a str {
         let of_client = line.strip_prefix("client ");
         let text = of_client.unwrap_or(line);
         // It can quote a tenant's statements, which the host's own log should not hold.
         tracing::debug!(target: "postgres", "{text}");
         let is_cause = explains_an_end(text, self.ready.is_cancelled());
         if is_cause {
-            self.cause.get_or_init(|| text.to_owned());
+            self.cause.get_or_init(|| with_advice(text));
         }
         if is_cause || of_client.is_some() || !text.starts_with("LOG:") {
             self.log.mark_eventful();
         }
-        self.log.push(pid, text, is_tenants);
+        text
+    }
+}
+
+/// The length of `bytes`, less a character of which they hold only the beginning.
+fn without_cut_character(bytes: &[u8]) -> usize {
+    match str::from_utf8(bytes) {
+        Err(error) if error.error_len().is_none() => error.valid_up_to(),
+        _ => bytes.len(),
+    }
+}
+
+fn with_advice(cause: &str) -> String {
+    match cause.starts_with("FATAL:  could not access file") {
+        true => format!(
+            "{cause}; install that library on the compute hosts (Postgres's own are in its contrib \
+             package), or set shared_preload_libraries without it"
+        ),
+        false => cause.to_owned(),
     }
 }
 
@@ -84,4 +111,34 @@ fn explains_an_end(line: &str, is_ready: bool) -> bool {
     line.starts_with("PANIC:")
         || (line.starts_with("LOG:") && line.contains(") was terminated by signal"))
         || (line.starts_with("FATAL:") && !is_ready)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::SystemTime;
+
+    use silt_base::ComputeId;
+    use tokio::io::empty;
+
+    use super::*;
+
+    async fn read(printed: &[u8]) -> (String, Option<String>) {
+        let log = Arc::<LogTail>::default();
+        let cause = follow(printed, empty(), log.clone(), CancellationToken::new()).await;
+        let lines = log.copy(ComputeId::generate(), SystemTime::now()).lines;
+        (lines.into_iter().map(|line| line.text).collect(), cause)
+    }
+
+    #[tokio::test]
+    async fn a_long_line_is_split_between_characters() {
+        let line = "€".repeat(2000);
+        assert_eq!(read(line.as_bytes()).await.0, line);
+        assert_eq!(read(b"a\xff\xe2\nb").await.0, "a\u{fffd}\u{fffd}b");
+    }
+
+    #[tokio::test]
+    async fn a_missing_library_says_what_to_install() {
+        let line = br#"[1] FATAL:  could not access file "pg_stat_statements": No such file"#;
+        assert!(read(line).await.1.unwrap().contains("contrib package"));
+    }
 }

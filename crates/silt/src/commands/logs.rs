@@ -1,6 +1,6 @@
 //! `silt logs`.
 
-use silt_api::ServerLogLine;
+use silt_api::{Client, ServerLog, ServerLogLine};
 use silt_base::Result;
 
 use super::arguments::BranchPath;
@@ -15,12 +15,17 @@ pub struct Logs {
 
 impl Logs {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let log = context.client()?.server_log(&self.path.tenant, &self.path.branch).await?;
-        if log.is_partial {
-            eprintln!("warning: a compute host is silent, so the newest lines may be missing");
-        }
+        let log = read(&context.client()?, &self.path).await?;
         context.output.show(&log, to_text(&log.lines))
     }
+}
+
+pub async fn read(client: &Client, path: &BranchPath) -> Result<ServerLog> {
+    let log = client.server_log(&path.tenant, &path.branch).await?;
+    if log.is_partial {
+        eprintln!("warning: a compute host is silent, so the log's newest lines may be missing");
+    }
+    Ok(log)
 }
 
 pub fn to_text(lines: &[ServerLogLine]) -> String {

@@ -15,7 +15,10 @@ use crate::output::{Output, time};
 
 const LOG_PATIENCE: Duration = Duration::from_secs(5);
 const ERROR_LINES_MAX: usize = 30;
+/// After the first line of a message, a detail or a statement.
+const CONTINUATION_LINES_MAX: usize = 3;
 const ERRORS: [&str; 3] = ["ERROR:", "FATAL:", "PANIC:"];
+const DETAILS: [&str; 5] = ["DETAIL:", "HINT:", "QUERY:", "CONTEXT:", "STATEMENT:"];
 /// The other words with which a message begins. Any other line continues one.
 const LESSER_SEVERITIES: [&str; 6] = ["WARNING:", "NOTICE:", "INFO:", "LOG:", "DEBUG:", "SILT:"];
 
@@ -41,7 +44,7 @@ impl FailureReport {
         slowest: impl Future<Output = Result<Vec<Statement>>>,
     ) -> Self {
         let (log, kept) = tokio::join!(
-            timeout(LOG_PATIENCE, client.server_log(&fork.tenant, &fork.branch)),
+            timeout(LOG_PATIENCE, logs::read(client, fork)),
             OptionFuture::from(keep_for.map(|time| keep(client, fork, time)))
         );
         let log = log.map_err(Error::unavailable).flatten();
@@ -100,13 +103,17 @@ async fn keep(client: &Client, fork: &BranchPath, time: Duration) -> Result<Opti
     }
 }
 
-/// With their details and statements.
+/// With the beginnings of their details and statements.
 fn last_errors(mut lines: Vec<ServerLogLine>) -> Vec<ServerLogLine> {
-    let mut is_in_error = false;
-    lines.retain(|line| {
+    let (mut is_in_error, mut continued) = (false, 0);
+    lines.retain_mut(|line| {
         let begins = |words: &[&str]| words.iter().any(|word| line.text.starts_with(word));
         is_in_error = begins(&ERRORS) || is_in_error && !begins(&LESSER_SEVERITIES);
-        is_in_error
+        continued = if begins(&ERRORS) || begins(&DETAILS) { 0 } else { continued + 1 };
+        if continued == CONTINUATION_LINES_MAX + 1 {
+            line.text = "\t...".into();
+        }
+        is_in_error && continued <= CONTINUATION_LINES_MAX + 1
     });
     lines.split_off(lines.len().saturating_sub(ERROR_LINES_MAX))
 }

@@ -100,35 +100,44 @@ impl Run {
         let trust = trust?;
         let _files = give_only_the_fork(command.as_std_mut(), &url, self.driver, trust.clone())?;
         command.env("SILT_BRANCH", fork.to_string());
-        let status = supervise(command, &client, &fork).await.context(&self.command[0]);
+        let mut stop_requests = StopRequests::listen()?;
+        let status = supervise(command, &client, &fork, &mut stop_requests).await;
         let command = forked.elapsed();
-        let compute = self.timing.then(|| client.compute(&fork.tenant, &fork.branch));
-        let compute = OptionFuture::from(compute).await;
 
         let has_failed = status.as_ref().is_ok_and(|status| !status.success());
         let keep_for = self.keep_on_failure.filter(|_| has_failed);
         if keep_for.is_some() {
             watcher.kill().await?;
         }
-        if has_failed {
-            let slowest = statements::slowest(&url, trust);
-            FailureReport::gather(&client, &fork, keep_for, slowest).await.show(context.output);
-        }
-
-        let dropping = Instant::now();
-        if keep_for.is_none() {
-            match client.delete_branch(&fork.tenant, &fork.branch).await {
-                Err(error) if error.kind() != ErrorKind::NotFound => {
-                    eprintln!("warning: {fork} is left to expire: {error}");
-                }
-                _ => watcher.kill().await?,
+        let finish = async {
+            let compute = self.timing.then(|| client.compute(&fork.tenant, &fork.branch));
+            let compute = OptionFuture::from(compute).await;
+            if has_failed {
+                let slowest = statements::slowest(&url, trust);
+                FailureReport::gather(&client, &fork, keep_for, slowest).await.show(context.output);
             }
+
+            let dropping = Instant::now();
+            if keep_for.is_none() {
+                match client.delete_branch(&fork.tenant, &fork.branch).await {
+                    Err(error) if error.kind() != ErrorKind::NotFound => {
+                        eprintln!("warning: {fork} is left to expire: {error}");
+                    }
+                    _ => watcher.kill().await?,
+                }
+            }
+            if let Some(compute) = compute {
+                RunTiming { fork: forked - began, command, drop: dropping.elapsed(), compute }
+                    .show(context.output);
+            }
+            Ok::<_, Error>(())
+        };
+        // Silent nodes can make that slow. The watcher or the time to live still removes the fork.
+        tokio::select! {
+            finished = finish => finished?,
+            _ = stop_requests.next() => eprintln!("warning: interrupted, so {fork} goes later"),
         }
-        if let Some(compute) = compute {
-            RunTiming { fork: forked - began, command, drop: dropping.elapsed(), compute }
-                .show(context.output);
-        }
-        let status = status?;
+        let status = status.context(&self.command[0])?;
         let code = status.code().or(status.signal().map(|signal| SIGNAL_EXIT_BASE + signal));
         Ok(code.map_or(ExitCode::FAILURE, |code| ExitCode::from(code as u8)))
     }
@@ -164,8 +173,12 @@ pub async fn watch(client: &Client, fork: &BranchPath) -> Result<()> {
 }
 
 /// Runs the command to its end, passing on signals and keeping the fork alive.
-async fn supervise(mut command: Command, client: &Client, fork: &BranchPath) -> Result<ExitStatus> {
-    let mut stop_requests = StopRequests::listen()?;
+async fn supervise(
+    mut command: Command,
+    client: &Client,
+    fork: &BranchPath,
+    stop_requests: &mut StopRequests,
+) -> Result<ExitStatus> {
     let mut child = command.spawn()?;
     let renew = async {
         let renewal = UpdateBranch::expire_after(Some(TIME_TO_LIVE.as_secs()));
@@ -179,8 +192,10 @@ async fn supervise(mut command: Command, client: &Client, fork: &BranchPath) -> 
     tokio::pin!(renew);
     loop {
         let received = tokio::select! {
-            status = child.wait() => return Ok(status?),
+            // The signal that ends the command must not also cut short what follows it.
+            biased;
             signal = stop_requests.next() => signal,
+            status = child.wait() => return Ok(status?),
             () = &mut renew => continue,
         };
         // A second Ctrl-C would cut short the command's own cleaning up.

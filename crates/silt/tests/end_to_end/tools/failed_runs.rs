@@ -1,7 +1,12 @@
 //! What can be examined after a failure: a kept fork, and a branch's Postgres log.
 
+use std::path::Path;
+use std::process::Stdio;
+
+use rustix::process::Signal;
 use serde_json::Value;
-use silt_testkit::{Cluster, Outcome, Session, files_under, run, until};
+use silt_testkit::{Cluster, Outcome, Session, files_under, run, send_signal, until};
+use tokio::io::{AsyncBufReadExt, BufReader};
 
 async fn token(cluster: &Cluster, rights: &str) -> String {
     cluster.silt(&format!("token create --tenant shop {rights}")).await
@@ -134,4 +139,41 @@ async fn the_texts_of_statements_are_bounded_and_hold_no_password() {
     let count = "select count(*) from pg_stat_statements where";
     assert_eq!(admin.number(&format!("{count} userid = 'app'::regrole")).await, 12);
     assert_eq!(admin.number(&format!("{count} query like '%hunter2%'")).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_long_statement_hides_no_error() {
+    let cluster = Cluster::start().await;
+    cluster.silt("tenant create shop").await;
+    let migration = cluster.dir().join("migration.sql");
+    let rows = ",\n(1)".repeat(20_000);
+    std::fs::write(&migration, format!("select absent; values (1 / 0){rows};")).unwrap();
+    let mut job = cluster.command("run shop/main -- sh -c");
+    let told = run(job.arg("psql -Xqf $0 2>/dev/null; false").arg(migration)).await.failure();
+    assert!(told.contains("ERROR:  division by zero") && told.contains("select absent"), "{told}");
+    assert!(told.lines().count() < 40 && !told.contains("SLOWEST"), "{told}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_to_stop_cuts_short_the_report_on_a_frozen_host() {
+    let cluster = Cluster::start_embedded().await;
+    cluster.silt("tenant create shop").await;
+    let mut job = cluster.command("run shop/main --keep-on-failure -- sh -c");
+    job.arg("psql -Xqc '' && echo $SILT_BRANCH $$; cat; exit 7");
+    job.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut job = job.spawn().unwrap();
+    let mut said = BufReader::new(job.stdout.take().unwrap()).lines();
+    let said = said.next_line().await.unwrap().unwrap();
+    let (fork, shell) = said.split_once(' ').unwrap();
+    let compute = cluster.api().await.compute("shop", &fork["shop/".len()..]).await.unwrap();
+    cluster.pause_node(&compute.host.to_string());
+    drop(job.stdin.take());
+    until("the command has ended", async || !Path::new("/proc").join(shell).exists()).await;
+
+    send_signal(job.id().unwrap(), Signal::TERM);
+    let outcome = job.wait_with_output().await.unwrap();
+    cluster.resume_node(&compute.host.to_string());
+    let told = String::from_utf8_lossy(&outcome.stderr);
+    assert!(told.contains("interrupted") && told.contains(fork), "{told}");
+    assert_eq!(outcome.status.code(), Some(7));
 }
