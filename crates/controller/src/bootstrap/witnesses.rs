@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use silt_base::waits::{self, On};
 use silt_base::{Member, NodeName, planted};
@@ -28,6 +29,13 @@ impl Witnesses {
         let roster = self.nodes.roster();
         let chosen = placement::witnesses(&roster).filter(|_| !planted::is_on("no-witnesses"))?;
         placement::are_all_well(&roster, &chosen).then_some(chosen)
+    }
+
+    pub async fn do_most_answer(&self, members: &[Member]) -> bool {
+        let calls = members
+            .iter()
+            .map(|&member| async move { self.client(member).witness_catalog(member, None).await });
+        2 * join_all(calls).await.iter().flatten().count() > members.len()
     }
 
     /// Whether one is lost or leaving, and others could take over.
@@ -77,6 +85,10 @@ impl Witnesses {
         self.tally(appointment, mark, None).await
     }
 
+    fn client(&self, member: Member) -> log::Client {
+        log::Client::new(&self.dialer, member.node).with_timeout(PATIENCE)
+    }
+
     async fn tally(
         &self,
         appointment: &Appointment,
@@ -85,8 +97,7 @@ impl Witnesses {
     ) -> Result<(), Vec<CatalogMark>> {
         // In tasks of their own, so that the slowest witness gets the mark too.
         let mut calls = FuturesUnordered::from_iter(appointment.members.iter().map(|&member| {
-            let client = log::Client::new(&self.dialer, member.node).with_timeout(PATIENCE);
-            let shown = shown.cloned();
+            let (client, shown) = (self.client(member), shown.cloned());
             tokio::spawn(async move { client.witness_catalog(member, shown).await })
         }));
         let (mut agreed, mut refusals) = (0, Vec::new());

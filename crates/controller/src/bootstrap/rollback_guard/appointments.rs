@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use silt_base::{Error, ErrorKind, Result};
 use silt_consensus::witness::{CatalogMark, Proof};
 use tokio::time::Instant;
@@ -68,8 +69,9 @@ impl CatalogRollbackGuard {
         lease.observe(found);
         let in_use = found.filter(|_| lease.is_held()).map_or(0, |it| it.members.len());
         METRICS.catalog_witnesses.set(in_use as i64);
-        let are_silent = found.is_some() && self.have_witnesses_failed.load(Ordering::SeqCst);
-        METRICS.catalog_witnesses_silent.set(i64::from(are_silent));
+        if found.is_none() {
+            METRICS.catalog_witnesses_silent.set(0);
+        }
         if !lease.is_held() {
             *self.witnessed_since.lock() = None;
         }
@@ -103,7 +105,8 @@ impl CatalogRollbackGuard {
         };
         let mark = CatalogMark { generation: appointment.generation, raises };
         let outcome = self.witnesses.as_ref().ok_or_else(silent)?.show(appointment, &mark).await;
-        self.have_witnesses_failed.store(outcome.is_err(), Ordering::SeqCst);
+        self.unwitnessed_raises.fetch_add(outcome.is_err().into(), Ordering::SeqCst);
+        METRICS.catalog_witnesses_silent.set(outcome.is_err().into());
         match outcome {
             Ok(()) => self.lease.lock().prove(appointment, Proof::Witnesses),
             Err(refusals) => self.check_refusals(&refusals, copied).await.and(Err(silent()))?,
@@ -136,6 +139,10 @@ impl CatalogRollbackGuard {
             None => {
                 let members = witnesses.candidates().filter(|_| witnesses.nodes.is_leader());
                 let Some(members) = &members else { return Ok(()) };
+                // An acceptor counts as well for some seconds after it has stopped.
+                if !witnesses.do_most_answer(members).await {
+                    return Ok(());
+                }
                 let appoint = self.rows.transact(|transaction| async move {
                     if transaction.get(&Key::<Appointment>::all()).await?.is_none() {
                         let Edition(generation) =
@@ -161,9 +168,10 @@ impl CatalogRollbackGuard {
         let are_given_up = are_given_up || witnesses.are_lost(&appointment);
         self.check_current().await?;
         // Unless object storage takes puts, even poor witnesses are better than none.
-        let copied = self.seen.lock().await.copied;
-        if let Some(copied) = copied.filter(|_| !are_given_up && !appointment.is_ending) {
-            tokio::try_join!(self.copies.put(copied), self.copy_witnessed())?;
+        if !are_given_up && !appointment.is_ending {
+            let copied = self.seen.lock().await.copied;
+            let put_again = try_join_all(copied.map(|it| self.copies.put(it)));
+            tokio::try_join!(put_again, self.copy_witnessed())?;
         }
         let generation = appointment.generation;
         self.change_appointment(generation, |it| Some(Appointment { is_ending: true, ..it }))

@@ -45,7 +45,8 @@ pub struct CatalogRollbackGuard {
     copies: Arc<EditionCopies>,
     /// `None` where no node can be called, as in a restore.
     witnesses: Option<Arc<Witnesses>>,
-    have_witnesses_failed: Arc<AtomicBool>,
+    /// How many raises have found no majority of them.
+    unwitnessed_raises: Arc<AtomicU64>,
     lease: Arc<parking_lot::Mutex<Lease>>,
     witnessed_since: Arc<parking_lot::Mutex<Option<Timestamp>>>,
     /// The newest raise that only witnesses have confirmed, and the commits that it covers.
@@ -92,7 +93,7 @@ impl CatalogRollbackGuard {
             rows: rows.unguarded(),
             copies: Arc::new(EditionCopies::new(objects)),
             witnesses: None,
-            have_witnesses_failed: Arc::default(),
+            unwitnessed_raises: Arc::default(),
             lease: Arc::new(Lease::new(start).into()),
             witnessed_since: Arc::default(),
             uncopied: watch::Sender::default(),
@@ -292,17 +293,17 @@ impl CatalogRollbackGuard {
         Ok(self.rows.get(&Key::<Edition>::all()).await?.unwrap_or_default().0)
     }
 
+    /// Silent witnesses fail it only if they cannot be dismissed.
     async fn cover(&self, need: Need) -> Result<()> {
-        let cover = || self.raises.cover(need, || self.clone().raise_and_confirm().boxed());
-        match cover().await {
-            Err(error)
-                if error.kind() == ErrorKind::Unavailable
-                    && self.have_witnesses_failed.load(Ordering::SeqCst)
-                    && Box::pin(self.dismiss_witnesses(false)).await? =>
-            {
-                cover().await
+        loop {
+            let unwitnessed = self.unwitnessed_raises.load(Ordering::SeqCst);
+            match self.raises.cover(need, || self.clone().raise_and_confirm().boxed()).await {
+                Err(error)
+                    if error.kind() == ErrorKind::Unavailable
+                        && self.unwitnessed_raises.load(Ordering::SeqCst) > unwitnessed
+                        && Box::pin(self.dismiss_witnesses(false)).await? => {}
+                outcome => return outcome,
             }
-            outcome => outcome,
         }
     }
 
@@ -343,9 +344,8 @@ impl CatalogRollbackGuard {
         if listed_at.elapsed() > LISTING_LIFE {
             self.check_unused(raise.edition).await?;
         }
-        match &appointment {
-            Some(appointment) => self.have_witnessed(appointment, raises, listing.latest).await?,
-            None => self.have_witnesses_failed.store(false, Ordering::SeqCst),
+        if let Some(appointment) = &appointment {
+            self.have_witnessed(appointment, raises, listing.latest).await?;
         }
         self.copies.put(raise).await?;
         if is_first || appointment.is_some() {
@@ -356,8 +356,11 @@ impl CatalogRollbackGuard {
             self.is_start_unrecorded.store(false, Ordering::SeqCst);
         }
         if let Some(appointment) = appointment {
-            self.lease.lock().prove(&appointment, Proof::WitnessesAndCopy);
-            self.witnessed_since.lock().get_or_insert_with(Timestamp::now);
+            let mut lease = self.lease.lock();
+            lease.prove(&appointment, Proof::WitnessesAndCopy);
+            if lease.is_held() {
+                self.witnessed_since.lock().get_or_insert_with(Timestamp::now);
+            }
         }
         self.commits_copied.fetch_max(commits, Ordering::SeqCst);
         self.commits_confirmed.fetch_max(commits, Ordering::SeqCst);

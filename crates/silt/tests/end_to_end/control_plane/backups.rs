@@ -257,9 +257,10 @@ async fn a_tenant_whose_undelete_is_unconfirmed_takes_no_commit() {
 }
 
 /// Returns its URL once its compute runs, whether or not the fork is confirmed.
-async fn fork_and_start(shop: &Shop, name: &str) -> String {
+pub(super) async fn fork_and_start(shop: &Shop, fork: CreateBranch) -> String {
     let api = shop.api.retrying_for(Duration::ZERO).showing_unconfirmed();
-    let wanted = CreateBranch { start: true, ..CreateBranch::fork(name, "main") };
+    let wanted = CreateBranch { start: true, ..fork };
+    let name = &wanted.name;
     api.create_branch("shop", &wanted).await.ok();
     until("its compute runs", async || api.compute("shop", name).await.is_ok()).await;
     api.url("shop", name, Default::default()).await.unwrap().url
@@ -269,7 +270,7 @@ async fn fork_and_start(shop: &Shop, name: &str) -> String {
 async fn a_forks_compute_starts_before_the_fork_is_confirmed_and_admits_nobody_until_then() {
     let shop = Shop::start_with(without_witnesses(), CreateTenant::named("shop")).await;
     let editions = block_editions(&shop.cluster);
-    let url = fork_and_start(&shop, "new").await;
+    let url = fork_and_start(&shop, CreateBranch::fork("new", "main")).await;
     assert!(Session::try_connect(&url).await.is_err(), "an old catalog would lack its commits");
 
     std::fs::remove_file(&editions).unwrap();
@@ -283,7 +284,7 @@ async fn nor_until_its_first_members_are_stored_which_the_next_controller_sees_t
     let folder = shop.cluster.dir().join("objects/first-members");
     std::fs::remove_dir_all(&folder).unwrap();
     std::fs::write(&folder, "not a directory").unwrap();
-    let url = fork_and_start(&shop, "new").await;
+    let url = fork_and_start(&shop, CreateBranch::fork("new", "main")).await;
     shop.cluster.kill_node(CONTROLLER).await;
     shop.cluster.start_node(CONTROLLER).await;
     assert!(Session::try_connect(&url).await.is_err(), "an old catalog would sweep its objects");

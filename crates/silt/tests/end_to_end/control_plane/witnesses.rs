@@ -3,11 +3,11 @@
 use std::fs;
 use std::time::Duration;
 
-use silt_api::{CreateBranch, CreateTenant, NodeState};
+use silt_api::{At, CreateBranch, CreateTenant, NodeState};
 use silt_base::ErrorKind::Unavailable;
 use silt_testkit::{Cluster, files_under, until};
 
-use super::backups::block_folder;
+use super::backups::{block_folder, fork_and_start};
 use super::{Shop, assert_fails};
 
 const CONTROLLER: &str = "controller-1";
@@ -19,6 +19,23 @@ impl Shop {
             Self::start_with(Cluster::builder().embedded(), CreateTenant::named("shop")).await;
         shop.until_witnessed_by(&ACCEPTORS).await;
         shop
+    }
+
+    /// Five acceptors and no tenant. Also returns the three witnesses, and the other two.
+    async fn with_spare_acceptors() -> (Self, Vec<&'static str>, Vec<&'static str>) {
+        let cluster = Cluster::builder().embedded().arguments("--acceptors 5").start().await;
+        let api = cluster.api().await.retrying_for(silt_testkit::PATIENCE);
+        let shop = Shop { cluster, api };
+        shop.until_witnessed_by(&[]).await;
+        let all = ACCEPTORS.into_iter().chain(["acceptor-4", "acceptor-5"]);
+        let marks = || all.clone().filter(|it| shop.has_mark(it)).count();
+        until("the slowest has a mark too", async || marks() == 3).await;
+        let (witnesses, spares) = all.partition(|it| shop.has_mark(it));
+        (shop, witnesses, spares)
+    }
+
+    async fn nodes_down(&self) -> usize {
+        self.api.nodes().await.unwrap().iter().filter(|it| it.state == NodeState::Down).count()
     }
 
     fn has_mark(&self, acceptor: &str) -> bool {
@@ -171,19 +188,11 @@ async fn silent_witnesses_are_not_dismissed_behind_the_back_of_a_paused_controll
 
 #[tokio::test]
 async fn witnesses_that_were_lost_with_the_controller_are_drained_and_removed_with_no_loss() {
-    let cluster = Cluster::builder().embedded().arguments("--acceptors 5").start().await;
-    let api = cluster.api().await.retrying_for(silt_testkit::PATIENCE);
-    let shop = Shop { cluster, api };
+    let (shop, witnesses, spares) = Shop::with_spare_acceptors().await;
     let cluster = &shop.cluster;
-    shop.until_witnessed_by(&[]).await;
-    let all = ACCEPTORS.into_iter().chain(["acceptor-4", "acceptor-5"]);
-    let (witnesses, spares): (Vec<_>, Vec<_>) = all.partition(|it| shop.has_mark(it));
     // So `main` is on only one of the two that are lost.
     cluster.kill_node(witnesses[0]).await;
-    until("it is down", async || {
-        shop.api.nodes().await.unwrap().iter().any(|it| it.state == NodeState::Down)
-    })
-    .await;
+    until("it is down", async || shop.nodes_down().await > 0).await;
     cluster.create_tenant("shop").await.execute("create table steps as select 1 step").await;
     let url = cluster.url("shop/main").await;
     for node in [CONTROLLER, witnesses[1]] {
@@ -208,4 +217,75 @@ async fn witnesses_that_were_lost_with_the_controller_are_drained_and_removed_wi
     shop.until_status_names_silent_witnesses(false).await;
     shop.cool(&["main"]).await;
     assert_eq!(shop.steps("main").await, "1,2");
+}
+
+#[tokio::test]
+async fn no_change_or_url_fails_while_killed_witnesses_still_count_as_well() {
+    let shop = Shop::with_witnesses().await;
+    let lsn = shop.write("main", 1).await;
+    assert_eq!(shop.steps_at("main", lsn).await, "1");
+    let shop = Shop { api: shop.api.retrying_for(Duration::ZERO), ..shop };
+    let appointments = || shop.cluster.log_of(CONTROLLER).matches("appointed witnesses").count();
+    let before = appointments();
+    for acceptor in ACCEPTORS {
+        shop.cluster.kill_node(acceptor).await;
+    }
+    until("they count as down", async || {
+        shop.api.create_token(&Default::default()).await.unwrap();
+        assert_eq!(shop.steps_at("main", lsn).await, "1");
+        shop.nodes_down().await >= ACCEPTORS.len()
+    })
+    .await;
+    assert_eq!(appointments(), before, "dead acceptors were appointed");
+}
+
+#[tokio::test]
+async fn a_cluster_that_restarts_without_most_witnesses_is_read_and_rescued() {
+    let (shop, witnesses, spares) = Shop::with_spare_acceptors().await;
+    for spare in &spares {
+        shop.api.drain_node(spare).await.unwrap();
+    }
+    shop.cluster.create_tenant("shop").await.execute("create table steps (step int)").await;
+    let lsn = shop.write("main", 1).await;
+    shop.cool(&["main"]).await;
+    for spare in &spares {
+        shop.api.resume_node(spare).await.unwrap();
+    }
+    let restarted = [CONTROLLER, "pageserver-1", "pageserver-2"];
+    for node in restarted.iter().chain(&witnesses[..2]) {
+        shop.cluster.kill_node(node).await;
+    }
+    for node in restarted {
+        shop.cluster.start_node(node).await;
+    }
+    shop.until_status_names_silent_witnesses(true).await;
+    assert_eq!(shop.steps_at("main", lsn).await, "1");
+
+    until("it is stranded", async || shop.cluster.silt("rescue").await.contains("shop/main")).await;
+    shop.cluster.silt("rescue shop/main --accept-loss").await;
+    shop.write("main", 2).await;
+    assert_eq!(shop.steps("main").await, "1,2");
+}
+
+#[tokio::test]
+async fn a_started_fork_admits_nobody_until_the_witnesses_have_answered() {
+    let (shop, witnesses, _) = Shop::with_spare_acceptors().await;
+    let cluster = &shop.cluster;
+    cluster.create_tenant("shop").await.execute("create table steps as select 1 step").await;
+    shop.cool(&["main"]).await;
+    let at = Some(At::Position(cluster.lsn("shop/main").await));
+    // So the witnesses stay in office, and the fork's WAL goes to the other three acceptors.
+    block_folder(cluster, "catalog-editions");
+    shop.api.create_token(&Default::default()).await.unwrap();
+    witnesses[..2].iter().for_each(|it| cluster.pause_node(it));
+    until("they count as down", async || shop.nodes_down().await >= 2).await;
+
+    let url = fork_and_start(&shop, CreateBranch { at, ..CreateBranch::fork("new", "main") }).await;
+    assert_eq!(cluster.figure(CONTROLLER, "catalog_witnesses").await, 3, "the lease has ended");
+    let login = silt_testkit::Session::try_connect(&url).await;
+    assert!(login.is_err(), "an old catalog would lack its commits");
+
+    witnesses[..2].iter().for_each(|it| cluster.resume_node(it));
+    shop.write("new", 2).await;
+    assert_eq!(shop.steps("new").await, "1,2");
 }
