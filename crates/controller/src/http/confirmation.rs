@@ -39,8 +39,10 @@ pub async fn confirm_changes(
     };
     let ((response, reads), decision) = Decision::of(Read::all_of(next.run(request))).await;
     let status = response.status();
-    let tells_outcome =
-        status.is_success() || matches!(status, StatusCode::NOT_FOUND | StatusCode::CONFLICT);
+    // A rescue's repeat succeeds. Its conflicts say what to do first, also while witnesses are silent.
+    let tells_outcome = status.is_success()
+        || status == StatusCode::NOT_FOUND
+        || status == StatusCode::CONFLICT && last != "rescue";
     if is_exempt || !tells_outcome {
         return response;
     }

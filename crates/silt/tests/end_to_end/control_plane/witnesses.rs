@@ -261,8 +261,11 @@ async fn a_cluster_that_restarts_without_most_witnesses_is_read_and_rescued() {
     shop.until_status_names_silent_witnesses(true).await;
     assert_eq!(shop.steps_at("main", lsn).await, "1");
 
-    until("it is stranded", async || shop.cluster.silt("rescue").await.contains("shop/main")).await;
-    shop.cluster.silt("rescue shop/main --accept-loss").await;
+    until("they count as down", async || shop.nodes_down().await >= 2).await;
+    let rescue = "rescue shop/main --accept-loss";
+    let refusal = shop.cluster.try_silt(rescue).await.failure();
+    assert!(refusal.contains("add --switched-off"), "{refusal}");
+    shop.cluster.silt(&format!("{rescue} --switched-off {}", witnesses[..2].join(","))).await;
     shop.write("main", 2).await;
     assert_eq!(shop.steps("main").await, "1,2");
 }
