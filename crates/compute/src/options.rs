@@ -9,8 +9,9 @@ use silt_postgres::directory::LOADED_DIRECTORIES_MAX;
 use silt_wire::transport::lanes::LaneOptions;
 
 const SCRATCH_LIMIT_MIN: u64 = 8 << 20;
-const TRUSTED_EXTENSIONS: &str = "autoinc,bloom,earthdistance,insert_username,moddatetime,\
-    pg_buffercache,pg_stat_statements,pgrowlocks,postgis,vector";
+/// Their scripts only declare objects, and name none but their own and built-in ones.
+const TRUSTED_EXTENSIONS: &str = "autoinc,bloom,insert_username,moddatetime,\
+    pg_buffercache,pg_stat_statements,pgrowlocks,vector";
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -77,7 +78,8 @@ pub struct Options {
     #[arg(long = "postgres-setting", env = "SILT_POSTGRES_SETTINGS", value_delimiter = ';')]
     pub postgres_settings: Vec<String>,
     /// The extensions that a database's owner may create, besides those that Postgres trusts. List
-    /// none that gives ordinary roles files, programs or an untrusted language
+    /// none that gives ordinary roles files, programs or an untrusted language, or whose script can
+    /// run the owner's code, as that of earthdistance can
     #[arg(long, env = "SILT_TRUSTED_EXTENSIONS", value_delimiter = ',')]
     #[arg(default_value = TRUSTED_EXTENSIONS)]
     pub trusted_extensions: Vec<String>,

@@ -16,15 +16,16 @@ use libc::FILE;
 use rustix::io::{Errno, Result};
 
 use crate::extensions::{TRUSTING_LINE, is_trusted};
-use crate::postgres::extensions::{self, FunctionHook, UtilityHook};
+use crate::postgres::extensions::{self, CALL_STARTS, Callee, Hooks};
 
-static NEXT_HOOKS: OnceLock<(UtilityHook, Option<FunctionHook>)> = OnceLock::new();
+static NEXT_HOOKS: OnceLock<Hooks> = OnceLock::new();
 /// Whether the last utility statement outside a script was `CREATE EXTENSION`.
 static IS_CREATING: AtomicBool = AtomicBool::new(false);
 
 /// For the postmaster, whose children inherit the hooks.
 pub unsafe fn follow() {
-    NEXT_HOOKS.get_or_init(|| unsafe { extensions::replace_hooks(on_utility, on_function) });
+    NEXT_HOOKS
+        .get_or_init(|| unsafe { extensions::replace_hooks(on_utility, on_function, on_call) });
 }
 
 /// The control file at `path`, with the extension marked as trusted, if it is to be.
@@ -75,4 +76,13 @@ unsafe extern "C" fn on_function(id: u32) -> bool {
         unsafe { extensions::check_owner_of_function(id) };
     }
     NEXT_HOOKS.wait().1.is_some_and(|next| unsafe { next(id) })
+}
+
+unsafe extern "C" fn on_call(event: c_int, callee: *const Callee, state: *mut c_void) {
+    if event == CALL_STARTS && extensions::is_running_script() {
+        unsafe { extensions::check_owner_of_function((*callee).id) };
+    }
+    if let Some(next) = NEXT_HOOKS.wait().2 {
+        unsafe { next(event, callee, state) };
+    }
 }

@@ -8,6 +8,18 @@ type Pointer = *mut c_void;
 pub type UtilityHook =
     unsafe extern "C" fn(Pointer, Pointer, bool, c_int, Pointer, Pointer, Pointer, Pointer);
 pub type FunctionHook = unsafe extern "C" fn(u32) -> bool;
+pub type CallHook = unsafe extern "C" fn(c_int, *const Callee, Pointer);
+pub type Hooks = (UtilityHook, Option<FunctionHook>, Option<CallHook>);
+
+/// `FHET_START`, in `fmgr.h`.
+pub const CALL_STARTS: c_int = 0;
+
+/// How `FmgrInfo` begins, in `fmgr.h`.
+#[repr(C)]
+pub struct Callee {
+    _address: Pointer,
+    pub id: u32,
+}
 
 /// SQLSTATEs 42501 and 0A000, at six bits a character.
 const INSUFFICIENT_PRIVILEGE: c_int = 4 | 2 << 6 | 5 << 12 | 1 << 24;
@@ -27,14 +39,12 @@ fn variable<T>(name: &CStr) -> *mut T {
 }
 
 /// Has Postgres call `utility` to run a utility statement, and `lookup` before it calls or inlines
-/// a function that is not built in. Returns what it would have called.
+/// a function that is not built in. For one that has settings it skips `lookup`, and calls `call`
+/// around each use. Returns what it would have called.
 ///
 /// # Safety
 /// The hooks must call those in turn.
-pub unsafe fn replace_hooks(
-    utility: UtilityHook,
-    lookup: FunctionHook,
-) -> (UtilityHook, Option<FunctionHook>) {
+pub unsafe fn replace_hooks(utility: UtilityHook, lookup: FunctionHook, call: CallHook) -> Hooks {
     // SAFETY: these are their types in `utility.h` and `fmgr.h`.
     unsafe {
         let earlier =
@@ -42,6 +52,7 @@ pub unsafe fn replace_hooks(
         (
             earlier.or(function(c"standard_ProcessUtility")).expect("Postgres exports it"),
             variable::<Option<FunctionHook>>(c"needs_fmgr_hook").replace(Some(lookup)),
+            variable::<Option<CallHook>>(c"fmgr_hook").replace(Some(call)),
         )
     }
 }
