@@ -196,8 +196,10 @@ impl LocalCluster {
                     listed.inspect_err(|error| *last_failure = error.clone()).unwrap_or_default()
                 }
             };
+            // A node serves before the controller has heard so, and may get no work until then.
+            let is_heard = |state| !matches!(state, NodeState::Down | NodeState::Starting);
             let has_joined = |node: &LocalNode| {
-                listed.iter().any(|entry| entry.name == node.name && entry.state != NodeState::Down)
+                listed.iter().any(|entry| entry.name == node.name && is_heard(entry.state))
             };
             if nodes.iter().all(has_joined) {
                 return Ok(());

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
 
+use silt_api::NodeState;
 use silt_testkit::{Cluster, Session, Signal, run, send_signal, until};
 use tokio::process::Command;
 
@@ -53,6 +54,28 @@ async fn down_and_up_lose_nothing_and_leave_nothing() {
     cluster.silt("up --detach").await;
     assert_eq!(Session::connect(&url).await.value("select note from notes").await, "fork");
     assert_eq!(cluster.connect("shop/main").await.value("select note from notes").await, "main");
+}
+
+#[tokio::test]
+async fn up_waits_until_the_controller_has_heard_every_node_serve() {
+    let cluster = Cluster::start_embedded().await;
+    let api = cluster.api().await;
+    cluster.pause_node("compute-1");
+    cluster.kill_node("controller-1").await;
+
+    // The new controller lists the host as starting at first, and then as down.
+    let mut up = std::pin::pin!(cluster.silt("up --detach"));
+    let host_is_down = until("the host counts as down", async || {
+        let nodes = api.nodes().await.unwrap_or_default();
+        nodes.iter().any(|it| it.name.as_str() == "compute-1" && it.state == NodeState::Down)
+    });
+    tokio::select! {
+        _ = &mut up => panic!("`silt up` returned before the controller heard the host"),
+        () = host_is_down => {}
+    }
+    cluster.resume_node("compute-1");
+    up.await;
+    assert_eq!(cluster.create_tenant("shop").await.value("select 1").await, "1");
 }
 
 #[tokio::test]
