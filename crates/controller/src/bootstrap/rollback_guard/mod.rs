@@ -213,6 +213,7 @@ impl CatalogRollbackGuard {
             error = self.record_and_check() => error,
             error = self.keep_witnesses() => error,
             error = self.keep_copying() => error,
+            error = self.keep_forgetting_witnessed() => error,
             never = self.forget_confirmed() => match never {},
             never = self.copies.keep_deleting_old() => match never {},
         }
@@ -258,7 +259,6 @@ impl CatalogRollbackGuard {
                 let seen = self.seen.lock().await.edition;
                 check(self.edition().await?, seen)?;
                 self.confirm_own(self.rows.commits()).await?;
-                self.forget_witnessed().await?;
                 if listed_at.elapsed() >= LIST_INTERVAL {
                     self.check_current().await?;
                     listed_at = Instant::now();
@@ -272,6 +272,19 @@ impl CatalogRollbackGuard {
             match look.await {
                 Err(error) if error.kind() == ErrorKind::Damaged => return error,
                 Err(error) => tracing::debug!(%error, "cannot record the catalog's edition"),
+                Ok(()) => {}
+            }
+        }
+    }
+
+    /// At once, since a controller that starts without its witnesses shows no change that is still marked.
+    async fn keep_forgetting_witnessed(&self) -> Error {
+        let mut witnessed = self.uncopied.subscribe();
+        loop {
+            let _ = tokio::time::timeout(INTERVAL, witnessed.changed()).await;
+            match self.forget_witnessed().await {
+                Err(error) if error.kind() == ErrorKind::Damaged => return error,
+                Err(error) => tracing::debug!(%error, "cannot forget confirmed changes"),
                 Ok(()) => {}
             }
         }
