@@ -257,7 +257,7 @@ mod tests {
 
     #[test]
     fn every_step_reads_back_as_it_was_written() {
-        let text = "profile tiny shards 2
+        let text = "profile tiny shards 2 postgres 17
 sql main/d0/1 select 1;  select '&'
 together main/d0/4 select 1; select 2 ;& b1/d2/5 vacuum t0
 kill-node pageserver-1 main/d0/4 select 1 ;& b1/d2/5 vacuum t0
