@@ -19,8 +19,11 @@ impl ClusterVersion {
     /// Acceptors witness the catalog, and tenants have a major version of Postgres.
     pub const WITNESSES: Self = Self(2);
 
+    /// Nodes drain before they restart, cleanups and imports resume, and roles and tokens have narrower rights.
+    pub const DRAINING: Self = Self(3);
+
     /// The versions at which this program can be a node.
-    pub const SUPPORTED: RangeInclusive<Self> = Self::WITNESSES..=Self::WITNESSES;
+    pub const SUPPORTED: RangeInclusive<Self> = Self::DRAINING..=Self::DRAINING;
 
     /// Fails with `Conflict` unless a program that supports `range` can join a cluster at `self`.
     pub fn check_within(self, range: &RangeInclusive<Self>) -> Result<()> {

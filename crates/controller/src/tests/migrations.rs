@@ -289,7 +289,7 @@ async fn a_catalog_of_version_1_is_raised_before_it_is_opened() {
     stored().await.unwrap_err();
     controller.bootstrap.check_catalog().await.unwrap();
     let raised = stored().await.unwrap().unwrap();
-    assert_eq!(raised.cluster, ClusterVersion::WITNESSES);
+    assert_eq!(raised.cluster, ClusterVersion::DRAINING);
     assert_eq!(raised.migrated, migrations::version_of_a_new_cluster().migrated);
 }
 

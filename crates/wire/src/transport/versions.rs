@@ -25,7 +25,7 @@ pub struct Versions {
 impl Versions {
     /// What this program speaks. Raise `newest` when a released compact message changes, and keep
     /// its old form for older connections. Raising `oldest` makes an upgrade stop the whole cluster.
-    pub const SUPPORTED: Self = Self { oldest: Version(11), newest: Version(11) };
+    pub const SUPPORTED: Self = Self { oldest: Version(12), newest: Version(12) };
 
     /// The server's choice. A refusal is read at both ends, so it names them by their part.
     pub(super) fn agree_with(self, client: Self) -> Result<Version> {
