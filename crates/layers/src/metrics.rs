@@ -31,6 +31,7 @@ metrics! {
     refused_appends: Counter = "Batches refused because background work is behind",
     uploaded_bytes: Counter = "Layers written to object storage",
     rewritten_bytes: Counter = "Layers written by merges and cleanup",
+    relinked_bytes: Counter = "Layers that merges kept, as they overlapped no other",
     deleted_objects: Counter = "Replaced and orphaned objects that were deleted",
     background_failures: Counter = "Flushes, merges and uploads that failed",
 }

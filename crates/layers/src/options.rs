@@ -38,7 +38,7 @@ impl Options {
             resident_for: Duration::from_hours(4 * 24),
             unflushed_bytes: GIB / 2,
             spill_bytes: 8 * GIB,
-            background_threads: 4,
+            background_threads: 8,
             tuning: Tuning::default(),
         }
     }

@@ -18,6 +18,9 @@ use crate::{Image, Options, Origin, Timeline, TimelineName, Tuning};
 
 /// Prefetch requests under way, of up to 2 MiB each. One tenant gets half of them.
 const PREFETCHES_AT_ONCE: usize = 32;
+/// Each upload, and each key range that is being merged, holds a layer in memory.
+const UPLOADS_AT_ONCE: usize = 8;
+const MERGES_AT_ONCE: usize = 16;
 const MANIFESTS_AT_ONCE: usize = 16;
 
 /// Opens timelines and images. It keeps nothing of one that nobody holds.
@@ -63,10 +66,10 @@ impl Store {
             writers: Writers::default(),
             owner_epochs: Arc::default(),
             threads: Threads::new(options.background_threads)?,
-            local_turns: Turns::new(options.background_threads),
-            draft_turns: Turns::new(2 * options.background_threads),
-            upload_turns: Turns::new(2 * options.background_threads),
-            merge_turns: Turns::new(options.background_threads / 2),
+            local_turns: Turns::new(options.background_threads / 2),
+            draft_turns: Turns::new(options.background_threads),
+            upload_turns: Turns::new(UPLOADS_AT_ONCE),
+            merge_turns: Turns::new(MERGES_AT_ONCE),
             prefetch_turns: Turns::new(PREFETCHES_AT_ONCE),
             manifest_hedge: Hedge::default(),
             images: Mutex::default(),

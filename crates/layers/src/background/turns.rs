@@ -9,7 +9,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Work queues first for its tenant's share, half of the places, and only then for a place. So a
 /// tenant with a thousand jobs is ahead of another's by a few at most. Long jobs queue again after
-/// every layer.
+/// every layer or key range.
 pub struct Turns {
     places: Arc<Semaphore>,
     share: usize,
@@ -25,6 +25,11 @@ impl Turns {
     pub fn new(places: usize) -> Self {
         let places = places.max(2);
         Self { places: Semaphore::new(places).into(), share: places / 2, shares: Mutex::default() }
+    }
+
+    /// How many turns one tenant can have at once.
+    pub fn share(&self) -> usize {
+        self.share
     }
 
     pub async fn take(&self, tenant: TenantId) -> Turn {

@@ -1,20 +1,23 @@
-//! Reads runs from end to end, past the caches.
+//! Reads runs in the order of their keys. It uses what the caches have, and adds nothing to them.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use bytes::{Buf, Bytes};
-use silt_base::{Context, Error, ErrorKind, Key, Lsn, Result};
+use futures::future::try_join_all;
+use silt_base::{Error, ErrorKind, Key, KeyRange, Result};
 
+use super::blocks::BlockReader;
 use crate::erasures::{Erasure, Gathered};
-use crate::format::{Block, Directory, Extent};
+use crate::format::Directory;
 use crate::sorted_run::SortedRun;
 use crate::storage::Layer;
 use crate::timeline::Core;
 use crate::version::Entry;
 
-const READ_AHEAD_BYTES: u64 = 1 << 20;
+/// The requests that all cursors of one reader have in flight, and the most for one of them.
+const REQUESTS_AT_ONCE: usize = 12;
+const REQUESTS_PER_RUN_MAX: usize = 4;
 
 /// Says whether no version of a key in a run is wanted. A block of only such keys is not read, so
 /// damage in it does no harm.
@@ -32,18 +35,12 @@ struct Cursor<'a> {
     core: &'a Core,
     run: &'a SortedRun,
     is_garbage: IsGarbage<'a>,
-    next_layer: usize,
-    layer: Option<OpenLayer<'a>>,
+    keys: KeyRange,
+    requests: usize,
+    unopened: std::vec::IntoIter<&'a Arc<Layer>>,
+    open: Option<BlockReader>,
     /// The rest of one block. Empty only at the end of the run.
     entries: VecDeque<Entry>,
-}
-
-struct OpenLayer<'a> {
-    layer: &'a Layer,
-    directory: Directory,
-    next_block: usize,
-    /// The bytes from the next block on that were read already.
-    ahead: Bytes,
 }
 
 impl<'a> Merged<'a> {
@@ -57,19 +54,30 @@ impl<'a> Merged<'a> {
         runs: &'a [Arc<SortedRun>],
         is_garbage: IsGarbage<'a>,
     ) -> Result<Self> {
+        Self::open_range(core, runs, Key::MIN..=Key::MAX, is_garbage).await
+    }
+
+    /// As [`Self::open_without`], but gives only the versions of `keys`.
+    pub async fn open_range(
+        core: &'a Core,
+        runs: &'a [Arc<SortedRun>],
+        keys: KeyRange,
+        is_garbage: IsGarbage<'a>,
+    ) -> Result<Self> {
         let mut cursors = Vec::new();
         for run in runs {
-            let mut cursor = Cursor {
+            cursors.push(Cursor {
                 core,
                 run,
                 is_garbage,
-                next_layer: 0,
-                layer: None,
+                keys: keys.clone(),
+                requests: (REQUESTS_AT_ONCE / runs.len()).clamp(1, REQUESTS_PER_RUN_MAX),
+                unopened: Vec::from_iter(run.layers_in(keys.clone())).into_iter(),
+                open: None,
                 entries: VecDeque::new(),
-            };
-            cursor.refill().await?;
-            cursors.push(cursor);
+            });
         }
+        try_join_all(cursors.iter_mut().map(Cursor::refill)).await?;
         Ok(Self { cursors, current: None })
     }
 
@@ -97,79 +105,23 @@ impl Cursor<'_> {
     async fn refill(&mut self) -> Result<()> {
         tokio::task::consume_budget().await;
         while self.entries.is_empty() {
-            let (layer, outcome) = match &mut self.layer {
-                Some(open) if open.next_block < open.directory.blocks.len() => {
-                    if open.skip_next_if(|key| (self.is_garbage)(self.run, key)) {
-                        continue;
-                    }
-                    (open.layer, open.decode_next(self.core, &mut self.entries).await)
-                }
-                _ => {
-                    let Some(layer) = self.run.layers.get(self.next_layer) else { break };
-                    self.next_layer += 1;
-                    let directory = layer.read_directory(&self.core.shared.objects).await;
-                    let open = |directory| {
-                        let ahead = Bytes::new();
-                        self.layer = Some(OpenLayer { layer, directory, next_block: 0, ahead });
-                    };
-                    (&**layer, directory.map(open))
-                }
+            let Some(open) = &mut self.open else {
+                let Some(layer) = self.unopened.next() else { break };
+                let Self { core, run, is_garbage, ref keys, requests, .. } = *self;
+                let directory = directory_of(core, run, layer).await?;
+                let is_wanted = |key| !is_garbage(run, key);
+                let open =
+                    BlockReader::new(&core.shared, layer, directory, keys, is_wanted, requests);
+                self.open = Some(open);
+                continue;
             };
-            if let Err(error) = outcome {
-                return Err(blame(self.core, self.run, layer, error).await);
+            match open.decode_next(&mut self.entries).await {
+                Ok(true) => {}
+                Ok(false) => self.open = None,
+                Err(error) => return Err(blame(self.core, self.run, &open.layer, error).await),
             }
         }
         Ok(())
-    }
-}
-
-impl OpenLayer<'_> {
-    /// Passes over the next block if all its keys are garbage, and says whether it did.
-    fn skip_next_if(&mut self, is_garbage: impl Fn(Key) -> bool) -> bool {
-        let Directory { blocks, .. } = &self.directory;
-        let end = blocks.get(self.next_block + 1).map_or(self.directory.key_count(), |next| {
-            next.key_number + u32::from(next.resumes_at != Lsn::ZERO)
-        });
-        let start = blocks[self.next_block];
-        let skips = (start.key_number..end).all(|number| is_garbage(self.directory.key(number)));
-        if skips {
-            self.ahead.advance(self.ahead.len().min(start.extent.length as usize));
-            self.next_block += 1;
-        }
-        skips
-    }
-
-    async fn decode_next(&mut self, core: &Core, entries: &mut VecDeque<Entry>) -> Result<()> {
-        let start = self.directory.blocks[self.next_block];
-        let block = Block::decode(&self.read(core, start.extent).await?).context(self.layer)?;
-        self.next_block += 1;
-        let next_key_number = self.directory.blocks.get(self.next_block).map(|it| it.key_number);
-        for versions in block.versions().chunk_by(|one, next| one.key_number == next.key_number) {
-            let number = versions[0].key_number;
-            let (key, links) = (self.directory.key(number), self.directory.links(number));
-            let begins_here = number != start.key_number || start.resumes_at == Lsn::ZERO;
-            let ends_here = Some(number) != next_key_number;
-            entries.extend(versions.iter().enumerate().map(|(index, version)| Entry {
-                key,
-                position: version.position,
-                kind: version.kind,
-                bytes: block.value(version),
-                follows: links.follows.filter(|_| begins_here && index == 0),
-                depth: links.depth.filter(|_| ends_here && index + 1 == versions.len()),
-            }));
-        }
-        Ok(())
-    }
-
-    async fn read(&mut self, core: &Core, extent: Extent) -> Result<Bytes> {
-        if self.ahead.len() < extent.length as usize {
-            let blocks_end = self.layer.record.directory.offset;
-            let end = blocks_end.min(extent.range().end + READ_AHEAD_BYTES);
-            self.ahead = self.layer.read(&core.shared.objects, extent.offset..end).await?;
-        }
-        let bytes = self.ahead.split_to(self.ahead.len().min(extent.length as usize));
-        extent.verify(&bytes).context(self.layer)?;
-        Ok(bytes)
     }
 }
 
@@ -186,8 +138,8 @@ pub async fn erasures_of(core: &Core, runs: &[Arc<SortedRun>]) -> Result<Vec<Era
 }
 
 /// The directory of one of `run`'s layers.
-pub async fn directory_of(core: &Core, run: &SortedRun, layer: &Layer) -> Result<Directory> {
-    match layer.read_directory(&core.shared.objects).await {
+pub async fn directory_of(core: &Core, run: &SortedRun, layer: &Layer) -> Result<Arc<Directory>> {
+    match core.shared.cache.directory_once(layer).await {
         Ok(directory) => Ok(directory),
         Err(error) => Err(blame(core, run, layer, error).await),
     }

@@ -2,11 +2,14 @@
 //!
 //! Both read neighbouring runs in the order of their keys and write one run in their place.
 
+mod blocks;
 mod clean;
 mod cursor;
 mod gain;
 mod merge;
 mod plan;
+mod ranges;
+mod relink;
 mod rewrite;
 mod thin;
 

@@ -1,4 +1,4 @@
-//! Writes the run that replaces others, one turn for each layer.
+//! Writes the run that replaces others, or one key range of it.
 
 use std::sync::Arc;
 
@@ -75,9 +75,11 @@ impl<'a> Output<'a> {
     pub async fn push(&mut self, entry: &Entry) -> Result<()> {
         while let Some(layer) = self.writer.cut_before(entry) {
             Box::pin(self.destination.store(self.core, layer, self.is_hot)).await?;
-            // Queues again, so that other tenants get a turn between two layers.
-            self.turn = None;
-            self.turn = Some(self.destination.take_turn(self.core).await);
+            // Flushes share the local turns, and must not wait for more than a layer.
+            if matches!(self.destination, Destination::Spill(_)) {
+                self.turn = None;
+                self.turn = Some(self.destination.take_turn(self.core).await);
+            }
         }
         self.writer.push(entry);
         Ok(())

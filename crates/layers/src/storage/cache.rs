@@ -259,6 +259,36 @@ impl Cache {
         Ok(entry.0)
     }
 
+    /// A layer's directory, for a reader that will not come back: nothing is cached for it.
+    pub async fn directory_once(&self, layer: &Layer) -> Result<Arc<Directory>> {
+        if let Some(Item::Directory(directory)) = self.part(layer.record.id, Part::Directory) {
+            return Ok(directory);
+        }
+        let bytes = self.read_once(layer, &[layer.record.directory]).await?;
+        Directory::decode(&bytes).map(Arc::new).context(layer)
+    }
+
+    /// The verified bytes of neighbouring `extents`, from the disk cache if it has them all. They
+    /// are not added to it.
+    pub async fn read_once(&self, layer: &Layer, extents: &[Extent]) -> Result<Bytes> {
+        let range = extents[0].offset..extents[extents.len() - 1].range().end;
+        let verify = |bytes: &Bytes| {
+            extents.iter().try_for_each(|extent| {
+                let from_extent = &bytes[(extent.offset - range.start) as usize..];
+                extent.verify(&from_extent[..extent.length as usize])
+            })
+        };
+        if let Some(bytes) = self.chunks.read_cached(layer, range.clone()).await {
+            if verify(&bytes).is_ok() {
+                return Ok(bytes);
+            }
+            METRICS.damaged_copies.inc();
+            self.chunks.remove(layer, range.clone());
+        }
+        let bytes = layer.read(&self.objects, range.clone()).await?;
+        verify(&bytes).context(layer).map(|()| bytes)
+    }
+
     async fn read_verified(&self, layer: &Arc<Layer>, extent: Extent) -> Result<Bytes> {
         if !layer.is_spilled() {
             let bytes = self.chunks.read(layer, extent.range()).await?;

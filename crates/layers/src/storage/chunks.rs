@@ -158,6 +158,17 @@ impl Chunks {
         })
     }
 
+    /// The bytes of `range`, if all of them are on the disk.
+    pub async fn read_cached(&self, layer: &Layer, range: Range<u64>) -> Option<Bytes> {
+        let mut pieces = Vec::new();
+        for number in self.numbers(range.clone()) {
+            let (piece, start) = (self.clip(&range, number), number * self.chunk_bytes);
+            let within = piece.start - start..piece.end - start;
+            pieces.push(self.disk.read((layer.record.id, number), within).await?);
+        }
+        Some(pieces.concat().into())
+    }
+
     /// Brings those of `numbers` that are lacking to the disk, with at most one request.
     pub async fn prefetch(self: &Arc<Self>, layer: &Arc<Layer>, numbers: Range<u64>) -> Result<()> {
         let Some(request) = self.request_lacking(layer, numbers) else { return Ok(()) };

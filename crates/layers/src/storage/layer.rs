@@ -112,10 +112,6 @@ impl Layer {
         Ok(bytes)
     }
 
-    pub async fn read_directory(&self, objects: &Objects) -> Result<Directory> {
-        Directory::decode(&self.read_verified(objects, self.record.directory).await?).context(self)
-    }
-
     /// The whole layer, with every checksum verified.
     pub async fn read_whole(&self, objects: &Objects) -> Result<(Bytes, Directory)> {
         let bytes = self.read(objects, 0..self.record.bytes()).await?;

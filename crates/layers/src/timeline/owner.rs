@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use futures::{StreamExt, stream};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use parking_lot::Mutex;
@@ -248,13 +249,15 @@ impl Owner {
         if let Some(upto) = spilled.last().map(|run| run.upto).filter(|_| !keeps_originals) {
             self.hold(upto).await?;
         }
+        let layers = spilled.iter().flat_map(|run| run.layers.clone());
+        let puts = stream::iter(Vec::from_iter(layers.map(|layer| self.upload_layer(layer))));
+        let mut puts = puts.buffered(self.core.shared.upload_turns.share());
         for run in spilled {
             let mut uploads = self.uploads();
             for layer in &run.layers {
-                let _turn = self.core.shared.upload_turns.take(self.core.tenant()).await;
-                match layer.read_whole(&self.core.shared.objects).await {
-                    Ok((bytes, _)) => uploads.put(layer.record.clone(), bytes, true).await?,
-                    Err(error) => return self.core.recover(layer, error).await,
+                match puts.next().await.expect("each layer has a put")? {
+                    Ok(upload) => uploads.extend(upload),
+                    Err(unread) => return self.core.recover(layer, unread).await,
                 }
             }
             self.update(|snapshot| {
@@ -265,6 +268,17 @@ impl Owner {
             })?;
         }
         Ok(())
+    }
+
+    /// The inner error says that the local layer could not be read.
+    async fn upload_layer(&self, layer: Arc<Layer>) -> Result<Result<Uploads>> {
+        let _turn = self.core.shared.upload_turns.take(self.core.tenant()).await;
+        let mut upload = self.uploads();
+        match layer.read_whole(&self.core.shared.objects).await {
+            Ok((bytes, _)) => upload.put(layer.record.clone(), bytes, true).await?,
+            Err(unread) => return Ok(Err(unread)),
+        }
+        Ok(Ok(upload))
     }
 
     /// Returns a snapshot whose stored part is what this owner epoch's newest manifest says.
@@ -363,6 +377,16 @@ impl Owner {
 impl Uploads {
     pub fn owner(&self) -> &Owner {
         &self.owner
+    }
+
+    pub fn layers(&self) -> &[Arc<Layer>] {
+        &self.layers
+    }
+
+    /// Takes over the layers of `next`, whose keys come after these.
+    pub fn extend(&mut self, mut next: Self) {
+        self.layers.append(&mut next.layers);
+        self.pins.append(&mut next.pins);
     }
 
     /// Uploads the next layer, and copies it to the disk cache if `is_hot` or resident.

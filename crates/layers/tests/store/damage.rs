@@ -103,7 +103,7 @@ async fn a_damaged_object_is_a_clear_error_and_scrub_names_it() {
 #[tokio::test(start_paused = true)]
 async fn a_missing_layer_is_damage_even_to_the_estimate_of_a_cleanup() {
     let world = World::new().await;
-    let node = world.node();
+    let node = world.node_with(0, without_caches);
     let timeline = node.root(name(1)).await;
     let owner = node.own(&timeline).await;
     write_pages(&timeline, 0..50, 0).await;
@@ -139,7 +139,10 @@ async fn damage_in_what_was_erased_does_not_stop_cleanup() {
 #[tokio::test(start_paused = true)]
 async fn cleanup_goes_round_damaged_layers_and_takes_them_in_once_they_are_mended() {
     let world = World::new().await;
-    let node = world.node_with(0, |options| options.tuning.merge_width = 100);
+    let node = world.node_with(0, |options| {
+        without_caches(options);
+        options.tuning.merge_width = 100;
+    });
     let timeline = node.root(name(1)).await;
     let (owner, mut lost) = (node.own(&timeline).await, Vec::new());
     for round in 0..30 {

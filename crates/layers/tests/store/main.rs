@@ -7,6 +7,7 @@ mod history;
 mod large_records;
 mod last_copy;
 mod limits;
+mod merges;
 mod model;
 mod overflow;
 mod ownership;

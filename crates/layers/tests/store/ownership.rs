@@ -37,7 +37,7 @@ async fn a_failed_flush_does_not_advance_the_uploaded_position() {
 async fn a_crash_at_any_step_of_upload_and_cleanup_loses_nothing_and_leaks_nothing() {
     for steps in 0.. {
         let world = World::new().await;
-        let node = world.node();
+        let node = world.node_with(0, without_caches);
         let timeline = node.root(name(1)).await;
         let owner = node.own(&timeline).await;
         let point = write_pages(&timeline, 0..150, 1).await;
@@ -186,7 +186,7 @@ async fn a_generation_serves_a_reopened_timeline_only_once_its_earlier_owner_is_
 #[tokio::test(start_paused = true)]
 async fn a_timeline_deleted_under_its_cleanup_is_not_reported_as_damaged() {
     let world = World::new().await;
-    let node = world.node();
+    let node = world.node_with(0, without_caches);
     let timeline = node.root(name(1)).await;
     let owner = node.own(&timeline).await;
     let head = write_pages(&timeline, 0..50, 1).await;

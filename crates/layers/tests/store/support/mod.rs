@@ -174,6 +174,11 @@ impl World {
     }
 }
 
+/// So that merges and cleanup find no local copy, and meet what is in object storage.
+pub fn without_caches(options: &mut Options) {
+    (options.memory_cache_bytes, options.disk_cache_bytes) = (0, 0);
+}
+
 fn small_options(directory: &std::path::Path) -> Options {
     Options {
         memory_cache_bytes: 8 << 20,

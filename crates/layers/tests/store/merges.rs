@@ -1,0 +1,105 @@
+//! What uploads and merges cost: requests, how many follow one another, and bytes written again.
+
+use std::ops::Range;
+
+use silt_base::{Change, Lsn};
+use silt_layers::{Options, Owner, Timeline};
+use tokio::time::{Duration, Instant, sleep};
+
+use crate::support::*;
+
+const ROUND_TRIP_MS: u64 = 20;
+/// Six runs of this many pages are merged. Each has about twenty layers.
+const PAGES: u32 = 2400;
+
+struct Load {
+    world: World,
+    node: Node,
+    timeline: Timeline,
+    owner: Owner,
+}
+
+impl Load {
+    async fn new(adjust: impl FnOnce(&mut Options)) -> Self {
+        let world = World::new().await;
+        let node = world.node_with(0, |options| {
+            options.tuning.memtable_bytes = 64 << 20;
+            adjust(options);
+        });
+        node.link.faults.lock().delay_min_ms = ROUND_TRIP_MS / 2;
+        let timeline = node.root(name(1)).await;
+        Self { owner: node.own(&timeline).await, world, node, timeline }
+    }
+
+    async fn add_run(&self, blocks: Range<u32>, seed: u64) -> Lsn {
+        write_pages(&self.timeline, blocks, seed).await;
+        self.owner.upload().await.unwrap()
+    }
+
+    /// Six runs over the same keys. Returns the round trips of the last upload, and of the merge.
+    async fn overwrite(&self) -> [u64; 2] {
+        let (mut ends, mut began) = (Vec::new(), Instant::now());
+        for seed in 0..6 {
+            began = Instant::now();
+            ends.push(self.add_run(0..PAGES + 10 * seed as u32, seed).await);
+        }
+        let uploaded = Instant::now();
+        while self.timeline.backlog().runs > 1 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        let times = [uploaded - began, uploaded.elapsed()];
+        quiesce().await;
+        let reader = self.world.node().root(name(1)).await;
+        for (seed, end) in (0..).zip(ends) {
+            assert_pages(&reader, 0..PAGES, seed, end).await;
+        }
+        times.map(|time| time.as_millis() as u64 / ROUND_TRIP_MS)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_reads_local_copies_and_puts_its_layers_side_by_side() {
+    let load = Load::new(|_| ()).await;
+    let gets_before = load.node.link.faults.lock().gets;
+    let [upload, merge] = load.overwrite().await;
+    assert_eq!(load.node.link.faults.lock().gets, gets_before);
+    assert!(upload <= 10 && merge <= 25, "{upload} and {merge} round trips");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_without_local_copies_overlaps_its_reads() {
+    let [_, merge] = Load::new(without_caches).await.overwrite().await;
+    assert!(merge <= 50, "{merge} round trips");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_of_a_growing_table_keeps_the_layers_that_no_later_run_touches() {
+    const INDEX: u32 = 1_000_000;
+    let load = Load::new(|_| ()).await;
+    // Each run's last layer goes on into an index, and so encloses all later runs.
+    let add_run = async |number: u32| {
+        write_pages(&load.timeline, INDEX..INDEX + 1 + 10 * number, 0).await;
+        load.add_run(number * PAGES..(number + 1) * PAGES, 0).await
+    };
+    for number in 0..5 {
+        add_run(number).await;
+    }
+    let (before, earlier) = (load.world.layers(name(1)).await, load.timeline.ingested());
+    // One layer gets these, and encloses all that lies between them.
+    write_pages(&load.timeline, 50..51, 7).await;
+    write_pages(&load.timeline, 3000..3001, 7).await;
+    append(&load.timeline, [Change::Erase(key(5000)..=key(5001))]).await;
+    let head = add_run(5).await;
+    quiesce().await;
+
+    assert_eq!(load.timeline.backlog().runs, 1);
+    let after = load.world.layers(name(1)).await;
+    let rewritten = before.iter().filter(|layer| !after.contains(layer)).count();
+    assert!(before.len() >= 95 && rewritten <= 8, "{rewritten} of {}", before.len());
+    let reader = load.world.node().root(name(1)).await;
+    assert_pages(&reader, 0..5 * PAGES, 0, earlier).await;
+    for (blocks, seed) in [(50..51, 7), (51..3000, 0), (3000..3001, 7), (5002..6 * PAGES, 0)] {
+        assert_pages(&reader, blocks, seed, head).await;
+    }
+    assert_eq!(reader.get(key(5000), head).await.unwrap().value, None);
+}
