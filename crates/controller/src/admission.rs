@@ -84,6 +84,7 @@ mod tests {
             token: TokenId::generate(),
             tenant: Some(TenantId::generate()),
             is_forks_only: false,
+            source: None,
             address: Ipv4Addr::LOCALHOST.into(),
         };
         let mut held = Vec::new();

@@ -10,7 +10,9 @@ use silt_base::{Error, Result, TenantId, TokenId};
 use silt_wire::{Principal, Secrets};
 
 use crate::cluster::Clocks;
-use crate::rows::{AuditEntry, Caller, Receipt, RequestId, Row, Rows, Tenant, Token, TokenLimits};
+use crate::rows::{
+    AuditEntry, Caller, Receipt, RequestId, Row, Rows, Source, Tenant, Token, TokenLimits,
+};
 
 const NOTE_LENGTH_MAX: usize = 200;
 
@@ -42,13 +44,14 @@ impl Tokens {
             Certainty::Guessed => check(self.rows.guesses().await?).await.ok(),
             Certainty::Read => None,
         };
-        let TokenLimits { is_forks_only, expires_at } = match guess {
+        let TokenLimits { is_forks_only, expires_at, source } = match guess {
             Some(limits) => limits,
             None => self.rows.transact(check).await?,
         };
+        let source = source.map(|(source, _)| source);
         match expires_at.filter(|end| *end <= self.latest_time()) {
             Some(end) => Err(Error::denied(format_args!("the token expired at {end}"))),
-            None => Ok(Caller { token: id, tenant, is_forks_only, address }),
+            None => Ok(Caller { token: id, tenant, is_forks_only, source, address }),
         }
     }
 
@@ -62,6 +65,7 @@ impl Tokens {
     pub async fn create(
         &self,
         tenant: Option<&Tenant>,
+        source: Option<Source>,
         wanted: &CreateToken,
         request: RequestId,
     ) -> Result<(Token, silt_wire::Token)> {
@@ -69,8 +73,12 @@ impl Tokens {
         if *is_forks_only && tenant.is_none() {
             return Err(Error::invalid("a forks-only token needs a tenant"));
         }
+        if wanted.from.is_some() && !is_forks_only {
+            return Err(Error::invalid("only a forks-only token can be confined to one branch"));
+        }
+        let source = source.zip(wanted.from.clone());
         let expires_at = ttl_seconds.map(|ttl| Timestamp::now() + Duration::from_secs(ttl));
-        let limits = TokenLimits { is_forks_only: *is_forks_only, expires_at };
+        let limits = &TokenLimits { is_forks_only: *is_forks_only, expires_at, source };
         if note.chars().count() > NOTE_LENGTH_MAX {
             return Err(Error::invalid(format_args!(
                 "a note has at most {NOTE_LENGTH_MAX} letters"
@@ -87,14 +95,15 @@ impl Tokens {
                 note: note.to_owned(),
                 created_at: Timestamp::now(),
                 is_revoked: false,
-                limits,
+                limits: limits.clone(),
             };
             transaction.put(&token);
             let kind = if *is_forks_only { "forks-only" } else { "full" };
+            let from = wanted.from.as_ref().map_or_else(String::new, |it| format!(" from {it}"));
             let until = expires_at.map_or_else(String::new, |end| format!(", until {end}"));
             let entry = audit(request, "token.create", &token);
             entry
-                .with_detail(format_args!("{kind}{until}, noted as {note:?}"))
+                .with_detail(format_args!("{kind}{from}{until}, noted as {note:?}"))
                 .record(&transaction);
             transaction.put(&Receipt { made: Some(token.id.to_string()), ..Receipt::new(request) });
             Ok(token)

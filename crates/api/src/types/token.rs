@@ -15,6 +15,8 @@ pub struct Token {
     /// It can fork, and can use only the forks that such tokens made.
     #[serde(default)]
     pub forks_only: bool,
+    /// The one branch that it can fork. It can then use only the forks that it made itself.
+    pub from: Option<String>,
     pub note: String,
     pub created_at: Timestamp,
     /// When it stops working.
@@ -32,6 +34,9 @@ pub struct CreateToken {
     /// For CI: it can fork, and can open, reset and delete only the forks that such tokens made.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub forks_only: bool,
+    /// Confines a forks-only token to this branch, as it is from now on, and to its own forks.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub from: Option<String>,
     /// The token stops working after this long.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ttl_seconds: Option<u64>,

@@ -63,12 +63,13 @@ impl Branches {
                     self.quota.grant(path.tenant, request.caller).await?;
                 }
                 let (parent, timeline) = self.open_parent(&transaction, path, &branch).await?;
-                let (head, eras) = self.fork_point(&transaction, &parent, &timeline, None).await?;
+                let (head, eras) =
+                    self.fork_point(&transaction, request.caller, &parent, &timeline, None).await?;
                 let child = history::add_fork(&transaction, &head);
                 eras.inherit(&transaction, &child);
                 let timeline = child.id;
                 let change = Change::Replace { timeline, forked_at: head.position, keep_as: None };
-                record(&transaction, branch, change);
+                record(&transaction, branch.rewound(), change);
                 transaction.put(&Receipt::new(request));
                 let detail = format_args!("to {} at {}", parent.name, head.position);
                 path.audit(request, "branch.reset").with_detail(detail).record(&transaction);
@@ -104,8 +105,8 @@ impl Branches {
             if request.caller.tenant.is_some() {
                 granted?;
             }
-            let (point, eras) =
-                self.fork_point(&transaction, &branch, &timeline, Some(wanted.at)).await?;
+            let (by, at) = (request.caller, Some(wanted.at));
+            let (point, eras) = self.fork_point(&transaction, by, &branch, &timeline, at).await?;
             let child = history::add_fork(&transaction, &point);
             eras.inherit(&transaction, &child);
             let now = Box::pin(self.history.clocks.now()).await?;
@@ -482,7 +483,7 @@ fn record_restore(
         forked_at: branch.forked_at.min(child.start),
         keep_as: Some(keep_as.to_owned()),
     };
-    record(transaction, branch, change);
+    record(transaction, branch.rewound(), change);
 }
 
 /// Such as `main-before-20270104T100000.250Z`.

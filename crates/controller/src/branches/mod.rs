@@ -167,8 +167,8 @@ impl Branches {
             tenant.check_room_to_write(false)?;
             let grant = self.quota.grant(&tenant, request.caller).await?;
             let (parent, timeline) = Box::pin(self.open_at(&transaction, from, wanted.at)).await?;
-            let (point, mut eras) =
-                Box::pin(self.fork_point(&transaction, &parent, &timeline, wanted.at)).await?;
+            let fork = self.fork_point(&transaction, request.caller, &parent, &timeline, wanted.at);
+            let (point, mut eras) = Box::pin(fork).await?;
             let moment = self.history.moment(&point, wanted.at).await;
             let now = Box::pin(self.history.clocks.now()).await?;
             // A reset refuses the times from here on, so this must not be too late.
@@ -194,6 +194,7 @@ impl Branches {
                 branch.disposability = Disposability::Disposable;
             }
             branch.safeguards.is_by_forks_only = request.caller.is_forks_only;
+            branch.safeguards.made_by = request.caller.source.and(Some(request.caller.token));
             put_branch(&transaction, &branch);
             transaction.put(&Receipt::new(request));
             let detail = format_args!("from {} at {}", from.name, point.position);
@@ -267,6 +268,7 @@ pub fn new_branch(name: &str, timeline: &Timeline, created_at: Timestamp) -> Bra
         continues: None,
         disposability: Disposability::Never,
         has_superuser: false,
+        rewinds: 0,
     }
 }
 

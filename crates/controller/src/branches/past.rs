@@ -5,16 +5,20 @@ use silt_base::{Error, Result, planted};
 
 use super::{BranchPath, Branches};
 use crate::history::{self, Point};
-use crate::rows::{Branch, Eras, Timeline, Transaction};
+use crate::rows::{Branch, Caller, Eras, Timeline, Transaction};
 
 impl Branches {
     /// The point that `at` names, or the head. The past needs no majority of acceptors, even while
     /// a change waits for one.
-    pub async fn resolve(&self, path: BranchPath<'_>, at: Option<At>) -> Result<(Branch, Point)> {
+    pub async fn resolve(
+        &self,
+        path: BranchPath<'_>,
+        at: Option<At>,
+    ) -> Result<(Branch, Timeline, Point)> {
         let resolve = self.rows.transact(|transaction| async move {
             let (branch, timeline) = self.open_at(&transaction, path, at).await?;
             let point = self.point(&transaction, &branch, &timeline, at).await?;
-            Ok((branch, point))
+            Ok((branch, timeline, point))
         });
         resolve.await
     }
@@ -75,6 +79,7 @@ impl Branches {
     pub(super) async fn fork_point(
         &self,
         transaction: &Transaction,
+        caller: Caller,
         branch: &Branch,
         timeline: &Timeline,
         at: Option<At>,
@@ -82,6 +87,7 @@ impl Branches {
         let at = at.filter(|_| !planted::is_on("fork-ignores-its-position"));
         let point = self.point(transaction, branch, timeline, at);
         let (point, eras) = tokio::try_join!(point, Eras::of(transaction, timeline.id))?;
+        caller.require_right_to_read(branch, timeline, point.position)?;
         let point = point.check_depth()?;
         Box::pin(self.history.secure(&point)).await?;
         Ok((point, eras))

@@ -213,7 +213,9 @@ async fn get_url(
                 |transaction| async move { caller.reconfirm(&transaction, path.tenant).await };
             let tenant = &controller.rows.transact(check).await?;
             let resolve = controller.branches.resolve(BranchPath { tenant, name }, query.at);
-            resolve.await.map(|(branch, point)| (branch, Some(point.position)))?
+            let (branch, timeline, point) = resolve.await?;
+            caller.require_right_to_read(&branch, &timeline, point.position)?;
+            (branch, Some(point.position))
         } else {
             (controller.branches.get_for(caller, path).await?, None)
         };
@@ -233,7 +235,7 @@ async fn get_lsn(
     on: OnBranch,
     Query(query): Query<AtQuery>,
 ) -> Reply<Position> {
-    let (_, point) = controller.branches.resolve(on.path(), query.at).await?;
+    let (.., point) = controller.branches.resolve(on.path(), query.at).await?;
     Ok(Json(Position { lsn: point.position }))
 }
 

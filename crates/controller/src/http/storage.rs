@@ -41,7 +41,7 @@ async fn get_page(
     // Raw pages bypass Postgres's own permissions.
     on.call.caller.require_operator()?;
     let key = silt_postgres::key::parse(&page.key).map_err(Error::not_found)?;
-    let (_, point) = controller.branches.resolve(on.path(), query.at).await?;
+    let (.., point) = controller.branches.resolve(on.path(), query.at).await?;
     Ok(Json(controller.inspector.page(&point, key).await?))
 }
 

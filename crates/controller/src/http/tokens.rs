@@ -9,6 +9,7 @@ use utoipa_axum::routes;
 
 use super::extract::{Body, Operator, Path, Query};
 use super::{Reply, Routes, Shared, list};
+use crate::branches::BranchPath;
 use crate::rows;
 
 pub fn routes() -> Routes {
@@ -50,7 +51,15 @@ async fn create_token(
             Some(name) => Some(controller.tenants.get(name).await?),
             None => None,
         };
-        controller.tokens.create(tenant.as_ref(), &wanted, request).await
+        let source = match tenant.as_ref().zip(wanted.from.as_deref()) {
+            Some((tenant, name)) => {
+                let path = BranchPath { tenant, name };
+                let (branch, _, head) = controller.branches.resolve(path, None).await?;
+                Some(rows::Source::new(&branch, head.position))
+            }
+            None => None,
+        };
+        controller.tokens.create(tenant.as_ref(), source, &wanted, request).await
     };
     let (token, secret) = controller.rows.answer(request, create).await?;
     Ok(Json(Token { secret: Some(secret.reveal().to_owned()), ..show(token) }))
@@ -70,12 +79,13 @@ async fn revoke_token(
 
 fn show(token: rows::Token) -> Token {
     let rows::Token { id, tenant, note, created_at, limits, .. } = token;
-    let rows::TokenLimits { is_forks_only: forks_only, expires_at } = limits;
+    let rows::TokenLimits { is_forks_only: forks_only, expires_at, source } = limits;
     Token {
         id: id.to_string(),
         tenant: tenant.map(|(_, name)| name),
         note,
         forks_only,
+        from: source.map(|(_, name)| name),
         created_at,
         expires_at,
         secret: None,

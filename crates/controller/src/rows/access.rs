@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use silt_api::Timestamp;
 use silt_base::{Context, Error, ErrorKind, Result, TenantId, TokenId};
 
-use super::{Branch, Key, Row, Rows, Tenant, Transaction};
+use super::{Branch, Key, Row, Rows, Source, Tenant, Transaction};
 
 pub const RECEIPTS_KEPT_FOR: Duration = Duration::from_secs(3600);
 /// A copy of a request that is held up for longer could outlive the receipt of another copy.
@@ -28,10 +28,12 @@ pub struct Token {
     pub limits: TokenLimits,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TokenLimits {
     pub is_forks_only: bool,
     pub expires_at: Option<Timestamp>,
+    /// With the branch's name, which is only for people.
+    pub source: Option<(Source, String)>,
 }
 
 impl Token {
@@ -69,6 +71,8 @@ pub struct Caller {
     pub tenant: Option<TenantId>,
     /// Only ever set together with `tenant`.
     pub is_forks_only: bool,
+    /// Only ever set together with `is_forks_only`.
+    pub source: Option<Source>,
     pub address: IpAddr,
 }
 
@@ -107,10 +111,15 @@ impl Caller {
     /// away from forks-only tokens for good.
     pub fn require_access(self, branch: &Branch) -> Result<()> {
         let safeguards = branch.safeguards;
-        match !self.is_forks_only || safeguards.is_by_forks_only && !safeguards.was_protected {
+        // Another token's fork may show what this one must not see.
+        let (is_its_fork, makers) = match self.source {
+            Some(_) => (safeguards.made_by == Some(self.token), "it"),
+            None => (safeguards.is_by_forks_only, "such tokens"),
+        };
+        match !self.is_forks_only || is_its_fork && !safeguards.was_protected {
             true => Ok(()),
             false => Err(Error::denied(format_args!(
-                "a forks-only token can use only the forks that such tokens made, and not {}",
+                "a forks-only token can use only the forks that {makers} made, and not {}",
                 branch.name
             ))),
         }
@@ -157,7 +166,7 @@ impl RequestId {
     #[cfg(test)]
     pub fn new(id: u128) -> Self {
         let (token, address) = (TokenId::FIRST, IpAddr::from([127, 0, 0, 1]));
-        Self::by(Caller { token, tenant: None, is_forks_only: false, address }, id)
+        Self::by(Caller { token, tenant: None, is_forks_only: false, source: None, address }, id)
     }
 
     /// Adds the parsed body, so that a repeat may differ in spacing and in the order of its fields.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use silt_api::{FIRST_BRANCH, Timestamp};
-use silt_base::{Lsn, Result, TenantId, TimelineId};
+use silt_base::{Lsn, Result, TenantId, TimelineId, TokenId};
 
 use super::{Clock, Key, Row, TimelineRef};
 
@@ -58,6 +58,9 @@ pub struct Branch {
     /// leave itself a way back. No reset or restore brings a fork's state into its parent.
     #[serde(default)]
     pub has_superuser: bool,
+    /// How often it was reset or restored. Either can bring back data that had been masked.
+    #[serde(default)]
+    pub rewinds: u32,
 }
 
 /// Whether a branch's writers claim its timeline. Only `Disposable` ever changes, and only to
@@ -94,6 +97,8 @@ pub struct Safeguards {
     pub is_long_lived: bool,
     /// A forks-only token made it.
     pub is_by_forks_only: bool,
+    /// The token that made it, if that is confined to one source.
+    pub made_by: Option<TokenId>,
 }
 
 impl Safeguards {
@@ -102,6 +107,7 @@ impl Safeguards {
         was_protected: true,
         is_long_lived: false,
         is_by_forks_only: false,
+        made_by: None,
     };
 }
 
@@ -127,6 +133,10 @@ pub enum Change {
 }
 
 impl Branch {
+    pub fn rewound(self) -> Self {
+        Self { rewinds: self.rewinds + 1, ..self }
+    }
+
     pub fn at(tenant: TenantId, name: &str) -> Key<Self> {
         Key::new(format_args!("{tenant}/{name}"))
     }

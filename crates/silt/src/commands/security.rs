@@ -63,6 +63,9 @@ pub enum Token {
         /// For CI: it can fork, and can open, reset and delete only the forks that such tokens made
         #[arg(long, requires = "tenant")]
         forks_only: bool,
+        /// Let it fork only this branch, as it is from now on, and use only its own forks
+        #[arg(long, requires = "forks_only", value_name = "BRANCH")]
+        from: Option<String>,
         /// How long it works, like 30days [default: until it is revoked]
         #[arg(long, visible_alias = "expires-in", value_name = "DURATION", value_parser = seconds)]
         ttl: Option<u64>,
@@ -83,8 +86,8 @@ impl Token {
     pub async fn run(self, context: &Context) -> Result<()> {
         let (client, output) = (context.client()?, context.output);
         match self {
-            Self::Create { tenant, forks_only, ttl, note } => {
-                let request = CreateToken { tenant, forks_only, ttl_seconds: ttl, note };
+            Self::Create { tenant, forks_only, from, ttl, note } => {
+                let request = CreateToken { tenant, forks_only, from, ttl_seconds: ttl, note };
                 let token = client.create_token(&request).await?;
                 output.show(&token, cell(token.secret.as_ref()))
             }
@@ -92,7 +95,11 @@ impl Token {
                 let tokens = client.tokens().await?;
                 let rows = tokens.iter().map(|token| {
                     let tenant = cell(token.tenant.as_ref());
-                    let scope = if token.forks_only { "forks only" } else { "full" }.to_owned();
+                    let scope = match &token.from {
+                        Some(branch) => format!("forks of {branch}"),
+                        None if token.forks_only => "forks only".to_owned(),
+                        None => "full".to_owned(),
+                    };
                     let (created, expires) =
                         (time(token.created_at), cell(token.expires_at.map(time)));
                     [token.id.clone(), tenant, scope, created, expires, token.note.clone()]

@@ -2,8 +2,9 @@
 
 use reqwest::Method;
 use serde_json::{Value, json};
-use silt_api::{CreateBranch, IDEMPOTENCY_KEY, UrlQuery};
+use silt_api::{At, CreateBranch, IDEMPOTENCY_KEY, RestoreBranch, UrlQuery};
 use silt_base::ErrorKind::Denied;
+use silt_base::Lsn;
 use silt_testkit::{Session, run, until};
 
 use super::{Shop, assert_fails, steps};
@@ -96,6 +97,56 @@ async fn no_operation_lets_a_forks_only_token_change_or_open_another_branch() {
         "forks",
     );
     assert_eq!(shop.cluster.json("audit shop").await, before);
+}
+
+#[tokio::test]
+async fn a_token_for_one_branch_sees_nothing_else_and_nothing_from_before_it_was_made() {
+    let shop = Shop::start().await;
+    let secret = shop.write("main", 1).await;
+    shop.fork("masked", "main", None).await.unwrap();
+    let token = async || shop.api.with_token(Some(&shop.token("--forks-only --from masked").await));
+    token().await.create_branch("shop", &CreateBranch::fork("early", "masked")).await.unwrap();
+    let half_masked = shop.write("masked", 2).await;
+    shop.cluster.connect("shop/masked").await.execute("delete from steps").await;
+    let ci = token().await;
+    let fork = async |name, from, at: Option<Lsn>| {
+        let wanted = CreateBranch { at: at.map(At::from), ..CreateBranch::fork(name, from) };
+        let url = ci.create_branch("shop", &wanted).await?.url.unwrap();
+        Ok(steps(&Session::connect(&url).await).await)
+    };
+
+    let later = shop.write("masked", 3).await;
+    shop.write("masked", 4).await;
+    assert_eq!(fork("pr", "masked", None).await.unwrap(), "3,4");
+    assert_eq!(fork("past", "masked", Some(later)).await.unwrap(), "3");
+    assert_eq!(fork("nested", "pr", None).await.unwrap(), "3,4");
+    ci.reset_branch("shop", "past").await.unwrap();
+
+    for other in ["main", "early"] {
+        assert_fails(fork("x", other, None).await, Denied, "only the branch");
+        assert_fails(ci.url("shop", other, UrlQuery::default()).await, Denied, "that it made");
+    }
+    for at in [secret, half_masked] {
+        assert_fails(fork("x", "masked", Some(at)).await, Denied, "cannot see");
+        assert_fails(fork("x", "pr", Some(at)).await, Denied, "cannot see");
+        let past = UrlQuery { at: Some(at.into()), admin: false };
+        assert_fails(ci.url("shop", "pr", past).await, Denied, "cannot see");
+        let restore = RestoreBranch { at: at.into(), keep_as: None };
+        assert_fails(ci.restore_branch("shop", "pr", &restore).await, Denied, "cannot see");
+    }
+
+    // Each of these brings the secret back under the same name.
+    let restore = format!("restore shop/masked --at {half_masked}");
+    for change in [&restore, "reset shop/masked"] {
+        let ci = token().await;
+        shop.cluster.silt(&format!("branch {change}")).await;
+        let forked = ci.create_branch("shop", &CreateBranch::fork("x", "masked")).await;
+        assert_fails(forked, Denied, "reset or restored");
+    }
+    assert_fails(ci.reset_branch("shop", "pr").await, Denied, "reset or restored");
+    shop.api.delete_branch("shop", "masked").await.unwrap();
+    shop.fork("masked", "main", None).await.unwrap();
+    assert_fails(fork("x", "masked", None).await, Denied, "only the branch");
 }
 
 #[tokio::test]
