@@ -19,6 +19,7 @@ mod residency;
 pub mod roster;
 mod shards;
 mod skew;
+mod stand_ins;
 mod wal_search;
 
 pub use acceptor_names::AcceptorNames;

@@ -58,8 +58,7 @@ impl Residency {
         standby_interval: Duration,
     ) -> Result<()> {
         let shards = Shard::all(lineage.shard_count).zip(routes).map(|(shard, route)| async move {
-            let subject = Subject { lineage: Some(lineage.clone()), shard: shard.number };
-            let held = self.server(route[0], OPEN_TIMEOUT).warm(subject, at).await?;
+            let held = self.warm_on(route[0], lineage, shard.number, at).await?;
             let Some(&standby) = route.get(1).filter(|_| held.bytes >= self.standby_from) else {
                 return Ok(());
             };
@@ -77,6 +76,18 @@ impl Residency {
             Ok(())
         });
         join_all(shards).await.into_iter().collect()
+    }
+
+    /// Has `node` open what is read at `at`, and begin to download it.
+    pub async fn warm_on(
+        &self,
+        node: NodeName,
+        lineage: &Arc<Lineage>,
+        shard: u8,
+        at: Lsn,
+    ) -> Result<ShardResidency> {
+        let subject = Subject { lineage: Some(lineage.clone()), shard };
+        self.server(node, OPEN_TIMEOUT).warm(subject, at).await
     }
 
     /// What each shard's owner holds of it, and any other server of its route that holds some.

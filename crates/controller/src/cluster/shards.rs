@@ -14,7 +14,8 @@ use silt_wire::{Dialer, Role};
 
 use super::residency::Residency;
 use super::roster::Roster;
-use super::{Nodes, balance, placement};
+use super::stand_ins::ReadyCopies;
+use super::{Nodes, placement};
 use crate::metrics::METRICS;
 use crate::rows::{Owned, Owner, Owners, Row, Rows, Transaction};
 
@@ -33,6 +34,7 @@ pub struct Shards {
     pub(super) nodes: Arc<Nodes>,
     dialer: Dialer,
     pub residency: Arc<Residency>,
+    pub(super) ready_copies: ReadyCopies,
     /// Held while a shard is moved for balance.
     pub(super) relieving: Arc<tokio::sync::Mutex<()>>,
 }
@@ -40,7 +42,14 @@ pub struct Shards {
 impl Shards {
     pub fn new(rows: Rows, nodes: Arc<Nodes>, dialer: Dialer, standby_from: u64) -> Self {
         let residency = Residency::new(dialer.clone(), standby_from);
-        Self { rows, nodes, dialer, residency, relieving: Arc::default() }
+        Self {
+            rows,
+            nodes,
+            dialer,
+            residency,
+            ready_copies: ReadyCopies::default(),
+            relieving: Arc::default(),
+        }
     }
 
     /// Owners for the shards of a new tenant.
@@ -88,13 +97,6 @@ impl Shards {
             .iter()
             .map(|owner| placement::route(&roster, tenant, owner.node))
             .collect())
-    }
-
-    /// For each of a new fork's `routes`, a server that should answer in place of a busy owner.
-    pub fn stand_ins(&self, tenant: TenantId, routes: &Routes) -> Vec<Option<NodeName>> {
-        let roster = self.nodes.roster();
-        let choose = |route: &Vec<_>| balance::stand_in(&roster, tenant, route, rand::random());
-        routes.iter().map(choose).collect()
     }
 
     /// Hands `node` a generation that nobody has had, if the shard is its own.

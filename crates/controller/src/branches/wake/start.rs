@@ -176,7 +176,7 @@ impl Waker {
         let token = self.secrets.sign(&bearer)?;
         let (label, is_fork) = (branch.path.to_string(), branch.is_fork);
         let stand_ins = match is_fork {
-            true => self.shards.stand_ins(lineage.tenant, &routes),
+            true => self.shards.stand_ins(&lineage, &routes),
             false => Vec::new(),
         };
         Ok(ComputeSpec {
