@@ -22,13 +22,17 @@ impl StopRequests {
             _ = self.terminate.recv() => Signal::TERM,
         }
     }
+
+    /// Turns a request to stop into an error, also one that came before `work` began.
+    pub async fn interrupt<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        tokio::select! {
+            outcome = work => outcome,
+            _ = self.next() => Err(Error::unavailable("interrupted")),
+        }
+    }
 }
 
 /// Turns a request to stop into an error.
 pub async fn unless_interrupted<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
-    let mut stop_requests = StopRequests::listen()?;
-    tokio::select! {
-        outcome = work => outcome,
-        _ = stop_requests.next() => Err(Error::unavailable("interrupted")),
-    }
+    StopRequests::listen()?.interrupt(work).await
 }

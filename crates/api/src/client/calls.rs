@@ -163,6 +163,22 @@ impl Client {
         self.call(Method::POST, &["tenants", tenant, "branches", branch, "reset"], nothing).await
     }
 
+    pub async fn create_empty_branch(
+        &self,
+        tenant: &str,
+        branch: &str,
+        request: &CreateEmptyBranch,
+    ) -> Result<Branch> {
+        let path = ["tenants", tenant, "branches", branch, "create-empty"];
+        self.call(Method::POST, &path, json(request)).await
+    }
+
+    /// Replaces the branch by a new fork of the head of `with`.
+    pub async fn replace_branch(&self, tenant: &str, branch: &str, with: &str) -> Result<Branch> {
+        let path = ["tenants", tenant, "branches", branch, "replace"];
+        self.call(Method::POST, &path, json(&ReplaceBranch { with: with.into() })).await
+    }
+
     pub async fn rotate_password(&self, tenant: &str, branch: &str) -> Result<Branch> {
         let path = ["tenants", tenant, "branches", branch, "rotate-password"];
         self.call(Method::POST, &path, nothing).await

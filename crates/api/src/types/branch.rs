@@ -117,6 +117,22 @@ pub struct Restored {
     pub kept: Branch,
 }
 
+/// Makes a branch that holds an empty database.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateEmptyBranch {
+    /// Deletes the branch after this long.
+    pub ttl_seconds: Option<u64>,
+}
+
+/// Gives a branch the present state of another. Its URL stays.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ReplaceBranch {
+    /// Another branch of the same tenant.
+    pub with: String,
+}
+
 /// Which of a branch's URLs to return.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]

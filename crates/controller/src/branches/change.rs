@@ -343,7 +343,8 @@ impl Branches {
             return Ok(());
         };
         let timeline = self.fork_at_end(transaction, old, end).await?;
-        let branch = Branch { timeline, change: None, expires_at: None, ..branch };
+        let mut branch = Branch { timeline, change: None, expires_at: None, ..branch };
+        branch.safeguards.is_protected = false;
         let row = DeletedBranch { deleted_at: Timestamp::now(), purge_at, sealed: old.id, branch };
         transaction.put(&row.purge_task());
         transaction.put(&row);

@@ -7,6 +7,7 @@ mod logins;
 mod past;
 mod protection;
 mod quota;
+mod replace;
 mod rotation;
 mod sanitizing;
 mod undelete;

@@ -10,6 +10,7 @@ mod deleted;
 mod extract;
 mod held_logs;
 mod nodes;
+mod replace;
 mod rescue;
 mod storage;
 mod tenants;
@@ -85,6 +86,7 @@ pub fn router(controller: Shared) -> Router {
         .merge(tokens::routes())
         .merge(tenants::routes())
         .merge(branches::routes())
+        .merge(replace::routes())
         .merge(deleted::routes())
         .merge(audit::routes())
         .merge(authority::routes())

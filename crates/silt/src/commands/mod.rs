@@ -14,6 +14,7 @@ mod doctor;
 mod export;
 mod import;
 mod logs;
+mod masking;
 mod node;
 mod rescue;
 mod run;
@@ -48,6 +49,9 @@ pub enum Command {
     /// Manage tenants: each is a database with all its branches
     #[command(subcommand)]
     Tenant(tenant::Command),
+    /// Draft the rules by which an import hides personal data
+    #[command(subcommand)]
+    Masking(masking::Command),
     /// Fork, list, rewind and delete branches
     #[command(subcommand)]
     Branch(branch::Command),
@@ -96,7 +100,7 @@ pub enum Command {
 
 impl Command {
     pub fn needs_many_threads(&self) -> bool {
-        matches!(self, Self::Serve(_) | Self::Bench(_))
+        matches!(self, Self::Serve(_) | Self::Bench(_) | Self::Tenant(tenant::Command::Import(_)))
     }
 
     pub fn is_page_server(&self) -> bool {
@@ -112,6 +116,7 @@ impl Command {
             Self::Diff(diff) => return diff.run(context).await,
             Self::Node(command) => command.run(context).await?,
             Self::Tenant(command) => command.run(context).await?,
+            Self::Masking(command) => command.run(context).await?,
             Self::Branch(command) => command.run(context).await?,
             Self::Url(url) => url.run(context).await?,
             Self::Psql(psql) => psql.run(context).await?,

@@ -5,6 +5,7 @@
 mod branches;
 mod compute;
 mod control_plane;
+mod copies;
 mod costs;
 mod log;
 mod page_servers;

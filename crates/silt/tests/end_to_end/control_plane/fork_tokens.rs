@@ -76,6 +76,7 @@ async fn no_operation_lets_a_forks_only_token_change_or_open_another_branch() {
         for (method, _) in methods.as_object().unwrap() {
             let body = match path.rsplit('/').next().unwrap() {
                 "restore" => json!({ "at": at }),
+                "replace" => json!({ "with": "main" }),
                 "sanitized" => json!({ "timeline": staging.timeline, "has_changed": true }),
                 "{branch}" => json!({ "ttl_seconds": 1 }),
                 "branches" if method == "post" => continue,

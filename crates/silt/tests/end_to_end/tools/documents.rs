@@ -40,6 +40,16 @@ async fn moving_a_database_out_and_in() {
 }
 
 #[tokio::test]
+async fn from_a_hosted_database_to_a_masked_run() {
+    let prelude = r#"silt tenant create hosted
+        silt psql hosted/main -c "create table users as select 7 as id, 'ada@example.com' as email"
+        PRODUCTION=$(silt url hosted/main)"#;
+    let printed = follow(prelude, "docs/production-copy.md").await;
+    assert!(printed.contains(" 7 | ") && printed.contains('@'), "{printed}");
+    assert!(!printed.contains("example.com"), "{printed}");
+}
+
+#[tokio::test]
 async fn protecting_and_undeleting() {
     let printed = follow("", "docs/access.md").await;
     for expected in ["it is protected", " 1000\n(1 row)", "branch.undelete"] {

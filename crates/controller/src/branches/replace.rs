@@ -1,0 +1,101 @@
+//! Loading a branch anew without anyone seeing it half loaded: an empty branch to load, and a
+//! replacement of one branch's state by another's.
+
+use std::time::Duration;
+
+use silt_api::{CreateEmptyBranch, FIRST_BRANCH, check_branch_name};
+use silt_base::{Error, Result};
+
+use super::change::record;
+use super::{BranchPath, Branches, new_branch, put_branch, taken};
+use crate::history;
+use crate::rows::{Branch, Change, Receipt, RequestId, Sanitized, Timeline};
+
+impl Branches {
+    /// Makes a branch that forks from the tenant's image, as `main` once did. It shares no history,
+    /// so it keeps none alive.
+    pub async fn create_empty(
+        &self,
+        path: BranchPath<'_>,
+        wanted: &CreateEmptyBranch,
+        request: RequestId,
+    ) -> Result<Branch> {
+        check_branch_name(path.name)?;
+        let create = self.rows.transact(|transaction| async move {
+            let tenant = path.tenant.check_alive(&transaction).await?;
+            match (Receipt::find(&transaction, request).await?, transaction.get(&path.key()).await?)
+            {
+                (Some(_), made) => return Ok((made.ok_or_else(|| path.not_found())?, None)),
+                (None, Some(_)) => return Err(taken(path)),
+                (None, None) => {}
+            }
+            // An earlier release's image has ways to a superuser.
+            if tenant.owns_image || tenant.policy.sanitized != Sanitized::Always {
+                return Err(Error::conflict(format_args!(
+                    "{} has no empty state to start from, since it was made of a server's files or \
+                     by an earlier release; use a new tenant",
+                    tenant.facts.name
+                )));
+            }
+            tenant.check_room_to_write(false)?;
+            let grant = self.quota.grant(&tenant, request.caller).await?;
+            let main = BranchPath { name: FIRST_BRANCH, ..path };
+            let (_, main) = self.open_to_read(&transaction, main).await?;
+            let image_end = self.history.ancestry(&main).await?.last().start;
+            let timeline = Timeline::first(tenant.facts, image_end);
+            let now = Box::pin(self.history.clocks.now()).await?;
+            let time_to_live = wanted.ttl_seconds.map(Duration::from_secs);
+            let branch = Branch {
+                expires_at: time_to_live.map(|life| now.own + life),
+                time_to_live,
+                ..new_branch(path.name, &timeline, now.earliest())
+            };
+            transaction.put(&timeline);
+            put_branch(&transaction, &branch);
+            transaction.put(&Receipt::new(request));
+            path.audit(request, "branch.create").with_detail("empty").record(&transaction);
+            Ok((branch, Some(grant)))
+        });
+        Ok(create.await?.0)
+    }
+
+    /// Points `path` at a fork of the head of `with`. As after a reset, the old state of a branch
+    /// that was ever protected can be undeleted.
+    pub async fn replace(
+        &self,
+        path: BranchPath<'_>,
+        with: &str,
+        request: RequestId,
+    ) -> Result<Branch> {
+        let with = BranchPath { name: with, ..path };
+        if with.name == path.name {
+            return Err(Error::invalid(format_args!("{path} cannot replace itself")));
+        }
+        let begin = self.rows.transact(|transaction| async move {
+            if Receipt::find(&transaction, request).await?.is_some() {
+                return Ok(());
+            }
+            let (branch, old) = self.open(&transaction, path).await?;
+            Box::pin(self.check_replaceable(&branch, &old)).await?;
+            let (other, timeline) = self.open(&transaction, with).await?;
+            if other.has_superuser && !branch.has_superuser {
+                return Err(Error::conflict(format_args!(
+                    "`app` is a superuser in {with}, so that cannot replace {path}"
+                )));
+            }
+            let (head, eras) =
+                self.fork_point(&transaction, request.caller, &other, &timeline, None).await?;
+            let child = history::add_fork(&transaction, &head);
+            eras.inherit(&transaction, &child);
+            let change =
+                Change::Replace { timeline: child.id, forked_at: head.position, keep_as: None };
+            record(&transaction, branch, change);
+            transaction.put(&Receipt::new(request));
+            let detail = format_args!("with {} at {}", with.name, head.position);
+            path.audit(request, "branch.replace").with_detail(detail).record(&transaction);
+            Ok(())
+        });
+        begin.await?;
+        self.get(path).await
+    }
+}

@@ -1,0 +1,48 @@
+//! The two operations with which a branch is loaded anew.
+
+use axum::Json;
+use axum::extract::State;
+use silt_api::{Branch, CreateEmptyBranch, ReplaceBranch};
+use utoipa_axum::routes;
+
+use super::branches::show_to;
+use super::extract::{Body, BranchName, OnBranch, TenantName};
+use super::{Reply, Routes, Shared};
+
+pub fn routes() -> Routes {
+    Routes::new().routes(routes!(create_empty_branch)).routes(routes!(replace_branch))
+}
+
+/// Makes a branch with no parent, which holds the empty database that the tenant began with. For
+/// operators.
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/create-empty", tag = "branches",
+    params(TenantName, BranchName), request_body = CreateEmptyBranch,
+    responses((status = OK, body = Branch)))]
+async fn create_empty_branch(
+    State(controller): State<Shared>,
+    on: OnBranch,
+    Body(wanted): Body<CreateEmptyBranch>,
+) -> Reply<Branch> {
+    on.call.caller.require_operator()?;
+    let request = on.call.request.with_body(&wanted);
+    let create = || controller.branches.create_empty(on.path(), &wanted, request);
+    let branch = controller.rows.answer(request, create).await?;
+    Ok(Json(show_to(&controller, on.call.caller, &on.tenant, branch)))
+}
+
+/// Replaces a branch, even a protected one, by a new fork of another's head. Its URL stays, and its
+/// old state can be undeleted if it was ever protected. For operators.
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/replace", tag = "branches",
+    params(TenantName, BranchName), request_body = ReplaceBranch,
+    responses((status = OK, body = Branch)))]
+async fn replace_branch(
+    State(controller): State<Shared>,
+    on: OnBranch,
+    Body(wanted): Body<ReplaceBranch>,
+) -> Reply<Branch> {
+    on.call.caller.require_operator()?;
+    let request = on.call.request.with_body(&wanted);
+    let replace = || controller.branches.replace(on.path(), &wanted.with, request);
+    let branch = controller.rows.answer(request, replace).await?;
+    Ok(Json(show_to(&controller, on.call.caller, &on.tenant, branch)))
+}

@@ -1,0 +1,27 @@
+//! Copies one database through ordinary sessions, from a source that may be hostile and that lets
+//! us only read.
+//!
+//! A [`Snapshot`] of the source yields a [`Plan`]. A rehearsal on one empty branch drops from the plan
+//! what `app` cannot make, and the rest is loaded into another.
+
+mod archive;
+mod catalog;
+mod connection;
+mod database;
+mod load;
+mod masking;
+mod plan;
+mod rehearsal;
+mod rows;
+mod snapshot;
+
+pub use connection::Server;
+pub use masking::{Masking, MaskingKey, Rules, draft};
+pub use plan::{Omission, Plan};
+pub use rehearsal::Target;
+pub use snapshot::Snapshot;
+
+/// The source's text as one line that cannot steer a terminal.
+fn printable(text: &str) -> String {
+    text.replace(char::is_control, " ")
+}

@@ -1,0 +1,205 @@
+//! Carries out a rehearsed plan, with many sessions side by side.
+
+use std::collections::HashSet;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use postgres_protocol::escape::escape_literal;
+use serde::Deserialize;
+use silt_base::{Context, Error, Result};
+use tokio::sync::Semaphore;
+use tokio_postgres::error::SqlState;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::catalog::{Kind, Relation};
+use crate::connection::{Session, failure};
+use crate::plan::{Phase, Plan, Step};
+use crate::printable;
+use crate::rehearsal::{PIPELINE, Target};
+use crate::rows::Range;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+/// A commit that writes WAL and leaves nothing. Once it is saved, so is every commit before it.
+const SAVE: &str =
+    "SET synchronous_commit = on; SELECT pg_catalog.lo_unlink(pg_catalog.lo_create(0))";
+
+/// A session on each side.
+struct Worker {
+    source: Session,
+    target: Session,
+}
+
+/// No session is ever opened again, so a compute that restarts and loses commits fails the load.
+struct Workers {
+    idle: Mutex<Vec<Arc<Worker>>>,
+    turns: Semaphore,
+    bytes_done: Arc<AtomicU64>,
+}
+
+impl Workers {
+    async fn with<F>(&self, work: impl FnOnce(Arc<Worker>) -> F) -> Result<()>
+    where
+        F: Future<Output = Result<()>>,
+    {
+        let _turn = self.turns.acquire().await.map_err(Error::internal)?;
+        let worker = self.idle.lock().pop().expect("there is one for each turn");
+        let outcome = work(worker.clone()).await;
+        self.idle.lock().push(worker);
+        outcome
+    }
+
+    async fn run(&self, what: &str, sql: &str) -> Result<()> {
+        let run = self.with(async |worker| {
+            loop {
+                match worker.target.client.batch_execute(sql).await {
+                    // Two foreign keys may lock the same tables in opposite orders. One gets through.
+                    Err(error) if error.code() == Some(&SqlState::T_R_DEADLOCK_DETECTED) => {}
+                    outcome => return outcome.map_err(failure),
+                }
+            }
+        });
+        run.await.context(printable(what))
+    }
+
+    async fn side_by_side(&self, steps: &[Step]) -> Result<()> {
+        all(steps.iter().map(|step| self.run(&step.what, &step.sql))).await
+    }
+
+    async fn copy(&self, range: Range) -> Result<()> {
+        let done = self.bytes_done.clone();
+        let copy = self.with(async |worker| {
+            let copy = async move { range.copy(&worker.source, &worker.target, &done).await };
+            AbortOnDropHandle::new(tokio::spawn(copy)).await.map_err(Error::internal)?
+        });
+        copy.await
+    }
+}
+
+impl Plan {
+    /// Returns once all is saved. `progress` hears how many of the tables' bytes are copied, and
+    /// of how many.
+    pub async fn load(
+        &self,
+        target: &Target,
+        sessions: NonZeroUsize,
+        mut progress: impl FnMut(u64, u64),
+    ) -> Result<()> {
+        if let Some(why) = self.database.create(&target.app).await? {
+            return Err(Error::invalid(why));
+        }
+        target.run_as_admin(&self.vouched).await?;
+        let connect = async |_| {
+            let both = tokio::try_join!(self.snapshot.another_session(), target.session());
+            both.map(|(source, target)| Arc::new(Worker { source, target }))
+        };
+        let idle = try_join_all((0..sessions.get()).map(connect));
+        let (session, idle, tables) =
+            tokio::try_join!(target.session(), idle, self.ranges(sessions.get()))?;
+        let turns = Semaphore::new(idle.len());
+        let workers = &Workers { idle: Mutex::new(idle), turns, bytes_done: Arc::default() };
+        in_order(&session, self.steps_of(Phase::BeforeRows)).await?;
+
+        let total = tables.iter().flat_map(|(_, ranges)| ranges).map(|it| it.bytes).sum();
+        let report = async {
+            loop {
+                progress(workers.bytes_done.load(Relaxed), total);
+                tokio::time::sleep(PROGRESS_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            outcome = self.fill(&session, workers, tables) => outcome?,
+            () = report => {}
+        }
+        progress(total, total);
+        self.finish(&session, workers).await
+    }
+
+    /// All that reads the source. A table gets its indexes as soon as it has its rows.
+    async fn fill(
+        &self,
+        session: &Session,
+        workers: &Workers,
+        tables: Vec<(&Relation, Vec<Range>)>,
+    ) -> Result<()> {
+        let source = &self.snapshot.session;
+        let readers = &AtomicU64::new(tables.len() as u64 + 1);
+        // The source's migrations and vacuums need not wait for our indexes.
+        let leave = async || match readers.fetch_sub(1, Relaxed) {
+            1 => source.run("COMMIT").await,
+            _ => Ok(()),
+        };
+        let tables = all(tables.into_iter().map(async |(table, ranges)| {
+            let copied = all(ranges.into_iter().map(|range| workers.copy(range))).await;
+            copied.context(format_args!("copying {}", printable(&table.name)))?;
+            leave().await?;
+            // Or every fork would set the same hint bits, and vacuum the same table.
+            workers.run(&table.name, &format!("VACUUM (FREEZE) {}", table.name)).await?;
+            for step in self.steps_of(Phase::Constraint(table.oid)) {
+                workers.run(&step.what, &step.sql).await?;
+            }
+            workers.side_by_side(self.steps_of(Phase::Index(table.oid))).await
+        }));
+        let others = async {
+            self.copy_sequences(session).await?;
+            for object in &self.large_objects {
+                let copied = object.copy(source, session).await;
+                copied.context(format_args!("copying large object {}", object.oid))?;
+            }
+            leave().await
+        };
+        tokio::try_join!(tables, others).map(drop)
+    }
+
+    /// Sequences ignore snapshots, so these values are at least those that the rows were given.
+    async fn copy_sequences(&self, target: &Session) -> Result<()> {
+        #[derive(Deserialize)]
+        struct State {
+            last_value: i64,
+            is_called: bool,
+        }
+        let copy = async |Relation { name, .. }: &Relation| {
+            let read = format!("SELECT last_value, is_called FROM {name}");
+            let State { last_value, is_called } = self.snapshot.session.row(&read).await?;
+            let name = escape_literal(name);
+            target.run(&format!("SELECT setval({name}, {last_value}, {is_called})")).await
+        };
+        let sequences = self.snapshot.relations.iter().filter(|it| it.kind == Kind::Sequence);
+        stream::iter(sequences).map(copy).buffered(PIPELINE).try_collect().await
+    }
+
+    async fn finish(&self, session: &Session, workers: &Workers) -> Result<()> {
+        let relations = &self.snapshot.relations;
+        let filled = relations.iter().filter(|it| it.kind == Kind::Table).map(|it| it.oid);
+        let filled = HashSet::<_>::from_iter(filled);
+        let is_left = |step: &&Step| match step.phase {
+            Phase::Constraint(table) | Phase::Index(table) => !filled.contains(&table),
+            phase => phase == Phase::AfterIndexes,
+        };
+        in_order(session, self.steps.iter().filter(is_left)).await?;
+        workers.side_by_side(self.steps_of(Phase::ForeignKeys)).await?;
+        in_order(session, self.masking.iter().flat_map(|it| &it.sequence_steps)).await?;
+        in_order(session, self.steps_of(Phase::AfterKeys)).await?;
+        in_order(session, self.steps_of(Phase::Privileges)).await?;
+        in_order(session, self.steps_of(Phase::Views)).await?;
+        let roots = relations.iter().filter(|it| it.kind != Kind::Sequence && it.root == it.oid);
+        all(roots.map(async |it| workers.run(&it.name, &format!("ANALYZE {}", it.name)).await))
+            .await?;
+        in_order(session, self.steps_of(Phase::Settings)).await?;
+        session.run(SAVE).await
+    }
+}
+
+async fn in_order(session: &Session, steps: impl IntoIterator<Item = &Step>) -> Result<()> {
+    let run = async |step: &Step| session.run(&step.sql).await.context(printable(&step.what));
+    stream::iter(steps).map(run).buffered(PIPELINE).try_collect().await
+}
+
+/// Unlike `try_join_all`, it ends at the first failure however many there are.
+async fn all(work: impl Iterator<Item = impl Future<Output = Result<()>>>) -> Result<()> {
+    stream::FuturesUnordered::from_iter(work).try_collect().await
+}

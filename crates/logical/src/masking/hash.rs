@@ -1,0 +1,234 @@
+//! The keyed hash: a permutation of all values that have the same shape.
+//!
+//! A digest that is cut to fit a column collides, and differs between columns of two lengths. A
+//! permutation never collides, always fits, and depends on nothing but the key and the value.
+
+use std::io::Write;
+
+use silt_base::{Error, Result};
+
+const SECRET_LENGTH_MIN: usize = 16;
+const ROUNDS: u8 = 10;
+/// The integers that fit a `smallint` are permuted together, and larger ones among those of their bit
+/// length. So each stays within every type that held it.
+const SMALL_BITS: u32 = 15;
+/// The first code point and the size of each alphabet beyond ASCII that is not an aligned block of 128.
+const ALPHABETS: [(u32, u32); 4] = [(0x80, 0x40), (0xc0, 0x40), (0x4e00, 0x5200), (0xac00, 0x2c00)];
+
+/// How a value is spelled, as far as hashing cares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Form {
+    Text,
+    Integer,
+    /// A `uuid` or a `bytea`.
+    Hexadecimal,
+}
+
+#[derive(Clone)]
+pub struct MaskingKey([u8; 32]);
+
+#[derive(Clone, Copy)]
+struct Digit {
+    value: u32,
+    radix: u32,
+}
+
+impl MaskingKey {
+    pub fn random() -> Self {
+        Self(rand::random())
+    }
+
+    pub fn from_secret(secret: &[u8]) -> Result<Self> {
+        if secret.len() < SECRET_LENGTH_MIN {
+            return Err(Error::invalid(format_args!(
+                "it needs {SECRET_LENGTH_MIN} letters or more"
+            )));
+        }
+        Ok(Self(blake3::derive_key("Silt masking key, version 1", secret)))
+    }
+
+    /// Appends the hash of `field`. Both are in the text format of `COPY`. `None` if it has another form.
+    pub(super) fn hash(&self, form: Form, field: &[u8], output: &mut Vec<u8>) -> Option<()> {
+        let text = str::from_utf8(field).ok()?;
+        match form {
+            Form::Integer => write!(output, "{}", self.integer(text.parse().ok()?)).ok(),
+            _ => self.letters(form, text, output),
+        }
+    }
+
+    fn integer(&self, number: i64) -> i64 {
+        if number <= 0 {
+            // Zero and -1 stay, since they often mean "none".
+            return if number == 0 { 0 } else { !self.integer(!number) };
+        }
+        let bits = number.ilog2().max(SMALL_BITS);
+        let digit = |bit| Digit { value: (number >> bit) as u32 & 1, radix: 2 };
+        let mut digits = Vec::from_iter((0..bits).rev().map(digit));
+        loop {
+            self.permute(&mut digits);
+            match digits.iter().fold(number >> bits, |sum, it| sum << 1 | i64::from(it.value)) {
+                0 => {}
+                hashed => return hashed,
+            }
+        }
+    }
+
+    /// Case has no part in the hash, and stays. So `lower()` and `citext` equate what they did.
+    fn letters(&self, form: Form, text: &str, output: &mut Vec<u8>) -> Option<()> {
+        let classified = text.chars().scan(false, |is_escaped, letter| {
+            let digit = digit_of(form, letter).filter(|_| !*is_escaped);
+            *is_escaped = letter == '\\' && !*is_escaped;
+            Some((letter, digit))
+        });
+        let mut digits = Vec::from_iter(classified.clone().filter_map(|(_, digit)| digit));
+        self.permute(&mut digits);
+        let mut digits = digits.into_iter();
+        for (letter, digit) in classified {
+            let hashed = match (digit, form) {
+                (None, _) => letter,
+                (Some(_), Form::Hexadecimal) => char::from_digit(digits.next()?.value, 16)?,
+                (Some(old), _) => {
+                    char::from_u32(u32::from(letter) - old.value + digits.next()?.value)?
+                }
+            };
+            output.extend_from_slice(hashed.encode_utf8(&mut [0; 4]).as_bytes());
+        }
+        Some(())
+    }
+
+    /// A Feistel network: each round adds to one half a keyed hash of the other.
+    fn permute(&self, digits: &mut [Digit]) {
+        let count = digits.len();
+        let (mut changed, mut other) = digits.split_at_mut(count / 2);
+        let mut bytes = Vec::with_capacity(4 * count + 16);
+        let mut hasher = blake3::Hasher::new_keyed(&self.0);
+        for round in 0..ROUNDS {
+            bytes.clear();
+            bytes.push(round);
+            bytes.extend((count as u32).to_le_bytes());
+            bytes.extend(other.iter().flat_map(|digit| (digit.value as u16).to_le_bytes()));
+            let mut stream = hasher.reset().update(&bytes).finalize_xof();
+            bytes.resize(4 * changed.len(), 0);
+            stream.fill(&mut bytes);
+            for (digit, random) in changed.iter_mut().zip(bytes.as_chunks().0) {
+                digit.value = (digit.value + u32::from_le_bytes(*random) / 2) % digit.radix;
+            }
+            std::mem::swap(&mut changed, &mut other);
+        }
+    }
+}
+
+/// The letter's place in its alphabet. ASCII's punctuation and spaces have none.
+fn digit_of(form: Form, letter: char) -> Option<Digit> {
+    let point = u32::from(letter);
+    let (first, radix) = match letter {
+        _ if form == Form::Hexadecimal => {
+            return Some(Digit { value: letter.to_digit(16)?, radix: 16 });
+        }
+        '0'..='9' => ('0'.into(), 10),
+        'a'..='z' => ('a'.into(), 26),
+        'A'..='Z' => ('A'.into(), 26),
+        _ if letter.is_ascii() => return None,
+        _ => (ALPHABETS.into_iter().find(|&(first, size)| (first..first + size).contains(&point)))
+            .unwrap_or((point & !127, 128)),
+    };
+    Some(Digit { value: point - first, radix })
+}
+
+/// Hashes some fields of each row of one table.
+pub struct RowMask {
+    pub(super) key: MaskingKey,
+    pub(super) forms: Vec<Option<Form>>,
+}
+
+impl RowMask {
+    /// Appends the masked form of one row of `COPY`. The error quotes nothing of it.
+    pub fn apply(&self, row: &[u8], output: &mut Vec<u8>) -> Result<()> {
+        let mut apply = || {
+            let row = row.strip_suffix(b"\n").filter(|row| !row.contains(&b'\n'))?;
+            let mut fields = row.split(|byte| *byte == b'\t');
+            for form in &self.forms {
+                match (form, fields.next()?) {
+                    (None, field) | (_, field @ b"\\N") => output.extend_from_slice(field),
+                    (Some(form), field) => self.key.hash(*form, field, output)?,
+                }
+                output.push(b'\t');
+            }
+            *output.last_mut()? = b'\n';
+            fields.next().is_none().then_some(())
+        };
+        apply().ok_or_else(|| Error::invalid("a row is not UTF-8, or does not fit its columns"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    fn key() -> MaskingKey {
+        MaskingKey::from_secret(b"a key for these tests").unwrap()
+    }
+
+    fn hash(form: Form, text: &str) -> String {
+        let mut output = Vec::new();
+        key().hash(form, text.as_bytes(), &mut output).unwrap();
+        String::from_utf8(output).unwrap()
+    }
+
+    #[test]
+    fn integers_stay_distinct_and_within_their_types() {
+        let key = key();
+        for all in [-(1 << 15)..1 << 15, 1 << 15..1 << 16] {
+            let hashed = HashSet::<_>::from_iter(all.clone().map(|it| key.integer(it)));
+            assert_eq!(hashed, HashSet::from_iter(all.clone()));
+            assert!(all.filter(|it| key.integer(*it) == *it).count() < 20);
+        }
+        for edge in [i32::MIN.into(), i32::MAX.into(), 1 << 31, i64::MIN, i64::MAX] {
+            let hashed = key.integer(edge);
+            assert!(hashed != edge && hashed.signum() == edge.signum());
+            assert_eq!(i32::try_from(hashed).is_ok(), i32::try_from(edge).is_ok());
+        }
+    }
+
+    #[test]
+    fn even_the_shortest_texts_do_not_collide() {
+        let letters = || ('0'..='z').filter(|it| *it != '\\').chain("éÿЖ中😀".chars());
+        let pairs = letters().flat_map(|first| letters().map(move |it| format!("{first}{it}")));
+        let texts = Vec::from_iter(pairs.chain(('\u{80}'..'\u{10100}').map(String::from)));
+        let hashed = Vec::from_iter(texts.iter().map(|it| hash(Form::Text, it)));
+        assert_eq!(HashSet::<_>::from_iter(&hashed).len(), texts.len());
+        assert!(texts.iter().zip(&hashed).all(|(text, hashed)| text.len() == hashed.len()));
+    }
+
+    #[test]
+    fn a_text_keeps_only_its_shape() {
+        let hashed = hash(Form::Text, r"Ada.Lovelace\n\\n@example.com");
+        let shape = hashed.replace(char::is_lowercase, "a").replace(char::is_uppercase, "A");
+        assert_eq!((&*shape, &hashed[12..16]), (r"Aaa.Aaaaaaaa\a\\a@aaaaaaa.aaa", r"\n\\"));
+        assert_eq!(hash(Form::Text, r"ada.lovelace\n\\n@example.com"), hashed.to_lowercase());
+        let neighbour = hash(Form::Text, r"Ada.Lovelace\n\\n@example.con");
+        assert!(hashed[..12] != neighbour[..12] && hashed[18..25] != neighbour[18..25]);
+        let bytes = hash(Form::Hexadecimal, r"\\x00112233");
+        assert!(u32::from_str_radix(&bytes[3..], 16).unwrap() != 0x112233 && &bytes[..3] == r"\\x");
+    }
+
+    #[test]
+    fn a_row_that_is_not_as_expected_is_refused() {
+        let mask = RowMask { key: key(), forms: vec![None, Some(Form::Integer), Some(Form::Text)] };
+        let mut output = Vec::new();
+        mask.apply(b"kept\t\\N\t\n", &mut output).unwrap();
+        assert_eq!(output, b"kept\t\\N\t\n");
+        for row in [
+            &b"a\t1\n"[..],
+            b"a\t1\tb\tc\n",
+            b"a\t1\tb",
+            b"a\tx\tb\n",
+            b"a\n\t1\tb\n",
+            b"a\t1\t\xff\n",
+        ] {
+            assert!(mask.apply(row, &mut output).is_err(), "{row:?}");
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! Moves rows and large objects from the source to a branch.
+
+use std::collections::HashMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use bytes::Bytes;
+use futures::{SinkExt, TryStreamExt};
+use serde::Deserialize;
+use silt_base::{Error, Result};
+
+use crate::catalog::{Kind, Relation};
+use crate::connection::{Session, failure};
+use crate::masking::RowMask;
+use crate::plan::Plan;
+
+const PAGE_BYTES: u64 = 8192;
+/// A table is cut so that each session gets a few ranges of it, within these bounds.
+const RANGE_PAGES_MIN: u64 = 512;
+const RANGE_PAGES_MAX: u64 = 32 * 1024;
+const RANGES_PER_SESSION: u64 = 2;
+const CHUNK_BYTES: usize = 256 << 10;
+const LARGE_OBJECT_CHUNK_BYTES: i32 = 4 << 20;
+
+/// Some pages of one table.
+pub struct Range {
+    begin: String,
+    read: String,
+    write: String,
+    mask: Option<Arc<RowMask>>,
+    /// Its size in the source.
+    pub bytes: u64,
+}
+
+#[derive(Deserialize)]
+struct Shape {
+    oid: u32,
+    pages: u32,
+    /// Quoted, and without the generated ones.
+    columns: Vec<String>,
+}
+
+impl Plan {
+    /// Each table that holds rows, with the ranges that cover it.
+    pub(crate) async fn ranges(&self, sessions: usize) -> Result<Vec<(&Relation, Vec<Range>)>> {
+        let tables = || self.snapshot.relations.iter().filter(|it| it.kind == Kind::Table);
+        let oids = Vec::from_iter(tables().map(|it| it.oid.to_string())).join(",");
+        let query = format!(
+            "SELECT oid::int8, pg_relation_size(oid) / current_setting('block_size')::int AS pages,
+                ARRAY(SELECT quote_ident(attname) FROM pg_attribute
+                    WHERE attrelid = oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
+                    ORDER BY attnum) AS columns
+            FROM unnest('{{{oids}}}'::oid[]) oid"
+        );
+        let shapes: Vec<Shape> = self.snapshot.session.rows(&query).await?;
+        let shapes = HashMap::<_, _>::from_iter(shapes.iter().map(|it| (it.oid, it)));
+        let cut = tables().map(|table| {
+            let shape = shapes.get(&table.oid);
+            let shape = shape.ok_or_else(|| Error::invalid("the source lost a table"))?;
+            Ok((table, self.cut(table, shape, sessions as u64)?))
+        });
+        cut.collect()
+    }
+
+    fn cut(&self, table: &Relation, shape: &Shape, sessions: u64) -> Result<Vec<Range>> {
+        let (selection, mask) = match &self.masking {
+            None => (shape.columns.clone(), None),
+            Some(masking) => match masking.select(table.root, &shape.columns)? {
+                Some((selection, mask)) => (selection, mask.map(Arc::new)),
+                None => return Ok(Vec::new()),
+            },
+        };
+        // A masked row may belong in another partition.
+        let is_masked = mask.is_some() || selection != shape.columns;
+        let into = if is_masked { &table.root_name } else { &table.name };
+        let write = match shape.columns.is_empty() {
+            true => format!("COPY {into} FROM STDIN"),
+            false => format!("COPY {into} ({}) FROM STDIN", shape.columns.join(", ")),
+        };
+        let select = format!("SELECT {} FROM ONLY {}", selection.join(", "), table.name);
+        let begin = self.snapshot.begin_reading(&table.name) + "; SET LOCAL enable_seqscan = off";
+
+        let pages = u64::from(shape.pages).max(1);
+        let length = pages.div_ceil(sessions * RANGES_PER_SESSION);
+        let length = length.clamp(RANGE_PAGES_MIN, RANGE_PAGES_MAX);
+        let range = |first: u64| {
+            let end = first + length;
+            let bound = if end < pages { format!(" AND ctid < '({end},0)'") } else { "".into() };
+            Range {
+                begin: begin.clone(),
+                read: format!("COPY ({select} WHERE ctid >= '({first},0)'{bound}) TO STDOUT"),
+                write: write.clone(),
+                mask: mask.clone(),
+                bytes: (end.min(pages) - first) * PAGE_BYTES,
+            }
+        };
+        Ok((0..pages).step_by(length as usize).map(range).collect())
+    }
+}
+
+impl Range {
+    /// Adds its [`Self::bytes`] to `done`, bit by bit.
+    pub async fn copy(&self, source: &Session, target: &Session, done: &AtomicU64) -> Result<()> {
+        source.run(&self.begin).await?;
+        let both = tokio::try_join!(
+            source.client.copy_out(&self.read),
+            target.client.copy_in(&self.write)
+        );
+        let (rows, sink) = both.map_err(failure)?;
+        let (mut rows, mut sink) = (pin!(rows), pin!(sink));
+        let (mut chunk, mut count, mut unreported) = (Vec::new(), 0, self.bytes);
+        // Postgres sends each row as one message.
+        while let Some(row) = rows.try_next().await.map_err(failure)? {
+            match &self.mask {
+                Some(mask) => mask.apply(&row, &mut chunk)?,
+                None => chunk.extend_from_slice(&row),
+            }
+            count += 1;
+            if chunk.len() >= CHUNK_BYTES {
+                let share = (chunk.len() as u64).min(unreported - 1);
+                done.fetch_add(share, Relaxed);
+                unreported -= share;
+                let full = std::mem::replace(&mut chunk, Vec::with_capacity(2 * CHUNK_BYTES));
+                sink.feed(Bytes::from(full)).await.map_err(failure)?;
+            }
+        }
+        sink.feed(Bytes::from(chunk)).await.map_err(failure)?;
+        let stored = sink.finish().await.map_err(failure)?;
+        if stored != count {
+            return Err(Error::invalid(format_args!(
+                "{count} rows were read, but {stored} stored"
+            )));
+        }
+        done.fetch_add(unreported, Relaxed);
+        source.run("COMMIT").await
+    }
+}
+
+#[derive(Deserialize)]
+pub struct LargeObject {
+    pub oid: u32,
+    /// Gives it its owner and privileges.
+    handover: String,
+}
+
+impl LargeObject {
+    pub async fn all(source: &Session) -> Result<Vec<Self>> {
+        source.rows(include_str!("sql/large_objects.sql")).await
+    }
+
+    pub async fn copy(&self, source: &Session, target: &Session) -> Result<()> {
+        let (oid, length) = (self.oid, LARGE_OBJECT_CHUNK_BYTES);
+        target.run(&format!("SELECT lo_create({oid})")).await?;
+        for at in (0_i64..).step_by(length as usize) {
+            let read = format!("SELECT lo_get({oid}, {at}, {length})");
+            let row = source.client.query_one(&read, &[]).await.map_err(failure)?;
+            let bytes: &[u8] = row.try_get(0).map_err(failure)?;
+            let write = format!("SELECT lo_put({oid}, {at}, $1)");
+            target.client.execute(&write, &[&bytes]).await.map_err(failure)?;
+            if bytes.len() < length as usize {
+                break;
+            }
+        }
+        target.run(&self.handover).await
+    }
+}

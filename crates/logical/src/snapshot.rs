@@ -1,0 +1,126 @@
+//! One moment of the source, which any number of sessions can read.
+
+use postgres_protocol::escape::escape_literal;
+use serde::Deserialize;
+use silt_base::{Context, Error, PostgresVersion, Result};
+use silt_postgres::Binaries;
+
+use crate::archive::{self, Entry};
+use crate::catalog::{Kind, Relation};
+use crate::connection::{Server, Session};
+use crate::database::Database;
+use crate::printable;
+
+/// A migration that waits for the snapshot's locks makes our readers wait for it in turn, and all of
+/// production with them. Postgres cannot see that deadlock, so the copy gives way after this long.
+const LOCK_TIMEOUT_MS: u32 = 10_000;
+/// Each session takes one of the source's processors at most.
+const READER: &str = "SET default_transaction_read_only = on;
+    SET max_parallel_workers_per_gather = 0";
+const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ";
+const ATTEMPTS: usize = 5;
+const OLDEST_SOURCE: u32 = 14;
+
+pub struct Snapshot {
+    server: Server,
+    /// Its transaction keeps the snapshot, and has a lock on every table.
+    pub(crate) session: Session,
+    name: String,
+    pub(crate) database: Database,
+    pub(crate) relations: Vec<Relation>,
+}
+
+impl Snapshot {
+    /// Fails unless every row of the database can be read.
+    pub async fn take(server: Server) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct Exported {
+            name: String,
+        }
+        let session = connect(&server).await?;
+        let database = Database::of(&session).await?;
+        if database.major < OLDEST_SOURCE {
+            return Err(Error::invalid(format_args!(
+                "the source is older than PostgreSQL {OLDEST_SOURCE}: load a pg_dump into a new tenant"
+            )));
+        }
+        let relations = lock_tables(&session).await?;
+        let Exported { name } = session.row("SELECT pg_export_snapshot() AS name").await?;
+        Ok(Self { server, session, name, database, relations })
+    }
+
+    /// The version for the copy: `wanted`, or else the source's, or else the oldest that Silt runs.
+    pub fn version_for_copy(&self, wanted: Option<PostgresVersion>) -> Result<PostgresVersion> {
+        let major = self.database.major;
+        match wanted {
+            Some(wanted) if wanted.major() < major => Err(Error::invalid(format_args!(
+                "the source has PostgreSQL {major}, which cannot be copied into a tenant of {wanted}"
+            ))),
+            Some(wanted) => Ok(wanted),
+            None => major.max(PostgresVersion::ALL[0].major()).to_string().parse(),
+        }
+    }
+
+    pub(crate) async fn another_session(&self) -> Result<Session> {
+        connect(&self.server).await
+    }
+
+    /// Begins a transaction that sees `table` as of the snapshot. The lock comes first: the import
+    /// of the snapshot then proves that its own lock has lasted until now.
+    pub(crate) fn begin_reading(&self, table: &str) -> String {
+        let name = escape_literal(&self.name);
+        format!("{BEGIN}; LOCK ONLY {table} IN ACCESS SHARE MODE; SET TRANSACTION SNAPSHOT {name}")
+    }
+
+    pub(crate) async fn schema(&self, version: PostgresVersion) -> Result<Vec<Entry>> {
+        let mut dump = self.server.program(&Binaries::find(version)?, "pg_dump");
+        dump.args(["--format=custom", "--schema-only", "--encoding=UTF8"]);
+        dump.arg(format!("--snapshot={}", self.name));
+        dump.arg(format!("--lock-wait-timeout={LOCK_TIMEOUT_MS}"));
+        let output = dump.output().await.context("pg_dump")?;
+        if !output.status.success() {
+            return Err(Error::invalid(printable(String::from_utf8_lossy(&output.stderr).trim())));
+        }
+        archive::entries(&output.stdout)
+    }
+}
+
+async fn connect(server: &Server) -> Result<Session> {
+    let setup = format!("{READER}; SET lock_timeout = {LOCK_TIMEOUT_MS}");
+    server.connect(&setup).await.context("connecting to the source")
+}
+
+/// Leaves `session` in a transaction whose snapshot was taken after every table was locked. A table
+/// that is truncated or rewritten looks empty to older snapshots.
+async fn lock_tables(session: &Session) -> Result<Vec<Relation>> {
+    for _ in 0..ATTEMPTS {
+        let before: Vec<Relation> = session.rows(Relation::QUERY).await?;
+        check_readable(&before)?;
+        let tables = before.iter().filter(|it| it.is_table());
+        let locks = tables.map(|it| format!("; LOCK ONLY {} IN ACCESS SHARE MODE", it.name));
+        let begin = BEGIN.to_owned() + &String::from_iter(locks);
+        session.run(&begin).await.context("locking the source's tables")?;
+        let relations: Vec<Relation> = session.rows(Relation::QUERY).await?;
+        if relations.iter().all(|it| it.is_locked || !it.is_table()) {
+            return Ok(relations);
+        }
+        session.run("ROLLBACK").await?;
+    }
+    Err(Error::busy("the source keeps making new tables"))
+}
+
+fn check_readable(relations: &[Relation]) -> Result<()> {
+    let names = |is_wanted: fn(&Relation) -> bool| {
+        let read = relations.iter().filter(|it| it.kind != Kind::MaterializedView && is_wanted(it));
+        printable(&Vec::from_iter(read.map(|it| &*it.name)).join(", "))
+    };
+    match (&*names(|it| !it.is_readable), &*names(|it| it.is_thinned)) {
+        ("", "") => Ok(()),
+        ("", thinned) => Err(Error::denied(format_args!(
+            "row security would hide rows of {thinned}; use a role with BYPASSRLS"
+        ))),
+        (closed, _) => Err(Error::denied(format_args!(
+            "the source's role cannot read {closed}; grant it pg_read_all_data"
+        ))),
+    }
+}

@@ -1,0 +1,25 @@
+-- The tables, sequences and materialized views that are no extension's, the largest first.
+SELECT c.oid::int8, c.oid::regclass::text AS name, c.relkind AS kind, c.relispopulated AS is_populated,
+    root.oid::int8 AS root, root.oid::regclass::text AS root_name,
+    ARRAY[n.nspname, c.relname] AS path,
+    has_schema_privilege(n.oid, 'usage') AND has_table_privilege(c.oid, 'select') AS is_readable,
+    row_security_active(c.oid) AS is_thinned,
+    c.oid IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND relation > 0) AS is_locked
+FROM pg_class c
+JOIN pg_namespace n ON n.oid = c.relnamespace
+JOIN LATERAL (
+    WITH RECURSIVE line(oid, is_partition) AS (
+        SELECT c.oid, c.relispartition
+        UNION ALL
+        SELECT parent.oid, parent.relispartition
+        FROM line JOIN pg_inherits ON inhrelid = line.oid JOIN pg_class parent ON parent.oid = inhparent
+        WHERE line.is_partition
+    )
+    SELECT oid FROM line WHERE NOT is_partition
+) root ON true
+WHERE c.relkind IN ('r', 'p', 'S', 'm') AND n.nspname !~ '^pg_' AND n.nspname <> 'information_schema'
+    -- A standby cannot read an unlogged table.
+    AND NOT (c.relpersistence = 'u' AND pg_is_in_recovery())
+    AND NOT EXISTS (
+        SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')
+ORDER BY c.relpages DESC, c.oid

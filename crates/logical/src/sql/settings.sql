@@ -1,0 +1,12 @@
+-- What is set for the database and for roles. `FROM CURRENT` takes a value as it was stored, so a
+-- list such as `search_path` needs no quoting of its own.
+SELECT format('the setting %s of %s', name, lower(holder)) AS what,
+    format('SELECT pg_catalog.set_config(%L, %L, true); ALTER %s SET %I FROM CURRENT',
+        name, substr(setting, length(name) + 2), holder, name) AS sql
+FROM pg_db_role_setting, unnest(setconfig) setting, split_part(setting, '=', 1) name,
+    concat(CASE
+        WHEN setrole = 0 THEN 'DATABASE app'
+        WHEN setdatabase = 0 THEN format('ROLE %s', setrole::regrole)
+        ELSE format('ROLE %s IN DATABASE app', setrole::regrole) END) holder
+WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+ORDER BY setdatabase, setrole

@@ -1,0 +1,131 @@
+//! `silt tenant import` over SQL: one database, loaded on a branch that then replaces `main`.
+
+use std::num::NonZeroUsize;
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+
+use silt_api::{Client, CreateTenant, FIRST_BRANCH, StopCompute, Tenant};
+use silt_base::{Context, Error, PostgresVersion, Result};
+use silt_logical::{Masking, MaskingKey, Plan, Rules, Server, Snapshot};
+
+use super::staging::on_empty_branch;
+use crate::interruption::StopRequests;
+use crate::progress::Progress;
+
+const KEY_VARIABLE: &str = "SILT_MASKING_KEY";
+const SESSIONS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
+
+#[derive(clap::Args, Default, PartialEq)]
+#[command(next_help_heading = "Copying over SQL, which each of these implies")]
+pub struct Options {
+    /// Copy one database over SQL, even if the server would give its files
+    #[arg(long)]
+    logical: bool,
+    /// Mask rows by these rules, which `silt masking draft` begins; SILT_MASKING_KEY fixes the hashes
+    #[arg(long, value_name = "FILE", group = "masked_or_not")]
+    masking: Option<PathBuf>,
+    /// Mask nothing; a refresh has to say so
+    #[arg(long, group = "masked_or_not")]
+    unmasked: bool,
+    /// Replace `main` of an existing tenant, under the same URL, once the copy is whole
+    #[arg(long, requires = "masked_or_not", conflicts_with_all = ["postgres", "shards", "history"])]
+    pub refresh: bool,
+    /// The new tenant's major version [default: the source's]
+    #[arg(long, value_name = "VERSION")]
+    postgres: Option<PostgresVersion>,
+    /// How many sessions copy side by side [default: 8]
+    #[arg(long, value_name = "COUNT")]
+    sessions: Option<NonZeroUsize>,
+    /// Have a superuser create this extension, if the source has it
+    #[arg(long, value_name = "NAME")]
+    trust_extension: Vec<String>,
+    /// Go on even if a table, a view, or a part of one cannot come along
+    #[arg(long)]
+    partial: bool,
+}
+
+impl Options {
+    pub fn are_given(&self) -> bool {
+        *self != Self::default()
+    }
+
+    /// Makes the tenant that is `wanted`, unless this is a refresh.
+    pub async fn import(
+        &self,
+        client: &Client,
+        source: Server,
+        wanted: CreateTenant,
+    ) -> Result<Tenant> {
+        let stop = &mut StopRequests::listen()?;
+        if self.refresh {
+            let tenant = client.tenant(&wanted.name).await?;
+            let (plan, _) = stop.interrupt(self.plan(source, Some(tenant.postgres))).await?;
+            return self.copy(client, &tenant.name, plan, stop).await.and(Ok(tenant));
+        }
+        let (plan, version) = stop.interrupt(self.plan(source, self.postgres)).await?;
+        let tenant =
+            client.create_tenant(&CreateTenant { postgres: Some(version), ..wanted }).await?;
+        let copied = self.copy(client, &tenant.name, plan, stop).await;
+        if copied.is_err()
+            && let Err(error) = client.remove_tenant(&tenant.name, false).await
+        {
+            eprintln!("warning: the tenant {} could not be deleted again: {error}", tenant.name);
+        }
+        copied.and(Ok(tenant))
+    }
+
+    async fn plan(
+        &self,
+        source: Server,
+        version: Option<PostgresVersion>,
+    ) -> Result<(Plan, PostgresVersion)> {
+        let rules = self.masking.as_deref().map(Rules::read).transpose()?;
+        let snapshot = Snapshot::take(source).await?;
+        let version = snapshot.version_for_copy(version)?;
+        let masking = match rules {
+            Some(rules) => Some(Masking::new(&rules, masking_key()?, &snapshot).await?),
+            None => None,
+        };
+        let mut plan = Plan::new(snapshot, version, masking).await?;
+        plan.vouch_for(&self.trust_extension).await?;
+        Ok((plan, version))
+    }
+
+    async fn copy(
+        &self,
+        client: &Client,
+        tenant: &str,
+        mut plan: Plan,
+        stop: &mut StopRequests,
+    ) -> Result<()> {
+        on_empty_branch(client, tenant, stop, async |_, target| plan.rehearse(target).await)
+            .await?;
+        let (fatal, others): (Vec<_>, Vec<_>) =
+            plan.omissions().iter().partition(|it| it.is_essential && !self.partial);
+        others.iter().for_each(|omission| eprintln!("Leaving out {omission}"));
+        if !fatal.is_empty() {
+            let list = String::from_iter(fatal.iter().map(|omission| format!("\n  {omission}")));
+            return Err(Error::invalid(format_args!(
+                "nothing was copied, since these cannot come along; see --trust-extension, or go \
+                 on without them with --partial:{list}"
+            )));
+        }
+        // Purging the branch afterwards takes the moments of the load out of `main`'s past.
+        let load = on_empty_branch(client, tenant, stop, async |branch, target| {
+            let mut progress = Progress::new("Copying");
+            let report = |done, total| progress.report(done, total);
+            plan.load(target, self.sessions.unwrap_or(SESSIONS), report).await?;
+            // Only a clean stop saves the rows of unlogged tables.
+            client.stop_compute(tenant, branch, StopCompute::default()).await?;
+            client.replace_branch(tenant, FIRST_BRANCH, branch).await.map(drop)
+        });
+        load.await
+    }
+}
+
+fn masking_key() -> Result<MaskingKey> {
+    match std::env::var_os(KEY_VARIABLE) {
+        Some(secret) => MaskingKey::from_secret(secret.as_bytes()).context(KEY_VARIABLE),
+        None => Ok(MaskingKey::random()),
+    }
+}

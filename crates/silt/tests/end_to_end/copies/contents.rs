@@ -1,0 +1,119 @@
+//! What a copy brings, and what it does not.
+
+use silt_testkit::{Cluster, postgres_program, run};
+
+use super::Hosted;
+
+async fn schema_of(url: &str) -> String {
+    let dump = run(postgres_program("pg_dump").args(["--schema-only", url])).await.success();
+    dump.split_inclusive('\n').filter(|line| !line.contains("restrict ")).collect()
+}
+
+#[tokio::test]
+async fn a_role_that_can_only_read_brings_the_schema_its_owners_and_every_row() {
+    let (cluster, source) =
+        tokio::join!(Cluster::start(), Hosted::with(include_str!("schema.sql")));
+    let said = cluster.try_silt(&source.import("")).await;
+    assert!(said.stderr.contains("(100%)"), "{said:?}");
+    said.success();
+
+    let url = cluster.url("shop/main --admin").await;
+    let (copied, original) = (schema_of(&url).await, schema_of(&source.url()).await);
+    assert!(
+        copied == original,
+        "{}",
+        similar::TextDiff::from_lines(&original, &copied).unified_diff()
+    );
+    let copy = cluster.connect("shop/main").await;
+    for table in ["customers", "sales.orders", "lines", "heirs", "nothing", "grand", "lo_get(4242)"]
+    {
+        let digest = format!("select count(*), sum(hashtext(it::text)) from {table} it");
+        assert_eq!(copy.value(&digest).await, source.superuser.value(&digest).await, "{table}");
+    }
+    let surroundings = "select current_setting('search_path'), datcollate,
+        (select count(*) > 0 from pg_stats where tablename = 'early')
+        from pg_database where datname = current_database()";
+    assert_eq!(copy.value(surroundings).await, r#"sales, "$user", public|C|t"#);
+    assert_eq!(copy.number("insert into customers default values returning id").await, 101);
+    copy.execute("alter table customers add note text").await;
+    assert_eq!(cluster.json("branch list shop").await["branches"].as_array().unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn what_app_could_not_make_is_named_and_a_lost_table_stops_the_copy() {
+    let schema = "create extension postgres_fdw; create extension pageinspect;
+        create server far foreign data wrapper postgres_fdw;
+        create user mapping for reader server far options (password 'hunter2');
+        create function peek(text) returns text language internal as 'pg_read_file_all';
+        create function hook() returns event_trigger language plpgsql as 'begin end';
+        create event trigger hook on ddl_command_end execute function hook();
+        grant pg_execute_server_program to reader;
+        create function is_super() returns bool language sql security definer
+            return (select rolsuper from pg_roles where rolname = current_user);
+        create materialized view powers as select is_super(), session_user::text as who;
+        create table needy (id serial, file text default peek('PG_VERSION'))";
+    let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(schema));
+    source.superuser.execute("create database other").await;
+
+    let refusal = cluster.try_silt(&source.import("")).await.failure();
+    let (named, fatal) = refusal.split_once("nothing was copied").expect(&refusal);
+    for what in [
+        "database other",
+        "extension pageinspect",
+        "user mapping",
+        "function peek(text)",
+        "event trigger hook",
+        "reader in pg_execute_server_program",
+    ] {
+        assert!(named.contains(what), "{what}: {refusal}");
+    }
+    assert!(fatal.contains("table needy") && !refusal.contains("Copying"), "{refusal}");
+    cluster.try_silt("url shop/main").await.failure();
+
+    cluster.silt(&source.import("--partial --trust-extension pageinspect")).await;
+    let copy = cluster.connect("shop/main").await;
+    assert_eq!(copy.value("select *, public.is_super() from powers").await, "f|app|f");
+    let extensions = "select extname from pg_extension order by 1";
+    assert_eq!(copy.rows(extensions).await, ["pageinspect", "plpgsql"]);
+}
+
+#[tokio::test]
+async fn row_security_fails_a_copy_and_never_thins_it() {
+    let schema = "create table notes as select generate_series(1, 10) as id;
+        alter table notes enable row level security; create policy few on notes using (id < 3)";
+    let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(schema));
+    let refusal = cluster.try_silt(&source.import("")).await.failure();
+    assert!(refusal.contains("row security would hide rows of public.notes"), "{refusal}");
+
+    source.superuser.execute("alter role reader bypassrls").await;
+    cluster.silt(&source.import("")).await;
+    let counts = "select count(*) from notes; set role reader; select count(*) from notes";
+    assert_eq!(cluster.connect("shop/main").await.rows(counts).await, ["10", "2"]);
+}
+
+#[tokio::test]
+async fn a_branch_moves_to_a_newer_version_over_tls_with_its_locale() {
+    let cluster = Cluster::builder().embedded().arguments("--tls --gateways 2").start().await;
+    let ask = async |branch: &str, sql: &str| {
+        run(cluster.command(&format!("psql {branch} -XqAtc")).arg(sql)).await.success()
+    };
+    cluster.silt("tenant create old --postgres 15 --icu-locale en-US").await;
+    let schema = "create role clerk role app; create schema clerk authorization clerk;
+        create table names (name text primary key); insert into names values ('Bea'), ('adam')";
+    ask("old/main", schema).await;
+    cluster.silt("compute stop old/main").await;
+
+    let old = cluster.url("old/main").await;
+    let import = format!("tenant import new --postgres 18 --from {old}&sslmode=verify-full");
+    let refusal = cluster.try_silt(&format!("{import}&sslrootcert=system")).await.failure();
+    assert!(refusal.contains("invalid peer certificate"), "{refusal}");
+    let authority = cluster.dir().join("secrets/authority.pem");
+    cluster.silt(&format!("{import}&sslrootcert={}", authority.display())).await;
+    let facts = "select current_setting('server_version_num')::int / 10000, min(name) from names";
+    assert_eq!(ask("new/main", facts).await, "18|adam");
+
+    let new = cluster.url("new/main").await;
+    let back =
+        cluster.try_silt(&format!("tenant import old --refresh --unmasked --from {new}")).await;
+    assert!(back.failure().contains("cannot be copied into a tenant of 15"));
+}

@@ -1,0 +1,41 @@
+//! Imports over SQL, from a server that gives us no more than a hosted one would.
+
+mod contents;
+mod masking;
+mod refreshing;
+
+use silt_postgres::Stock;
+use silt_testkit::{Session, run};
+use tokio::process::Command;
+
+/// A stock Postgres with a role, `reader`, that can only read.
+struct Hosted {
+    server: Stock,
+    superuser: Session,
+}
+
+impl Hosted {
+    async fn with(schema: &str) -> Self {
+        let mut server = Stock::new().unwrap();
+        let mut initdb = Command::from(server.command("initdb"));
+        run(initdb.args(["-N", "-Upostgres", "-EUTF8", "--locale=C"])).await.success();
+        server.start(&["fsync=off"]).unwrap();
+        let superuser = Session::connect(&url(&server, "postgres")).await;
+        superuser.execute("create role reader login in role pg_read_all_data").await;
+        superuser.execute(schema).await;
+        Self { server, superuser }
+    }
+
+    fn url(&self) -> String {
+        url(&self.server, "reader")
+    }
+
+    /// The command line that copies it into the tenant `shop`.
+    fn import(&self, options: &str) -> String {
+        format!("tenant import shop --from {} {options}", self.url())
+    }
+}
+
+fn url(server: &Stock, role: &str) -> String {
+    format!("postgresql:///postgres?user={role}&host={}", server.root().display())
+}
