@@ -139,10 +139,11 @@ impl Plan {
             leave().await?;
             // Or every fork would set the same hint bits, and vacuum the same table.
             workers.run(&table.name, &format!("VACUUM (FREEZE) {}", table.name)).await?;
+            workers.side_by_side(self.steps_of(Phase::Index(table.oid))).await?;
             for step in self.steps_of(Phase::Constraint(table.oid)) {
                 workers.run(&step.what, &step.sql).await?;
             }
-            workers.side_by_side(self.steps_of(Phase::Index(table.oid))).await
+            Ok(())
         }));
         let others = async {
             self.copy_sequences(session).await?;

@@ -83,9 +83,10 @@ impl fmt::Display for Omission {
 pub enum Phase {
     #[default]
     BeforeRows,
-    /// Once the table with this OID has its rows. A constraint keeps others out of the table.
-    Constraint(u32),
+    /// Once the table with this OID has its rows.
     Index(u32),
+    /// Unlike an index, a constraint keeps others out of the table while it is made.
+    Constraint(u32),
     /// Partitioned indexes, which foreign keys may need.
     AfterIndexes,
     ForeignKeys,
@@ -144,17 +145,19 @@ impl Plan {
         mut masking: Option<Masking>,
     ) -> Result<Self> {
         let source = &snapshot.session;
-        let (entries, mut steps, settings, mut omissions) = tokio::try_join!(
+        let (entries, mut steps, settings, mut omissions, keys) = tokio::try_join!(
             snapshot.schema(version),
             source.rows::<Step>(include_str!("sql/roles.sql")),
             source.rows::<Step>(include_str!("sql/settings.sql")),
             source.rows::<Omission>(include_str!("sql/omissions.sql")),
+            source.rows::<Key>(include_str!("sql/keys.sql")),
         )?;
         omissions.extend(storage_omissions(&entries));
         omissions.extend(masking.iter_mut().flat_map(|it| it.unclassified.drain(..)));
         steps.extend(entries.iter().filter_map(|entry| refresh(&snapshot, entry)));
         steps.extend(schema_steps(entries));
         steps.extend(settings.into_iter().map(|step| Step { phase: Phase::Settings, ..step }));
+        split_keys(&mut steps, keys);
         steps.sort_by_key(|step| step.phase);
 
         let mut large_objects = LargeObject::all(source).await?;
@@ -225,6 +228,25 @@ fn storage_omissions(entries: &[Entry]) -> Vec<Omission> {
         }
     }
     all.iter().map(|(what, why)| Omission::new(what, why)).collect()
+}
+
+#[derive(Deserialize)]
+struct Key {
+    oid: u32,
+    build: String,
+    adopt: String,
+}
+
+/// Has the index of each key built beside its table's other indexes.
+fn split_keys(steps: &mut Vec<Step>, keys: Vec<Key>) {
+    let mut keys = HashMap::<_, _>::from_iter(keys.into_iter().map(|key| (key.oid, key)));
+    let builds = Vec::from_iter(steps.iter_mut().filter_map(|step| {
+        let Phase::Constraint(table) = step.phase else { return None };
+        let Key { build, adopt, .. } = keys.remove(&step.entry.as_ref()?.oid)?;
+        step.sql = adopt;
+        Some(Step { what: step.what.clone(), sql: build, phase: Phase::Index(table), entry: None })
+    }));
+    steps.extend(builds);
 }
 
 fn refresh(snapshot: &Snapshot, entry: &Entry) -> Option<Step> {

@@ -10,7 +10,7 @@ create aggregate total(int) (sfunc = int4pl, stype = int);
 create function refuse() returns trigger language plpgsql as $$begin raise 'a trigger fired'; end$$;
 
 create table customers (
-    id int generated always as identity primary key, email citext unique, mood mood,
+    id int generated always as identity primary key, email citext unique initially deferred, mood mood,
     gone int, score float8, photo bytea, double_id int generated always as (twice(id)) stored);
 alter table customers drop gone;
 insert into customers (email, mood, score, photo)
