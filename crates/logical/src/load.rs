@@ -37,6 +37,7 @@ struct Worker {
 /// No session is ever opened again, so a compute that restarts and loses commits fails the load.
 struct Workers {
     idle: Mutex<Vec<Arc<Worker>>>,
+    count: usize,
     turns: Semaphore,
     bytes_done: Arc<AtomicU64>,
 }
@@ -70,13 +71,21 @@ impl Workers {
         all(steps.iter().map(|step| self.run(&step.what, &step.sql))).await
     }
 
-    async fn copy(&self, range: Range) -> Result<()> {
-        let done = self.bytes_done.clone();
-        let copy = self.with(async |worker| {
-            let copy = async move { range.copy(&worker.source, &worker.target, &done).await };
-            AbortOnDropHandle::new(tokio::spawn(copy)).await.map_err(Error::internal)?
-        });
-        copy.await
+    /// One table gets half of the workers, since its writers take turns to extend its file. They
+    /// stay with it, so the largest, which comes first, is soon ready for its indexes.
+    async fn copy(&self, ranges: Vec<Range>) -> Result<()> {
+        let lanes = ranges.len().min(self.count.div_ceil(2));
+        let ranges = &Mutex::new(ranges.into_iter());
+        let next = || ranges.lock().next();
+        let lane = async |worker: Arc<Worker>| {
+            while let Some(range) = next() {
+                let (worker, done) = (worker.clone(), self.bytes_done.clone());
+                let copy = async move { range.copy(&worker.source, &worker.target, &done).await };
+                AbortOnDropHandle::new(tokio::spawn(copy)).await.map_err(Error::internal)??;
+            }
+            Ok(())
+        };
+        all((0..lanes).map(|_| self.with(&lane))).await
     }
 }
 
@@ -100,8 +109,8 @@ impl Plan {
         let idle = try_join_all((0..sessions.get()).map(connect));
         let (session, idle, tables) =
             tokio::try_join!(target.session(), idle, self.ranges(sessions.get()))?;
-        let turns = Semaphore::new(idle.len());
-        let workers = &Workers { idle: Mutex::new(idle), turns, bytes_done: Arc::default() };
+        let (count, turns) = (idle.len(), Semaphore::new(idle.len()));
+        let workers = &Workers { idle: Mutex::new(idle), count, turns, bytes_done: Arc::default() };
         in_order(&session, self.steps_of(Phase::BeforeRows)).await?;
 
         let total = tables.iter().flat_map(|(_, ranges)| ranges).map(|it| it.bytes).sum();
@@ -134,7 +143,7 @@ impl Plan {
             _ => Ok(()),
         };
         let tables = all(tables.into_iter().map(async |(table, ranges)| {
-            let copied = all(ranges.into_iter().map(|range| workers.copy(range))).await;
+            let copied = workers.copy(ranges).await;
             copied.context(format_args!("copying {}", printable(&table.name)))?;
             leave().await?;
             // Or every fork would set the same hint bits, and vacuum the same table.
