@@ -9,6 +9,7 @@ use silt_wire::protocol::control::Heartbeat;
 pub struct Metrics {
     pub catalog_reads: Counter,
     pub catalog_conflicts: Counter,
+    pub catalog_raises: Counter,
     pub catalog_commit_seconds: Histogram,
     pub catalog_snapshot_age_seconds: Gauge,
     pub catalog_witnesses: Gauge,
@@ -56,6 +57,7 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
     Metrics {
         catalog_reads: counter("catalog_reads", "Gets and ranges asked of the catalog"),
         catalog_conflicts: counter("catalog_conflicts", "Transactions that had to run again"),
+        catalog_raises: counter("catalog_raises", "Editions of the catalog that it has committed"),
         catalog_commit_seconds: seconds("catalog_commit_seconds", "Time to commit a transaction"),
         catalog_snapshot_age_seconds: gauge(
             "catalog_snapshot_age_seconds",

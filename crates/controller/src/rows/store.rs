@@ -1,11 +1,13 @@
 //! Typed reads, scans and transactions.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 use silt_base::{Error, Result};
 use silt_catalog::Catalog;
 use tokio::sync::watch;
@@ -14,6 +16,8 @@ use super::{Clock, Key, Read, Row, Unconfirmed, decode, encode};
 use crate::metrics::METRICS;
 
 const SCAN_PAGE: usize = 1000;
+/// Marks beyond these are found by listing them.
+const OWN_MARKS_MAX: usize = 1000;
 /// How long a transaction is tried again while others change what it reads.
 const CONTENTION_PATIENCE: Duration = Duration::from_secs(10);
 const ATTEMPTS_WITHOUT_PAUSE: u32 = 3;
@@ -35,6 +39,8 @@ struct Trust {
     verdict: watch::Sender<Result<()>>,
     /// Counts the guarded commits that may have been applied.
     commits: AtomicU64,
+    /// The marks that the latest of them have left, each with its commit's count.
+    own_marks: Mutex<VecDeque<(u64, Unconfirmed)>>,
 }
 
 /// How far a transaction that writes nothing makes sure of its rows.
@@ -47,7 +53,8 @@ enum Reads {
 impl Rows {
     pub fn new(catalog: Catalog) -> Self {
         let verdict = watch::Sender::new(Err(Error::unavailable("it has not been checked yet")));
-        let trust = Arc::new(Trust { verdict, commits: AtomicU64::new(0) });
+        let trust =
+            Arc::new(Trust { verdict, commits: AtomicU64::new(0), own_marks: Mutex::default() });
         Self { catalog, trust, clock: Arc::default(), is_guarded: true, is_guessing: false }
     }
 
@@ -70,7 +77,7 @@ impl Rows {
 
     /// Rows as they probably are. Only a transaction that reads them again may act on them.
     pub async fn guesses(&self) -> Result<Transaction> {
-        Ok(Transaction(Arc::new(self.catalog().await?.begin_guessing())))
+        Ok(Transaction::new(self.catalog().await?.begin_guessing()))
     }
 
     /// Opens the catalog to all, or closes it for the reason given.
@@ -80,6 +87,13 @@ impl Rows {
 
     pub fn commits(&self) -> u64 {
         self.trust.commits.load(Ordering::SeqCst)
+    }
+
+    /// The marks of the first so many [commits](Self::commits), each once.
+    pub fn take_own_marks(&self, commits: u64) -> Vec<Unconfirmed> {
+        let mut own = self.trust.own_marks.lock();
+        let covered = own.partition_point(|(count, _)| *count <= commits);
+        own.drain(..covered).map(|(_, mark)| mark).collect()
     }
 
     /// Whatever is destroyed because time has passed must ask this.
@@ -171,10 +185,10 @@ impl Rows {
         while began.elapsed() < CONTENTION_PATIENCE {
             let (catalog, guesses) = (self.catalog().await?, self.is_guessing && attempts == 0);
             let transaction =
-                Arc::new(if guesses { catalog.begin_guessing() } else { catalog.begin() });
-            match body(Transaction(transaction.clone())).await {
+                Transaction::new(if guesses { catalog.begin_guessing() } else { catalog.begin() });
+            match body(transaction.clone()).await {
                 Ok(value) if self.finish(&transaction, reads).await? => return Ok(value),
-                Err(error) if transaction.is_current().await? => return Err(error),
+                Err(error) if transaction.inner.is_current().await? => return Err(error),
                 Ok(_) | Err(_) => attempts += 1,
             }
             METRICS.catalog_conflicts.inc();
@@ -187,81 +201,96 @@ impl Rows {
 
     /// Commits writes that depend on no read.
     pub async fn write(&self, writes: impl FnOnce(&Transaction)) -> Result<()> {
-        let transaction = Transaction(Arc::new(self.catalog().await?.begin()));
+        let transaction = Transaction::new(self.catalog().await?.begin());
         writes(&transaction);
-        self.commit(&transaction.0).await.map(drop)
+        self.commit(&transaction).await.map(drop)
     }
 
     /// Whether what the transaction has decided stands.
-    async fn finish(&self, transaction: &silt_catalog::Transaction, reads: Reads) -> Result<bool> {
+    async fn finish(&self, transaction: &Transaction, reads: Reads) -> Result<bool> {
         match reads {
-            _ if transaction.has_writes() => self.commit(transaction).await,
+            _ if transaction.inner.has_writes() => self.commit(transaction).await,
             Reads::Unconfirmed if !self.is_guessing => Ok(true),
-            _ => transaction.is_confirmed().await,
+            _ => transaction.inner.is_confirmed().await,
         }
     }
 
-    async fn commit(&self, transaction: &silt_catalog::Transaction) -> Result<bool> {
+    async fn commit(&self, transaction: &Transaction) -> Result<bool> {
         // Any row may bear a time, and one from a slow clock would otherwise pass for old.
         if self.is_guarded && !self.clock.is_on_record() {
             self.record_clock().await?;
         }
         let began = Instant::now();
-        let outcome = transaction.commit().await;
+        let outcome = transaction.inner.commit().await;
         METRICS.catalog_commit_seconds.observe(began.elapsed().as_secs_f64());
-        self.trust.commits.fetch_add(self.is_guarded.into(), Ordering::SeqCst);
+        if self.is_guarded {
+            let mut own = self.trust.own_marks.lock();
+            let count = self.trust.commits.fetch_add(1, Ordering::SeqCst) + 1;
+            if outcome != Ok(false) {
+                own.extend(transaction.marks.lock().drain(..).map(|mark| (count, mark)));
+                let excess = own.len().saturating_sub(OWN_MARKS_MAX);
+                own.drain(..excess);
+            }
+        }
         outcome
     }
 }
 
 /// One attempt of [`Rows::transact`]. It commits only if every row it got is unchanged.
-pub struct Transaction(Arc<silt_catalog::Transaction>);
+#[derive(Clone)]
+pub struct Transaction {
+    inner: Arc<silt_catalog::Transaction>,
+    marks: Arc<Mutex<Vec<Unconfirmed>>>,
+}
 
 impl Transaction {
+    fn new(inner: silt_catalog::Transaction) -> Self {
+        Self { inner: Arc::new(inner), marks: Arc::default() }
+    }
+
     pub async fn get<R: Row>(&self, key: &Key<R>) -> Result<Option<R>> {
         METRICS.catalog_reads.inc();
         Read::note(Read::Row, &key.0);
-        self.0.get(&key.0).await?.map(|value| decode(&value)).transpose()
+        self.inner.get(&key.0).await?.map(|value| decode(&value)).transpose()
     }
 
     /// Reads a row beside others, so that a later [`Transaction::get`] of it need not wait.
     pub async fn prefetch<R>(&self, key: Key<R>) -> Result<()> {
-        self.0.get(&key.0).await.map(drop)
+        self.inner.get(&key.0).await.map(drop)
     }
 
     /// Spares a [guessing](Rows::guessing) transaction the read of a row that is seldom there.
     pub fn expect_absent<R>(&self, key: Key<R>) {
-        self.0.expect_absent(&key.0);
+        self.inner.expect_absent(&key.0);
     }
 
     pub fn put(&self, row: &impl Row) {
         let key = row.key().0;
-        self.note_change(&key);
-        self.0.put(key, encode(row));
+        self.mark(Unconfirmed::of(&key));
+        self.inner.put(key, encode(row));
     }
 
     /// Puts a tenant or a branch that keeps its name, its data and its passwords. So it stays in
     /// reach while the change is unconfirmed.
     pub fn put_settings(&self, row: &impl Row) {
         self.touch(row);
-        if let Some(change) = Unconfirmed::of_settings(&row.key().0) {
-            self.touch(&change);
-        }
+        self.mark(Unconfirmed::of_settings(&row.key().0));
     }
 
     /// Puts back a row as it was read, so that others who have read it run again. That is no change.
     pub fn touch(&self, row: &impl Row) {
-        self.0.put(row.key().0, encode(row));
+        self.inner.put(row.key().0, encode(row));
     }
 
     pub fn delete<R>(&self, key: Key<R>) {
-        self.note_change(&key.0);
-        self.0.delete(key.0);
+        self.mark(Unconfirmed::of(&key.0));
+        self.inner.delete(key.0);
     }
 
-    fn note_change(&self, key: &str) {
-        if let Some(change) = Unconfirmed::of(key) {
-            self.0.put(change.key().0, encode(&change));
+    fn mark(&self, change: Option<Unconfirmed>) {
+        if let Some(change) = change {
+            self.touch(&change);
+            self.marks.lock().push(change);
         }
     }
 }

@@ -10,8 +10,8 @@
 //! that lacks a raise is refused whatever its count.
 
 mod appointments;
+mod marks;
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -26,6 +26,7 @@ use tokio::sync::{Mutex, Semaphore, watch};
 use super::edition_copies::{EditionCopies, Listing};
 use super::shared_raises::{Need, SharedRaises};
 use super::{CatalogRestore, Witnesses};
+use crate::metrics::METRICS;
 use crate::rows::{Appointment, Decision, Edition, Key, Raise, Raises, Rows, Unconfirmed};
 
 /// Less than it takes to restore a catalog.
@@ -213,21 +214,10 @@ impl CatalogRollbackGuard {
             error = self.record_and_check() => error,
             error = self.keep_witnesses() => error,
             error = self.keep_copying() => error,
-            error = self.keep_forgetting_witnessed() => error,
+            error = self.keep_forgetting_leftovers() => error,
+            never = self.keep_forgetting_witnessed() => match never {},
             never = self.forget_confirmed() => match never {},
             never = self.copies.keep_deleting_old() => match never {},
-        }
-    }
-
-    /// Apart from the raises, since no answer needs it, and it must go on if the next one hangs.
-    async fn forget_confirmed(&self) -> Infallible {
-        let mut confirmed = self.confirmed.subscribe();
-        loop {
-            let changes = confirmed.borrow_and_update().1.clone();
-            match self.rows.forget_confirmed(&changes).await {
-                Ok(()) => confirmed.changed().await.expect("the sender is in `self`"),
-                Err(_) => tokio::time::sleep(INTERVAL).await,
-            }
         }
     }
 
@@ -277,31 +267,6 @@ impl CatalogRollbackGuard {
         }
     }
 
-    /// At once, since a controller that starts without its witnesses shows no change that is still marked.
-    async fn keep_forgetting_witnessed(&self) -> Error {
-        let mut witnessed = self.uncopied.subscribe();
-        loop {
-            let _ = tokio::time::timeout(INTERVAL, witnessed.changed()).await;
-            match self.forget_witnessed().await {
-                Err(error) if error.kind() == ErrorKind::Damaged => return error,
-                Err(error) => tracing::debug!(%error, "cannot forget confirmed changes"),
-                Ok(()) => {}
-            }
-        }
-    }
-
-    /// A raise that only witnesses confirm has no time to note its changes, so a later one does.
-    async fn forget_witnessed(&self) -> Result<()> {
-        if !self.lease.lock().is_held() {
-            return Ok(());
-        }
-        let changes = self.rows.page(&Key::all(), None, CHANGES_NOTED_MAX).await?;
-        if !changes.is_empty() {
-            self.confirm().await?;
-        }
-        self.rows.forget_confirmed(&changes).await
-    }
-
     async fn edition(&self) -> Result<u64> {
         Ok(self.rows.get(&Key::<Edition>::all()).await?.unwrap_or_default().0)
     }
@@ -335,11 +300,11 @@ impl CatalogRollbackGuard {
             return self.raise_and_copy(Some(commits)).await;
         };
         self.have_witnessed(&appointment, raises, 0).await?;
+        self.commits_confirmed.fetch_max(commits, Ordering::SeqCst);
         self.uncopied.send_modify(|newest| {
             *newest =
                 newest.iter().copied().chain([(raise, commits)]).max_by_key(|it| it.0.attempt);
         });
-        self.commits_confirmed.fetch_max(commits, Ordering::SeqCst);
         Ok(())
     }
 
@@ -422,6 +387,7 @@ impl CatalogRollbackGuard {
             Ok(Raised { raise, raises, appointment })
         });
         let raised = raise.await?;
+        METRICS.catalog_raises.inc();
         (seen.edition, seen.last_raise) = (raised.raise.edition, Some(raised.raise));
         self.note_appointment(raised.appointment.as_ref());
         Ok(raised)

@@ -113,3 +113,25 @@ async fn a_controller_acts_on_nothing_that_another_has_changed_since_it_last_loo
     cluster.connect("shop/main").await.execute("CREATE TABLE t AS SELECT 2").await;
     assert_eq!(value_in_fork(&second, "e").await, "2");
 }
+
+#[tokio::test]
+async fn a_change_that_witnesses_confirm_takes_one_raise() {
+    let cluster = Cluster::builder().embedded().start().await;
+    let api = cluster.api().await;
+    let witnesses = async || cluster.figure("controller-1", "catalog_witnesses").await;
+    until("it has witnesses", async || witnesses().await == 3).await;
+
+    // Background work raises too, now and then.
+    let raises = async || counts(&cluster, ["silt_controller_catalog_raises_total"]).await[0];
+    until("ten changes in a row take a raise each", async || {
+        let before = raises().await;
+        for changes in 1..=10 {
+            api.create_token(&Default::default()).await.unwrap();
+            if raises().await != before + changes {
+                return false;
+            }
+        }
+        true
+    })
+    .await;
+}
