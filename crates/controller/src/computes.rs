@@ -51,6 +51,12 @@ impl Computes {
         self.nodes.unless_down(compute.host, host.inspect(compute.id)).await
     }
 
+    /// Like [`Self::inspect`]. A writer's timeline must have been announced.
+    pub async fn admit_clients(&self, compute: &Compute) -> Result<ComputeInfo> {
+        let host = self.host(compute).with_timeout(PROMPT_ANSWER);
+        self.nodes.unless_down(compute.host, host.admit_clients(compute.id)).await
+    }
+
     /// Has the writer of `timeline` save the commits that returned without waiting for that. It
     /// succeeds without them if that compute is over, or its host is silent.
     pub async fn save_commits(&self, timeline: TimelineId) -> Result<()> {

@@ -1,5 +1,6 @@
 //! A gateway's connection to one backend. `silt_wire::protocol::compute::SESSION` describes it.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use silt_base::{Error, Result};
@@ -62,6 +63,10 @@ pub async fn attach(
 /// A session begins only after a quorum, asked after its request came, has confirmed the compute's
 /// term. If Postgres is still starting, the quorum is asked meanwhile.
 async fn admit(entry: &Entry, request: &SessionRequest) -> Result<Session> {
+    if !entry.admits_clients.load(Relaxed) {
+        // The gateway then asks for a wake, which finishes the announcement.
+        return Err(Error::not_found("its branch is not confirmed yet"));
+    }
     let mut is_confirmed = false;
     let confirm_early = async {
         is_confirmed = entry.elected.wait().await.confirm().await.is_ok();

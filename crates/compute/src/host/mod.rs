@@ -11,6 +11,7 @@ mod scratches;
 mod server_logs;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -231,6 +232,7 @@ impl compute::Service for Calls {
         caller.require(&[Role::Controller])?;
         let writes = (spec.access == Access::Write).then_some(spec.lineage.timeline.id);
         let (entry, is_new) = self.0.roster.lock().enrol(spec.id, writes)?;
+        entry.admits_clients.fetch_or(!spec.awaits_announcement, Relaxed);
         if is_new {
             tokio::spawn(self.0.clone().tend(spec, entry.clone()));
         }
@@ -318,6 +320,12 @@ impl compute::Service for Calls {
         caller.require(&[Role::Controller])?;
         self.0.services.page_caches.evict(tenant).await;
         Ok(())
+    }
+
+    async fn admit_clients(&self, caller: &Principal, id: ComputeId) -> Result<ComputeInfo> {
+        caller.require(&[Role::Controller])?;
+        self.0.roster.lock().find(id)?.admits_clients.store(true, Relaxed);
+        self.inspect(caller, id).await
     }
 
     async fn inspect(&self, caller: &Principal, id: ComputeId) -> Result<ComputeInfo> {

@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use silt_base::{ComputeId, Error, Result, TimelineId};
 use silt_log_client::Writer;
@@ -20,6 +21,8 @@ const ENDINGS_REMEMBERED: usize = 8192;
 pub struct Entry {
     /// `None` if it is read-only.
     pub writes: Option<TimelineId>,
+    /// Set once a controller has said that no old catalog can undo its branch.
+    pub admits_clients: AtomicBool,
     pub closing: Termination,
     /// Cancelled if the compute is to stop without saving what is unsaved.
     pub killed: CancellationToken,

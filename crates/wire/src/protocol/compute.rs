@@ -41,6 +41,8 @@ pub struct ComputeSpec {
     pub may_decline: bool,
     /// A hint that the timeline has no WAL yet, so its first pages can be read during the election.
     pub is_first_writer: bool,
+    /// An old catalog could still undo its branch, so it takes no session before `admit_clients`.
+    pub awaits_announcement: bool,
     /// Silt 0.1 made the tenant, and may have left BRIN indexes that miss rows.
     pub is_from_0_1: bool,
     /// The run of the controller's process. None outlasts a restore from a backup, so a cache that
@@ -132,13 +134,17 @@ crate::service! {
 
     /// The logs of the timeline's writers that run here, or have ended and are still being saved.
     fn server_logs(timeline: TimelineId) -> Vec<ServerLog>;
+
+    /// Ends what `awaits_announcement` holds back, and then answers as `inspect` does.
+    fn admit_clients(id: ComputeId) -> ComputeInfo;
 }
 
 /// A gateway's connection to one Postgres backend.
 ///
 /// The gateway sends a [`ComputeId`] and a tagged [`SessionRequest`], and the host answers with a
-/// `Result<Option<Ticket>>`, which is `NotFound` if that compute is over. Without a ticket, the
-/// stream then carries Postgres's own protocol, from the answer to the request's packet on.
+/// `Result<Option<Ticket>>`, which is `NotFound` if that compute is over or admits no clients yet.
+/// Without a ticket, the stream then carries Postgres's own protocol, from the answer to the
+/// request's packet on.
 ///
 /// With one, the gateway hands over a socket for the backend, with any TLS keys as its state, and the
 /// host is out of the path of every query. The stream then carries only the backend's cancel key, as

@@ -3,7 +3,7 @@
 //!
 //! A fork that is started as it is made has its members in the transaction that makes it. So no
 //! copy of the catalog can give it others, and its writer may be elected at once. Only clients must
-//! wait: no gateway is told of the compute while the timeline's [`Announcement`] is due.
+//! wait: its host admits none until a controller says that the [`Announcement`] is made.
 //! Any other first writer starts only afterwards.
 
 use std::collections::HashMap;
@@ -26,7 +26,7 @@ const REMEMBERED_FOR: Duration = Duration::from_secs(1);
 /// How long a login counts on an announcement that another request began.
 const SHARED_FOR: Duration = Duration::from_secs(2);
 
-type Outcome = Shared<BoxFuture<'static, (Result<()>, Waits)>>;
+pub(super) type Outcome = Shared<BoxFuture<'static, (Result<()>, Waits)>>;
 
 pub struct Announcements {
     search: Arc<WalSearch>,
@@ -40,7 +40,7 @@ impl Announcements {
     }
 
     /// Whether no client may reach the timeline's writer yet.
-    pub(super) fn is_due(&self, timeline: &Timeline) -> bool {
+    fn is_due(&self, timeline: &Timeline) -> bool {
         let is_made = |outcome: &Outcome| matches!(outcome.peek(), Some((Ok(()), _)));
         timeline.announcement == Some(Announcement::Due)
             && !self.own.lock().get(&timeline.id).is_some_and(is_made)

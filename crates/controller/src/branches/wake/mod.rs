@@ -97,11 +97,13 @@ impl Waker {
         };
         let (branch, reserved) =
             self.branches.create_with(tenant, wanted, request, reserve).await?;
-        let Some(Reserved { compute, fresh }) = reserved else { return Ok((branch, None)) };
+        let Some(Reserved { compute, fresh: Some(fresh) }) = reserved else {
+            return Ok((branch, None));
+        };
         // So the answer and the announcement share one raise.
         let decision = Decision(self.rows.commits());
         decision.note();
-        drop(fresh.as_ref().map(|it| self.announcements.begin(&it.timeline, Some(decision))));
+        let announcement = self.announcements.begin(&fresh.timeline, Some(decision));
         let (waker, tenant, name, host) =
             (self.clone(), tenant.clone(), branch.name.clone(), compute.host);
         let (disposability, has_superuser) = (branch.disposability, branch.has_superuser);
@@ -109,8 +111,7 @@ impl Waker {
             let path = BranchPath { tenant: &tenant, name: &name };
             let branch =
                 Woken { path, is_fork: true, is_protected: false, disposability, has_superuser };
-            let may_decline = waker.has_other_host(Some(tenant.facts.postgres), &[host]);
-            let start = waker.reach(branch, &compute, fresh, may_decline);
+            let start = waker.start_ahead(branch, &compute, fresh, announcement);
             match waits::operation("start_ahead", start).await {
                 Ok(Attempt::Running(_)) => waker.nodes.roster().note_start(host, &[]),
                 Ok(
@@ -141,14 +142,12 @@ impl Waker {
                 }
             };
             let (tenant, branch) = tokio::try_join!(path.tenant.check_alive(&transaction), branch)?;
-            let keys = (Slot::at(branch.timeline, login.at), Timeline::at(branch.timeline_ref()));
-            let (slot, row) = tokio::try_join!(transaction.get(&keys.0), transaction.get(&keys.1))?;
+            let slot = transaction.get(&Slot::at(branch.timeline, login.at)).await?;
             // Only someone who has proven the password is told of a refusal, by the wake.
             let allowed =
                 check_login(&transaction, &tenant, &branch, &login.role, login.at).await?;
             let compute = slot.and_then(|slot| slot.current).filter(|compute| {
                 allowed.is_ok()
-                    && row.is_some_and(|timeline| !self.announcements.is_due(&timeline))
                     && tenant.check_room_to_write(branch.is_production()).is_ok()
                     && !self.computes.has_lost_host(compute)
                     && !self.computes.seems_restarted(compute)

@@ -10,6 +10,7 @@ use silt_wire::protocol::pages::Routes;
 use silt_wire::{Access, Principal};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::announcements::Outcome;
 use super::{BranchPath, Waker};
 use crate::history::Ancestry;
 use crate::rows::{Compute, Disposability, Timeline};
@@ -23,6 +24,7 @@ pub(super) struct Preparation {
     reads: AbortOnDropHandle<(Result<(Ancestry, Routes)>, Waits)>,
     pub timeline: Timeline,
     is_first_writer: bool,
+    awaits_announcement: bool,
 }
 
 /// The branch that a compute is for.
@@ -58,9 +60,37 @@ impl Waker {
                 shards.residency.warm_beside(ancestry.lineage(), routes.clone(), at);
             })
         }));
-        Preparation { reads: AbortOnDropHandle::new(reads), timeline: row, is_first_writer }
+        let reads = AbortOnDropHandle::new(reads);
+        Preparation { reads, timeline: row, is_first_writer, awaits_announcement: false }
     }
 
+    /// Starts a new fork's writer beside its announcement, and lets clients in once that is made.
+    pub(super) async fn start_ahead(
+        &self,
+        branch: Woken<'_>,
+        compute: &Compute,
+        preparation: Preparation,
+        announcement: Outcome,
+    ) -> Result<Attempt> {
+        let postgres = preparation.timeline.tenant.postgres;
+        let may_decline = self.has_other_host(Some(postgres), &[compute.host]);
+        let preparation = Preparation { awaits_announcement: true, ..preparation };
+        let admit = || async {
+            announcement.clone().await.0?;
+            self.computes.admit_clients(compute).await
+        };
+        let (attempt, admitted) = tokio::join!(
+            self.start(branch, compute, preparation, may_decline),
+            waits::uncounted(admit())
+        );
+        // That may have overtaken the start. After any other failure, the first login's wake admits.
+        if admitted.is_err() && matches!(attempt, Ok(Attempt::Running(_))) {
+            admit().await.ok();
+        }
+        attempt
+    }
+
+    /// A writer's announcement must not be due.
     pub(super) async fn reach(
         &self,
         branch: Woken<'_>,
@@ -71,7 +101,7 @@ impl Waker {
         if let Some(preparation) = fresh {
             return self.start(branch, compute, preparation, may_decline).await;
         }
-        let error = match self.computes.inspect(compute).await {
+        let error = match self.computes.admit_clients(compute).await {
             Ok(info) => return Ok(Attempt::Running(info)),
             Err(error) => error,
         };
@@ -161,7 +191,7 @@ impl Waker {
         &self,
         branch: Woken<'_>,
         compute: &Compute,
-        Preparation { reads, is_first_writer, .. }: Preparation,
+        Preparation { reads, is_first_writer, awaits_announcement, .. }: Preparation,
         may_decline: bool,
         released_claim: Term,
     ) -> Result<ComputeSpec> {
@@ -191,6 +221,7 @@ impl Waker {
             released_claim,
             may_decline,
             is_first_writer,
+            awaits_announcement,
             is_from_0_1: ancestry.is_from_0_1(),
             controller_boot: *BOOT,
             routes,

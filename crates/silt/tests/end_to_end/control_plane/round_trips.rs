@@ -55,6 +55,28 @@ async fn a_started_fork_is_reached_with_no_wake_and_no_handshake_between_nodes()
 }
 
 #[tokio::test]
+async fn a_controller_that_did_not_make_a_started_fork_needs_no_wake_for_it_either() {
+    let cluster = Cluster::builder().embedded().start().await;
+    let api = cluster.api().await;
+    let witnesses = async || cluster.figure("controller-1", "catalog_witnesses").await;
+    until("it has witnesses", async || witnesses().await == 3).await;
+    cluster.create_tenant("shop").await.execute("CREATE TABLE t AS SELECT 7").await;
+    // So the catalog does not learn of the announcement, as it would not have for a prompt login.
+    super::backups::block_folder(&cluster, "first-members");
+    let url = api.create_branch("shop", &started("new")).await.unwrap().url.unwrap();
+    Session::connect(&url).await;
+
+    cluster.kill_node("controller-1").await;
+    cluster.start_node("controller-1").await;
+    // Or it would fall back on the compute that it remembers.
+    cluster.kill_node("gateway-1").await;
+    cluster.start_node("gateway-1").await;
+    until("it knows the host", async || api.compute("shop", "new").await.is_ok()).await;
+    assert_eq!(Session::connect(&url).await.value("TABLE t").await, "7");
+    assert_eq!(counts(&cluster, ["silt_controller_wake_seconds_count"]).await, [0]);
+}
+
+#[tokio::test]
 async fn a_controller_acts_on_nothing_that_another_has_changed_since_it_last_looked() {
     let cluster = Cluster::builder().distributed().start().await;
     let (urls, operator) = (cluster.api_urls().await, cluster.secret("operator.token"));
