@@ -131,7 +131,8 @@ impl Waker {
 
     /// A login's password, and the compute that [`Self::wake`] would have found at the same moment.
     pub async fn look_up(&self, path: BranchPath<'_>, login: &Login) -> Result<Lookup> {
-        let look_up = self.rows.transact(|transaction| async move {
+        let rows = self.rows.speculative();
+        let look_up = rows.transact(|transaction| async move {
             let branch = async {
                 match login.at {
                     Some(_) => self.branches.unsettled(&transaction, path).await,
@@ -143,6 +144,10 @@ impl Waker {
             };
             let (tenant, branch) = tokio::try_join!(path.tenant.check_alive(&transaction), branch)?;
             let slot = transaction.get(&Slot::at(branch.timeline, login.at)).await?;
+            if slot.is_none() {
+                // The wake that follows works on this guess too.
+                transaction.prefetch(Timeline::at(branch.timeline_ref())).await?;
+            }
             // Only someone who has proven the password is told of a refusal, by the wake.
             let allowed =
                 check_login(&transaction, &tenant, &branch, &login.role, login.at).await?;
@@ -259,7 +264,10 @@ impl Waker {
         occasion: Occasion<'_>,
         hints: PlacementHints<'_>,
     ) -> Result<(Reserved, Woken<'a>)> {
-        let reserve = self.rows.transact(|transaction| async move {
+        // A login's look-up has just brought most of the guesses up to date.
+        let is_login = matches!(occasion, Occasion::Login { at: None, .. });
+        let rows = if is_login { self.rows.speculative() } else { self.rows.clone() };
+        let reserve = rows.transact(|transaction| async move {
             let (branch, timeline) = match occasion {
                 Occasion::Login { at: Some(_), .. } => {
                     self.branches.open_to_read(&transaction, path).await?
