@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use silt_base::{Error, Key, KeyRange, Lsn, Result};
 use silt_page_cache::{PageCaches, key_of};
 use silt_page_client::PageClient;
@@ -92,7 +93,9 @@ impl Storage {
         numbers: RangeInclusive<u32>,
     ) -> Result<StoredFiles> {
         let list = |floor| snapshot.list(self, floor, directory, numbers.clone());
-        let listing = match self.inherited.sizes().await {
+        // Postgres lists SLRUs while it starts, when the relations' sizes are still on their way.
+        let sizes = Snapshot::has_relations(directory).then(|| self.inherited.sizes());
+        let listing = match OptionFuture::from(sizes).await.flatten() {
             Some(sizes) => snapshot.list(sizes, self.started_at, directory, numbers.clone()).await,
             None => self.at_floor(list).await,
         }?;

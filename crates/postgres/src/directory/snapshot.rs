@@ -116,6 +116,11 @@ impl Snapshot {
         self.last_record.end
     }
 
+    /// If not, [`Self::list`] reads nothing for it.
+    pub fn has_relations(directory: &str) -> bool {
+        Database::of_path(directory).is_some()
+    }
+
     /// The first paged files of `directory` that have one of these numbers: all forks and segments
     /// of such relations, or such segments of an SLRU. Only relations take a read, at `at`.
     pub async fn list(
