@@ -40,6 +40,8 @@ use crate::wal::{self, LargeRecordLimiter, Role, Wal, until_room};
 const VACUUM_CHECK: Duration = Duration::from_secs(5);
 /// The idle timeout after a [`Repair`] that failed, which the next compute tries again.
 const REPAIR_RETRY_PAUSE: Duration = Duration::from_secs(5);
+/// Ingest goes on after this.
+const INGEST_AHEAD_PATIENCE: Duration = Duration::from_secs(1);
 
 /// What a host lends to each of its computes.
 pub struct HostServices {
@@ -361,6 +363,14 @@ impl Compute {
             }
         }
         Ok(())
+    }
+
+    /// Has page servers ingest a stopped writer's WAL now, and not when it is woken or forked. They
+    /// would within minutes anyway, to upload it. Nobody waits for this.
+    pub fn ingest_ahead(&self) {
+        let Some(saved) = self.wal.writer().map(Writer::saved) else { return };
+        let page_servers = self.storage.client.with_deadline(INGEST_AHEAD_PATIENCE);
+        tokio::spawn(async move { page_servers.ingest(saved, INGEST_AHEAD_PATIENCE).await });
     }
 
     /// `None` for a read-only compute.

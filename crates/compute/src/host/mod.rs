@@ -215,6 +215,9 @@ async fn live(compute: &Compute, entry: &Entry, host: &HostServices) -> Error {
             if let Some(Err(loss)) = entry.killed.run_until_cancelled(wind_down).await {
                 entry.loss.set(loss).ok();
             }
+            if !entry.killed.is_cancelled() {
+                compute.ingest_ahead();
+            }
             tracing::info!(compute = compute.label, %reason, "stopped");
             reason
         }

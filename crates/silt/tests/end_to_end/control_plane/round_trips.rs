@@ -157,3 +157,16 @@ async fn a_change_that_witnesses_confirm_takes_one_raise() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_fork_that_goes_to_sleep_is_ingested_before_it_is_woken() {
+    let cluster = Cluster::builder().embedded().setting("SILT_LOG_UPLOAD_AGE", "1h").start().await;
+    cluster.silt("tenant create shop").await;
+    cluster.silt("branch create shop/idle").await;
+    cluster.connect("shop/idle").await.execute("CREATE TABLE t AS SELECT 7").await;
+    let ingested = async || counts(&cluster, ["silt_pageserver_ingested_bytes_total"]).await[0];
+    assert_eq!(ingested().await, 0);
+
+    cluster.silt("compute stop shop/idle").await;
+    until("its WAL is ingested", async || ingested().await > 0).await;
+}
