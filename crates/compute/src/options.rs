@@ -18,7 +18,7 @@ pub struct Options {
     /// The most computes that this host runs at once
     #[arg(long, env = "SILT_COMPUTES_MAX", default_value_t = 500)]
     pub computes_max: usize,
-    /// How many Postgres servers wait, half started, for a branch
+    /// How many Postgres servers wait, half started, for a branch; in a burst, up to four times as many
     #[arg(long, env = "SILT_SPARE_COMPUTES", default_value_t = 4)]
     pub spare_computes: usize,
     /// How much of each spare's shared memory is allocated while it waits
