@@ -1,5 +1,6 @@
 //! The benchmarks. Each is a module with its `Options`, and a `run` that returns a [`Report`].
 
+mod bulk;
 mod cold;
 mod commit;
 mod failover;
@@ -33,6 +34,8 @@ pub enum Benchmark {
     Pages(pages::Options),
     /// Ingest a log, against Postgres's crash recovery of the same bytes
     Ingest(ingest::Options),
+    /// Load 20 GB of WAL while forking the head, then index and rewrite a table on a fork
+    Bulk(bulk::Options),
     /// Read a page that was updated 50,000 times, at old positions through many branches
     HotPage(hot_page::Options),
     /// Pin history with thousands of branches, delete most, and clean up under load
@@ -68,6 +71,7 @@ impl Benchmark {
                 Self::Commit(options) => commit::run(cluster, options).await,
                 Self::Pages(options) => pages::run(cluster, options).await,
                 Self::Ingest(options) => ingest::run(cluster, options).await,
+                Self::Bulk(options) => bulk::run(cluster, options).await,
                 Self::HotPage(options) => hot_page::run(cluster, options).await,
                 Self::History(options) => history::run(cluster, options).await,
                 Self::Laggard(options) => laggard::run(cluster, options).await,

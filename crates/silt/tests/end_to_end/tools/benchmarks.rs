@@ -86,6 +86,11 @@ async fn pages() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn bulk() {
+    reports("bulk --bytes 30MiB --writers 2", &["wal_mb_per_second", "slowest_fork_ms"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn ingest() {
     reports("ingest --bytes 5MiB --scale 1 --rounds 1", &["over_crash_recovery"]).await;
 }
