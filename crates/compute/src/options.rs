@@ -60,7 +60,8 @@ pub struct Options {
     /// How long a writer keeps its floor, and so holds back the cleanup of history
     #[arg(long, env = "SILT_FLOOR_AGE", default_value = "2m", value_parser = parse_duration)]
     pub floor_age: Duration,
-    /// A writer is slowed while a live page server is this much log behind it
+    /// A writer is slowed to stay half a second ahead of live page servers: by at most this much
+    /// WAL, and at least an eighth of it
     #[arg(long, env = "SILT_INGEST_LAG_MAX", default_value = "256MiB", value_parser = parse_size)]
     pub ingest_lag_max: u64,
     /// The most memory for each compute, or without control groups for each of its processes

@@ -1,6 +1,6 @@
 //! The unit of ingest.
 
-use silt_base::{Change, Error, Lsn, Result};
+use silt_base::{Change, Error, Lsn, Result, Value};
 
 /// The changes of consecutive records of a timeline's log.
 #[derive(Clone, Debug)]
@@ -50,6 +50,14 @@ impl Batch {
 
     pub fn is_empty(&self) -> bool {
         self.changes.is_empty()
+    }
+
+    pub(crate) fn value_bytes(&self) -> usize {
+        let size = |(_, change): &(Lsn, Change)| match change {
+            Change::Write(_, Value::Image(it) | Value::Seed(it) | Value::Delta(it)) => it.len(),
+            Change::Erase(_) => 0,
+        };
+        self.changes.iter().map(size).sum()
     }
 
     /// The changes that a timeline lacks if it holds the log up to `held`.

@@ -28,6 +28,7 @@ metrics! {
     damaged_copies: Counter = "Local copies that failed their checksum",
     chain_images: Counter = "Images written to cut a long chain of records",
     failed_images: Counter = "Images that could not be made because replay failed",
+    slowed_appends: Counter = "Batches delayed because background work is falling behind",
     refused_appends: Counter = "Batches refused because background work is behind",
     uploaded_bytes: Counter = "Layers written to object storage",
     rewritten_bytes: Counter = "Layers written by merges and cleanup",

@@ -9,17 +9,15 @@ use silt_log_client::Writer;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Storage;
+use super::pace::Pace;
 use crate::options::Options;
 use crate::wal::Wal;
 
 /// How often a busy writer tells page servers to keep up, so that a fork at its head need not wait.
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
 const INGEST_PATIENCE: Duration = Duration::from_millis(250);
-/// Page servers that make no progress for this long are down, and commits go on without them.
-const STALL_MAX: Duration = Duration::from_secs(2);
-/// A writer that is too far ahead gets this share of the rate of ingest, and at least the minimum.
-const CATCH_UP_SHARE: f64 = 0.8;
-const RATE_MIN: f64 = 1e6;
+/// Page servers that give no answer for this long are down, and commits go on without them.
+const SILENCE_MAX: Duration = Duration::from_secs(2);
 
 struct Follower {
     storage: Arc<Storage>,
@@ -29,14 +27,16 @@ struct Follower {
     /// Never beyond what this compute has saved: a later writer's WAL must not raise its floor.
     ingested: Lsn,
     floor_raised_at: Instant,
+    pace: Pace,
 }
 
 /// Asks for no ingest until an eviction needs it, the floor is old or there is much WAL. So a brief
 /// branch causes none.
 pub async fn follow(storage: Arc<Storage>, wal: Arc<Wal>, writer: Writer, options: Arc<Options>) {
     let (start, mut wanted) = (storage.started_at, storage.wanted_floor.subscribe());
-    let floor_raised_at = Instant::now();
-    let mut follower = Follower { storage, wal, writer, options, ingested: start, floor_raised_at };
+    let (floor_raised_at, pace) = (Instant::now(), Pace::new(options.ingest_lag_max));
+    let mut follower =
+        Follower { storage, wal, writer, options, ingested: start, floor_raised_at, pace };
     loop {
         let is_wanted = |wanted: &Lsn| *wanted > follower.storage.floor();
         let waited = timeout(FOLLOW_INTERVAL, wanted.wait_for(is_wanted)).await;
@@ -82,34 +82,19 @@ impl Follower {
 
     /// Returns once every shard has ingested `wanted`, however long that takes.
     async fn reach(&mut self, wanted: Lsn) {
-        let client = self.storage.client.with_deadline(STALL_MAX);
-        // Where ingest stood before the first answer is not known, so that one gives no rate.
-        let mut progress: Option<(Lsn, Instant)> = None;
+        let client = self.storage.client.with_deadline(SILENCE_MAX);
         self.raise_floor();
         while self.ingested < wanted {
             let asked = Instant::now();
-            let reached = client.ingest(wanted, INGEST_PATIENCE).await;
-            let own = reached.as_ref().map_or(Lsn::ZERO, |it| self.writer.saved().min(*it));
-            self.ingested = self.ingested.max(own);
+            let Ok(reached) = client.ingest(wanted, INGEST_PATIENCE).await else {
+                self.wal.throttle.set_rate(None);
+                sleep_until(asked + INGEST_PATIENCE).await;
+                continue;
+            };
+            let saved = self.writer.saved();
+            self.ingested = self.ingested.max(saved.min(reached));
             self.raise_floor();
-            let throttle = &self.wal.throttle;
-            match (reached, progress) {
-                (Ok(reached), Some((before, at))) if reached > before => {
-                    let rate = reached.since(before) as f64 / at.elapsed().as_secs_f64();
-                    throttle.set_rate(Some((rate * CATCH_UP_SHARE).max(RATE_MIN)));
-                    progress = Some((reached, Instant::now()));
-                }
-                (Ok(_), Some((_, at))) if at.elapsed() < STALL_MAX => {}
-                (Ok(reached), None) => progress = Some((reached, Instant::now())),
-                _ => {
-                    throttle.set_rate(None);
-                    progress = None;
-                    sleep_until(asked + INGEST_PATIENCE).await;
-                }
-            }
-            if !self.is_far_behind() {
-                throttle.set_rate(None);
-            }
+            self.wal.throttle.set_rate(self.pace.limit(reached, saved, Instant::now()));
         }
     }
 }

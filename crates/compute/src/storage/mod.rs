@@ -9,6 +9,7 @@ mod follower;
 mod index_scans;
 mod inherited;
 mod keys;
+mod pace;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;

@@ -18,6 +18,7 @@ const KEYS_AT_ONCE: usize = 32;
 
 impl Core {
     pub(super) async fn append(self: &Arc<Self>, batch: &Batch) -> Result<()> {
+        self.slow_down(batch).await;
         self.wait_for_room().await?;
         let _appending = self.appending.lock().await;
         let snapshot = self.snapshot();

@@ -56,7 +56,10 @@ impl Core {
             None => Ok(()),
         };
         let resumed = self.resume_overflow().await;
-        self.merge_spilled().await?;
+        // What was spilled during an upload goes with the next, which a merge here would hold up.
+        if stored.is_err() || self.owner().is_none() {
+            self.merge_spilled().await?;
+        }
         stored.and(resumed)
     }
 

@@ -1,4 +1,4 @@
-//! Keeps ingest within the store's budgets: first by flushing, then by making it wait.
+//! Keeps ingest within the store's budgets: by flushing, then by slowing it, then by making it wait.
 
 use std::cmp::Reverse;
 use std::sync::{Arc, Weak};
@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use silt_base::{Error, Result};
 
 use super::{Core, Snapshot};
+use crate::Batch;
 use crate::memtable::Memtable;
 use crate::metrics::METRICS;
 
@@ -15,6 +16,11 @@ use crate::metrics::METRICS;
 const FROZEN_MAX: usize = 2;
 /// Reads stay cheap only while runs are few. Merging keeps far below this unless it is behind.
 const RUNS_MAX: usize = 64;
+/// From here to [`RUNS_MAX`], ingest is slowed more and more, down to the rate below.
+const RUNS_UNSLOWED: usize = 40;
+const SLOWEST_BYTES_PER_SECOND: f64 = 2e6;
+/// Readers try another server if they see no progress for longer than a second.
+const SLOWDOWN_MAX: Duration = Duration::from_millis(750);
 const WAIT_STEP: Duration = Duration::from_millis(5);
 const WAIT_STEPS_MAX: usize = 400;
 
@@ -91,17 +97,39 @@ impl Core {
         }
     }
 
+    /// Delays a batch more the nearer the timeline is to a limit. So ingest settles at the rate of
+    /// uploads and merges, where at the limit it would stand still for as long as a merge takes.
+    pub(super) async fn slow_down(&self, batch: &Batch) {
+        let pressure = self.pressure(&self.snapshot());
+        if pressure > 0.0 {
+            let seconds = batch.value_bytes() as f64 / SLOWEST_BYTES_PER_SECOND * pressure.powi(3);
+            let delay = SLOWDOWN_MAX.min(Duration::from_secs_f64(seconds));
+            if delay >= Duration::from_millis(1) {
+                METRICS.slowed_appends.inc();
+                tokio::time::sleep(delay).await;
+            }
+        }
+    }
+
+    /// From zero, while background work keeps up, to one, where appends have to wait for it.
+    fn pressure(&self, snapshot: &Snapshot) -> f64 {
+        let excess_runs = runs_merged_here(snapshot).saturating_sub(RUNS_UNSLOWED);
+        let of_runs = excess_runs as f64 / (RUNS_MAX - RUNS_UNSLOWED) as f64;
+        let disk = &self.shared.spill.budget;
+        let of_disk = match self.spills_much(snapshot) && !self.may_overflow(snapshot) {
+            true => 4.0 * disk.used() as f64 / disk.limit as f64 - 1.0,
+            false => 0.0,
+        };
+        of_runs.max(of_disk).min(1.0)
+    }
+
     fn shortage(&self, snapshot: &Snapshot) -> Option<&'static str> {
         let memory = &self.shared.unflushed;
-        let merged_here = match snapshot.ownership {
-            Some(_) => snapshot.runs().count(),
-            None => snapshot.spilled.len(),
-        };
         if memory.used() >= memory.limit || snapshot.frozen.len() >= FROZEN_MAX {
             Some("flushing is behind")
         } else if self.crowds_disk(snapshot) && !self.may_overflow(snapshot) {
             Some("too much of it is not uploaded")
-        } else if merged_here > RUNS_MAX {
+        } else if runs_merged_here(snapshot) > RUNS_MAX {
             Some("merging is behind")
         } else {
             None
@@ -123,6 +151,13 @@ impl Core {
     /// Whether this is one of the few timelines that can be blamed for a full disk.
     pub(super) fn spills_much(&self, snapshot: &Snapshot) -> bool {
         spilled_bytes(snapshot) > self.shared.spill.budget.limit / 16
+    }
+}
+
+fn runs_merged_here(snapshot: &Snapshot) -> usize {
+    match snapshot.ownership {
+        Some(_) => snapshot.runs().count(),
+        None => snapshot.spilled.len(),
     }
 }
 

@@ -103,3 +103,18 @@ async fn a_merge_of_a_growing_table_keeps_the_layers_that_no_later_run_touches()
     }
     assert_eq!(reader.get(key(5000), head).await.unwrap().value, None);
 }
+
+#[tokio::test(start_paused = true)]
+async fn ingest_that_outruns_object_storage_is_slowed_and_never_stands_still() {
+    let load = Load::new(|options| options.tuning.memtable_bytes = 256 << 10).await;
+    load.node.link.faults.lock().delay_min_ms = 4;
+    for seed in 0..300 {
+        let began = Instant::now();
+        write_pages(&load.timeline, 0..1000, seed).await;
+        // Lets the flush end, which on a paused clock takes no time.
+        sleep(Duration::from_millis(1)).await;
+        assert!(!load.timeline.backlog().is_behind && began.elapsed() < Duration::from_secs(1));
+    }
+    assert!(load.timeline.backlog().runs > 30, "object storage kept up");
+    assert_pages(&load.timeline, 0..1000, 299, load.timeline.ingested()).await;
+}
