@@ -18,6 +18,7 @@ pub struct Metrics {
     pub pages_fetched: Counter,
     pub pages_refetched: Counter,
     pub pages_dropped: Counter,
+    pub pages_read_back: Counter,
 }
 
 pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
@@ -37,5 +38,6 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
         pages_fetched: counter("compute_pages_fetched", "Pages read from page servers"),
         pages_refetched: counter("compute_pages_refetched", "Pages read again after eviction"),
         pages_dropped: counter("compute_pages_dropped", "Pages evicted from a scratch"),
+        pages_read_back: counter("compute_pages_read_back", "Pages read in order to evict them"),
     }
 });

@@ -10,7 +10,7 @@ use silt_base::{Error, Key, KeyRange, Lineage, Lsn, NodeName, Result, Shard, Tim
 use silt_wire::protocol::pages::{KEYS_PER_READ_MAX, KEYS_PER_SCAN_MAX, Subject};
 
 use crate::failover::ShardRoute;
-use crate::request::{HasWal, Ingest, ListChanges, Read, Resolve, Scan};
+use crate::request::{Form, HasWal, Ingest, ListChanges, Read, Resolve, Scan};
 use crate::{Changes, Moment, Page, Routes, Servers, WalFingerprint};
 
 /// Long enough for every server of a shard to restart, because a read that fails fails a query.
@@ -24,7 +24,7 @@ const BATCHES_IN_FLIGHT_MAX: usize = 16;
 #[derive(Clone)]
 pub struct PageClient {
     lineage: Arc<Lineage>,
-    caller_caches: bool,
+    form: Form,
     shards: Arc<[Arc<ShardRoute>]>,
     deadline: Duration,
 }
@@ -51,7 +51,7 @@ impl PageClient {
         });
         let client = Self {
             lineage: of.clone(),
-            caller_caches: false,
+            form: Form::Value { caller_caches: false },
             shards: shards.collect(),
             deadline: DEFAULT_DEADLINE,
         };
@@ -73,7 +73,7 @@ impl PageClient {
     /// The same client, for a caller that caches what it reads, so that page servers need not.
     #[must_use]
     pub fn for_cache(&self) -> Self {
-        Self { caller_caches: true, ..self.clone() }
+        Self { form: Form::Value { caller_caches: true }, ..self.clone() }
     }
 
     /// Takes effect at once, also for requests that are waiting. A shard for which `routes` names
@@ -119,6 +119,11 @@ impl PageClient {
         let mut placed: Vec<(usize, Page)> = places.into_iter().zip(pages).collect();
         placed.sort_by_key(|(place, _)| *place);
         Ok(placed.into_iter().map(|(_, page)| page).collect())
+    }
+
+    /// As [`Self::read`], with each value's digest in its place.
+    pub async fn digests(&self, keys: &[Key], at: Lsn) -> Result<Vec<Page>> {
+        Self { form: Form::Digest, ..self.clone() }.read(keys, at).await
     }
 
     /// The first `limit` keys of `range` that exist at `at`, ascending, with their values.
@@ -174,8 +179,8 @@ impl PageClient {
     /// `keys` is not empty, and all belong to one shard.
     async fn read_batch(&self, keys: Vec<Key>, at: Lsn) -> Result<Vec<Page>> {
         let shard = &self.shards[self.shard_of(keys[0])];
-        let (timeline, caller_caches) = (self.lineage.timeline.id, self.caller_caches);
-        shard.call(Read { timeline, at, keys, caller_caches }, self.deadline).await
+        let (timeline, form) = (self.lineage.timeline.id, self.form);
+        shard.call(Read { timeline, at, keys, form }, self.deadline).await
     }
 
     async fn scan_shard(

@@ -41,7 +41,14 @@ pub(crate) struct Read {
     pub timeline: TimelineId,
     pub at: Lsn,
     pub keys: Vec<Key>,
-    pub caller_caches: bool,
+    pub form: Form,
+}
+
+/// What a read gives for each key.
+#[derive(Clone, Copy)]
+pub(crate) enum Form {
+    Value { caller_caches: bool },
+    Digest,
 }
 
 impl Request for Read {
@@ -56,7 +63,11 @@ impl Request for Read {
     }
 
     async fn send(&self, to: &Client, about: Subject) -> Result<Vec<Page>> {
-        let reply = to.read(about, self.at, self.keys.clone(), self.caller_caches).await?;
+        let keys = self.keys.clone();
+        let reply = match self.form {
+            Form::Value { caller_caches } => to.read(about, self.at, keys, caller_caches).await?,
+            Form::Digest => to.digests(about, self.at, keys).await?,
+        };
         let has_the_keys = reply.pages.iter().map(|page| &page.key).eq(&self.keys);
         accept(reply, self.timeline, self.at, has_the_keys)
     }

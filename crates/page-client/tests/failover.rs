@@ -70,6 +70,16 @@ impl pages::Service for Scripted {
         self.answer(of, at, keys).await
     }
 
+    async fn digests(
+        &self,
+        caller: &Principal,
+        subject: Subject,
+        at: Lsn,
+        keys: Vec<Key>,
+    ) -> Result<Pages> {
+        self.read(caller, subject, at, keys, true).await
+    }
+
     async fn scan(
         &self,
         _: &Principal,

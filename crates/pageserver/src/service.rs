@@ -76,6 +76,21 @@ impl Service for PageServer {
         Ok(Pages { timeline: target.lineage().timeline.id, at, pages: pages.collect() })
     }
 
+    async fn digests(
+        &self,
+        caller: &Principal,
+        subject: Subject,
+        at: Lsn,
+        keys: Vec<Key>,
+    ) -> Result<Pages> {
+        // These pages are being evicted for lack of use, so they get no place in the cache.
+        let mut reply = self.read(caller, subject, at, keys, true).await?;
+        for value in reply.pages.iter_mut().filter_map(|page| page.value.as_mut()) {
+            *value = silt_postgres::patch::digest(value).into();
+        }
+        Ok(reply)
+    }
+
     async fn scan(
         &self,
         caller: &Principal,

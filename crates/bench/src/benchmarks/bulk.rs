@@ -22,9 +22,11 @@ const BATCH_ROWS: u64 = 20_000;
 const WAL_BYTES_PER_ROW: u64 = 500;
 const FORK_PAUSE: Duration = Duration::from_secs(1);
 const COMMIT_PAUSE: Duration = Duration::from_millis(5);
-const COUNTERS: [&str; 7] = [
+const COUNTERS: [&str; 9] = [
     "pageserver_ingested_bytes",
-    "pageserver_pages_read",
+    "compute_pages_dropped",
+    "compute_pages_read_back",
+    "layers_slowed_appends",
     "layers_uploaded_bytes",
     "layers_rewritten_bytes",
     "layers_relinked_bytes",

@@ -76,6 +76,7 @@ impl Host {
             ("disk_bytes", disk_bytes),
             ("disk_limit_bytes", disk_limit_bytes),
             ("pages_fetched", METRICS.pages_fetched.get()),
+            ("pages_read_back", METRICS.pages_read_back.get()),
             ("pages_dropped", METRICS.pages_dropped.get()),
             ("pages_refetched", METRICS.pages_refetched.get()),
             ("slowed_writes", METRICS.slowed_writes.get()),

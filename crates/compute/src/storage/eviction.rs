@@ -3,7 +3,7 @@
 //! A page may go once storage gives back one that is as good, and the judge is a comparison:
 //!
 //! 1. the floor is raised past the page's LSN, and past all WAL that was flushed before its write;
-//! 2. the page is compared with storage's at the floor;
+//! 2. the page is compared with storage's at the floor, which a digest mostly spares reading;
 //! 3. what differs, hints apart, becomes a patch that the library keeps.
 //!
 //! Storage's page then stays the same until Postgres reads the page and changes it again.
@@ -13,6 +13,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 use silt_base::{Error, Key, Lsn, Result, checksum, planted};
 use silt_postgres::page::{PAGE_BYTES, Page, header};
@@ -94,10 +95,13 @@ async fn judge(
     storage.wanted_floor.send_modify(|wanted| *wanted = needed.max(*wanted));
     let _ = storage.floor.subscribe().wait_for(|floor| *floor >= needed).await;
 
-    let (keys, written) = (&Vec::from_iter(written.iter().map(|it| it.key)), &written);
+    let written = &written;
     let read = |floor| async move {
         let pages: Vec<&Page> = written.iter().map(|it| &it.page).collect();
-        tokio::try_join!(storage.client.read(keys, floor), Finished::read(storage, floor, pages))
+        tokio::try_join!(
+            stored_copies(storage, written, floor),
+            Finished::read(storage, floor, pages)
+        )
     };
     let (stored, finished) = storage.at_floor(read).await?;
     for (Written { index, key, page, .. }, stored) in written.iter().zip(stored) {
@@ -114,6 +118,29 @@ async fn judge(
         METRICS.pages_dropped.inc();
     }
     Ok(verdicts)
+}
+
+/// What storage has of each page at `floor`. Only those that cannot be guessed are read.
+async fn stored_copies(
+    storage: &Storage,
+    written: &[Written],
+    floor: Lsn,
+) -> Result<Vec<silt_page_client::Page>> {
+    let keys = Vec::from_iter(written.iter().map(|it| it.key));
+    let (mut copies, mut unguessed) = (storage.client.digests(&keys, floor).await?, Vec::new());
+    for (copy, Written { page, .. }) in copies.iter_mut().zip(written) {
+        let Some(digest) = &copy.value else { continue };
+        match patch::guess_stored(page, digest) {
+            Some(stored) => copy.value = Some(Bytes::copy_from_slice(stored.bytes())),
+            None => unguessed.push(copy),
+        }
+    }
+    let keys = Vec::from_iter(unguessed.iter().map(|copy| copy.key));
+    METRICS.pages_read_back.inc_by(keys.len() as u64);
+    for (copy, read) in unguessed.into_iter().zip(storage.client.read(&keys, floor).await?) {
+        *copy = read;
+    }
+    Ok(copies)
 }
 
 /// Leaves out a page whose slot has been used again since it was offered.

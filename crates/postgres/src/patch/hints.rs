@@ -57,6 +57,18 @@ pub fn forget(
     forget_in_tuples(wanted, replayed, finished)
 }
 
+/// Clears the command ids and hint bits of a heap page, as the replay of its rows leaves them.
+pub fn clear_unlogged(page: &mut Page) {
+    for range in Vec::from_iter(heap_tuples(page)) {
+        let tuple = &mut page.bytes_mut()[range];
+        set_command_id(tuple, 0);
+        let infomask = field(tuple, INFOMASK);
+        let of_inserter = if infomask & XMIN_HINTS == XMIN_HINTS { 0 } else { XMIN_HINTS };
+        let of_deleter = if field(tuple, XMAX) == 0 { 0 } else { XMAX_HINTS };
+        set_field(tuple, INFOMASK, infomask & !(of_inserter | of_deleter));
+    }
+}
+
 /// The xids whose outcome decides whether a command id on this heap page still matters.
 pub fn undecided_xids(page: &Page) -> Vec<u32> {
     let tuples = || heap_tuples(page).map(|range| &page.bytes()[range]);

@@ -8,6 +8,7 @@
 //! Nothing here needs to know what the WAL lacks, since every difference goes into the patch.
 //! [`hints`] only makes patches shorter, by leaving out differences that no query can see.
 
+mod digest;
 mod encoding;
 mod hints;
 #[cfg(test)]
@@ -18,6 +19,7 @@ use std::collections::HashMap;
 use bytes::Bytes;
 use silt_base::{Key, Lsn, Result, checksum, planted};
 
+pub use self::digest::{digest, guess_stored};
 use self::encoding::Encoder;
 pub use self::encoding::apply;
 use crate::page::{HEADER_BYTES, Page, header};

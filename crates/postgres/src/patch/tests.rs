@@ -158,3 +158,30 @@ fn a_visibility_map_waits_until_replay_has_cleared_the_same_bits() {
     replayed.bytes_mut()[HEADER_BYTES] = 1;
     assert_eq!(diff(key, &written, &replayed, &Finished::default()), None);
 }
+
+#[test]
+fn a_digest_gives_the_stored_page_or_none() {
+    const XMAX: Field<u32> = Field::at(4);
+    let heap = |tuples| {
+        let mut page = heap(tuples);
+        for range in Vec::from_iter(hints::heap_tuples(&page)) {
+            XMAX.write(&mut page.bytes_mut()[range], 0).unwrap();
+        }
+        page
+    };
+    let stored = heap([(COMMITTED, 0, 0), (RUNNING, 0, 0), (COMMITTED, 0, FROZEN)]);
+    let mut written =
+        heap([(COMMITTED, 9, XMIN_COMMITTED), (RUNNING, 4, 0), (COMMITTED, 0, FROZEN)]);
+    written.set(header::PRUNE_XID, 5);
+    assert!(guess_stored(&written, &digest(stored.bytes())) == Some(stored.clone()));
+    assert!(guess_stored(&written, &digest(written.bytes())) == Some(written.clone()));
+    assert!(guess_stored(&written, &digest(&stored.bytes()[..10])).is_none());
+    for at in 0..PAGE_BYTES {
+        let mut other = stored.clone();
+        other.bytes_mut()[at] ^= 1;
+        assert!(
+            guess_stored(&written, &digest(other.bytes())).is_none_or(|it| it == other),
+            "{at}"
+        );
+    }
+}

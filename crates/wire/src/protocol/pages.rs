@@ -200,4 +200,7 @@ crate::service! {
 
     /// Lets a shard's layers be evicted again.
     fn end_residency(tenant: TenantId, shard: Shard) -> ();
+
+    /// As `read`, with each value's digest in its place: the page's header and a checksum.
+    fn digests(subject: Subject, at: Lsn, keys: Vec<Key>) -> Pages as Compact;
 }

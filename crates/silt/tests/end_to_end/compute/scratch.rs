@@ -239,3 +239,17 @@ async fn a_writing_transactions_scan_evicts_the_pages_on_which_it_only_sets_hint
     assert!((1 << 20..=LIMIT).contains(&scratch_bytes(&compute)));
     fork.execute("commit").await;
 }
+
+#[tokio::test]
+async fn a_load_an_index_build_and_a_rewrite_read_back_few_of_the_pages_that_they_evict() {
+    let (cluster, session) = small_cluster().await;
+    session.execute(&format!("begin; {}; commit", [ADD_ROWS; 40].join(";"))).await;
+    session.execute("create index on rows (id) include (filler)").await;
+    session.execute("alter table rows alter n type bigint using id").await;
+    let figure = |name| cluster.figure("compute-1", name);
+    until("most pages are evicted", async || figure("pages_dropped").await > 12_000).await;
+    let read_back = figure("pages_read_back").await;
+    assert!(read_back < 600, "{read_back} pages were read back");
+    assert_eq!(session.number("select count(*) from rows where n = id").await, 40_000);
+    cluster.amcheck("shop/main").await;
+}
