@@ -266,6 +266,8 @@ impl Owner {
                     uploads.append_to(snapshot, run.after, run.upto, original);
                 }
             })?;
+            // A backlog takes long to upload, and its runs count against ingest until they are merged.
+            self.start_merge();
         }
         Ok(())
     }

@@ -108,13 +108,13 @@ async fn a_merge_of_a_growing_table_keeps_the_layers_that_no_later_run_touches()
 async fn ingest_that_outruns_object_storage_is_slowed_and_never_stands_still() {
     let load = Load::new(|options| options.tuning.memtable_bytes = 256 << 10).await;
     load.node.link.faults.lock().delay_min_ms = 4;
-    for seed in 0..300 {
+    for first in (0..300_000).step_by(1000) {
         let began = Instant::now();
-        write_pages(&load.timeline, 0..1000, seed).await;
+        write_pages(&load.timeline, first..first + 1000, 0).await;
         // Lets the flush end, which on a paused clock takes no time.
         sleep(Duration::from_millis(1)).await;
         assert!(!load.timeline.backlog().is_behind && began.elapsed() < Duration::from_secs(1));
     }
     assert!(load.timeline.backlog().runs > 30, "object storage kept up");
-    assert_pages(&load.timeline, 0..1000, 299, load.timeline.ingested()).await;
+    assert_pages(&load.timeline, 100_000..110_000, 0, load.timeline.ingested()).await;
 }
