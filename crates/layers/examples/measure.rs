@@ -7,13 +7,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use rand::Rng;
 use rustix::time::{ClockId, clock_gettime};
 use silt_base::{
     Change, Generation, ImageId, Key, Lsn, Replay, Result, Shard, TenantId, TimelineId, Value,
 };
 use silt_layers::{
-    Batch, ImageWriter, Options, Origin, Store, Timeline, TimelineName, scrub_timeline,
+    Batch, ImageWriter, Options, Origin, Owner, Store, Timeline, TimelineName, scrub_timeline,
     synthesize_manifest,
 };
 use silt_objects::Objects;
@@ -48,8 +50,7 @@ async fn main() -> Result<()> {
     let store = Store::new(objects.clone(), Arc::new(Patching), options)?;
     let image = Origin::Image(store.image(write_image(&objects).await?).await?);
     let timeline = store.timeline(name(), image.clone()).await?;
-    let owner =
-        timeline.own(Generation(1), Lsn::ZERO, Arc::new(|_, _| Box::pin(async { Ok(()) }))).await?;
+    let owner = own(&timeline).await?;
 
     ingest(&timeline).await?;
     owner.upload().await?;
@@ -63,7 +64,48 @@ async fn main() -> Result<()> {
     let started = Instant::now();
     let _open = store.timeline(large, image).await?;
     println!("open {layers} synthesized layers (2 TB): {:.0?} of wall time", started.elapsed());
+    merge("from the disk cache", 8 << 30).await?;
+    merge("from object storage", 0).await
+}
+
+/// Merges six runs that have the same keys, on a store in memory that answers after 20 ms.
+async fn merge(what: &str, disk_cache_bytes: u64) -> Result<()> {
+    let (directory, wait) = (tempfile::tempdir()?, Duration::from_millis(20));
+    let delays =
+        ThrottleConfig { wait_get_per_call: wait, wait_put_per_call: wait, ..Default::default() };
+    let objects: Objects = Arc::new(ThrottledStore::new(InMemory::new(), delays));
+    let mut options =
+        Options { disk_cache_bytes, unflushed_bytes: 8 << 30, ..Options::new(directory.path()) };
+    options.tuning.memtable_bytes = 2 << 30;
+    let store = Store::new(objects.clone(), Arc::new(Patching), options)?;
+    let image = Origin::Image(store.image(write_image(&objects).await?).await?);
+    let timeline = store.timeline(name(), image).await?;
+    let owner = own(&timeline).await?;
+    for _ in 0..6 {
+        let mut batch = Batch::new(timeline.ingested());
+        for block in (0..PAGES).cycle().take(2_000_000) {
+            batch.push(
+                batch.end() + 500,
+                Change::Write(key(block), Value::Seed(rows(7 * RECORD_BYTES))),
+            );
+        }
+        timeline.append(&batch).await?;
+        drop(batch);
+        owner.upload().await?;
+    }
+    let started = Instant::now();
+    while timeline.backlog().runs > 1 {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    let seconds = started.elapsed().as_secs_f64();
+    owner.upload().await?;
+    let megabytes = scrub_timeline(&objects, timeline.name()).await?.bytes as f64 / 1e6;
+    println!("merge {megabytes:.0} MB {what}: {:.0} MB/s of wall time", megabytes / seconds);
     Ok(())
+}
+
+async fn own(timeline: &Timeline) -> Result<Owner> {
+    timeline.own(Generation(1), Lsn::ZERO, Arc::new(|_, _| Box::pin(async { Ok(()) }))).await
 }
 
 fn name() -> TimelineName {
