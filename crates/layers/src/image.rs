@@ -3,11 +3,14 @@
 //! An image is stored as a timeline is, with one run and one manifest. It exists once the manifest
 //! does.
 
+mod pieces;
+
 use std::sync::Arc;
 
 use silt_base::{Error, ErrorKind, ImageId, Key, Lsn, Result, Shard};
 use silt_objects::Objects;
 
+pub use self::pieces::{ImagePiece, join_pieces, stored_pieces};
 use crate::Tuning;
 use crate::format::{LayerRecord, Manifest, NewLayer, RunRecord, RunWriter};
 use crate::storage::{Home, Layer, ManifestName, delete_all};
@@ -45,9 +48,11 @@ pub struct ImageWriter {
     objects: Objects,
     id: ImageId,
     run: RunWriter,
+    /// Waiting for their upload.
+    full: Vec<NewLayer>,
     layers: Vec<LayerRecord>,
     last_key: Option<Key>,
-    /// Set while a layer is neither in `run` nor in `layers`, and for good if its upload fails.
+    /// Set while a layer is between `full` and `layers`, and for good if its upload fails.
     is_torn: bool,
 }
 
@@ -58,11 +63,25 @@ impl ImageWriter {
 
     pub fn with_tuning(objects: Objects, id: ImageId, tuning: Tuning) -> Self {
         let run = RunWriter::new(tuning, Shard::WHOLE, Vec::new());
-        Self { objects, id, run, layers: Vec::new(), last_key: None, is_torn: false }
+        Self {
+            objects,
+            id,
+            run,
+            full: Vec::new(),
+            layers: Vec::new(),
+            last_key: None,
+            is_torn: false,
+        }
     }
 
     /// Adds a key that is greater than all before it.
     pub async fn put(&mut self, key: Key, value: &[u8]) -> Result<()> {
+        self.add(key, value)?;
+        self.upload_full_layers().await
+    }
+
+    /// The part of [`Self::put`] that takes processor time.
+    pub fn add(&mut self, key: Key, value: &[u8]) -> Result<()> {
         self.check_whole()?;
         if let Some(last) = self.last_key.filter(|last| *last >= key) {
             return Err(Error::invalid(format_args!("an image got key {key} after {last}")));
@@ -71,32 +90,42 @@ impl ImageWriter {
         let (position, kind) = (NOMINAL_POSITION, Kind::Image);
         let entry = Entry { key, position, kind, bytes: value, follows: None, depth: Some(0) };
         while let Some(layer) = self.run.cut_before(&entry) {
-            self.is_torn = true;
-            self.layers.push(upload(&self.objects, self.id, layer).await?);
-            self.is_torn = false;
+            self.full.push(layer);
         }
         self.run.push(&entry);
         Ok(())
     }
 
+    /// The part of [`Self::put`] that waits.
+    pub async fn upload_full_layers(&mut self) -> Result<()> {
+        self.check_whole()?;
+        self.is_torn = true;
+        for layer in std::mem::take(&mut self.full) {
+            self.layers.push(upload(&self.objects, self.id, layer).await?);
+        }
+        self.is_torn = false;
+        Ok(())
+    }
+
     /// Makes the image exist. Fails with [`ErrorKind::Conflict`] if another writer was first.
     pub async fn finish(self, position: Lsn) -> Result<()> {
-        self.check_whole()?;
-        if position < NOMINAL_POSITION {
-            return Err(Error::invalid("an image cannot be at position zero"));
+        let (objects, id) = (self.objects.clone(), self.id);
+        let layers = self.upload_rest().await?;
+        let outcome = publish(&objects, id, layers.clone(), position).await;
+        if outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::Conflict) {
+            // Layers have random ids, so another writer's manifest lists none of these.
+            delete_layers(&objects, id, &layers).await?;
         }
-        let Self { objects, id, run, mut layers, .. } = self;
-        for layer in run.finish() {
+        outcome
+    }
+
+    async fn upload_rest(self) -> Result<Vec<LayerRecord>> {
+        self.check_whole()?;
+        let Self { objects, id, run, full, mut layers, .. } = self;
+        for layer in full.into_iter().chain(run.finish()) {
             layers.push(upload(&objects, id, layer).await?);
         }
-        let runs = vec![RunRecord { after: Lsn::ZERO, upto: position, layers }];
-        let manifest = Manifest { start: position, position, runs, ..Manifest::default() };
-        match Home::Image(id).put_manifest(&objects, ManifestName::default(), &manifest).await {
-            Err(error) if error.kind() == ErrorKind::Conflict => {
-                resolve_conflict(&objects, id, &manifest).await
-            }
-            result => result,
-        }
+        Ok(layers)
     }
 
     fn check_whole(&self) -> Result<()> {
@@ -112,15 +141,35 @@ async fn upload(objects: &Objects, id: ImageId, layer: NewLayer) -> Result<Layer
     Ok(layer.record)
 }
 
-/// The manifest that was there first may be this writer's own, put by a request that was retried.
-async fn resolve_conflict(objects: &Objects, id: ImageId, ours: &Manifest) -> Result<()> {
-    if image_manifest(objects, id).await?.encode() == ours.encode() {
-        return Ok(());
+fn manifest_of(layers: Vec<LayerRecord>, position: Lsn) -> Manifest {
+    let runs = vec![RunRecord { after: Lsn::ZERO, upto: position, layers }];
+    Manifest { start: position, position, runs, ..Manifest::default() }
+}
+
+async fn publish(
+    objects: &Objects,
+    id: ImageId,
+    layers: Vec<LayerRecord>,
+    position: Lsn,
+) -> Result<()> {
+    if position < NOMINAL_POSITION {
+        return Err(Error::invalid("an image cannot be at position zero"));
     }
-    // Layers have random ids, so another writer's manifest lists none of these.
-    let layers = ours.runs.iter().flat_map(|run| &run.layers);
-    delete_all(objects, layers.map(|layer| Home::Image(id).layer_path(layer)).collect()).await?;
-    Err(Error::conflict(format_args!("image {id} already exists")))
+    let manifest = manifest_of(layers, position);
+    match Home::Image(id).put_manifest(objects, ManifestName::default(), &manifest).await {
+        // The manifest that was there first may be this one, put by a request that was retried.
+        Err(error) if error.kind() == ErrorKind::Conflict => {
+            match image_manifest(objects, id).await?.encode() == manifest.encode() {
+                true => Ok(()),
+                false => Err(Error::conflict(format_args!("image {id} already exists"))),
+            }
+        }
+        result => result,
+    }
+}
+
+async fn delete_layers(objects: &Objects, id: ImageId, layers: &[LayerRecord]) -> Result<()> {
+    delete_all(objects, layers.iter().map(|it| Home::Image(id).layer_path(it)).collect()).await
 }
 
 pub(crate) async fn image_manifest(objects: &Objects, id: ImageId) -> Result<Manifest> {

@@ -29,7 +29,7 @@ mod version;
 
 pub use batch::Batch;
 pub use compaction::Cleaned;
-pub use image::{Image, ImageWriter, delete_image};
+pub use image::{Image, ImagePiece, ImageWriter, delete_image, join_pieces, stored_pieces};
 pub use options::{Options, Tuning};
 pub use read::Read;
 pub use residency::{ResidencyTotals, ShardResidency};

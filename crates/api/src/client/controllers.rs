@@ -40,10 +40,10 @@ impl Controllers {
     }
 
     /// The order in which to ask them. Each tenant has its own first one, which spreads the work
-    /// and keeps a tenant's requests where its ancestry is cached.
-    pub fn order(&self, tenant: Option<&str>) -> Vec<usize> {
+    /// and keeps a tenant's requests where its ancestry is cached. So has each piece of an import.
+    pub fn order(&self, subject: Option<&str>) -> Vec<usize> {
         let mut order = Vec::from_iter(0..self.urls.len());
-        let lot = tenant.map_or(0, |name| checksum(name.as_bytes()));
+        let lot = subject.map_or(0, |name| checksum(name.as_bytes()));
         order.rotate_left(lot as usize % self.urls.len());
         let (avoided_until, now) = (self.avoided_until.lock().expect("no panic"), Instant::now());
         order.sort_by_key(|&index| avoided_until[index].is_some_and(|until| until > now));

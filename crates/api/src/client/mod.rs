@@ -117,9 +117,12 @@ impl Client {
         let key = (method != Method::GET).then(|| format!("{:032x}", rand::random::<u128>()));
         let began = Instant::now();
         let mut pause = PAUSE_MIN;
-        let tenant = if let ["tenants", name, ..] = path { Some(*name) } else { None };
+        let subject = match path {
+            ["tenants", subject, ..] | ["imports", _, "pieces", subject] => Some(*subject),
+            _ => None,
+        };
         loop {
-            let (order, mut failures) = (self.controllers.order(tenant), Vec::new());
+            let (order, mut failures) = (self.controllers.order(subject), Vec::new());
             for (place, &index) in order.iter().enumerate() {
                 let mut request = self.request(index, method.clone(), path);
                 if let Some(key) = &key {

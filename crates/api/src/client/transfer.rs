@@ -1,14 +1,14 @@
-//! The two operations that stream.
+//! Imports and exports, which stream.
 
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use reqwest::{Body, Method, RequestBuilder, Response};
-use silt_base::{Error, Lsn, Result};
+use silt_base::{Error, ImageId, Lsn, Result};
 
-use super::{Client, read_reply, send, unreachable};
-use crate::{At, AtQuery, EXPORTED_LSN, ImportTenant, Tenant};
+use super::{Client, LONG_ATTEMPT_TIMEOUT, read_reply, send, unreachable};
+use crate::{At, AtQuery, Done, EXPORTED_LSN, FinishImport, ImportTenant, PendingImport, Tenant};
 
 /// A tar archive on its way from a controller.
 pub struct Download(Response);
@@ -35,25 +35,45 @@ impl Client {
         }
     }
 
-    /// `body` gives the image's [`crate::ImageFrame`]s from the start, for each controller that is
-    /// tried. The tenant exists only once all have arrived at one.
-    pub async fn import_tenant<S: Stream<Item = Result<Vec<u8>>> + Send + 'static>(
+    pub async fn begin_import(&self, wanted: &ImportTenant) -> Result<PendingImport> {
+        self.call(Method::POST, &["imports"], |request| request.json(wanted)).await
+    }
+
+    /// Fails as superseded if the import has ended.
+    pub async fn resume_import(&self, id: ImageId) -> Result<PendingImport> {
+        self.call(Method::POST, &["imports", &id.to_string(), "resume"], |request| request).await
+    }
+
+    pub async fn cancel_import(&self, id: ImageId) -> Result<()> {
+        let path = ["imports", &id.to_string()];
+        self.call(Method::DELETE, &path, |request| request).await.map(|Done {}| ())
+    }
+
+    pub async fn finish_import(&self, id: ImageId, wanted: &FinishImport) -> Result<Tenant> {
+        let fill = |request: RequestBuilder| request.json(wanted).timeout(LONG_ATTEMPT_TIMEOUT);
+        self.call(Method::POST, &["imports", &id.to_string(), "finish"], fill).await
+    }
+
+    /// `body` gives the piece's [`crate::ImageFrame`]s from the start, for each controller that is
+    /// tried.
+    pub async fn import_piece<S: Stream<Item = Result<Vec<u8>>> + Send + 'static>(
         &self,
-        wanted: &ImportTenant,
+        id: ImageId,
+        number: u32,
         mut body: impl FnMut() -> S,
-    ) -> Result<Tenant> {
-        self.check_name_is_free(&wanted.name).await?;
+    ) -> Result<()> {
         let attempt = |request: RequestBuilder| {
             let unreadable = Arc::new(OnceLock::new());
             let noted = Arc::clone(&unreadable);
             let body = body().inspect_err(move |error| drop(noted.set(error.clone())));
             async move {
-                let reply = read_reply(request.query(wanted).body(Body::wrap_stream(body))).await;
+                let reply = read_reply(request.body(Body::wrap_stream(body))).await;
                 // No other controller can help with an image that cannot be read.
                 unreadable.get().map_or(reply.map(Ok), |error| Ok(Err(error.clone())))
             }
         };
-        self.ask_controllers(Method::POST, &["imports"], attempt).await?
+        let path = ["imports", &id.to_string(), "pieces", &number.to_string()];
+        self.ask_controllers(Method::POST, &path, attempt).await?.map(|Done {}| ())
     }
 
     /// A branch's data directory at its head or at `at`, and the LSN that it shows. One request

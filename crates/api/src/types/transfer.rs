@@ -1,33 +1,63 @@
 //! Moving a whole database into a cluster.
 
+use std::time::Duration;
+
 use bytes::{BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
-use silt_base::{Error, Key, Lsn, Result};
-use utoipa::IntoParams;
+use silt_base::{Error, ImageId, Key, Lsn, PostgresVersion, Result};
+use utoipa::ToSchema;
 
-/// Makes a tenant whose branch `main` holds the image in the request's body.
-#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
+/// An import that has had no request for this long is given up, and its pieces are deleted.
+pub const IMPORT_KEPT_FOR: Duration = Duration::from_secs(24 * 3600);
+
+/// What an import is to become, so that a mistake shows before the upload.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ImportTenant {
-    #[param(pattern = "^[a-z0-9_-]{1,63}$")]
+    #[schema(pattern = "^[a-z0-9_-]{1,63}$")]
+    pub name: String,
+    #[schema(minimum = 1, maximum = 64)]
+    pub shards: Option<u8>,
+}
+
+/// An image that is arriving in pieces. Each is a range of keys, and they are numbered from zero.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct PendingImport {
+    #[schema(value_type = String)]
+    pub id: ImageId,
+    /// Those that are stored, ascending.
+    pub pieces: Vec<u32>,
+}
+
+/// Makes a tenant whose branch `main` holds an import's image.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct FinishImport {
+    #[schema(pattern = "^[a-z0-9_-]{1,63}$")]
     pub name: String,
     /// The database that the tenant's URLs name.
     pub database: String,
     /// How many parts its pages are striped over: 1 unless given.
-    #[param(minimum = 1, maximum = 64)]
+    #[schema(minimum = 1, maximum = 64)]
     pub shards: Option<u8>,
     /// Seven days unless given.
     pub history_seconds: Option<u64>,
+    /// How many pieces the image has.
+    pub pieces: u32,
+    /// The LSN at which the tenant's WAL begins.
+    #[schema(value_type = String)]
+    pub position: Lsn,
+    #[schema(value_type = u8)]
+    pub postgres: PostgresVersion,
 }
 
-/// The body of an import is a sequence of these, each after its length in four bytes.
+/// The body of a piece is a sequence of these, each after its length in four bytes.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ImageFrame {
     /// In the order of the keys.
     Entry(Key, Bytes),
     /// Without this, the body was cut short.
-    End { position: Lsn },
+    End,
 }
 
 impl ImageFrame {

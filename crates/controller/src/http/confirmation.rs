@@ -14,8 +14,8 @@ use crate::rows::{Decision, Read};
 
 /// The last segments of the paths of operations that act on running nodes. An old catalog undoes
 /// nothing that they promise, and some must work while object storage is down.
-const ACTIONS: [&str; 8] =
-    ["start", "stop", "vouch", "evict", "warm", "scrub", "upload", "cleanup"];
+const ACTIONS: [&str; 9] =
+    ["start", "stop", "vouch", "evict", "warm", "scrub", "upload", "cleanup", "{piece}"];
 /// Likewise of reads that measure, or show how the nodes are doing. They go by what is in effect.
 const LIVE_READS: [&str; 6] =
     ["storage", "residency", "authority", "nodes", "held-logs", "stranded-timelines"];

@@ -6,31 +6,102 @@ use axum::extract::State;
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE, HeaderName};
 use axum::response::IntoResponse;
 use futures::{TryStreamExt, stream};
-use silt_api::{AtQuery, EXPORTED_LSN, ImportTenant, Tenant};
-use silt_base::Error;
+use serde::Deserialize;
+use silt_api::{AtQuery, Done, EXPORTED_LSN, FinishImport, ImportTenant, PendingImport, Tenant};
+use silt_base::{Error, ImageId};
+use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::extract::{BranchName, OnBranch, Operator, Query, TenantName};
+use super::extract::{self, BranchName, OnBranch, Operator, Path, Query, TenantName};
 use super::{Refusal, Reply, Routes, Shared, tenants};
 
 pub fn routes() -> Routes {
-    Routes::new().routes(routes!(import_tenant)).routes(routes!(export_branch))
+    Routes::new()
+        .routes(routes!(begin_import))
+        .routes(routes!(resume_import))
+        .routes(routes!(import_piece))
+        .routes(routes!(finish_import))
+        .routes(routes!(cancel_import))
+        .routes(routes!(export_branch))
 }
 
-/// Makes a tenant of an image, as `silt tenant import` sends it. A failure leaves no tenant.
-#[utoipa::path(post, path = "/v1/imports", tag = "tenants", params(ImportTenant),
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+struct ImportName {
+    #[param(value_type = String)]
+    id: ImageId,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+struct PieceName {
+    #[param(value_type = String)]
+    id: ImageId,
+    piece: u32,
+}
+
+/// Begins the upload of an image. It is given up after a day without a request.
+#[utoipa::path(post, path = "/v1/imports", tag = "tenants", request_body = ImportTenant,
+    responses((status = OK, body = PendingImport)))]
+async fn begin_import(
+    State(controller): State<Shared>,
+    _: Operator,
+    extract::Body(wanted): extract::Body<ImportTenant>,
+) -> Reply<PendingImport> {
+    Ok(Json(controller.transfers.begin_import(wanted).await?))
+}
+
+/// Keeps an import for another day, and shows which pieces it has.
+#[utoipa::path(post, path = "/v1/imports/{id}/resume", tag = "tenants", params(ImportName),
+    responses((status = OK, body = PendingImport)))]
+async fn resume_import(
+    State(controller): State<Shared>,
+    _: Operator,
+    Path(ImportName { id }): Path<ImportName>,
+) -> Reply<PendingImport> {
+    Ok(Json(controller.transfers.resume_import(id).await?))
+}
+
+/// Stores a piece, as `silt tenant import` sends it. Of two with one number, the first stays.
+#[utoipa::path(post, path = "/v1/imports/{id}/pieces/{piece}", tag = "tenants", params(PieceName),
     request_body(content_type = "application/octet-stream"),
-    responses((status = OK, body = Tenant)))]
-async fn import_tenant(
+    responses((status = OK, body = Done)))]
+async fn import_piece(
+    State(controller): State<Shared>,
+    _: Operator,
+    Path(PieceName { id, piece }): Path<PieceName>,
+    body: Body,
+) -> Reply<Done> {
+    let body = body.into_data_stream().map_err(Error::invalid);
+    // In a task of its own, so that it cleans up after a client that disconnects.
+    let store =
+        tokio::spawn(async move { controller.transfers.import_piece(id, piece, body).await });
+    store.await.map_err(Error::internal)??;
+    Ok(Json(Done {}))
+}
+
+/// Makes a tenant of an import that has all its pieces.
+#[utoipa::path(post, path = "/v1/imports/{id}/finish", tag = "tenants", params(ImportName),
+    request_body = FinishImport, responses((status = OK, body = Tenant)))]
+async fn finish_import(
     State(controller): State<Shared>,
     Operator(call): Operator,
-    Query(wanted): Query<ImportTenant>,
-    body: Body,
+    Path(ImportName { id }): Path<ImportName>,
+    extract::Body(wanted): extract::Body<FinishImport>,
 ) -> Reply<Tenant> {
-    let (body, id) = (body.into_data_stream().map_err(Error::invalid), call.request);
-    // In a task of its own, so that it cleans up after a client that disconnects.
-    let import = tokio::spawn(async move { controller.transfers.import(wanted, body, id).await });
-    Ok(Json(tenants::show(import.await.map_err(Error::internal)??)))
+    Ok(Json(tenants::show(controller.transfers.finish_import(id, &wanted, call.request).await?)))
+}
+
+/// Gives up an import that is not finished, and deletes its pieces.
+#[utoipa::path(delete, path = "/v1/imports/{id}", tag = "tenants", params(ImportName),
+    responses((status = OK, body = Done)))]
+async fn cancel_import(
+    State(controller): State<Shared>,
+    _: Operator,
+    Path(ImportName { id }): Path<ImportName>,
+) -> Reply<Done> {
+    controller.transfers.cancel_import(id).await;
+    Ok(Json(Done {}))
 }
 
 /// Gives a tar archive of a data directory that plain Postgres starts from.

@@ -32,8 +32,8 @@ impl fmt::Display for TransferId {
     }
 }
 
-/// A lease on what a long request needs. It is renewed as bytes move, so a controller that dies
-/// leaves nothing behind for long.
+/// A lease on what an import or an export needs. It is renewed as bytes move, so one that is
+/// abandoned leaves nothing behind for good.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Transfer {
     pub id: TransferId,
@@ -56,10 +56,10 @@ impl Transfer {
     }
 
     /// Fails if the lease has been given up, and makes `transaction` depend on that.
-    pub async fn check_live(transaction: &Transaction, id: TransferId) -> Result<()> {
+    pub async fn check_live(transaction: &Transaction, id: TransferId) -> Result<Self> {
         match transaction.get(&Self::at(id)).await? {
-            Some(Self { renewed_at: Some(_), .. }) => Ok(()),
-            _ => Err(Error::superseded("the transfer stood still for too long, and was given up")),
+            Some(live @ Self { renewed_at: Some(_), .. }) => Ok(live),
+            _ => Err(Error::superseded("the transfer has ended, or stood still for too long")),
         }
     }
 }

@@ -7,6 +7,7 @@ mod damaged_member;
 mod faulty_store;
 mod fixture;
 mod half_working;
+mod imports;
 mod interruptions;
 mod migrations;
 mod object_storage;

@@ -25,7 +25,7 @@ pub struct Archive {
 
 impl Transfers {
     pub async fn export(&self, path: BranchPath<'_>, at: Option<At>) -> Result<Archive> {
-        let place = self.places.take()?;
+        let place = self.places.take_for_export()?;
         let id = TransferId::generate();
         let pin = self.rows.transact(|transaction| async move {
             let (branch, timeline) = self.branches.open_at(&transaction, path, at).await?;

@@ -10,15 +10,17 @@ use std::time::Duration;
 pub use lease::Leases;
 use silt_base::{Error, Result};
 use silt_objects::Objects;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 use crate::branches::Branches;
 use crate::history::History;
 use crate::rows::Rows;
 use crate::tenants::Tenants;
 
-/// Each holds a layer or a few chunks in memory.
-const TRANSFERS_MAX: usize = 16;
+/// Each holds a few chunks in memory.
+const EXPORTS_MAX: usize = 16;
+/// Pieces of imports. Each holds a layer in memory, and may keep a core busy.
+const PIECES_MAX: usize = 16;
 /// How long a client may send or take nothing.
 const STALL_MAX: Duration = Duration::from_secs(120);
 
@@ -35,18 +37,25 @@ pub struct Transfers {
 }
 
 /// Limits the transfers of one controller.
-pub struct Places(Arc<Semaphore>);
+pub struct Places {
+    exports: Arc<Semaphore>,
+    pieces: Semaphore,
+}
 
 impl Default for Places {
     fn default() -> Self {
-        Self(Arc::new(Semaphore::new(TRANSFERS_MAX)))
+        Self { exports: Arc::new(Semaphore::new(EXPORTS_MAX)), pieces: Semaphore::new(PIECES_MAX) }
     }
 }
 
 impl Places {
-    fn take(&self) -> Result<OwnedSemaphorePermit> {
-        self.0.clone().try_acquire_owned().map_err(|_| {
-            Error::busy(format_args!("{TRANSFERS_MAX} imports and exports are running already"))
-        })
+    fn take_for_export(&self) -> Result<OwnedSemaphorePermit> {
+        let place = self.exports.clone().try_acquire_owned();
+        place.map_err(|_| Error::busy(format_args!("{EXPORTS_MAX} exports are running already")))
+    }
+
+    /// A piece takes seconds, and the body of one that waits is not read.
+    async fn wait_for_piece(&self) -> SemaphorePermit<'_> {
+        self.pieces.acquire().await.expect("it is never closed")
     }
 }

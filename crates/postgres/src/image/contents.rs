@@ -27,13 +27,13 @@ use crate::{Fork, RelationFile};
 /// behind. Having one for all tenants lets a Postgres be started before its tenant is known.
 const SYSTEM_IDENTIFIER: u64 = u64::from_be_bytes(*b"Silt\0\0\0\0");
 
-#[derive(Clone)]
+#[derive(Clone, Hash)]
 pub enum Values {
     One(Bytes),
-    /// The values of consecutive keys.
+    /// The values of consecutive keys. The key that goes with it is that of the file's page zero.
     File {
         path: String,
-        pages: u32,
+        pages: std::ops::Range<u32>,
     },
 }
 
@@ -41,7 +41,7 @@ impl Values {
     pub fn length(&self) -> u64 {
         match self {
             Self::One(value) => value.len() as u64,
-            Self::File { pages, .. } => u64::from(*pages) * PAGE_BYTES as u64,
+            Self::File { pages, .. } => pages.len() as u64 * PAGE_BYTES as u64,
         }
     }
 }
@@ -190,7 +190,8 @@ impl<'a> Contents<'a> {
         let path = status_path(slru, segment);
         if let Some(file) = self.tree.file_if_present(&path)? {
             let pages = count_pages(&file, &path, SEGMENT_PAGES)?;
-            self.sources.push((slru.key(segment * SEGMENT_PAGES), Values::File { path, pages }));
+            self.sources
+                .push((slru.key(segment * SEGMENT_PAGES), Values::File { path, pages: 0..pages }));
         }
         Ok(())
     }
@@ -304,7 +305,7 @@ impl<'a> Contents<'a> {
         if pages == 0 {
             return Ok(0);
         }
-        self.sources.push((first.key(), Values::File { path, pages }));
+        self.sources.push((first.key(), Values::File { path, pages: 0..pages }));
         Ok(first.block + pages)
     }
 

@@ -8,7 +8,7 @@ use std::fs::{self, File, Metadata};
 use std::io::Read;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use rustix::fs::{Mode, OFlags};
 use silt_base::{Context, Error, PostgresVersion, Result, planted};
@@ -78,8 +78,8 @@ fn is_wanted(path: &Path) -> bool {
 }
 
 /// What is to be copied. Paths are relative to `source`.
-#[derive(PartialEq)]
-struct Listing<'a> {
+#[derive(PartialEq, Hash)]
+pub struct Listing<'a> {
     source: &'a Path,
     version: PostgresVersion,
     /// The user who owns `source`.
@@ -88,16 +88,24 @@ struct Listing<'a> {
     files: BTreeMap<PathBuf, FileVersion>,
 }
 
-#[derive(PartialEq)]
-struct FileVersion {
+/// Changes with every write to a file.
+#[derive(Clone, PartialEq, Hash)]
+pub struct FileVersion {
+    inode: u64,
     bytes: u64,
-    modified: SystemTime,
-    /// `st_ctime`, in seconds and nanoseconds.
-    changed: (i64, i64),
+    /// `st_mtime` and `st_ctime`, in seconds and nanoseconds.
+    times: [(i64, i64); 2],
+}
+
+impl FileVersion {
+    pub fn of(file: &Metadata) -> Self {
+        let times = [(file.mtime(), file.mtime_nsec()), (file.ctime(), file.ctime_nsec())];
+        Self { inode: file.ino(), bytes: file.len(), times }
+    }
 }
 
 impl<'a> Listing<'a> {
-    fn of(source: &'a Path, version: PostgresVersion) -> Result<Self> {
+    pub fn of(source: &'a Path, version: PostgresVersion) -> Result<Self> {
         let owner = fs::metadata(source)?.uid();
         let mut listing =
             Self { source, version, owner, directories: BTreeSet::new(), files: BTreeMap::new() };
@@ -127,10 +135,7 @@ impl<'a> Listing<'a> {
         if metadata.is_file() && !may_be_link {
             // NFS may answer from its cache unless the file is opened.
             let (_, metadata) = self.open(&path).context(path.display())?;
-            let changed = (metadata.ctime(), metadata.ctime_nsec());
-            let version =
-                FileVersion { bytes: metadata.len(), modified: metadata.modified()?, changed };
-            self.files.insert(path, version);
+            self.files.insert(path, FileVersion::of(&metadata));
         } else if metadata.is_dir() {
             self.check_owner(&metadata).context(path.display())?;
             // A tablespace's location may also hold the files of other versions and programs.

@@ -7,6 +7,8 @@ mod copy;
 mod locale;
 mod locks;
 mod metapages;
+mod pieces;
+mod prepared;
 mod reference;
 mod sanitizer;
 mod source;
@@ -26,30 +28,17 @@ use silt_base::{Context, Key, Lsn, PostgresVersion, Result};
 
 use self::contents::{Contents, Values};
 pub use self::locale::IcuLocale;
+pub use self::prepared::PreparedCopy;
 pub use self::sanitizer::{CLOSE_DATABASES, Change, OPEN_DATABASES, Sanitizer, SuperuserAccess};
 pub use self::source::{Progress, Source};
 use self::staging::StagingDirectory;
 use self::tree::Tree;
 use crate::page::PAGE_BYTES;
-use crate::state::{Control, Item};
 
 /// Owns [`APP_DATABASE`], and may create databases and roles.
 pub const APP_ROLE: &str = "app";
 pub const ADMIN_ROLE: &str = "admin";
 pub const APP_DATABASE: &str = "app";
-
-/// The version of an image, if this is the entry that states it.
-pub fn version_in(key: Key, value: &[u8]) -> Option<PostgresVersion> {
-    Some((key == Control::KEY).then(|| Control::decode(value))??.version)
-}
-
-/// What an import decided and changed.
-pub struct ImportReport {
-    /// The database for the tenant's URLs.
-    pub database: String,
-    /// Each privilege, secret or stray segment that was left behind.
-    pub removed: Vec<String>,
-}
 
 /// The keys and values of a data directory, in key order. Reading it blocks.
 ///
@@ -90,28 +79,6 @@ impl DirectoryImage {
     pub fn initdb(version: PostgresVersion, locale: Option<&IcuLocale>) -> Result<Self> {
         let staging = StagingDirectory::new(&std::env::temp_dir(), version)?;
         staging.initdb(locale)?;
-        Self::of_staging(staging)
-    }
-
-    /// A private copy of `source`, made under `work_directory`, with Silt's roles and without the
-    /// source's privileges and secrets. The tenant's URLs name `database`, if that is given.
-    pub fn import(
-        source: &Source,
-        database: Option<&str>,
-        work_directory: &Path,
-        progress: Progress,
-    ) -> Result<(Self, ImportReport)> {
-        let version = source.version()?;
-        let staging = StagingDirectory::for_source(work_directory, version)?;
-        let landed = source.copy(&staging, progress)?;
-        tablespaces::keep_inside(&staging.data(), version)?;
-        let mut sanitizer = Sanitizer::new(work_directory, version)?;
-        let (databases, removed) = adoption::adopt(&staging, &mut sanitizer)?;
-        let database = adoption::choose_database(databases, database, landed.as_deref())?;
-        Ok((Self::of_staging(staging)?, ImportReport { database, removed }))
-    }
-
-    fn of_staging(staging: StagingDirectory) -> Result<Self> {
         let image = Self::open(&staging.data())?;
         Ok(Self { staging: Some(Arc::new(staging)), ..image })
     }
@@ -119,9 +86,19 @@ impl DirectoryImage {
     /// Another reader of the same image, which must not have been read from yet.
     #[must_use]
     pub fn another_reader(&self) -> Self {
+        self.reader_of(self.sources.as_slice().to_vec())
+    }
+
+    fn reader_of(&self, sources: Vec<(Key, Values)>) -> Self {
         assert!(self.reading.is_none());
-        let (sources, staging) = (self.sources.clone(), self.staging.clone());
-        Self { sources, staging, tree: self.tree.clone(), reading: None, ..*self }
+        Self {
+            position: self.position,
+            bytes: sources.iter().map(|(_, source)| source.length()).sum(),
+            sources: sources.into_iter(),
+            tree: self.tree.clone(),
+            reading: None,
+            staging: self.staging.clone(),
+        }
     }
 
     /// Where the log of a timeline that forks from this image begins.
@@ -152,7 +129,7 @@ impl DirectoryImage {
                 Some((key, Values::One(value))) => return Ok(Some((key, value))),
                 Some((first, Values::File { path, pages })) => {
                     let file = self.tree.file(&path)?;
-                    self.reading = Some(OpenFile { file, first, pages: 0..pages });
+                    self.reading = Some(OpenFile { file, first, pages });
                 }
             }
         }

@@ -1,6 +1,7 @@
 //! Copies someone's own Postgres into a staging directory. The source is only ever read.
 
 use std::fs;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -12,7 +13,7 @@ use rustix::process::{Pid, test_kill_process};
 use silt_base::{Context, Error, PostgresVersion, Result};
 
 use super::confinement::{self, Reach};
-use super::copy::{PID_FILE, copy_data};
+use super::copy::{Listing, PID_FILE, copy_data};
 use super::staging::{self, StagingDirectory};
 use crate::Binaries;
 use crate::directory::control::ControlFile;
@@ -20,6 +21,9 @@ use crate::directory::path::{CONTROL_FILE, TABLESPACES, VERSION_FILE};
 
 const TABLESPACES_QUERY: &str = "SELECT oid, pg_tablespace_location(oid) FROM pg_tablespace
     WHERE pg_tablespace_location(oid) LIKE '/%' ORDER BY oid";
+/// A server that was restored or promoted is on another timeline, and may lack what was copied.
+const IDENTITY_QUERY: &str = "SELECT system_identifier, timeline_id, current_database()
+    FROM pg_control_system(), pg_control_checkpoint()";
 
 /// Hears how many bytes have been copied, and of how many.
 pub type Progress<'a> = &'a mut dyn FnMut(u64, u64);
@@ -43,6 +47,35 @@ impl FromStr for Source {
 }
 
 impl Source {
+    /// Where it is, without a password.
+    pub fn location(&self) -> Result<String> {
+        Ok(match self {
+            Self::Server(connection) => {
+                let url = split_password(connection).map(|(url, _)| url);
+                let parts = url.as_ref().unwrap_or(connection).split_inclusive([' ', '?', '&']);
+                parts.filter(|part| !part.starts_with("password=")).collect()
+            }
+            Self::Directory(path) => std::path::absolute(path)?.display().to_string(),
+        })
+    }
+
+    /// Differs for another server, and for a directory in which any file has changed.
+    pub(super) fn fingerprint(&self, version: PostgresVersion) -> Result<u64> {
+        let hasher = BuildHasherDefault::<DefaultHasher>::new();
+        match self {
+            Self::Server(connection) => {
+                let server = Server { connection, binaries: &Binaries::find(version)? };
+                Ok(hasher.hash_one(server.ask(IDENTITY_QUERY)?))
+            }
+            Self::Directory(path) => {
+                let path = &std::path::absolute(path)?;
+                let state =
+                    || -> Result<_> { Ok((stopped_control(path)?, Listing::of(path, version)?)) };
+                Ok(hasher.hash_one(state().context(path.display())?))
+            }
+        }
+    }
+
     pub(super) fn version(&self) -> Result<PostgresVersion> {
         match self {
             Self::Server(connection) => {
@@ -162,20 +195,21 @@ impl Server<'_> {
     fn client(&self, program: &str) -> Command {
         let mut command = Command::new(self.binaries.path(program));
         command.stdin(Stdio::null()).args(["--no-password", "--dbname"]);
-        let split = || {
-            let (scheme, rest) = self.connection.split_once("://")?;
-            let (credentials, place) = rest.split_once('@').filter(|(it, _)| !it.contains('/'))?;
-            let (user, password) = credentials.split_once(':')?;
-            Some((format!("{scheme}://{user}@{place}"), percent_decode_str(password)))
-        };
-        match split() {
-            Some((url, password)) => {
-                command.arg(url).env("PGPASSWORD", &*password.decode_utf8_lossy())
-            }
+        match split_password(self.connection) {
+            Some((url, password)) => command.arg(url).env("PGPASSWORD", password),
             None => command.arg(self.connection),
         };
         command
     }
+}
+
+/// A URL without its password, and that password.
+fn split_password(connection: &str) -> Option<(String, String)> {
+    let (scheme, rest) = connection.split_once("://")?;
+    let (credentials, place) = rest.split_once('@').filter(|(it, _)| !it.contains('/'))?;
+    let (user, password) = credentials.split_once(':')?;
+    let password = percent_decode_str(password).decode_utf8_lossy().into();
+    Some((format!("{scheme}://{user}@{place}"), password))
 }
 
 /// The caller is about to write in `directory`, and may be root.

@@ -63,6 +63,12 @@ impl StagingDirectory {
         self.root.path().join("data")
     }
 
+    /// Leaves it on disk, and returns the data directory.
+    pub fn keep(mut self) -> PathBuf {
+        self.root.disable_cleanup(true);
+        self.data()
+    }
+
     /// A cluster as Postgres makes it.
     pub fn plain_initdb(&self, locale: Option<&IcuLocale>) -> Result<()> {
         let mut initdb = self.binaries.command("initdb");

@@ -40,6 +40,17 @@ fn a_directory_that_changes_while_it_is_copied_is_refused() {
 }
 
 #[test]
+fn the_pieces_of_an_image_are_that_image() {
+    let cluster = new_cluster();
+    let image = DirectoryImage::open(&cluster.data()).unwrap();
+    for bytes in [1, 3 * PAGE_BYTES as u64, 1_000_000, u64::MAX] {
+        let pieces = image.pieces_of(bytes);
+        assert!(pieces.iter().all(|it| it.bytes() < bytes.saturating_add(PAGE_BYTES as u64)));
+        assert!(pieces.into_iter().flatten().eq(image.another_reader()), "{bytes}");
+    }
+}
+
+#[test]
 fn no_link_that_a_sources_postgres_leaves_is_followed() {
     let (cluster, outside) = (new_cluster(), tempfile::tempdir().unwrap());
     let (data, secret) = (cluster.data(), outside.path().join("pg_filenode.map"));

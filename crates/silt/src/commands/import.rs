@@ -1,27 +1,21 @@
 //! `silt tenant import`.
 
 mod logical;
+mod physical;
 mod staging;
+mod upload;
+mod work_directory;
 
-use std::fs::Permissions;
-use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use futures::stream;
-use silt_api::{Client, CreateTenant, FIRST_BRANCH, ImageFrame, ImportTenant, Tenant};
-use silt_base::{Context as _, Error, Result};
+use silt_api::{CreateTenant, FIRST_BRANCH, Tenant};
+use silt_base::{Error, Result};
 use silt_logical::Server;
-use silt_postgres::image::{DirectoryImage, ImportReport, Source};
-use tokio::sync::mpsc;
-use tokio::task::spawn_blocking;
+use silt_postgres::image::Source;
 
 use super::arguments::seconds;
 use crate::context::Context;
 use crate::interruption::unless_interrupted;
-use crate::progress::Progress;
-
-const CHUNK_BYTES: usize = 1 << 20;
-const CHUNKS_AHEAD: usize = 4;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -33,7 +27,7 @@ Examples:
 The source is only read. Of a directory, or a server that allows a replication connection, the files
 are copied: all databases and roles, with unlogged tables empty. Of any other server, one database
 is copied over SQL, by a role that need only read. Event triggers, grants on restricted functions,
-and passwords are left behind.")]
+and passwords are left behind. If an upload of files breaks off, the same command resumes it.")]
 pub struct Import {
     /// The new tenant
     name: String,
@@ -53,6 +47,9 @@ pub struct Import {
     /// Copy the source's files, and keep them here meanwhile [default: the temporary directory]
     #[arg(long, value_name = "DIRECTORY")]
     work_dir: Option<PathBuf>,
+    /// How many pieces of the files to upload side by side
+    #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u8).range(1..=64))]
+    jobs: u8,
     #[command(flatten)]
     over_sql: logical::Options,
 }
@@ -68,15 +65,7 @@ impl Import {
             let wanted = CreateTenant { shards, history_seconds, ..CreateTenant::named(name) };
             return show(context, &Box::pin(over_sql.import(&client, source, wanted)).await?);
         }
-        // Made here, so that it is removed even if the thread that fills it is cut short.
-        let parent = self.work_dir.clone().unwrap_or_else(std::env::temp_dir);
-        let work = tempfile::Builder::new().prefix("silt-import-").tempdir_in(&parent);
-        let work = work.context(parent.display())?;
-        // Postgres may run as another user.
-        std::fs::set_permissions(work.path(), Permissions::from_mode(0o711))?;
-
-        let tenant = unless_interrupted(self.import(&client, work.path())).await?;
-        show(context, &tenant)
+        show(context, &physical::import(&self, &client).await?)
     }
 
     /// Chooses between the two kinds of import: `None` if the source's files are to be copied.
@@ -94,31 +83,6 @@ impl Import {
             _ => Ok(None),
         }
     }
-
-    async fn import(self, client: &Client, work: &Path) -> Result<Tenant> {
-        let Self { name, from, database, shards, history, .. } = self;
-        let work = work.to_owned();
-        let copy = spawn_blocking(move || {
-            let mut progress = Progress::new("Copying");
-            let mut report = |done, total| progress.report(done, total);
-            DirectoryImage::import(&from, database.as_deref(), &work, &mut report)
-        });
-        let (image, ImportReport { database, removed }) = copy.await.map_err(Error::internal)??;
-        removed.iter().for_each(|what| eprintln!("Sanitized {what}"));
-
-        let request = ImportTenant { name, database, shards, history_seconds: history };
-        let body = || {
-            let ((sender, mut chunks), image) =
-                (mpsc::channel(CHUNKS_AHEAD), image.another_reader());
-            spawn_blocking(move || {
-                if let Err(error) = encode(image, &sender) {
-                    sender.blocking_send(Err(error)).ok();
-                }
-            });
-            stream::poll_fn(move |waker| chunks.poll_recv(waker))
-        };
-        client.import_tenant(&request, body).await
-    }
 }
 
 fn show(context: &Context, tenant: &Tenant) -> Result<()> {
@@ -126,26 +90,4 @@ fn show(context: &Context, tenant: &Tenant) -> Result<()> {
     let text =
         format_args!("Imported {name}/{FIRST_BRANCH}. Its URLs name the database {database}.");
     context.output.show(tenant, text)
-}
-
-/// Stops quietly when the request has ended, since that has its own error.
-fn encode(image: DirectoryImage, sender: &mpsc::Sender<Result<Vec<u8>>>) -> Result<()> {
-    let (position, total) = (image.position(), image.bytes());
-    let (mut progress, mut done, mut chunk) = (Progress::new("Uploading"), 0, Vec::new());
-    for entry in image {
-        let (key, value) = entry?;
-        done += value.len() as u64;
-        ImageFrame::Entry(key, value).encode(&mut chunk);
-        if chunk.len() >= CHUNK_BYTES {
-            if sender.blocking_send(Ok(std::mem::take(&mut chunk))).is_err() {
-                return Ok(());
-            }
-            progress.report(done, total);
-        }
-    }
-    ImageFrame::End { position }.encode(&mut chunk);
-    if sender.blocking_send(Ok(chunk)).is_ok() {
-        progress.report(total, total);
-    }
-    Ok(())
 }

@@ -243,20 +243,14 @@ async fn an_interrupted_import_leaves_nothing() {
     let (cut, is_cut) = tokio::sync::oneshot::channel::<()>();
     let body = stream::iter(0..).map(page).take_until(is_cut);
     let body = body.chain(stream::iter([Err(Error::unavailable("the line is down"))]));
-    let request = ImportTenant {
-        name: "shop".into(),
-        database: "app".into(),
-        shards: None,
-        history_seconds: None,
-    };
+    let request = ImportTenant { name: "shop".into(), shards: None };
+    let id = api.begin_import(&request).await.unwrap().id;
     let cut_when_stored = async {
         until("a layer is stored", async || images(&cluster) > images_before).await;
         drop(cut);
     };
     let mut body = Some(body);
-    tokio::join!(api.import_tenant(&request, || body.take().unwrap()), cut_when_stored)
-        .0
-        .unwrap_err();
+    tokio::join!(api.import_piece(id, 0, || body.take().unwrap()), cut_when_stored).0.unwrap_err();
     until("its layers are deleted", async || images(&cluster) == images_before).await;
 
     // A command that is told to stop while the source keeps it waiting.

@@ -10,13 +10,13 @@ use tokio::process::Command;
 const ORDERS: &str = "CREATE TABLE orders AS SELECT generate_series(1, 1000) id";
 const COUNT: &str = "SELECT count(*) FROM orders";
 
-async fn start(mut stock: Stock) -> (Stock, Session) {
+pub async fn start(mut stock: Stock) -> (Stock, Session) {
     stock.start(&["fsync=off"]).unwrap();
     let url = format!("postgresql:///postgres?user=postgres&host={}", stock.root().display());
     (stock, Session::connect(&url).await)
 }
 
-async fn primary(wal_megabytes: u32) -> (Stock, Session) {
+pub async fn primary(wal_megabytes: u32) -> (Stock, Session) {
     let stock = Stock::new().unwrap();
     let options = ["-N", "-Upostgres", &format!("--wal-segsize={wal_megabytes}")];
     run(Command::from(stock.command("initdb")).args(options)).await.success();

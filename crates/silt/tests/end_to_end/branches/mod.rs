@@ -4,4 +4,5 @@ mod asynchronous_commits;
 mod forks;
 mod import_export;
 mod import_sources;
+mod resumed_imports;
 mod transfer_faults;

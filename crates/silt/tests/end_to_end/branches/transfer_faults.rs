@@ -10,7 +10,7 @@ use tokio::net::{TcpListener, TcpStream};
 
 /// Returns a URL that leads to the controller. The first bytes of a request whose path has `word`
 /// wait for `hook`, and the connection is cut unless that returns true.
-async fn relay<F: Future<Output = bool> + Send>(
+pub async fn relay<F: Future<Output = bool> + Send>(
     cluster: &Cluster,
     word: &'static str,
     hook: impl Fn() -> F + Clone + Send + 'static,
@@ -20,8 +20,8 @@ async fn relay<F: Future<Output = bool> + Send>(
     let controller = cluster.api_url().await.replace("http://", "");
     tokio::spawn(async move {
         while let Ok((client, _)) = listener.accept().await {
-            let (mut replies, mut onward) =
-                TcpStream::connect(&controller).await.unwrap().into_split();
+            let Ok(controller) = TcpStream::connect(&controller).await else { continue };
+            let (mut replies, mut onward) = controller.into_split();
             let ((mut requests, mut back), hook) = (client.into_split(), hook.clone());
             tokio::spawn(async move { tokio::io::copy(&mut replies, &mut back).await });
             tokio::spawn(async move {
@@ -71,7 +71,7 @@ async fn transfers_pass_over_a_url_that_is_not_silts_and_a_controller_that_fails
     let directory = cluster.dir().join("exported").display().to_string();
     for (word, line) in [
         ("/export", format!("tenant export shop/main --to {directory}")),
-        ("/imports", format!("tenant import copy --from {directory}")),
+        ("/pieces/0 ", format!("tenant import copy --from {directory}")),
     ] {
         transfers.store(0, SeqCst);
         urls.truncate(1);

@@ -1,0 +1,110 @@
+//! An image that arrives in pieces: out of order, twice, too late, or never.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{FutureExt, Stream, stream};
+use object_store::memory::InMemory;
+use silt_api::{FinishImport, IMPORT_KEPT_FOR, ImageFrame, ImportTenant, Timestamp};
+use silt_base::{ErrorKind, ImageId, Key, PostgresVersion, Result, planted};
+use silt_layers::ImageWriter;
+use silt_objects::{image_prefix, list};
+
+use super::fixture::{Fixture, START, kind};
+use crate::rows::{Held, RequestId, Tenant, Transfer, TransferId};
+use crate::transfers::Transfers;
+
+async fn begin() -> (Fixture, ImageId) {
+    let fixture = Fixture::with_objects(Arc::new(InMemory::new())).await;
+    let wanted = ImportTenant { name: "copy".into(), shards: None };
+    let id = fixture.controller.transfers.begin_import(wanted).await.unwrap().id;
+    (fixture, id)
+}
+
+fn frames(blocks: Range<u32>) -> Bytes {
+    let entries = blocks.map(|block| ImageFrame::Entry(Key { block, ..Key::MIN }, "page".into()));
+    let mut body = Vec::new();
+    entries.chain([ImageFrame::End]).for_each(|frame| frame.encode(&mut body));
+    body.into()
+}
+
+fn body(frames: Bytes) -> impl Stream<Item = Result<Bytes>> + Unpin {
+    stream::iter([Ok(frames)])
+}
+
+async fn finish(transfers: &Transfers, id: ImageId, pieces: u32) -> Result<Tenant> {
+    let wanted = FinishImport {
+        name: "copy".into(),
+        database: "app".into(),
+        shards: None,
+        history_seconds: None,
+        pieces,
+        position: START,
+        postgres: PostgresVersion::V15,
+    };
+    transfers.finish_import(id, &wanted, RequestId::new(2)).await
+}
+
+async fn count(transfers: &Transfers, id: ImageId, folder: &str) -> usize {
+    list(&transfers.objects, &image_prefix(id).join(folder)).await.unwrap().len()
+}
+
+#[tokio::test]
+async fn pieces_may_come_twice_in_any_order_and_to_any_controller() {
+    let (fixture, id) = begin().await;
+    let other = fixture.another_controller();
+    other.bootstrap.check_catalog().await.unwrap();
+    let (one, other) = (&fixture.controller.transfers, &other.transfers);
+    other.import_piece(id, 1, body(frames(5..9))).await.unwrap();
+    one.import_piece(id, 1, body(frames(5..9))).await.unwrap();
+    one.import_piece(id, 0, body(frames(0..5).slice(..40))).await.unwrap_err();
+    assert_eq!(one.resume_import(id).await.unwrap().pieces, [1]);
+    assert_eq!(count(one, id, "layers").await, 1);
+
+    let mut of_dead_controller = ImageWriter::new(one.objects.clone(), id);
+    of_dead_controller.put(Key::MIN, b"page").await.unwrap();
+    of_dead_controller.into_piece().await.unwrap();
+    one.import_piece(id, 0, body(frames(0..5))).await.unwrap();
+    let tenant = finish(one, id, 2).await.unwrap();
+    assert_eq!(finish(one, id, 2).await.unwrap().facts.id, tenant.facts.id);
+    one.cancel_import(id).await;
+    assert_eq!(count(one, id, "layers").await, 2);
+}
+
+#[tokio::test]
+async fn no_tenant_is_made_of_pieces_that_are_missing_left_over_or_out_of_order() {
+    let (fixture, id) = begin().await;
+    let transfers = &fixture.controller.transfers;
+    transfers.import_piece(id, 0, body(frames(0..5))).await.unwrap();
+    transfers.import_piece(id, 1, body(frames(4..9))).await.unwrap();
+    for (pieces, reason) in [(0, "more"), (1, "more"), (2, "order"), (u32::MAX, "not arrived")] {
+        let refusal = finish(transfers, id, pieces).await.unwrap_err();
+        assert!(refusal.to_string().contains(reason), "{refusal}");
+    }
+}
+
+#[test]
+fn an_abandoned_import_goes_with_a_piece_that_was_still_arriving() {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    // Otherwise a day would have to be seen to pass.
+    planted::with("deadlines-trust-one-clock", || runtime.block_on(abandon_an_import()));
+}
+
+async fn abandon_an_import() {
+    let (fixture, id) = begin().await;
+    let (transfers, lease) = (&fixture.controller.transfers, TransferId::of_import(id));
+    transfers.import_piece(id, 0, body(frames(0..5))).await.unwrap();
+    let expire_after = async |idle| {
+        let renewed_at = Some(Timestamp::now() - idle);
+        fixture.put(&Transfer { id: lease, holds: Held::Image(id), renewed_at }).await;
+        transfers.leases.expire(lease).await
+    };
+    assert_eq!(kind(expire_after(IMPORT_KEPT_FOR / 2).await), Some(ErrorKind::Busy));
+
+    let late = expire_after(IMPORT_KEPT_FOR * 2).map(|expiry| expiry.map(|()| frames(5..9)));
+    let outcome = transfers.import_piece(id, 1, Box::pin(late.into_stream())).await;
+    assert_eq!(kind(outcome), Some(ErrorKind::Superseded));
+    assert_eq!(kind(finish(transfers, id, 1).await), Some(ErrorKind::Superseded));
+    assert_eq!(list(&transfers.objects, &image_prefix(id)).await.unwrap(), []);
+}

@@ -1,0 +1,108 @@
+//! A source that has been copied, recovered and sanitized, and that a later process can read again.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use silt_base::{Error, PostgresVersion, Result};
+
+use super::contents::Values;
+use super::copy::FileVersion;
+use super::staging::StagingDirectory;
+use super::{DirectoryImage, Progress, Sanitizer, Source, adoption, tablespaces};
+
+/// A private copy of a source, with Silt's roles and without the source's privileges and secrets.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PreparedCopy {
+    pub postgres: PostgresVersion,
+    /// The database for the tenant's URLs.
+    pub database: String,
+    /// Each privilege, secret or stray segment that was left behind.
+    pub removed: Vec<String>,
+    wanted_database: Option<String>,
+    data: PathBuf,
+    source_fingerprint: u64,
+    fingerprint: u64,
+}
+
+impl PreparedCopy {
+    /// Makes it under `work_directory`, where it stays. The tenant's URLs name `database`, if that
+    /// is given.
+    pub fn make(
+        source: &Source,
+        database: Option<&str>,
+        work_directory: &Path,
+        progress: Progress,
+    ) -> Result<(Self, DirectoryImage)> {
+        let postgres = source.version()?;
+        let source_fingerprint = source.fingerprint(postgres)?;
+        let staging = StagingDirectory::for_source(work_directory, postgres)?;
+        let landed = source.copy(&staging, progress)?;
+        tablespaces::keep_inside(&staging.data(), postgres)?;
+        let mut sanitizer = Sanitizer::new(work_directory, postgres)?;
+        let (databases, removed) = adoption::adopt(&staging, &mut sanitizer)?;
+
+        let image = DirectoryImage::open(&staging.data())?;
+        let copy = Self {
+            postgres,
+            database: adoption::choose_database(databases, database, landed.as_deref())?,
+            removed,
+            wanted_database: database.map(String::from),
+            source_fingerprint,
+            fingerprint: fingerprint(&image)?,
+            data: staging.keep(),
+        };
+        sync(&image)?;
+        Ok((copy, image))
+    }
+
+    /// Gives the very image that [`Self::make`] gave, if that was for the same arguments. Otherwise
+    /// it fails with a conflict that says what has changed.
+    pub fn reopen(&self, source: &Source, database: Option<&str>) -> Result<DirectoryImage> {
+        if database != self.wanted_database.as_deref() {
+            return Err(Error::conflict("another database was asked for"));
+        }
+        if source.fingerprint(source.version()?)? != self.source_fingerprint {
+            return Err(Error::conflict("the source has changed"));
+        }
+        let image = DirectoryImage::open(&self.data).ok();
+        image
+            .filter(|image| fingerprint(image) == Ok(self.fingerprint))
+            .ok_or_else(|| Error::conflict("the copy or this program has changed"))
+    }
+}
+
+/// Differs if any piece would have other keys or values.
+fn fingerprint(image: &DirectoryImage) -> Result<u64> {
+    let mut hasher = DefaultHasher::new();
+    // A later release may remove more.
+    env!("CARGO_PKG_VERSION").hash(&mut hasher);
+    for (number, piece) in image.pieces().iter().enumerate() {
+        for (key, values) in piece.sources.as_slice() {
+            (number, key, values).hash(&mut hasher);
+            if let Values::File { path, .. } = values {
+                FileVersion::of(&image.tree.file(path)?.metadata()?).hash(&mut hasher);
+            }
+        }
+    }
+    Ok(hasher.finish())
+}
+
+/// A loss of power could otherwise take a file's pages and leave its times. Whatever else it takes
+/// shows in the fingerprint.
+fn sync(image: &DirectoryImage) -> Result<()> {
+    /// Syncs that wait together share a commit of the file system's journal.
+    const THREADS: usize = 32;
+    let sync_all = |sources: &[(_, Values)]| {
+        sources.iter().try_for_each(|(_, values)| match values {
+            Values::File { path, .. } => Ok(image.tree.file(path)?.sync_all()?),
+            Values::One(_) => Ok(()),
+        })
+    };
+    let sources = image.sources.as_slice();
+    std::thread::scope(|scope| {
+        let shares = sources.chunks(sources.len().div_ceil(THREADS));
+        let threads = Vec::from_iter(shares.map(|share| scope.spawn(move || sync_all(share))));
+        threads.into_iter().try_for_each(|thread| thread.join().expect("a sync does not panic"))
+    })
+}

@@ -1,0 +1,124 @@
+//! Imports a source's files: prepares a copy, uploads it in pieces, and makes a tenant of them.
+
+use std::time::Duration;
+
+use silt_api::{Client, FinishImport, ImportTenant, PendingImport, Tenant, Timestamp};
+use silt_base::{Error, ErrorKind, Result};
+use silt_postgres::image::{DirectoryImage, PreparedCopy};
+use tokio::task::spawn_blocking;
+
+use super::Import;
+use super::upload::upload;
+use super::work_directory::{Checkpoint, WorkDirectory};
+use crate::interruption::unless_interrupted;
+use crate::progress::Progress;
+
+/// How long an upload waits for controllers or object storage that are away.
+const PATIENCE: Duration = Duration::from_secs(300);
+
+/// A copy that is ready, and as much of it as the cluster has.
+struct Ready {
+    checkpoint: Checkpoint,
+    image: DirectoryImage,
+    import: Option<PendingImport>,
+}
+
+pub async fn import(wanted: &Import, client: &Client) -> Result<Tenant> {
+    // Opened here, so that it is removed even if the thread that fills it is cut short.
+    let parent = wanted.work_dir.clone().unwrap_or_else(std::env::temp_dir);
+    let work = WorkDirectory::open(&parent, &wanted.name, &wanted.from)?;
+    let run = Run { wanted, client, work: &work };
+    let outcome = unless_interrupted(async { run.send(run.resume_or_copy().await?).await }).await;
+    match &outcome {
+        Ok(_) => work.forget()?,
+        Err(error) if error.may_be_local() && work.has_checkpoint() => eprintln!(
+            "Run the same command within a day to resume. To start afresh, delete {}",
+            work.path().display()
+        ),
+        Err(_) => run.abandon().await?,
+    }
+    outcome
+}
+
+struct Run<'a> {
+    wanted: &'a Import,
+    client: &'a Client,
+    work: &'a WorkDirectory,
+}
+
+impl Run<'_> {
+    async fn resume_or_copy(&self) -> Result<Ready> {
+        if self.work.has_checkpoint() {
+            match self.resume().await {
+                Err(why) if matches!(why.kind(), ErrorKind::Conflict | ErrorKind::Superseded) => {
+                    eprintln!("Starting afresh, since the earlier import cannot resume: {why}");
+                    self.abandon().await?;
+                }
+                outcome => return outcome,
+            }
+        }
+        self.copy().await
+    }
+
+    async fn resume(&self) -> Result<Ready> {
+        let checkpoint = self.work.load()?;
+        let (from, database) = (self.wanted.from.clone(), self.wanted.database.clone());
+        let copy = checkpoint.copy.clone();
+        let reopen = spawn_blocking(move || copy.reopen(&from, database.as_deref()));
+        let image = reopen.await.map_err(Error::internal)??;
+        let import = match checkpoint.import {
+            Some(id) => Some(self.client.resume_import(id).await?),
+            None => None,
+        };
+        eprintln!("Resuming with the source as it was copied by {}", checkpoint.copied_at);
+        Ok(Ready { checkpoint, image, import })
+    }
+
+    async fn copy(&self) -> Result<Ready> {
+        self.work.clear()?;
+        let (from, database) = (self.wanted.from.clone(), self.wanted.database.clone());
+        let work = self.work.path().to_owned();
+        let make = spawn_blocking(move || {
+            let mut progress = Progress::new("Copying");
+            let mut report = |done, total| progress.report(done, total);
+            PreparedCopy::make(&from, database.as_deref(), &work, &mut report)
+        });
+        let (copy, image) = make.await.map_err(Error::internal)??;
+        let checkpoint = Checkpoint { copy, import: None, copied_at: Timestamp::now() };
+        self.work.store(&checkpoint)?;
+        Ok(Ready { checkpoint, image, import: None })
+    }
+
+    async fn send(&self, Ready { mut checkpoint, image, import }: Ready) -> Result<Tenant> {
+        checkpoint.copy.removed.iter().for_each(|what| eprintln!("Sanitized {what}"));
+        let Import { ref name, shards, history, jobs, .. } = *self.wanted;
+        let client = self.client.retrying_for(PATIENCE);
+        let import = match import {
+            Some(import) => import,
+            None => client.begin_import(&ImportTenant { name: name.clone(), shards }).await?,
+        };
+        checkpoint.import = Some(import.id);
+        self.work.store(&checkpoint)?;
+
+        let pieces = image.pieces();
+        upload(&client, &import, &pieces, jobs.into(), self.work).await?;
+        let finish = FinishImport {
+            name: name.clone(),
+            database: checkpoint.copy.database,
+            shards,
+            history_seconds: history,
+            pieces: pieces.len() as u32,
+            position: image.position(),
+            postgres: checkpoint.copy.postgres,
+        };
+        client.finish_import(import.id, &finish).await
+    }
+
+    async fn abandon(&self) -> Result<()> {
+        if let Ok(Checkpoint { import: Some(id), .. }) = self.work.load() {
+            // If this fails, the pieces go when the import's lease expires.
+            self.client.cancel_import(id).await.ok();
+        }
+        self.work.forget()
+    }
+}

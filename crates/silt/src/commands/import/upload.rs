@@ -1,0 +1,68 @@
+//! Sends the pieces of an image side by side.
+
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use silt_api::{Client, ImageFrame, PendingImport};
+use silt_base::Result;
+use silt_postgres::image::DirectoryImage;
+use tokio::sync::mpsc;
+
+use super::work_directory::WorkDirectory;
+use crate::progress::Progress;
+
+const CHUNK_BYTES: usize = 1 << 20;
+const CHUNKS_AHEAD: usize = 2;
+
+/// Sends those of `pieces` that `import` lacks, `jobs` at a time.
+pub async fn upload(
+    client: &Client,
+    import: &PendingImport,
+    pieces: &[DirectoryImage],
+    jobs: usize,
+    work: &WorkDirectory,
+) -> Result<()> {
+    let missing = (0..).zip(pieces).filter(|(it, _)| import.pieces.binary_search(it).is_err());
+    let total: u64 = pieces.iter().map(DirectoryImage::bytes).sum();
+    let mut done = total - missing.clone().map(|(_, piece)| piece.bytes()).sum::<u64>();
+    let mut progress = Progress::new("Uploading");
+    progress.report(done, total);
+
+    let sends = stream::iter(missing).map(|(number, piece)| async move {
+        let body = || frames(piece.another_reader());
+        client.import_piece(import.id, number, body).await.map(|()| piece.bytes())
+    });
+    let mut sends = sends.buffer_unordered(jobs);
+    while let Some(bytes) = sends.try_next().await? {
+        done += bytes;
+        progress.report(done, total);
+        work.touch()?;
+    }
+    Ok(())
+}
+
+fn frames(piece: DirectoryImage) -> impl Stream<Item = Result<Vec<u8>>> {
+    let (sender, mut chunks) = mpsc::channel(CHUNKS_AHEAD);
+    tokio::task::spawn_blocking(move || {
+        if let Err(error) = encode(piece, &sender) {
+            sender.blocking_send(Err(error)).ok();
+        }
+    });
+    stream::poll_fn(move |waker| chunks.poll_recv(waker))
+}
+
+/// Stops quietly when the request has ended, since that has its own error.
+fn encode(piece: DirectoryImage, sender: &mpsc::Sender<Result<Vec<u8>>>) -> Result<()> {
+    let mut chunk = Vec::new();
+    for entry in piece {
+        let (key, value) = entry?;
+        ImageFrame::Entry(key, value).encode(&mut chunk);
+        if chunk.len() >= CHUNK_BYTES {
+            let next = Vec::with_capacity(chunk.capacity());
+            if sender.blocking_send(Ok(std::mem::replace(&mut chunk, next))).is_err() {
+                return Ok(());
+            }
+        }
+    }
+    ImageFrame::End.encode(&mut chunk);
+    sender.blocking_send(Ok(chunk)).ok();
+    Ok(())
+}
