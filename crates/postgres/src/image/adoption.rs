@@ -12,8 +12,7 @@ use silt_base::{Context, Error, Result};
 use super::contents::{Contents, path_of};
 use super::sanitizer::{self, REFUSE_INIT_FORKS, SuperuserAccess};
 use super::staging::{RECOVERY_SIGNAL, ROLES, STANDBY_SIGNAL, StagingDirectory, TEMPLATE_DATABASE};
-use super::tree::Tree;
-use super::{ADMIN_ROLE, APP_DATABASE, APP_ROLE, Sanitizer};
+use super::{ADMIN_ROLE, APP_DATABASE, APP_ROLE, Sanitizer, checksums};
 use crate::RelationFile;
 use crate::directory::path::PREPARED;
 
@@ -52,7 +51,7 @@ pub fn adopt(
 ) -> Result<(Vec<Adopted>, Vec<String>)> {
     let has_data_checksums = make_startable(staging).context("recovering the copy")?;
     if has_data_checksums {
-        staging.check_pages()?;
+        checksums::check_copy(&staging.tree()?, staging.binaries.version())?;
     }
     let mut removed = sanitizer.clear_catalogs(staging)?;
 
@@ -82,7 +81,7 @@ pub fn adopt(
 ///
 /// The sanitizer has refused a prepared transaction that would bring such a relation to light.
 fn drop_orphaned_strays(staging: &StagingDirectory) -> Result<Vec<String>> {
-    let (data, mut lines) = (Tree::open(&staging.data())?, Vec::new());
+    let (data, mut lines) = (staging.tree()?, Vec::new());
     for stray in Contents::strays(&data).context("reading the copy")? {
         if is_orphan(staging, stray.relation)? {
             let path = path_of(stray, staging.binaries.version());
@@ -115,7 +114,7 @@ fn is_orphan(staging: &StagingDirectory, file: RelationFile) -> Result<bool> {
 /// refused a prepared transaction that changes those.
 fn drop_dead_secrets(staging: &StagingDirectory) -> Result<()> {
     const ASIDE: &str = "pg_twophase.aside";
-    let data = Tree::open(&staging.data())?;
+    let data = staging.tree()?;
     if data.names(PREPARED)?.is_empty() {
         return Ok(());
     }

@@ -50,10 +50,12 @@ pub struct Contents<'a> {
     tree: &'a Tree,
     version: PostgresVersion,
     pub position: Lsn,
+    pub has_checksums: bool,
     /// By first key, ascending.
     pub sources: Vec<(Key, Values)>,
     /// The segments that Postgres does not read, and that are not blank. No source has their pages.
     strays: Vec<RelationPath>,
+    relation_files: Vec<RelationPath>,
 }
 
 impl<'a> Contents<'a> {
@@ -76,6 +78,16 @@ impl<'a> Contents<'a> {
         Ok(Self::list(tree)?.strays)
     }
 
+    /// Every segment of every fork, but for the source's originals that an image reads.
+    pub fn relation_files(tree: &'a Tree) -> Result<Vec<RelationPath>> {
+        let Self { mut relation_files, sources, version, .. } = Self::list(tree)?;
+        let is_read = |first| sources.binary_search_by_key(&first, |(key, _)| *key).is_ok();
+        relation_files.retain(|file| {
+            !(tree.originals.contains(&path_of(*file, version)) && is_read(file.page_at(0).key()))
+        });
+        Ok(relation_files)
+    }
+
     fn list(tree: &'a Tree) -> Result<Self> {
         let file = ControlFile::decode(&tree.read(path::CONTROL_FILE)?)?;
         if !file.is_shut_down {
@@ -86,8 +98,15 @@ impl<'a> Contents<'a> {
         let last_start = file.checkpoint.redo;
         let position = layout::round_up(last_start + LOG_PAGE_BYTES, SEGMENT_BYTES);
         let version = file.control.version;
-        let mut contents =
-            Self { tree, version, position, sources: Vec::new(), strays: Vec::new() };
+        let mut contents = Self {
+            tree,
+            version,
+            position,
+            has_checksums: file.has_data_checksums,
+            sources: Vec::new(),
+            strays: Vec::new(),
+            relation_files: Vec::new(),
+        };
 
         let (mut counters, next_xid) = (file.checkpoint.counters, file.checkpoint.next_xid);
         counters.oldest_member = contents.oldest_member(&counters)?;
@@ -236,7 +255,9 @@ impl<'a> Contents<'a> {
 
         let names = self.tree.names(&directory)?;
         let parse = |name| RelationPath::parse(&format!("{directory}/{name}"));
-        let files = self.reachable(names.iter().filter_map(parse).collect())?;
+        let files = Vec::from_iter(names.iter().filter_map(parse));
+        self.relation_files.extend(&files);
+        let files = self.reachable(files)?;
         let unlogged: HashSet<_> =
             files.iter().filter(|file| file.fork == Fork::Init).map(|file| file.relation).collect();
         let mut sizes = BTreeMap::new();

@@ -11,9 +11,11 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rustix::fs::{Mode, OFlags};
+use serde::{Deserialize, Serialize};
 use silt_base::{Context, Error, PostgresVersion, Result, planted};
 
 use super::Progress;
+use super::placeholders::Placeholders;
 use super::staging::{RECOVERY_SIGNAL, STANDBY_SIGNAL};
 use crate::directory::path::{TABLESPACES, VERSION_FILE, tablespace_path};
 
@@ -39,6 +41,7 @@ pub fn copy_data(
     source: &Path,
     target: &Path,
     version: PostgresVersion,
+    placeholders: &mut Placeholders,
     progress: Progress,
 ) -> Result<()> {
     let listing = Listing::of(source, version)?;
@@ -51,7 +54,9 @@ pub fn copy_data(
     for path in listing.directories.iter().filter(|path| is_wanted(path)) {
         fs::create_dir(target.join(path))?;
     }
-    let files = || listing.files.iter().filter(|(path, _)| is_wanted(path));
+    placeholders.make(source, &listing.files, target)?;
+    let stays = |path: &Path| path.to_str().is_some_and(|it| placeholders.originals.contains(it));
+    let files = || listing.files.iter().filter(|(path, _)| is_wanted(path) && !stays(path));
     let (mut done, total) = (0, files().map(|(_, version)| version.bytes).sum());
     let copied = files().try_for_each(|(path, _)| {
         done += listing.copy_file(path, target).context(path.display())?;
@@ -66,6 +71,12 @@ pub fn copy_data(
         ));
     }
     copied
+}
+
+/// Nor does it wait for the writer of a pipe.
+pub fn open_without_following(path: &Path) -> std::io::Result<File> {
+    let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits().cast_signed();
+    File::options().read(true).custom_flags(flags).open(path)
 }
 
 /// Under `pg_wal`, only segments and timelines' histories are. That link may lead anywhere, and
@@ -89,10 +100,12 @@ pub struct Listing<'a> {
 }
 
 /// Changes with every write to a file.
-#[derive(Clone, PartialEq, Hash)]
+#[derive(Clone, Copy, PartialEq, Hash, Serialize, Deserialize)]
 pub struct FileVersion {
     inode: u64,
-    bytes: u64,
+    owner: u32,
+    mode: u32,
+    pub bytes: u64,
     /// `st_mtime` and `st_ctime`, in seconds and nanoseconds.
     times: [(i64, i64); 2],
 }
@@ -100,7 +113,7 @@ pub struct FileVersion {
 impl FileVersion {
     pub fn of(file: &Metadata) -> Self {
         let times = [(file.mtime(), file.mtime_nsec()), (file.ctime(), file.ctime_nsec())];
-        Self { inode: file.ino(), bytes: file.len(), times }
+        Self { inode: file.ino(), owner: file.uid(), mode: file.mode(), bytes: file.len(), times }
     }
 }
 
@@ -187,8 +200,7 @@ impl<'a> Listing<'a> {
     }
 
     fn open(&self, path: &Path) -> Result<(File, Metadata)> {
-        let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits().cast_signed();
-        let from = File::options().read(true).custom_flags(flags).open(self.source.join(path))?;
+        let from = open_without_following(&self.source.join(path))?;
         let metadata = from.metadata()?;
         if !metadata.is_file() {
             return Err(Error::conflict("it was replaced while it was being copied"));

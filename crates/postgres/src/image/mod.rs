@@ -1,6 +1,7 @@
 //! Turns a data directory into the image that a tenant's first timeline forks from.
 
 mod adoption;
+mod checksums;
 mod confinement;
 mod contents;
 mod copy;
@@ -8,6 +9,7 @@ mod locale;
 mod locks;
 mod metapages;
 mod pieces;
+mod placeholders;
 mod prepared;
 mod reference;
 mod sanitizer;
@@ -22,12 +24,14 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use silt_base::{Context, Key, Lsn, PostgresVersion, Result};
 
 use self::contents::{Contents, Values};
 pub use self::locale::IcuLocale;
+use self::placeholders::Originals;
 pub use self::prepared::PreparedCopy;
 pub use self::sanitizer::{CLOSE_DATABASES, Change, OPEN_DATABASES, Sanitizer, SuperuserAccess};
 pub use self::source::{Progress, Source};
@@ -46,6 +50,7 @@ pub const APP_DATABASE: &str = "app";
 pub struct DirectoryImage {
     position: Lsn,
     bytes: u64,
+    has_checksums: bool,
     tree: Arc<Tree>,
     sources: std::vec::IntoIter<(Key, Values)>,
     reading: Option<OpenFile>,
@@ -55,6 +60,9 @@ pub struct DirectoryImage {
 
 struct OpenFile {
     file: File,
+    path: String,
+    /// It is the source's own, so nothing has checked its pages, and it may change.
+    is_original: bool,
     first: Key,
     pages: std::ops::Range<u32>,
 }
@@ -62,11 +70,16 @@ struct OpenFile {
 impl DirectoryImage {
     /// Reads a directory that Postgres has shut down cleanly, as it is.
     pub fn open(directory: &Path) -> Result<Self> {
+        Self::with_originals(directory, &Originals::default())
+    }
+
+    fn with_originals(directory: &Path, originals: &Originals) -> Result<Self> {
         let doing = format!("reading the data directory {}", directory.display());
-        let tree = Arc::new(Tree::open(directory).context(&doing)?);
+        let tree = Arc::new(Tree::open(directory, originals).context(&doing)?);
         let contents = Contents::survey(&tree).context(&doing)?;
         Ok(Self {
             position: contents.position,
+            has_checksums: contents.has_checksums,
             bytes: contents.sources.iter().map(|(_, source)| source.length()).sum(),
             sources: contents.sources.into_iter(),
             tree,
@@ -93,6 +106,7 @@ impl DirectoryImage {
         assert!(self.reading.is_none());
         Self {
             position: self.position,
+            has_checksums: self.has_checksums,
             bytes: sources.iter().map(|(_, source)| source.length()).sum(),
             sources: sources.into_iter(),
             tree: self.tree.clone(),
@@ -113,23 +127,31 @@ impl DirectoryImage {
 
     fn read_next(&mut self) -> Result<Option<(Key, Bytes)>> {
         loop {
-            if let Some(OpenFile { file, first, pages }) = &mut self.reading
+            if let Some(OpenFile { file, path, is_original, first, pages }) = &mut self.reading
                 && let Some(index) = pages.next()
             {
                 let mut page = vec![0; PAGE_BYTES];
                 file.read_exact_at(&mut page, u64::from(index) * PAGE_BYTES as u64)?;
                 let key = Key { block: first.block + index, ..*first };
+                if *is_original && self.has_checksums {
+                    checksums::check_page(&page, key.block).context(path)?;
+                }
                 if (key.kind, key.block) == (Key::STRIPED, 0) {
                     metapages::cover_contents(&mut page);
                 }
                 return Ok(Some((key, page.into())));
+            }
+            if let Some(OpenFile { path, is_original: true, .. }) = self.reading.take() {
+                // If it is still unchanged, what was read belongs with the copy.
+                self.tree.file(&path)?;
             }
             match self.sources.next() {
                 None => return Ok(None),
                 Some((key, Values::One(value))) => return Ok(Some((key, value))),
                 Some((first, Values::File { path, pages })) => {
                     let file = self.tree.file(&path)?;
-                    self.reading = Some(OpenFile { file, first, pages });
+                    let is_original = self.tree.originals.contains(&path);
+                    self.reading = Some(OpenFile { file, path, is_original, first, pages });
                 }
             }
         }
@@ -142,4 +164,19 @@ impl Iterator for DirectoryImage {
     fn next(&mut self) -> Option<Self::Item> {
         self.read_next().transpose()
     }
+}
+
+/// Runs `work`, which waits for a disk, on several items at once, until it fails on one.
+fn side_by_side<T: Sync>(items: &[T], work: impl Fn(&T) -> Result<()> + Sync) -> Result<()> {
+    const THREADS: usize = 16;
+    let next = AtomicUsize::new(0);
+    let take = || items.get(next.fetch_add(1, Ordering::Relaxed));
+    let run = || {
+        let outcome = std::iter::from_fn(take).try_for_each(&work);
+        outcome.inspect_err(|_| next.store(items.len(), Ordering::Relaxed))
+    };
+    std::thread::scope(|scope| {
+        let threads = [(); THREADS].map(|()| scope.spawn(run));
+        threads.into_iter().try_for_each(|thread| thread.join().expect("the work does not panic"))
+    })
 }

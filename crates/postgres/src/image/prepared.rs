@@ -8,8 +8,9 @@ use silt_base::{Error, PostgresVersion, Result};
 
 use super::contents::Values;
 use super::copy::FileVersion;
+use super::placeholders::{Originals, Placeholders};
 use super::staging::StagingDirectory;
-use super::{DirectoryImage, Progress, Sanitizer, Source, adoption, tablespaces};
+use super::{DirectoryImage, Progress, Sanitizer, Source, adoption, side_by_side, tablespaces};
 
 /// A private copy of a source, with Silt's roles and without the source's privileges and secrets.
 #[derive(Clone, Serialize, Deserialize)]
@@ -21,6 +22,7 @@ pub struct PreparedCopy {
     pub removed: Vec<String>,
     wanted_database: Option<String>,
     data: PathBuf,
+    originals: Originals,
     source_fingerprint: u64,
     fingerprint: u64,
 }
@@ -36,13 +38,21 @@ impl PreparedCopy {
     ) -> Result<(Self, DirectoryImage)> {
         let postgres = source.version()?;
         let source_fingerprint = source.fingerprint(postgres)?;
-        let staging = StagingDirectory::for_source(work_directory, postgres)?;
-        let landed = source.copy(&staging, progress)?;
-        tablespaces::keep_inside(&staging.data(), postgres)?;
-        let mut sanitizer = Sanitizer::new(work_directory, postgres)?;
-        let (databases, removed) = adoption::adopt(&staging, &mut sanitizer)?;
+        let mut placeholders = Placeholders::default();
+        let (staging, landed, (databases, removed)) = loop {
+            let mut staging = StagingDirectory::for_source(work_directory, postgres)?;
+            let landed = source.copy(&staging, &mut placeholders, progress)?;
+            staging.originals = placeholders.originals.clone();
+            tablespaces::keep_inside(&staging.data(), postgres)?;
+            let mut sanitizer = Sanitizer::new(work_directory, postgres)?;
+            let adopted = adoption::adopt(&staging, &mut sanitizer);
+            // That voids a refusal too.
+            if !placeholders.were_used()? {
+                break (staging, landed, adopted?);
+            }
+        };
 
-        let image = DirectoryImage::open(&staging.data())?;
+        let image = DirectoryImage::with_originals(&staging.data(), &staging.originals)?;
         let copy = Self {
             postgres,
             database: adoption::choose_database(databases, database, landed.as_deref())?,
@@ -51,6 +61,7 @@ impl PreparedCopy {
             source_fingerprint,
             fingerprint: fingerprint(&image)?,
             data: staging.keep(),
+            originals: placeholders.originals,
         };
         sync(&image)?;
         Ok((copy, image))
@@ -65,7 +76,7 @@ impl PreparedCopy {
         if source.fingerprint(source.version()?)? != self.source_fingerprint {
             return Err(Error::conflict("the source has changed"));
         }
-        let image = DirectoryImage::open(&self.data).ok();
+        let image = DirectoryImage::with_originals(&self.data, &self.originals).ok();
         image
             .filter(|image| fingerprint(image) == Ok(self.fingerprint))
             .ok_or_else(|| Error::conflict("the copy or this program has changed"))
@@ -91,18 +102,10 @@ fn fingerprint(image: &DirectoryImage) -> Result<u64> {
 /// A loss of power could otherwise take a file's pages and leave its times. Whatever else it takes
 /// shows in the fingerprint.
 fn sync(image: &DirectoryImage) -> Result<()> {
-    /// Syncs that wait together share a commit of the file system's journal.
-    const THREADS: usize = 32;
-    let sync_all = |sources: &[(_, Values)]| {
-        sources.iter().try_for_each(|(_, values)| match values {
-            Values::File { path, .. } => Ok(image.tree.file(path)?.sync_all()?),
-            Values::One(_) => Ok(()),
-        })
-    };
-    let sources = image.sources.as_slice();
-    std::thread::scope(|scope| {
-        let shares = sources.chunks(sources.len().div_ceil(THREADS));
-        let threads = Vec::from_iter(shares.map(|share| scope.spawn(move || sync_all(share))));
-        threads.into_iter().try_for_each(|thread| thread.join().expect("a sync does not panic"))
+    side_by_side(image.sources.as_slice(), |(_, values)| match values {
+        Values::File { path, .. } if !image.tree.originals.contains(path) => {
+            Ok(image.tree.file(path)?.sync_all()?)
+        }
+        _ => Ok(()),
     })
 }

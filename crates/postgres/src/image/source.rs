@@ -14,6 +14,7 @@ use silt_base::{Context, Error, PostgresVersion, Result};
 
 use super::confinement::{self, Reach};
 use super::copy::{Listing, PID_FILE, copy_data};
+use super::placeholders::Placeholders;
 use super::staging::{self, StagingDirectory};
 use crate::Binaries;
 use crate::directory::control::ControlFile;
@@ -92,15 +93,18 @@ impl Source {
     pub(super) fn copy(
         &self,
         staging: &StagingDirectory,
+        placeholders: &mut Placeholders,
         progress: Progress,
     ) -> Result<Option<String>> {
         match self {
             Self::Server(connection) => {
                 Server { connection, binaries: &staging.binaries }.copy(staging, progress).map(Some)
             }
-            Self::Directory(directory) => copy_directory(directory, staging, progress)
-                .context(directory.display())
-                .map(|()| None),
+            Self::Directory(directory) => {
+                copy_directory(directory, staging, placeholders, progress)
+                    .context(directory.display())
+                    .map(|()| None)
+            }
         }
     }
 }
@@ -118,11 +122,16 @@ fn supported(major: &str) -> Result<PostgresVersion> {
     })
 }
 
-fn copy_directory(source: &Path, staging: &StagingDirectory, progress: Progress) -> Result<()> {
+fn copy_directory(
+    source: &Path,
+    staging: &StagingDirectory,
+    placeholders: &mut Placeholders,
+    progress: Progress,
+) -> Result<()> {
     let control = stopped_control(source)?;
     ControlFile::decode(&control)?;
 
-    copy_data(source, &staging.data(), staging.binaries.version(), progress)?;
+    copy_data(source, &staging.data(), staging.binaries.version(), placeholders, progress)?;
     if stopped_control(source)? != control {
         return Err(Error::conflict("Postgres ran there while it was being copied"));
     }

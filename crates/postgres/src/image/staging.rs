@@ -12,6 +12,8 @@ use silt_base::{Context, Error, PostgresVersion, Result};
 use tempfile::TempDir;
 
 use super::confinement::{self, Reach};
+use super::placeholders::Originals;
+use super::tree::Tree;
 use super::{ADMIN_ROLE, APP_DATABASE, IcuLocale, SuperuserAccess};
 use crate::binaries::{Binaries, pass_library};
 use crate::directory::control::ControlFile;
@@ -34,6 +36,7 @@ const WAL_MEGABYTES_MIN: u32 = 1024;
 /// Deleted when it is dropped.
 pub struct StagingDirectory {
     pub binaries: Binaries,
+    pub originals: Originals,
     root: TempDir,
     /// Whether its data may make Postgres run any code.
     is_hostile: bool,
@@ -47,7 +50,7 @@ impl StagingDirectory {
         let root = root.context(format_args!("making a directory in {}", parent.display()))?;
         fs::set_permissions(root.path(), fs::Permissions::from_mode(0o700))?;
         binaries.account().take(root.path())?;
-        Ok(Self { binaries, root, is_hostile: false })
+        Ok(Self { binaries, originals: Originals::default(), root, is_hostile: false })
     }
 
     pub fn for_source(parent: &Path, version: PostgresVersion) -> Result<Self> {
@@ -154,9 +157,8 @@ impl StagingDirectory {
         rows.map_err(|_| Error::invalid("the name of a role or a database is not UTF-8"))
     }
 
-    /// Fails if a page's checksum is wrong.
-    pub fn check_pages(&self) -> Result<()> {
-        self.run("pg_checksums", |command| command.arg(self.data())).map(drop)
+    pub fn tree(&self) -> Result<Tree> {
+        Tree::open(&self.data(), &self.originals)
     }
 
     pub fn root(&self) -> &Path {

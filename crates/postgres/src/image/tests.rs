@@ -32,7 +32,7 @@ fn a_directory_that_changes_while_it_is_copied_is_refused() {
             }
         };
         let target = StagingDirectory::new(&std::env::temp_dir(), version_under_test()).unwrap();
-        Source::Directory(source.data()).copy(&target, &mut write)
+        Source::Directory(source.data()).copy(&target, &mut Default::default(), &mut write)
     };
     assert!(copy(true).unwrap_err().to_string().contains("Postgres is running there"));
     copy(false).unwrap();
@@ -143,7 +143,7 @@ fn a_link_for_the_wal_brings_none_of_the_callers_files() {
     fs::write(home.join("operator.token"), "HUSH").unwrap();
     source.binaries.account().take(&home).unwrap();
     let copy = StagingDirectory::new(&std::env::temp_dir(), version_under_test()).unwrap();
-    Source::Directory(source.data()).copy(&copy, &mut |_, _| ()).unwrap();
+    Source::Directory(source.data()).copy(&copy, &mut Default::default(), &mut |_, _| ()).unwrap();
     let names = fs::read_dir(copy.data().join("pg_wal")).unwrap().map(|it| it.unwrap().file_name());
     assert_eq!(Vec::from_iter(names), ["000000010000000000000001"]);
 }
@@ -167,7 +167,7 @@ fn a_file_of_members_ahead_of_the_next_one_is_not_taken_for_the_oldest() {
 #[test]
 fn a_source_with_more_databases_than_a_start_loads_is_refused() {
     let cluster = new_cluster();
-    let tree = Tree::open(&cluster.data()).unwrap();
+    let tree = cluster.tree().unwrap();
     let mut contents = Contents::survey(&tree).unwrap();
     let database = |id| (Database { tablespace: 1663, id }.key(), Values::One(Bytes::new()));
     // It has `global` and three databases.
@@ -201,7 +201,7 @@ fn a_relation_reaches_as_far_as_its_first_segment_that_is_not_full() {
     for segment in [("", 1 << 30), (".1", 1 << 30), (".2", 8192), (".3", 1 << 30), (".4", 0)] {
         create(segment);
     }
-    let tree = Tree::open(&cluster.data()).unwrap();
+    let tree = cluster.tree().unwrap();
     let sources = Contents::survey(&tree).unwrap().sources;
     let segments = sources.iter().filter_map(|(_, values)| match values {
         Values::File { path, .. } => path.strip_prefix("base/1/77777"),

@@ -14,6 +14,8 @@ use rustix::fs::{
 use rustix::io::Errno;
 use silt_base::{Context, Error, Result};
 
+use super::placeholders::Originals;
+
 /// Without `NONBLOCK`, opening a pipe would wait for its writer.
 const FLAGS: OFlags =
     OFlags::RDONLY.union(OFlags::NOFOLLOW).union(OFlags::NONBLOCK).union(OFlags::CLOEXEC);
@@ -22,13 +24,15 @@ pub struct Tree {
     root: File,
     /// Every file is this user's. Another's would be a hard link to something outside.
     owner: u32,
+    /// These are read in place of their placeholders.
+    pub originals: Originals,
 }
 
 impl Tree {
-    pub fn open(directory: &Path) -> Result<Self> {
+    pub fn open(directory: &Path, originals: &Originals) -> Result<Self> {
         let root = openat(CWD, directory, FLAGS | OFlags::DIRECTORY, Mode::empty());
         let root = File::from(root.map_err(std::io::Error::from)?);
-        Ok(Self { owner: root.metadata()?.uid(), root })
+        Ok(Self { owner: root.metadata()?.uid(), root, originals: originals.clone() })
     }
 
     pub fn file(&self, path: &str) -> Result<File> {
@@ -36,6 +40,9 @@ impl Tree {
     }
 
     pub fn file_if_present(&self, path: &str) -> Result<Option<File>> {
+        if let Some(original) = self.originals.open(path)? {
+            return Ok(Some(original));
+        }
         let Some(file) = self.walk(path)? else { return Ok(None) };
         let metadata = file.metadata()?;
         if !metadata.is_file() || metadata.uid() != self.owner {

@@ -79,8 +79,13 @@ impl Run<'_> {
         let (from, database) = (self.wanted.from.clone(), self.wanted.database.clone());
         let work = self.work.path().to_owned();
         let make = spawn_blocking(move || {
-            let mut progress = Progress::new("Copying");
-            let mut report = |done, total| progress.report(done, total);
+            let (mut progress, mut before) = (Progress::new("Copying"), 0);
+            let mut report = |done, total| {
+                if done < std::mem::replace(&mut before, done) {
+                    progress = Progress::new("Copying again, with more files that Postgres needs");
+                }
+                progress.report(done, total);
+            };
             PreparedCopy::make(&from, database.as_deref(), &work, &mut report)
         });
         let (copy, image) = make.await.map_err(Error::internal)??;

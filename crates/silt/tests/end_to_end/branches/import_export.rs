@@ -210,10 +210,20 @@ async fn what_cannot_be_imported_is_named() {
     source.stop().unwrap();
     assert!(refusal("").await.contains("not installed here: exotic"));
 
-    let mut pages = fs::read(&table).unwrap();
-    pages[8000] ^= 1;
-    fs::write(&table, pages).unwrap();
-    assert!(refusal("").await.contains("checksum verification failed"));
+    source.start(SETTINGS).unwrap();
+    let shop = Session::connect(&url(&source, "postgres", "my%20shop")).await;
+    shop.execute("UPDATE pg_extension SET extname = 'pgcrypto' WHERE extname = 'exotic'").await;
+    let index = data.join(shop.value("SELECT pg_relation_filepath('orders_pkey')").await);
+    source.stop().unwrap();
+    // The one is small, and so is copied. The other is checked as it is uploaded.
+    for file in [index, table] {
+        let intact = fs::read(&file).unwrap();
+        let mut pages = intact.clone();
+        pages[8000] ^= 1;
+        fs::write(&file, pages).unwrap();
+        assert!(refusal("").await.contains("checksum verification failed"));
+        fs::write(&file, intact).unwrap();
+    }
 
     fs::write(source.data().join("PG_VERSION"), "14\n").unwrap();
     assert!(refusal("").await.contains("PostgreSQL 14"));

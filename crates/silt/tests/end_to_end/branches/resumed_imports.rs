@@ -104,11 +104,14 @@ async fn a_killed_import_of_a_busy_server_resumes_with_the_moment_that_it_began_
 async fn an_import_starts_afresh_if_its_directory_or_its_copy_has_changed() {
     let (cluster, (mut source, session)) = tokio::join!(Cluster::start_embedded(), primary(1));
     session.execute(ACCOUNTS).await;
+    let table = session.value("SELECT pg_relation_filepath('accounts')").await;
     source.stop().unwrap();
     let import = Import::new(&cluster, source.data().display());
     let of_first = import.kill_halfway().await;
 
     let copy = files_under(&import.work.data());
+    let placeholder = copy.iter().find(|path| path.ends_with(&table)).unwrap();
+    assert!(fs::read(placeholder).unwrap().iter().all(|byte| *byte == 0));
     let catalog = copy.iter().find(|path| path.ends_with("base/5/1259")).unwrap();
     fs::write(catalog, vec![0; fs::read(catalog).unwrap().len()]).unwrap();
     let of_second = import.kill_halfway().await;
