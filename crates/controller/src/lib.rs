@@ -96,8 +96,16 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     let service = controller.clone();
     let calls =
         node.serve(move |incoming| silt_wire::protocol::control::serve(incoming, service.clone()));
+    let drain = async {
+        node.until_relieved().await;
+        // By then every node has heard that it should call another controller.
+        tokio::time::sleep(2 * silt_wire::protocol::control::Heartbeat::INTERVAL).await;
+        controller.open_requests.until_none_is_old().await;
+        node.stopping().cancel();
+    };
     tokio::select! {
         stopped = calls => stopped,
+        () = drain => Ok(()),
         error = controller.bootstrap.uphold(checked) => Err(error),
         () = silt_wire::http::serve(node.clone(), listener, tls, http::router(controller.clone())) => Ok(()),
         () = background => Ok(()),

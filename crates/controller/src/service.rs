@@ -38,8 +38,9 @@ impl Service for Controller {
             directory: self.nodes.directory_news(known_directory),
             cluster_version: self.version.current(),
             cluster_id: self.bootstrap.cluster_id(),
-            is_controller_fit: self.is_fit(),
+            is_controller_fit: self.is_fit() && !self.node.leaving().is_cancelled(),
             is_taken_out,
+            drain: self.shards.drain_of(heartbeat.name),
         })
     }
 

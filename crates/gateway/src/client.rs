@@ -11,6 +11,7 @@ use silt_wire::security::{Identity, Stranger, fail_login};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout, timeout_at};
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::messages::{self, CancelKey, Message, Opening, SaslStep, Startup, malformed, send, tag};
 use crate::routing::Credential;
@@ -26,7 +27,12 @@ const LOGGED_NAME_LENGTH_MAX: usize = 300;
 /// ones in an operator's session. This outranks that, and the operator's own options outrank this.
 const ADMIN_OPTIONS: &str = r#"-c search_path="$user",\ public"#;
 
-pub async fn serve(gateway: Arc<Gateway>, socket: TcpStream, stranger: Stranger) {
+pub async fn serve(
+    gateway: Arc<Gateway>,
+    socket: TcpStream,
+    stranger: Stranger,
+    counted: TaskTrackerToken,
+) {
     let open = async {
         let (client, credential, startup) =
             stranger.during(log_in(&gateway, socket)).await.ok()??;
@@ -36,6 +42,7 @@ pub async fn serve(gateway: Arc<Gateway>, socket: TcpStream, stranger: Stranger)
     let Some((client, credential, attached)) = waits::operation("login", open).await else {
         return;
     };
+    let _run = gateway.runs.note_session(counted, &credential.login);
     match attached {
         Ok(session) => tokio::select! {
             () = session.run(client) => {}

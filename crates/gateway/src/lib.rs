@@ -7,6 +7,7 @@
 mod backend;
 mod cancel;
 mod client;
+mod drain;
 mod messages;
 mod routing;
 mod scram;
@@ -24,6 +25,7 @@ use silt_wire::transport::lanes::{LaneOptions, Lanes};
 use silt_wire::{Node, accept_patiently};
 
 use cancel::CancelKeys;
+use drain::Runs;
 use routing::Router;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -38,6 +40,10 @@ pub struct Options {
     #[arg(long, env = "SILT_REMEMBER_LOGINS_FOR", default_value = "15m")]
     #[arg(value_parser = humantime::parse_duration)]
     pub remember_logins_for: Duration,
+    /// How long a draining gateway waits for load balancers to notice, and for a run to connect again
+    #[arg(long, env = "SILT_DRAIN_PAUSE", default_value = "15s")]
+    #[arg(value_parser = humantime::parse_duration)]
+    pub drain_pause: Duration,
     #[command(flatten)]
     pub public_tls: PublicTlsOptions,
     #[command(flatten)]
@@ -53,6 +59,7 @@ struct Gateway {
     sessions: FairShare<String>,
     operator_sessions: FairShare<String>,
     lanes: Lanes,
+    runs: Runs,
 }
 
 struct Metrics {
@@ -92,19 +99,35 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
         sessions: FairShare::new(options.sessions_max),
         operator_sessions: FairShare::new(options.sessions_max),
         lanes: Lanes::separate(options.lanes),
+        runs: Runs::default(),
         node: node.clone(),
     });
     // Clients that have not proven a password yet cannot use up the sessions of those that have.
     let mut handshakes = HandshakeQueue::default();
     let accept_clients = async {
+        let listener = listener;
         loop {
             let socket = accept_patiently(&listener).await;
-            tokio::spawn(client::serve(gateway.clone(), socket, handshakes.enter().await));
+            let (stranger, counted) = (handshakes.enter().await, gateway.runs.note_client());
+            tokio::spawn(client::serve(gateway.clone(), socket, stranger, counted));
         }
+    };
+    let runs_end = async {
+        node.until_relieved().await;
+        gateway.runs.until_present_runs_end(options.drain_pause).await;
+    };
+    let serve_and_drain = async {
+        // Its end closes the port, and clients go on to the next gateway of their URL.
+        tokio::select! {
+            () = runs_end => {}
+            never = accept_clients => never,
+        }
+        gateway.runs.until_clients_leave().await;
+        node.stopping().cancel();
     };
     // Other nodes ask nothing of a gateway.
     tokio::select! {
         stopped = node.serve(|_| async {}) => stopped,
-        never = accept_clients => never,
+        () = serve_and_drain => Ok(()),
     }
 }

@@ -13,6 +13,7 @@ use silt_base::{ClusterVersion, Error, NodeName, Result, checksum};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
+use crate::drain::Drain;
 use crate::health::peers::Pings;
 use crate::protocol::control::{self, Heartbeat, HeartbeatReply};
 use crate::transport::Peer;
@@ -35,6 +36,8 @@ pub struct Controllers {
     cluster_version: watch::Sender<Option<ClusterVersion>>,
     /// Whether each controller that answers keeps work from this node.
     verdicts: Mutex<BTreeMap<usize, bool>>,
+    /// What each controller that answers says of this node's drain.
+    drains: Mutex<BTreeMap<usize, Drain>>,
 }
 
 impl Controllers {
@@ -54,6 +57,7 @@ impl Controllers {
             cluster_id,
             cluster_version,
             verdicts,
+            drains: Mutex::default(),
         }
     }
 
@@ -92,6 +96,11 @@ impl Controllers {
             }
             changes.changed().await.expect("the sender is in `self`");
         }
+    }
+
+    /// `None` while no controller answers.
+    pub fn drain(&self) -> Option<Drain> {
+        self.drains.lock().values().min().copied()
     }
 
     pub(crate) fn have_taken_us_out(&self) -> bool {
@@ -139,6 +148,7 @@ impl Controllers {
                     tracing::debug!(%error, "a controller missed a heartbeat");
                     self.client.0.suspect(index, true);
                     self.verdicts.lock().remove(&index);
+                    self.drains.lock().remove(&index);
                     RETRY_PAUSE
                 }
             };
@@ -161,6 +171,7 @@ impl Controllers {
             self.client.0.prefer(index);
         }
         self.verdicts.lock().insert(index, reply.is_taken_out);
+        self.drains.lock().insert(index, reply.drain);
         self.cluster_version.send_if_modified(|known| {
             std::mem::replace(known, reply.cluster_version.max(*known)) < reply.cluster_version
         });

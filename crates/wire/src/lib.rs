@@ -10,6 +10,7 @@
 mod cluster_id;
 mod controllers;
 mod directory;
+pub mod drain;
 pub mod health;
 pub mod http;
 mod node;

@@ -86,6 +86,7 @@ struct Inner {
     health: Health,
     status: Mutex<NodeStatus>,
     is_serving: watch::Sender<bool>,
+    leaving: CancellationToken,
     stopping: CancellationToken,
 }
 
@@ -114,6 +115,7 @@ impl Node {
             dialer,
             status: Mutex::default(),
             is_serving: watch::Sender::new(false),
+            leaving: CancellationToken::new(),
             stopping: CancellationToken::new(),
             options,
         }));
@@ -190,7 +192,8 @@ impl Node {
 
     /// Whether a load balancer should send it work.
     pub fn is_healthy(&self) -> bool {
-        let is_running = self.is_serving() && !self.stopping().is_cancelled();
+        let is_ending = self.leaving().is_cancelled() || self.stopping().is_cancelled();
+        let is_running = self.is_serving() && !is_ending;
         is_running && self.health().is_sound() && !self.controllers().have_taken_us_out()
     }
 
@@ -228,7 +231,12 @@ impl Node {
         let _ = self.0.is_serving.subscribe().wait_for(|&is_serving| is_serving).await;
     }
 
-    /// Cancelled when the node is asked to stop.
+    /// Cancelled when the node begins to [drain](crate::drain) for a stop.
+    pub fn leaving(&self) -> &CancellationToken {
+        &self.0.leaving
+    }
+
+    /// Cancelled when the node is to stop.
     pub fn stopping(&self) -> &CancellationToken {
         &self.0.stopping
     }
@@ -254,6 +262,10 @@ impl Node {
     /// Tells controllers at once whether the node is serving.
     pub fn announce_serving(&self, is_serving: bool) {
         self.0.is_serving.send_replace(is_serving);
+    }
+
+    pub(crate) fn send_heartbeat_now(&self) {
+        self.0.is_serving.send_modify(|_| ());
     }
 
     /// [`Self::serve`] without the announcement, for a role that must talk to peers to get ready.
@@ -319,6 +331,7 @@ impl Node {
             address: self.0.address.clone(),
             zone: self.options().zone.clone(),
             boot: self.boot(),
+            release: env!("CARGO_PKG_VERSION").into(),
             cluster_versions: ClusterVersion::SUPPORTED,
             is_serving,
             status: self.status(),

@@ -62,6 +62,16 @@ impl Client {
         self.delete(&["nodes", node]).await
     }
 
+    pub async fn upgrade(&self) -> Result<Upgrade> {
+        self.call(Method::GET, &["upgrade"], nothing).await
+    }
+
+    /// Raises the cluster version, which cannot be undone.
+    pub async fn finish_upgrade(&self, cluster_version: u32) -> Result<()> {
+        let request = FinishUpgrade { cluster_version };
+        self.call(Method::POST, &["upgrade", "finish"], json(&request)).await.map(|Done {}| ())
+    }
+
     pub async fn create_token(&self, request: &CreateToken) -> Result<Token> {
         self.call(Method::POST, &["tokens"], json(request)).await
     }

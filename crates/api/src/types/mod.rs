@@ -15,6 +15,7 @@ mod tenant;
 mod time;
 mod token;
 mod transfer;
+mod upgrade;
 
 pub use audit::*;
 pub use branch::*;
@@ -31,6 +32,7 @@ pub use tenant::*;
 pub use time::*;
 pub use token::*;
 pub use transfer::*;
+pub use upgrade::*;
 
 /// Gives a type that parses from text and prints as text the same form in every serde format.
 macro_rules! serde_as_text {

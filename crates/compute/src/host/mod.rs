@@ -4,6 +4,7 @@ mod admission;
 mod attach;
 mod credentials;
 mod displacement;
+mod drain;
 mod line;
 mod report;
 mod roster;
@@ -107,6 +108,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     tokio::select! {
         stopped = serve_and_stop => stopped?,
         () = host.report_forever() => {}
+        () = host.drain_when_asked() => {}
         () = host.share_disk_forever() => {}
         () = host.services.page_caches.maintain_forever() => {}
     }

@@ -25,8 +25,6 @@ const BUSY_INTERVAL: Duration = Duration::from_millis(500);
 const RECHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// A move that is cut short keeps what it has copied, and goes on at the next attempt.
 pub(super) const MOVE_DEADLINE: Duration = Duration::from_secs(120);
-/// A fork that has had no session for this long is not between two steps of a run.
-const PAUSE_IN_A_RUN: Duration = Duration::from_secs(10);
 const MOVES_AT_ONCE: usize = 32;
 
 pub struct Healer {
@@ -74,7 +72,7 @@ impl Healer {
         let roster = self.nodes.roster();
         cases.retain(|name, case| case.is_running || roster.get(*name).is_some());
         let is_due = |node: &&Known| {
-            let condition = (node.row.member(), node.row.is_draining, node.health);
+            let condition = (node.row.member(), node.is_draining(), node.health);
             cases.entry(node.row.name).or_default().begin(condition)
         };
         roster.all().filter(is_due).cloned().collect()
@@ -82,36 +80,33 @@ impl Healer {
 
     /// Returns whether the node may still hold something that should leave it.
     pub(crate) async fn heal(&self, node: &Known) -> Result<bool> {
-        let (name, is_draining) = (node.row.name, node.row.is_draining);
+        let name = node.row.name;
+        let is_out_of_time = node.row.is_draining && !self.nodes.roster().may_finish_runs(name);
         let is_surely_down = node.is_down() && !self.nodes.roster().may_be_cut_off();
         let is_gone = node.health == Health::Gone && self.nodes.roster().is_lost(node);
         match node.row.role {
             Role::Acceptor => return self.replace_members(node).await,
-            Role::PageServer if is_draining || is_surely_down => self.move_shards(name).await?,
+            Role::PageServer if is_surely_down || node.is_down() && node.row.is_draining => {
+                self.move_shards(name).await?
+            }
+            Role::PageServer if node.is_draining() => self.drain_page_server(node).await?,
             // Its sessions would hang until it recovers. Ended, they come back on another host.
             Role::Compute if node.is_broken() => self.stop_computes(name, true).await?,
-            Role::Compute if is_gone => self.stop_computes(name, false).await?,
-            Role::Compute if is_draining => self.drain_host(name).await?,
+            Role::Compute if is_gone || is_out_of_time => self.stop_computes(name, false).await?,
+            // It empties itself.
+            Role::Compute if node.row.is_draining => {}
             _ => return Ok(node.is_down()),
         }
         Ok(true)
     }
 
-    /// A pull-request run is left to end by itself, for a time. A first branch, whose clients never
-    /// leave, is stopped at once, and they reconnect to it on another host.
-    async fn drain_host(&self, host: NodeName) -> Result<()> {
-        if !self.nodes.roster().may_finish_runs(host) {
-            return self.stop_computes(host, false).await;
+    async fn drain_page_server(&self, server: &Known) -> Result<()> {
+        let drain = |owned: Owned| self.shards.drain(server, owned.tenant);
+        for_each(self.rows.scan(Owned::by(server.row.name)), drain).await?;
+        if server.status.is_leaving {
+            self.shards.note_handed_over(server);
         }
-        let stop_unless_in_a_run = |compute| async move {
-            match self.computes.inspect(&compute).await {
-                Ok(info) if info.is_fork && info.idle_for < PAUSE_IN_A_RUN => Ok(()),
-                // It may be starting.
-                Err(error) if error.is_retryable() => Ok(()),
-                _ => self.computes.stop(&compute, false).await,
-            }
-        };
-        for_each(self.rows.scan(Compute::on(host)), stop_unless_in_a_run).await
+        Ok(())
     }
 
     async fn stop_computes(&self, host: NodeName, kill: bool) -> Result<()> {

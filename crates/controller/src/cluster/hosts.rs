@@ -100,6 +100,11 @@ fn fittest<'a>(roster: &'a Roster, hints: PlacementHints) -> Result<Vec<&'a Know
     let PlacementHints { postgres, avoid, .. } = hints;
     let mut hosts = Vec::from_iter(roster.of(Role::Compute).filter(|node| node.takes_work()));
     if hosts.is_empty() {
+        // A host that is about to stop has lost its successor, which may be restarting.
+        let is_leaving = |node: &&Known| node.health == Health::Up && !node.row.is_draining;
+        hosts.extend(roster.of(Role::Compute).filter(is_leaving));
+    }
+    if hosts.is_empty() {
         return Err(Error::unavailable("no compute host is up"));
     }
     if let Some(version) = postgres {

@@ -1,7 +1,7 @@
 //! What a controller knows of one node.
 
 use std::fmt::Display;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use silt_api::Timestamp;
 use silt_base::{BootId, Member, checksum};
@@ -55,6 +55,8 @@ pub struct Known {
     /// Follows from the fields below; see [`Known::update_health`].
     pub health: Health,
     pub status: NodeStatus,
+    /// When its last heartbeat came, and which release that named.
+    pub last_heartbeat: Option<(Instant, String)>,
     /// When this controller last saw it down or draining.
     pub(super) absent_at: Timestamp,
     /// The disk that was last found to be no stand-in, and in which run of the node.
@@ -85,6 +87,7 @@ impl Known {
             row,
             health: Health::Unheard,
             status: NodeStatus::default(),
+            last_heartbeat: None,
             absent_at: Timestamp::default(),
             own_disk: None,
             starts: 0,
@@ -155,7 +158,7 @@ impl Known {
     }
 
     pub(super) fn can_take_over(&self) -> bool {
-        self.is_serving == Some(true) && !self.row.is_draining
+        self.is_serving == Some(true) && !self.is_draining()
     }
 
     /// When it last started, came back from silence, or was resumed.
@@ -191,7 +194,12 @@ impl Known {
         self.health >= Health::Broken
     }
 
+    /// Whether an operator is emptying it, or it is about to stop.
+    pub fn is_draining(&self) -> bool {
+        self.row.is_draining || self.status.is_leaving && self.is_heard()
+    }
+
     pub fn takes_work(&self) -> bool {
-        self.health <= Health::Unheard && !self.row.is_draining
+        self.health <= Health::Unheard && !self.is_draining()
     }
 }

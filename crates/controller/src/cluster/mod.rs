@@ -7,6 +7,7 @@ mod acceptor_names;
 mod balance;
 mod clocks;
 mod diagnosis;
+mod drain;
 pub mod hosts;
 mod known;
 mod marks;

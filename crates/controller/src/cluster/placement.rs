@@ -183,17 +183,24 @@ pub fn owner(roster: &Roster, siblings: &[NodeName]) -> Option<NodeName> {
     best.map(|node| node.row.name)
 }
 
-/// Where a shard must go because its owner is down or draining. That is its standby if possible,
-/// which computes turn to by themselves, and which has a large shard on its disk.
+/// Where a shard must go at once, because its owner is down.
 pub fn rescuer(
     roster: &Roster,
     tenant: TenantId,
     current: Owner,
     siblings: &[NodeName],
 ) -> Option<NodeName> {
-    if roster.get(current.node).is_some_and(|node| !node.is_down() && !node.row.is_draining) {
-        return None;
-    }
+    roster.is_down(current.node).then(|| successor(roster, tenant, current, siblings))?
+}
+
+/// The next owner of a shard. That is its standby if possible, which computes turn to by themselves,
+/// and which has a large shard on its disk.
+pub fn successor(
+    roster: &Roster,
+    tenant: TenantId,
+    current: Owner,
+    siblings: &[NodeName],
+) -> Option<NodeName> {
     let is_fit = |name: &NodeName| {
         roster.get(*name).is_some_and(|node| node.health == Health::Up && node.takes_work())
     };

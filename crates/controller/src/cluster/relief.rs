@@ -53,10 +53,8 @@ impl Shards {
                 balance::roomier_owner(&self.nodes.roster(), owner, &siblings, held.bytes)
             });
             let Some(node) = for_room.flatten().or(for_work) else { continue };
-            let download = async || self.residency.copy_to(node, tenant, shard, &held).await;
             let attempt = async {
-                // The second download fetches what was uploaded during the first.
-                let is_ready = !held.is_active() || download().await? && download().await?;
+                let is_ready = self.residency.prepare(node, tenant, shard, &held).await?;
                 if is_ready || !held.is_resident && for_work == Some(node) {
                     self.hand_over(tenant, shard, owner, node).await?;
                 }
@@ -74,7 +72,7 @@ impl Shards {
     }
 
     /// Does nothing if the shard has moved meanwhile, or `node` is no longer fit for it.
-    async fn hand_over(
+    pub(super) async fn hand_over(
         &self,
         tenant: TenantId,
         shard: Shard,

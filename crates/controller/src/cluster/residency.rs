@@ -129,7 +129,19 @@ impl Residency {
     }
 
     /// Has `node` download what is `held` elsewhere, and waits for that. False if it has no room.
-    pub async fn copy_to(
+    pub async fn prepare(
+        &self,
+        node: NodeName,
+        tenant: TenantId,
+        shard: Shard,
+        held: &ShardResidency,
+    ) -> Result<bool> {
+        let download = || self.copy_to(node, tenant, shard, held);
+        // The second download fetches what was uploaded during the first.
+        Ok(!held.is_active() || download().await? && download().await?)
+    }
+
+    async fn copy_to(
         &self,
         node: NodeName,
         tenant: TenantId,

@@ -4,7 +4,7 @@
 //! and generations keep the answers right.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use silt_api::Timestamp;
 use silt_base::{BootId, Member, Membership, NodeName};
@@ -122,6 +122,7 @@ impl Roster {
         (known.row, known.status) = (row, heartbeat.status.clone());
         (known.is_serving, known.silence) = (Some(heartbeat.is_serving), Duration::ZERO);
         known.placed = 0;
+        known.last_heartbeat = Some((Instant::now(), heartbeat.release.clone()));
         known.update_health(self.gone_after);
     }
 
@@ -214,12 +215,14 @@ impl Roster {
         let fit = |node: &&Known| self.may_lead(node) && !self.reaches_fewer_hosts(node);
         let is_taken_out =
             self.get(me).is_some_and(|it| it.verdict().is_some() || self.reaches_fewer_hosts(it));
-        !is_taken_out && self.of(Role::Controller).filter(fit).all(|node| node.row.name >= me)
+        let is_draining = self.get(me).is_some_and(Known::is_draining);
+        let goes_first = |other: &Known| is_draining || other.row.name < me;
+        !is_taken_out && !self.of(Role::Controller).filter(fit).any(goes_first)
     }
 
     pub(super) fn may_lead(&self, controller: &Known) -> bool {
         controller.health == Health::Up
-            && !controller.row.is_draining
+            && !controller.is_draining()
             && 2 * nodes_heard(controller) >= self.most_heard_by_a_controller()
     }
 
@@ -276,6 +279,7 @@ pub mod tests {
             address: String::new(),
             zone: Some(node[..1].to_owned()),
             boot: BootId(1),
+            release: String::new(),
             cluster_versions: silt_base::ClusterVersion::SUPPORTED,
             is_serving: true,
             status: NodeStatus { incarnation: Some(Incarnation(1)), ..NodeStatus::default() },

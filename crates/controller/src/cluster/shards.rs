@@ -3,12 +3,14 @@
 //! Any page server can read, so an owner is replaced when someone next needs it. Awake tenants
 //! therefore move first, and the healer gets to the idle ones afterwards.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use silt_api::Timestamp;
-use silt_base::{Error, ErrorKind, Generation, NodeName, Result, Shard, TenantId, TimelineId};
+use silt_base::{
+    BootId, Error, ErrorKind, Generation, NodeName, Result, Shard, TenantId, TimelineId,
+};
 use silt_wire::protocol::pages::{self, Routes};
 use silt_wire::{Dialer, Role};
 
@@ -37,6 +39,8 @@ pub struct Shards {
     pub(super) ready_copies: ReadyCopies,
     /// Held while a shard is moved for balance.
     pub(super) relieving: Arc<tokio::sync::Mutex<()>>,
+    /// The last run of each page server that has handed over its active shards.
+    pub(super) handed_over: parking_lot::Mutex<BTreeMap<NodeName, BootId>>,
 }
 
 impl Shards {
@@ -49,6 +53,7 @@ impl Shards {
             residency,
             ready_copies: ReadyCopies::default(),
             relieving: Arc::default(),
+            handed_over: Default::default(),
         }
     }
 
@@ -65,7 +70,7 @@ impl Shards {
         Ok(Owners { tenant, shards: nodes.into_iter().map(owner).collect() })
     }
 
-    /// The tenant's owners, after replacing any that are down or draining.
+    /// The tenant's owners, after replacing any that are down.
     pub async fn owners(&self, tenant: TenantId) -> Result<Owners> {
         let mover = |roster: &Roster, _, owner, siblings: &[NodeName]| {
             placement::rescuer(roster, tenant, owner, siblings)

@@ -7,6 +7,7 @@ mod computes;
 mod confirmation;
 mod console;
 mod deleted;
+mod drain;
 mod extract;
 mod held_logs;
 mod nodes;
@@ -16,6 +17,7 @@ mod storage;
 mod tenants;
 mod tokens;
 mod transfers;
+mod upgrade;
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -37,6 +39,7 @@ use utoipa::openapi::{
 };
 use utoipa_axum::router::OpenApiRouter;
 
+pub use self::drain::OpenRequests;
 use crate::Controller;
 use crate::metrics::METRICS;
 use crate::rows::{Key, Row, Rows};
@@ -82,6 +85,7 @@ struct Schemas;
 pub fn router(controller: Shared) -> Router {
     let (api, mut document) = OpenApiRouter::with_openapi(<Schemas as utoipa::OpenApi>::openapi())
         .merge(nodes::routes())
+        .merge(upgrade::routes())
         .merge(held_logs::routes())
         .merge(tokens::routes())
         .merge(tenants::routes())
@@ -111,6 +115,7 @@ pub fn router(controller: Shared) -> Router {
         .method_not_allowed_fallback(wrong_method)
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         .layer(middleware::from_fn(observe))
+        .layer(middleware::from_fn_with_state(controller.open_requests.clone(), drain::count))
         .with_state(controller)
 }
 

@@ -4,6 +4,7 @@
 //! has returned, so it must be safe to run again after a crash, and on two controllers at once, one
 //! of which may already be serving. A new cluster starts with every step recorded.
 
+pub mod readiness;
 mod version;
 
 use std::time::Duration;
@@ -81,7 +82,8 @@ pub fn version_of_a_new_cluster() -> Version {
 /// readable. `rows` must be unguarded.
 pub async fn before_opening(rows: &Rows) -> Result<()> {
     let Some(stored) = rows.get(&Key::<Version>::all()).await? else { return Ok(()) };
-    let oldest = *ClusterVersion::SUPPORTED.start();
+    // Any later version is reached only by an operator's word, so that they can go back until then.
+    let oldest = ClusterVersion::DRAINING;
     stored.cluster.max(oldest).check_within(&ClusterVersion::SUPPORTED)?;
     for step in BEFORE_OPENING.iter().filter(|step| step.is_due(&stored)) {
         step.run_and_record(rows, rows).await?;

@@ -1,12 +1,13 @@
-//! Raises the cluster's version once every node supports the next, and tells nodes what it is.
+//! Raises the cluster's version when an operator says so, and tells nodes what it is.
 
+use std::fmt::Display;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use silt_base::{ClusterVersion, Result};
+use silt_base::{ClusterVersion, Error, Result};
 
 use super::{has_steps_due, missing};
-use crate::rows::{Key, Node, Rows, Version};
+use crate::rows::{AuditEntry, Key, Node, Rows, Version};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 
@@ -27,36 +28,59 @@ impl VersionKeeper {
 
     pub async fn run(&self) {
         loop {
-            if let Err(error) = self.advance(*ClusterVersion::SUPPORTED.end()).await {
+            if let Err(error) = self.read().await {
                 tracing::debug!(%error, "cannot read the cluster's version");
             }
             tokio::time::sleep(INTERVAL).await;
         }
     }
 
-    /// Goes one version further, up to `newest`, once the migrations of the present one are finished.
+    pub async fn read(&self) -> Result<ClusterVersion> {
+        let read = self.rows.transact_single_member(|transaction| async move {
+            transaction.get(&Key::<Version>::all()).await?.ok_or_else(missing)
+        });
+        Ok(self.note(read.await?.cluster))
+    }
+
+    /// Raises the version to `wanted`, which must be the next. Does nothing if it is there already.
     ///
     /// A node that is down counts too, since it may come back. One that starts with an older program
     /// just before the commit is told the version with its next heartbeat, and exits.
-    pub async fn advance(&self, newest: ClusterVersion) -> Result<()> {
-        let advance = self.rows.transact_single_member(|transaction| async move {
-            let mut stored = transaction.get(&Key::<Version>::all()).await?.ok_or_else(missing)?;
-            if stored.cluster < newest && !has_steps_due(&stored) {
-                let nodes = self.rows.all(Key::<Node>::all()).await?;
-                let by_all = nodes.iter().map(|node| node.newest_cluster_version).min();
-                if by_all > Some(stored.cluster) {
-                    stored.cluster.0 += 1;
-                    transaction.put(&stored);
-                }
+    pub async fn raise(&self, wanted: ClusterVersion, audit: &AuditEntry) -> Result<()> {
+        let raise = self.rows.transact(|transaction| async move {
+            let stored = transaction.get(&Key::<Version>::all()).await?.ok_or_else(missing)?;
+            let present = stored.cluster;
+            if wanted == present {
+                return Ok(());
             }
-            Ok(stored.cluster)
+            let refuse = |why: &dyn Display| {
+                Err(Error::conflict(format_args!("cannot go to cluster version {wanted}: {why}")))
+            };
+            if wanted.0.checked_sub(1) != Some(present.0) {
+                return refuse(&format_args!("it is {present} now, and rises one at a time"));
+            }
+            let nodes = self.rows.all(Key::<Node>::all()).await?;
+            let older = nodes.iter().filter(|node| node.newest_cluster_version < wanted);
+            let older = Vec::from_iter(older.map(|node| node.name.as_str())).join(", ");
+            if !older.is_empty() {
+                return refuse(&format_args!("first upgrade or remove {older}"));
+            }
+            if has_steps_due(&stored) {
+                return refuse(&"the migrations of the last upgrade are not finished");
+            }
+            transaction.put(&Version { cluster: wanted, ..stored });
+            audit.clone().record(&transaction);
+            Ok(())
         });
-        let version = advance.await?;
+        raise.await.map(|()| _ = self.note(wanted))
+    }
+
+    fn note(&self, version: ClusterVersion) -> ClusterVersion {
         let mut last_read = self.last_read.lock();
         if *last_read < Some(version) {
             tracing::info!("the cluster is at version {version}");
             *last_read = Some(version);
         }
-        Ok(())
+        last_read.unwrap_or(version)
     }
 }

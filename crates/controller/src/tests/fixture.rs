@@ -56,6 +56,7 @@ pub fn heartbeat(role: Role, node: &str) -> Heartbeat {
         address,
         zone: None,
         boot: BootId(1),
+        release: String::new(),
         cluster_versions: silt_base::ClusterVersion::SUPPORTED,
         is_serving: true,
         status,

@@ -307,7 +307,8 @@ async fn a_cluster_that_is_too_new_is_refused_and_left_alone() {
 }
 
 #[tokio::test]
-async fn the_version_rises_one_at_a_time_once_every_node_supports_it_and_its_steps_are_finished() {
+async fn the_version_rises_only_when_asked_once_every_node_supports_it_and_its_steps_are_finished()
+{
     let fixture = Fixture::new().await;
     let Controller { nodes, rows, version, .. } = &fixture.controller;
     let present = *ClusterVersion::SUPPORTED.end();
@@ -317,17 +318,24 @@ async fn the_version_rises_one_at_a_time_once_every_node_supports_it_and_its_ste
         nodes.hear(&Heartbeat { cluster_versions, ..heartbeat(role, name) }).unwrap();
         nodes.sync().await.unwrap();
     };
-    let advance = async || version.advance(newest).await.map(|()| version.current().unwrap());
+    let audit = crate::rows::AuditEntry::new(None, "upgrade.finish", next);
+    let refusal = async |wanted| version.raise(wanted, &audit).await.unwrap_err().to_string();
     fixture.put(&Node::heard(None, &heartbeat(Role::Acceptor, "down"), Timestamp::now())).await;
     upgrade(Role::PageServer, "first").await;
-    assert_eq!(advance().await, Ok(present));
+    assert!(refusal(next).await.contains("upgrade or remove down"));
 
     upgrade(Role::Acceptor, "down").await;
     let finished = rows.get(&Key::<Version>::all()).await.unwrap().unwrap();
     fixture.put(&Version::new(present, [])).await;
-    assert_eq!(advance().await, Ok(present));
+    assert!(refusal(next).await.contains("migrations"));
     fixture.put(&finished).await;
-    assert_eq!([advance().await, advance().await, advance().await], [next, newest, newest].map(Ok));
+    assert!(refusal(newest).await.contains("one at a time"));
+    assert_eq!(version.read().await, Ok(present));
+    for wanted in [next, next, newest] {
+        version.raise(wanted, &audit).await.unwrap();
+        assert_eq!(rows.get(&Key::<Version>::all()).await.unwrap().unwrap().cluster, wanted);
+    }
+    assert!(refusal(next).await.contains("one at a time"));
 }
 
 #[tokio::test]
@@ -342,11 +350,11 @@ async fn a_node_learns_from_its_heartbeats_that_the_cluster_is_too_new_for_it() 
     let node = silt_wire::Node::start(Role::Gateway, options, fixture.secrets.of(Role::Gateway));
     let (node, present) = (node.unwrap(), *ClusterVersion::SUPPORTED.end());
 
-    controller.version.advance(present).await.unwrap();
+    controller.version.read().await.unwrap();
     until("it is told", async || node.controllers().cluster_version() == Some(present)).await;
     let mut refusal = pin!(node.controllers().until_version_is_unsupported());
     assert!(futures::poll!(&mut refusal).is_pending());
     fixture.put(&Version::new(ClusterVersion(present.0 + 1), [])).await;
-    controller.version.advance(present).await.unwrap();
+    controller.version.read().await.unwrap();
     assert!(refusal.await.to_string().contains("newer release"));
 }

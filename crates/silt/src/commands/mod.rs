@@ -22,6 +22,7 @@ mod sanitize;
 mod security;
 mod storage;
 mod tenant;
+mod upgrade;
 mod warm;
 
 use std::process::ExitCode;
@@ -46,6 +47,9 @@ pub enum Command {
     /// Start, stop, drain or remove one node
     #[command(subcommand)]
     Node(node::Command),
+    /// Follow and finish an upgrade that goes node by node
+    #[command(subcommand)]
+    Upgrade(upgrade::Command),
     /// Manage tenants: each is a database with all its branches
     #[command(subcommand)]
     Tenant(tenant::Command),
@@ -115,6 +119,7 @@ impl Command {
             Self::Doctor => doctor::run(context).await?,
             Self::Diff(diff) => return diff.run(context).await,
             Self::Node(command) => command.run(context).await?,
+            Self::Upgrade(command) => command.run(context).await?,
             Self::Tenant(command) => command.run(context).await?,
             Self::Masking(command) => command.run(context).await?,
             Self::Branch(command) => command.run(context).await?,

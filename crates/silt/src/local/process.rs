@@ -152,7 +152,7 @@ impl LocalCluster {
     /// Returns once the node's process is gone, and its directory is free to be moved or removed.
     pub async fn stop_process(&self, node: &LocalNode, at_once: bool) -> Result<()> {
         let patience = if node.role == Role::Compute { HOST_STOP_PATIENCE } else { STOP_PATIENCE };
-        let gentle = (&[Signal::TERM, Signal::CONT][..], patience);
+        let gentle = (&[Signal::INT, Signal::CONT][..], patience);
         let forceful = (&[Signal::KILL][..], KILL_PATIENCE);
         for (signals, patience) in [gentle, forceful].into_iter().skip(usize::from(at_once)) {
             let Some(process) = self.process_of(node) else { return Ok(()) };

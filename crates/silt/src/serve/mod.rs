@@ -7,10 +7,12 @@ mod monitor;
 mod object_storage;
 mod pid_file;
 mod priority;
+mod stop;
 mod variables;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use futures::future::OptionFuture;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -57,6 +59,10 @@ pub struct Settings<RoleOptions: clap::Args> {
     /// The file that is locked while the node runs [default: node.pid in --dir]
     #[arg(long)]
     pid_file: Option<PathBuf>,
+    /// How long after SIGTERM the node may serve on, while its work ends or moves to others
+    #[arg(long, env = "SILT_DRAIN_TIMEOUT", default_value = "30m")]
+    #[arg(value_parser = humantime::parse_duration)]
+    drain_timeout: Duration,
     /// What to log, such as `info` or `warn,silt_compute=debug`
     #[arg(long, env = "SILT_LOG", default_value = "info")]
     log: String,
@@ -92,18 +98,13 @@ impl<RoleOptions: clap::Args> Settings<RoleOptions> {
         allow_many_open_files()?;
         crate::private_directory::create(&self.node.dir)?;
         let pid_file = PidFile::hold(&self.pid_file.unwrap_or(self.node.dir.join("node.pid")))?;
-        let mut stop_requests = StopRequests::listen()?;
+        let stop_requests = StopRequests::listen()?;
         memory::keep_tight(role);
 
         let node = Node::start(role, self.node, Secrets::load(&self.secrets, role)?)?;
         tracing::info!(name = %node.name(), address = node.address(), "starting");
         self.monitor_listen.map(|address| monitor::start(&node, address)).transpose()?;
-        let stopping = node.stopping().clone();
-        tokio::spawn(async move {
-            stop_requests.next().await;
-            tracing::info!("stopping");
-            stopping.cancel();
-        });
+        tokio::spawn(stop::when_asked(node.clone(), stop_requests, self.drain_timeout));
         let writes_objects = matches!(role, Role::Acceptor | Role::PageServer);
         let check = writes_objects.then(|| object_storage::watch(&node)).transpose()?;
         let announce = async {

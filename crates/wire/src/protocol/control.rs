@@ -17,6 +17,7 @@ use silt_base::{
 
 use super::compute::ServerLog;
 use super::pages::Routes;
+use crate::drain::Drain;
 use crate::health::Symptom;
 use crate::{NodeEntry, Protocol, Role, Token};
 
@@ -28,6 +29,8 @@ pub struct Heartbeat {
     pub zone: Option<String>,
     /// Differs for each run of the process.
     pub boot: BootId,
+    /// That of the node's program, such as `0.2.0`.
+    pub release: String,
     /// The versions of a cluster in which the node can run.
     pub cluster_versions: RangeInclusive<ClusterVersion>,
     /// False while the node is starting.
@@ -46,6 +49,8 @@ pub struct NodeStatus {
     pub incarnation: Option<Incarnation>,
     /// That disk may yet turn out to stand in for a volume, so controllers take no note of it.
     pub is_disk_unregistered: bool,
+    /// The node drains, and will then stop.
+    pub is_leaving: bool,
     /// Where users reach a gateway or a controller, as `host:port`.
     pub public_address: Option<String>,
     /// A gateway shows users an operator's certificate, and not the cluster's.
@@ -86,6 +91,7 @@ pub struct HeartbeatReply {
     pub is_controller_fit: bool,
     /// Whether the controller keeps new work from the node: it is unhealthy, or a draining gateway.
     pub is_taken_out: bool,
+    pub drain: Drain,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -148,11 +154,16 @@ impl Login {
     /// The superuser, for operators.
     pub const ADMIN_ROLE: &str = "admin";
 
+    /// Whether it opens `main` for writing.
+    pub fn is_to_first_branch(&self) -> bool {
+        self.branch == "main" && self.at.is_none()
+    }
+
     /// A place in a pool that tenants share. One fork cannot shut out its tenant's other forks, nor
     /// can all of them shut out `main`.
     pub fn take_place(&self, pool: &FairShare<String>) -> Option<Place<String>> {
         let (tenant, branch) = (self.tenant.clone(), checksum(self.branch.as_bytes()));
-        match self.branch == "main" && self.at.is_none() {
+        match self.is_to_first_branch() {
             true => pool.take_for_part(tenant, [0]),
             false => pool.take_for_part(tenant, [1, branch.into()]),
         }

@@ -178,6 +178,6 @@ fn a_shard_fails_over_to_the_server_that_was_second_in_its_route() {
     let tenants = || (0..20).map(TenantId);
     let standbys = Vec::from_iter(tenants().map(|it| route(&roster, it, name("a"))[1]));
     hear(&mut roster, Role::PageServer, "a", |node| node.row.is_draining = true);
-    let rescuers = tenants().filter_map(|it| rescuer(&roster, it, owned_by("a", 0), &[]));
+    let rescuers = tenants().filter_map(|it| successor(&roster, it, owned_by("a", 0), &[]));
     assert_eq!(Vec::from_iter(rescuers), standbys);
 }

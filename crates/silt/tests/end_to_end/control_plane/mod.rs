@@ -15,6 +15,7 @@ mod names;
 mod old_catalog;
 mod quotas;
 mod replicas;
+mod restarts;
 mod retention;
 mod round_trips;
 mod snapshots;

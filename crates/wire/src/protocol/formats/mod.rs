@@ -29,6 +29,7 @@ fn trace_nested_enums(tracer: &mut Tracer) {
         Sequel,
         crate::Access,
         crate::Role,
+        crate::drain::Drain,
         crate::health::Check,
         control::ComputeAdvice,
         control::LogAdvice,

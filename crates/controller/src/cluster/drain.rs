@@ -1,0 +1,54 @@
+//! The controller's side of a drain. Hosts and gateways empty themselves, and shards are moved here.
+
+use silt_base::{Error, NodeName, Result, Shard, TenantId};
+use silt_wire::drain::Drain;
+
+use super::roster::Known;
+use super::{Shards, placement};
+
+impl Shards {
+    /// What to tell the node `name` of its drain.
+    pub fn drain_of(&self, name: NodeName) -> Drain {
+        let roster = self.nodes.roster();
+        match roster.get(name).filter(|node| node.is_draining()) {
+            None => Drain::NotAsked,
+            Some(node) if self.handed_over.lock().get(&name) == Some(&node.row.boot) => {
+                Drain::Finished
+            }
+            Some(node) if roster.of(node.row.role).any(Known::takes_work) => Drain::UnderWay,
+            Some(_) => Drain::NoSuccessor,
+        }
+    }
+
+    pub fn note_handed_over(&self, server: &Known) {
+        self.handed_over.lock().insert(server.row.name, server.row.boot);
+    }
+
+    /// Moves a tenant's shards off a draining `server`, each once its next owner has downloaded it.
+    /// A server that only stops is expected back, and keeps those that are idle.
+    pub async fn drain(&self, server: &Known, tenant: TenantId) -> Result<()> {
+        let mut owners = self.owners(tenant).await?.shards;
+        for shard in Shard::all(owners.len() as u8) {
+            let number = usize::from(shard.number);
+            let owner = owners[number];
+            if owner.node != server.row.name {
+                continue;
+            }
+            let held = self.residency.held_by(owner.node, tenant, shard).await?;
+            if !held.is_active() && !server.row.is_draining {
+                continue;
+            }
+            let mut siblings = Vec::from_iter(owners.iter().map(|owner| owner.node));
+            siblings.remove(number);
+            let next = placement::successor(&self.nodes.roster(), tenant, owner, &siblings);
+            let next = next.ok_or_else(|| Error::unavailable("no other page server is up"))?;
+            // One that has no room still takes the shard, and reads from object storage.
+            self.nodes
+                .unless_down(next, self.residency.prepare(next, tenant, shard, &held))
+                .await?;
+            self.hand_over(tenant, shard, owner, next).await?;
+            owners[number].node = next;
+        }
+        Ok(())
+    }
+}
