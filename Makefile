@@ -6,7 +6,7 @@ VERSIONED := package(silt-postgres) and kind(test) and not binary(replay_fuzz) a
 # These tests fail for an ordinary user, so nextest leaves them out and counts them as skipped.
 UNRUNNABLE := $(if $(filter 0,$(shell id -u)),none(),test(/_needs_root$$/))
 
-.PHONY: demo build check test test-newest test-distributed conformance promises fuzz planted-bugs lint setup setup-tests test-programs
+.PHONY: demo build check test test-newest test-distributed conformance promises rolling-upgrade fuzz planted-bugs lint setup setup-tests test-programs
 
 demo: build ## Start a local cluster and show a pull-request run
 	scripts/demo.sh
@@ -32,6 +32,10 @@ conformance: setup-tests ## Hold Silt against Postgres's own suites and its own 
 promises: test-programs ## Check the promises under load and faults; takes LENGTH=1h, SEED=7 and FLAGS
 	target/debug/silt-promises local target/promises/$$(date +%Y%m%d-%H%M%S) \
 		--length $(or $(LENGTH),2m) $(if $(SEED),--seed $(SEED)) $(FLAGS)
+
+rolling-upgrade: test-programs ## Check the promises through an upgrade node by node, and a rollback; takes SEED=7 and FLAGS
+	target/debug/silt-promises local target/promises/$$(date +%Y%m%d-%H%M%S) \
+		--upgrade-to target/debug/examples/next-release $(if $(SEED),--seed $(SEED)) $(FLAGS)
 
 fuzz: test-programs ## Run random SQL, forks and kills in step with stock Postgres; takes LENGTH=1h, SEED=7, JOBS=8, REPLAY=script and FLAGS
 	target/debug/silt-fuzz $(if $(LENGTH),--length $(LENGTH)) $(if $(SEED),--seed $(SEED)) \

@@ -34,6 +34,17 @@ for promise in 'no node panics' 'no compute ends'; do
 done
 echo "The check caught the crashes of Postgres and of a node."
 
+record=target/promises/bad-upgrade
+upgrade() {
+  rm -rf "$record"
+  target/debug/silt-promises local "$record" --seed 1 --upgrade-to target/debug/examples/next-release || true
+}
+SILT_DRAIN_TIMEOUT=0s upgrade
+grep -q '^BROKEN  a rolling restart' "$record/verdict.txt"
+SILT_PLANTED_BUG=new-format-before-the-version upgrade
+grep -q 'has the unknown format' "$record/controller-2.log"
+echo "The check caught nodes that do not drain, and a format that came too early."
+
 # The fuzzer is told nothing of the bug, and stops at its first failure.
 expect_fuzzed() {
   local bug=$1 complaint=$2

@@ -36,6 +36,9 @@ enum Arguments {
         /// Afterwards cause these, one by one, and follow the runbook [default: all]
         #[arg(long, value_delimiter = ',', num_args = 0..=1)]
         disasters: Option<Vec<Disaster>>,
+        /// Instead of faults, upgrade the cluster to this program, go back, and upgrade it again
+        #[arg(long, conflicts_with_all = ["faults", "disasters", "length"])]
+        upgrade_to: Option<PathBuf>,
     },
     /// Load a cluster that runs elsewhere. Faults must end before the load does
     Workload {
@@ -63,12 +66,13 @@ struct Run {
 #[tokio::main]
 async fn main() -> ExitCode {
     let outcome = match Arguments::parse() {
-        Arguments::Local { run, layout, faults, disasters } => {
+        Arguments::Local { run, mut layout, faults, disasters, upgrade_to } => {
             let disasters = match disasters.as_deref() {
                 Some([]) => Disaster::value_variants(),
                 named => named.unwrap_or_default(),
             };
-            local(&run, layout, &faults, disasters).await
+            layout.is_for_upgrade = upgrade_to.is_some();
+            local(&run, layout, &faults, disasters, upgrade_to.as_deref()).await
         }
         Arguments::Workload { run, target } => remote(&run, &target).await,
         Arguments::Check { record } => checker::check(&record),
@@ -88,6 +92,7 @@ async fn local(
     layout: Layout,
     faults: &[FaultKind],
     disasters: &[Disaster],
+    upgrade_to: Option<&Path>,
 ) -> Result<bool> {
     let (program, is_isolated) = (std::env::current_exe()?, std::env::var_os(ISOLATED).is_some());
     if !is_isolated && can_isolate() {
@@ -101,11 +106,16 @@ async fn local(
     begin(run)?;
     let programs = program.parent().unwrap_or(Path::new("."));
     let cluster = Cluster::start(programs, &run.record, layout, is_isolated).await?;
-    let mut workload =
-        Workload::start(&cluster.target, run.seed, Bulk::local(), &run.record).await?;
+    let bulk = if upgrade_to.is_some() { Bulk::SMALL } else { Bulk::local() };
+    let mut workload = Workload::start(&cluster.target, run.seed, bulk, &run.record).await?;
     let recorder = Recorder::create(&run.record.join(FAULTS_FILE))?;
     let rage_and_examine = async {
-        let raged = nemesis::rage(&cluster, faults, run.seed, run.length, &recorder).await;
+        let raged = if let Some(next) = upgrade_to {
+            workload.resume_waking();
+            nemesis::upgrade(&cluster, next, run.seed, &recorder).await
+        } else {
+            nemesis::rage(&cluster, faults, run.seed, run.length, &recorder).await
+        };
         workload.finish().await;
         raged?;
         for &disaster in disasters {

@@ -337,6 +337,9 @@ pub enum FaultKind {
     /// A node began to drain, and was resumed.
     #[value(skip)]
     Drain,
+    /// Every node was restarted in turn, on another release.
+    #[value(skip)]
+    RollingRestart,
     /// Only separate machines have it.
     #[value(skip)]
     PowerLoss,

@@ -89,8 +89,9 @@ impl Controllers {
     pub async fn until_version_is_unsupported(&self) -> Error {
         let mut changes = self.cluster_version.subscribe();
         loop {
-            let check =
-                self.cluster_version().map(|it| it.check_within(&ClusterVersion::SUPPORTED));
+            let check = self
+                .cluster_version()
+                .map(|it| it.check_within(&crate::release::cluster_versions()));
             if let Some(Err(refusal)) = check {
                 return refusal;
             }

@@ -16,6 +16,7 @@ pub mod http;
 mod node;
 mod processors;
 pub mod protocol;
+pub mod release;
 pub mod security;
 pub mod transport;
 

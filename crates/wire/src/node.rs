@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use silt_base::{BootId, ClusterVersion, Context, Error, NodeName, Result};
+use silt_base::{BootId, Context, Error, NodeName, Result};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -17,8 +17,8 @@ use crate::health::peers::{self, Pings};
 use crate::health::{Check, Health, probe_disk};
 use crate::protocol::control::{self, Heartbeat, NodeStatus};
 use crate::security::HandshakeQueue;
-use crate::transport::{Greeter, Versions};
-use crate::{Dialer, Directory, Incoming, Role, Secrets};
+use crate::transport::Greeter;
+use crate::{Dialer, Directory, Incoming, Role, Secrets, release};
 
 const BACKLOG: u32 = 4096;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -106,7 +106,7 @@ impl Node {
                 role,
                 secrets,
                 tls: tls.map(|it| it.acceptor()),
-                versions: Versions::SUPPORTED,
+                versions: release::protocol_versions(),
             },
             listener: Mutex::new(Some(listener)),
             controllers: Controllers::new(options.name, role, &options.controllers, &dialer),
@@ -331,8 +331,8 @@ impl Node {
             address: self.0.address.clone(),
             zone: self.options().zone.clone(),
             boot: self.boot(),
-            release: env!("CARGO_PKG_VERSION").into(),
-            cluster_versions: ClusterVersion::SUPPORTED,
+            release: release::name(),
+            cluster_versions: release::cluster_versions(),
             is_serving,
             status: self.status(),
         }

@@ -46,7 +46,7 @@ async fn finish_upgrade(
     Body(request): Body<FinishUpgrade>,
 ) -> Reply<Done> {
     let wanted = ClusterVersion(request.cluster_version);
-    if wanted > *ClusterVersion::SUPPORTED.end() {
+    if wanted > *silt_wire::release::cluster_versions().end() {
         let me = controller.node.name();
         return Err(Error::conflict(format_args!(
             "{me} does not support cluster version {wanted}"

@@ -12,6 +12,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use silt_base::{ClusterVersion, Context, Error, Result};
+use silt_wire::release;
 
 pub use self::version::VersionKeeper;
 use crate::rows::{Key, Rows, Version};
@@ -75,7 +76,7 @@ impl<With> Step<With> {
 pub fn version_of_a_new_cluster() -> Version {
     let before_opening = BEFORE_OPENING.iter().map(|step| step.name);
     let steps = before_opening.chain(IN_BACKGROUND.iter().map(|step| step.name));
-    Version::new(*ClusterVersion::SUPPORTED.end(), steps)
+    Version::new(*release::cluster_versions().end(), steps)
 }
 
 /// Refuses a cluster whose version this program does not support, and otherwise leaves every row
@@ -84,7 +85,7 @@ pub async fn before_opening(rows: &Rows) -> Result<()> {
     let Some(stored) = rows.get(&Key::<Version>::all()).await? else { return Ok(()) };
     // Any later version is reached only by an operator's word, so that they can go back until then.
     let oldest = ClusterVersion::DRAINING;
-    stored.cluster.max(oldest).check_within(&ClusterVersion::SUPPORTED)?;
+    stored.cluster.max(oldest).check_within(&release::cluster_versions())?;
     for step in BEFORE_OPENING.iter().filter(|step| step.is_due(&stored)) {
         step.run_and_record(rows, rows).await?;
     }

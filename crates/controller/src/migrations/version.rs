@@ -80,6 +80,7 @@ impl VersionKeeper {
         if *last_read < Some(version) {
             tracing::info!("the cluster is at version {version}");
             *last_read = Some(version);
+            silt_wire::release::note_cluster_version(version);
         }
         last_read.unwrap_or(version)
     }

@@ -7,8 +7,9 @@ use std::fmt::Display;
 
 use serde::Serialize;
 use silt_base::{Error, Result};
+use silt_wire::release;
 
-use super::Row;
+use super::{Row, Version};
 use crate::legacy;
 
 /// Lower numbers were postcard, which [`legacy::rows`] migrates.
@@ -20,10 +21,19 @@ pub fn encode(row: &impl Serialize) -> Vec<u8> {
     value
 }
 
+/// In the newest form that the cluster's version allows. Every release must be able to read that version.
+pub fn encode_for_cluster<R: Row>(row: &R) -> Vec<u8> {
+    match release::next_in_storage() {
+        Some(next) if R::TABLE != Version::TABLE => (next.pack)(&encode(row)),
+        _ => encode(row),
+    }
+}
+
 /// Skips the fields that it does not know, which a newer node may have written.
 pub fn decode<R: Row>(value: &[u8]) -> Result<R> {
     let damaged = |why: &dyn Display| Error::damaged(format!("a {} row {why}", R::TABLE));
-    match value.split_first() {
+    let unpacked = release::next().and_then(|next| (next.unpack)(value));
+    match unpacked.as_deref().unwrap_or(value).split_first() {
         Some((&FORMAT, mut body)) => match ciborium::from_reader(&mut body) {
             Ok(row) if body.is_empty() => Ok(row),
             Ok(_) => Err(damaged(&"has bytes after its end")),

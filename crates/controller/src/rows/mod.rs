@@ -34,6 +34,7 @@ pub use clock_uncertainty::*;
 pub use cluster::*;
 pub use compute::*;
 pub use deleted::*;
+use encoding::encode_for_cluster;
 pub use encoding::{decode, encode};
 pub use era::*;
 pub use node::*;

@@ -12,7 +12,7 @@ use silt_base::{Error, Result};
 use silt_catalog::Catalog;
 use tokio::sync::watch;
 
-use super::{Clock, Key, Read, Row, Unconfirmed, decode, encode};
+use super::{Clock, Key, Read, Row, Unconfirmed, decode, encode_for_cluster};
 use crate::metrics::METRICS;
 
 const SCAN_PAGE: usize = 1000;
@@ -267,7 +267,7 @@ impl Transaction {
     pub fn put(&self, row: &impl Row) {
         let key = row.key().0;
         self.mark(Unconfirmed::of(&key));
-        self.inner.put(key, encode(row));
+        self.inner.put(key, encode_for_cluster(row));
     }
 
     /// Puts a tenant or a branch that keeps its name, its data and its passwords. So it stays in
@@ -279,7 +279,7 @@ impl Transaction {
 
     /// Puts back a row as it was read, so that others who have read it run again. That is no change.
     pub fn touch(&self, row: &impl Row) {
-        self.inner.put(row.key().0, encode(row));
+        self.inner.put(row.key().0, encode_for_cluster(row));
     }
 
     pub fn delete<R>(&self, key: Key<R>) {

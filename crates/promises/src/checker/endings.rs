@@ -42,7 +42,7 @@ fn is_explained(Ending { node, what, last_words, .. }: &Ending, faults: &[&Fault
         Ended::Node { .. } => own.any(|kind| matches!(kind, FlippedBits | FullDisk | OldCatalog)),
         _ if CRASH_SIGNS.iter().any(|sign| last_words.contains(sign)) => false,
         _ if last_words.contains(DAMAGED_SCRATCH) => own.any(|kind| kind == FlippedBits),
-        Ended::Compute => !faults.is_empty(),
+        Ended::Compute => faults.iter().any(|fault| fault.kind != FaultKind::RollingRestart),
         // Clients stop, delete and take over branches that are starting.
         Ended::Start => true,
     }

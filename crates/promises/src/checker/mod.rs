@@ -12,6 +12,7 @@ mod panics;
 mod plot;
 mod refusals;
 mod report;
+mod restarts;
 #[cfg(test)]
 mod tests;
 mod times;
@@ -39,6 +40,7 @@ pub enum Promise {
     CleanStopsKeep,
     NoTrespass,
     ServiceReturns,
+    RestartsFailNoRun,
     NodesLast,
     ComputesLast,
 }
@@ -99,6 +101,7 @@ fn judge(events: &[Event], faults: &[Fault]) -> Verdict {
     log::judge(events, &mut verdict);
     naps::judge(events, faults, &mut verdict);
     outages::judge(events, faults, &mut verdict);
+    restarts::judge(events, faults, &mut verdict);
     refusals::judge(events, &chains, faults, &mut verdict);
     coverage::judge(events, &mut verdict);
     verdict

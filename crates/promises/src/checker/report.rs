@@ -21,6 +21,7 @@ impl Promise {
             Self::CleanStopsKeep => "only a clean stop keeps unlogged rows",
             Self::NoTrespass => "old passwords and read-only URLs write nothing",
             Self::ServiceReturns => "service returns",
+            Self::RestartsFailNoRun => "a rolling restart fails no run",
             Self::NodesLast => "no node panics or ends by itself",
             Self::ComputesLast => "no compute ends without a cause",
         }

@@ -35,6 +35,9 @@ pub struct Layout {
     /// Use a directory as object storage instead of S3, which can then lose its mount
     #[arg(long)]
     pub object_directory: bool,
+    /// Adds a gateway, so that one can be restarted
+    #[arg(skip)]
+    pub is_for_upgrade: bool,
 }
 
 impl Layout {
@@ -46,7 +49,7 @@ impl Layout {
             (Kind::Acceptor, self.acceptors),
             (Kind::Pageserver, 3),
             (Kind::Compute, 2),
-            (Kind::Gateway, 1),
+            (Kind::Gateway, 1 + u8::from(self.is_for_upgrade)),
         ]
     }
 }
@@ -144,6 +147,7 @@ fn lay_out(
             kind,
             address: Ipv4Addr::new(127, second, third, host),
             group: is_isolated.then_some(FIRST_GROUP + u32::from(host)),
+            has_own_session: is_isolated && layout.is_for_upgrade,
             disk: root.join(&name),
             log: out.join(format!("{name}.log")),
             program: match kind {

@@ -11,6 +11,7 @@ mod network;
 mod node;
 pub mod operator;
 mod strike;
+mod upgrade;
 
 use std::ffi::OsStr;
 use std::time::{Duration, Instant};
@@ -29,6 +30,7 @@ pub use self::endings::watch;
 use self::node::{Kind, Node};
 pub use self::operator::stand_by;
 use self::strike::Strike;
+pub use self::upgrade::upgrade;
 use crate::record::FaultKind::{self, *};
 use crate::record::Recorder;
 

@@ -2,12 +2,12 @@
 
 use std::fs::{self, File};
 use std::net::Ipv4Addr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
 
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
-use silt_base::{Context, Result};
+use silt_base::{Context, Error, Result};
 use tokio::process::{Child, Command};
 
 /// Where an acceptor keeps a file that outlives its process and not its machine.
@@ -31,6 +31,8 @@ pub struct Node {
     pub address: Ipv4Addr,
     /// The group that it runs in, by which the firewall knows its connections.
     pub group: Option<u32>,
+    /// As under `silt up`, so that it gets its own share of a busy machine's processors.
+    pub has_own_session: bool,
     /// A file system of its own, if the cluster is isolated. Its files are in [`Self::dir`].
     pub disk: PathBuf,
     pub log: PathBuf,
@@ -55,17 +57,23 @@ impl Node {
     }
 
     pub fn start_with(&self, variables: &[(&str, &str)]) -> Result<()> {
+        self.start_program(&self.program, variables)
+    }
+
+    pub fn start_program(&self, program: &Path, variables: &[(&str, &str)]) -> Result<()> {
         if self.pid().is_some() {
             return Ok(());
         }
         let log = File::options().create(true).append(true).open(&self.log)?;
-        let mut command = Command::new(&self.program);
+        let mut command =
+            Command::new(if self.has_own_session { "setsid".as_ref() } else { program });
+        command.args(self.has_own_session.then_some(program));
         command.args(&self.arguments).envs(self.variables.clone()).envs(variables.iter().copied());
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).kill_on_drop(true);
         if let Some(group) = self.group {
             command.gid(group);
         }
-        *self.process.lock() = Some(command.spawn().context(self.program.display())?);
+        *self.process.lock() = Some(command.spawn().context(program.display())?);
         Ok(())
     }
 
@@ -109,6 +117,14 @@ impl Node {
         if let Some(mut child) = process {
             let _ = child.kill().await;
         }
+    }
+
+    /// Waits for an end that is expected, and so is not recorded. It sends `signal` first.
+    pub async fn until_ended(&self, signal: Option<Signal>) -> Result<ExitStatus> {
+        signal.inspect(|&signal| self.signal(signal));
+        let process = self.process.lock().take();
+        let gone = || Error::unavailable(format_args!("{} has ended by itself", self.name));
+        Ok(process.ok_or_else(gone)?.wait().await?)
     }
 
     /// Removes what a restart of its machine would. It must not be running.

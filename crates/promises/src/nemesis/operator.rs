@@ -51,21 +51,27 @@ pub async fn misses_a_disk(cluster: &Cluster, acceptor: &Node) -> Result<bool> {
     count.map(|&count| count > 0).ok_or_else(|| Error::unavailable("the catalog is silent"))
 }
 
-/// Accepts the loss of whatever is listed, and calls no node switched off.
-pub async fn rescue(cluster: &Cluster) -> Result<()> {
+/// Runs the command line with the words of `line`, and returns what it printed.
+pub async fn silt(cluster: &Cluster, line: &str) -> Result<String> {
     let (silt, target) = (&cluster.ours().next().expect("there are some").program, &cluster.target);
     let mut command = Command::new(silt);
-    command.args(["rescue", "--accept-loss"]).kill_on_drop(true).env("SILT_URL", &target.url);
+    command.args(line.split(' ')).kill_on_drop(true).env("SILT_URL", &target.url);
     command.env("SILT_TOKEN", target.token()?.trim()).env("SILT_CA_FILE", target.authority());
-    loop {
-        let output = command.output().await?;
-        let complaint = String::from_utf8_lossy(&output.stderr);
-        if output.status.success() {
-            return Ok(());
-        } else if !declare_replaced_host_off(&target.api()?, &complaint).await {
-            return Err(Error::unavailable(complaint));
+    let output = command.output().await?;
+    match output.status.success() {
+        true => Ok(String::from_utf8_lossy(&output.stdout).into_owned()),
+        false => Err(Error::unavailable(String::from_utf8_lossy(&output.stderr))),
+    }
+}
+
+/// Accepts the loss of whatever is listed, and calls no node switched off.
+pub async fn rescue(cluster: &Cluster) -> Result<()> {
+    while let Err(complaint) = silt(cluster, "rescue --accept-loss").await {
+        if !declare_replaced_host_off(&cluster.target.api()?, &complaint.to_string()).await {
+            return Err(complaint);
         }
     }
+    Ok(())
 }
 
 /// Does what a disposable fork's `refusal` advises, but only for a host that runs again on another

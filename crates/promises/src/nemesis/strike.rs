@@ -72,7 +72,10 @@ impl<'a> Strike<'a> {
             FaultKind::DamagedObjects => Some(self.damage_objects().await?),
             FaultKind::SkewedClock => Some(self.skew_the_clock().await?),
             FaultKind::UnrecordedCrash => self.crash().await,
-            FaultKind::PowerLoss | FaultKind::OldCatalog | FaultKind::LostDisks => {
+            FaultKind::PowerLoss
+            | FaultKind::RollingRestart
+            | FaultKind::OldCatalog
+            | FaultKind::LostDisks => {
                 return Err(Error::invalid("that fault is not dealt"));
             }
         };

@@ -41,6 +41,8 @@ pub struct Bulk(pub u64);
 
 impl Bulk {
     pub const FULL: Self = Self(1);
+    /// For many short runs, since each drain waits for the longest.
+    pub const SMALL: Self = Self(32);
 
     /// For a cluster on this machine. On few cores, full migrations would starve all else.
     pub fn local() -> Self {

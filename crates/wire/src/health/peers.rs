@@ -36,7 +36,7 @@ pub(crate) fn is_ping(incoming: &Incoming) -> bool {
 }
 
 pub(crate) async fn answer(incoming: Incoming) {
-    calls::serve(incoming.stream, |request| match request.name() {
+    calls::serve(incoming.stream, incoming.version, |request| match request.name() {
         Ping::NAME => request.answer(|Ping {}| {
             std::future::ready(Ok(SystemTime::now().max(SystemTime::UNIX_EPOCH)))
         }),

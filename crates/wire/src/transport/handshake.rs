@@ -125,7 +125,7 @@ impl Dialer {
         let tls = tls.map(|config| Arc::new(Connectors { config, by_address: Mutex::default() }));
         let node_token = secrets.token().clone();
         let (token, spares) = (Arc::new(node_token.clone().into()), Arc::default());
-        let (versions, first_dials) = (Versions::SUPPORTED, None);
+        let (versions, first_dials) = (crate::release::protocol_versions(), None);
         let identity =
             Identity { directory, tls, token, node_token, versions, spares, first_dials };
         Ok(Self { identity, callers: Arc::default() })

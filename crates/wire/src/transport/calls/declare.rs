@@ -89,7 +89,7 @@ macro_rules! service {
         /// Answers calls until the connection ends. A call that has begun runs to its end.
         pub async fn serve(incoming: $crate::Incoming, service: std::sync::Arc<impl Service>) {
             let caller = std::sync::Arc::new(incoming.principal);
-            $crate::transport::calls::serve(incoming.stream, |request| {
+            $crate::transport::calls::serve(incoming.stream, incoming.version, |request| {
                 let (service, caller) = (service.clone(), caller.clone());
                 match request.name() {
                     $(stringify!($call) => request.answer(|$call { $($name),* }| async move {

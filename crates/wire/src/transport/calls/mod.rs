@@ -214,7 +214,12 @@ impl Connection {
             id
         };
         let _forget_if_cancelled = Waiter { id, waiting: &self.waiting };
-        self.sender.send_any(&(id, C::NAME, arguments))?;
+        if let Some(next) = crate::release::next_on(self.version) {
+            let packed = (next.pack)(&postcard::to_stdvec(&arguments).map_err(Error::invalid)?);
+            self.sender.send_any(&(id, C::NAME, Bytes::from(packed)))?;
+        } else {
+            self.sender.send_any(&(id, C::NAME, arguments))?;
+        }
         reply.await.map_err(|_| connection_failed("it was closed"))
     }
 }

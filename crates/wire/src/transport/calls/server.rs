@@ -10,7 +10,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::Call;
 use crate::transport::messages::backlog_of_all;
-use crate::transport::{Encoding, Sender, Stream, channel};
+use crate::transport::{Encoding, Sender, Stream, Version, channel};
 
 /// A server stops reading a connection that has this many calls running, or this much unsent.
 const RUNNING_CALLS_MAX: usize = 1024;
@@ -97,7 +97,7 @@ fn hoard_allowed() -> usize {
 }
 
 /// Hands each request to `dispatch`, until the connection ends or carries something else.
-pub async fn serve(stream: Stream, dispatch: impl Fn(Request<'_>)) {
+pub async fn serve(stream: Stream, version: Version, dispatch: impl Fn(Request<'_>)) {
     let (sender, mut requests) = channel::<(), ()>(stream);
     let _close_if_cancelled = Closer(&sender);
     let running = Arc::new(Semaphore::new(RUNNING_CALLS_MAX));
@@ -105,6 +105,10 @@ pub async fn serve(stream: Stream, dispatch: impl Fn(Request<'_>)) {
         let parts = postcard::take_from_bytes::<(u64, &str)>(&frame).ok();
         let parts = parts.filter(|((_, name), _)| name.len() <= NAME_BYTES_MAX);
         let Some(((id, name), arguments)) = parts else { return };
+        let unpacked = crate::release::next_on(version).map(|next| {
+            postcard::from_bytes(arguments).ok().and_then(next.unpack).unwrap_or_default()
+        });
+        let arguments = unpacked.as_deref().unwrap_or(arguments);
         let Ok(_running) = running.clone().acquire_owned().await else { return };
         sender.queue_below(UNSENT_BYTES_MAX).await;
         dispatch(Request {

@@ -25,13 +25,17 @@ async fn hoarder() -> Stream {
     let (mut caller, server) = (Stream::Left(caller), listener.accept().await.unwrap().0);
     let all_running = Arc::new(tokio::sync::Barrier::new(CALLS + 1));
     let barrier = all_running.clone();
-    tokio::spawn(serve(Stream::Left(server), move |request| {
-        let barrier = barrier.clone();
-        request.answer(|Fetch| async move {
-            barrier.wait().await;
-            Ok(Bytes::from(vec![0; ANSWER_BYTES]))
-        });
-    }));
+    tokio::spawn(serve(
+        Stream::Left(server),
+        crate::transport::Versions::SUPPORTED.newest,
+        move |request| {
+            let barrier = barrier.clone();
+            request.answer(|Fetch| async move {
+                barrier.wait().await;
+                Ok(Bytes::from(vec![0; ANSWER_BYTES]))
+            });
+        },
+    ));
     for id in 0..CALLS as u64 {
         frame::write_message(&mut caller, &(id, Fetch::NAME)).await.unwrap();
     }
@@ -52,7 +56,7 @@ async fn a_failure_that_may_be_one_peer_s_own_is_not_the_answer() {
         tokio::spawn(async move {
             let handle = move |incoming: crate::Incoming| {
                 let answer = answer.clone();
-                serve(incoming.stream, move |request| {
+                serve(incoming.stream, incoming.version, move |request| {
                     request.answer(|Fetch| std::future::ready(answer.clone()))
                 })
             };

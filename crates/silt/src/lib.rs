@@ -1,4 +1,4 @@
-//! The `silt` binary: every role of a cluster, and the command line that drives one.
+//! The `silt` program: every role of a cluster, and the command line that drives one.
 
 mod commands;
 mod context;
@@ -47,7 +47,8 @@ struct Arguments {
     command: Command,
 }
 
-fn main() -> ExitCode {
+/// Runs what the arguments of this process ask for.
+pub fn main() -> ExitCode {
     silt_sandbox::run_launcher_if_asked();
     let arguments = match serve::with_defaults_from_file(Arguments::command()) {
         Ok(command) => Arguments::from_arg_matches(&command.get_matches()),
