@@ -107,6 +107,7 @@ async fn live(node: &Node, options: &Options, server: &Server) -> Result<()> {
             tasks.prove_disk_is_current(),
             tasks.try_to_register(directory.as_ref())
         )?;
+        tasks.try_to_spend_ticket().await?;
         let member = engine.store.member();
         server.answer_from(&engine);
         let voting = async { tasks.hear_catalog().await.map(|()| server.vote_from(&engine)) };
@@ -147,7 +148,9 @@ async fn live(node: &Node, options: &Options, server: &Server) -> Result<()> {
 
     let stopped = engine.clone();
     blocking(move || stopped.stop()).await?;
-    tasks.report_last_mark().await;
+    if let Err(error) = tasks.leave_ticket().await {
+        tracing::warn!(%error, "cannot leave a ticket, so a start after a reboot will wait for peers");
+    }
     Ok(())
 }
 

@@ -25,7 +25,9 @@ pub use history::{LastLogPosition, TermHistory, TermLsn};
 pub use message::{
     Action, Backpressure, Intent, Outcome, Reply, Request, RequestId, Status, TimelineState,
 };
-pub use recovery::{Epoch, Recovery, RecoveryResponse, RecoveryStatus, TimelineRecovery, Trust};
+pub use recovery::{
+    Epoch, Recovery, RecoveryResponse, RecoveryStatus, Ticket, TimelineRecovery, Trust,
+};
 pub use rollback::{Boot, DiskWatermark, Marks};
 pub use uptime::{Uptime, Uptimes};
 

@@ -10,6 +10,8 @@
 //! have been heard. So each such start begins a new [`Epoch`], which the peers take before they
 //! testify and then repeat in their statuses. No status counts beside one that knows a later epoch.
 
+mod ticket;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +19,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use silt_base::{Generation, Lsn, Member, Membership, NodeName, Term, planted};
 
+pub use self::ticket::Ticket;
 use crate::{Acceptor, Action, LastLogPosition, Request, Status, TimelineState, Uptime, Uptimes};
 
 /// Numbers an acceptor's suspect starts. It is zero until the first.
@@ -113,7 +116,7 @@ impl RecoveryResponse {
 
 /// One acceptor's doubts about its disk, for timelines named by `K`. The default has none.
 ///
-/// It is never journalled: an old copy of the disk would bring an old copy of it.
+/// An old copy of the disk would bring an old copy of it, so it goes there only under a [`Ticket`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Recovery<K: Ord> {
     epoch: Epoch,
@@ -126,12 +129,15 @@ pub struct Recovery<K: Ord> {
     /// To be stored after the rest, so that what earlier releases stored stays readable.
     #[serde(skip)]
     pub uptimes: Uptimes,
+    /// Likewise. No status counts while there is one.
+    #[serde(skip)]
+    pub ticket: Option<Ticket>,
 }
 
 impl<K: Ord> Default for Recovery<K> {
     fn default() -> Self {
         let (epoch, heard, debts, epochs, uptimes) = Default::default();
-        Self { epoch, heard, debts, epochs, uptimes }
+        Self { epoch, heard, debts, epochs, uptimes, ticket: None }
     }
 }
 
@@ -196,8 +202,8 @@ impl<K: Ord + Copy> Recovery<K> {
     }
 
     fn begin_after(&mut self, last: Epoch) {
-        let Self { epochs, uptimes, .. } = std::mem::take(self);
-        *self = Self { epochs, uptimes, ..Self::suspect(Epoch(last.0.saturating_add(1))) };
+        let Self { epochs, uptimes, ticket, .. } = std::mem::take(self);
+        *self = Self { epochs, uptimes, ticket, ..Self::suspect(Epoch(last.0.saturating_add(1))) };
     }
 
     /// For a greeting: our own uptime, which is `now`, and all that we expect of others. A peer that
@@ -291,12 +297,14 @@ impl<K: Ord + Copy> Recovery<K> {
     /// An operator knows that the disk is no old copy.
     pub fn vouch(&mut self) {
         (self.heard, self.debts) = (None, BTreeMap::new());
+        self.ticket.iter_mut().for_each(|ticket| ticket.is_disk_proven = true);
     }
 
     /// The doubts about one timeline as they are now, for judging a state that is read now.
     pub fn timeline_recovery(&self, timeline: K) -> TimelineRecovery {
         let debts = self.debts.get(&timeline).cloned().unwrap_or_default();
-        TimelineRecovery { epoch: self.epoch, heard: self.heard.clone(), debts }
+        let awaits_catalog = self.ticket.is_some() && !planted::is_on("unspent-ticket-counts");
+        TimelineRecovery { epoch: self.epoch, heard: self.heard.clone(), debts, awaits_catalog }
     }
 }
 
@@ -306,6 +314,7 @@ pub struct TimelineRecovery {
     epoch: Epoch,
     heard: Option<Arc<BTreeSet<Member>>>,
     debts: BTreeMap<Member, RecoveryResponse>,
+    awaits_catalog: bool,
 }
 
 impl TimelineRecovery {
@@ -315,7 +324,7 @@ impl TimelineRecovery {
         let membership = if asked.generation > own.generation { asked } else { own };
         let is_heard = |peer| peer == me || self.heard.as_ref().is_none_or(|it| it.contains(&peer));
         let lacks_news = self.debts.iter().any(|(&peer, it)| it.news(me, peer, state).is_some());
-        let trust = if !membership.everyone().all(is_heard) || lacks_news {
+        let trust = if !membership.everyone().all(is_heard) || lacks_news || self.awaits_catalog {
             Trust::Recovering
         } else if !self.debts.iter().all(|(&peer, it)| it.is_met(me, peer, state, membership)) {
             Trust::Behind

@@ -55,6 +55,22 @@ impl Service for Controller {
         self.marks.raise(member, sequence, is_durable).await
     }
 
+    async fn leave_ticket(&self, caller: &Principal, member: Member, number: u64) -> Result<()> {
+        caller.require(&[Role::Acceptor])?;
+        self.marks.leave_ticket(member, number).await
+    }
+
+    async fn spend_ticket(
+        &self,
+        caller: &Principal,
+        member: Member,
+        number: u64,
+        boot: BootId,
+    ) -> Result<bool> {
+        caller.require(&[Role::Acceptor])?;
+        self.marks.spend_ticket(member, number, boot).await
+    }
+
     async fn register_disk(
         &self,
         caller: &Principal,

@@ -264,6 +264,12 @@ impl Cluster {
         forget_boot(&self.dir_of(node));
     }
 
+    /// Like [`Self::switch_off`], but the acceptor stops in order.
+    pub async fn shut_down(&self, node: &str) {
+        self.silt(&format!("node stop {node}")).await;
+        forget_boot(&self.dir_of(node));
+    }
+
     pub async fn start_node(&self, node: &str) {
         self.silt(&format!("node start {node}")).await;
     }

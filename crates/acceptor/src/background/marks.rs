@@ -13,19 +13,19 @@ use super::BackgroundTasks;
 use crate::store::is_same_stretch;
 
 /// A controller's mark is at most this far behind a busy disk. An idle one reports nothing.
-const MARK_INTERVAL: Duration = Duration::from_millis(50);
+pub(super) const MARK_INTERVAL: Duration = Duration::from_millis(50);
 /// The catalog's mark is at most this far behind a disk that stays busy. In a burst of up to
 /// `CATALOG_BURST` reports, it gets each of them.
 const CATALOG_INTERVAL: Duration = Duration::from_secs(1);
 const CATALOG_BURST: u32 = 40;
-const CATALOG_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const CATALOG_TIMEOUT: Duration = Duration::from_secs(1);
 const PEER_TIMEOUT: Duration = Duration::from_millis(250);
 /// How often a running acceptor asks whether anyone has seen its disk further on.
 const WITNESS_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a start waits for a controller before the word of peers will do.
 const CATALOG_PATIENCE: Duration = Duration::from_secs(2);
 /// No sequence is lower, so reporting this one leaves the catalog's mark as it is.
-const ONLY_ASK: u64 = 0;
+pub(super) const ONLY_ASK: u64 = 0;
 
 /// Rations this acceptor's writes to the catalog, as a token bucket.
 struct CatalogWrites {
@@ -174,16 +174,16 @@ impl BackgroundTasks {
         }
     }
 
-    /// After a clean stop, no older copy passes for this disk, however recent.
-    pub async fn report_last_mark(&self) {
+    /// After a clean stop, no older copy passes for this disk, however recent. Says whether a
+    /// controller answered.
+    pub(super) async fn report_last_mark(&self) -> bool {
         let sequence = self.engine.store.mark().sequence;
-        if self.mark_catalog(ONLY_ASK).await == Ok(true) {
-            self.mark_catalog(sequence).await.ok();
-        }
+        self.mark_catalog(ONLY_ASK).await == Ok(true)
+            && self.mark_catalog(sequence).await == Ok(true)
     }
 
     /// Raises the catalog's mark to `sequence`, and says whether a controller answered.
-    async fn mark_catalog(&self, sequence: u64) -> Result<bool> {
+    pub(super) async fn mark_catalog(&self, sequence: u64) -> Result<bool> {
         self.send_mark(sequence, true).await
     }
 

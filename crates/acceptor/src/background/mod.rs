@@ -6,6 +6,7 @@ mod offload;
 mod recovery;
 mod repair;
 mod reports;
+mod ticket;
 mod trim;
 
 use std::sync::atomic::AtomicU64;
@@ -49,6 +50,7 @@ impl BackgroundTasks {
             result = self.report_marks() => result,
             result = self.keep_asking_peers() => result,
             result = self.keep_asking_catalog() => result,
+            result = self.spend_ticket() => result,
             result = self.check_stops() => result,
             result = self.repair_damage() => result,
             result = self.catch_up_with_peers() => result,

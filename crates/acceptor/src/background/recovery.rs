@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use silt_base::{Error, ErrorKind, NodeName, Result, TenantId, TimelineId, TimelineSpec};
-use silt_consensus::{Action, RecoveryResponse, Request};
+use silt_base::{Error, ErrorKind, Member, NodeName, Result, TenantId, TimelineId, TimelineSpec};
+use silt_consensus::{Action, Epoch, RecoveryResponse, Request};
 use silt_log_client::Acceptors;
 use silt_wire::Role;
 use silt_wire::protocol::log;
@@ -59,11 +59,12 @@ impl BackgroundTasks {
         self.node.update_status(|status| status.awaited = awaited);
     }
 
-    async fn hear(&self, node: NodeName) -> Result<()> {
+    /// Exchanges epochs and uptimes. Returns the peer, and the epoch of ours that it has taken.
+    pub(super) async fn greet(&self, node: NodeName) -> Result<(Member, Epoch)> {
         let (engine, store) = (&self.engine, &self.engine.store);
-        let client = |timeout| log::Client::new(self.node.dialer(), node).with_timeout(timeout);
+        let client = log::Client::new(self.node.dialer(), node).with_timeout(GREETING_TIMEOUT);
         let (epoch, uptimes, asked) = (store.epoch(), store.tell_uptimes(), Now::read());
-        let greeting = client(GREETING_TIMEOUT).greet(self.me(), epoch, uptimes).await?;
+        let greeting = client.greet(self.me(), epoch, uptimes).await?;
         store.clock.note_peer(greeting.time, asked, Now::read());
         let peer = greeting.member;
         engine.check(store.note_epoch(peer, greeting.own_epoch))?;
@@ -71,6 +72,13 @@ impl BackgroundTasks {
             tracing::warn!(%node, "a peer knows of a later start of this disk, so it is suspect");
         }
         engine.check(store.note_uptimes(&greeting.uptimes))?;
+        Ok((peer, epoch))
+    }
+
+    async fn hear(&self, node: NodeName) -> Result<()> {
+        let (engine, store) = (&self.engine, &self.engine.store);
+        let client = |timeout| log::Client::new(self.node.dialer(), node).with_timeout(timeout);
+        let (peer, epoch) = self.greet(node).await?;
         if store.has_heard(peer) {
             return Ok(());
         }

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::OFlags;
 use silt_base::{Context, Member, Result};
-use silt_consensus::Recovery;
+use silt_consensus::{Recovery, Uptimes};
 
 use super::LogId;
 use super::index::{decode, encode};
@@ -22,7 +22,7 @@ const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 /// Of the node's directory, as part of the file's name.
 const PATH_CHARS_MAX: usize = 160;
 /// The file holds the sequence, and then this number and the [`Recovery`] under a checksum.
-/// Its uptimes and the hypervisor's generation come last, and are missing from the file of an earlier release.
+/// Its uptimes, the hypervisor's generation and its ticket come last, and are missing from the file of an earlier release.
 const FORMAT: u32 = 1;
 
 pub struct BootWitness {
@@ -56,6 +56,10 @@ impl BootWitness {
         if let Ok((_, _, later)) = decode::<(u32, Recovery<LogId>, _)>(rest) {
             (recovery.uptimes, vm_generation) = later;
         }
+        type Before = (u32, Recovery<LogId>, Uptimes, Option<u64>);
+        if let Ok((_, ticket)) = decode::<(Before, _)>(rest) {
+            recovery.ticket = ticket;
+        }
         (format == FORMAT).then_some((u64::from_le_bytes(*sequence), recovery, vm_generation))
     }
 
@@ -71,7 +75,8 @@ impl BootWitness {
             fs::remove_file(&unfinished).ok();
             let mut file =
                 File::options().write(true).create_new(true).mode(0o600).open(&unfinished)?;
-            let doubts = encode(&(FORMAT, recovery, &recovery.uptimes, vm_generation));
+            let doubts =
+                encode(&(FORMAT, recovery, &recovery.uptimes, vm_generation, recovery.ticket));
             file.write_all(&[&sequence.to_le_bytes()[..], &doubts].concat())?;
             fs::rename(&unfinished, &self.path).map(|()| file)
         };

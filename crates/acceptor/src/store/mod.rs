@@ -22,6 +22,7 @@ mod room;
 mod tables;
 #[cfg(test)]
 mod tests;
+mod ticket;
 mod timeline;
 mod witnessed;
 
@@ -138,6 +139,7 @@ pub struct Store {
     /// Whether checkpoints may drop old tombstones.
     may_forget: AtomicBool,
     tables: Mutex<Tables>,
+    disk: Arc<dyn Disk>,
     index: Arc<Index>,
     segments: Arc<Segments>,
 }
@@ -163,7 +165,8 @@ impl Store {
             return Err(Error::invalid(format_args!("this disk belongs to {}", me.node)));
         }
         let catalog_witness = CatalogWitness::new(disk.clone());
-        let (index, segments) = (Arc::new(index), Arc::new(Segments::open(disk, summary.layout)?));
+        let (index, segments) =
+            (Arc::new(index), Arc::new(Segments::open(disk.clone(), summary.layout)?));
         let (opened, checkpoint) = (Instant::now(), summary.position);
         let mut tables = Tables::load(index.clone(), summary, opened)?;
         let journal = Journal::open(segments.clone(), checkpoint, |span, bytes| {
@@ -183,6 +186,7 @@ impl Store {
             last_stop: None.into(),
             may_forget: false.into(),
             tables: tables.into(),
+            disk,
             index,
             segments,
         });

@@ -22,7 +22,8 @@ const WAIT_FORGOTTEN: Duration = Duration::from_secs(120);
 
 impl Store {
     /// Carries on from the last process, if it ran since the machine's boot and has left this very
-    /// disk. Must come before the first request. Returns whether the disk may still be an old copy.
+    /// disk, or has left a ticket. Must come before the first request. Returns whether the disk may
+    /// still be an old copy.
     pub fn consult_boot_witness(&self, node_directory: &Path) -> Result<bool> {
         let mut tables = self.tables.lock();
         tables.boot_witness = BootWitness::of(node_directory, self.me);
@@ -30,6 +31,7 @@ impl Store {
         let current = left.filter(|&(sequence, ..)| tables.summary.identity.started_with(sequence));
         let may_be_old = !self.is_new && current.is_none();
         tables.vm_generation = self.uptime.vm_generation();
+        self.open_ticket_file(&mut tables)?;
         if let Some((_, recovery, vm_generation)) = current {
             tables.recovery = recovery;
             tables.vm_generation = vm_generation.or(tables.vm_generation);
@@ -251,7 +253,10 @@ impl Store {
     }
 
     /// `change` says whether it has changed anything.
-    fn change_recovery(&self, change: impl FnOnce(&mut Recovery<LogId>) -> bool) -> Result<bool> {
+    pub(super) fn change_recovery(
+        &self,
+        change: impl FnOnce(&mut Recovery<LogId>) -> bool,
+    ) -> Result<bool> {
         let mut tables = self.tables.lock();
         let is_changed = change(&mut tables.recovery);
         if is_changed {

@@ -6,7 +6,8 @@ use silt_consensus::old_catalog::{generation_floor, skip_past};
 
 use super::deadlines;
 use crate::rows::{
-    Appointment, Edition, Key, LostEdition, Owners, Raises, Row, Rows, Timeline, Transaction, Work,
+    Appointment, Edition, Key, LostEdition, Owners, Raises, Row, Rows, Ticket, Timeline,
+    Transaction, Work,
 };
 
 const ROWS_AT_ONCE: usize = 32;
@@ -48,6 +49,8 @@ impl CatalogRestore {
             }
         });
         unverified_generation.await?;
+        // The lost catalog may have seen them spent.
+        self.rewrite(|transaction, ticket: Ticket| transaction.delete(ticket.key())).await?;
         deadlines::lift_all(self).await?;
         let finish = self.rows.transact(|transaction| async move {
             if !self.is_finished(&transaction).await? {

@@ -5,9 +5,9 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
-use silt_base::{Member, Result};
+use silt_base::{BootId, Member, Result};
 
-use crate::rows::{DiskWatermark, Rows};
+use crate::rows::{DiskWatermark, Rows, Ticket};
 
 pub struct Marks {
     rows: Rows,
@@ -39,5 +39,34 @@ impl Marks {
             Ok(stored.max(heard))
         });
         raise.await
+    }
+
+    pub async fn leave_ticket(&self, member: Member, number: u64) -> Result<()> {
+        let leave = self.rows.transact(|transaction| async move {
+            // A late repeat of this call must not renew a ticket that is spent.
+            if transaction
+                .get(&Ticket::at(member.node))
+                .await?
+                .is_none_or(|it| it.member != member || it.number < number)
+            {
+                transaction.put(&Ticket { member, number, spent_by: None });
+            }
+            Ok(())
+        });
+        leave.await
+    }
+
+    pub async fn spend_ticket(&self, member: Member, number: u64, boot: BootId) -> Result<bool> {
+        let spend = self.rows.transact(|transaction| async move {
+            let stored = transaction.get(&Ticket::at(member.node)).await?;
+            let spent = Ticket { member, number, spent_by: Some(boot) };
+            let is_ours =
+                stored == Some(spent) || stored == Some(Ticket { spent_by: None, ..spent });
+            if is_ours {
+                transaction.put(&spent);
+            }
+            Ok(is_ours)
+        });
+        spend.await
     }
 }

@@ -135,6 +135,7 @@ impl Nodes {
         let remove = self.rows.write(|transaction| {
             transaction.delete(rows::Node::at(name));
             transaction.delete(Volume::at(name));
+            transaction.delete(rows::Ticket::at(name));
         });
         remove.await?;
         self.sync().await

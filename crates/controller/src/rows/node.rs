@@ -97,6 +97,29 @@ impl Row for DiskWatermark {
     }
 }
 
+/// That of an acceptor's last orderly stop. See [`silt_consensus::Ticket`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket {
+    pub member: Member,
+    /// Only grows, for one member.
+    pub number: u64,
+    pub spent_by: Option<BootId>,
+}
+
+impl Ticket {
+    pub fn at(node: NodeName) -> Key<Self> {
+        Key::new(node)
+    }
+}
+
+impl Row for Ticket {
+    const TABLE: &str = "ticket";
+
+    fn key(&self) -> Key<Self> {
+        Self::at(self.member.node)
+    }
+}
+
 /// An acceptor's latest disk, and where that lies on its machine.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Volume {

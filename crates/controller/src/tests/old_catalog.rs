@@ -258,3 +258,20 @@ async fn first_members_that_are_put_after_a_reclaim_are_deleted() {
     reclaimer.sweep_overflow().await.unwrap();
     objects.head(&first_members_path(main.tenant.id, reclaimed.id)).await.expect_err("it stays");
 }
+
+#[tokio::test]
+async fn a_ticket_is_good_for_one_start() {
+    use silt_base::{BootId, Incarnation, Member};
+
+    let fixture = Fixture::new().await;
+    let marks = &fixture.controller.marks;
+    let member = Member { node: "acceptor-1".parse().unwrap(), incarnation: Incarnation(1) };
+    let spend =
+        async |number, boot| marks.spend_ticket(member, number, BootId(boot)).await.unwrap();
+    marks.leave_ticket(member, 7).await.unwrap();
+    assert_eq!([spend(6, 1).await, spend(7, 1).await, spend(7, 1).await], [false, true, true]);
+    for late in [7, 6] {
+        marks.leave_ticket(member, late).await.unwrap();
+        assert!(!spend(late, 2).await);
+    }
+}

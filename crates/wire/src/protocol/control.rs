@@ -235,6 +235,12 @@ crate::service! {
     /// memory is raised and asked.
     fn mark_disk(member: Member, sequence: u64, is_durable: bool) -> u64;
 
+    /// From an acceptor that has given its last reply. Replaces any earlier ticket of that node.
+    fn leave_ticket(member: Member, number: u64) -> ();
+
+    /// From a starting acceptor: whether `boot` is the first run to show that ticket.
+    fn spend_ticket(member: Member, number: u64, boot: BootId) -> bool;
+
     /// From an acceptor. Returns advice for each report, in order.
     fn report_logs(member: Member, reports: Vec<LogReport>) -> Vec<LogAdvice>;
 

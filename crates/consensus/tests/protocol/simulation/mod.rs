@@ -12,6 +12,7 @@ mod old_catalog;
 mod old_disks;
 mod reads;
 mod storm;
+mod tickets;
 
 use std::ops::Range;
 use std::panic::catch_unwind;
@@ -133,6 +134,32 @@ fn machines_that_go_back_with_their_memory_lose_nothing() {
 fn each_planted_bug_of_a_resumed_machine_is_caught() {
     for bug in ["resumed-counts", "resumed-counts-until-greeted"] {
         let run = |seed| planted::with(bug, || drop(stormy_snapshots(seed)));
+        let seed = first_failure(0..SEEDS, run);
+        println!("{bug} is caught by seed {}", seed.unwrap_or_else(|| panic!("{bug} was missed")));
+    }
+}
+
+fn stormy_tickets(seed: u64) -> OldDisks {
+    let mut run = OldDisks::with_tickets(seed);
+    run.storm.world.is_tracing = setting("SILT_SEED").is_some();
+    run.rage();
+    run
+}
+
+#[test]
+fn orderly_reboots_among_old_disks_lose_nothing() {
+    check_every_seed(|seed| {
+        let mut run = stormy_tickets(seed);
+        run.spend_all_tickets();
+        run.demand_progress();
+        run.storm.world.digest()
+    });
+}
+
+#[test]
+fn each_planted_bug_of_a_ticket_is_caught() {
+    for bug in ["ticket-is-spent-twice", "unspent-ticket-counts"] {
+        let run = |seed| planted::with(bug, || drop(stormy_tickets(seed)));
         let seed = first_failure(0..SEEDS, run);
         println!("{bug} is caught by seed {}", seed.unwrap_or_else(|| panic!("{bug} was missed")));
     }

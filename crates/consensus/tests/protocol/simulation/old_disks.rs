@@ -15,6 +15,7 @@ use silt_consensus::Goal;
 
 use super::calm;
 use super::storm::{SERVERS, Storm};
+use super::tickets::Tickets;
 use crate::world::server::{Disk, Server};
 
 const STEPS: usize = 150;
@@ -53,6 +54,13 @@ const MOVES: [(Move, u32); 20] = [
 const SNAPSHOT_MOVES: [(Move, u32); 3] =
     [(OldDisks::greet, 30), (OldDisks::take_snapshot, 30), (OldDisks::resume, 30)];
 
+const TICKET_MOVES: [(Move, u32); 4] = [
+    (OldDisks::tell_epoch, 20),
+    (|run| run.tickets.reboot_in_order(&mut run.storm), 30),
+    (|run| run.tickets.spend_one(&mut run.storm), 30),
+    (OldDisks::restore_stopped_disk, 30),
+];
+
 pub struct OldDisks {
     pub storm: Storm,
     /// For each server.
@@ -60,6 +68,8 @@ pub struct OldDisks {
     snapshots: Vec<Vec<Server>>,
     /// The last server that was given an old disk.
     restored: usize,
+    tickets: Tickets,
+    more_moves: &'static [(Move, u32)],
 }
 
 impl OldDisks {
@@ -68,11 +78,15 @@ impl OldDisks {
         storm.world.has_witnesses = false;
         let copies = storm.world.servers.iter().map(|server| vec![server.disk.clone()]).collect();
         let snapshots = storm.world.servers.iter().map(|server| vec![server.clone()]).collect();
-        Self { storm, copies, snapshots, restored: 0 }
+        Self { storm, copies, snapshots, restored: 0, tickets: Tickets::default(), more_moves: &[] }
+    }
+
+    pub fn with_tickets(seed: u64) -> Self {
+        Self { more_moves: &TICKET_MOVES, ..Self::new(seed) }
     }
 
     pub fn with_snapshots(seed: u64) -> Self {
-        let mut run = Self::new(seed);
+        let mut run = Self { more_moves: &SNAPSHOT_MOVES, ..Self::new(seed) };
         run.storm.world.has_uptimes = true;
         run.storm.world.refuses_news = true;
         run.greet_all();
@@ -81,7 +95,7 @@ impl OldDisks {
 
     /// Only safety is demanded here.
     pub fn rage(&mut self) {
-        let more = if self.storm.world.has_uptimes { &SNAPSHOT_MOVES[..] } else { &[] };
+        let more = self.more_moves;
         let dice = &mut self.storm.world.dice;
         let mut moves = Vec::from_iter(MOVES.iter().chain(more).map(|&(action, most)| {
             (action, if dice.random_bool(0.75) { dice.random_range(0..=most) } else { 0 })
@@ -124,6 +138,11 @@ impl OldDisks {
     fn greet(&mut self) {
         let (from, to) = (self.storm.server(), self.storm.server());
         self.storm.world.greet(from, to);
+    }
+
+    fn tell_epoch(&mut self) {
+        let (from, to) = (self.storm.server(), self.storm.server());
+        self.storm.world.tell_epoch(from, to);
     }
 
     fn greet_all(&mut self) {
@@ -170,7 +189,24 @@ impl OldDisks {
             world.servers[index].disk = copies[oldest..].choose(&mut world.dice).unwrap().clone();
             world.oracle.old_disk = Some(world.servers[index].me());
             world.reboot(index);
+            self.tickets.spend(world, index);
             self.restored = index;
+        }
+    }
+
+    fn restore_stopped_disk(&mut self) {
+        let index = self.storm.server();
+        if self.may_go_back(index) && self.tickets.restore(&mut self.storm, index) {
+            self.restored = index;
+        }
+    }
+
+    /// The catalog returns. The second round of greetings spreads the epochs that the first has begun.
+    pub fn spend_all_tickets(&mut self) {
+        calm::end_faults(&mut self.storm);
+        (0..SERVERS).for_each(|index| self.tickets.spend(&mut self.storm.world, index));
+        for pair in 0..2 * SERVERS * SERVERS {
+            self.storm.world.tell_epoch(pair / SERVERS % SERVERS, pair % SERVERS);
         }
     }
 

@@ -101,6 +101,8 @@ pub struct World {
     pub has_witnesses: bool,
     /// Whether servers tell each other their uptimes.
     pub has_uptimes: bool,
+    /// Whether a disk has been put back with a ticket, and so with its epoch.
+    pub has_old_epochs: bool,
     /// Whether disks are at times too full to record a deletion or a move that they hear of.
     pub refuses_news: bool,
     /// The time that restores have taken, which only epochs show. Clients need not sit it out.
@@ -135,6 +137,7 @@ impl World {
             oracle: Oracle::default(),
             has_witnesses: true,
             has_uptimes: false,
+            has_old_epochs: false,
             refuses_news: false,
             skipped: Duration::ZERO,
             claims: Claims::Released(Term(0)),

@@ -53,11 +53,12 @@ impl World {
         let last = self.servers[index].recovery.epoch();
         let epoch = Epoch(((self.now + self.skipped).as_nanos() as u64).max(last.0 + 1));
         self.restart(index, None);
-        self.servers[index].recovery = Recovery::suspect(epoch);
+        let before = std::mem::replace(&mut self.servers[index].recovery, Recovery::suspect(epoch));
+        self.servers[index].recovery.ticket = before.ticket;
         self.begin_hearing(index);
     }
 
-    fn begin_hearing(&mut self, suspect: usize) {
+    pub fn begin_hearing(&mut self, suspect: usize) {
         let epoch = self.servers[suspect].recovery.epoch();
         if self.is_tracing {
             println!("{:?} {suspect} is in {epoch:?}; old is {:?}", self.now, self.oracle.old_disk);
@@ -74,6 +75,18 @@ impl World {
         self.oracle.old_disk = Some(self.servers[index].me());
         self.begin_hearing(index);
         self.serve_server(index);
+    }
+
+    /// The part of a greeting that spreads the epoch of a ticket, in which nobody is heard.
+    pub fn tell_epoch(&mut self, from: usize, to: usize) {
+        if from != to && self.servers[from].is_up && self.servers[to].is_up {
+            let (me, epoch) = (self.servers[from].me(), self.servers[from].recovery.epoch());
+            self.servers[to].recovery.note_epoch(me, epoch);
+            let known = self.servers[to].recovery.epoch_of(me);
+            if self.servers[from].recovery.note_own_epoch(known) {
+                self.begin_hearing(from);
+            }
+        }
     }
 
     pub fn greet(&mut self, from: usize, to: usize) {
@@ -103,7 +116,9 @@ impl World {
     /// Whether a server has heard all others, and caught up with them.
     pub fn has_recovered(&self, index: usize) -> bool {
         let recovery = &self.servers[index].recovery;
-        self.unheard_by(index).is_empty() && recovery.debts().next().is_none()
+        self.unheard_by(index).is_empty()
+            && recovery.debts().next().is_none()
+            && recovery.ticket.is_none()
     }
 
     /// A rule that Silt does not have, since it loses commits: a suspect server does without one
@@ -173,7 +188,8 @@ impl World {
             {
                 assert!(our_epoch >= epoch, "a peer testifies without having taken the epoch");
                 if self.servers[suspect].recovery.note_own_epoch(our_epoch) {
-                    assert!(!self.servers[suspect].lost_time.is_zero(), "an epoch has gone back");
+                    let is_resumed = !self.servers[suspect].lost_time.is_zero();
+                    assert!(is_resumed || self.has_old_epochs, "an epoch has gone back");
                     self.begin_hearing(suspect);
                 }
                 self.take_uptimes(suspect, &uptimes);
