@@ -34,7 +34,8 @@ Going node by node between two builds without a common protocol failed 53 of 92 
 
 ## Results
 
-`make rolling-upgrade SEED=1`, unoptimised, on 32 cores at a load average above 100: 85 s, 36 restarts and 14 kill events, 31,586 operations checked, and none of 32 runs failed.
+`make rolling-upgrade SEED=1`, unoptimised, on 32 cores at a load average above 100: 85 s, 36 restarts of which 13 were kills, 31,586 operations checked, and none of 32 runs failed.
+Seed 2 took 80 s, and none of 36 failed. With `SILT_DRAIN_TIMEOUT=0s`, 13 of 18 failed. When the new rows were written before the version rose, the older controller exited.
 In the cases that were read from its logs, a `main` ran on the other host about 0.1 to 0.3 s after it had stopped, which includes the client's own pause before it reconnects.
 The floor is one clean stop and one start. Starting the successor before a client asks was not built.
 
