@@ -137,8 +137,7 @@ async fn a_replaced_owner_can_neither_claim_nor_let_log_be_trimmed() {
     confirm(after_restart, 200).await.unwrap();
 
     controller.nodes.hear(&heartbeat(Role::PageServer, "second")).unwrap();
-    controller.nodes.set_draining(name("first"), true).await.unwrap();
-    controller.shards.owners(main.tenant.id).await.unwrap();
+    controller.shards.give_to(main.tenant.id, Shard::WHOLE, name("second")).await.unwrap();
     assert_eq!(kind(confirm(after_restart, 900).await), Some(ErrorKind::Superseded));
     assert_eq!(kind(claim("first").await), Some(ErrorKind::Superseded));
     confirm(claim("second").await.unwrap(), 150).await.unwrap();
