@@ -18,6 +18,7 @@ if [ "${1:-}" = --tests ]; then
     prometheus                                            # promtool, for the alerts
     postgresql-15-postgis-3 postgresql-15-postgis-3-scripts # an extension with its own indexes
     python3-asyncpg python3-psycopg2 python3-sqlalchemy   # drivers
+    ruby-activerecord ruby-pg                             # Rails's
     default-jdk-headless libpostgresql-jdbc-java          # and the one for Java
     etcd-server openssl python3-psycopg python3-pytest    # other tests and scripts
     flake8 mypy shellcheck                                # the linters

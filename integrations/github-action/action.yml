@@ -26,7 +26,7 @@ inputs:
     description: Delete the branch this long after its last create or reset, even if no workflow does
     default: "1209600"
   driver:
-    description: Who will read the URL; libpq, node-postgres, asyncpg, sqlalchemy, sqlalchemy-psycopg, sqlalchemy-asyncpg or jdbc
+    description: Who will read the URL; libpq, node-postgres, asyncpg, sqlalchemy, sqlalchemy-psycopg, sqlalchemy-asyncpg, jdbc or rails
     default: libpq
 outputs:
   database-url:

@@ -36,6 +36,8 @@ pub enum Driver {
     SqlalchemyAsyncpg,
     /// PostgreSQL's own driver for Java
     Jdbc,
+    /// Names one gateway, for libpq behind a parser of URLs that takes no more
+    Rails,
 }
 
 /// The form in which to return a URL.
@@ -100,7 +102,7 @@ impl<'a> PostgresUrl<'a> {
             Self { gateways: "", ..*self }.write(scheme, [place, settings.to_owned()])
         };
         match driver {
-            Driver::Libpq => self.with_database(database),
+            Driver::Libpq | Driver::Rails => self.seen_by(driver).with_database(database),
             Driver::NodePostgres => self
                 .seen_by(driver)
                 .write("postgresql", verification(authority_file.map(authority))),
@@ -149,7 +151,9 @@ impl<'a> PostgresUrl<'a> {
     /// With only as many gateways as `driver` can take.
     fn seen_by(&self, driver: Driver) -> Self {
         match (driver, self.gateways.split_once(',')) {
-            (Driver::NodePostgres, Some((first, _))) => Self { gateways: first, ..*self },
+            (Driver::NodePostgres | Driver::Rails, Some((first, _))) => {
+                Self { gateways: first, ..*self }
+            }
             _ => *self,
         }
     }

@@ -12,13 +12,14 @@ use tokio::process::Command;
 use super::{Authority, ECDSA, TLS_REQUEST, cluster_with_tls, connect_to_gateway, psql};
 
 /// Each with its words for a server that it does not trust.
-const DRIVERS: [(&str, &str); 6] = [
+const DRIVERS: [(&str, &str); 7] = [
     ("libpq", "channel binding check failed"),
     ("node-postgres", "UNABLE_TO_GET_ISSUER_CERT"),
     ("asyncpg", "certificate verify failed"),
     ("sqlalchemy", "channel binding check failed"),
     ("sqlalchemy-asyncpg", "certificate verify failed"),
     ("jdbc", "unable to find valid certification path"),
+    ("rails", "channel binding check failed"),
 ];
 
 /// The release of `pg` that the example asks for.
@@ -39,6 +40,9 @@ fn job(driver: &str) -> String {
             const client = new (require("pg").Client)(process.env.DATABASE_URL);
             client.connect().then(() => client.query("select 6 * 7 as answer"))
                 .then(({ rows }) => { console.log(`${rows[0].answer}`); client.end(); })'"#
+            .to_owned(),
+        "rails" => r#"ruby -r active_record -e 'ActiveRecord::Base.establish_connection(ENV["DATABASE_URL"])
+            puts ActiveRecord::Base.connection.select_value("select 6 * 7")'"#
             .to_owned(),
         "jdbc" => format!("java -cp /usr/share/java/postgresql.jar '{here}/Query.java'"),
         _ => format!("/usr/bin/python3 '{here}/query.py' {driver}"),
@@ -82,7 +86,7 @@ async fn every_driver_connects(cluster: Cluster) {
         assert_eq!(query_a_fork(&cluster, driver, &options).await.success(), "42", "{driver}");
         urls.push((driver, url));
     }
-    urls.retain(|(driver, _)| *driver != "node-postgres");
+    urls.retain(|(driver, _)| !["node-postgres", "rails"].contains(driver));
     for gateway in ["gateway-1", "gateway-2"] {
         cluster.kill_node(gateway).await;
         for (driver, url) in &urls {
