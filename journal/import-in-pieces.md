@@ -44,3 +44,18 @@ the first, with truncations and drops. So a running server still needs room for 
 
 A client with 10 Gbit/s sends 1,250 MB/s of pages, which is 27 minutes for 2 TB. Sixteen streams at the old stream's 160 MiB/s would be twice that, so the limit should be that link or the source's disk.
 A controller holds one layer of 16 MiB for each of at most 16 pieces, and the client about 4 MiB for each stream.
+
+## Measured
+
+A source of 726 MiB, which is stored in 340, went into the cluster of `scripts/far.sh`: TLS, three controllers, and S3 20 ms away. These are development builds,
+one run each, at a load average of 80 on 32 cores. **No release build was timed on an idle machine, so 500 MB/s is not shown.**
+
+| | Before | After |
+|---|---|---|
+| upload from a server's copy, which only the pieces change | 6.7 s, 113 MB/s | 2.9 s, 266 MB/s |
+| upload from a directory | 7.2 s, 106 MB/s | 2.7 s, 286 MB/s |
+| copied of that directory, with its 256 MiB of WAL | 982 MiB | 278 MiB |
+| the whole command, for the server and the directory | 16.5 and 15.7 s | 11.4 and 10.9 s |
+| the largest controller's peak memory | 204 MiB | 360 MiB |
+
+About 7 s of each run go to recovery, checks and sanitizing.
