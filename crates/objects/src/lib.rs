@@ -191,6 +191,15 @@ pub fn server_logs_prefix(tenant: TenantId) -> Path {
     Path::from(format!("server-logs/{tenant}"))
 }
 
+pub fn read_profiles_of_tenant(tenant: TenantId) -> Path {
+    Path::from(format!("read-profiles/{tenant}"))
+}
+
+/// Has one object, which says what forks of the timeline tend to read.
+pub fn read_profile_prefix(tenant: TenantId, timeline: TimelineId) -> Path {
+    read_profiles_of_tenant(tenant).join(timeline.to_string())
+}
+
 pub fn first_members_prefix(tenant: TenantId) -> Path {
     Path::from(format!("first-members/{tenant}"))
 }

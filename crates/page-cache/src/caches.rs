@@ -14,11 +14,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
-use silt_base::{Context, Error, Lsn, Result, TenantId, TimelineId};
+use silt_base::{Context, Error, Lsn, PostgresVersion, Result, TenantId, TimelineId};
 use silt_preload_protocol::PAGE_BYTES;
 
 use crate::metrics::METRICS;
 use crate::pacing::{FilledCache, Turns};
+use crate::profile::ReadProfile;
 use crate::timeline::{self, Budget, INDEX_EXTENSION, SLOTS_EXTENSION, TimelineCache};
 use crate::usage::{self, Class, Counts, Group, Usage};
 use crate::versions::Knowledge;
@@ -39,6 +40,8 @@ pub struct PageCaches {
     bytes_max: u64,
     budget: Arc<Budget>,
     pub(crate) turns: Turns,
+    /// The catalog pages that all tenants' computes have read. They are much the same for each.
+    pub(crate) catalog_profiles: Mutex<HashMap<PostgresVersion, ReadProfile>>,
     /// Held while pages are chosen and evicted, and taken before any other lock.
     evicting: Mutex<()>,
     records: Mutex<HashMap<TimelineId, Arc<Record>>>,
@@ -93,8 +96,10 @@ impl PageCaches {
                 None => drop(fs::remove_file(path)),
             }
         }
-        let (records, (turns, evicting)) = (Mutex::new(records), Default::default());
-        let caches = Self { directory, bytes_max, budget, turns, evicting, records };
+        let (records, (turns, catalog_profiles, evicting)) =
+            (Mutex::new(records), Default::default());
+        let caches =
+            Self { directory, bytes_max, budget, turns, catalog_profiles, evicting, records };
         caches.set_limit();
         Ok(Arc::new(caches))
     }
@@ -137,6 +142,11 @@ impl PageCaches {
     /// How many pages all may hold together.
     pub(crate) fn pages_max(&self) -> u64 {
         self.budget.limit.load(Relaxed)
+    }
+
+    /// Whether so many more pages would evict none.
+    pub(crate) fn has_room_for(&self, pages: u64) -> bool {
+        self.budget.used().has_room_for(pages, self.pages_max())
     }
 
     /// Evicts pages if `wanted` more would not fit, which upkeep prevents unless they come fast.
@@ -225,7 +235,7 @@ impl PageCaches {
                 self.delete(record, &mut state);
             }
             let Stage::Open(it) = &state.stage else { continue };
-            (open, index_bytes) = (open + 1, index_bytes + it.cache.index_bytes());
+            (open, index_bytes) = (open + 1, index_bytes + it.memory_bytes());
             if !is_in_use && (open > OPEN_MAX || index_bytes > INDEX_BYTES_MAX && open > 1) {
                 self.close(record, &it.clone().cache, &mut state);
             }

@@ -3,28 +3,32 @@
 //! Each compute has a fill of its own, which reads with its credentials and at its LSN, and ends
 //! with it. So a fork of the past is served as one of the head is. A fill takes what is lacking of:
 //!
-//! 1. the pages that computes have read lately and that keep changing;
-//! 2. the catalogs and the smallest relations, which for a small timeline are all;
-//! 3. a stretch of the large indexes that computes have used. Those outlast pages that were read
-//!    once, since a leaf serves many more rows than a table's page does.
+//! 1. the pages that earlier computes read, and those that the branch itself wrote;
+//! 2. the catalog pages that the host's other computes read;
+//! 3. the relations of its [`Plan`], which for a small timeline are all.
 //!
-//! See `journal/eviction-and-fills.md`.
+//! See `journal/eviction-and-fills.md` and `journal/read-profiles.md`.
 
-use std::cmp::{Ordering, Reverse};
+use std::cmp::Ordering;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use silt_base::{Error, Key, Result};
-use silt_postgres::directory::{StoredFork, is_index, written_blocks};
+use silt_postgres::directory::{StoredFork, is_index, is_system, written_blocks};
 use tokio::task::{consume_budget, spawn_blocking};
+use tokio::time::timeout;
 
 use crate::levels::Levels;
 use crate::metrics::METRICS;
 use crate::page::Fetched;
+use crate::plan::{Limits, Plan};
+use crate::profile::first_of;
+use crate::recorder::Recorder;
 use crate::usage::{Access, Class, PROTECTED_PERCENT, Time};
-use crate::versions::CHANGING_MAX;
 
 /// A timeline is small up to a fiftieth of the cache, within these bounds: 32 and 256 MiB.
 const SMALL_PARTS: u64 = 50;
@@ -33,8 +37,14 @@ const SMALL_PAGES_BOUNDS: (u64, u64) = (1 << 12, 1 << 15);
 const TIMELINE_PARTS: u64 = 8;
 /// How much of the large indexes one fill looks through, if its credit lasts: 256 MiB.
 const STRETCH_PAGES: usize = 1 << 15;
-/// About as many catalog pages as an application reads.
-const WARM_PAGES: usize = 256;
+/// About as many as an application reads.
+const CATALOG_PAGES: u64 = 512;
+/// How many of the pages that a branch itself has written are fetched.
+const WRITTEN_PAGES_MAX: usize = 2048;
+/// Hot relations may run this many pages into debt, and listed pages twice as many.
+const DEBT_PAGES: usize = 2048;
+/// A fill goes on without the stored profile if that takes longer to load.
+const PROFILE_PATIENCE: Duration = Duration::from_millis(500);
 const PAGES_PER_BATCH: usize = 128;
 const BATCHES_AT_ONCE: usize = 4;
 /// A fill's first 32 MiB prevent more misses than they delay, and so do not yield to them.
@@ -47,17 +57,19 @@ const FORKS_MAX: usize = 1 << 16;
 
 struct Fill {
     levels: Arc<Levels>,
+    recorder: Arc<Recorder>,
     batches: AtomicUsize,
     /// Those that were mostly absent pages.
     hollow_batches: AtomicUsize,
 }
 
-/// The steps above.
+/// Why pages are fetched, the best reason first. The last three are named for parts of a [`Plan`].
 #[derive(Clone, Copy, PartialEq)]
 enum Step {
-    Changing,
-    Small,
-    Indexes,
+    Listed,
+    Hot,
+    Used,
+    Unused,
 }
 
 /// Why a fill ends early.
@@ -76,8 +88,8 @@ impl From<Error> for Halt {
 }
 
 /// Fills the caches for a compute that is starting.
-pub async fn fill(levels: Arc<Levels>, is_fork: bool) {
-    let fill = Fill { levels, batches: 0.into(), hollow_batches: 0.into() };
+pub async fn fill(levels: Arc<Levels>, recorder: Arc<Recorder>, is_fork: bool) {
+    let fill = Fill { levels, recorder, batches: 0.into(), hollow_batches: 0.into() };
     if let Err(Halt::Failed(error)) = fill.run(is_fork).await {
         tracing::debug!(%error, "cannot fill a page cache");
     }
@@ -93,45 +105,61 @@ impl Fill {
         }
         // Nothing has been read from it yet, so it gets an advance.
         if !base.is_wanted.swap(true, Relaxed) || base.cache.versions().counts().all == 0 {
-            base.credit.set(small_pages);
+            base.credit.set(small_pages + CATALOG_PAGES);
         }
-        self.fetch_lacking(self.likeliest().into_iter(), Step::Changing).await?;
+        let mut forecast = self.recorder.forecast();
+        let from_memory = async {
+            let listed = self.fetch_lacking(self.with_written(&forecast.likely), Step::Listed);
+            let ((), forks) = tokio::try_join!(listed, async { Ok(self.forks().await?) })?;
+            self.fetch_lacking(self.common_catalog_pages(&forks), Step::Listed).await?;
+            Ok::<_, Halt>(forks)
+        };
+        let (forks, is_loaded) =
+            tokio::join!(from_memory, timeout(PROFILE_PATIENCE, self.recorder.load()));
+        let forks = forks?;
+        if is_loaded == Ok(true) {
+            forecast = self.recorder.forecast();
+            self.fetch_lacking(forecast.likely.clone().into_iter(), Step::Listed).await?;
+        }
 
-        let mut small = self.forks().await?;
-        // The catalog pages that computes need are here by now. The others would be evicted unread,
-        // and take each fill's credit.
-        let is_warm = base.cache.versions().count(Class::Reread) >= WARM_PAGES;
-        if is_warm && count_within(&small, small_pages) < small.len() {
-            small.retain(|fork| !fork.is_catalog());
-        }
-        let large = small.split_off(count_within(&small, small_pages));
+        let limits = Limits {
+            small_pages,
+            index_pages: limit * PROTECTED_PERCENT / 100,
+            has_room: self.levels.caches.has_room_for(small_pages),
+        };
+        let plan = Plan::new(forks, &forecast, limits);
         // A primary starts seldom, and then keeps what it needs in its own buffers.
-        if !large.is_empty() && !is_fork {
+        if !plan.is_small && !is_fork {
             return Ok(());
         }
         let turn = base.small_relations.lock().await;
-        self.fetch_lacking(keys_from(small, Key::MIN), Step::Small).await?;
+        self.fetch_lacking(keys_from(plan.hot, Key::MIN), Step::Hot).await?;
+        self.fetch_lacking(forecast.possible.into_iter(), Step::Used).await?;
+        self.fetch_lacking(keys_from(plan.used, Key::MIN), Step::Used).await?;
+        self.fetch_lacking(keys_from(plan.unused, Key::MIN), Step::Unused).await?;
         drop(turn);
-
-        let mut indexes = self.used_indexes(large).await?;
-        indexes.truncate(count_within(&indexes, limit * PROTECTED_PERCENT / 100));
-        self.fetch_stretch(indexes).await
+        self.fetch_stretch(plan.large_indexes).await
     }
 
-    /// The changing pages and what the branch itself wrote, those that were read most first.
-    fn likeliest(&self) -> Vec<Key> {
-        let mut keys = self.levels.base().cache.versions().changing();
+    /// `listed`, and then the other pages that the branch itself wrote.
+    fn with_written(&self, listed: &[Key]) -> impl Iterator<Item = Key> + use<> {
         let written = self.levels.diverged().flat_map(|keys| keys.ranges()).flat_map(|range| {
             written_blocks(range).into_iter().flatten().map(|block| Key { block, ..*range.start() })
         });
-        keys.extend(written.take(CHANGING_MAX));
-        keys.sort_unstable();
-        let mut repeats = Vec::from_iter(keys.chunk_by(Key::eq));
-        repeats.sort_by_key(|repeats| Reverse(repeats.len()));
-        repeats.into_iter().map(|repeats| repeats[0]).collect()
+        let (mut keys, mut seen) = (listed.to_vec(), HashSet::new());
+        keys.extend(written.take(WRITTEN_PAGES_MAX));
+        keys.retain(|key| seen.insert(*key));
+        keys.into_iter()
     }
 
-    /// The catalogs and then all other forks, each the smallest first.
+    /// Those of the catalog pages that the host's computes read which `forks` have.
+    fn common_catalog_pages(&self, forks: &[StoredFork]) -> impl Iterator<Item = Key> + use<> {
+        let lengths: HashMap<Key, u32> = forks.iter().map(|it| (it.first, it.blocks)).collect();
+        let exists =
+            move |key: &Key| lengths.get(&first_of(*key)).is_some_and(|it| key.block < *it);
+        self.recorder.common_catalog_pages().into_iter().filter(exists)
+    }
+
     async fn forks(&self) -> Result<Vec<StoredFork>> {
         let Levels { client, start, .. } = &*self.levels;
         let list = || client.scan(StoredFork::SIZES, *start, FORKS_MAX);
@@ -141,19 +169,7 @@ impl Fill {
             None => self.levels.base().many_sizes.get_or_try_init(list).await?,
         };
         let forks = sizes.iter().filter_map(|(key, size)| StoredFork::of_size(*key, size));
-        let mut forks = Vec::from_iter(forks.filter(|fork| !fork.is_in_template()));
-        forks.sort_by_key(|fork| (!fork.is_catalog(), fork.blocks));
-        Ok(forks)
-    }
-
-    /// Whoever uses an index reads its first page.
-    async fn used_indexes(&self, mut forks: Vec<StoredFork>) -> Result<Vec<StoredFork>> {
-        let levels = self.levels.clone();
-        let select = move || {
-            forks.retain(|it| levels.read(&[it.first], access()).iter().any(|it| is_index(it)));
-            forks
-        };
-        spawn_blocking(select).await.map_err(Error::internal)
+        Ok(forks.filter(|fork| !fork.is_in_template()).collect())
     }
 
     /// Goes through a stretch of `indexes` from where the last fill stopped, unless another is at it.
@@ -162,7 +178,7 @@ impl Fill {
         indexes.sort_by_key(|fork| fork.first);
         let mut keys = keys_from(indexes, *next);
         let stretch = keys.by_ref().take(STRETCH_PAGES).inspect(|key| *next = *key);
-        self.fetch_lacking(stretch, Step::Indexes).await?;
+        self.fetch_lacking(stretch, Step::Used).await?;
         *next = keys.next().unwrap_or(Key::MIN);
         Ok(())
     }
@@ -172,8 +188,12 @@ impl Fill {
         keys: impl Iterator<Item = Key> + Send,
         step: Step,
     ) -> Result<(), Halt> {
-        // Changing pages are worth a debt, which the rest must wait to see repaid.
-        let debt_max = if step == Step::Changing { CHANGING_MAX } else { 0 };
+        // Likely pages are worth a debt, which the rest must wait to see repaid.
+        let debt_max = match step {
+            Step::Listed => 2 * DEBT_PAGES,
+            Step::Hot => DEBT_PAGES,
+            Step::Used | Step::Unused => 0,
+        };
         let lacking = stream::iter(keys).chunks(PAGES_PER_BATCH).then(|mut keys| async move {
             consume_budget().await;
             keys.drain(..self.levels.count(&keys));
@@ -191,7 +211,8 @@ impl Fill {
         has_credit.then_some(()).ok_or(Halt::NoCredit)
     }
 
-    async fn fetch(&self, keys: Vec<Key>, step: Step) -> Result<(), Halt> {
+    async fn fetch(&self, mut keys: Vec<Key>, step: Step) -> Result<(), Halt> {
+        keys.sort_unstable();
         let is_urgent = self.batches.fetch_add(1, Relaxed) < URGENT_BATCHES;
         let (_turn, levels) = (self.levels.caches.turns.take(is_urgent).await, self.levels.clone());
         levels.base().is_wanted.load(Relaxed).then_some(()).ok_or(Halt::Unwanted)?;
@@ -207,8 +228,13 @@ impl Fill {
             levels.base().is_wanted.load(Relaxed).then_some(()).ok_or(Halt::Unwanted)?;
             let pages = Vec::from_iter(pages.into_iter().filter_map(|it| Fetched::new(it).ok()));
             let had_room = levels.store(&pages, levels.start, access());
-            if step == Step::Indexes {
-                levels.protect(&keys);
+            for Fetched { key, bytes, .. } in pages.iter().filter(|_| step != Step::Unused) {
+                // A leaf serves many more rows than a table's page does.
+                if is_index(bytes) && !is_system(*key) {
+                    levels.promote(*key, Class::Reread);
+                } else if step == Step::Listed {
+                    levels.promote(*key, Class::Read);
+                }
             }
             had_room.then_some(()).ok_or(Halt::NoRoom)
         };
@@ -218,14 +244,6 @@ impl Fill {
 
 fn access() -> Access {
     Access { at: Time::now(), reader_started: None }
-}
-
-/// How many of `forks`, from the first on, fit in `pages`.
-fn count_within(forks: &[StoredFork], pages: u64) -> usize {
-    let take = |left: &mut u64, fork: &StoredFork| {
-        left.checked_sub(fork.blocks.into()).map(|rest| *left = rest)
-    };
-    forks.iter().scan(pages, take).count()
 }
 
 /// The keys of the pages of `forks`, without those below `least`.

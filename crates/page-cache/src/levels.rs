@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use silt_base::{BootId, Key, KeySet, Lineage, Lsn, Result, TimelineSpec};
+use silt_base::{BootId, Key, KeySet, Lineage, Lsn, Result, TimelineId, TimelineSpec};
 use silt_page_client::PageClient;
 use silt_postgres::directory::StoredFork;
 use tokio::sync::OnceCell;
@@ -18,7 +18,7 @@ use crate::metrics::METRICS;
 use crate::pacing::FilledCache;
 use crate::page::Fetched;
 use crate::sizes::{KnownSizes, Sizes};
-use crate::usage::{Access, Counts};
+use crate::usage::{Access, Class, Counts};
 use crate::versions::Knowledge;
 
 /// The most caches that one compute reads.
@@ -35,6 +35,7 @@ pub struct Levels {
 }
 
 struct Level {
+    timeline: TimelineId,
     filled: Arc<FilledCache>,
     lsn: Lsn,
     /// Has every key that this level's timeline changed up to `lsn`.
@@ -58,7 +59,7 @@ impl Levels {
             let diverged = filled.cache.versions().knowledge().diverged;
             let only = diverged.filter(|_| levels.len() + 1 < LEVELS_MAX);
             let (is_last, is_own) = (only.is_none(), timeline.id == lineage.timeline.id);
-            levels.push(Level { filled, lsn, only, is_own });
+            levels.push(Level { timeline: timeline.id, filled, lsn, only, is_own });
             if is_last {
                 break;
             }
@@ -76,6 +77,10 @@ impl Levels {
     /// The cache that answers for all keys that no other does.
     pub fn base(&self) -> &FilledCache {
         &self.levels.last().expect("there is one").filled
+    }
+
+    pub fn base_timeline(&self) -> TimelineId {
+        self.levels.last().expect("there is one").timeline
     }
 
     /// The keys for which the other caches answer.
@@ -118,12 +123,10 @@ impl Levels {
         had_room
     }
 
-    /// Has filled pages outlast those that were read only once.
-    pub fn protect(&self, keys: &[Key]) {
-        for &key in keys {
-            let level = &self.levels[self.level_of(key)];
-            level.filled.cache.versions().protect(key, level.lsn);
-        }
+    /// Moves a filled page that nobody has read to `class`.
+    pub fn promote(&self, key: Key, class: Class) {
+        let level = &self.levels[self.level_of(key)];
+        level.filled.cache.versions().promote(key, level.lsn, class);
     }
 
     /// The lengths of all relations at the compute's start, unless there are too many.

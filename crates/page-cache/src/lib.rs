@@ -10,11 +10,14 @@
 //! |---|---|
 //! | `view` | what one compute gets of the caches |
 //! | `fill` | fetches pages for a compute in the background |
+//! | `plan` | which relations are worth fetching whole, without I/O |
+//! | `recorder` | adds a compute's reads to the profiles, and loads and stores its timeline's |
 //! | `levels` | the caches that one compute reads, and which of them answers for a key |
 //! | `caches` | opens and closes caches and evicts their pages, to keep within the host's limits |
 //! | `pacing` | how much fills may fetch, and how fast |
 //! | `timeline` | one timeline's files |
 //! | `versions` | which version of a page holds at which LSN, without I/O |
+//! | `profile` | which pages the last few computes read, without I/O |
 //! | `usage` | which pages to evict, without I/O |
 //! | `sizes` | the lengths of a timeline's relations |
 //! | `page` | a page as it is cached |
@@ -25,6 +28,9 @@ mod levels;
 mod metrics;
 mod pacing;
 mod page;
+mod plan;
+mod profile;
+mod recorder;
 mod sizes;
 #[cfg(test)]
 mod tests;

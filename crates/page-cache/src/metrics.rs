@@ -8,6 +8,7 @@ pub struct Metrics {
     pub pages_filled: Counter,
     pub pages_evicted: Counter,
     pub pages_outdated: Counter,
+    pub profiles_stored: Counter,
     pub changes_seconds: Histogram,
     pub bytes: Gauge,
 }
@@ -18,6 +19,7 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
         pages_filled: counter("compute_pages_filled", "Pages fetched in the background"),
         pages_evicted: counter("compute_cache_evictions", "Cached pages that made room for others"),
         pages_outdated: counter("compute_pages_outdated", "Cached pages that were then changed"),
+        profiles_stored: counter("compute_profiles_stored", "Read profiles put in object storage"),
         changes_seconds: register(
             "compute_cache_changes_seconds",
             "Waits for page servers to list what has changed",

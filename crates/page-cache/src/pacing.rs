@@ -10,6 +10,7 @@ use silt_base::Key;
 use tokio::sync::{Mutex as AsyncMutex, OnceCell, Semaphore};
 use tokio::time::Instant;
 
+use crate::profile::ReadProfile;
 use crate::timeline::TimelineCache;
 
 /// For all of a host's fills. Reads for Postgres do not wait for them.
@@ -29,6 +30,10 @@ pub struct FilledCache {
     pub large_indexes: AsyncMutex<Key>,
     /// The sizes of a timeline that has too many for each compute to list.
     pub many_sizes: OnceCell<Vec<(Key, Bytes)>>,
+    pub profile: Mutex<ReadProfile>,
+    /// Set once the stored profile has been added to that one, or there is none to add.
+    pub profile_loaded: OnceCell<()>,
+    pub profile_stored_at: Mutex<Option<Instant>>,
 }
 
 /// How many pages a timeline's fills may still fetch. Each page that Postgres reads earns one.
@@ -47,7 +52,22 @@ impl FilledCache {
     pub fn new(cache: TimelineCache) -> Self {
         let (credit, is_wanted, small_relations, many_sizes) = Default::default();
         let large_indexes = AsyncMutex::new(Key::MIN);
-        Self { cache, credit, is_wanted, small_relations, large_indexes, many_sizes }
+        let (profile, profile_loaded, profile_stored_at) = Default::default();
+        Self {
+            cache,
+            credit,
+            is_wanted,
+            small_relations,
+            large_indexes,
+            many_sizes,
+            profile,
+            profile_loaded,
+            profile_stored_at,
+        }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.cache.index_bytes() + self.profile.lock().memory_bytes()
     }
 
     /// Drops all pages. Nothing is fetched in the background until the next compute starts.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use silt_base::{Key, Lsn, TenantId, TimelineId};
-use silt_page_client::WalFingerprint;
+use silt_page_client::{Changes, WalFingerprint};
 use silt_preload_protocol::PAGE_BYTES;
 use tempfile::TempDir;
 
@@ -144,6 +144,39 @@ async fn the_pages_that_were_read_longest_ago_go_first_whichever_timeline_has_th
     for timeline in 15..=20 {
         assert_eq!(host.cached(timeline, 0..100).await, 100);
     }
+}
+
+#[tokio::test]
+async fn the_pages_that_a_scan_has_passed_go_before_those_prefetched_for_it() {
+    let mut host = Host::new();
+    let reader_started = Some(host.tick());
+    host.read(1, 0..400).await;
+    let (passed, at) = (Vec::from_iter((0..200).map(key)), host.tick());
+    host.cache(1).await.cache.read(&passed, LSN, Access { at, reader_started });
+    host.read(2, 0..220).await;
+    host.read(3, 0..220).await;
+    assert!(host.cached(1, 0..400).await < 400);
+    assert_eq!(host.cached(1, 200..400).await, 200);
+}
+
+#[tokio::test]
+async fn superseded_versions_go_first_unless_a_fork_of_the_past_reads_them() {
+    let mut host = Host::new();
+    host.read(2, 0..200).await;
+    host.read(1, 0..400).await;
+    host.read(1, 0..400).await;
+    host.cache(1).await.cache.advance(Changes {
+        timeline: TimelineId(1),
+        after: LSN,
+        upto: Lsn(LSN.0 + 1),
+        keys: vec![key(0)..=key(399)].into(),
+        fingerprint_after: None,
+        fingerprint_upto: None,
+    });
+    host.read(1, 0..50).await;
+    host.read(3, 0..250).await;
+    host.read(4, 0..250).await;
+    assert_eq!((host.cached(1, 0..50).await, host.cached(2, 0..200).await), (50, 200));
 }
 
 /// The ages of so many pages are only sampled.

@@ -142,6 +142,7 @@ impl TimelineCache {
     pub fn read(&self, keys: &[Key], lsn: Lsn, access: Access) -> Vec<Bytes> {
         let (mut versions, mut pages) = (self.versions(), Vec::new());
         versions.preload(keys);
+        let access = if keys.len() > 1 { access.in_scan() } else { access };
         let entries =
             Vec::from_iter(keys.iter().map_while(|key| versions.access(*key, lsn, access)));
         drop(versions);

@@ -19,7 +19,7 @@ const GROUPS_PER_CLASS: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Class {
-    /// Fetched in the background, and not read since.
+    /// Fetched in the background or superseded, and not read since.
     Filled,
     Read,
     /// Read again by a compute that started after an earlier read, or filled as part of an index in use.
@@ -81,6 +81,12 @@ impl Access {
         self.reader_started.is_some()
     }
 
+    /// One that leaves a page as old as it was, if the same compute fetched it. Otherwise the pages
+    /// that a scan has passed would outlast those that have been prefetched for it.
+    pub fn in_scan(self) -> Self {
+        Self { at: self.reader_started.unwrap_or(self.at), ..self }
+    }
+
     /// The usage of a page that this access brings into the cache.
     pub fn first(self) -> Usage {
         Usage { class: if self.is_read() { Class::Read } else { Class::Filled }, at: self.at }
@@ -93,11 +99,16 @@ impl Access {
             Class::Read if earlier.at < started => Class::Reread,
             class => class.max(Class::Read),
         };
-        Usage { class, at: self.at }
+        Usage { class, at: self.at.max(earlier.at) }
     }
 }
 
 impl Counts {
+    /// False in any cache that has had to evict, until pages are deleted.
+    pub fn has_room_for(self, pages: u64, limit: u64) -> bool {
+        self.all + pages <= limit * READ_PERCENT.1 / 100
+    }
+
     /// How many pages that were read must leave a cache of `limit` pages.
     pub fn read_excess(self, limit: u64) -> u64 {
         excess(self.read, limit, READ_PERCENT)

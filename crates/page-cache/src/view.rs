@@ -5,12 +5,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use silt_base::{BootId, Key, Lsn, Result};
 use silt_page_client::PageClient;
+use silt_postgres::directory::{is_index, is_system};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::caches::PageCaches;
 use crate::fill::fill;
 use crate::levels::Levels;
 use crate::page::Fetched;
+use crate::recorder::Recorder;
 use crate::sizes::Sizes;
 use crate::usage::{Access, Time};
 
@@ -18,10 +20,13 @@ use crate::usage::{Access, Time};
 const PREFETCH_PARTS: u64 = 8;
 /// So few stay in the processor's cache from their read to their checksum and their copy.
 const PAGES_AT_ONCE: usize = 16;
+/// A batch brings at least this many pages in the time that one miss takes.
+const CREDIT_PER_INDEX_MISS: usize = 32;
 
 /// Gives the pages of one lineage at one LSN.
 pub struct View {
     levels: Arc<Levels>,
+    recorder: Arc<Recorder>,
     opened_at: Time,
     _fill: AbortOnDropHandle<()>,
 }
@@ -38,8 +43,10 @@ impl View {
         controller: BootId,
     ) -> Result<Self> {
         let levels = Arc::new(Levels::open(caches, client, start, controller).await?);
-        let _fill = AbortOnDropHandle::new(tokio::spawn(fill(levels.clone(), is_fork)));
-        Ok(Self { levels, opened_at: Time::now(), _fill })
+        let recorder = Arc::new(Recorder::new(levels.clone(), is_fork));
+        let _fill =
+            AbortOnDropHandle::new(tokio::spawn(fill(levels.clone(), recorder.clone(), is_fork)));
+        Ok(Self { levels, recorder, opened_at: Time::now(), _fill })
     }
 
     /// The most pages that are worth prefetching at once.
@@ -71,17 +78,25 @@ impl View {
                 return None;
             }
             let pages = self.levels.read(&keys, access);
-            self.levels.base().credit.earn(pages.len());
             has_missed = pages.len() < keys.len();
             Some(pages)
         };
         std::iter::from_fn(read_some).flatten()
     }
 
+    /// Takes note of a page on its way to Postgres, whether or not it was cached.
+    pub fn note_read(&self, key: Key, page: &[u8]) {
+        self.levels.base().credit.earn(1);
+        self.recorder.note_read(key, is_index(page));
+    }
+
     /// Keeps those of `pages` that are as they were at the compute's start. They were read at
     /// `floor`, which is saved, and not before that start. It may wait for the disk.
     pub fn store(&self, pages: &[Fetched], floor: Lsn) {
         self.levels.caches.turns.note_miss();
+        if matches!(pages, [page] if is_index(&page.bytes) && !is_system(page.key)) {
+            self.levels.base().credit.earn(CREDIT_PER_INDEX_MISS);
+        }
         self.levels.store(pages, floor, self.access());
     }
 
@@ -92,5 +107,11 @@ impl View {
 
     fn access(&self) -> Access {
         Access { at: Time::now(), reader_started: Some(self.opened_at) }
+    }
+}
+
+impl Drop for View {
+    fn drop(&mut self) {
+        self.recorder.store();
     }
 }

@@ -172,6 +172,18 @@ impl PageClient {
         self.shards[0].call(Resolve { moment, head }, self.deadline).await
     }
 
+    /// The stored read profile of `timeline`, which is in the lineage. It asks one server, once.
+    pub async fn load_profile(&self, timeline: TimelineId) -> Result<Option<Bytes>> {
+        let (server, subject) = self.shards[0].first_choice()?;
+        server.load_profile(subject, timeline).await
+    }
+
+    /// Replaces it, in the same way.
+    pub async fn store_profile(&self, timeline: TimelineId, profile: Bytes) -> Result<()> {
+        let (server, subject) = self.shards[0].first_choice()?;
+        server.store_profile(subject, timeline, profile).await
+    }
+
     fn shard_of(&self, key: Key) -> usize {
         Shard::of(key, self.shards.len() as u8).number.into()
     }

@@ -13,7 +13,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use silt_base::{Context, Error, ErrorKind, Lsn, NodeName, Result};
-use silt_wire::protocol::pages::Subject;
+use silt_wire::protocol::pages::{Client, Subject};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -74,10 +74,16 @@ impl ShardRoute {
     }
 
     pub fn connect_early(&self) {
-        if let Some(&first) = self.candidates(self.order.borrow().clone()).first() {
-            let client = self.servers.client(first).with_timeout(PROBE_TIMEOUT);
-            tokio::spawn(async move { client.ping().await });
+        if let Ok((client, _)) = self.first_choice() {
+            tokio::spawn(async move { client.with_timeout(PROBE_TIMEOUT).ping().await });
         }
+    }
+
+    /// The server that would be asked first, for a call that is not worth a failover.
+    pub fn first_choice(&self) -> Result<(Client, Subject)> {
+        let first = self.candidates(self.order.borrow().clone()).first().copied();
+        let first = first.ok_or_else(|| Error::unavailable("the shard has no page server"))?;
+        Ok((self.servers.client(first), self.subject.clone()))
     }
 
     pub async fn call<R: Request>(

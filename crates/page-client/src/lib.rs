@@ -11,4 +11,6 @@ mod servers;
 
 pub use client::PageClient;
 pub use servers::Servers;
-pub use silt_wire::protocol::pages::{Changes, Moment, Page, Routes, WalFingerprint};
+pub use silt_wire::protocol::pages::{
+    Changes, Moment, PROFILE_BYTES_MAX, Page, Routes, WalFingerprint,
+};

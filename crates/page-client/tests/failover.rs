@@ -193,6 +193,25 @@ impl pages::Service for Scripted {
         Ok(())
     }
 
+    async fn load_profile(
+        &self,
+        _: &Principal,
+        _: Subject,
+        _: TimelineId,
+    ) -> Result<Option<bytes::Bytes>> {
+        Ok(None)
+    }
+
+    async fn store_profile(
+        &self,
+        _: &Principal,
+        _: Subject,
+        _: TimelineId,
+        _: bytes::Bytes,
+    ) -> Result<()> {
+        Ok(())
+    }
+
     async fn forget(&self, _: &Principal, _: TenantId, _: Option<TimelineId>) -> Result<()> {
         Ok(())
     }

@@ -38,8 +38,8 @@ impl Target {
         }
     }
 
-    /// For a call that gives nothing away but whether the caller already knows the fingerprint of
-    /// `timeline`, which is its own or an ancestor.
+    /// For a call about `timeline`, the caller's own or an ancestor, that gives none of its contents
+    /// away: only its read profile, or whether the caller already knows its fingerprint.
     pub fn to_compare(caller: &Principal, subject: Subject, timeline: TimelineId) -> Result<Self> {
         let Self { lineage, shard, .. } = Self::to_read(caller, subject, Lsn::ZERO)?;
         let mut chain = lineage.chain().skip_while(|it| it.id != timeline).cloned();

@@ -21,6 +21,7 @@ mod metrics;
 mod open_timelines;
 mod options;
 mod ownership;
+mod profiles;
 mod reads;
 mod service;
 mod tenants;

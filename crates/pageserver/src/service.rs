@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use silt_base::{
     Error, ImageId, Key, KeyRange, Lsn, Result, Retention, Shard, TenantId, TimelineId,
 };
@@ -16,6 +17,7 @@ use silt_wire::{Principal, Role};
 use crate::access::Target;
 use crate::metrics::METRICS;
 use crate::open_timelines::{OpenTimelines, Resident};
+use crate::profiles;
 use crate::reads::Reads;
 
 /// How long an upload waits for ingest. Its caller will ask again, and ingest goes on meanwhile.
@@ -281,6 +283,26 @@ impl Service for PageServer {
         caller.require(&[Role::Controller])?;
         self.open_timelines.store().release_shard(tenant, shard);
         Ok(())
+    }
+
+    async fn load_profile(
+        &self,
+        caller: &Principal,
+        subject: Subject,
+        timeline: TimelineId,
+    ) -> Result<Option<Bytes>> {
+        profiles::load(&self.open_timelines, &Target::to_compare(caller, subject, timeline)?).await
+    }
+
+    async fn store_profile(
+        &self,
+        caller: &Principal,
+        subject: Subject,
+        timeline: TimelineId,
+        profile: Bytes,
+    ) -> Result<()> {
+        let target = Target::to_compare(caller, subject, timeline)?;
+        profiles::store(&self.open_timelines, &target, profile).await
     }
 
     async fn ping(&self, _caller: &Principal) -> Result<()> {

@@ -13,8 +13,8 @@ use silt_base::{Error, ErrorKind, Result, Shard, TenantId};
 use silt_layers::TimelineName;
 use silt_objects::{
     Objects, StagingFiles, classify, first_members_path, first_members_prefix,
-    later_members_of_tenant, later_members_prefix, server_logs_prefix, tenant_prefix,
-    timeline_prefix,
+    later_members_of_tenant, later_members_prefix, read_profile_prefix, read_profiles_of_tenant,
+    server_logs_prefix, tenant_prefix, timeline_prefix,
 };
 
 use super::GcSchedule;
@@ -91,6 +91,7 @@ impl Reclaimer {
             return Ok(());
         }
         self.delete_objects(&server_logs::prefix(timeline)).await?;
+        self.delete_objects(&read_profile_prefix(timeline.tenant, timeline.id)).await?;
         self.delete_objects(&timeline_prefix(timeline.tenant, timeline.id)).await?;
         self.delete_objects(&later_members_prefix(timeline.tenant, timeline.id)).await
     }
@@ -105,6 +106,7 @@ impl Reclaimer {
         self.shards.forget(id, None).await.ok();
         self.delete_objects(&tenant_prefix(id)).await?;
         self.delete_objects(&server_logs_prefix(id)).await?;
+        self.delete_objects(&read_profiles_of_tenant(id)).await?;
         self.delete_objects(&first_members_prefix(id)).await?;
         self.delete_objects(&later_members_of_tenant(id)).await?;
         if tenant.owns_image {

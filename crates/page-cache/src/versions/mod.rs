@@ -20,25 +20,22 @@ mod table;
 mod tests;
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::BinaryHeap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use silt_base::{Key, KeyRange, KeySet, Lsn, planted};
 use silt_page_client::WalFingerprint;
-use silt_preload_protocol::PageKey;
 
 use self::history::History;
 pub use self::table::CacheEntry;
 use self::table::Table;
-use crate::page::{key_of, page_key};
+use crate::page::page_key;
 use crate::usage::{Access, Class, Counts, Usage};
 
 /// Versions of one key share a run of cells, which must stay short.
 const VERSIONS_PER_KEY_MAX: usize = 4;
-/// How many reads of changing pages are remembered: those of ten or twenty runs on a busy tenant.
-pub const CHANGING_MAX: usize = 2048;
 /// A timeline that differs from its parent in more ranges no longer reads its parent's cache.
 const DIVERGED_RANGES_MAX: usize = 1 << 14;
 
@@ -47,8 +44,6 @@ pub struct Versions {
     history: History,
     fingerprint: Option<WalFingerprint>,
     diverged: Option<Arc<KeySet>>,
-    /// A key for each first read of a version that is not the key's only one, the newest first.
-    changing: VecDeque<PageKey>,
     /// Invariant: each slot below `slots` is free, a hole, one entry's, or being written.
     slots: u32,
     /// These still take disk.
@@ -98,8 +93,7 @@ impl Versions {
             }
         }
         let free = (0..slots).filter(|&slot| !is_used[slot as usize]).map(Reverse).collect();
-        let (changing, holes) = Default::default();
-        Self { table, history, fingerprint, diverged, changing, slots, free, holes }
+        Self { table, history, fingerprint, diverged, slots, free, holes: BinaryHeap::new() }
     }
 
     /// The entries, among empty cells.
@@ -134,11 +128,11 @@ impl Versions {
         Some(entry)
     }
 
-    /// Gives that version the standing of one that several computes have read, if none has read it.
-    pub fn protect(&mut self, key: Key, lsn: Lsn) {
+    /// Moves that version to `class`, if no compute has read it.
+    pub fn promote(&mut self, key: Key, lsn: Lsn, class: Class) {
         let found = self.locate(key, lsn).filter(|(_, it)| it.usage.class == Class::Filled);
         if let Some((cell, entry)) = found {
-            let usage = Usage { class: Class::Reread, ..entry.usage };
+            let usage = Usage { class, ..entry.usage };
             self.table.replace(cell, CacheEntry { usage, ..entry });
         }
     }
@@ -146,12 +140,6 @@ impl Versions {
     /// Speeds up the searches for `keys` that are to follow.
     pub fn preload(&self, keys: &[Key]) {
         self.table.preload(keys);
-    }
-
-    /// Keys that computes have read lately, and that differ from one LSN to another. One comes as
-    /// often as versions of it were read.
-    pub fn changing(&self) -> Vec<Key> {
-        self.changing.iter().copied().map(key_of).collect()
     }
 
     /// Every key of `bounds` that changed after `lsn` and up to K.
@@ -172,7 +160,9 @@ impl Versions {
         outdated.retain(|(_, entry)| entry.is_open);
         let last = if planted::is_on("changed-page-is-closed-late") { upto } else { known_through };
         for &(cell, entry) in &outdated {
-            self.table.replace(cell, CacheEntry { until: last.0, is_open: false, ..entry });
+            // Forks of the head have no use for it, so it must be read again to keep its standing.
+            let usage = Usage { class: Class::Filled, ..entry.usage };
+            self.table.replace(cell, CacheEntry { until: last.0, is_open: false, usage, ..entry });
         }
         if !planted::is_on("fork-reads-its-parents-changed-page") {
             let add = |old: Arc<KeySet>| changed.clone().union(old.ranges().iter().cloned());
@@ -239,10 +229,7 @@ impl Versions {
             .into_iter()
             .for_each(|lost| self.release(lost.slot));
         if !self.table.insert(entry) {
-            return self.release(slot);
-        }
-        if access.is_read() {
-            self.note_first_read(entry.key);
+            self.release(slot);
         }
     }
 
@@ -277,7 +264,7 @@ impl Versions {
     /// Gives up all entries and slots. None may be taken.
     pub fn clear(&mut self) {
         self.table.take_all();
-        (self.slots, self.free, self.holes, self.changing) = Default::default();
+        (self.slots, self.free, self.holes) = Default::default();
     }
 
     fn locate(&self, key: Key, lsn: Lsn) -> Option<(usize, CacheEntry)> {
@@ -287,16 +274,6 @@ impl Versions {
 
     fn update(&mut self, cell: usize, entry: CacheEntry, access: Access) {
         self.table.replace(cell, CacheEntry { usage: access.after(entry.usage), ..entry });
-        if entry.usage.class == Class::Filled && access.is_read() {
-            self.note_first_read(entry.key);
-        }
-    }
-
-    fn note_first_read(&mut self, key: PageKey) {
-        if self.table.versions(key).count() > 1 {
-            self.changing.truncate(CHANGING_MAX - 1);
-            self.changing.push_front(key);
-        }
     }
 
     fn entry_for(&self, version: Version, slot: u32, access: Access) -> CacheEntry {

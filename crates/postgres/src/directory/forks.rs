@@ -35,11 +35,6 @@ impl StoredFork {
         })
     }
 
-    /// Whether it is a system catalog's that has never been rewritten.
-    pub fn is_catalog(self) -> bool {
-        self.first.object < FIRST_USER_NUMBER
-    }
-
     /// Whether it is in `template0` or `template1`.
     pub fn is_in_template(self) -> bool {
         TEMPLATES.contains(&Database::of_key(self.first).id)
@@ -61,9 +56,14 @@ pub fn written_blocks(changed: &KeyRange) -> Option<Range<u32>> {
     (are_written_pages && Key { block: last.block, ..first } == last).then_some(blocks)
 }
 
-/// Whether a relation with this first page is an index, which has a special space in each.
-pub fn is_index(first_page: &[u8]) -> bool {
-    header::SPECIAL.read(first_page).is_ok_and(|special| (1..PAGE_BYTES).contains(&special.into()))
+/// Whether this page is of an SLRU, or of a system catalog that has never been rewritten.
+pub fn is_system(key: Key) -> bool {
+    key.object < FIRST_USER_NUMBER
+}
+
+/// Whether a relation with this page is an index, which has a special space in each.
+pub fn is_index(page: &[u8]) -> bool {
+    header::SPECIAL.read(page).is_ok_and(|special| (1..PAGE_BYTES).contains(&special.into()))
 }
 
 #[cfg(test)]

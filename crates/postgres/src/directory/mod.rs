@@ -11,7 +11,7 @@ mod stop_log;
 
 pub use self::boot::{Access, Boot, PostmasterConfig, SmallFile, fixed_directories, lay_pieces};
 pub use self::export::Export;
-pub use self::forks::{StoredFork, is_index, written_blocks};
+pub use self::forks::{StoredFork, is_index, is_system, written_blocks};
 pub use self::path::{CONTROL_FILE, RelationPath, VERSION_FILE};
 pub use self::settings::superuser_options;
 pub use self::snapshot::{LOADED_DIRECTORIES_MAX, Listing, PagedFile, Snapshot};

@@ -18,6 +18,8 @@ pub const KEYS_PER_SCAN_MAX: usize = 1024;
 pub const BYTES_PER_SCAN_MAX: usize = 48 << 20;
 /// The most ranges in one shard's [`Changes`].
 pub const CHANGED_RANGES_MAX: usize = 1 << 17;
+/// The longest read profile that a page server stores.
+pub const PROFILE_BYTES_MAX: usize = 448 << 10;
 /// How many connections a client keeps to one server.
 pub const CONNECTIONS_PER_CLIENT: usize = 4;
 
@@ -203,4 +205,10 @@ crate::service! {
 
     /// As `read`, with each value's digest in its place: the page's header and a checksum.
     fn digests(subject: Subject, at: Lsn, keys: Vec<Key>) -> Pages as Compact;
+
+    /// What was last given to `store_profile` for `timeline`, which is in the lineage.
+    fn load_profile(subject: Subject, timeline: TimelineId) -> Option<Bytes>;
+
+    /// Keeps in object storage a compute host's record of which keys forks of `timeline` read.
+    fn store_profile(subject: Subject, timeline: TimelineId, profile: Bytes) -> ();
 }

@@ -1,8 +1,8 @@
 //! What the host's page cache fetches in the background, and what it keeps when not all fits.
 
-use silt_testkit::{Cluster, Session, until};
+use silt_testkit::{Cluster, Session, files_under, until};
 
-use super::page_cache::{cached_pages, host_counter, warm_cluster};
+use super::page_cache::{HOST, cached_pages, host_counter, warm_cluster};
 
 /// One row to a page.
 async fn create_tenant(cluster: &Cluster, name: &str, pages: i64) {
@@ -80,6 +80,51 @@ async fn a_fork_of_the_past_is_filled_with_the_versions_that_no_other_fork_has_s
         let misses = host_counter(&cluster, "pages_fetched").await - before;
         assert!(misses < CHANGED / 3, "{branch} missed {misses}");
     }
+}
+
+/// The table is too large to be filled, and the lookups are too scattered to be read ahead.
+#[tokio::test]
+async fn what_earlier_runs_read_is_fetched_at_a_forks_own_lsn_by_a_host_that_has_lost_it_all() {
+    const PAGES: i64 = 3000;
+    const LOOKUPS: i64 = 300;
+    let cluster = Cluster::builder().setting("SILT_PAGE_CACHE", 2 * PAGES * 8192).start().await;
+    create_tenant(&cluster, "shop", PAGES).await;
+    let look_up = format!(
+        "SELECT sum((SELECT n FROM t WHERE id = 1 + step * 617 % {PAGES}))
+        FROM generate_series(1, {LOOKUPS}) step"
+    );
+    let run = async |branch: &str, n: i64, to_fill: i64| {
+        let enough = host_counter(&cluster, "pages_filled").await + to_fill;
+        let session = cluster.connect(&format!("shop/{branch}")).await;
+        until("it is filled", async || host_counter(&cluster, "pages_filled").await >= enough)
+            .await;
+        let before = host_counter(&cluster, "pages_fetched").await;
+        assert_eq!(session.number(&look_up).await, n * LOOKUPS, "{branch}");
+        host_counter(&cluster, "pages_fetched").await - before
+    };
+    cluster.silt("branch create shop/first --from main").await;
+    assert!(run("first", 1, 0).await >= LOOKUPS);
+    cluster.silt("compute stop shop/first").await;
+    let is_stored = async || host_counter(&cluster, "profiles_stored").await > 0;
+    until("the profile is stored", is_stored).await;
+    let profiles = || files_under(&cluster.dir().join("objects/read-profiles"));
+    assert_eq!(profiles().len(), 1);
+
+    let main = cluster.connect("shop/main").await;
+    for branch in ["past", "head"] {
+        main.execute("UPDATE t SET n = n + 1").await;
+        cluster.silt(&format!("branch create shop/{branch} --from main")).await;
+    }
+    cluster.silt("compute stop shop/main").await;
+    cluster.silt(&format!("node stop {HOST}")).await;
+    std::fs::remove_dir_all(cluster.dir_of(HOST).join("page-cache")).unwrap();
+    cluster.start_node(HOST).await;
+    for (branch, n) in [("head", 3), ("past", 2)] {
+        let misses = run(branch, n, LOOKUPS).await;
+        assert!(misses < LOOKUPS / 3, "{branch} missed {misses}");
+    }
+    cluster.silt("tenant delete shop --purge").await;
+    until("the profile is deleted", async || profiles().is_empty()).await;
 }
 
 /// The index takes a quarter of the cache, and then a cache's worth of other pages is read.
