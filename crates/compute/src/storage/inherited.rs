@@ -33,7 +33,7 @@ const PAGES_PER_PREFETCH: usize = 128;
 /// Prefetches are dropped while a compute has this many pages on their way, which is 32 MiB.
 const IN_FLIGHT_MAX: usize = 2 * PREFETCHED_PAGES_MAX as usize;
 /// The same for all of a host's computes, which is 256 MiB.
-static HOST_PREFETCHES: Semaphore = Semaphore::const_new(1 << 15);
+pub static HOST_PREFETCHES: Semaphore = Semaphore::const_new(1 << 15);
 
 /// Pages that are being read from page servers.
 #[derive(Clone)]

@@ -4,6 +4,7 @@
 //! any time, because what Postgres can ask of storage is the same at every later floor: a page that
 //! it has changed is in its buffers or its scratch, until the floor has passed that change.
 
+mod evicted_scans;
 mod eviction;
 mod follower;
 mod index_scans;
@@ -29,6 +30,7 @@ use silt_preload_protocol::{PageKey, Patch, StoredFiles};
 use silt_wire::protocol::compute::ComputeSpec;
 use tokio::sync::watch;
 
+use self::evicted_scans::EvictedScans;
 pub use self::eviction::{judge_evictions, read_slot};
 pub use self::follower::follow;
 use self::inherited::Inherited;
@@ -44,6 +46,7 @@ pub struct Storage {
     wanted_floor: watch::Sender<Lsn>,
     sequences: Sequences,
     inherited: Arc<Inherited>,
+    evicted_scans: EvictedScans,
     /// Those of [`Self::pages_fetched`] that the compute had evicted.
     pub pages_refetched: AtomicU64,
     /// Serves BRIN range maps blank, so that a scan trusts no summary and reads every block. Only
@@ -68,6 +71,7 @@ impl Storage {
                 is_fork,
                 controller_boot,
             ),
+            evicted_scans: EvictedScans::default(),
             client,
             started_at,
             floor: watch::Sender::new(started_at),
@@ -152,8 +156,13 @@ impl Storage {
     pub async fn read_evicted(&self, path: &str, blocks: &[(u32, Patch)]) -> Result<Vec<Page>> {
         let keys: Option<Vec<Key>> = blocks.iter().map(|it| keys::of_block(path, it.0)).collect();
         let keys = keys.ok_or_else(|| Error::invalid("storage has no such file"))?;
-        let stored = self.at_floor(|floor| self.inherited.fetch(&keys, floor)).await?;
-        let values = stored.into_iter().map(|page| page.value);
+        let read = |floor| {
+            self.evicted_scans.read(&keys, floor, move |keys| {
+                let inherited = self.inherited.clone();
+                async move { inherited.fetch(&keys, floor).await }
+            })
+        };
+        let values = self.at_floor(read).await?;
         self.pages_refetched.fetch_add(keys.len() as u64, Ordering::Relaxed);
         METRICS.pages_refetched.inc_by(keys.len() as u64);
 
