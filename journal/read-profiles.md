@@ -54,6 +54,9 @@ The parts were not timed apart. In the trace, an earlier form took the mean run 
 A small tenant still missed up to 127 catalog pages there, we inferred because other fills evicted its listed pages unread. So those now count as read,
 and pages that few computes share come after hot relations.
 
+**What failed.** The build that was timed left out the catalogs of databases without tables, even in a cache with room. A new tenant's compute could then not take a connection
+while page servers were down, which a test caught. A cache with room fills them again. That was not timed, and may raise the ratio.
+
 ## What is left
 
 The nine slowest runs are all of the two largest busy tenants, with 94 to 125 waits. In the trace, those beyond the roofline were leaves of large indexes, which take several runs to fill,

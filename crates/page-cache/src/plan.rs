@@ -3,8 +3,6 @@
 //! A page is worth as much as the chance that the compute reads it. So relations are ranked by the
 //! share of their pages that earlier computes read.
 
-use std::collections::HashSet;
-
 use silt_postgres::directory::{StoredFork, is_system};
 
 use crate::profile::Forecast;
@@ -50,8 +48,6 @@ impl Plan {
                 .then(one.blocks.cmp(&other.blocks))
         });
         let is_first_run = forecast.forks.keys().all(|key| is_system(*key));
-        let with_tables = forks.iter().filter(|fork| !is_system(fork.first));
-        let databases: HashSet<u64> = with_tables.map(|fork| fork.first.space).collect();
         for fork in forks {
             let (is_own, share) = (!is_system(fork.first), share(&fork));
             let is_used_index = is_own && use_of(&fork).is_index;
@@ -59,9 +55,7 @@ impl Plan {
                 &mut plan.hot
             } else if is_used_index || is_own && share >= USED_SHARE {
                 &mut plan.used
-            } else if is_own && is_first_run
-                || left.has_room && (share > 0.0 || databases.contains(&fork.first.space))
-            {
+            } else if is_own && is_first_run || left.has_room {
                 &mut plan.unused
             } else {
                 continue;
