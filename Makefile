@@ -34,7 +34,7 @@ promises: test-programs ## Check the promises under load and faults; takes LENGT
 		--length $(or $(LENGTH),2m) $(if $(SEED),--seed $(SEED)) $(FLAGS)
 
 rolling-upgrade: test-programs ## Check the promises through an upgrade node by node, and a rollback; takes SEED=7 and FLAGS
-	target/debug/silt-promises local target/promises/$$(date +%Y%m%d-%H%M%S) \
+	target/debug/silt-promises local target/promises/upgrade-$$(date +%Y%m%d-%H%M%S) \
 		--upgrade-to target/debug/examples/next-release $(if $(SEED),--seed $(SEED)) $(FLAGS)
 
 fuzz: test-programs ## Run random SQL, forks and kills in step with stock Postgres; takes LENGTH=1h, SEED=7, JOBS=8, REPLAY=script and FLAGS
