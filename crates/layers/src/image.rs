@@ -29,13 +29,23 @@ impl Image {
     pub(crate) async fn open(shared: Arc<Shared>, id: ImageId) -> Result<Self> {
         let fetch = || image_manifest(&shared.objects, id);
         let remembered = shared.residency.last_manifest(Home::Image(id));
+        let first = ManifestName { is_unranked: true, ..ManifestName::default() };
         let manifest = match remembered.and_then(|last| last.lock().clone()) {
-            Some((_, manifest)) => manifest,
-            None => shared.manifest_hedge.race(fetch(), fetch()).await?,
+            Some(last) => last,
+            None => (first, shared.manifest_hedge.race(fetch(), fetch()).await?),
         };
-        let start = manifest.start;
-        let manifest = Arc::new(Some((ManifestName::default(), manifest)).into());
-        Core::new(shared, Home::Image(id), None, start, manifest).map(Self)
+        let (start, manifest) = (manifest.1.start, Arc::new(Some(manifest).into()));
+        let image = Self(Core::new(shared, Home::Image(id), None, start, manifest)?);
+        // A later manifest only lacks layers that no read needs, so nothing waits for it.
+        if image.can_shrink() {
+            image.0.refresh_in_background();
+        }
+        Ok(image)
+    }
+
+    /// Whether it may have lost layers. Nobody erases every key, so one layer always stays.
+    pub(crate) fn can_shrink(&self) -> bool {
+        self.0.snapshot().stored.iter().any(|run| run.layers.len() > 1)
     }
 
     pub fn position(&self) -> Lsn {

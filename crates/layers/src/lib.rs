@@ -28,7 +28,7 @@ mod timeline;
 mod version;
 
 pub use batch::Batch;
-pub use compaction::Cleaned;
+pub use compaction::{Cleaned, CleanupProgress};
 pub use image::{Image, ImagePiece, ImageWriter, delete_image, join_pieces, stored_pieces};
 pub use options::{Options, Tuning};
 pub use read::Read;

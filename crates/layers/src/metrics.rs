@@ -19,6 +19,7 @@ macro_rules! metrics {
 metrics! {
     unflushed_bytes: Gauge = "Memory held by memtables",
     spilled_bytes: Gauge = "Local layers that are not uploaded yet",
+    cleanup_pending_bytes: Gauge = "Stored history that the cleanups under way have yet to go through",
     memory_cache_misses: Counter = "Blocks and directories that had to be loaded",
     disk_cache_misses: Counter = "Chunks fetched from object storage",
     prefetched_bytes: Counter = "Layers fetched from object storage ahead of reads",

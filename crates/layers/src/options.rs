@@ -65,6 +65,14 @@ pub struct Tuning {
     pub chunk_bytes: usize,
     /// How many runs of like size are merged into one.
     pub merge_width: usize,
+    /// Cleanup publishes its work after this many layers' worth of history, or at most twice that.
+    pub section_layers: usize,
+}
+
+impl Tuning {
+    pub(crate) fn section_bytes(self) -> u64 {
+        (self.section_layers * self.layer_bytes) as u64
+    }
 }
 
 impl Default for Tuning {
@@ -76,6 +84,7 @@ impl Default for Tuning {
             layer_bytes: 16 * MIB,
             chunk_bytes: 128 * KIB,
             merge_width: 6,
+            section_layers: 128,
         }
     }
 }

@@ -1,14 +1,22 @@
 //! Checks that what a manifest lists is in object storage and intact. No cache is consulted.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
+use futures::{StreamExt, stream};
 use silt_base::{Context, Error, ErrorKind, ImageId, Lsn, Result};
 use silt_objects::Objects;
+use tokio::sync::Semaphore;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::TimelineName;
 use crate::format::{Block, LayerId, Manifest};
 use crate::image::image_manifest;
 use crate::storage::{Home, Layer};
+
+/// Each check holds a layer in memory, so all scrubs of a process share these.
+const LAYERS_AT_ONCE: usize = 8;
+static CHECKS: Semaphore = Semaphore::const_new(LAYERS_AT_ONCE);
 
 /// What a scrub read, and what was wrong with it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -34,18 +42,19 @@ impl Scrub {
 
 pub async fn scrub_image(objects: &Objects, id: ImageId) -> Result<Scrub> {
     let mut scrub = Scrub::default();
+    // Opening an image takes its first manifest, even if it has later ones.
     match image_manifest(objects, id).await {
-        Ok(manifest) => {
-            return check(objects, Home::Image(id), manifest, &mut HashSet::new()).await;
-        }
-        Err(error) => scrub.note(error)?,
+        Ok(_) => scrub_newest(objects, Home::Image(id)).await,
+        Err(error) => scrub.note(error).map(|()| scrub),
     }
-    Ok(scrub)
 }
 
 /// Checks the newest manifest of one shard, without its ancestors. Having none is no fault.
 pub async fn scrub_timeline(objects: &Objects, name: TimelineName) -> Result<Scrub> {
-    let home = Home::Timeline(name);
+    scrub_newest(objects, Home::Timeline(name)).await
+}
+
+async fn scrub_newest(objects: &Objects, home: Home) -> Result<Scrub> {
     let (mut scrub, mut checked, mut intact) = (Scrub::default(), None, HashSet::new());
     // The owner may be replacing layers, so a problem counts only if the manifest is still newest.
     while checked.is_none() || !scrub.problems.is_empty() {
@@ -68,22 +77,29 @@ async fn check(
     intact: &mut HashSet<LayerId>,
 ) -> Result<Scrub> {
     let mut scrub = Scrub { reaches: manifest.position, ..Scrub::default() };
-    for record in manifest.runs.into_iter().flat_map(|run| run.layers) {
-        let layer = Layer::stored(home, record);
-        if !intact.contains(&layer.record.id)
-            && let Err(error) = check_layer(objects, &layer).await
-        {
-            scrub.note(error)?;
-            continue;
+    let mut layers = Vec::from_iter(manifest.runs.into_iter().flat_map(|run| run.layers));
+    let unchecked = layers.iter().filter(|record| !intact.contains(&record.id));
+    let unchecked = Vec::from_iter(unchecked.map(|record| Layer::stored(home, record.clone())));
+    let start = |layer: Arc<Layer>| {
+        let objects = objects.clone();
+        let check = async move { check_layer(&objects, &layer).await.map(|()| layer.record.id) };
+        AbortOnDropHandle::new(tokio::spawn(check))
+    };
+    let mut checks = stream::iter(unchecked).map(start).buffered(LAYERS_AT_ONCE);
+    while let Some(outcome) = checks.next().await {
+        match outcome.map_err(Error::internal)? {
+            Ok(id) => drop(intact.insert(id)),
+            Err(error) => scrub.note(error)?,
         }
-        intact.insert(layer.record.id);
-        scrub.layers += 1;
-        scrub.bytes += layer.record.bytes();
     }
+    layers.retain(|record| intact.contains(&record.id));
+    scrub.layers = layers.len() as u64;
+    scrub.bytes = layers.iter().map(|record| record.bytes()).sum();
     Ok(scrub)
 }
 
 async fn check_layer(objects: &Objects, layer: &Layer) -> Result<()> {
+    let _place = CHECKS.acquire().await;
     let (bytes, directory) = match layer.read_whole(objects).await {
         Err(error) if error.kind() == ErrorKind::NotFound => {
             return Err(Error::damaged(format_args!("{layer} is missing")));

@@ -142,7 +142,11 @@ impl Store {
         let listings = stream::iter(timelines).map(list).buffer_unordered(MANIFESTS_AT_ONCE);
         let mut homes: Vec<_> = listings.try_collect().await?;
         if let Some(id) = image {
-            homes.push((Home::Image(id), self.image(id).await?.0.listing()));
+            let image = self.image(id).await?;
+            if image.can_shrink() {
+                image.0.refresh().await?;
+            }
+            homes.push((Home::Image(id), image.0.listing()));
         }
         self.0.residency.note_use((tenant, shard), Use::Standby, homes.into_iter());
         Ok(())

@@ -1,26 +1,25 @@
 //! Cleanup: gives up the positions that a [`Retention`] does not keep, and frees their versions.
 //!
-//! It takes three steps, each dearer than the last, and stops at the first that shows too little
-//! to gain: an estimate from metadata, a survey that reads the history, and the rewrite.
-//!
-//! A damaged run stays as it is. The runs on either side of it are thinned apart from each other.
+//! It [plans](super::sections) from metadata which sections of the keys may be a fifth garbage, and
+//! [thins](super::fold) one after another. Each ends with a manifest that records what was found.
+//! So it needs room for one section only, and whoever plans next passes over those that are done.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use silt_base::{Error, ErrorKind, Lsn, Result, Retention, planted};
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use parking_lot::Mutex;
+use silt_base::{Error, ErrorKind, KeyRange, Result, Retention, planted};
 
-use super::cursor::{Merged, erasures_of};
-use super::gain::possible_gain;
-use super::rewrite::{Claimed, Destination, Output};
-use super::thin::{Readers, Thinned, size, thin_erasures};
+use super::fold::Fold;
+use super::rewrite::Claimed;
+use super::sections;
+use super::thin::Readers;
 use crate::Owner;
-use crate::erasures::{Erasure, Erasures};
 use crate::format::Survey;
-use crate::sorted_run::SortedRun;
-
-/// History is rewritten once one part in this many is garbage.
-const GAIN_DIVISOR: u64 = 5;
+use crate::metrics::METRICS;
 
 /// What a shard's manifest listed before and after a cleanup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,28 +28,89 @@ pub struct Cleaned {
     pub stored_bytes_after: u64,
 }
 
+/// The stored bytes that a cleanup has gone through, of those that it means to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CleanupProgress {
+    pub done_bytes: u64,
+    pub total_bytes: u64,
+}
+
+type Outcome = Shared<BoxFuture<'static, Result<Cleaned>>>;
+
+/// One owner's cleanups.
+#[derive(Default)]
+pub struct Cleanups {
+    /// Held from a plan to its end, since a plan moves the bounds of sections.
+    running: tokio::sync::Mutex<()>,
+    progress: Mutex<CleanupProgress>,
+    /// The last that [`Owner::clean_within`] began, until a caller has learnt how it ended.
+    awaited: Mutex<Option<(Retention, Outcome)>>,
+}
+
+impl Cleanups {
+    fn report(&self, progress: CleanupProgress) {
+        let pending = |it: CleanupProgress| (it.total_bytes - it.done_bytes) as i64;
+        let before = std::mem::replace(&mut *self.progress.lock(), progress);
+        METRICS.cleanup_pending_bytes.inc_by(pending(progress) - pending(before));
+    }
+}
+
 impl Owner {
-    /// Uploads, drops what `retention` does not keep, and collects orphans.
+    /// Uploads, drops what `retention` does not keep, and collects orphans. The work goes on even
+    /// if the caller gives up.
     ///
     /// A position that an earlier cleanup gave up stays given up, whatever `retention` says. If a
     /// layer is `Damaged`, this says so after it has freed what it can.
     pub async fn clean(&self, retention: &Retention) -> Result<Cleaned> {
-        if !retention.points.is_sorted() {
-            return Err(Error::invalid("the points of a retention are out of order"));
-        }
-        let (owner, retention) = (self.clone(), retention.clone());
-        let skips_a_point = planted::is_on("ignore-one-branch-point");
-        let work = async move {
+        self.start_cleanup(retention.clone()).await
+    }
+
+    /// As [`Self::clean`], but returns `None` after `patience`. Another call with the same
+    /// `retention` then waits for the same cleanup.
+    pub async fn clean_within(
+        &self,
+        retention: &Retention,
+        patience: Duration,
+    ) -> Result<Option<Cleaned>> {
+        let awaited = &self.ownership.cleanups.awaited;
+        let outcome = {
+            let mut awaited = awaited.lock();
+            awaited.take_if(|(other, _)| other != retention);
+            let start = || (retention.clone(), self.start_cleanup(retention.clone()));
+            awaited.get_or_insert_with(start).1.clone()
+        };
+        let Ok(ended) = tokio::time::timeout(patience, outcome.clone()).await else {
+            return Ok(None);
+        };
+        awaited.lock().take_if(|(_, other)| other.ptr_eq(&outcome));
+        ended.map(Some)
+    }
+
+    /// All zero unless a cleanup is under way.
+    pub fn cleanup_progress(&self) -> CleanupProgress {
+        *self.ownership.cleanups.progress.lock()
+    }
+
+    fn start_cleanup(&self, retention: Retention) -> Outcome {
+        let (owner, skips_a_point) = (self.clone(), planted::is_on("ignore-one-branch-point"));
+        let task = self.core.shared.threads.spawn(async move {
+            if !retention.points.is_sorted() {
+                return Err(Error::invalid("the points of a retention are out of order"));
+            }
             owner.flush_and_publish().await?;
             let stored_bytes_before = owner.stored_bytes()?;
             owner.narrow(&retention)?;
-            let damage = owner.thin_history(skips_a_point).await?;
+            let cleanups = &owner.ownership.cleanups;
+            let _running = cleanups.running.lock().await;
+            let thinned = owner.thin_history(skips_a_point).await;
+            cleanups.report(CleanupProgress::default());
+            let damage = thinned?;
             owner.request_sweep();
             owner.publish().await?;
             damage.map_or(Ok(()), Err)?;
             Ok(Cleaned { stored_bytes_before, stored_bytes_after: owner.stored_bytes()? })
-        };
-        self.core.shared.threads.run(work).await
+        });
+        async move { task.await.map_err(Error::internal)? }.boxed().shared()
     }
 
     fn stored_bytes(&self) -> Result<u64> {
@@ -70,52 +130,74 @@ impl Owner {
         })
     }
 
-    /// Returns the first damage that it had to go round.
+    /// Returns the first damage that it had to go round. The caller publishes the last section.
     async fn thin_history(&self, skips_a_point: bool) -> Result<Option<Error>> {
-        let Some(history) = self.claim_history().await? else { return Ok(None) };
-        // All of it is tried first, since the damage may have been mended, or lie in garbage.
-        let damage = match self.thin(&history, true, skips_a_point).await {
-            Err(error) if error.kind() == ErrorKind::Damaged => error,
-            outcome => return outcome.map(|()| None),
+        let due = {
+            let Some(history) = self.claim_history().await? else { return Ok(None) };
+            let readers = self.readers(&history, true, skips_a_point)?;
+            sections::plan(self, &history, &readers).await?
         };
-        self.update(|snapshot| snapshot.survey = Arc::default())?;
+        let total_bytes = due.iter().map(|section| section.bytes).sum();
+        let (mut done_bytes, mut damage) = (0, None);
+        for (number, section) in due.into_iter().enumerate() {
+            if number > 0 {
+                self.publish().await?;
+            }
+            self.ownership.cleanups.report(CleanupProgress { done_bytes, total_bytes });
+            damage = damage.or(self.thin_section(&section.keys, skips_a_point).await?);
+            done_bytes += section.bytes;
+        }
+        Ok(damage)
+    }
+
+    /// Claims the history for this section alone, so that merges get a turn before the next.
+    ///
+    /// A damaged run stays as it is. The runs on either side of it are thinned apart from each other.
+    async fn thin_section(&self, keys: &KeyRange, skips_a_point: bool) -> Result<Option<Error>> {
+        let Some(history) = self.claim_history().await? else { return Ok(None) };
+        // Unconfirmed runs may have to be ingested again, one after another, so none is folded.
+        if history.span().1 > self.snapshot()?.published_upto {
+            self.publish().await?;
+        }
+        let thin = |runs, is_whole| async move {
+            let input = Claimed { runs, _claims: Vec::new() };
+            let readers = self.readers(&input, is_whole, skips_a_point)?;
+            Fold { owner: self.clone(), input, readers, is_whole }.run(keys.clone()).await
+        };
+        // All of it is tried first, since the damage may have been mended, or lie in garbage.
+        let damage = match thin(history.runs.clone(), true).await {
+            Err(error) if error.kind() == ErrorKind::Damaged => error,
+            outcome => return self.record(keys, outcome?).map(|()| None),
+        };
+        self.record(keys, Survey::default())?;
         let mut failed = vec![history.runs.as_slice()];
         while let Some(runs) = failed.pop() {
             let sound = runs.split(|run| run.is_damaged.load(Relaxed));
             for part in Vec::from_iter(sound.filter(|part| (1..runs.len()).contains(&part.len()))) {
-                let input = Claimed { runs: part.to_vec(), _claims: Vec::new() };
-                match self.thin(&input, false, skips_a_point).await {
+                match thin(part.to_vec(), false).await {
                     Err(error) if error.kind() == ErrorKind::Damaged => failed.push(part),
-                    outcome => outcome?,
+                    outcome => drop(outcome?),
                 }
             }
         }
         Ok(Some(damage))
     }
 
-    /// Rewrites `input` if that pays. `is_whole` if it is all the history, and not just a part.
-    async fn thin(&self, input: &Claimed, is_whole: bool, skips_a_point: bool) -> Result<()> {
-        let (kept, last) = self.snapshot().map(|it| (it.kept.clone(), it.survey.clone()))?;
-        let mut readers = Readers::new(&kept, input.span().1);
+    fn record(&self, keys: &KeyRange, survey: Survey) -> Result<()> {
+        self.update(|snapshot| {
+            Arc::make_mut(&mut snapshot.surveys).insert(*keys.end(), survey);
+        })
+    }
+
+    /// `is_whole` if `input` is all the history, and not just a part.
+    fn readers(&self, input: &Claimed, is_whole: bool, skips_a_point: bool) -> Result<Readers> {
+        let (snapshot, (_, upto)) = (self.snapshot()?, input.span());
+        let upto = if is_whole { upto.max(snapshot.folded_upto) } else { upto };
+        let mut readers = Readers::new(&snapshot.kept, upto);
         if skips_a_point && readers.points.len() > 1 {
             readers.points.remove(0);
         }
-        let total: u64 = input.runs.iter().map(|run| run.raw_bytes()).sum();
-        let is_worthwhile = |gain: u64| gain * GAIN_DIVISOR >= total;
-        if !is_worthwhile(possible_gain(&self.core, input, &readers, &last).await?) {
-            return Ok(());
-        }
-        let erasures = Erasures::from(erasures_of(&self.core, &input.runs).await?);
-        let mut survey = self.survey(input, &readers, &erasures, total).await?;
-        if is_worthwhile(survey.garbage) {
-            let needed = thin_erasures(&self.core, &erasures, &readers, is_whole).await;
-            self.rewrite(input, &readers, &erasures, needed).await?;
-            survey.garbage = 0;
-        }
-        match is_whole {
-            true => self.update(|snapshot| snapshot.survey = Arc::new(survey)),
-            false => Ok(()),
-        }
+        Ok(readers)
     }
 
     /// Claims every run that begins below the horizon, waiting for merges under way.
@@ -136,61 +218,5 @@ impl Owner {
                 claims.push(claim);
             }
         }
-    }
-
-    /// Finds out what a rewrite would keep of `total` bytes.
-    async fn survey(
-        &self,
-        input: &Claimed,
-        readers: &Readers,
-        erasures: &Erasures,
-        total: u64,
-    ) -> Result<Survey> {
-        let (core, shared) = (&self.core, &self.core.shared);
-        let mut turn = shared.merge_turns.take(core.tenant()).await;
-        let is_garbage = |run: &SortedRun, key| readers.all_miss(run, key, erasures);
-        let merged = Merged::open_without(core, &input.runs, &is_garbage).await?;
-        let mut thinned = Thinned::new(core, merged, readers, erasures).await?;
-        let (mut span, mut kept, mut kept_at_turn) = (Vec::new(), 0, 0);
-        while thinned.next_span(&mut span).await? {
-            kept += size(&span);
-            if kept - kept_at_turn >= shared.tuning.layer_bytes as u64 {
-                drop(turn);
-                self.snapshot()?;
-                (turn, kept_at_turn) = (shared.merge_turns.take(core.tenant()).await, kept);
-            }
-        }
-        let pinned: Vec<(Lsn, u64)> = readers.points.iter().copied().zip(thinned.pinned).collect();
-        Ok(Survey {
-            upto: readers.reach(input.span().1),
-            garbage: total.saturating_sub(kept),
-            pinned,
-        })
-    }
-
-    async fn rewrite(
-        &self,
-        input: &Claimed,
-        readers: &Readers,
-        erasures: &Erasures,
-        needed: Vec<Erasure>,
-    ) -> Result<()> {
-        let core = &self.core;
-        let mut uploads = self.uploads();
-        let mut output =
-            Output::new(core, &input.runs, needed, Destination::Objects(&mut uploads)).await;
-        let is_garbage = |run: &SortedRun, key| readers.all_miss(run, key, erasures);
-        let merged = Merged::open_without(core, &input.runs, &is_garbage).await?;
-        let mut thinned = Thinned::new(core, merged, readers, erasures).await?;
-        let mut span = Vec::new();
-        while thinned.next_span(&mut span).await? {
-            for entry in &span {
-                output.push(entry).await?;
-            }
-        }
-        output.finish().await?;
-        let (after, upto) = input.span();
-        self.update(|snapshot| input.replace(&mut snapshot.stored, uploads.run(after, upto)))
-            .map(drop)
     }
 }

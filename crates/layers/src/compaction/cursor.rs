@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::try_join_all;
+use futures::{StreamExt, stream};
 use silt_base::{Error, ErrorKind, Key, KeyRange, Result};
 
 use super::blocks::BlockReader;
@@ -18,6 +19,7 @@ use crate::version::Entry;
 /// The requests that all cursors of one reader have in flight, and the most for one of them.
 const REQUESTS_AT_ONCE: usize = 12;
 const REQUESTS_PER_RUN_MAX: usize = 4;
+pub const DIRECTORIES_AT_ONCE: usize = 16;
 
 /// Says whether no version of a key in a run is wanted. A block of only such keys is not read, so
 /// damage in it does no harm.
@@ -45,19 +47,10 @@ struct Cursor<'a> {
 
 impl<'a> Merged<'a> {
     pub async fn open(core: &'a Core, runs: &'a [Arc<SortedRun>]) -> Result<Self> {
-        Self::open_without(core, runs, &|_, _| false).await
+        Self::open_range(core, runs, Key::MIN..=Key::MAX, &|_, _| false).await
     }
 
-    /// May leave out versions of which `is_garbage` holds.
-    pub async fn open_without(
-        core: &'a Core,
-        runs: &'a [Arc<SortedRun>],
-        is_garbage: IsGarbage<'a>,
-    ) -> Result<Self> {
-        Self::open_range(core, runs, Key::MIN..=Key::MAX, is_garbage).await
-    }
-
-    /// As [`Self::open_without`], but gives only the versions of `keys`.
+    /// Gives only the versions of `keys`, and may leave out those of which `is_garbage` holds.
     pub async fn open_range(
         core: &'a Core,
         runs: &'a [Arc<SortedRun>],
@@ -127,12 +120,23 @@ impl Cursor<'_> {
 
 /// All erasures of `runs`.
 pub async fn erasures_of(core: &Core, runs: &[Arc<SortedRun>]) -> Result<Vec<Erasure>> {
+    erasures_in(core, runs, &(Key::MIN..=Key::MAX)).await
+}
+
+/// All erasures of the layers of `runs` that overlap `keys`.
+pub async fn erasures_in(
+    core: &Core,
+    runs: &[Arc<SortedRun>],
+    keys: &KeyRange,
+) -> Result<Vec<Erasure>> {
+    let reads = Vec::from_iter(runs.iter().flat_map(|run| {
+        let layers = run.layers_in(keys.clone()).filter(|layer| layer.record.has_erasures);
+        layers.map(|layer| directory_of(core, run, layer))
+    }));
+    let mut directories = stream::iter(reads).buffered(DIRECTORIES_AT_ONCE);
     let mut erasures = Gathered::default();
-    for run in runs {
-        for layer in run.layers.iter().filter(|layer| layer.record.has_erasures) {
-            let parts = directory_of(core, run, layer).await?.erasures.sorted();
-            parts.into_iter().for_each(|part| erasures.add(part));
-        }
+    while let Some(directory) = directories.next().await {
+        directory?.erasures.sorted().into_iter().for_each(|part| erasures.add(part));
     }
     Ok(erasures.finish())
 }

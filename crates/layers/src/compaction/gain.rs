@@ -2,61 +2,90 @@
 
 use std::sync::Arc;
 
-use silt_base::{KeySet, Lsn, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use silt_base::{ErrorKind, KeyRange, KeySet, Lsn, Result};
 
-use super::cursor::{directory_of, erasures_of};
+use super::cursor::{DIRECTORIES_AT_ONCE, directory_of, erasures_in};
 use super::rewrite::Claimed;
 use super::thin::Readers;
 use crate::format::Survey;
 use crate::sorted_run::SortedRun;
+use crate::storage::Layer;
 use crate::timeline::Core;
 
-/// In bytes before compression. Garbage has four sources: what the last survey left, what points
-/// that are gone were the last to read, what newer versions replace, and what erasures hide.
+/// History is rewritten once one part in this many is garbage.
+const GAIN_DIVISOR: u64 = 5;
+
+pub fn is_worthwhile(gain: u64, total: u64) -> bool {
+    gain * GAIN_DIVISOR >= total
+}
+
+/// Of the `total` bytes of `keys`, before compression. Garbage has four sources: what the last survey
+/// left, what points that are gone were the last to read, what newer versions replace, and what
+/// erasures hide.
 pub async fn possible_gain(
     core: &Core,
     input: &Claimed,
+    keys: &KeyRange,
+    total: u64,
     readers: &Readers,
     last: &Survey,
 ) -> Result<u64> {
-    let total: u64 = input.runs.iter().map(|run| run.raw_bytes()).sum();
-    let (after, upto) = input.span();
     let surveyed = last.garbage + last.pinned.iter().map(|(_, bytes)| bytes).sum::<u64>();
     let is_read = |point: &Lsn| {
-        readers.points.binary_search(point).is_ok() || (readers.has_horizon && *point == last.upto)
+        readers.points.binary_search(point).is_ok() || (readers.has_horizon && *point >= last.upto)
     };
     let released = last.pinned.iter().filter(|(point, _)| !is_read(point));
     let released: u64 = released.map(|(_, bytes)| bytes).sum();
 
     // Newer versions replace about their own weight, and are taken to be spread evenly.
-    let (from, to) = (last.upto.max(after), readers.reach(upto));
-    let share = to.since(from) as f64 / upto.since(from).max(1) as f64;
+    let (from, to) = (last.upto.max(input.span().0), readers.reach());
+    let share = to.since(from) as f64 / readers.upto.since(from).max(1) as f64;
     let replaced = (total.saturating_sub(surveyed) as f64 * share).ceil() as u64;
-    Ok(last.garbage + released + replaced + erased_bytes(core, &input.runs, from, to).await?)
+    match erased_bytes(core, &input.runs, keys, from, to).await {
+        // Thinning the keys will meet the damage too, and go round it.
+        Err(error) if error.kind() == ErrorKind::Damaged => Ok(total),
+        erased => Ok(last.garbage + released + replaced + erased?),
+    }
 }
 
-/// About how much the erasures after `from` and up to `to` cover.
-async fn erased_bytes(core: &Core, runs: &[Arc<SortedRun>], from: Lsn, to: Lsn) -> Result<u64> {
-    let newer = &runs[runs.partition_point(|run| run.upto <= from)..];
-    let erasures = erasures_of(core, newer).await?;
+/// About how much of `keys` the erasures after `from` and up to `to` cover.
+async fn erased_bytes(
+    core: &Core,
+    runs: &[Arc<SortedRun>],
+    keys: &KeyRange,
+    from: Lsn,
+    to: Lsn,
+) -> Result<u64> {
+    let folded_upto = core.snapshot().folded_upto;
+    let newer = &runs[runs.partition_point(|run| run.upto.max(folded_upto) <= from)..];
+    let erasures = erasures_in(core, newer, keys).await?;
     let new = erasures.into_iter().filter(|it| from < it.position && it.position <= to);
     let erased = KeySet::default().union(new.map(|erasure| erasure.range()));
-    let ranges = erased.ranges();
-    let mut bytes = 0;
-    for run in runs {
-        for layer in &run.layers {
-            let (first, last) = (layer.record.first, layer.record.last);
-            let ranges = &ranges[ranges.partition_point(|range| *range.end() < first)..];
-            let ranges = &ranges[..ranges.partition_point(|range| *range.start() <= last)];
-            if ranges.is_empty() {
-                continue;
-            }
-            let directory = directory_of(core, run, layer).await?;
-            let begun = |number| directory.blocks.partition_point(|it| it.key_number < number);
-            let numbers = ranges.iter().map(|range| directory.numbers_in(range));
-            let covered: usize = numbers.map(|keys| begun(keys.end) - begun(keys.start)).sum();
-            bytes += layer.record.raw_bytes * covered as u64 / directory.blocks.len().max(1) as u64;
-        }
+    raw_bytes_in(core, runs, &erased).await
+}
+
+/// What `runs` hold of `keys` before compression, to within a block at each end of a range.
+pub async fn raw_bytes_in(core: &Core, runs: &[Arc<SortedRun>], keys: &KeySet) -> Result<u64> {
+    let Some((first, last)) = keys.ranges().first().zip(keys.ranges().last()) else { return Ok(0) };
+    let shares = Vec::from_iter(runs.iter().flat_map(|run| {
+        run.layers_in(*first.start()..=*last.end()).map(|layer| share_of(core, run, layer, keys))
+    }));
+    let shares: Vec<_> = stream::iter(shares).buffered(DIRECTORIES_AT_ONCE).try_collect().await?;
+    Ok(shares.iter().sum())
+}
+
+async fn share_of(core: &Core, run: &SortedRun, layer: &Layer, keys: &KeySet) -> Result<u64> {
+    let ranges = Vec::from_iter(keys.within(layer.record.keys()));
+    if ranges.is_empty() {
+        return Ok(0);
     }
-    Ok(bytes)
+    if ranges == [layer.record.keys()] {
+        return Ok(layer.record.raw_bytes);
+    }
+    let directory = directory_of(core, run, layer).await?;
+    let begun = |number| directory.blocks.partition_point(|it| it.key_number < number);
+    let numbers = ranges.iter().map(|range| directory.numbers_in(range));
+    let covered: usize = numbers.map(|keys| begun(keys.end) - begun(keys.start)).sum();
+    Ok(layer.record.raw_bytes * covered as u64 / directory.blocks.len().max(1) as u64)
 }

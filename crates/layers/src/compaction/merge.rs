@@ -3,7 +3,6 @@
 //! A merge of stored runs keeps the layers that overlap nothing, and rewrites the key ranges between
 //! them side by side.
 
-use std::iter::once;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -14,10 +13,9 @@ use super::cursor::{Merged, erasures_of};
 use super::relink::untouched_layers;
 use super::rewrite::{Claimed, Destination, Output};
 use super::{plan, ranges};
-use crate::erasures::{Erasure, predecessor};
+use crate::erasures::Erasure;
 use crate::metrics::METRICS;
 use crate::sorted_run::SortedRun;
-use crate::storage::Layer;
 use crate::timeline::{Core, Uploads};
 use crate::{Owner, Tuning};
 
@@ -41,7 +39,7 @@ impl Core {
         Ok(())
     }
 
-    async fn merge(
+    pub(super) async fn merge(
         self: &Arc<Self>,
         runs: &[Arc<SortedRun>],
         keys: KeyRange,
@@ -84,7 +82,8 @@ impl Owner {
         let relinked_bytes = layers.iter().map(|layer| layer.record.bytes()).sum();
         // About a layer of each run. Less would often leave a range next to nothing.
         let range_bytes = (runs.len() * shared.tuning.layer_bytes) as u64;
-        let ranges = gaps(&layers).flat_map(|gap| ranges::split(&runs, gap, range_bytes));
+        let gaps = ranges::gaps(layers.iter().map(|layer| layer.record.keys()));
+        let ranges = gaps.into_iter().flat_map(|gap| ranges::split(&runs, gap, range_bytes));
         let jobs = Vec::from_iter(ranges).into_iter().map(|keys| {
             let (owner, runs, erasures) = (self.clone(), runs.clone(), erasures.clone());
             async move {
@@ -107,13 +106,6 @@ impl Owner {
         drop((uploads, input, runs));
         self.publish().await.map(drop)
     }
-}
-
-/// The key ranges that `layers` leave out. They ascend, and share no key.
-fn gaps(layers: &[Arc<Layer>]) -> impl Iterator<Item = KeyRange> {
-    let firsts = once(Some(Key::MIN)).chain(layers.iter().map(|it| it.record.last.successor()));
-    let lasts = layers.iter().map(|it| predecessor(it.record.first)).chain([Some(Key::MAX)]);
-    firsts.zip(lasts).filter_map(|(first, last)| Some(first?..=last?)).filter(|gap| !gap.is_empty())
 }
 
 fn small_bytes(tuning: Tuning) -> u64 {

@@ -1,18 +1,21 @@
 //! Rewriting runs: merges keep them few, and cleanup drops what nobody can read.
 //!
-//! Both read neighbouring runs in the order of their keys and write one run in their place.
+//! Both read neighbouring runs in the order of their keys and write key ranges side by side.
 
 mod blocks;
 mod clean;
 mod cursor;
+mod fold;
+mod free_image;
 mod gain;
 mod merge;
 mod plan;
 mod ranges;
 mod relink;
 mod rewrite;
+mod sections;
 mod thin;
 
-pub use clean::Cleaned;
+pub use clean::{Cleaned, CleanupProgress, Cleanups};
 pub use cursor::{Merged, erasures_of};
 pub use rewrite::{Destination, Output};

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use silt_base::KeyRange;
+use silt_base::{Key, KeyRange};
 
-use crate::erasures::Erasure;
+use crate::erasures::{Erasure, predecessor};
 use crate::sorted_run::SortedRun;
 
 /// Cuts `keys` into ascending ranges in each of which `runs` store about `bytes`.
@@ -25,6 +25,18 @@ pub fn split(runs: &[Arc<SortedRun>], keys: KeyRange, bytes: u64) -> Vec<KeyRang
     }
     ranges.push(first..=*keys.end());
     ranges
+}
+
+/// The ranges that `taken` leave out. Those must ascend, and share no key.
+pub fn gaps(taken: impl Iterator<Item = KeyRange>) -> Vec<KeyRange> {
+    let (mut gaps, mut next) = (Vec::new(), Some(Key::MIN));
+    for keys in taken {
+        gaps.extend(next.zip(predecessor(*keys.start())).map(|(first, last)| first..=last));
+        next = keys.end().successor();
+    }
+    gaps.extend(next.map(|first| first..=Key::MAX));
+    gaps.retain(|gap| !gap.is_empty());
+    gaps
 }
 
 /// The parts of `erasures` that lie in `keys`.

@@ -5,14 +5,12 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use silt_base::Result;
 
-use super::cursor::directory_of;
+use super::cursor::{DIRECTORIES_AT_ONCE, directory_of};
 use crate::erasures::Erasure;
 use crate::format::LayerRecord;
 use crate::sorted_run::SortedRun;
 use crate::storage::Layer;
 use crate::timeline::Core;
-
-const DIRECTORIES_AT_ONCE: usize = 16;
 
 /// The layers of at least `bytes_min` between whose bounds no other layer of `runs` has a key or an
 /// erasure, in the order of their keys.

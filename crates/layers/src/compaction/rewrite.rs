@@ -25,7 +25,7 @@ impl Claimed {
     pub fn replace(
         &self,
         list: &mut Vec<Arc<SortedRun>>,
-        replacement: Option<Arc<SortedRun>>,
+        replacement: impl IntoIterator<Item = Arc<SortedRun>>,
     ) -> bool {
         let are_these = |window: &[Arc<SortedRun>]| {
             window.iter().zip(&self.runs).all(|(one, other)| Arc::ptr_eq(one, other))

@@ -11,7 +11,7 @@ use silt_base::{Key, KeyRange, Lsn, Result, Retention};
 
 use super::cursor::Merged;
 use crate::erasures::{Erasure, Erasures};
-use crate::format::raw_size;
+use crate::format::{Survey, raw_size};
 use crate::sorted_run::SortedRun;
 use crate::timeline::Core;
 use crate::version::{Entry, Kind};
@@ -27,6 +27,8 @@ pub struct Readers {
     pub points: Vec<Lsn>,
     /// Whether the last point is the horizon, so that all after it is kept too.
     pub has_horizon: bool,
+    /// Where the runs end.
+    pub upto: Lsn,
 }
 
 impl Readers {
@@ -39,18 +41,19 @@ impl Readers {
             points.retain(|point| *point < horizon);
             points.push(horizon);
         }
-        Self { points, has_horizon }
+        Self { points, has_horizon, upto }
     }
 
-    /// The position up to which versions can be dropped from runs that end at `upto`.
-    pub fn reach(&self, upto: Lsn) -> Lsn {
-        self.points.last().copied().filter(|_| self.has_horizon).unwrap_or(upto)
+    /// The position up to which versions can be dropped.
+    pub fn reach(&self) -> Lsn {
+        self.points.last().copied().filter(|_| self.has_horizon).unwrap_or(self.upto)
     }
 
     /// Whether all that `run` holds of `key` was erased before any reader could see it.
     pub fn all_miss(&self, run: &SortedRun, key: Key, erasures: &Erasures) -> bool {
         let first_reader = self.points.get(self.span_of(run.after));
-        first_reader.and_then(|&point| erasures.latest(key, point)) > Some(run.upto)
+        let erased_at = first_reader.and_then(|&point| erasures.latest(key, point));
+        erased_at.is_some_and(|at| run.layers_of(key, Lsn::MAX).all(|it| it.record.newest < at))
     }
 
     /// The index of the first point that sees what happened at `position`.
@@ -69,7 +72,9 @@ pub struct Thinned<'a> {
     /// The size of the last whole value seen, and its key.
     known_size: Option<(Key, u64)>,
     /// For each point, the bytes of which it is the last reader.
-    pub pinned: Vec<u64>,
+    pinned: Vec<u64>,
+    /// What the spans so far had before they were thinned.
+    pub taken_bytes: u64,
 }
 
 impl<'a> Thinned<'a> {
@@ -80,7 +85,21 @@ impl<'a> Thinned<'a> {
         erasures: &'a Erasures,
     ) -> Result<Self> {
         let (upcoming, pinned) = (input.next().await?, vec![0; readers.points.len()]);
-        Ok(Self { core, input, readers, erasures, upcoming, known_size: None, pinned })
+        Ok(Self {
+            core,
+            input,
+            readers,
+            erasures,
+            upcoming,
+            known_size: None,
+            pinned,
+            taken_bytes: 0,
+        })
+    }
+
+    pub fn into_survey(self, garbage: u64) -> Survey {
+        let pinned = self.readers.points.iter().copied().zip(self.pinned).collect();
+        Survey { upto: self.readers.reach(), garbage, pinned }
     }
 
     /// Replaces `kept` with what stays of the next span. Returns false at the end.
@@ -104,6 +123,7 @@ impl<'a> Thinned<'a> {
     }
 
     async fn advance(&mut self) -> Result<Option<Entry>> {
+        self.taken_bytes += size(self.upcoming.as_slice());
         Ok(std::mem::replace(&mut self.upcoming, self.input.next().await?))
     }
 
@@ -190,5 +210,7 @@ pub async fn thin_erasures(
 
 async fn may_inherit(core: &Core, range: KeyRange) -> bool {
     let Some(parent) = &core.parent else { return false };
-    !parent.scan(range, core.start, 1).await.is_ok_and(|found| found.is_empty())
+    let found = parent.scan(range.clone(), core.position_in_parent(Lsn::MAX), 1).await;
+    // Another server may still have copies of an image's freed layers.
+    !found.is_ok_and(|found| found.is_empty()) || parent.snapshot().freed.overlaps(&range)
 }

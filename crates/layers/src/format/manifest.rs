@@ -1,13 +1,15 @@
 //! A manifest: all that is needed to open a timeline's shard, or an image.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use silt_base::{Generation, Key, Lsn, Result, Retention, Shard};
+use silt_base::{Generation, Key, KeyRange, KeySet, Lsn, Result, Retention, Shard};
 
-use super::{Extent, decode_sealed, encode_sealed};
+use super::{Extent, deserialize, encode_sealed, unseal};
 
-const VERSION: u8 = 1;
+/// Version 1 had one survey for all keys, and ended there.
+const VERSION: u8 = 2;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Manifest {
@@ -19,8 +21,17 @@ pub struct Manifest {
     pub runs: Vec<RunRecord>,
     /// Versions that only other positions would read may be gone.
     pub kept: Retention,
-    pub survey: Survey,
+    pub surveys: Surveys,
+    /// Cleanup has moved some keys' versions and erasures up to here into an earlier run than that of
+    /// their position. Each key's are still in order from run to run.
+    pub folded_upto: Lsn,
+    /// The bounds of the layers that an image has lost. Its `kept` has the positions of its timeline
+    /// at which they are erased.
+    pub freed: KeySet,
 }
+
+/// By the last key of their sections. Each section begins after the one before.
+pub type Surveys = BTreeMap<Key, Survey>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RunRecord {
@@ -60,7 +71,7 @@ pub struct LayerRecord {
     pub directory: Extent,
 }
 
-/// What cleanup learnt when it last read the history, so that it can tell when reading it again
+/// What cleanup learnt when it last read a section, so that it can tell when reading it again
 /// may pay. Sizes are before compression. No read depends on this.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Survey {
@@ -78,7 +89,13 @@ impl Manifest {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        decode_sealed(VERSION, bytes)
+        let (version, serialized) = unseal(VERSION, bytes)?;
+        if version == VERSION {
+            return deserialize(&serialized);
+        }
+        let (start, position, runs, kept, survey) = deserialize(&serialized)?;
+        let surveys = Surveys::from([(Key::MAX, survey)]);
+        Ok(Self { start, position, runs, kept, surveys, ..Self::default() })
     }
 }
 
@@ -111,6 +128,10 @@ impl fmt::Display for LayerId {
 }
 
 impl LayerRecord {
+    pub fn keys(&self) -> KeyRange {
+        self.first..=self.last
+    }
+
     /// The size in storage.
     pub fn bytes(&self) -> u64 {
         self.directory.range().end
@@ -134,8 +155,8 @@ mod tests {
             assert!(Manifest::decode(&encoded[..index]).is_err());
         }
         let mut future = encoded[..encoded.len() - 4].to_vec();
-        future[0] = 2;
+        future[0] = 3;
         future.extend(checksum(&future).to_le_bytes());
-        assert!(Manifest::decode(&future).unwrap_err().to_string().contains("format 2"));
+        assert!(Manifest::decode(&future).unwrap_err().to_string().contains("format 3"));
     }
 }

@@ -17,7 +17,7 @@ use silt_base::{Error, Result, checksum};
 
 pub use block::Block;
 pub use directory::Directory;
-pub use manifest::{LayerId, LayerRecord, Manifest, OwnerEpoch, RunRecord, Survey};
+pub use manifest::{LayerId, LayerRecord, Manifest, OwnerEpoch, RunRecord, Survey, Surveys};
 pub use writer::{NewLayer, RunWriter, raw_size};
 
 /// A stretch of a layer, and the checksum of its bytes.
@@ -85,11 +85,17 @@ pub fn encode_sealed(version: u8, value: &impl Serialize) -> Vec<u8> {
 }
 
 pub fn decode_sealed<T: DeserializeOwned>(version: u8, bytes: &[u8]) -> Result<T> {
+    deserialize(&unseal(version, bytes)?.1)
+}
+
+/// As [`decode_versioned`], for what [`encode_sealed`] made.
+fn unseal(newest: u8, bytes: &[u8]) -> Result<(u8, Vec<u8>)> {
     match bytes.split_last_chunk() {
-        Some((body, sum)) if checksum(body).to_le_bytes() == *sum => {
-            let (_, serialized) = decode_versioned(version, body)?;
-            postcard::from_bytes(&serialized).map_err(Error::damaged)
-        }
+        Some((body, sum)) if checksum(body).to_le_bytes() == *sum => decode_versioned(newest, body),
         _ => Err(Error::damaged("it fails its checksum")),
     }
+}
+
+fn deserialize<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(Error::damaged)
 }

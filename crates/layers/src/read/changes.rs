@@ -3,18 +3,21 @@
 //! The answer may have keys too many, never too few. Memtables and directories give it, and blocks
 //! are read only for a run that has versions on both sides of an end.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
+use futures::{StreamExt, stream};
 use silt_base::{Error, Key, KeyRange, KeySet, Lsn, Result, planted};
 
 use super::parts::{Parts, Stop};
 use crate::erasures::Erasures;
-use crate::format::Directory;
+use crate::format::{Directory, LayerRecord};
 use crate::storage::{Layer, Reuse};
 use crate::timeline::Core;
 
-/// With more layers to look at, which is about 8 GiB of them, every key is said to have changed.
-const LAYERS_MAX: usize = 512;
+/// How many directories one answer loads. Of further layers it takes all keys between their bounds.
+const DIRECTORIES_MAX: usize = 512;
+const DIRECTORIES_AT_ONCE: usize = 16;
 /// How much one answer decompresses. Beyond it, all keys of a layer are said to have changed.
 const SIFTED_BYTES_MAX: u64 = 256 << 20;
 const BLOCKS_AT_ONCE: usize = 32;
@@ -38,14 +41,16 @@ impl Core {
         }
         let (snapshot, interval) = (self.snapshot(), Interval { after, upto });
         snapshot.check_readable(self, upto)?;
-        let runs = snapshot.runs().filter(|run| interval.overlaps(run.after, run.upto));
+        let runs = snapshot
+            .runs()
+            .filter(|run| interval.overlaps(run.after, run.upto.max(snapshot.folded_upto)));
         let layers = runs.flat_map(|run| run.layers.iter().map(move |layer| (run, layer)));
         let mut layers = Vec::from_iter(layers);
         layers.retain(|(_, it)| it.record.newest > after || it.record.has_erasures);
         // Before the first LSN that is kept, garbage collection drops an erasure together with the
         // versions that it hides. After it, every key that changed leaves a trace.
         let is_kept = snapshot.kept.keeps(after);
-        if !is_kept && !planted::is_on("changes-since-a-dropped-lsn") || layers.len() > LAYERS_MAX {
+        if !is_kept && !planted::is_on("changes-since-a-dropped-lsn") {
             return Ok(KeySet::all());
         }
 
@@ -58,9 +63,17 @@ impl Core {
             }
         }
         let (mut changed, mut budget) = (KeySet::default(), SIFTED_BYTES_MAX);
-        for (run, layer) in layers {
+        if layers.len() > DIRECTORIES_MAX {
+            layers.sort_by_key(|(_, layer)| Reverse(width(&layer.record)));
+            found.extend(layers.drain(DIRECTORIES_MAX..).map(|(_, layer)| layer.record.keys()));
+        }
+        let loads = Vec::from_iter(layers.iter().map(|&(_, layer)| {
             let load = |parts: &mut Parts| parts.directory(self, layer).ok_or(Stop::Lacking);
-            let directory = Parts::new(&self.shared.cache).complete(load).await?;
+            Parts::new(&self.shared.cache).complete(load)
+        }));
+        let mut directories = stream::iter(loads).buffered(DIRECTORIES_AT_ONCE);
+        for (run, layer) in layers {
+            let directory = directories.next().await.expect("each layer has a load")?;
             found.extend(interval.erased(&directory.erasures));
             if found.len() > ranges_max {
                 changed = changed.union(found.drain(..)).widened(ranges_max);
@@ -120,6 +133,13 @@ impl Interval {
         let erasures = erasures.iter().filter(|_| !planted::is_on("changes-omit-erasures"));
         erasures.filter(move |it| self.contains(it.position)).map(|it| it.range())
     }
+}
+
+/// Orders layers by how much their bounds may take in that did not change. A bulk write's are tight.
+fn width(&LayerRecord { first, last, .. }: &LayerRecord) -> impl Ord + use<> {
+    let (objects, parts) = (first.object.abs_diff(last.object), first.part.abs_diff(last.part));
+    let blocks = first.block.abs_diff(last.block);
+    (first.kind != last.kind, first.space != last.space, objects, parts, blocks)
 }
 
 fn only(key: Key) -> KeyRange {

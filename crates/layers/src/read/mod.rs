@@ -19,7 +19,7 @@ use self::chain::{Chain, Purpose};
 use self::parts::{Parts, Stop};
 use self::walk::Walk;
 use crate::storage::Reuse;
-use crate::timeline::Core;
+use crate::timeline::{Core, Snapshot};
 use crate::version::Tag;
 
 /// How many keys of a batch load their blocks together. It bounds the memory that a read pins.
@@ -106,11 +106,35 @@ impl Core {
         self.shard().holds(key).then_some(()).ok_or_else(stray)
     }
 
+    /// Where a read at `at` goes on. An image is the same at every position, but must know which is
+    /// read, since it may have lost layers that only earlier ones need.
+    pub fn position_in_parent(&self, at: Lsn) -> Lsn {
+        if self.forks_from_image() { at } else { at.min(self.start) }
+    }
+
+    pub fn forks_from_image(&self) -> bool {
+        self.parent.as_ref().is_some_and(|parent| parent.parent.is_none())
+    }
+
+    /// Checks a position that [`Self::lineage`] gave against the `snapshot` that will be read.
+    fn check_entry(self: &Arc<Self>, core: &Self, snapshot: &Snapshot, at: Lsn) -> Result<()> {
+        if core.parent.is_none() && !snapshot.kept.keeps(at) {
+            let mut line = std::iter::successors(Some(self), |core| core.parent.as_ref());
+            if let Some(root) = line.find(|core| core.forks_from_image()) {
+                root.snapshot().check_readable(root, at)?;
+                // Its ingest may be what reads, and can get past this only with a newer manifest.
+                root.refresh_in_background();
+                return Err(Error::unavailable(format_args!("{} is out of date here", root.home)));
+            }
+        }
+        snapshot.check_readable(core, at)
+    }
+
     /// This timeline and its ancestors, each with the position at which a read at `at` sees it.
     /// Those that fork at or after that position have nothing to say, and are left out.
     fn lineage(self: &Arc<Self>, at: Lsn) -> impl Iterator<Item = (&Arc<Self>, Lsn)> {
         std::iter::successors(Some((self, at)), |&(core, at)| {
-            Some((core.parent.as_ref()?, at.min(core.start)))
+            Some((core.parent.as_ref()?, core.position_in_parent(at)))
         })
         .filter(|(core, at)| *at > core.start || core.parent.is_none())
     }

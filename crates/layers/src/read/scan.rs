@@ -58,7 +58,7 @@ impl Core {
             Candidates { range, shard: self.shard(), count, keys: BTreeSet::new() };
         for (core, at) in self.lineage(at) {
             let snapshot = core.snapshot();
-            snapshot.check_readable(core, at)?;
+            self.check_entry(core, &snapshot, at)?;
             for memtable in snapshot.memtables().filter(|memtable| memtable.after < at) {
                 candidates.offer(memtable.contents.read().keys(candidates.range.clone()));
             }

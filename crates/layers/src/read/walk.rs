@@ -44,7 +44,7 @@ impl Core {
             let snapshot = core.snapshot();
             let is_ancestor = !Arc::ptr_eq(core, self);
             if going(walks).any(|walk| walk.needs_check(is_ancestor)) {
-                snapshot.check_readable(core, at)?;
+                self.check_entry(core, &snapshot, at)?;
             }
             core.visit(&snapshot, walks, at, parts)?;
         }

@@ -10,7 +10,7 @@
 //! is one too, since a reader that has adopted it has no copy of its own any more. It also holds
 //! what it has inherited of that WAL. One that is damaged may go any distance.
 //!
-//! A manifest's rank makes [the newest sort first](newest_first). An image has just one, with no rank.
+//! A manifest's rank makes [the newest sort first](newest_first). An image's have no rank.
 //!
 //! No name ever holds two different contents, so a request that lands late changes nothing.
 
@@ -165,6 +165,11 @@ impl Home {
     pub async fn newest_manifest_name(self, objects: &Objects) -> Result<Option<ManifestName>> {
         let paths = newest_first::newest(objects, &self.manifests(), 1).await?;
         Ok(paths.iter().filter_map(ManifestName::parse).max())
+    }
+
+    /// All that lies in the folder of layers.
+    pub async fn layer_paths(self, objects: &Objects) -> Result<Vec<Path>> {
+        list(objects, &self.prefix().join("layers")).await
     }
 
     /// Succeeds if object storage takes a layer of `bytes`. What a failure leaves is an orphan.

@@ -88,8 +88,8 @@ impl Core {
 /// far. They are a deposed owner's, whose manifest holds them.
 fn doubt_beyond(current: &mut Snapshot, position: Lsn) {
     let end = current.unconfirmed.first().map_or(current.stored_upto, |run| run.after);
-    // Below its horizon a run lacks some changes.
-    if end <= position || current.kept.horizon > position {
+    // Below its horizon a run lacks some changes, and folded runs are out of order.
+    if end <= position || current.kept.horizon.max(current.folded_upto) > position {
         return;
     }
     let (mut runs, mut after) = (Vec::new(), position);

@@ -1,8 +1,8 @@
 //! One shard of one timeline: its handle, and the ways in which its contents change.
 //!
-//! Locks are taken in this order: a draft turn, a stored run's claim, a merge turn, `appending` or
-//! `flushing`, `publishing`, a local or upload turn, and last the snapshot's, which is never held
-//! across a wait. A read may take `publishing`, to reload.
+//! Locks are taken in this order: a draft turn or the right to clean, a stored run's claim, a merge
+//! turn, `appending` or `flushing`, `publishing`, a local or upload turn, and last the snapshot's,
+//! which is never held across a wait. A read may take `publishing`, to reload.
 
 mod append;
 mod background;

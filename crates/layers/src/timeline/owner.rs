@@ -20,6 +20,7 @@ use silt_objects::classify;
 
 use super::owner_epoch::HeldOwnerEpoch;
 use super::{Core, Snapshot};
+use crate::compaction::Cleanups;
 use crate::format::{LayerId, LayerRecord, OwnerEpoch};
 use crate::metrics::METRICS;
 use crate::residency::Use;
@@ -45,6 +46,7 @@ pub struct Ownership {
     /// The manifest that it started from.
     inherited: Option<ManifestName>,
     ledger: Mutex<Ledger>,
+    pub cleanups: Cleanups,
 }
 
 #[derive(Default)]
@@ -102,8 +104,8 @@ impl Core {
                 self.home
             )));
         }
-        let (inherited, ledger) = (snapshot.manifest, Mutex::default());
-        let ownership = Arc::new(Ownership { held, confirm, inherited, ledger });
+        let (inherited, (ledger, cleanups)) = (snapshot.manifest, Default::default());
+        let ownership = Arc::new(Ownership { held, confirm, inherited, ledger, cleanups });
         let inherited = snapshot.stored.iter().flat_map(|run| &run.layers);
         ownership.enter(inherited.filter(|layer| layer.record.shard == self.shard()).cloned());
         // The last owner may have ended before it could report these.

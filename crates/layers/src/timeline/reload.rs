@@ -10,7 +10,7 @@ use super::{Core, Snapshot};
 use crate::format::Manifest;
 use crate::memtable::Memtable;
 use crate::metrics::METRICS;
-use crate::storage::{Home, Layer, ManifestName};
+use crate::storage::{Layer, ManifestName};
 
 /// How often a salvage may fall short through no fault of the manifest.
 const CLOCK_STEPS_MAX: u32 = 3;
@@ -24,7 +24,7 @@ struct Attempt {
 }
 
 impl Core {
-    pub(super) async fn refresh(&self) -> Result<()> {
+    pub async fn refresh(&self) -> Result<()> {
         self.refresh_beyond(Lsn::ZERO).await
     }
 
@@ -39,7 +39,7 @@ impl Core {
     /// For a timeline that was opened from a remembered manifest. It is as safe as a reader that
     /// stayed open: it refuses LSNs that it lacks, and reloads when a layer or the WAL is gone. So
     /// nothing waits for this, which only spares it those detours.
-    pub(super) fn refresh_in_background(self: &Arc<Self>) {
+    pub fn refresh_in_background(self: &Arc<Self>) {
         let (home, objects) = (self.home, self.shared.objects.clone());
         let (core, known) = (Arc::downgrade(self), self.snapshot().manifest);
         let refresh = async move {
@@ -126,8 +126,8 @@ impl Core {
 
     /// Reacts to a layer that could not be read. Returns `Ok` if the timeline no longer needs it.
     pub async fn recover(&self, layer: &Layer, error: Error) -> Result<()> {
-        match (error.kind(), self.home) {
-            (ErrorKind::Damaged | ErrorKind::NotFound, _)
+        match error.kind() {
+            ErrorKind::Damaged | ErrorKind::NotFound
                 if layer.is_spilled() || layer.is_overflow() || layer.is_held =>
             {
                 if self.needs(layer) {
@@ -136,8 +136,8 @@ impl Core {
                 }
                 return Ok(());
             }
-            (ErrorKind::NotFound, Home::Timeline(_)) if self.needs(layer) => self.refresh().await?,
-            (ErrorKind::NotFound, _) => {}
+            ErrorKind::NotFound if self.needs(layer) => self.refresh().await?,
+            ErrorKind::NotFound => {}
             _ => return Err(error),
         }
         match self.needs(layer) {

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use silt_base::{Error, Lsn, Result, Retention};
+use silt_base::{Error, KeySet, Lsn, Result, Retention};
 
 use super::{Core, Ownership};
-use crate::format::{Manifest, Survey};
+use crate::format::{Manifest, Surveys};
 use crate::memtable::Memtable;
 use crate::sorted_run::SortedRun;
 use crate::storage::{Home, ManifestName};
@@ -14,7 +14,7 @@ use crate::store::Shared;
 /// Invariants: `stored`, `spilled`, `frozen` and `open`, each oldest first, cover the positions
 /// after the timeline's start in that order and without overlap. They hold all that a read at any
 /// position in `kept` needs, so a read that checks its position against the snapshot that it walks
-/// cannot race with cleanup.
+/// cannot race with cleanup. Up to `folded_upto`, the order of stored runs holds only key by key.
 #[derive(Clone)]
 pub struct Snapshot {
     /// Runs in object storage: those of `manifest`, and an owner's work since.
@@ -32,7 +32,10 @@ pub struct Snapshot {
     pub open: Arc<Memtable>,
     /// Only shrinks, while the stored runs descend from one manifest.
     pub kept: Arc<Retention>,
-    pub survey: Arc<Survey>,
+    /// These three are as in [`Manifest`].
+    pub surveys: Arc<Surveys>,
+    pub folded_upto: Lsn,
+    pub freed: Arc<KeySet>,
     /// The manifest that was last adopted or written.
     pub manifest: Option<ManifestName>,
     pub ownership: Option<Arc<Ownership>>,
@@ -68,7 +71,9 @@ impl Snapshot {
             frozen: Vec::new(),
             open: Arc::new(Memtable::new(manifest.position, shared.unflushed.empty_charge())),
             kept: Arc::new(manifest.kept),
-            survey: Arc::new(manifest.survey),
+            surveys: Arc::new(manifest.surveys),
+            folded_upto: manifest.folded_upto,
+            freed: Arc::new(manifest.freed),
             manifest: name,
             ownership: None,
         })
@@ -80,7 +85,9 @@ impl Snapshot {
             position: self.stored_upto,
             runs: self.stored.iter().map(|run| run.to_record()).collect(),
             kept: Retention::clone(&self.kept),
-            survey: Survey::clone(&self.survey),
+            surveys: Surveys::clone(&self.surveys),
+            folded_upto: self.folded_upto,
+            freed: KeySet::clone(&self.freed),
         }
     }
 
@@ -126,7 +133,7 @@ impl Snapshot {
                 describe(&self.kept)
             )));
         }
-        if at > self.open.after && at > self.open.ingested() {
+        if core.parent.is_some() && at > self.open.after && at > self.open.ingested() {
             return Err(Error::unavailable(format_args!(
                 "{home} is ingested up to {}, not yet to {at}",
                 self.open.ingested()

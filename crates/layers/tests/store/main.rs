@@ -5,6 +5,7 @@ mod damage;
 mod erasures;
 mod history;
 mod large_records;
+mod large_tenants;
 mod last_copy;
 mod limits;
 mod merges;

@@ -55,6 +55,7 @@ impl Cluster {
                 layer_bytes: pick(&[1_000, 5_000, 1 << 20]),
                 chunk_bytes: pick(&[500, 4_096]),
                 merge_width: pick(&[2, 3, 6]),
+                section_layers: pick(&[1, 4, 128]),
             };
             if self.is_cramped {
                 options.free_bytes = |_| Some(0);

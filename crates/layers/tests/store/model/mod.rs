@@ -6,17 +6,19 @@ mod truth;
 
 use std::collections::HashMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
+use object_store::memory::InMemory;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use silt_base::{Change, ErrorKind, Key, Lsn, Result, Shard, Value, planted};
-use silt_layers::{delete_timeline, scrub_timeline};
+use silt_base::{Change, ErrorKind, Key, Lsn, Result, Retention, Shard, Value, planted};
+use silt_layers::{Owner, Tuning, delete_timeline, scrub_image, scrub_timeline};
 
 use self::cluster::Cluster;
 use self::truth::Truth;
-use crate::support::{START, World, noise, quiesce};
+use crate::support::{IMAGE, START, World, noise, quiesce};
 
 const STEPS: usize = 300;
 const SERVERS: usize = 3;
@@ -97,6 +99,12 @@ fn tolerate<T>(outcome: Result<T>) {
     }
 }
 
+/// The first branch is the only one that forks from the image, as in a tenant that was imported.
+async fn clean(owner: Owner, branch: usize, retention: Retention) -> Result<()> {
+    owner.clean(&retention).await?;
+    if branch == 0 { owner.free_image().await } else { Ok(()) }
+}
+
 impl Cluster {
     async fn new(seed: u64, is_cramped: bool) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
@@ -109,8 +117,9 @@ impl Cluster {
         let image = inherited.zip(0..).map(|(key, seed)| (*key, noise(seed, 100))).collect();
         let mut truth = Truth { keys, image, branches: Vec::new() };
         truth.fork(None, START);
+        let tiny_layers = Tuning { block_bytes: 1, layer_bytes: 1, ..Tuning::default() };
         let mut cluster = Self {
-            world: World::with_image(truth.image.clone()).await,
+            world: World::tuned(Arc::new(InMemory::new()), truth.image.clone(), tiny_layers).await,
             truth,
             shard: *[Shard::WHOLE, Shard { number: 0, count: 2 }].choose(&mut random).unwrap(),
             chain_max: *[2, 5, 64].choose(&mut random).unwrap(),
@@ -135,13 +144,14 @@ impl Cluster {
             66..76 => self.clean(usual, branch).await,
             76..81 => self.fork_or_lease(branch),
             81..84 => self.give_up(branch).await,
-            84..88 => self.crash(usual, branch).await,
+            84..88 => self.crash(usual, branch, 80).await,
             88..92 => {
                 let chance = *[0.0, 0.0, 0.01, 0.1].choose(&mut self.random).unwrap();
                 self.servers[anyone].node.link.faults.lock().failure_chance = chance;
             }
             92..94 => self.servers[anyone].open.clear(),
             94..96 => self.damage_local_files(anyone),
+            96 => self.clean_in_relays(usual, branch).await,
             _ => tokio::time::sleep(Duration::from_millis(self.random.random_range(0..500))).await,
         }
     }
@@ -240,21 +250,34 @@ impl Cluster {
         let retention =
             if self.random.random_bool(0.1) { stale } else { self.truth.retention(branch) };
         match self.owner(server, branch).await {
-            Ok(owner) => drop(tokio::spawn(async move { owner.clean(&retention).await })),
+            Ok(owner) => drop(tokio::spawn(clean(owner, branch, retention))),
             failure => tolerate(failure),
         }
     }
 
     /// Kills a server at some step of an upload or a cleanup.
-    async fn crash(&mut self, server: usize, branch: usize) {
+    async fn crash(&mut self, server: usize, branch: usize, steps_max: u64) {
         if let Ok(owner) = self.owner(server, branch).await {
-            let steps = self.random.random_range(0..80);
+            let steps = self.random.random_range(0..steps_max);
             self.servers[server].node.cut_after(steps);
             tolerate(self.upload(server, branch).await);
-            tolerate(owner.clean(&self.truth.retention(branch)).await);
+            tolerate(clean(owner, branch, self.truth.retention(branch)).await);
         }
         self.servers[server].node.cut_after(0);
         self.servers[server] = self.start_server();
+    }
+
+    /// Gives up history, and has one owner after another die amid the cleanup. Each leaves some
+    /// sections folded and others not, and all of that must read right.
+    async fn clean_in_relays(&mut self, server: usize, branch: usize) {
+        let (horizon, keys) = (self.pick_kept(branch), self.truth.keys.clone());
+        let truth = &mut self.truth.branches[branch];
+        truth.horizon = truth.horizon.max(horizon);
+        for turn in 0..SERVERS {
+            self.crash((server + turn) % SERVERS, branch, 300).await;
+            let at = self.pick_kept(branch);
+            self.check((server + turn) % SERVERS, branch, at, &keys).await;
+        }
     }
 
     fn damage_local_files(&mut self, server: usize) {
@@ -290,5 +313,6 @@ impl Cluster {
     async fn assert_intact(&self, branch: usize) {
         let scrub = scrub_timeline(&self.world.objects, self.name(branch)).await.unwrap();
         assert_eq!(scrub.problems, [""; 0]);
+        assert_eq!(scrub_image(&self.world.objects, IMAGE).await.unwrap().problems, [""; 0]);
     }
 }

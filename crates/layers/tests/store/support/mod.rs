@@ -132,8 +132,16 @@ impl World {
     }
 
     pub async fn on(objects: Objects, contents: impl IntoIterator<Item = (Key, Bytes)>) -> Self {
+        Self::tuned(objects, contents, small_tuning()).await
+    }
+
+    pub async fn tuned(
+        objects: Objects,
+        contents: impl IntoIterator<Item = (Key, Bytes)>,
+        tuning: Tuning,
+    ) -> Self {
         let world = Self { objects, generations: Arc::default() };
-        let mut writer = ImageWriter::with_tuning(world.objects.clone(), IMAGE, small_tuning());
+        let mut writer = ImageWriter::with_tuning(world.objects.clone(), IMAGE, tuning);
         for (key, value) in contents {
             writer.put(key, &value).await.unwrap();
         }
