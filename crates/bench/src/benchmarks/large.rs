@@ -7,14 +7,17 @@ use std::time::{Duration, Instant};
 use futures::future::try_join_all;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use silt_api::{CreateTenant, NodeRole};
+use silt_api::{CreateTenant, NodeRole, UpdateTenant};
 use silt_base::{ImageId, Key, Lsn, Result, Shard, TenantId, TimelineId, parse_size};
 use silt_layers::{ImageWriter, Origin, Store, TimelineName};
 
-use crate::application::Documents;
-use crate::harness::{Branch, Cluster, Report, Samples, choose_seed, milliseconds, progress};
+use crate::application::{Documents, SparseTable};
+use crate::harness::{
+    Branch, Cluster, Report, Samples, Session, choose_seed, milliseconds, progress,
+};
 
 const TABLES: u64 = 4;
+const SMALL_BYTES: u64 = 10 << 20;
 const CACHE_SHARE_GOAL: f64 = 0.1;
 const SYNTHESIZED_BYTES: u64 = 2 << 40;
 const OPEN_GOAL_MS: f64 = 1000.0;
@@ -25,6 +28,12 @@ pub struct Options {
     /// How much data is loaded
     #[arg(long, default_value = "20GiB", value_parser = parse_size)]
     size: u64,
+    /// Put one small row on each page, so that many pages load quickly and take little space
+    #[arg(long)]
+    sparse: bool,
+    /// Forks that are timed, of this tenant and of a small one
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
+    forks: u32,
     /// How many shards it is striped over
     #[arg(long, default_value_t = 4)]
     shards: u8,
@@ -36,58 +45,147 @@ pub struct Options {
     seed: Option<u64>,
 }
 
+enum Table {
+    Dense(Documents),
+    Sparse(SparseTable),
+}
+
 pub async fn run(cluster: &Cluster, options: Options) -> Result<Report> {
     let random = &mut SmallRng::seed_from_u64(choose_seed(options.seed));
-    let request = CreateTenant { shards: Some(options.shards), ..CreateTenant::named("large") };
-    let main = cluster.create_tenant(request).await?;
-    let mut report = Report::new("large");
+    let create = |name| {
+        cluster.create_tenant(CreateTenant {
+            shards: Some(options.shards),
+            ..CreateTenant::named(name)
+        })
+    };
+    let (main, small) = (create("large").await?, create("small").await?);
+    let mut report = Report::new(if options.sparse { "large-sparse" } else { "large" });
+    let small_tables = load(&small, SMALL_BYTES.min(options.size), options.sparse, random).await?;
 
     progress(format_args!("loading {:.0} MiB", options.size as f64 / MEBIBYTE));
     let started = Instant::now();
-    let tables = Documents::load_many(&main.url, TABLES, options.size, random).await?;
+    let tables = load(&main, options.size, options.sparse, random).await?;
     let size = main.connect().await?.number("select pg_database_size(current_database())").await?;
-    let speed = |since: Instant| size as f64 / MEBIBYTE / since.elapsed().as_secs_f64();
-    main.stop_compute().await?;
-    main.upload().await?;
     report.figure("database_bytes", size as f64);
-    report.figure("load_and_upload_mib_per_second", speed(started));
-    report.figure("stored_bytes_per_live_byte", main.stored_bytes().await? / size as f64);
+    report.figure("load_and_upload_mib_per_second", speed(size as f64, started));
+    main.stop_compute().await?;
+    let stored = main.stored_bytes().await?;
+    report.figure("stored_bytes_per_live_byte", stored / size as f64);
+
+    progress("forking it, in turns with a small tenant");
+    let (mut of_large, mut of_small) = (Vec::new(), Vec::new());
+    for number in 0..options.forks {
+        of_large.push(time_fork(&main, number, &tables[0], random).await?);
+        of_small.push(time_fork(&small, number, &small_tables[0], random).await?);
+    }
+    report.distribution("fork_to_answer_ms", "large", Samples::of_durations(of_large));
+    report.distribution("fork_to_answer_ms", "small", Samples::of_durations(of_small));
+
+    clean_and_scrub(cluster, &main, stored, &mut report).await?;
 
     progress("reading it back on a new compute, with empty caches");
     cluster.api.evict(&main.tenant).await?;
-    let selects = select_at_random(&main, &tables, options.selects, random).await?;
-    report.distribution("select_ms", "a random row", selects);
+    let started = Instant::now();
+    cluster.api.page(&main.tenant, &main.name, "pg_xact/0", None).await?;
+    report.goal("open_a_shard_and_read_a_page_ms", milliseconds(started.elapsed()), OPEN_GOAL_MS);
+    let (session, mut selects) = (main.connect().await?, Vec::new());
+    for table in tables.iter().cycle().take(options.selects) {
+        selects.push(table.select(&session, random).await?);
+    }
+    report.distribution("select_ms", "a random row", Samples::of_durations(selects));
     let started = Instant::now();
     try_join_all(tables.iter().map(|table| table.check_every_row(&main.url))).await?;
-    report.figure("scan_mib_per_second", speed(started));
+    report.figure("scan_mib_per_second", speed(size as f64, started));
 
-    report_limits(cluster, size, &mut report).await?;
+    report_limits(cluster, stored, &mut report).await?;
     let open_time = milliseconds(open_synthesized_shard().await?);
     report.goal("open_a_synthesized_2_tb_shard_ms", open_time, OPEN_GOAL_MS);
     Ok(report)
 }
 
-async fn select_at_random(
-    branch: &Branch,
-    tables: &[Documents],
-    count: usize,
-    random: &mut impl Rng,
-) -> Result<Samples> {
-    let (session, mut times) = (branch.connect().await?, Vec::new());
-    for table in tables.iter().cycle().take(count) {
-        times.push(table.select(&session, random.random_range(0..table.rows())).await?);
-    }
-    Ok(Samples::of_durations(times))
+fn speed(bytes: f64, since: Instant) -> f64 {
+    bytes / MEBIBYTE / since.elapsed().as_secs_f64()
 }
 
-async fn report_limits(cluster: &Cluster, size: u64, report: &mut Report) -> Result<()> {
+/// Returns once the tables are in object storage, and the compute has stopped.
+async fn load(
+    branch: &Branch,
+    bytes: u64,
+    is_sparse: bool,
+    random: &mut impl Rng,
+) -> Result<Vec<Table>> {
+    let tables = if is_sparse {
+        let loads = (0..TABLES).map(|number| {
+            SparseTable::new(format!("sparse_{number}"), bytes / TABLES, random).load(&branch.url)
+        });
+        try_join_all(loads).await?.into_iter().map(Table::Sparse).collect()
+    } else {
+        let tables = Documents::load_many(&branch.url, TABLES, bytes, random).await?;
+        tables.into_iter().map(Table::Dense).collect()
+    };
+    branch.stop_compute().await?;
+    branch.upload().await.map(|()| tables)
+}
+
+/// From asking for a fork to its first checked row.
+async fn time_fork(
+    parent: &Branch,
+    number: u32,
+    table: &Table,
+    random: &mut impl Rng,
+) -> Result<Duration> {
+    let started = Instant::now();
+    let fork = parent.fork_to_use(format!("fork-{number}"), None, false).await?;
+    table.select(&fork.connect().await?, random).await?;
+    let took = started.elapsed();
+    fork.delete().await.map(|()| took)
+}
+
+/// Gives up all history, so that the cleanup has to go through all `stored` bytes.
+async fn clean_and_scrub(
+    cluster: &Cluster,
+    main: &Branch,
+    stored: f64,
+    report: &mut Report,
+) -> Result<()> {
+    progress("cleaning and scrubbing it");
+    let started = Instant::now();
+    let no_history = UpdateTenant { history_seconds: Some(0), ..UpdateTenant::default() };
+    cluster.api.update_tenant(&main.tenant, &no_history).await?;
+    main.clean().await?;
+    report.figure("cleanup_mib_per_second", speed(stored, started));
+    report.figure("stored_bytes_after_cleanup", main.stored_bytes().await?);
+    let started = Instant::now();
+    let scrub = cluster.api.scrub(&main.tenant).await?;
+    report.figure("scrub_mib_per_second", speed(scrub.bytes as f64, started));
+    scrub.problems.iter().for_each(|found| report.problem(found));
+    Ok(())
+}
+
+impl Table {
+    async fn select(&self, session: &Session, random: &mut impl Rng) -> Result<Duration> {
+        match self {
+            Self::Dense(table) => table.select(session, random.random_range(0..table.rows())).await,
+            Self::Sparse(table) => table.select(session, random).await,
+        }
+    }
+
+    async fn check_every_row(&self, url: &str) -> Result<()> {
+        match self {
+            Self::Dense(table) => table.check_every_row(url).await,
+            Self::Sparse(table) => table.check_every_row(url).await,
+        }
+    }
+}
+
+async fn report_limits(cluster: &Cluster, stored: f64, report: &mut Report) -> Result<()> {
     let nodes = cluster.api.nodes().await?;
     let figures = |name: &'static str| {
         let servers = nodes.iter().filter(|node| node.role == NodeRole::Pageserver);
         servers.filter_map(move |node| node.load.get(name).copied())
     };
     let caches: u64 = figures("cache_limit_bytes").sum();
-    report.goal("all_caches_over_data", caches as f64 / size as f64, CACHE_SHARE_GOAL);
+    report.goal("all_caches_over_stored", caches as f64 / stored, CACHE_SHARE_GOAL);
     let peak = cluster.peak_memory(NodeRole::Pageserver);
     if let Some((peak, limit)) = peak.zip(figures("memory_limit_bytes").max()) {
         report.goal("page_server_peak_memory_mib", peak as f64 / MEBIBYTE, limit as f64 / MEBIBYTE);
