@@ -157,8 +157,18 @@ impl pages::Service for Scripted {
         Ok(through)
     }
 
-    async fn clean(&self, _: &Principal, _: Subject, _: Retention) -> Result<()> {
-        Ok(())
+    async fn clean(
+        &self,
+        _: &Principal,
+        _: Subject,
+        _: Retention,
+        _: bool,
+    ) -> Result<Option<pages::CleanupProgress>> {
+        Ok(None)
+    }
+
+    async fn cleanup_progress(&self, _: &Principal, _: Subject) -> Result<pages::CleanupProgress> {
+        Ok(pages::CleanupProgress::default())
     }
 
     async fn scrub(&self, _: &Principal, _: Subject) -> Result<ScrubReport> {

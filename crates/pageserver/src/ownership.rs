@@ -6,6 +6,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{FutureExt, TryFutureExt};
 use silt_base::{ErrorKind, Generation, Lsn, Result, Retention, Shard};
@@ -20,6 +21,8 @@ use crate::tenants::Tenant;
 
 /// A sibling's new claim supersedes ours too, so losing one does not yet mean that the shard moved.
 const CLAIMS_PER_CHORE_MAX: usize = 4;
+/// How long one call waits for a cleanup.
+const CLEANUP_PATIENCE: Duration = Duration::from_secs(10);
 
 /// One tenant's claims.
 #[derive(Default)]
@@ -105,8 +108,16 @@ impl Ownership {
         .await
     }
 
-    pub async fn clean(&self, retention: &Retention) -> Result<()> {
-        self.as_owner(|owner| async move { owner.clean(retention).await.map(drop) }).await
+    /// Returns false if the cleanup is still under way.
+    pub async fn clean(&self, retention: &Retention, frees_image: bool) -> Result<bool> {
+        let clean = |owner: Owner| async move {
+            let has_ended = owner.clean_within(retention, CLEANUP_PATIENCE).await?.is_some();
+            if has_ended && frees_image {
+                owner.free_image().await?;
+            }
+            Ok(has_ended)
+        };
+        self.as_owner(clean).await
     }
 
     async fn as_owner<T, Work: Future<Output = Result<T>>>(

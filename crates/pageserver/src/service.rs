@@ -9,8 +9,8 @@ use silt_base::{
 };
 use silt_objects::Objects;
 use silt_wire::protocol::pages::{
-    BYTES_PER_SCAN_MAX, Changes, KEYS_PER_READ_MAX, KEYS_PER_SCAN_MAX, Moment, Page, Pages,
-    Scanned, ScrubReport, Service, ShardResidency, Subject, WalFingerprint,
+    BYTES_PER_SCAN_MAX, Changes, CleanupProgress, KEYS_PER_READ_MAX, KEYS_PER_SCAN_MAX, Moment,
+    Page, Pages, Scanned, ScrubReport, Service, ShardResidency, Subject, WalFingerprint,
 };
 use silt_wire::{Principal, Role};
 
@@ -52,6 +52,11 @@ impl PageServer {
         let outcome = task.await.map_err(Error::internal)?;
         outcome.inspect_err(|error| tracing::warn!(%timeline, ?error, "a chore failed"))
     }
+}
+
+fn cleanup_progress_of(resident: &Resident) -> CleanupProgress {
+    let progress = resident.layers.owner().map(|it| it.cleanup_progress()).unwrap_or_default();
+    CleanupProgress { done_bytes: progress.done_bytes, total_bytes: progress.total_bytes }
 }
 
 impl Service for PageServer {
@@ -203,16 +208,28 @@ impl Service for PageServer {
         caller: &Principal,
         subject: Subject,
         retention: Retention,
-    ) -> Result<()> {
+        frees_image: bool,
+    ) -> Result<Option<CleanupProgress>> {
         if !retention.points.is_sorted() {
             return Err(Error::invalid("the points to keep are not in order"));
         }
-        let clean = |resident: Arc<Resident>| async move {
+        let clean = move |resident: Arc<Resident>| async move {
             // Cleanup rebuilds pages, whose first versions may lie in ancestors.
             resident.feed.catch_up_within(resident.layers.start(), UPLOAD_INGEST_WAIT).await?;
-            resident.ownership.clean(&retention).await
+            let has_ended = resident.ownership.clean(&retention, frees_image).await?;
+            Ok((!has_ended).then(|| cleanup_progress_of(&resident)))
         };
         self.chore(caller, subject, clean).await
+    }
+
+    async fn cleanup_progress(
+        &self,
+        caller: &Principal,
+        subject: Subject,
+    ) -> Result<CleanupProgress> {
+        let target = Target::to_manage(caller, subject)?;
+        let resident = self.open_timelines.find(&target, &target.lineage().timeline);
+        Ok(resident.map(|resident| cleanup_progress_of(&resident)).unwrap_or_default())
     }
 
     async fn scrub(&self, caller: &Principal, subject: Subject) -> Result<ScrubReport> {

@@ -352,6 +352,10 @@ impl Client {
         self.call(Method::POST, &path, |request| patiently(request.json(&body))).await
     }
 
+    pub async fn cleanup_progress(&self, tenant: &str, branch: &str) -> Result<CleanupProgress> {
+        self.call(Method::GET, &["tenants", tenant, "branches", branch, "cleanup"], nothing).await
+    }
+
     /// Returns once the branch and its ancestors keep only what someone can still read.
     pub async fn cleanup(&self, tenant: &str, branch: &str) -> Result<Cleaned> {
         let path = ["tenants", tenant, "branches", branch, "cleanup"];

@@ -35,6 +35,14 @@ pub struct Cleaned {
     pub points: u64,
 }
 
+/// How far the cleanups under way have come. Both are zero if there is none.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct CleanupProgress {
+    pub done_bytes: u64,
+    /// The stored history that may have enough garbage to be worth reading.
+    pub total_bytes: u64,
+}
+
 /// What a tenant keeps in object storage, its import included. The image of an empty database is
 /// shared by all tenants, and is not counted.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]

@@ -8,17 +8,18 @@
 //! 3. Only then read the pins. All that committed earlier are among them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::future::try_join_all;
-use silt_api::Timestamp;
+use silt_api::{CleanupProgress, Timestamp};
 use silt_base::{Lsn, Result, Retention, Shard, TenantId, TimelineId, planted};
 use silt_log_client::archive;
 use silt_objects::Objects;
 use silt_postgres::tail;
-use silt_wire::protocol::pages::Moment;
+use silt_wire::protocol::pages::{self, Moment};
 
-use super::{GcSchedule, LONG_CALL};
+use super::GcSchedule;
 use crate::cluster::Shards;
 use crate::computes::Computes;
 use crate::history::{self, History, window};
@@ -26,6 +27,8 @@ use crate::rows::{Milestone, Milestones, Pin, Rows, Timeline, TimelineRef, Uploa
 
 const PINS_PER_PAGE: usize = 1000;
 const WRITES_AT_ONCE: usize = 64;
+/// A call takes seconds, unless the owner must first ingest the ancestors' WAL.
+const CALL_TIMEOUT: Duration = Duration::from_secs(600);
 
 pub struct Cleaner {
     pub rows: Rows,
@@ -195,14 +198,43 @@ impl Cleaner {
 
     async fn apply(&self, timeline: &Timeline, retention: &Retention) -> Result<()> {
         let ancestry = &self.history.ancestry(timeline).await?;
-        let cleanups = Shard::all(timeline.tenant.shard_count).map(|shard| {
-            self.shards.ask_owner(timeline.tenant.id, shard, move |owner| async move {
-                owner
-                    .with_timeout(LONG_CALL)
-                    .clean(ancestry.subject(shard), retention.clone())
-                    .await
-            })
+        // Only a tenant that has the shared, empty image can get a second timeline with no parent.
+        let frees_image = timeline.parent.is_none()
+            && self
+                .rows
+                .tenant_until_purged(&timeline.tenant)
+                .await?
+                .is_some_and(|it| it.owns_image);
+        let cleanups = Shard::all(timeline.tenant.shard_count).map(|shard| async move {
+            let call = |owner: pages::Client| async move {
+                let owner = owner.with_timeout(CALL_TIMEOUT);
+                owner.clean(ancestry.subject(shard), retention.clone(), frees_image).await
+            };
+            while let Some(progress) =
+                self.shards.ask_owner(timeline.tenant.id, shard, call).await?
+            {
+                tracing::info!(timeline = %timeline.id, %shard, ?progress, "a cleanup goes on");
+            }
+            Ok(())
         });
         try_join_all(cleanups).await.map(drop)
+    }
+
+    /// Of the cleanups that are under way on `timeline` and its ancestors, whoever began them.
+    pub async fn progress(&self, timeline: &Timeline) -> Result<CleanupProgress> {
+        let mut sum = CleanupProgress::default();
+        for timeline in self.history.ancestry(timeline).await?.timelines() {
+            let ancestry = &self.history.ancestry(timeline).await?;
+            let answers = Shard::all(timeline.tenant.shard_count).map(|shard| {
+                self.shards.ask_owner(timeline.tenant.id, shard, move |owner| async move {
+                    owner.cleanup_progress(ancestry.subject(shard)).await
+                })
+            });
+            for answer in try_join_all(answers).await? {
+                sum.done_bytes += answer.done_bytes;
+                sum.total_bytes += answer.total_bytes;
+            }
+        }
+        Ok(sum)
     }
 }

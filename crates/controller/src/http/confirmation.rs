@@ -17,8 +17,8 @@ use crate::rows::{Decision, Read};
 const ACTIONS: [&str; 9] =
     ["start", "stop", "vouch", "evict", "warm", "scrub", "upload", "cleanup", "{piece}"];
 /// Likewise of reads that measure, or show how the nodes are doing. They go by what is in effect.
-const LIVE_READS: [&str; 6] =
-    ["storage", "residency", "authority", "nodes", "held-logs", "stranded-timelines"];
+const LIVE_READS: [&str; 7] =
+    ["storage", "cleanup", "residency", "authority", "nodes", "held-logs", "stranded-timelines"];
 /// Likewise of reads that lead to a branch's data. They show no settings, so they wait for none.
 const DATA_READS: [&str; 6] = ["url", "lsn", "{key}", "export", "compute", "logs"];
 

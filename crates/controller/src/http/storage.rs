@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::State;
 use serde::Deserialize;
-use silt_api::{AtQuery, Cleaned, Page, Residency, Uploaded};
+use silt_api::{AtQuery, Cleaned, CleanupProgress, Page, Residency, Uploaded};
 use silt_base::{Error, Result};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
@@ -16,7 +16,7 @@ pub fn routes() -> Routes {
     Routes::new()
         .routes(routes!(get_page))
         .routes(routes!(upload_branch))
-        .routes(routes!(clean_branch))
+        .routes(routes!(clean_branch, get_cleanup))
         .routes(routes!(warm_branch))
         .routes(routes!(get_residency))
 }
@@ -67,6 +67,15 @@ async fn clean_branch(State(controller): State<Shared>, on: OnBranch) -> Reply<C
         own.get_or_insert(Cleaned { horizon: kept.horizon, points: kept.points.len() as u64 });
     }
     Ok(Json(own.expect("an ancestry holds the timeline itself")))
+}
+
+/// Shows how far the cleanups of a branch and its ancestors have come, those that fell due included.
+#[utoipa::path(get, path = "/v1/tenants/{tenant}/branches/{branch}/cleanup", tag = "storage",
+    params(TenantName, BranchName), responses((status = OK, body = CleanupProgress)))]
+async fn get_cleanup(State(controller): State<Shared>, on: OnBranch) -> Reply<CleanupProgress> {
+    on.call.caller.require_operator()?;
+    let timeline = controller.branches.timeline(on.path()).await?;
+    Ok(Json(controller.cleaner.progress(&timeline).await?))
 }
 
 /// Has page servers download a branch and keep it on their disks, as a fork or a wake of it would.

@@ -207,7 +207,7 @@ impl Command {
                 output.show(&uploaded, format_args!("Uploaded {path} up to {}.", uploaded.lsn))
             }
             Self::Cleanup { path } => {
-                let kept = client.cleanup(&path.tenant, &path.branch).await?;
+                let kept = super::storage::clean_with_progress(&client, &path).await?;
                 let (horizon, points) = (kept.horizon, kept.points);
                 let text =
                     format!("{path} keeps all from {horizon} on, and {points} earlier points.");

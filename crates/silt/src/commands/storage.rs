@@ -1,12 +1,15 @@
-//! `silt page` and `silt scrub`.
+//! `silt page`, `silt scrub`, and the progress of `silt branch cleanup`.
 
 use std::fmt::Write;
 use std::path::PathBuf;
+use std::time::Duration;
 
+use silt_api::{Cleaned, Client};
 use silt_base::{Context as _, Error, Result};
 
-use super::arguments::BranchAt;
+use super::arguments::{BranchAt, BranchPath};
 use crate::context::Context;
+use crate::progress::Progress;
 
 const BYTES_PER_LINE: usize = 32;
 
@@ -50,6 +53,31 @@ fn dump(bytes: &[u8], text: &mut String) -> std::fmt::Result {
         }
     }
     Ok(())
+}
+
+/// Says nothing of a cleanup that is over in a moment.
+pub async fn clean_with_progress(client: &Client, path: &BranchPath) -> Result<Cleaned> {
+    const INTERVAL: Duration = Duration::from_secs(1);
+    let (mut progress, mut total) = (Progress::new("Cleaning"), 0);
+    let show = async {
+        loop {
+            tokio::time::sleep(INTERVAL).await;
+            let now = client.cleanup_progress(&path.tenant, &path.branch).await.unwrap_or_default();
+            if now.done_bytes < now.total_bytes {
+                // A shard that has finished no longer counts in the answer.
+                total = now.total_bytes.max(total);
+                progress.report(total - (now.total_bytes - now.done_bytes), total);
+            }
+        }
+    };
+    let cleaned = tokio::select! {
+        cleaned = client.cleanup(&path.tenant, &path.branch) => cleaned?,
+        never = show => never,
+    };
+    if total > 0 {
+        progress.report(total, total);
+    }
+    Ok(cleaned)
 }
 
 #[derive(clap::Args)]

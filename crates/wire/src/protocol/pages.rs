@@ -112,6 +112,13 @@ pub struct ScrubReport {
     pub reaches: Lsn,
 }
 
+/// The stored bytes that a cleanup has gone through, of those that it means to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CleanupProgress {
+    pub done_bytes: u64,
+    pub total_bytes: u64,
+}
+
 /// How much of a shard one page server holds on its disk. All is empty unless it is active there.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardResidency {
@@ -155,7 +162,10 @@ crate::service! {
     fn upload(subject: Subject, through: Lsn) -> Lsn;
 
     /// Has the owner drop the versions that `retention` does not keep, and any orphaned objects.
-    fn clean(subject: Subject, retention: Retention) -> ();
+    /// After a few seconds it says how far it has come, and goes on: call again until it says `None`.
+    ///
+    /// `frees_image` vouches that this timeline forks from the image, and that no other ever will.
+    fn clean(subject: Subject, retention: Retention, frees_image: bool) -> Option<CleanupProgress>;
 
     /// Checks that every object of this timeline and shard exists and is intact.
     fn scrub(subject: Subject) -> ScrubReport;
@@ -211,4 +221,7 @@ crate::service! {
 
     /// Keeps in object storage a compute host's record of which keys forks of `timeline` read.
     fn store_profile(subject: Subject, timeline: TimelineId, profile: Bytes) -> ();
+
+    /// All zero unless the subject's own timeline is being cleaned here. Opens nothing.
+    fn cleanup_progress(subject: Subject) -> CleanupProgress;
 }

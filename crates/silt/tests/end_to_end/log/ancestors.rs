@@ -47,7 +47,7 @@ async fn strand_a_fork(is_in_the_tail: bool) -> Cluster {
         for server in SERVERS.map(|node| credentials.server(node)) {
             let subject = || Subject { lineage: Some(lineage.clone()), shard: 0 };
             assert!(server.ingest(subject(), head, PATIENCE).await.unwrap() >= head);
-            server.clean(subject(), Retention::default()).await.ok();
+            server.clean(subject(), Retention::default(), false).await.ok();
         }
         manifest_of(&cluster, lineage.timeline.id)
     };
@@ -115,9 +115,9 @@ async fn strand_a_fork_beside_another_server() -> Cluster {
         let subject = || Subject { lineage: Some(lineage.clone()), shard: 0 };
         let upload_on = async |node| {
             let server = credentials.server(node);
-            server.clean(subject(), Retention::default()).await.ok()?;
+            server.clean(subject(), Retention::default(), false).await.ok()?;
             assert!(server.ingest(subject(), head, PATIENCE).await.unwrap() >= head);
-            server.clean(subject(), Retention::default()).await.ok().map(|_| node)
+            server.clean(subject(), Retention::default(), false).await.ok().map(|_| node)
         };
         let on_either = async || match upload_on(SERVERS[0]).await {
             None => upload_on(SERVERS[1]).await,

@@ -366,7 +366,7 @@ async fn a_rescue_keeps_an_upload_that_a_successor_s_manifest_outranks() {
     for server in SERVERS.map(|node| insider.0.server(node)) {
         let subject = || Subject { lineage: Some(insider.0.lineage.clone()), shard: 0 };
         assert!(server.ingest(subject(), head, PATIENCE).await.unwrap() >= head);
-        server.clean(subject(), Retention::default()).await.ok();
+        server.clean(subject(), Retention::default(), false).await.ok();
     }
     for node in SERVERS {
         cluster.kill_node(node).await;

@@ -41,7 +41,7 @@ async fn a_replaced_owner_that_wakes_deletes_nothing_and_serves_nothing_stale(bu
     let before: Vec<_> = cluster.tenant_objects().into_iter().map(read).collect();
     cluster.resume_node(zombie);
     let (server, horizon) = (controller.server(zombie), retention.horizon);
-    let cleaned = server.clean(subject.clone(), retention).await;
+    let cleaned = server.clean(subject.clone(), retention, false).await;
     let uploaded = server.upload(subject, horizon).await;
     for (path, bytes) in before {
         assert!(fs::read(&path).is_ok_and(|now| now == bytes), "{} was touched", path.display());

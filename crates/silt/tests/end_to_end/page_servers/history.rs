@@ -98,3 +98,41 @@ async fn overflow_that_a_page_server_left_after_a_purge_is_deleted() {
     until("the overflow is deleted", async || !left.exists()).await;
     assert!(needed.exists());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dropped_table_leaves_the_import_once_no_branch_can_read_it() {
+    /// 64 MB that do not compress, so that whole layers lie within the table.
+    const TABLES: &str = "create table kept as select 7 n;
+        create table bulk (body bytea);
+        alter table bulk alter body set storage plain;
+        insert into bulk select string_agg(sha512(int4send(n)), '')
+            from generate_series(1, 1000000) n group by n / 125";
+    let mut stock = silt_postgres::Stock::new().unwrap();
+    let mut initdb = tokio::process::Command::from(stock.command("initdb"));
+    silt_testkit::run(initdb.args(["-N", "-U", "postgres"])).await.success();
+    stock.start(&["fsync=off"]).unwrap();
+    let source = format!("postgresql:///postgres?user=postgres&host={}", stock.root().display());
+    silt_testkit::Session::connect(&source).await.execute(TABLES).await;
+
+    let cluster = without_host_cache().start().await;
+    let api = cluster.api().await;
+    cluster.silt(&format!("tenant import shop --from {source}")).await;
+    cluster.silt("branch create shop/old").await;
+    let imported = api.storage("shop").await.unwrap().bytes;
+    cluster.connect("shop/main --admin").await.execute("drop table bulk").await;
+    cluster.silt("compute stop shop/main").await;
+    let no_history = silt_api::UpdateTenant { history_seconds: Some(0), ..Default::default() };
+    api.update_tenant("shop", &no_history).await.unwrap();
+    let clean = async || {
+        cluster.silt("branch cleanup shop/main").await;
+        api.storage("shop").await.unwrap().bytes
+    };
+    assert!(clean().await >= imported);
+
+    cluster.silt("branch delete shop/old").await;
+    until("the import has shrunk", async || clean().await < imported - (30 << 20)).await;
+    api.evict("shop").await.unwrap();
+    assert_eq!(cluster.connect("shop/main --admin").await.rows("table kept").await, ["7"]);
+    assert_eq!(api.cleanup_progress("shop", "main").await.unwrap().done_bytes, 0);
+    cluster.silt("scrub").await;
+}

@@ -28,7 +28,7 @@ async fn a_compute_reaches_no_other_tenant_and_no_position_that_is_not_saved() {
     let refusals = [
         (server.read(theirs, head, vec![Key::MIN], false).await.err(), ErrorKind::Denied),
         (server.upload(OWN, head).await.err(), ErrorKind::Denied),
-        (server.clean(OWN, Default::default()).await.err(), ErrorKind::Denied),
+        (server.clean(OWN, Default::default(), false).await.err(), ErrorKind::Denied),
         (server.forget(victim.lineage.tenant, None).await.err(), ErrorKind::Denied),
         (server.read(OWN, Lsn::MAX, vec![Key::MIN], false).await.err(), ErrorKind::Unavailable),
         (server.read(OWN, Lsn::ZERO, vec![Key::MIN], false).await.err(), ErrorKind::NotKept),
