@@ -58,7 +58,8 @@ impl<'a> Merged<'a> {
         is_garbage: IsGarbage<'a>,
     ) -> Result<Self> {
         let mut cursors = Vec::new();
-        for run in runs {
+        let runs = Vec::from_iter(runs.iter().filter(|it| it.layers_in(keys.clone()).count() > 0));
+        for run in &runs {
             cursors.push(Cursor {
                 core,
                 run,
