@@ -166,3 +166,20 @@ async fn an_erasure_outlives_the_freed_layers_that_another_server_has_cached() {
         head = write_pages(&timeline, 3000..3010, seed).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn directories_that_do_not_fit_in_memory_come_from_the_local_disk() {
+    let world = World::new().await;
+    let (_, head) = write_twice(&world.node(), 0..PAGES).await;
+    // Room for a few of the 128 directories.
+    let node = world.node_with(0, |options| options.memory_cache_bytes = 16 << 10);
+    let timeline = node.root(name(1)).await;
+    timeline.make_resident();
+    quiesce().await;
+    let before = requests(&node);
+    for block in (0..500).map(|step| step * 1237 % PAGES) {
+        assert_pages(&timeline, block..block + 1, 1, head).await;
+        append(&timeline, [Change::Write(key(block), delta(0))]).await;
+    }
+    assert_eq!(requests(&node), before);
+}
