@@ -6,17 +6,16 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use silt_base::{Context, Error, ErrorKind, ImageId, Lsn, Result};
 use silt_objects::Objects;
-use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::TimelineName;
 use crate::format::{Block, LayerId, Manifest};
 use crate::image::image_manifest;
 use crate::storage::{Home, Layer};
+use crate::store::Shared;
 
-/// Each check holds a layer in memory, so all scrubs of a process share these.
+/// Each check holds a layer in memory.
 const LAYERS_AT_ONCE: usize = 8;
-static CHECKS: Semaphore = Semaphore::const_new(LAYERS_AT_ONCE);
 
 /// What a scrub read, and what was wrong with it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -44,24 +43,29 @@ pub async fn scrub_image(objects: &Objects, id: ImageId) -> Result<Scrub> {
     let mut scrub = Scrub::default();
     // Opening an image takes its first manifest, even if it has later ones.
     match image_manifest(objects, id).await {
-        Ok(_) => scrub_newest(objects, Home::Image(id)).await,
+        Ok(_) => scrub_newest(objects, Home::Image(id), None).await,
         Err(error) => scrub.note(error).map(|()| scrub),
     }
 }
 
 /// Checks the newest manifest of one shard, without its ancestors. Having none is no fault.
 pub async fn scrub_timeline(objects: &Objects, name: TimelineName) -> Result<Scrub> {
-    scrub_newest(objects, Home::Timeline(name)).await
+    scrub_newest(objects, Home::Timeline(name), None).await
 }
 
-async fn scrub_newest(objects: &Objects, home: Home) -> Result<Scrub> {
+/// Within a `store`, each check takes a merge turn, which bounds the memory of all scrubs together.
+pub(crate) async fn scrub_newest(
+    objects: &Objects,
+    home: Home,
+    store: Option<&Arc<Shared>>,
+) -> Result<Scrub> {
     let (mut scrub, mut checked, mut intact) = (Scrub::default(), None, HashSet::new());
     // The owner may be replacing layers, so a problem counts only if the manifest is still newest.
     while checked.is_none() || !scrub.problems.is_empty() {
         match home.newest_manifest(objects, checked).await {
             Ok(Some((name, manifest))) => {
                 checked = Some(name);
-                scrub = check(objects, home, manifest, &mut intact).await?;
+                scrub = check(objects, home, manifest, &mut intact, store).await?;
             }
             Ok(None) => break,
             Err(error) => return scrub.note(error).map(|()| scrub),
@@ -75,14 +79,23 @@ async fn check(
     home: Home,
     manifest: Manifest,
     intact: &mut HashSet<LayerId>,
+    store: Option<&Arc<Shared>>,
 ) -> Result<Scrub> {
     let mut scrub = Scrub { reaches: manifest.position, ..Scrub::default() };
     let mut layers = Vec::from_iter(manifest.runs.into_iter().flat_map(|run| run.layers));
     let unchecked = layers.iter().filter(|record| !intact.contains(&record.id));
     let unchecked = Vec::from_iter(unchecked.map(|record| Layer::stored(home, record.clone())));
     let start = |layer: Arc<Layer>| {
-        let objects = objects.clone();
-        let check = async move { check_layer(&objects, &layer).await.map(|()| layer.record.id) };
+        let (objects, store) = (objects.clone(), store.cloned());
+        let check = async move {
+            let _turn = match (store, home) {
+                (Some(store), Home::Timeline(name)) => {
+                    Some(store.merge_turns.take(name.tenant).await)
+                }
+                _ => None,
+            };
+            check_layer(&objects, &layer).await.map(|()| layer.record.id)
+        };
         AbortOnDropHandle::new(tokio::spawn(check))
     };
     let mut checks = stream::iter(unchecked).map(start).buffered(LAYERS_AT_ONCE);
@@ -99,7 +112,6 @@ async fn check(
 }
 
 async fn check_layer(objects: &Objects, layer: &Layer) -> Result<()> {
-    let _place = CHECKS.acquire().await;
     let (bytes, directory) = match layer.read_whole(objects).await {
         Err(error) if error.kind() == ErrorKind::NotFound => {
             return Err(Error::damaged(format_args!("{layer} is missing")));

@@ -233,10 +233,9 @@ impl Service for PageServer {
     }
 
     async fn scrub(&self, caller: &Principal, subject: Subject) -> Result<ScrubReport> {
-        let objects = self.open_timelines.pool().objects.clone();
-        let scrub = |resident: Arc<Resident>| async move {
-            silt_layers::scrub_timeline(&objects, resident.layers.name()).await
-        };
+        let store = self.open_timelines.store().clone();
+        let scrub =
+            |resident: Arc<Resident>| async move { store.scrub(resident.layers.name()).await };
         let found = self.chore(caller, subject, scrub).await?;
         let silt_layers::Scrub { layers, bytes, problems, reaches } = found;
         Ok(ScrubReport { objects: layers, bytes, problems, reaches })

@@ -4,12 +4,12 @@
 //! are read only for a run that has versions on both sides of an end.
 
 use std::cmp::Reverse;
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use futures::{StreamExt, stream};
 use silt_base::{Error, Key, KeyRange, KeySet, Lsn, Result, planted};
 
-use super::parts::{Parts, Stop};
+use super::parts::Parts;
 use crate::erasures::Erasures;
 use crate::format::{Directory, LayerRecord};
 use crate::storage::{Layer, Reuse};
@@ -67,13 +67,19 @@ impl Core {
             layers.sort_by_key(|(_, layer)| Reverse(width(&layer.record)));
             found.extend(layers.drain(DIRECTORIES_MAX..).map(|(_, layer)| layer.record.keys()));
         }
-        let loads = Vec::from_iter(layers.iter().map(|&(_, layer)| {
-            let load = |parts: &mut Parts| parts.directory(self, layer).ok_or(Stop::Lacking);
-            Parts::new(&self.shared.cache).complete(load)
-        }));
-        let mut directories = stream::iter(loads).buffered(DIRECTORIES_AT_ONCE);
-        for (run, layer) in layers {
-            let directory = directories.next().await.expect("each layer has a load")?;
+        let mut directories = VecDeque::new();
+        for (index, &(run, layer)) in layers.iter().enumerate() {
+            // A load may hold a lock that sifting needs, so none is left half done meanwhile.
+            if directories.is_empty() {
+                let load = |parts: &mut Parts| {
+                    let next = layers[index..].iter().take(DIRECTORIES_AT_ONCE);
+                    let loaded =
+                        next.filter_map(|(_, layer)| parts.directory(self, layer)).collect();
+                    parts.have_all().map(|()| loaded)
+                };
+                directories = Parts::new(&self.shared.cache).complete(load).await?;
+            }
+            let directory: Arc<Directory> = directories.pop_front().expect("it was loaded");
             found.extend(interval.erased(&directory.erasures));
             if found.len() > ranges_max {
                 changed = changed.union(found.drain(..)).widened(ranges_max);
