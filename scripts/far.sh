@@ -7,6 +7,9 @@
 #   far.sh [OPTION…] up HOST[:MS]…     only makes hosts; MS is the round trip to that one
 #   far.sh run HOST COMMAND…           runs a command on a host, where the others' names resolve
 #   far.sh check HOST HOST             measures the round trip and the throughput between two
+#   far.sh strike HOW:WHAT             causes a fault in the cluster, and prints the hosts that it hit
+#   far.sh mend                        restarts, thaws and reconnects all that was hit
+#   far.sh faults                      lists the usual faults, for `bench failover --faults`
 #   far.sh down                        ends every process on the hosts, and deletes all but the logs
 #
 #   --round-trip MS         between any two hosts [1.5]
@@ -17,6 +20,9 @@
 #
 # The cluster's hosts are control1-3, acceptor1-3, pages1-3, compute1-3, objects and client. They are
 # network namespaces with no route out, and share this machine's processors, memory, disk and clock.
+# HOW is kill, freeze, cut or slow. The last two hit a whole host: it loses every packet, or its round
+# trips take 100 ms longer. WHAT is acceptor, pageserver, controller, compute, gateway, etcd-leader,
+# s3, or zone: the four hosts with the number of etcd's leader. A frozen zone is also cut off.
 # FAR_DIR holds their files [/var/tmp/silt-far]; give each network that runs at once its own.
 # The cluster is bench-cluster.sh's, so SILT, BENCH and the SILT_* settings are passed on to that.
 set -euo pipefail
@@ -45,8 +51,9 @@ up() {
   (($#)) || fail "up needs the names of some hosts."
   ! is_up || fail "$dir is in use: take it down first."
   mkdir -p "$dir/logs"
-  rm -rf "$dir"/{ready,net,data,secrets}
-  mkdir "$dir/net"
+  rm -rf "$dir"/{ready,net,struck,data,secrets}
+  mkdir "$dir/net" "$dir/struck"
+  head -c $# /dev/zero >"$dir/links"
   cc -O2 -Wall -pthread -o "$dir/far" "${self%.sh}.c"
   local host round_trips=() process descriptors number=0
   for host; do
@@ -55,7 +62,7 @@ up() {
   done
   # This returns when the forwarder closes its output.
   setsid -f "$dir/far" "${option[mtu]}" "${option[gbit]}" "${round_trips[@]}" \
-    </dev/null 2>"$dir/logs/far.log" | cat >"$dir/ready"
+    <"$dir/links" 2>"$dir/logs/far.log" | cat >"$dir/ready"
   is_up || fail "$(<"$dir/logs/far.log")"
   read -r process descriptors <"$dir/ready"
   read -ra descriptors <<<"$descriptors"
@@ -73,12 +80,12 @@ run() {
     sh -c 'mount --bind "$0" /etc/hosts && hostname "$1" && shift && exec "$@"' "$dir/hosts" "$@"
 }
 
-# The processes in this network's namespaces, but for the forwarder.
+# The processes on one host or on all, but for the forwarder.
 inhabitants() {
   local forwarder process net
   read -r forwarder _ <"$dir/ready"
   for process in /proc/[0-9]*; do
-    for net in "$dir"/net/*; do
+    for net in "$dir"/net/${1:-*}; do
       if [[ $process/ns/net -ef $net && $process != /proc/$forwarder ]]; then
         echo "${process#/proc/}"
       fi
@@ -96,7 +103,7 @@ down() {
     done
     kill "$(cut -d' ' -f1 "$dir/ready")"
   fi
-  rm -rf "$dir"/{ready,net,hosts,far,data,secrets}
+  rm -rf "$dir"/{ready,net,struck,links,hosts,far,data,secrets}
 }
 
 check() {
@@ -154,9 +161,80 @@ cluster() {
   for host in "${starts[@]}"; do wait "$host"; done
 }
 
+etcd_leader() {
+  local tls=$dir/secrets/etcd
+  run client etcdctl --endpoints https://control1:2379,https://control2:2379,https://control3:2379 \
+    --cacert "$tls/ca.pem" --cert "$tls/client.pem" --key "$tls/client-key.pem" endpoint status |
+    awk -F', ' '$5 == "true" { gsub(/.*control|:2379/, "", $1); print $1; exit }'
+}
+
+set_link() {
+  local number
+  number=$(awk -v host="$1" '$2 == host { sub(/.*\./, "", $1); print $1 }' "$dir/hosts")
+  printf %s "$2" | dd of="$dir/links" bs=1 seek=$((number - 1)) conv=notrunc status=none
+}
+
+strike() {
+  local how=${1%%:*} what=${1#*:} leader hosts program=" serve ${1#*:} " host process victims=()
+  is_up || fail "No cluster is up in $dir."
+  [[ $how =~ ^(kill|freeze|cut|slow)$ ]] || fail "There is no fault $1. The top of this file lists them."
+  leader=$(etcd_leader)
+  [ -n "$leader" ] || fail "etcd has no leader."
+  case $what in
+  acceptor) hosts=(acceptor2) ;;
+  pageserver) hosts=(pages2) ;;
+  controller) hosts=("control$((leader == 1 ? 2 : 1))") ;;
+  compute | gateway) hosts=(compute2) ;;
+  etcd-leader) hosts=("control$leader") program='^etcd ' ;;
+  s3) hosts=(objects) program='test-s3 ' ;;
+  zone) hosts=({control,acceptor,pages,compute}"$leader") program='^etcd | serve ' ;;
+  *) fail "There is no fault $1. The top of this file lists them." ;;
+  esac
+  for host in "${hosts[@]}"; do
+    for process in $(inhabitants "$host"); do
+      [[ $(tr '\0' ' ' 2>/dev/null <"/proc/$process/cmdline") =~ $program ]] || continue
+      victims+=("$process")
+      # What `mend` needs to start it again.
+      [ "$how" != kill ] || {
+        printf '%s\0' "$host" "$(readlink "/proc/$process/fd/2")"
+        cat "/proc/$process"/{environ,cmdline}
+      } >"$dir/struck/killed-$process"
+    done
+  done
+  if [[ $how =~ cut|slow || $1 == freeze:zone ]]; then
+    for host in "${hosts[@]}"; do set_link "$host" "$([ "$how" = slow ] && echo s || echo c)"; done
+  fi
+  case $how in
+  kill) kill -KILL "${victims[@]}" ;;
+  freeze) kill -STOP "${victims[@]}" && echo "${victims[@]}" >>"$dir/struck/frozen" ;;
+  esac
+  echo "${hosts[@]}"
+}
+
+mend() {
+  local file saved
+  is_up || fail "No cluster is up in $dir."
+  dd if=/dev/zero of="$dir/links" bs="$(stat -c %s "$dir/links")" count=1 conv=notrunc status=none
+  [ ! -e "$dir/struck/frozen" ] || xargs kill -CONT <"$dir/struck/frozen"
+  ulimit -n "$(ulimit -Hn)"
+  for file in "$dir"/struck/killed-*; do
+    [ -e "$file" ] || continue
+    mapfile -d '' saved <"$file"
+    run "${saved[0]}" setsid -f env -i "${saved[@]:2}" >>"${saved[1]}" 2>&1 </dev/null
+  done
+  rm -f "$dir"/struck/*
+}
+
+# A gateway shares its host with a compute host, so cutting off one cuts off both.
+faults() {
+  echo {kill,freeze,cut}:{acceptor,pageserver,controller,compute,etcd-leader,zone,s3} \
+    {kill,freeze}:gateway | tr ' ' ,
+}
+
+export SILT_FAULT_SCRIPT=$self FAR_DIR=$dir
 [ "${*:1:2}" != "bench commit" ] || export STANDBYS=1
 case ${1:-} in
-up | run | check | down) "$@" ;;
+up | run | check | strike | mend | faults | down) "$@" ;;
 cluster) cluster; trap - EXIT ;;
 bench) cluster; on client "$@" ;;
 *) fail "Give one of the commands at the top of this file." ;;

@@ -3,7 +3,8 @@
 //! Each of the primary's connections, a *writer*, commits numbered steps one after another. The
 //! steps of different writers commute, so the count of each writer's steps fixes the whole database.
 
-use std::time::Instant;
+use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
 use silt_base::{Error, Result};
@@ -68,12 +69,16 @@ struct Entry {
 #[derive(Default)]
 pub struct History {
     writers: [RwLock<Vec<Entry>>; WRITERS_MAX],
+    times: RwLock<Vec<Range<Instant>>>,
 }
 
 impl History {
-    pub(super) fn record_commit_sent(&self, writer: usize, step: Step) {
-        let entry = Entry { step, commit_sent: Instant::now(), acknowledged: None };
-        self.writers[writer].write().push(entry);
+    /// Of several attempts at one step, the first counts.
+    pub(super) fn record_commit_sent(&self, writer: usize, number: usize, step: Step) {
+        let mut entries = self.writers[writer].write();
+        if entries.len() == number {
+            entries.push(Entry { step, commit_sent: Instant::now(), acknowledged: None });
+        }
     }
 
     pub(super) fn record_acknowledged(&self, writer: usize) {
@@ -84,6 +89,17 @@ impl History {
 
     pub(super) fn len(&self) -> u64 {
         self.writers.iter().map(|entries| entries.read().len() as u64).sum()
+    }
+
+    /// Notes that a step which was begun at `began` has just been acknowledged.
+    pub(super) fn record_time(&self, began: Instant) {
+        self.times.write().push(began..Instant::now());
+    }
+
+    /// Of the timed steps that ended within `period`. Reconnections are included.
+    pub fn slowest_step(&self, period: &Range<Instant>) -> Option<Duration> {
+        let times = self.times.read();
+        times.iter().filter(|it| period.contains(&it.end)).map(|it| it.end - it.start).max()
     }
 
     /// Visits the steps that `moment` holds, each with its writer and its number.

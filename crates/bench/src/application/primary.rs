@@ -1,7 +1,7 @@
 //! A tenant's production traffic, paced to a given number of log records a second.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -9,6 +9,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use silt_base::{Error, Result};
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 use tokio_postgres::Statement;
 use tokio_postgres::types::ToSql;
 use tokio_util::sync::CancellationToken;
@@ -24,6 +25,10 @@ const RECORDS_PER_SECOND_PER_WRITER: f64 = 625.0;
 const PACING_INTERVAL: Duration = Duration::from_secs(1);
 /// A writer that is further behind than this gives up the steps that it missed.
 const BACKLOG_MAX: Duration = Duration::from_secs(1);
+/// Among faults, a writer gives up a session that is silent for this long, as a pool would.
+const SESSION_PATIENCE: Duration = Duration::from_secs(3);
+const RECONNECT_PATIENCE: Duration = Duration::from_secs(60);
+const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
 const COUNT_RECORDS: &str = "select wal_records from pg_stat_wal";
 
 /// Connections that commit until they are stopped or dropped.
@@ -50,6 +55,7 @@ struct Shared {
     records: AtomicU64,
     steps: AtomicU64,
     commits: Mutex<Vec<Duration>>,
+    expects_faults: AtomicBool,
     stop: CancellationToken,
 }
 
@@ -71,6 +77,7 @@ impl Primary {
             records: AtomicU64::new(RECORDS_PER_STEP_GUESS),
             steps: AtomicU64::new(1),
             commits: Mutex::default(),
+            expects_faults: AtomicBool::new(false),
             stop: CancellationToken::new(),
         });
         let mut tasks = JoinSet::new();
@@ -78,7 +85,12 @@ impl Primary {
             let writer = Writer::connect(url, number, Arc::clone(&shared)).await?;
             tasks.spawn(writer.run(ChaCha8Rng::seed_from_u64(seed.wrapping_add(number as u64))));
         }
-        tasks.spawn(pace(Session::connect(url).await?, Arc::clone(&shared)));
+        let (session, paced) = (Session::connect(url).await?, Arc::clone(&shared));
+        tasks.spawn(async move {
+            let outcome = pace(session, &paced).await;
+            // The last estimate then stays.
+            if paced.expects_faults.load(Relaxed) { Ok(()) } else { outcome }
+        });
         let monitor = Session::connect(url).await?;
         let measured_since = (Instant::now(), monitor.number(COUNT_RECORDS).await?);
         Ok(Self { shared, monitor, measured_since, tasks })
@@ -97,6 +109,11 @@ impl Primary {
         }
     }
 
+    /// From now on, writers reconnect when they lose their session.
+    pub fn expect_faults(&self) {
+        self.shared.expects_faults.store(true, Relaxed);
+    }
+
     /// Lets open transactions finish. Fails if any transaction has.
     pub async fn stop(mut self) -> Result<()> {
         self.shared.stop.cancel();
@@ -108,7 +125,7 @@ impl Primary {
 }
 
 /// Keeps the cost of a step up to date from Postgres's own count of records.
-async fn pace(session: Session, shared: Arc<Shared>) -> Result<()> {
+async fn pace(session: Session, shared: &Shared) -> Result<()> {
     const STEPS_PER_ESTIMATE_MIN: u64 = 200;
     let sample =
         async || Ok::<_, Error>((session.number(COUNT_RECORDS).await?, shared.history.len()));
@@ -117,7 +134,7 @@ async fn pace(session: Session, shared: Arc<Shared>) -> Result<()> {
     pause().await;
     let mut before = sample().await?;
     while pause().await.is_some() {
-        let now = sample().await?;
+        let Some(now) = shared.stop.run_until_cancelled(sample()).await.transpose()? else { break };
         if now.1 - before.1 >= STEPS_PER_ESTIMATE_MIN {
             shared.records.fetch_add(now.0.saturating_sub(before.0), Relaxed);
             shared.steps.fetch_add(now.1 - before.1, Relaxed);
@@ -128,6 +145,7 @@ async fn pace(session: Session, shared: Arc<Shared>) -> Result<()> {
 }
 
 struct Writer {
+    url: String,
     number: usize,
     shared: Arc<Shared>,
     session: Session,
@@ -162,14 +180,15 @@ impl Writer {
             .await?,
             count_step: prepare("update writers set steps = steps + 1 where id = $1::bigint")
                 .await?,
+            url: url.to_owned(),
             number,
             shared,
             session,
         })
     }
 
-    async fn run(self, mut random: ChaCha8Rng) -> Result<()> {
-        let shared = &self.shared;
+    async fn run(mut self, mut random: ChaCha8Rng) -> Result<()> {
+        let shared = Arc::clone(&self.shared);
         let mut due = Instant::now();
         for number in 0.. {
             let cost = shared.records.load(Relaxed) as f64 / shared.steps.load(Relaxed) as f64;
@@ -180,10 +199,46 @@ impl Writer {
                 break;
             }
             let step = choose_step(&shared.dataset, &mut random);
-            self.write(number, step).await.map_err(sql_error)?;
-            self.commit(step).await?;
+            if !shared.expects_faults.load(Relaxed) {
+                self.take_step(number, step).await?;
+                continue;
+            }
+            let began = Instant::now();
+            while !matches!(
+                timeout(SESSION_PATIENCE, self.take_step(number, step)).await,
+                Ok(Ok(()))
+            ) {
+                let held = timeout(RECONNECT_PATIENCE, self.reconnect()).await;
+                match held.map_err(|_| Error::unavailable("a writer cannot reconnect"))? {
+                    held if held == number => {}
+                    held if held == number + 1 => {
+                        shared.history.record_acknowledged(self.number);
+                        break;
+                    }
+                    held => {
+                        return Err(Error::damaged(format_args!(
+                            "{held} of {number} commits are there"
+                        )));
+                    }
+                }
+            }
+            shared.history.record_time(began);
         }
         Ok(())
+    }
+
+    /// Returns how many of this writer's steps are committed. The lock waits for one in doubt.
+    async fn reconnect(&mut self) -> usize {
+        let count = format!("select steps from writers where id = {} for update", self.number);
+        loop {
+            if let Ok(new) = Self::connect(&self.url, self.number, Arc::clone(&self.shared)).await {
+                *self = new;
+                if let Ok(Ok(held)) = timeout(SESSION_PATIENCE, self.session.number(&count)).await {
+                    return held as usize;
+                }
+            }
+            tokio::time::sleep(RECONNECT_PAUSE).await;
+        }
     }
 
     /// Opens a transaction and makes the step's changes, in one round trip.
@@ -207,8 +262,9 @@ impl Writer {
         futures::try_join!(client.batch_execute("begin"), changes).map(drop)
     }
 
-    async fn commit(&self, step: Step) -> Result<()> {
-        self.shared.history.record_commit_sent(self.number, step);
+    async fn take_step(&self, number: usize, step: Step) -> Result<()> {
+        self.write(number, step).await.map_err(sql_error)?;
+        self.shared.history.record_commit_sent(self.number, number, step);
         let sent = Instant::now();
         self.session.text("commit").await?;
         let took = sent.elapsed();

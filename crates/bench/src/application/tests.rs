@@ -102,8 +102,11 @@ fn a_fork_must_show_one_instant_of_its_window() {
     };
     let commit = |writer| {
         tick();
-        history
-            .record_commit_sent(writer, Step { repository: 0, pull_requests: [0; 3], checked: 0 });
+        history.record_commit_sent(
+            writer,
+            0,
+            Step { repository: 0, pull_requests: [0; 3], checked: 0 },
+        );
         history.record_acknowledged(writer);
     };
     commit(0);

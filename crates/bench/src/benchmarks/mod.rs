@@ -55,7 +55,9 @@ pub enum Benchmark {
     /// kernel counts no input or output for files in memory.
     Fleet(fleet::Options),
     /// Kill and freeze each storage node of the local cluster during pull-request runs
-    Failover(pr_run::Options),
+    ///
+    /// Under scripts/far.sh, `--faults` also hits every other role, etcd's leader, a zone and S3.
+    Failover(failover::Options),
 }
 
 impl Benchmark {

@@ -2,7 +2,7 @@
 //!
 //! The job's time is divided evenly among the faults. The first third of each share is calm, the
 //! node is out for the second, and it is back for the third. Beside the job, probes commit and read
-//! without pause, so that no delay goes unseen.
+//! without pause, so that no delay goes unseen. With `--faults`, [`outages`] does the work instead.
 
 mod probe;
 
@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use self::probe::{Probe, Record, Timing};
-use super::pr_run;
+use super::pr_run::{self, outages};
 use crate::harness::{Cluster, LocalNode, Report, Samples, progress};
 
 const COMMIT_DELAY_GOAL_MS: f64 = 50.0;
@@ -38,7 +38,19 @@ struct Phase {
     ended: Instant,
 }
 
-pub async fn run(cluster: &Cluster, job: pr_run::Options) -> Result<Report> {
+#[derive(Debug, clap::Args)]
+#[group(id = "failover")]
+pub struct Options {
+    #[command(flatten)]
+    outages: outages::Options,
+    #[command(flatten)]
+    job: pr_run::Options,
+}
+
+pub async fn run(cluster: &Cluster, Options { outages, job }: Options) -> Result<Report> {
+    if !outages.faults.is_empty() {
+        return outages::run(cluster, outages, job).await;
+    }
     let victims = victims(cluster)?;
     let probe_count = PROBES_PER_PAGE_SERVER * cluster.local_nodes(NodeRole::Pageserver).len();
     let duration = job.expected_duration();

@@ -16,6 +16,7 @@ mod baseline;
 mod costs;
 mod distances;
 mod floor;
+pub mod outages;
 pub mod peak;
 mod plan;
 mod run;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use silt_api::Compute;
 use silt_base::{Error, Result};
 
@@ -19,6 +20,15 @@ pub struct Run {
     pub planned: Arc<PlannedRun>,
     pub tenant: Arc<Tenant>,
     pub source: Source,
+    pub trace: Mutex<Trace>,
+}
+
+/// What is known of a run even if it fails.
+#[derive(Default)]
+pub struct Trace {
+    /// When it had its branch, and that one's URL.
+    pub forked: Option<(Instant, String)>,
+    pub ended: Option<Instant>,
 }
 
 /// Where the run's branch comes from. A prepared branch comes with the moment that it showed.
@@ -64,6 +74,7 @@ impl Run {
             let (branch, expected) = self.fork().await?;
             counts.end_step("fork", 1).await?;
             let forked = Instant::now();
+            self.trace.lock().forked = Some((forked, branch.url.clone()));
             let session = branch.connect().await?;
             let connect_time = forked.elapsed();
             counts.end_step("connect", 1).await?;
@@ -96,7 +107,9 @@ impl Run {
             })
         };
         let late = |_| Error::unavailable(format_args!("it did not end within {TIME_LIMIT:?}"));
-        tokio::time::timeout(TIME_LIMIT, steps).await.map_err(late)?
+        let outcome = tokio::time::timeout(TIME_LIMIT, steps).await;
+        self.trace.lock().ended = Some(Instant::now());
+        outcome.map_err(late)?
     }
 
     async fn fork(&self) -> Result<(Branch, Expected)> {

@@ -1,5 +1,6 @@
 //! The tenants that runs fork, and their primaries.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -172,7 +173,7 @@ impl Tenants {
                 Source::Head
             }
         };
-        Ok(Arc::new(Run { planned: Arc::clone(planned), tenant, source }))
+        Ok(Arc::new(Run { planned: Arc::clone(planned), tenant, source, trace: Mutex::default() }))
     }
 
     fn busy(&self) -> impl Iterator<Item = &Arc<Tenant>> {
@@ -201,6 +202,16 @@ impl Tenants {
     /// `None` also if a node does not answer, as when a benchmark has killed it.
     async fn counters(&self) -> Option<Counters> {
         self.cluster.monitors.as_ref()?.read().await.map_err(progress).ok()
+    }
+
+    /// From now on, primaries reconnect when they lose a session.
+    pub fn expect_faults(&self) {
+        self.primaries.iter().for_each(Primary::expect_faults);
+    }
+
+    /// For each primary, the slowest transaction that ended within `period`.
+    pub fn slowest_steps(&self, period: Range<Instant>) -> impl Iterator<Item = Duration> {
+        self.busy().filter_map(move |tenant| tenant.history.slowest_step(&period))
     }
 
     pub async fn stop_primaries(&mut self) -> Result<()> {

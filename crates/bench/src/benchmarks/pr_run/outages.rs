@@ -1,0 +1,193 @@
+//! Runs arrive on schedule while a script causes one fault after another, and mends each.
+//!
+//! Stock Postgres is not timed, so a run's whole wait is held against the goal for its delay. The
+//! row `calm` shows how much of that is the run's own work.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use humantime::parse_duration;
+use silt_base::{Context, Error, Result};
+use tokio::time::sleep_until;
+
+use super::plan::{Kind, Plan};
+use super::run::{Finished, Run};
+use super::tenants::Tenants;
+use crate::harness::{Cluster, Report, Samples, choose_seed, milliseconds, progress};
+
+const DELAY_GOAL_MS: f64 = 2000.0;
+
+#[derive(Debug, clap::Args)]
+#[group(id = "outages")]
+pub struct Options {
+    /// Faults for `--fault-script` to cause, in turn [default: kill and freeze local storage nodes]
+    #[arg(long, value_delimiter = ',', requires = "fault_script")]
+    pub faults: Vec<String>,
+    /// A program like scripts/far.sh: `strike FAULT` prints the machines that it hit, and `mend`
+    /// undoes that
+    #[arg(long, env = "SILT_FAULT_SCRIPT")]
+    fault_script: Option<PathBuf>,
+    /// How long each of those faults lasts
+    #[arg(long, default_value = "6s", value_parser = parse_duration)]
+    outage: Duration,
+    /// The time between two of them
+    #[arg(long, default_value = "10s", value_parser = parse_duration)]
+    recovery: Duration,
+}
+
+/// One fault and the recovery from it.
+struct Period {
+    name: String,
+    began: Instant,
+    /// By then the fault was complete.
+    struck: Instant,
+    ended: Instant,
+    machines: Vec<String>,
+}
+
+/// A run, with its answers checked.
+struct Checked<'a> {
+    run: &'a Run,
+    due: Instant,
+    outcome: Result<Finished>,
+}
+
+pub async fn run(cluster: &Cluster, options: Options, mut job: super::Options) -> Result<Report> {
+    let script = options.fault_script.as_deref();
+    let script = script.ok_or_else(|| Error::invalid("--faults needs --fault-script"))?;
+    let length =
+        options.recovery + (options.outage + options.recovery) * options.faults.len() as u32;
+    // Arrivals are random, so more are drawn than are needed.
+    job.runs =
+        (2.0 * job.runs_per_hour() * length.div_duration_f64(Duration::from_hours(1))) as u32 + 1;
+    let mut plan = Plan::draw(&job, choose_seed(job.seed));
+    // Nothing is promised for a cold tenant while object storage is down.
+    plan.runs.retain(|run| run.due < length && run.kind != Kind::ColdTenant);
+    progress("loading tenants, and making what runs start from");
+    let mut tenants = Tenants::set_up(cluster, &plan).await?;
+    let runs = tenants.prepare(&plan.runs).await?;
+    tenants.expect_faults();
+    tokio::time::sleep(job.quiet).await;
+
+    let start = Instant::now();
+    let (finished, periods) =
+        tokio::join!(super::launch(&runs, start), strike_each(script, &options, start));
+    let (periods, mut report) = (periods?, Report::new("failover"));
+    if let Err(error) = tenants.stop_primaries().await {
+        report.problem(error.context("a primary failed"));
+    }
+    progress("checking the answers");
+    let checked = Vec::from_iter(runs.iter().map(Arc::as_ref).zip(finished).map(|(run, it)| {
+        let outcome = it.and_then(|finished| run.check(&finished).map(|()| finished));
+        Checked { run, due: start + run.planned.due, outcome }
+    }));
+    summarize(&mut report, &periods, &checked);
+    for period in &periods {
+        let pauses = tenants.slowest_steps(period.began..period.ended);
+        report.distribution("primary_pause_ms", &period.name, Samples::of_durations(pauses));
+    }
+    Ok(report)
+}
+
+async fn strike_each(script: &Path, options: &Options, start: Instant) -> Result<Vec<Period>> {
+    let mut ended = start + options.recovery;
+    let calm = Period { name: "calm".into(), began: start, struck: start, ended, machines: vec![] };
+    let mut periods = vec![calm];
+    for name in &options.faults {
+        let began = ended;
+        sleep_until(began.into()).await;
+        let machines = call(script, &["strike", name]).await?;
+        let struck = Instant::now();
+        let time = humantime::format_rfc3339_millis(std::time::SystemTime::now());
+        progress(format_args!("{time} {name} has hit {}", machines.join(", ")));
+        sleep_until((struck + options.outage).into()).await;
+        call(script, &["mend"]).await?;
+        ended = Instant::now().max(began + options.outage + options.recovery);
+        periods.push(Period { name: name.clone(), began, struck, ended, machines });
+    }
+    sleep_until(ended.into()).await;
+    Ok(periods)
+}
+
+/// Returns the words that the script prints.
+async fn call(script: &Path, arguments: &[&str]) -> Result<Vec<String>> {
+    let output = tokio::process::Command::new(script).args(arguments).output().await;
+    let output = output.context(script.display())?;
+    if !output.status.success() {
+        return Err(Error::invalid(String::from_utf8_lossy(&output.stderr).trim()));
+    }
+    Ok(String::from_utf8_lossy(&output.stdout).split_whitespace().map(Into::into).collect())
+}
+
+fn summarize(report: &mut Report, periods: &[Period], runs: &[Checked]) {
+    let (mut worst, mut failed_elsewhere) = ([0.0_f64; 2], 0_u32);
+    for (index, period) in periods.iter().enumerate() {
+        let (on_it, others): (Vec<_>, Vec<_>) = runs
+            .iter()
+            .filter(|run| run.period_among(periods) == index)
+            .partition(|run| run.was_on_a_machine_of(period));
+        for (run, may_fail) in
+            on_it.iter().map(|run| (run, true)).chain(others.iter().map(|run| (run, false)))
+        {
+            match &run.outcome {
+                Err(error) if !(may_fail && error.is_retryable()) => {
+                    let after = run.due.saturating_duration_since(period.struck);
+                    let number = run.run.planned.number;
+                    report.problem(format_args!(
+                        "{}: run {number}, due {after:.1?} after it: {error}",
+                        period.name
+                    ));
+                    failed_elsewhere += 1;
+                }
+                _ => {}
+            }
+        }
+        for (is_reopened, table) in [(false, "wait_ms"), (true, "reopened_wait_ms")] {
+            let is_wanted =
+                |it: &&&Checked| (it.run.planned.kind == Kind::IdleBranch) == is_reopened;
+            let waits = times(others.iter().filter(is_wanted).copied(), |it| it.wait);
+            let worst = &mut worst[usize::from(is_reopened)];
+            *worst = worst.max(waits.max());
+            report.distribution(table, &period.name, waits);
+        }
+        let step = |time| times(others.iter().copied().filter(|it| it.outcome.is_ok()), time);
+        report.distribution("fork_ms", &period.name, step(|it| it.fork_time));
+        report.distribution("connect_ms", &period.name, step(|it| it.connect_time));
+        report.distribution("drop_ms", &period.name, step(|it| it.drop_time));
+        if !on_it.is_empty() {
+            let failed = on_it.iter().filter(|run| run.outcome.is_err()).count();
+            report.figure(format!("{}_runs_on_it", period.name), on_it.len() as f64);
+            report.figure(format!("{}_failed_runs_on_it", period.name), failed as f64);
+        }
+    }
+    report.figure("runs", runs.len() as f64);
+    report.goal("failed_runs_elsewhere", failed_elsewhere.into(), 0.0);
+    report.goal("wait_max_ms", worst[0], DELAY_GOAL_MS);
+    report.goal("reopened_wait_max_ms", worst[1], DELAY_GOAL_MS);
+}
+
+/// A run that failed is infinitely late.
+fn times<'a>(
+    runs: impl Iterator<Item = &'a Checked<'a>>,
+    time: fn(&Finished) -> Duration,
+) -> Samples {
+    runs.map(|run| run.outcome.as_ref().map_or(f64::INFINITY, |it| milliseconds(time(it))))
+        .collect()
+}
+
+impl Checked<'_> {
+    /// The one in which it ended, so that a fault is charged with what it cut short.
+    fn period_among(&self, periods: &[Period]) -> usize {
+        let ended = self.run.trace.lock().ended.unwrap_or(self.due);
+        periods.iter().rposition(|period| period.began <= ended).unwrap_or(0)
+    }
+
+    /// Whether it had its URL before the fault, and that led to a machine that was hit.
+    fn was_on_a_machine_of(&self, period: &Period) -> bool {
+        self.run.trace.lock().forked.as_ref().is_some_and(|(forked, url)| {
+            *forked <= period.struck
+                && period.machines.iter().any(|machine| url.contains(&format!("@{machine}:")))
+        })
+    }
+}
