@@ -57,12 +57,28 @@ impl Etcd {
         self.process.as_ref().expect("the member runs").id()
     }
 
+    /// Runs `etcdctl` on this member, and returns what it prints.
+    pub fn control(&self, arguments: &[&str]) -> String {
+        let output =
+            Command::new("etcdctl").args(["--endpoints", self.url()]).args(arguments).output();
+        String::from_utf8(output.expect("etcdctl is installed").stdout).unwrap()
+    }
+
+    /// Restarts it with a quota that it has used up, so that it serves reads and refuses writes.
+    pub fn fill(&mut self) {
+        self.restart_with(&["--quota-backend-bytes", "1"]);
+    }
+
     pub fn url(&self) -> &str {
         &self.client_url
     }
 
     /// Kills it if it runs, and starts it on the same data.
     pub fn restart(&mut self) {
+        self.restart_with(&[]);
+    }
+
+    fn restart_with(&mut self, arguments: &[&str]) {
         self.kill();
         let peers = Vec::from_iter(self.peers.iter().map(|url| format!("{url}={url}")));
         let process = Command::new("etcd")
@@ -73,6 +89,7 @@ impl Etcd {
             .args(["--listen-peer-urls", &self.peer_url])
             .args(["--initial-advertise-peer-urls", &self.peer_url])
             .args(["--name", &self.peer_url, "--initial-cluster", &peers.join(",")])
+            .args(arguments)
             .stderr(Stdio::null())
             .spawn();
         self.process = Some(process.expect("etcd is installed"));

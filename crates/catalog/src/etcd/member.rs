@@ -1,5 +1,6 @@
 //! Requests to one member of etcd.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use etcd_client::{Client, ConnectOptions, GetOptions, KeyValue, KvClient, ResponseHeader, Txn};
@@ -31,6 +32,7 @@ pub struct Member {
     client: KvClient,
     namespace_bytes: usize,
     answered_at: Mutex<Option<Instant>>,
+    term: AtomicU64,
 }
 
 impl Member {
@@ -43,12 +45,18 @@ impl Member {
             client,
             namespace_bytes: namespace.len(),
             answered_at: Mutex::default(),
+            term: AtomicU64::default(),
         })
     }
 
     /// Whether it has answered a read within the last second.
     pub fn has_just_answered(&self) -> bool {
         self.answered_at.lock().is_some_and(|time| time.elapsed() < Duration::from_secs(1))
+    }
+
+    /// The Raft term of its last read. It rises with each election.
+    pub fn term(&self) -> u64 {
+        self.term.load(Ordering::Relaxed)
     }
 
     /// What this member's copy holds, which may be behind. It does not ask the leader.
@@ -75,6 +83,7 @@ impl Member {
             Err(_) => get(options).await?,
         };
         *self.answered_at.lock() = Some(Instant::now());
+        self.term.store(reply.header().map_or(0, ResponseHeader::raft_term), Ordering::Relaxed);
         let entries = reply.kvs().iter().map(|pair| self.entry(pair)).collect::<Result<_>>()?;
         Ok((entries, revision_in(reply.header())?))
     }

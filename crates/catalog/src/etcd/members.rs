@@ -12,7 +12,7 @@ use etcd_client::Txn;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use silt_base::{Error, Result};
+use silt_base::{Error, Result, waits};
 
 use super::member::{EtcdRevision, Member, Query, unavailable};
 use crate::Entry;
@@ -22,6 +22,10 @@ const MEMBERS_FOR_CONFIRMING_MIN: usize = 3;
 /// After this long without an answer, one more member is asked. A member that is a little faster
 /// than this keeps its place, and holds up every request.
 const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(250);
+/// How often a commit that has had no answer is checked on.
+const COMMIT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A member that cannot read its own copy in this time, while the others serve, counts as gone.
+const SILENCE_MAX: Duration = Duration::from_millis(500);
 
 /// Stays with the same members until one fails. Spreading requests over all of them would make a
 /// share of the requests wait for each member that is frozen.
@@ -125,7 +129,14 @@ impl Members {
         }
         let (least, member) = (self.reached.load(Ordering::Relaxed), self.order.lock()[0]);
         let commit = async {
-            let Some(revision) = self.all[member].commit(request).await? else { return Ok(false) };
+            let revision = tokio::select! {
+                biased;
+                revision = self.all[member].commit(request) => revision?,
+                outcome = waits::uncounted(Box::pin(self.watch_commit(member, &probe, &written))) => {
+                    return outcome.map(|()| true);
+                }
+            };
+            let Some(revision) = revision else { return Ok(false) };
             let mut poll = self.new_poll();
             poll.answers.push(Answer { member, entries: written.clone(), revision });
             let poll = self.poll(&Query { at: Some(revision), ..probe }, poll).await;
@@ -135,6 +146,32 @@ impl Members {
             }
         };
         commit.await.inspect_err(|_| self.ask_last(member))
+    }
+
+    /// Runs beside a commit that was sent to `member`. Succeeds once two members show its write, and
+    /// fails once they serve without it after an election, or without that member.
+    ///
+    /// etcd drops a proposal that was on its way to a leader which then failed, and tells nobody.
+    async fn watch_commit(&self, member: usize, probe: &Query, written: &[Entry]) -> Result<()> {
+        let (member, term) = (&self.all[member], self.all[member].term());
+        if !self.can_confirm() {
+            return std::future::pending().await;
+        }
+        let mut is_lost = false;
+        loop {
+            tokio::time::sleep(COMMIT_CHECK_INTERVAL).await;
+            if is_lost {
+                return Err(unavailable("a change got no answer while one of its members failed"));
+            }
+            let own = tokio::time::timeout(SILENCE_MAX, member.read_own_copy(probe));
+            let (own, Ok(shown)) = tokio::join!(own, self.read(probe.clone())) else { continue };
+            // Only a put proves anything, since it bears the commit's revision.
+            if shown == written && !written.is_empty() {
+                return Ok(());
+            }
+            // One that has waited for the election gets one more interval.
+            is_lost = own.is_err() || self.all.iter().any(|other| other.term() > term);
+        }
     }
 
     fn new_poll(&self) -> Poll {
