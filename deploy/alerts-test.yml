@@ -141,7 +141,7 @@ tests:
         alertname: SiltCatalogUnreachable
         exp_alerts:
           - exp_labels: { severity: page, node: c }
-            exp_annotations: { summary: c cannot read the catalog }
+            exp_annotations: { summary: c cannot read or write the catalog }
 
   - name: every host misses a dead node, one misses more, and a controller is cut off
     interval: 1m

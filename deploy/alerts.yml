@@ -41,7 +41,7 @@ groups:
         expr: silt_node_catalog_failing > 0
         for: 1m
         labels: { severity: page }
-        annotations: { summary: "{{ $labels.node }} cannot read the catalog" }
+        annotations: { summary: "{{ $labels.node }} cannot read or write the catalog" }
 
       - alert: SiltCatalogBackupOld
         expr: max(silt_controller_catalog_snapshot_age_seconds) > 30 * 60

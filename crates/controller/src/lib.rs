@@ -60,7 +60,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     let objects = silt_objects::open_for_cluster(node.object_store()?, node.cluster_id())?;
     let staging_files = silt_objects::StagingFiles::of(node.object_store()?);
     let controller =
-        Arc::new(Controller::new(node.clone(), rows, objects, staging_files, &options));
+        Arc::new(Controller::new(node.clone(), rows, objects.clone(), staging_files, &options));
     let checked = match controller.bootstrap.check_catalog().await {
         Err(error) if bootstrap::is_refusal(&error) => return Err(error),
         checked => checked,
@@ -79,10 +79,11 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
         let probe = node.health().watch(Check::Catalog, read_a_row);
         tokio::join!(
             probe,
+            node.health().watch(Check::ObjectWrites, || silt_objects::check_writes(&objects)),
             nodes.keep_time(&node),
             nodes.keep_in_sync(),
             controller.history.search.acceptor_names.keep_current(nodes),
-            controller.rows.keep_counting_time(),
+            controller.rows.keep_counting_time(node.health()),
             controller.history.clocks.keep_comparing(),
             controller.version.run(),
             migrations::in_background(&controller),

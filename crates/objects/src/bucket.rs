@@ -131,7 +131,7 @@ impl ObjectStore for Bucket {
                     }
                     other => other.map(|_| true),
                 },
-                Err(_) => return put,
+                Err(_) => return put.inspect_err(crate::refused_writes::note),
             };
             match is_borne_out {
                 Ok(true) => return put,

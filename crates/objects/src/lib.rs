@@ -16,6 +16,7 @@
 //! | `cluster`, `catalog-editions/` | which catalog the store belongs to | controllers |
 //! | `catalog-snapshots/` | backups of the catalog | controllers |
 //! | `conditional-put-probe` | nothing: creating it again must fail | controllers |
+//! | `write-probe` | nothing: it shows that puts work again | a node whose put has failed |
 //! | `first-members/<tenant>/<timeline>` | the acceptors of a timeline's first writer | controllers |
 //! | `later-members/<tenant>/<timeline>/<generation>` | how a change of its acceptors ended | controllers |
 //! | `acceptors/<name>` | its address | that acceptor |
@@ -31,6 +32,7 @@ mod directory;
 mod hedge;
 mod identity;
 pub mod newest_first;
+mod refused_writes;
 mod staging_files;
 #[cfg(test)]
 mod tests;
@@ -51,6 +53,7 @@ use self::directory::{Directory, SyncFolder};
 pub use self::hedge::Hedge;
 use self::identity::Guard;
 pub use self::identity::{check_identity, claim};
+pub use self::refused_writes::check_writes;
 pub use self::staging_files::StagingFiles;
 
 const S3_SCHEME: &str = "s3://";

@@ -60,6 +60,9 @@ pub struct Node {
     /// Why it is unhealthy.
     #[serde(default)]
     pub problem: Option<String>,
+    /// What it cannot do with the catalog or object storage, even if all nodes share the fault.
+    #[serde(default)]
+    pub storage_faults: Vec<String>,
     /// Why an acceptor that is up does not count for some branches, and what to do about it.
     #[serde(default)]
     pub waiting: Option<String>,

@@ -106,6 +106,8 @@ fn observers(nodes: &Nodes, of: Role) -> impl Iterator<Item = &Known> {
 fn own_finding(role: Role, symptom: &Symptom) -> Option<Verdict> {
     let worst = match (role, symptom.check) {
         (_, Check::Peer(_)) => return None,
+        // It still serves reads, and the cause is nearly always in the store.
+        (_, Check::ObjectWrites | Check::CatalogWrites) => return None,
         // It needs object storage only when page servers fall behind.
         (Role::Acceptor, Check::ObjectStorage) => Severity::Degraded,
         // A compute that meets the error ends by itself. The others need no disk just now.

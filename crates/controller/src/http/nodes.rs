@@ -9,6 +9,7 @@ use serde::Deserialize;
 use silt_api::{DeclareOff, Done, Node, NodeRole, NodeState, Nodes};
 use silt_base::{Error, Member, NodeName, Result};
 use silt_wire::Role;
+use silt_wire::health::{Check, Severity, Symptom};
 use silt_wire::protocol::log;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
@@ -163,6 +164,14 @@ async fn show(controller: &Shared, node: Known) -> Result<Node> {
         Role::Gateway => NodeRole::Gateway,
     };
     let problem = node.verdict().map(|verdict| verdict.reason.clone());
+    let is_storage_fault = |it: &&Symptom| {
+        use Check::{Catalog, CatalogWrites, ObjectStorage, ObjectWrites};
+        matches!(it.check, Catalog | CatalogWrites | ObjectStorage | ObjectWrites)
+            && it.severity() >= Severity::Degraded
+            && node.is_heard()
+    };
+    let storage_faults =
+        node.status.symptoms.iter().filter(is_storage_fault).map(Symptom::to_string).collect();
     let waiting = controller.nodes.roster().explain_wait(&node);
     let mut load = node.status.figures;
     load.insert("load".into(), node.status.load);
@@ -182,5 +191,16 @@ async fn show(controller: &Shared, node: Known) -> Result<Node> {
     }
     let crate::rows::Node { name, zone, address, .. } = node.row;
     let protection = node.status.protection;
-    Ok(Node { name, role, state, problem, waiting, protection, zone, address, load })
+    Ok(Node {
+        name,
+        role,
+        state,
+        problem,
+        storage_faults,
+        waiting,
+        protection,
+        zone,
+        address,
+        load,
+    })
 }

@@ -12,10 +12,11 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use silt_api::Timestamp;
 use silt_base::{Error, Result, planted};
+use silt_wire::health::{Check, Health};
 
 use super::{Key, Row, Rows};
 
-const RECORD_INTERVAL: Duration = Duration::from_secs(2);
+const RECORD_INTERVAL: Duration = Check::CatalogWrites.interval();
 /// The most that one record adds. Another controller may have counted a longer silence already.
 const COUNTED_AT_ONCE_MAX: Duration = Duration::from_secs(10);
 const STAMP_TO_COMMIT_MAX: Duration = Duration::from_secs(120);
@@ -186,15 +187,13 @@ impl Clock {
 }
 
 impl Rows {
-    pub async fn keep_counting_time(&self) {
-        loop {
-            if self.until_trusted().await.is_ok()
-                && let Err(error) = self.record_clock().await
-            {
-                tracing::debug!(%error, "cannot record the time");
-            }
-            tokio::time::sleep(RECORD_INTERVAL).await;
-        }
+    /// These records are also what shows that the catalog takes writes.
+    pub async fn keep_counting_time(&self, health: &Health) {
+        let record = || async {
+            self.until_trusted().await?;
+            self.record_clock().await
+        };
+        health.watch(Check::CatalogWrites, record).await;
     }
 
     /// Raises no edition: a copy of the catalog that lacks a record only makes deadlines later.

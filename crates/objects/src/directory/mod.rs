@@ -151,7 +151,8 @@ impl ObjectStore for Directory {
             PutMode::Update(_) => return unsupported(),
         };
         let path = path.clone();
-        self.request(move |directory| directory.store(&path, &bytes, may_replace)).await?;
+        let stored = self.request(move |directory| directory.store(&path, &bytes, may_replace));
+        stored.await.inspect_err(crate::refused_writes::note)?;
         Ok(PutResult { e_tag: None, version: None, extensions: Default::default() })
     }
 

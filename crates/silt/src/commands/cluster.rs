@@ -91,6 +91,7 @@ struct NodeStatus {
     role: String,
     state: String,
     problem: Option<String>,
+    storage_faults: Vec<String>,
     waiting: Option<String>,
     protection: Option<String>,
     zone: Option<String>,
@@ -111,6 +112,7 @@ impl NodeStatus {
             role,
             state,
             problem,
+            storage_faults: node.storage_faults,
             waiting,
             protection,
             zone,
@@ -132,6 +134,7 @@ impl NodeStatus {
             (Some(_), None) => "up",
         };
         let state = state.to_owned();
+        let storage_faults = listed.iter().flat_map(|it| it.storage_faults.clone()).collect();
         let (problem, waiting, protection, zone, address, load) = listed
             .map(|it| (it.problem, it.waiting, it.protection, it.zone, it.address, it.load))
             .unwrap_or_default();
@@ -140,6 +143,7 @@ impl NodeStatus {
             role: node.role.to_string(),
             state,
             problem,
+            storage_faults,
             waiting,
             protection,
             zone,
@@ -178,6 +182,14 @@ pub async fn status(context: &Context) -> Result<()> {
         text.extend(protection.iter().map(|it| format!("\n{name} confines computes by {it}")));
         text.extend(problem.iter().map(|problem| format!("\n{name} is unhealthy: {problem}")));
         text.extend(waiting.iter().map(|waiting| format!("\nSome branches wait: {waiting}")));
+    }
+    for NodeStatus { name, storage_faults, .. } in &nodes {
+        text.extend(storage_faults.iter().map(|fault| {
+            format!(
+                "
+{name} says that {fault}"
+            )
+        }));
     }
     let crowded = nodes.iter().filter_map(|node| node.load.get("timelines_in_too_few_zones")).max();
     text.extend(crowded.filter(|count| **count > 0).map(|count| {

@@ -53,8 +53,14 @@ fn heartbeat_figures(node: &Node) -> String {
         ("serving", u64::from(node.is_serving())),
         ("load", status.load),
         ("disk_failing", failing(|check| matches!(check, Check::Disk | Check::Journal))),
-        ("object_storage_failing", failing(|check| check == Check::ObjectStorage)),
-        ("catalog_failing", failing(|check| check == Check::Catalog)),
+        (
+            "object_storage_failing",
+            failing(|check| matches!(check, Check::ObjectStorage | Check::ObjectWrites)),
+        ),
+        (
+            "catalog_failing",
+            failing(|check| matches!(check, Check::Catalog | Check::CatalogWrites)),
+        ),
         ("peers_unreachable", failing(|check| matches!(check, Check::Peer(_)))),
     ];
     let own = status.figures.iter().map(|(name, value)| (name.as_str(), *value));

@@ -29,6 +29,8 @@ pub fn watch(node: &Node) -> Result<impl Future<Output = Error> + use<>> {
     let probe = Arc::new(Probe { node: node.clone(), location, objects, first_verdict });
     let repeated = probe.clone();
     let checks = node.health().watch(Check::ObjectStorage, move || repeated.clone().run());
+    let writer = probe.clone();
+    let writes = node.health().watch(Check::ObjectWrites, move || writer.clone().check_writes());
     Ok(async move {
         let refusal = async {
             // Until now, another cluster's store would have passed.
@@ -40,7 +42,7 @@ pub fn watch(node: &Node) -> Result<impl Future<Output = Error> + use<>> {
             }
         };
         tokio::select! {
-            () = checks => unreachable!("a check is watched until it is dropped"),
+            _ = futures::future::join(checks, writes) => unreachable!("a check is watched until it is dropped"),
             error = refusal => error,
         }
     })
@@ -64,6 +66,10 @@ impl Probe {
             let _ = self.first_verdict.set(outcome.clone());
         }
         outcome
+    }
+
+    async fn check_writes(self: Arc<Self>) -> Result<()> {
+        silt_objects::check_writes(&self.open().await?).await
     }
 
     /// Setting up a client for S3 reads files.

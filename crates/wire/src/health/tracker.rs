@@ -20,6 +20,10 @@ pub enum Check {
     Peer(NodeName),
     /// Take a turn in the queue of an acceptor's journal.
     Journal,
+    /// Put an object, if a real put has failed.
+    ObjectWrites,
+    /// Commit to the catalog.
+    CatalogWrites,
 }
 
 /// How bad a symptom is, the mildest first.
@@ -38,7 +42,8 @@ impl Check {
     pub const fn interval(self) -> Duration {
         Duration::from_millis(match self {
             Self::Disk | Self::Journal => 1000,
-            Self::ObjectStorage => 5000,
+            Self::ObjectStorage | Self::ObjectWrites => 5000,
+            Self::CatalogWrites => 2000,
             Self::Catalog | Self::Peer(_) => 500,
         })
     }
@@ -51,6 +56,7 @@ impl Check {
         let [doubtful, degraded, broken] = match self {
             Self::Disk | Self::Journal => [2000, 4000, 8000],
             Self::ObjectStorage => [7000, 15_000, 20_000],
+            Self::ObjectWrites | Self::CatalogWrites => [7000, 8000, 20_000],
             Self::Catalog => [1000, 2000, 8000],
             Self::Peer(_) => [900, 2000, 2000],
         };
@@ -69,6 +75,8 @@ impl fmt::Display for Check {
             Self::ObjectStorage => formatter.write_str("its object storage"),
             Self::Journal => formatter.write_str("its journal"),
             Self::Catalog => formatter.write_str("the catalog"),
+            Self::ObjectWrites => formatter.write_str("writing to object storage"),
+            Self::CatalogWrites => formatter.write_str("writing to the catalog"),
             Self::Peer(name) => write!(formatter, "the link to {name}"),
         }
     }
