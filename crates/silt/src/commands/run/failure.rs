@@ -14,6 +14,7 @@ use crate::commands::logs;
 use crate::output::{Output, time};
 
 const LOG_PATIENCE: Duration = Duration::from_secs(5);
+const HOST_PATIENCE: Duration = Duration::from_millis(500);
 const ERROR_LINES_MAX: usize = 30;
 /// After the first line of a message, a detail or a statement.
 const CONTINUATION_LINES_MAX: usize = 3;
@@ -52,6 +53,13 @@ impl FailureReport {
         let kept = kept.transpose();
         let kept = kept.inspect_err(|error| eprintln!("warning: {fork} may not be kept: {error}"));
         // After the log is read, so that no error of this is taken for the command's.
+        let slowest = async {
+            // A login would wait for a silent host many times as long as this does.
+            if !log.as_ref().is_ok_and(|log| !log.is_partial) {
+                check_host(client, fork).await?;
+            }
+            slowest.await
+        };
         let slowest = slowest
             .await
             .inspect_err(|error| eprintln!("warning: cannot list slow statements: {error}"));
@@ -82,6 +90,12 @@ impl FailureReport {
             );
         }
     }
+}
+
+/// Fails if the fork is awake, and its host does not answer.
+async fn check_host(client: &Client, fork: &BranchPath) -> Result<()> {
+    let answer = timeout(HOST_PATIENCE, client.compute(&fork.tenant, &fork.branch)).await;
+    answer.map(drop).map_err(|_| Error::unavailable("the fork's host does not answer"))
 }
 
 /// Returns when the fork expires.
