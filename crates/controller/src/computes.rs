@@ -87,7 +87,9 @@ impl Computes {
 
     pub fn has_lost_host(&self, compute: &Compute) -> bool {
         let roster = self.nodes.roster();
-        roster.get(compute.host).is_none_or(|host| roster.is_lost(host))
+        roster.get(compute.host).is_none_or(|host| {
+            roster.is_lost(host) && !(compute.is_disposable && host.may_recover())
+        })
     }
 
     /// Whether the process that the compute was given to has been followed by another. An old
@@ -360,6 +362,7 @@ mod tests {
             id,
             host: "host".parse().unwrap(),
             host_boot: BootId(7),
+            is_disposable: false,
             timeline: TimelineRef { tenant: TenantId(1), id: TimelineId(1) },
             pin: None,
             created_at: Timestamp(0),

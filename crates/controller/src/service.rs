@@ -200,7 +200,7 @@ impl Service for Controller {
             self.waker.wake(BranchPath { tenant: &tenant, name }, occasion).await
         });
         let (compute, _) = wake.await?;
-        Ok(Placement { host: compute.host, compute: compute.id })
+        Ok(compute.placement())
     }
 
     async fn locate(

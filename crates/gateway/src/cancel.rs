@@ -45,8 +45,11 @@ mod tests {
 
     #[test]
     fn a_session_cannot_take_over_or_remove_the_key_of_another() {
-        let placement =
-            |id| Placement { host: "compute-1".parse().unwrap(), compute: ComputeId(id) };
+        let placement = |id| Placement {
+            host: "compute-1".parse().unwrap(),
+            compute: ComputeId(id),
+            is_disposable: false,
+        };
         let keys = CancelKeys::default();
         let first = keys.register(7, placement(1));
         assert!(keys.register(7, placement(2)).is_none());

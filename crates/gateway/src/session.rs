@@ -5,7 +5,7 @@ use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 
-use silt_base::{Error, NodeName, Place, Result};
+use silt_base::{Error, Place, Result};
 use silt_tls_records::Keys;
 use silt_wire::Stream;
 use silt_wire::health::{Check, Health};
@@ -26,6 +26,8 @@ use crate::{Gateway, METRICS};
 const HOST_SILENCE_MAX: Duration = Duration::from_secs(4);
 /// Or for this long, if another host answers. By then controllers would start the branch there.
 const HOST_SILENCE_WITH_ANOTHER: Duration = Duration::from_millis(2500);
+/// A disposable fork's client has nowhere else to go, so a host that may only be starved gets longer.
+const HOST_SILENCE_IN_A_RUN: Duration = Duration::from_secs(5);
 
 /// A session whose backend has been found. Nothing can be refused any more.
 pub struct Attached<'a> {
@@ -71,7 +73,7 @@ impl<'a> Attached<'a> {
                 Some(ticket) => local_path(ticket, client).ok(),
                 None => tokio::select! {
                     greeting = backend::read_greeting(&mut host) => Some(Path::RelayedTwice(greeting?)),
-                    () = until_host_is_lost(gateway.node.health(), placement.host) => {
+                    () = until_host_is_lost(gateway.node.health(), placement) => {
                         return Err(Error::unavailable(format_args!("{} is silent", placement.host)));
                     }
                 },
@@ -96,10 +98,10 @@ impl<'a> Attached<'a> {
                 let _ = host.read_u8().await;
             }
         };
-        let host_hangs = until_host_is_lost(gateway.node.health(), placement.host);
+        let host_hangs = until_host_is_lost(gateway.node.health(), placement);
         count_session(gateway, 1);
         match path {
-            Path::Direct(courier) => match hand_over(courier, client) {
+            Path::Direct(courier) => match hand_over(courier, client, placement) {
                 Ok(None) => hold_key(host).await,
                 Ok(Some(socket)) => tokio::select! {
                     () = hold_key(host) => {}
@@ -128,9 +130,12 @@ impl<'a> Attached<'a> {
     }
 }
 
-async fn until_host_is_lost(health: &Health, host: NodeName) {
+async fn until_host_is_lost(health: &Health, Placement { host, is_disposable, .. }: Placement) {
     // It has just attached this session, perhaps straight after an outage.
     health.note_success(Check::Peer(host));
+    if is_disposable {
+        return health.until_failing_for(Check::Peer(host), HOST_SILENCE_IN_A_RUN).await;
+    }
     let is_the_odd_one = async {
         loop {
             health.until_failing_for(Check::Peer(host), HOST_SILENCE_WITH_ANOTHER).await;
@@ -157,13 +162,18 @@ fn local_path(ticket: Ticket, client: &Client) -> std::io::Result<Path> {
     courier.hand_over(&theirs, &[]).map(|()| Path::Relayed(ours))
 }
 
-/// With TLS it returns a copy of the socket, by which to free the client of a host that hangs.
-fn hand_over(courier: Courier, client: Client) -> Result<Option<std::net::TcpStream>> {
+/// Returns a copy of the socket, by which to free the client of a host that hangs. A disposable
+/// fork's session without TLS is left to go on, as far as Postgres can by itself.
+fn hand_over(
+    courier: Courier,
+    client: Client,
+    placement: Placement,
+) -> Result<Option<std::net::TcpStream>> {
     let (socket, keys) = client.into_parts()?;
     // A socket that the runtime still watched would wake it for each query.
     let socket = socket.into_std()?;
     courier.hand_over(&socket, &keys.as_ref().map(Keys::encode).unwrap_or_default())?;
-    Ok(keys.map(|_| socket))
+    Ok((keys.is_some() || !placement.is_disposable).then_some(socket))
 }
 
 fn take_place(gateway: &Gateway, login: &Login) -> Result<Place<String>> {

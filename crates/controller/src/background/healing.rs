@@ -90,9 +90,8 @@ impl Healer {
                 self.move_shards(name).await?
             }
             Role::PageServer if node.is_draining() => self.drain_page_server(node).await?,
-            // Its sessions would hang until it recovers. Ended, they come back on another host.
-            Role::Compute if node.is_broken() => self.stop_computes(name, true).await?,
-            Role::Compute if is_gone || is_out_of_time => self.stop_computes(name, false).await?,
+            Role::Compute if node.is_broken() => self.evacuate(node).await?,
+            Role::Compute if is_gone || is_out_of_time => self.stop_computes(name).await?,
             // It empties itself.
             Role::Compute if node.row.is_draining => {}
             _ => return Ok(node.is_down()),
@@ -109,8 +108,20 @@ impl Healer {
         Ok(())
     }
 
-    async fn stop_computes(&self, host: NodeName, kill: bool) -> Result<()> {
-        let stop = |compute| async move { self.computes.stop(&compute, kill).await };
+    /// Sessions on a broken host would hang until it recovers. Ended, they come back on another.
+    /// A run would not come back, so it is left for as long as the host may only be starved.
+    async fn evacuate(&self, host: &Known) -> Result<()> {
+        let kill = |compute: Compute| async move {
+            match compute.is_disposable && host.may_recover() {
+                true => Ok(()),
+                false => self.computes.stop(&compute, true).await,
+            }
+        };
+        for_each(self.rows.scan(Compute::on(host.row.name)), kill).await
+    }
+
+    async fn stop_computes(&self, host: NodeName) -> Result<()> {
+        let stop = |compute| async move { self.computes.stop(&compute, false).await };
         for_each(self.rows.scan(Compute::on(host)), stop).await
     }
 

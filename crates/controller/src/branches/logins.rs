@@ -12,8 +12,11 @@ use crate::rows::{Branch, Tenant};
 
 const PASSWORD_BYTES: usize = 16;
 /// Without it, libpq waits for minutes for a gateway that has lost power, and for ever for one that
-/// is frozen. It bounds the wait for a wake too, but the next gateway joins that wake.
-const FAILOVER_SETTING: &str = "connect_timeout=5";
+/// is frozen. Before version 17, libpq takes no shorter time.
+const FAILOVER_SETTING: &str = "connect_timeout=2";
+/// That timeout bounds the wait for a wake too. So a URL names its gateways in turn, for this many
+/// attempts, each of which joins the same wake.
+const ATTEMPTS: usize = 5;
 /// Channel binding ties the login to the certificate that the client sees, so only a server that
 /// knows the password passes. Unlike `verify-full` it needs no file, so the URL works anywhere.
 const TLS_SETTINGS: &str = "sslmode=require&channel_binding=require";
@@ -81,7 +84,8 @@ impl Logins {
         let chosen = || {
             let roster = self.nodes.roster();
             let home = || hosts::home(&roster, branch.tenant).filter(|_| branch.parent.is_some());
-            host_list(&hosts::gateways(&roster, id, host.or_else(home)))
+            let gateways = hosts::gateways(&roster, id, host.or_else(home)).into_iter();
+            host_list(&Vec::from_iter(gateways.filter_map(|it| it.row.public_address.as_deref())))
         };
         let list = Some(self.gateway_address.clone().unwrap_or_else(chosen));
         let list = list.filter(|list| !list.is_empty());
@@ -90,8 +94,9 @@ impl Logins {
 }
 
 /// Every host keeps its port, even the default one. For a host without, some drivers take `PGPORT`.
-fn host_list(addresses: &[String]) -> String {
-    addresses.join(",")
+fn host_list(addresses: &[&str]) -> String {
+    let attempts = if addresses.len() > 1 { ATTEMPTS } else { 1 };
+    Vec::from_iter(addresses.iter().copied().cycle().take(attempts)).join(",")
 }
 
 #[cfg(test)]
@@ -100,7 +105,7 @@ mod tests {
 
     #[test]
     fn every_gateway_is_listed_with_its_port() {
-        let addresses = ["a:5432", "b:5432"].map(String::from);
-        assert_eq!(host_list(&addresses), "a:5432,b:5432");
+        assert_eq!(host_list(&["a:5432"]), "a:5432");
+        assert_eq!(host_list(&["a:5432", "b:5432"]), "a:5432,b:5432,a:5432,b:5432,a:5432");
     }
 }

@@ -39,6 +39,7 @@ pub struct PlacementHints<'a> {
     /// The version that the host must have.
     pub postgres: Option<PostgresVersion>,
     pub avoid: &'a [NodeName],
+    pub is_disposable: bool,
 }
 
 /// A compute host with room. If all are full, one is still asked, since only it knows whether
@@ -70,19 +71,19 @@ pub fn host<'a>(roster: &'a Roster, hints: PlacementHints) -> Result<&'a Known> 
 /// The host of a tenant's forks while no host is busy.
 pub fn home(roster: &Roster, tenant: TenantId) -> Option<NodeName> {
     let hosts = roster.of(Role::Compute).filter(|node| node.takes_work());
-    Some(hosts.min_by_key(|node| node.rank_for(tenant.0))?.row.name)
+    Some(hosts.min_by_key(|node| (node.is_overdue(), node.rank_for(tenant.0)))?.row.name)
 }
 
-/// The addresses for a URL to name: the same for one `id`, as long as those gateways take work. The
+/// The gateways for a URL to name: the same for one `id`, as long as those answer and take work. The
 /// first is on the machine of `host`, or at least reaches it, if one does. The second is in another
 /// zone and on another machine than the first, if one is.
-pub fn gateways(roster: &Roster, id: u128, host: Option<NodeName>) -> Vec<String> {
+pub fn gateways(roster: &Roster, id: u128, host: Option<NodeName>) -> Vec<&Known> {
     let all = || roster.of(Role::Gateway).filter(|node| node.row.public_address.is_some());
     let host = host.and_then(|host| roster.get(host));
     let distance = |node: &Known| host.map(|it| (node.misses(it), node.machine() != it.machine()));
-    let Some(first) =
-        all().min_by_key(|node| (!node.takes_work(), distance(node), node.rank_for(id)))
-    else {
+    let Some(first) = all().min_by_key(|node| {
+        (!node.takes_work(), node.is_overdue(), distance(node), node.rank_for(id))
+    }) else {
         return Vec::new();
     };
     let others = all().filter(|node| {
@@ -90,9 +91,9 @@ pub fn gateways(roster: &Roster, id: u128, host: Option<NodeName>) -> Vec<String
     });
     let second = others.min_by_key(|node| {
         let shared = (node.machine() == first.machine(), node.row.zone == first.row.zone);
-        (!node.takes_work(), shared, node.rank_for(id))
+        (!node.takes_work(), node.is_overdue(), shared, node.rank_for(id))
     });
-    [Some(first), second].into_iter().filter_map(|node| node?.row.public_address.clone()).collect()
+    [first].into_iter().chain(second).collect()
 }
 
 /// The hosts that are equally fit, and fitter than the rest.
@@ -121,7 +122,7 @@ fn fittest<'a>(roster: &'a Roster, hints: PlacementHints) -> Result<Vec<&'a Know
     }
     let is_full = |node: &Known| node.status.capacity.is_some_and(|it| node.status.load >= it);
     hosts.retain(|node| avoid.is_empty() || !avoid.contains(&node.row.name) && !is_full(node));
-    let fitness = |node: &&Known| (is_full(node), node.health);
+    let fitness = |node: &&Known| (is_full(node), node.is_overdue(), node.health);
     let best = hosts.iter().map(fitness).min();
     hosts.retain(|node| Some(fitness(node)) == best);
     Ok(hosts)
@@ -229,7 +230,10 @@ mod tests {
         let mut placed = Vec::from_iter((0..20).map(|_| {
             let chosen = chosen(&roster, hints);
             roster.count_placed(chosen);
-            assert_eq!(gateways(&roster, tenant.0, Some(chosen))[0], format!("{chosen}:5432"));
+            assert_eq!(
+                gateways(&roster, tenant.0, Some(chosen))[0].machine(),
+                Some(chosen.as_str())
+            );
             chosen
         }));
         placed.dedup();

@@ -17,6 +17,8 @@ const BUSY_MARGIN_PERCENT: u8 = 15;
 const PROMPT_WITHIN: Duration = Duration::from_millis(1250);
 /// Nor are they blamed until they have had this long to reconnect.
 const STEADY_AFTER: Duration = Duration::from_secs(5);
+/// How long a host is broken before its disposable forks are given up.
+const RECOVERY_PATIENCE: Duration = Duration::from_secs(15);
 
 /// How fit a node is for work, the fittest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -68,6 +70,8 @@ pub struct Known {
     /// What its last heartbeat said. `None` if there has been none, or it has been down since.
     pub(super) is_serving: Option<bool>,
     pub(super) silence: Duration,
+    /// Whether it has left a ping of this controller's unanswered since its last heartbeat.
+    pub(super) has_missed_ping: bool,
     /// How long it has been silent or broken, while this controller was not cut off itself.
     pub(super) absence: Duration,
     pub(super) draining_for: Duration,
@@ -94,6 +98,7 @@ impl Known {
             placed: 0,
             is_serving: None,
             silence: Duration::ZERO,
+            has_missed_ping: false,
             absence: Duration::ZERO,
             draining_for: Duration::ZERO,
             prompt_for: Duration::ZERO,
@@ -146,6 +151,16 @@ impl Known {
     /// Whether it is down, as opposed to broken.
     pub fn is_silent(&self) -> bool {
         self.is_down() && !self.is_heard()
+    }
+
+    /// Whether it may just have failed. New work then goes to others, if there are any.
+    pub fn is_overdue(&self) -> bool {
+        self.has_missed_ping || self.silence >= PROMPT_WITHIN
+    }
+
+    /// Whether it sends heartbeats, and has not been broken for long. It may only be starved.
+    pub fn may_recover(&self) -> bool {
+        self.is_broken() && self.absence < RECOVERY_PATIENCE
     }
 
     pub(super) fn is_prompt(&self) -> bool {

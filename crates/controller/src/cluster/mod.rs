@@ -13,6 +13,7 @@ mod known;
 mod marks;
 mod memberships;
 mod nodes;
+mod pings;
 pub mod placement;
 mod reach;
 mod relief;

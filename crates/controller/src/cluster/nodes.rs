@@ -8,7 +8,7 @@ use parking_lot::{Mutex, MutexGuard};
 use silt_api::Timestamp;
 use silt_base::{Error, Member, NodeName, Result, checksum};
 use silt_wire::protocol::control::{DirectoryNews, Heartbeat};
-use silt_wire::{Directory, NodeEntry, Role};
+use silt_wire::{Dialer, NodeEntry, Role};
 
 use super::roster::{Known, NODES_HEARD, Roster, Verdict};
 use crate::Options;
@@ -21,7 +21,7 @@ const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Nodes {
     me: NodeName,
     rows: Rows,
-    directory: Directory,
+    pub(super) dialer: Dialer,
     roster: Mutex<Roster>,
     /// Held while rows and roster are brought together, so that an old read undoes no new change.
     syncing: tokio::sync::Mutex<()>,
@@ -35,7 +35,7 @@ impl Nodes {
         Self {
             me: node.name(),
             rows,
-            directory: node.dialer().directory().clone(),
+            dialer: node.dialer().clone(),
             roster: Mutex::new(Roster::new(options.down_after, options.gone_after)),
             syncing: tokio::sync::Mutex::default(),
             unsaved: Mutex::default(),
@@ -88,7 +88,7 @@ impl Nodes {
             tracing::info!(former = %left.incarnation, "{} is on another disk", left.node);
         }
         if let Some(news) = news {
-            self.directory.learn([news]);
+            self.dialer.directory().learn([news]);
             self.unsaved.lock().insert(heartbeat.name);
             self.news.notify_one();
         }
@@ -245,7 +245,7 @@ impl Nodes {
         stored.into_iter().for_each(|row| roster.learn(row));
         let entries = Vec::from_iter(roster.all().map(|known| entry(&known.row)));
         drop(roster);
-        self.directory.learn(entries);
+        self.dialer.directory().learn(entries);
     }
 
     async fn save(&self, name: NodeName) -> Result<()> {

@@ -121,7 +121,7 @@ impl Roster {
         }
         (known.row, known.status) = (row, heartbeat.status.clone());
         (known.is_serving, known.silence) = (Some(heartbeat.is_serving), Duration::ZERO);
-        known.placed = 0;
+        (known.placed, known.has_missed_ping) = (0, false);
         known.last_heartbeat = Some((Instant::now(), heartbeat.release.clone()));
         known.update_health(self.gone_after);
     }
@@ -193,6 +193,10 @@ impl Roster {
             });
         }
         self.nodes.entry(host).and_modify(|node| node.failed_starts.0 = 0);
+    }
+
+    pub fn note_missed_ping(&mut self, name: NodeName) {
+        self.nodes.entry(name).and_modify(|node| node.has_missed_ping = true);
     }
 
     pub fn note_absences(&mut self, now: Timestamp) {

@@ -7,6 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::future::OptionFuture;
+use futures::stream::FuturesUnordered;
 use silt_api::Timestamp;
 use silt_base::{
     BootId, Error, ErrorKind, Generation, NodeName, Result, Shard, TenantId, TimelineId,
@@ -226,8 +229,28 @@ impl Shards {
         F: Future<Output = Result<T>>,
     {
         let mut failures = Vec::new();
-        for node in self.route(tenant, shard).await? {
-            match self.nodes.unless_down(node, call(pages::Client::new(&self.dialer, node))).await {
+        let mut unasked = self.route(tenant, shard).await?.into_iter();
+        let (mut calls, mut awaited) = (FuturesUnordered::new(), None);
+        loop {
+            if awaited.is_none() {
+                awaited = unasked.next();
+                calls.extend(awaited.map(|node| {
+                    let answer = call(pages::Client::new(&self.dialer, node));
+                    async move { (node, self.nodes.unless_down(node, answer).await) }
+                }));
+            }
+            // A server that is overdue is not given up, but the next is asked too.
+            let overdue = OptionFuture::from(awaited.map(|node| self.nodes.until_overdue(node)));
+            let (node, answer) = tokio::select! {
+                Some(ended) = calls.next() => ended,
+                Some(()) = overdue => {
+                    awaited = None;
+                    continue;
+                }
+                else => break,
+            };
+            awaited.take_if(|awaited| *awaited == node);
+            match answer {
                 Ok(answer) => return Ok(answer),
                 Err(error) if error.is_retryable() && self.nodes.roster().is_down(node) => {}
                 Err(error) => failures.push(error),

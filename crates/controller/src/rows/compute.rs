@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use silt_api::Timestamp;
 use silt_base::{BootId, ComputeId, Lsn, NodeName, TimelineId};
+use silt_wire::protocol::control::Placement;
 
 use super::{Key, Pin, Row, TimelineRef};
 
@@ -19,6 +20,9 @@ pub struct Compute {
     /// What it shows if it is read-only. This may lie in an ancestor.
     pub pin: Option<Pin>,
     pub created_at: Timestamp,
+    /// Whether its branch was disposable at its start. To end it then fails a run, and helps nobody.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_disposable: bool,
 }
 
 impl Compute {
@@ -28,6 +32,10 @@ impl Compute {
 
     pub fn on(host: NodeName) -> Key<Self> {
         Key::new(format_args!("{host}/"))
+    }
+
+    pub fn placement(&self) -> Placement {
+        Placement { host: self.host, compute: self.id, is_disposable: self.is_disposable }
     }
 
     pub fn read_only_at(&self) -> Option<Lsn> {

@@ -28,6 +28,7 @@ impl Fixture {
             id: ComputeId(1),
             host: name(HOST.1),
             host_boot: BootId(1),
+            is_disposable: false,
             timeline: fixture.main.reference(),
             pin: None,
             created_at: Timestamp(0),
@@ -89,6 +90,27 @@ async fn the_healer_ends_no_lease_while_another_controller_reaches_the_host() {
     fixture.pass(1, &[GATEWAY], &[ME, OTHER]);
     heal().await;
     assert!(!fixture.has_lease().await);
+}
+
+#[tokio::test]
+async fn a_run_outlives_a_few_seconds_in_which_its_host_fails_link_checks() {
+    let fixture = Fixture::with_a_compute().await;
+    let (computes, spare) = (&fixture.controller.computes, (Role::Compute, "spare"));
+    let primary = computes.writer(fixture.main.id).await.unwrap().unwrap();
+    let run = Compute { is_disposable: true, ..primary.clone() };
+    fixture.put(&run).await;
+    fixture.pass(10, &[ME, HOST, spare, GATEWAY], &[]);
+    for (seconds, is_spared) in [(3, true), (20, false)] {
+        fixture.pass(seconds, &[ME, HOST, spare], &[GATEWAY]);
+        let host = fixture.controller.nodes.roster().get(name(HOST.1)).cloned().unwrap();
+        assert_eq!(host.health, Health::Broken);
+        assert!(computes.has_lost_host(&primary));
+        fixture.controller.healer.heal(&host).await.unwrap();
+        assert_eq!(
+            (fixture.has_lease().await, !computes.has_lost_host(&run)),
+            (is_spared, is_spared)
+        );
+    }
 }
 
 #[tokio::test]

@@ -204,6 +204,8 @@ pub struct Password(pub String);
 pub struct Placement {
     pub host: NodeName,
     pub compute: ComputeId,
+    /// If so, its clients would not go on elsewhere once their sessions were ended.
+    pub is_disposable: bool,
 }
 
 /// What a gateway needs for a login, as of one moment.

@@ -13,7 +13,7 @@ use silt_base::{
 };
 use silt_wire::Secrets;
 use silt_wire::protocol::compute::ComputeInfo;
-use silt_wire::protocol::control::{Login, Lookup, Password, Placement};
+use silt_wire::protocol::control::{Login, Lookup, Password};
 
 pub use self::announcements::Announcements;
 use self::start::{Attempt, Preparation, Woken};
@@ -26,8 +26,8 @@ use crate::computes::Computes;
 use crate::history::History;
 use crate::metrics::METRICS;
 use crate::rows::{
-    Announcement, Branch, Compute, Decision, Holder, Receipt, RequestId, Rows, Slot, Tenant,
-    Timeline, Transaction, Unconfirmed,
+    Announcement, Branch, Compute, Decision, Disposability, Holder, Receipt, RequestId, Rows, Slot,
+    Tenant, Timeline, Transaction, Unconfirmed,
 };
 
 /// Long enough for a silent host to be found down, and shorter than a gateway waits.
@@ -93,13 +93,29 @@ impl Waker {
             place.as_ref()?;
             transaction.expect_absent(Slot::at(timeline.id, None));
             let slot = Slot::empty(timeline.id, None);
-            self.record_writer(transaction, timeline, slot, PlacementHints::default()).ok()
+            let hints = PlacementHints { is_disposable: wanted.disposable, ..Default::default() };
+            let reserved = self.record_writer(transaction, timeline, slot, hints).ok()?;
+            // Beside the commit, which takes longer.
+            let (nodes, host, id) = (self.nodes.clone(), reserved.compute.host, tenant.facts.id);
+            Some((reserved, tokio::spawn(async move { nodes.check_way_to(host, id).await })))
         };
         let (branch, reserved) =
             self.branches.create_with(tenant, wanted, request, reserve).await?;
-        let Some(Reserved { compute, fresh: Some(fresh) }) = reserved else {
+        let Some((Reserved { compute, fresh: Some(fresh) }, host_answers)) = reserved else {
+            // This may be a repeat of a request whose controller has failed, and its zone with it.
+            let home = hosts::home(&self.nodes.roster(), tenant.facts.id);
+            if let Some(home) = home.filter(|_| wanted.start) {
+                self.nodes.check_way_to(home, tenant.facts.id).await;
+            }
             return Ok((branch, None));
         };
+        if !host_answers.await.map_err(Error::internal)?
+            && self.has_other_host(Some(tenant.facts.postgres), &[compute.host])
+        {
+            // It has not been told of this compute, so nothing ties the fork to it.
+            self.computes.record_gone(&compute).await?;
+            return Ok((branch, None));
+        }
         // So the answer and the announcement share one raise.
         let decision = Decision(self.rows.commits());
         decision.note();
@@ -159,7 +175,7 @@ impl Waker {
             });
             Ok(Lookup {
                 password: self.logins.password(&branch, &login.role, login.at)?,
-                placement: compute.map(|it| Placement { host: it.host, compute: it.id }),
+                placement: compute.map(|it| it.placement()),
             })
         });
         look_up.await
@@ -275,6 +291,8 @@ impl Waker {
                 _ => self.branches.open(&transaction, path).await?,
             };
             let row = timeline.clone();
+            let is_disposable = branch.disposability == Disposability::Disposable;
+            let hints = PlacementHints { is_disposable, ..hints };
             if let Occasion::Start(request) | Occasion::Takeover(request) = occasion {
                 request.caller.require_access(&branch)?;
             }
@@ -421,6 +439,7 @@ impl Waker {
             timeline: timeline.reference(),
             pin: None,
             created_at: Timestamp::now(),
+            is_disposable: hints.is_disposable,
         };
         roster.count_placed(compute.host);
         Ok(compute)

@@ -18,6 +18,7 @@ mod replicas;
 mod restarts;
 mod retention;
 mod round_trips;
+mod single_failures;
 mod snapshots;
 mod stamps;
 mod times;

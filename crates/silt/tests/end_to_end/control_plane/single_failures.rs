@@ -1,0 +1,120 @@
+//! Work gets past a node that has just frozen, long before controllers count it as down.
+
+use std::fs;
+
+use silt_api::{CreateBranch, CreateTenant};
+use silt_testkit::{Builder, Cluster, PATIENCE, Session, run, until};
+use tokio::time::timeout;
+
+use super::Shop;
+
+/// Its nodes never count as down, so whatever waits for that fails.
+fn patient_cluster(arguments: &str) -> Builder {
+    Cluster::builder().embedded().arguments(arguments).setting("SILT_DOWN_AFTER", "9m")
+}
+
+#[tokio::test]
+async fn a_new_fork_avoids_a_host_and_a_gateway_that_have_just_frozen() {
+    let cluster = patient_cluster("--compute-hosts 2 --gateways 2").start().await;
+    cluster.silt("tenant create shop").await;
+    let api = cluster.api().await;
+    for node in ["gateway-1", "compute-1", "gateway-2", "compute-2"] {
+        cluster.pause_node(node);
+        let wanted =
+            CreateBranch { start: true, disposable: true, ..CreateBranch::fork(node, "main") };
+        let url = api.create_branch("shop", &wanted).await.unwrap().url.unwrap();
+        let ((first, _), (_, rest)) = (url.split_once(',').unwrap(), url.rsplit_once('/').unwrap());
+        let only_first = format!("{first}/{}", rest.split_once('?').unwrap().0);
+        let session = timeout(PATIENCE, Session::connect(&only_first)).await.expect(node);
+        assert_eq!(session.number("select 7").await, 7);
+        // A start returns once the controller has heard the node again.
+        cluster.kill_node(node).await;
+        cluster.start_node(node).await;
+    }
+}
+
+#[tokio::test]
+async fn a_saved_position_is_forked_and_read_past_frozen_nodes() {
+    let shop = Shop::start_with(patient_cluster(""), CreateTenant::named("shop")).await;
+    let (cluster, saved) = (&shop.cluster, shop.write("main", 1).await);
+    shop.write("main", 2).await;
+    for node in ["pageserver-1", "pageserver-2"] {
+        cluster.pause_node(node);
+        let fork = format!("branch create shop/{node} --at {saved}");
+        // A call to a frozen node takes 30 s to fail.
+        timeout(std::time::Duration::from_secs(25), cluster.silt(&fork)).await.expect(node);
+        cluster.resume_node(node);
+    }
+    let acceptors = ["acceptor-1", "acceptor-2"];
+    acceptors.iter().for_each(|node| cluster.pause_node(node));
+    let reader =
+        Session::connect(&cluster.silt(&format!("url shop/main --at {saved}")).await).await;
+    assert_eq!(super::steps(&reader).await, "1");
+    acceptors.iter().for_each(|node| cluster.resume_node(node));
+}
+
+#[tokio::test]
+async fn a_primary_s_session_without_tls_ends_when_its_host_freezes() {
+    let cluster = Cluster::builder().embedded().arguments("--compute-hosts 2").start().await;
+    let session = cluster.create_tenant("shop").await;
+    let host = cluster.api().await.compute("shop", "main").await.unwrap().host;
+    cluster.pause_node(host.as_str());
+    timeout(PATIENCE, session.try_rows("create table t ()")).await.expect("it hung").unwrap_err();
+    cluster.connect("shop/main").await.execute("create table t ()").await;
+    cluster.resume_node(host.as_str());
+}
+
+#[tokio::test]
+async fn a_failed_run_does_not_log_in_to_a_frozen_host() {
+    let cluster = Cluster::start_embedded().await;
+    cluster.silt("tenant create shop").await;
+    let script = format!("psql -Xqc '' && kill -STOP {}; exit 7", cluster.pid_of("compute-1"));
+    let outcome = run(cluster.command("run shop/main -- sh -c").arg(script)).await;
+    cluster.resume_node("compute-1");
+    assert!(outcome.stderr.contains("the fork's host does not answer"), "{outcome:?}");
+    assert_eq!(outcome.code, Some(7));
+}
+
+async fn until_reported(cluster: &Cluster, words: &str, gauge: &str) {
+    until(words, async || cluster.silt("status").await.contains(words)).await;
+    let status = cluster.json("status").await;
+    let controller =
+        status["nodes"].as_array().unwrap().iter().find(|it| it["name"] == "controller-1");
+    let url = format!("{}/metrics", controller.unwrap()["monitor_url"].as_str().unwrap());
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let metrics = http.get(url).bearer_auth(cluster.secret("monitor.token")).send().await;
+    let metrics = metrics.unwrap().text().await.unwrap();
+    assert!(metrics.lines().any(|it| it.starts_with(gauge) && !it.ends_with(" 0")), "{metrics}");
+}
+
+#[tokio::test]
+async fn a_catalog_that_refuses_writes_is_reported() {
+    let mut cluster = Cluster::builder().distributed().start().await;
+    cluster.etcd().fill();
+    let words = "controller-1 says that writing to the catalog fails: the catalog (etcd) is \
+                 unavailable: etcdserver: mvcc: database space exceeded";
+    until_reported(&cluster, words, "silt_node_catalog_failing").await;
+}
+
+#[tokio::test]
+async fn a_store_that_refuses_writes_is_reported_until_it_takes_them_again() {
+    let cluster = Cluster::start_embedded().await;
+    let session = cluster.create_tenant("shop").await;
+    session.execute("create table t ()").await;
+    // Permissions would not stop root. Nothing can be put under a file, or in place of a folder.
+    let objects = cluster.dir().join("objects");
+    let (folder, probe) = (objects.join("server-logs"), objects.join("write-probe"));
+    while fs::create_dir_all(probe.join("obstacle")).is_err() {
+        fs::remove_file(&probe).unwrap();
+    }
+    fs::remove_dir_all(&folder).ok();
+    fs::write(&folder, "").unwrap();
+    session.try_rows("select 1 / 0").await.unwrap_err();
+    cluster.silt("compute stop shop/main").await;
+    let words = "controller-1 says that writing to object storage fails";
+    until_reported(&cluster, words, "silt_node_object_storage_failing").await;
+
+    fs::remove_file(folder).unwrap();
+    fs::remove_dir_all(probe).unwrap();
+    until("it is forgotten", async || !cluster.silt("status").await.contains(words)).await;
+}
