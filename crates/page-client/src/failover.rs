@@ -120,7 +120,7 @@ impl ShardRoute {
         let failover_target =
             self.failover_target.lock().as_ref().map(|failover_target| failover_target.server);
         order.sort_by_key(|&server| {
-            (self.servers.is_silent(server), Some(server) != failover_target)
+            (self.servers.is_overdue(server), Some(server) != failover_target)
         });
         order
     }

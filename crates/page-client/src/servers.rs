@@ -8,9 +8,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use silt_base::NodeName;
 use silt_wire::Dialer;
+use silt_wire::health::{Check, Health};
 use silt_wire::protocol::pages;
 
 const PING_INTERVAL: Duration = Duration::from_millis(500);
+/// The pause between a node's pings, and the time that a read would give a probe.
+const OVERDUE_AFTER: Duration = Duration::from_millis(1250);
 /// A server that stays silent this long is forgotten, as it may have left the cluster.
 const SILENCE_REMEMBERED: Duration = Duration::from_secs(600);
 
@@ -34,18 +37,25 @@ pub struct Servers {
     clients: Arc<Mutex<HashMap<(NodeName, Line), pages::Client>>>,
     /// Each has a task that pings it, and removes it when it answers.
     silent: Arc<Mutex<HashSet<NodeName>>>,
+    health: Health,
 }
 
 impl Servers {
     pub fn new(dialer: Dialer) -> Self {
-        Self { dialer, clients: Arc::default(), silent: Arc::default() }
+        Self { dialer, clients: Arc::default(), silent: Arc::default(), health: Health::default() }
+    }
+
+    /// Lets the node's own pings show that a server is silent, before any read has waited for it.
+    #[must_use]
+    pub fn with_health(self, health: Health) -> Self {
+        Self { health, ..self }
     }
 
     /// Connections with other credentials. Silences are shared, so that a new compute does not
     /// have to find out for itself that a server is frozen.
     #[must_use]
     pub fn with_dialer(&self, dialer: Dialer) -> Self {
-        Self { dialer, clients: Arc::default(), silent: Arc::clone(&self.silent) }
+        Self { dialer, clients: Arc::default(), ..self.clone() }
     }
 
     /// Calls one server, without failover.
@@ -63,6 +73,11 @@ impl Servers {
 
     pub(crate) fn is_silent(&self, server: NodeName) -> bool {
         self.silent.lock().contains(&server)
+    }
+
+    /// Whether it should be asked last.
+    pub(crate) fn is_overdue(&self, server: NodeName) -> bool {
+        self.is_silent(server) || self.health.since_success(Check::Peer(server)) >= OVERDUE_AFTER
     }
 
     pub(crate) fn note_silence(&self, server: NodeName) {

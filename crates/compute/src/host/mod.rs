@@ -82,7 +82,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
             page_caches: PageCaches::open(node.dir().join(CACHE_DIRECTORY), options.page_cache)?,
             scratch_disk: Disk::new(ample, options.scratch_disk.unwrap_or(u64::MAX)),
             options,
-            servers: Servers::new(dialer.clone()),
+            servers: Servers::new(dialer.clone()).with_health(node.health().clone()),
             dialer,
             wal_lanes: Arc::new(Lanes::shared()),
             spares,

@@ -74,10 +74,15 @@ impl Health {
         self.tracker.lock().symptoms().collect()
     }
 
+    /// Zero if `check` is not watched.
+    pub fn since_success(&self, check: Check) -> Duration {
+        self.tracker.lock().since_success(check)
+    }
+
     /// Returns once `check` has gone without a success for `time`. One that is not watched never has.
     pub async fn until_failing_for(&self, check: Check, time: Duration) {
         loop {
-            let left = time.saturating_sub(self.tracker.lock().since_success(check));
+            let left = time.saturating_sub(self.since_success(check));
             if left.is_zero() {
                 return;
             }

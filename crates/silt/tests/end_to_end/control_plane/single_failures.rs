@@ -54,6 +54,18 @@ async fn a_saved_position_is_forked_and_read_past_frozen_nodes() {
 }
 
 #[tokio::test]
+async fn a_start_does_not_try_a_page_server_that_its_host_misses() {
+    let cluster = patient_cluster("").start().await;
+    cluster.silt("tenant create shop --shards 2").await;
+    cluster.pause_node("pageserver-1");
+    let said = |words| cluster.log_of("compute-1").contains(words);
+    until("the host misses it", async || said("the link to pageserver-1")).await;
+    cluster.connect("shop/main").await.execute("analyze").await;
+    assert!(!said("a page server is silent"), "a read has waited for it");
+    cluster.resume_node("pageserver-1");
+}
+
+#[tokio::test]
 async fn a_primary_s_session_without_tls_ends_when_its_host_freezes() {
     let cluster = Cluster::builder().embedded().arguments("--compute-hosts 2").start().await;
     let session = cluster.create_tenant("shop").await;
