@@ -5,7 +5,7 @@ use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 
-use silt_base::{Error, Place, Result};
+use silt_base::{Error, Place, Result, planted};
 use silt_tls_records::Keys;
 use silt_wire::Stream;
 use silt_wire::health::{Check, Health};
@@ -131,6 +131,9 @@ impl<'a> Attached<'a> {
 }
 
 async fn until_host_is_lost(health: &Health, Placement { host, is_disposable, .. }: Placement) {
+    if planted::is_on("frozen-hosts-keep-sessions") {
+        return std::future::pending().await;
+    }
     // It has just attached this session, perhaps straight after an outage.
     health.note_success(Check::Peer(host));
     if is_disposable {

@@ -59,6 +59,15 @@ impl Builder {
         self
     }
 
+    /// Gateways end no session of a paused host, as if they were frozen with its machine. Otherwise a
+    /// test of what such a session may still do would pass for that reason alone. Call it after
+    /// planting other bugs.
+    pub fn keeping_frozen_sessions(self) -> Self {
+        const BUGS: &str = "SILT_PLANTED_BUG";
+        let others = self.settings.get(BUGS).cloned().or_else(|| std::env::var(BUGS).ok());
+        self.setting(BUGS, others.unwrap_or_default() + ",frozen-hosts-keep-sessions")
+    }
+
     pub fn without_setting(mut self, name: &str) -> Self {
         self.settings.remove(name);
         self

@@ -81,7 +81,12 @@ async fn a_compute_that_may_be_deposed_answers_no_read_after_a_second() {
 /// Fails with `SILT_PLANTED_BUG=answers-go-unconfirmed`, which is a lease whose clock stands still.
 #[tokio::test]
 async fn nor_does_one_whose_machine_was_frozen_with_its_clocks() {
-    let cluster = Cluster::builder().embedded().arguments("--compute-hosts 2").start().await;
+    let cluster = Cluster::builder()
+        .embedded()
+        .arguments("--compute-hosts 2")
+        .keeping_frozen_sessions()
+        .start()
+        .await;
     let sleeper = cluster.create_tenant("shop").await;
     sleeper.execute("create table rows as select 1 as n").await;
     assert_eq!(sleeper.rows("table rows").await, ["1"]);

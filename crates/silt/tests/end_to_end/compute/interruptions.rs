@@ -57,14 +57,23 @@ async fn a_host_that_stops_while_a_backend_reads_saves_asynchronous_commits() {
 /// clock is of no help, so it is the sleep in each row that must make it ask again.
 #[tokio::test]
 async fn a_running_query_sends_nothing_that_it_read_after_its_host_was_paused() {
-    let cluster = Cluster::builder().setting("SILT_PLANTED_BUG", "rounds-never-age").start().await;
+    let cluster = Cluster::builder()
+        .setting("SILT_PLANTED_BUG", "rounds-never-age")
+        .keeping_frozen_sessions()
+        .start()
+        .await;
     assert_rows_stop_with_the_host(&cluster, "pg_sleep(0.05)", 0.0).await;
 }
 
 #[tokio::test]
 async fn one_that_never_sleeps_sends_what_it_reads_for_a_tenth_of_a_second_at_most() {
     let work = "length(repeat('x', 1000000 + n))";
-    assert_rows_stop_with_the_host(&Cluster::start().await, work, 0.1).await;
+    assert_rows_stop_with_the_host(
+        &Cluster::builder().keeping_frozen_sessions().start().await,
+        work,
+        0.1,
+    )
+    .await;
 }
 
 async fn assert_rows_stop_with_the_host(cluster: &Cluster, each_row: &str, seconds: f64) {

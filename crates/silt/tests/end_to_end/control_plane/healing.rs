@@ -122,7 +122,9 @@ async fn a_paused_page_server_loses_its_shards_and_harms_nothing_when_it_wakes()
 
 #[tokio::test]
 async fn a_branch_leaves_a_compute_host_that_is_paused_killed_or_drained() {
-    let shop = Shop::start_on("--compute-hosts 3").await;
+    let builder = Cluster::builder().arguments("--compute-hosts 3").keeping_frozen_sessions();
+    let tenant = CreateTenant { shards: Some(2), ..CreateTenant::named("shop") };
+    let shop = Shop::start_with(builder, tenant).await;
     let host = async || {
         let compute = shop.api.start_compute("shop", "main", StartCompute::default()).await;
         compute.unwrap().host.to_string()

@@ -75,7 +75,8 @@ async fn a_former_member_keeps_its_wal_until_that_is_uploaded() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_deposed_writer_that_wakes_from_a_pause_is_refused() {
-    let cluster = Cluster::builder().arguments("--compute-hosts 2").start().await;
+    let cluster =
+        Cluster::builder().arguments("--compute-hosts 2").keeping_frozen_sessions().start().await;
     let mut ledger = Ledger::create(&cluster, "shop").await;
     let sleeper = ledger.connect(&cluster).await;
     sleeper.execute("begin; insert into ledger values (1000000, md5('1000000'))").await;

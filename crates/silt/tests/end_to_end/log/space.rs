@@ -134,7 +134,8 @@ async fn with_object_storage_down_the_heavy_tenant_is_refused_and_resumes_by_its
 /// Also returns the number of inserts that were acknowledged.
 async fn full_cluster() -> (Cluster, PathBuf, i64) {
     let builder = Cluster::builder().embedded().setting("SILT_LOG_DISK_LIMIT", LIMIT);
-    let cluster = builder.setting("SILT_QUORUM_PATIENCE", "5s").start().await;
+    let cluster =
+        builder.setting("SILT_QUORUM_PATIENCE", "5s").keeping_frozen_sessions().start().await;
     warmed_up(&cluster, "shop").await;
     // A page server opens the timeline now, and then can read it but upload nothing.
     assert_eq!(bulk_rows(&cluster, "shop/main").await, 1000);

@@ -26,7 +26,7 @@ async fn a_new_password_ends_the_old_ones_sessions_and_leaves_other_branches_alo
 
 #[tokio::test]
 async fn a_new_password_fences_a_writer_that_no_controller_reaches() {
-    let cluster = Cluster::start_embedded().await;
+    let cluster = Cluster::builder().embedded().keeping_frozen_sessions().start().await;
     let session = cluster.create_tenant("shop").await;
     session.execute("create table notes (note text)").await;
     let old = cluster.url("shop/main").await;

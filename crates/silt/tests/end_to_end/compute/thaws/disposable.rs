@@ -16,7 +16,8 @@ impl Freeze {
     /// Makes `shop/run`, whose row is 7, and a session that has the pages to read it.
     async fn disposable(bugs: &str) -> (Self, Session) {
         let builder = Cluster::builder().embedded().arguments("--compute-hosts 2");
-        let cluster = builder.setting("SILT_PLANTED_BUG", bugs).start().await;
+        let cluster =
+            builder.setting("SILT_PLANTED_BUG", bugs).keeping_frozen_sessions().start().await;
         cluster.create_tenant("shop").await.execute("create table rows as select 1 as n").await;
         cluster.silt("branch create shop/run --disposable").await;
         let session = cluster.connect("shop/run").await;

@@ -27,7 +27,8 @@ impl Freeze {
     async fn prepare() -> Self {
         let bugs = std::env::var("SILT_PLANTED_BUG").unwrap_or_default() + ",rounds-never-age";
         let builder = Cluster::builder().embedded().arguments("--compute-hosts 2");
-        let cluster = builder.setting("SILT_PLANTED_BUG", bugs).start().await;
+        let cluster =
+            builder.setting("SILT_PLANTED_BUG", bugs).keeping_frozen_sessions().start().await;
         cluster.create_tenant("shop").await.execute("create table rows as select 1 as n").await;
         let host = cluster.api().await.compute("shop", "main").await.unwrap().host.to_string();
         Self { cluster, host }
