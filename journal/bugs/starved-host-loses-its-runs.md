@@ -1,0 +1,14 @@
+# A starved host lost its runs
+
+**The fault.** At a load of twice the cores, a host's link checks failed for 1.3 s. It was judged broken, its computes were killed, and nine runs failed.
+The failover benchmark shows the same verdict just after a partition heals, while the host's symptoms are still old.
+
+**Options.** A longer limit for links would keep primaries on a host that is really cut off. A host cannot reliably tell starvation from a bad link.
+
+**The fix.** Killing helps a primary, whose clients reconnect elsewhere. It cannot help a disposable fork, whose run just fails. So a compute's row says whether it is
+disposable, and those are left for 15 s on a host that is broken but heard. Gateways give their sessions 5 s of silence, not 2.5.
+
+**The cost.** A run on a host that is really broken fails that much later. A starved host can still lose its primaries' sessions, and a run can still lose its compute
+if it opens a new connection while the host counts as down.
+
+**Test.** `a_run_outlives_a_few_seconds_in_which_its_host_fails_link_checks`.

@@ -1,0 +1,59 @@
+# Getting a run past any single failure
+
+**The goal.** No single failure delays a run by more than 2 s, and only runs on the failed machine fail.
+
+**How it is measured.** `silt bench failover --faults` lets runs arrive while `scripts/far.sh` causes one fault after another,
+with TLS, three members of etcd, 1.5 ms between hosts and 20 ms to S3. It reports a run's whole wait, so the calm row is to be subtracted.
+A run is *on* a machine if it had its URL before the fault, and that names the machine first. Only those are left out.
+
+```sh
+scripts/far.sh bench failover --faults "$(scripts/far.sh faults)" --rate 10000 --largest 1000 --tenants 6 \
+  --records 1500 --tests 4 --quiet 2s --seed 1 --outage 6s --recovery 8s
+```
+
+These figures are from unoptimized builds on 32 cores with a load average of about 100, at a sixth of a burst's rate. Each fault met
+about 35 runs, once or twice, so rare interleavings are missing. The worst is shown, in seconds. Calm was 0.5 to 1.0.
+
+| | Killed, before | after | Frozen, before | after | Cut off, before | after |
+|---|---|---|---|---|---|---|
+| acceptor | | 1.1 | 0.6 | 0.6 | | 0.8 |
+| page server | | 0.6 | 3.5 | 1.9 | | 1.1 |
+| controller | | 0.6 | | 1.1 | | 0.8 |
+| compute host | 0.8 | 1.7 | 1.1 | 1.0 | 1.1 | **2.5** |
+| gateway | | 0.9 | 5.5 | 0.8 | with its host | |
+| etcd's leader | 3.5 | 1.1 | 3.4 | 1.2 | 4.6 | 1.4 |
+| a zone, with that leader | 3.7 | 1.3 | 6.3 | **2.2** | 7.0 | 1.1 |
+| S3 | 0.9 | 1.5 | 1.2 | 0.9 | | 1.0 |
+
+No run failed that was not on the machine, and every answer was right. The frozen zone's figures are each from the last of several strikes in one run.
+
+## The rule
+
+A quick suspicion may steer new work, and only a slow one may end work. Shorter limits for *down* and *broken* would have been the smaller
+change, but those end computes, and [a starved host had lost its runs already](bugs/starved-host-loses-its-runs.md).
+
+| Wait | Cause | Change | The step's worst time |
+|---|---|---|---|
+| etcd's leader | etcd drops a proposal for a dead leader silently, and the request waited out 3 s | after 100 ms a read runs beside the commit, and ends it once the write shows, the term has risen or its member is silent. Elections take 0.5 to 1 s, not 1 to 2 | fork: 3.2 to 0.8 s |
+| gateway, host | a fork was placed by heartbeats | both are pinged beside the fork's commit. A host that is silent is never told of the compute, so no claim ties the fork to it | connect: 5.3 s, to 0.5 s in the fork |
+| page server, in a fork of the past | the controller asked the next only once the owner was down | it also asks the next once a ping is missed | fork: 3.1 to 0.7 s |
+| zone | the waits for etcd and for a page server came one after the other | a host's own pings put a silent page server last | wait: 2.8 to 2.2 s |
+| an older URL | `connect_timeout=5` | 2 s, the least that libpq before 17 takes. It bounds a wake too, so the URL names its gateways five times, which keeps 10 s | connect: 5.4 to 2.3 s |
+
+The floor for a zone is etcd's election, up to 1 s, since all other detection can run beside it.
+
+**Not chosen: sending a commit again.** A second attempt can take the first one's writes for a conflict, and a blind write could land twice.
+Failing early keeps the old meaning, "may or may not have been applied", which callers handle with receipts.
+
+**A wrong guess.** Reads at saved positions were thought to wait for dead acceptors. No such wait was found, and a test reads one with two of them
+frozen. What did wait was the controller's call to a frozen page server.
+
+**The cost.** Two pings for each fork that starts, and a longer URL. Pings that a starved node misses move new forks away from their cached pages.
+
+## What still takes over 2 s
+
+- A URL from before the failure, as of a reopened branch, pays the 2 s timeout and then wakes: 2.5 s. So does a fork whose machine fails between the ping and the answer, which is probably the 2.5 s above.
+- tokio-postgres, which the benchmark uses, applies that timeout only to TCP's handshake. With an older URL it waits for as long as a gateway's process is frozen.
+- One reopened branch waited 4 s, until S3 was back. The cause was not traced. A page server that opens its timeline does need S3.
+- A zone that is only slow, by 100 ms a round trip, is not left: a fork took 4 s.
+- A primary on a failed host takes no commit for 1.9 s after a kill. If its gateway vanishes too, that lasts until its client gives up: 5.7 to 7.7 s with the benchmark's 3 s.
