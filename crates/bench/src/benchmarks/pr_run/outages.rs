@@ -94,7 +94,7 @@ async fn strike_each(script: &Path, options: &Options, start: Instant) -> Result
     let mut ended = start + options.recovery;
     let calm = Period { name: "calm".into(), began: start, struck: start, ended, machines: vec![] };
     let mut periods = vec![calm];
-    for name in &options.faults {
+    for (index, name) in options.faults.iter().enumerate() {
         let began = ended;
         sleep_until(began.into()).await;
         let machines = call(script, &["strike", name]).await?;
@@ -104,7 +104,11 @@ async fn strike_each(script: &Path, options: &Options, start: Instant) -> Result
         sleep_until((struck + options.outage).into()).await;
         call(script, &["mend"]).await?;
         ended = Instant::now().max(began + options.outage + options.recovery);
-        periods.push(Period { name: name.clone(), began, struck, ended, machines });
+        let name = match options.faults[..index].iter().filter(|it| *it == name).count() {
+            0 => name.clone(),
+            earlier => format!("{name}:{}", earlier + 1),
+        };
+        periods.push(Period { name, began, struck, ended, machines });
     }
     sleep_until(ended.into()).await;
     Ok(periods)
