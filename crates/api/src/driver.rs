@@ -152,7 +152,9 @@ impl<'a> PostgresUrl<'a> {
     fn seen_by(&self, driver: Driver) -> Self {
         match (driver, self.gateways.split_once(',')) {
             (Driver::NodePostgres | Driver::Rails, Some((first, _))) => {
-                Self { gateways: first, ..*self }
+                // The timeout, which comes last, is for moving on. Here it would only cut a wake short.
+                let settings = self.settings.split("connect_timeout=").next().unwrap_or_default();
+                Self { gateways: first, settings: settings.trim_end_matches('&'), ..*self }
             }
             _ => *self,
         }
@@ -185,4 +187,16 @@ fn query(settings: impl IntoIterator<Item = String>) -> String {
 
 fn escape(text: &str) -> String {
     utf8_percent_encode(text, ESCAPED).to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_url_with_one_gateway_has_no_timeout() {
+        let url = "postgresql://u:p@a:1,b:1,a:1/db?sslmode=require&connect_timeout=2";
+        let url = PostgresUrl::parse(url).unwrap().for_driver(Driver::Rails, None);
+        assert_eq!(url, "postgresql://u:p@a:1/db?sslmode=require");
+    }
 }
