@@ -27,6 +27,22 @@ about 35 runs, once or twice, so rare interleavings are missing. The worst is sh
 
 No run failed that was not on the machine, and every answer was right. The frozen zone's figures are each from the last of several strikes in one run.
 
+All faults then ran once more with every change below, at `--rate 20000` and a load average of about 60. Each met some 70 runs, and calm was 0.35.
+
+| | Killed | Frozen | Cut off |
+|---|---|---|---|
+| acceptor | 0.4 | 1.4 | 0.4 |
+| page server | 0.5 | 1.0 | 1.4 |
+| controller | 0.5 | 0.9 | 0.5 |
+| compute host | 0.6 | 1.1 | **one run failed** |
+| gateway | 0.4 | 0.8 | with its host |
+| etcd's leader | 1.2 | 1.3 | 1.9 |
+| a zone, with that leader | 1.5 | 1.5 | 1.4 |
+| S3 | 1.4 | **5.8** | 0.4 |
+
+The failed run was due before the cut and got its URL after it, and its login timed out. Probably its compute had started on that host, which ties the fork to it.
+Beside the frozen S3, a fork waited for the thaw. Neither was traced. Both tables are of new forks; reopened branches are covered below.
+
 ## The rule
 
 A quick suspicion may steer new work, and only a slow one may end work. Shorter limits for *down* and *broken* would have been the smaller
@@ -55,5 +71,6 @@ frozen. What did wait was the controller's call to a frozen page server.
 - A URL from before the failure, as of a reopened branch, pays the 2 s timeout and then wakes: 2.5 s. So does a fork whose machine fails between the ping and the answer, which is probably the 2.5 s above.
 - tokio-postgres, which the benchmark uses, applies that timeout only to TCP's handshake. With an older URL it waits for as long as a gateway's process is frozen.
 - One reopened branch waited 4 s, until S3 was back. The cause was not traced. A page server that opens its timeline does need S3.
+- A fork can still wait for a frozen S3, as above.
 - A zone that is only slow, by 100 ms a round trip, is not left: a fork took 4 s.
 - A primary on a failed host takes no commit for 1.9 s after a kill. If its gateway vanishes too, that lasts until its client gives up: 5.7 to 7.7 s with the benchmark's 3 s.
