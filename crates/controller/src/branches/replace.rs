@@ -9,7 +9,7 @@ use silt_base::{Error, Result};
 use super::change::record;
 use super::{BranchPath, Branches, new_branch, put_branch, taken};
 use crate::history;
-use crate::rows::{Branch, Change, Receipt, RequestId, Sanitized, Timeline};
+use crate::rows::{Branch, Change, Receipt, RequestId, Safeguards, Sanitized, Timeline};
 
 impl Branches {
     /// Makes a branch that forks from the tenant's image, as `main` once did. It shares no history,
@@ -32,8 +32,9 @@ impl Branches {
             // An earlier release's image has ways to a superuser.
             if tenant.owns_image || tenant.policy.sanitized != Sanitized::Always {
                 return Err(Error::conflict(format_args!(
-                    "{} has no empty state to start from, since it was made of a server's files or \
-                     by an earlier release; use a new tenant",
+                    "{} cannot be refreshed: it was made of a server's files or by an earlier \
+                     release, so it has no empty state to start from. Make a tenant that can, with \
+                     `silt tenant import NEW --logical --from URL`",
                     tenant.facts.name
                 )));
             }
@@ -48,6 +49,7 @@ impl Branches {
             let branch = Branch {
                 expires_at: time_to_live.map(|life| now.own + life),
                 time_to_live,
+                safeguards: Safeguards { is_staging: true, ..Safeguards::default() },
                 ..new_branch(path.name, &timeline, now.earliest())
             };
             transaction.put(&timeline);
@@ -89,6 +91,8 @@ impl Branches {
             eras.inherit(&transaction, &child);
             let change =
                 Change::Replace { timeline: child.id, forked_at: head.position, keep_as: None };
+            // A new load has nothing of the tenant's past, so tokens for `branch` may follow it.
+            let branch = if other.safeguards.is_staging { branch } else { branch.rewound() };
             record(&transaction, branch, change);
             transaction.put(&Receipt::new(request));
             let detail = format_args!("with {} at {}", with.name, head.position);

@@ -13,8 +13,8 @@ pub fn routes() -> Routes {
     Routes::new().routes(routes!(create_empty_branch)).routes(routes!(replace_branch))
 }
 
-/// Makes a branch with no parent, which holds the empty database that the tenant began with. For
-/// operators.
+/// Makes a branch with no parent, which holds the empty database that the tenant began with. Only
+/// operators can make, use or fork it.
 #[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/create-empty", tag = "branches",
     params(TenantName, BranchName), request_body = CreateEmptyBranch,
     responses((status = OK, body = Branch)))]
@@ -31,7 +31,8 @@ async fn create_empty_branch(
 }
 
 /// Replaces a branch, even a protected one, by a new fork of another's head. Its URL stays, and its
-/// old state can be undeleted if it was ever protected. For operators.
+/// old state can be undeleted if it was ever protected. Tokens for that one branch stay good only if
+/// the other was made empty. For operators.
 #[utoipa::path(post, path = "/v1/tenants/{tenant}/branches/{branch}/replace", tag = "branches",
     params(TenantName, BranchName), request_body = ReplaceBranch,
     responses((status = OK, body = Branch)))]

@@ -110,6 +110,7 @@ impl Caller {
     /// Fails unless the caller may change the branch and have its URLs. Protecting a fork takes it
     /// away from forks-only tokens for good.
     pub fn require_access(self, branch: &Branch) -> Result<()> {
+        self.require_loaded(branch)?;
         let safeguards = branch.safeguards;
         // Another token's fork may show what this one must not see.
         let (is_its_fork, makers) = match self.source {
@@ -122,6 +123,16 @@ impl Caller {
                 "a forks-only token can use only the forks that {makers} made, and not {}",
                 branch.name
             ))),
+        }
+    }
+
+    /// A branch that is being loaded has only some of its rows, and a superuser may be at work in it.
+    pub(super) fn require_loaded(self, branch: &Branch) -> Result<()> {
+        match branch.safeguards.is_staging {
+            true => {
+                self.require_operator().context(format_args!("{} is being loaded", branch.name))
+            }
+            false => Ok(()),
         }
     }
 

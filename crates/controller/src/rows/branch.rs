@@ -58,7 +58,8 @@ pub struct Branch {
     /// leave itself a way back. No reset or restore brings a fork's state into its parent.
     #[serde(default)]
     pub has_superuser: bool,
-    /// How often it was reset or restored. Either can bring back data that had been masked.
+    /// How often it was reset, restored, rescued, or replaced by other than a new load. Each can bring
+    /// back data that had been masked.
     #[serde(default)]
     pub rewinds: u32,
 }
@@ -99,6 +100,9 @@ pub struct Safeguards {
     pub is_by_forks_only: bool,
     /// The token that made it, if that is confined to one source.
     pub made_by: Option<TokenId>,
+    /// It was made empty, for an operator to load. Nobody else may use or fork it.
+    #[serde(default)]
+    pub is_staging: bool,
 }
 
 impl Safeguards {
@@ -108,6 +112,7 @@ impl Safeguards {
         is_long_lived: false,
         is_by_forks_only: false,
         made_by: None,
+        is_staging: false,
     };
 }
 

@@ -30,6 +30,7 @@ impl Caller {
         timeline: &Timeline,
         position: Lsn,
     ) -> Result<()> {
+        self.require_loaded(branch)?;
         let Some(source) = self.source else { return Ok(()) };
         let name = &branch.name;
         let oldest = if self.require_access(branch).is_ok() {
@@ -40,8 +41,8 @@ impl Caller {
             )));
         } else if branch.rewinds != source.rewinds {
             return Err(Error::denied(format_args!(
-                "{name} was reset or restored after this token was made, so it may hold data that \
-                 the token must not see; check that, and make a new token"
+                "{name} was replaced, rescued, reset or restored after this token was made, so it \
+                 may hold data that the token must not see; check that, and make a new token"
             )));
         } else if branch.origin_of(timeline.id) == source.timeline {
             source.head

@@ -8,9 +8,9 @@ use silt_wire::protocol::control::Service;
 use silt_wire::{Access, Principal, Role};
 
 use super::fixture::{Fixture, kind};
-use crate::branches::BranchPath;
+use crate::branches::{BranchPath, record_rescue};
 use crate::history;
-use crate::rows::{AuditEntry, Branch, Key, Policy, RequestId, Sanitized, Tenant};
+use crate::rows::{AuditEntry, Branch, Caller, Key, Policy, RequestId, Sanitized, Source, Tenant};
 
 fn request() -> RequestId {
     RequestId::new(rand::random())
@@ -120,4 +120,18 @@ async fn a_timeline_whose_reclaim_cannot_end_is_vouched_for_to_no_acceptor_and_n
     assert_eq!(ask().await, [None; 2]);
     fixture.end_after_an_upload().await;
     assert_eq!(ask().await, [Some(ErrorKind::NotFound); 2]);
+}
+
+/// It may lose the commits that masked the branch.
+#[tokio::test]
+async fn a_rescue_ends_the_tokens_for_its_branch() {
+    let Fixture { controller, tenant, main, .. } = &Fixture::new().await;
+    let key = Branch::at(tenant.facts.id, FIRST_BRANCH);
+    let branch = async || controller.rows.get(&key).await.unwrap().unwrap();
+    let source = Some(Source::new(&branch().await, main.start));
+    let ci = Caller { is_forks_only: true, source, ..request().caller };
+    ci.require_right_to_read(&branch().await, main, main.start).unwrap();
+    let rescue = |it| async move { record_rescue(&it, main, Some(FIRST_BRANCH)).await };
+    controller.rows.transact(rescue).await.unwrap();
+    ci.require_right_to_read(&branch().await, main, main.start).unwrap_err();
 }

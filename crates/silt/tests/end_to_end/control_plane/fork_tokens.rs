@@ -151,6 +151,34 @@ async fn a_token_for_one_branch_sees_nothing_else_and_nothing_from_before_it_was
 }
 
 #[tokio::test]
+async fn tokens_see_a_load_only_once_it_is_whole() {
+    let shop = Shop::start().await;
+    shop.fork("masked", "main", None).await.unwrap();
+    let token = async |options| shop.api.with_token(Some(&shop.token(options).await));
+    let wanted = silt_api::CreateEmptyBranch { ttl_seconds: None };
+    shop.api.create_empty_branch("shop", "load", &wanted).await.unwrap();
+    for other in [token("").await, token("--forks-only").await] {
+        let forked = other.create_branch("shop", &CreateBranch::fork("x", "load")).await;
+        assert_fails(forked, Denied, "being loaded");
+        assert_fails(other.url("shop", "load", UrlQuery::default()).await, Denied, "being loaded");
+    }
+
+    let ci = token("--forks-only --from masked").await;
+    shop.api.replace_branch("shop", "masked", "load").await.unwrap();
+    ci.create_branch("shop", &CreateBranch::fork("pr", "masked")).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_token_for_one_branch_does_not_follow_it_to_another_branch_s_data() {
+    let shop = Shop::start().await;
+    shop.fork("masked", "main", None).await.unwrap();
+    let ci = shop.api.with_token(Some(&shop.token("--forks-only --from masked").await));
+    shop.api.replace_branch("shop", "masked", "main").await.unwrap();
+    let forked = ci.create_branch("shop", &CreateBranch::fork("x", "masked")).await;
+    assert_fails(forked, Denied, "replaced");
+}
+
+#[tokio::test]
 async fn a_token_expires() {
     let shop = Shop::start().await;
     let [brief, lasting] = [shop.token("--ttl 1s").await, shop.token("--ttl 1h").await];
