@@ -1,6 +1,6 @@
 //! A first rules file, guessed from the schema alone.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use silt_base::Result;
 
@@ -23,18 +23,22 @@ const PERSONAL: &str = "age birth birthdate birthday born card cvv dob ethnicity
 /// Rules for every column of the source. Only what is unlikely to be personal is kept.
 pub async fn draft(snapshot: &Snapshot) -> Result<String> {
     let schema = Schema::of(snapshot).await?;
-    let mut rules = HashMap::new();
+    let (mut rules, mut hashable) = (HashMap::new(), HashSet::new());
     for (oid, table) in &schema.tables {
         rules.extend(table.columns.iter().map(|column| ((*oid, &*column.name), guess(column))));
+        hashable
+            .extend(table.columns.iter().filter_map(|it| it.form().and(Some((*oid, &*it.name)))));
     }
     let ends = schema.keys.iter().flat_map(|key| {
         key.pairs.iter().map(|[own, other]| [(key.table, &**own), (key.referenced, &**other)])
     });
     let ends = Vec::from_iter(ends.filter(|both| both.iter().all(|it| rules.contains_key(it))));
     // The ends of a foreign key must agree. This ends, since it only ever
-    // turns "hide" into "keep", and either into "hash".
+    // turns "keep" into "hide", and either into "hash".
     while let Some(both) = ends.iter().find(|[own, other]| rules[own] != rules[other]) {
-        let rule = if both.iter().any(|it| rules[it] == "hash") { "hash" } else { "keep" };
+        let is_hashed = both.iter().any(|it| rules[it] == "hash")
+            || both.iter().all(|it| hashable.contains(it));
+        let rule = if is_hashed { "hash" } else { "hide" };
         rules.extend(both.map(|end| (end, rule)));
     }
 
@@ -61,7 +65,6 @@ fn guess(column: &Column) -> &'static str {
         _ if is_plain && !is_personal(&column.name) => "keep",
         Some(Form::Text | Form::Integer) if !column.is_listed => "hash",
         Some(_) if column.is_unique => "hash",
-        None if column.is_unique && column.is_required => "keep",
         _ => "hide",
     }
 }

@@ -7,13 +7,13 @@ use std::io::Write;
 
 use silt_base::{Error, Result};
 
+use super::alphabet::Alphabet;
+
 const SECRET_LENGTH_MIN: usize = 16;
 const ROUNDS: u8 = 10;
 /// The integers that fit a `smallint` are permuted together, and larger ones among those of their bit
 /// length. So each stays within every type that held it.
 const SMALL_BITS: u32 = 15;
-/// The first code point and the size of each alphabet beyond ASCII that is not an aligned block of 128.
-const ALPHABETS: [(u32, u32); 4] = [(0x80, 0x40), (0xc0, 0x40), (0x4e00, 0x5200), (0xac00, 0x2c00)];
 
 /// How a value is spelled, as far as hashing cares.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,20 +76,19 @@ impl MaskingKey {
     /// Case has no part in the hash, and stays. So `lower()` and `citext` equate what they did.
     fn letters(&self, form: Form, text: &str, output: &mut Vec<u8>) -> Option<()> {
         let classified = text.chars().scan(false, |is_escaped, letter| {
-            let digit = digit_of(form, letter).filter(|_| !*is_escaped);
+            let place = Alphabet::of(form, letter).filter(|_| !*is_escaped);
             *is_escaped = letter == '\\' && !*is_escaped;
-            Some((letter, digit))
+            Some((letter, place))
         });
-        let mut digits = Vec::from_iter(classified.clone().filter_map(|(_, digit)| digit));
+        let places = classified.clone().filter_map(|(_, place)| place);
+        let mut digits =
+            Vec::from_iter(places.map(|(it, value)| Digit { value, radix: it.size() }));
         self.permute(&mut digits);
         let mut digits = digits.into_iter();
-        for (letter, digit) in classified {
-            let hashed = match (digit, form) {
-                (None, _) => letter,
-                (Some(_), Form::Hexadecimal) => char::from_digit(digits.next()?.value, 16)?,
-                (Some(old), _) => {
-                    char::from_u32(u32::from(letter) - old.value + digits.next()?.value)?
-                }
+        for (letter, place) in classified {
+            let hashed = match place {
+                None => letter,
+                Some((alphabet, _)) => alphabet.letter(digits.next()?.value)?,
             };
             output.extend_from_slice(hashed.encode_utf8(&mut [0; 4]).as_bytes());
         }
@@ -116,23 +115,6 @@ impl MaskingKey {
             std::mem::swap(&mut changed, &mut other);
         }
     }
-}
-
-/// The letter's place in its alphabet. ASCII's punctuation and spaces have none.
-fn digit_of(form: Form, letter: char) -> Option<Digit> {
-    let point = u32::from(letter);
-    let (first, radix) = match letter {
-        _ if form == Form::Hexadecimal => {
-            return Some(Digit { value: letter.to_digit(16)?, radix: 16 });
-        }
-        '0'..='9' => ('0'.into(), 10),
-        'a'..='z' => ('a'.into(), 26),
-        'A'..='Z' => ('A'.into(), 26),
-        _ if letter.is_ascii() => return None,
-        _ => (ALPHABETS.into_iter().find(|&(first, size)| (first..first + size).contains(&point)))
-            .unwrap_or((point & !127, 128)),
-    };
-    Some(Digit { value: point - first, radix })
 }
 
 /// Hashes some fields of each row of one table.
@@ -212,6 +194,15 @@ mod tests {
         assert!(hashed[..12] != neighbour[..12] && hashed[18..25] != neighbour[18..25]);
         let bytes = hash(Form::Hexadecimal, r"\\x00112233");
         assert!(u32::from_str_radix(&bytes[3..], 16).unwrap() != 0x112233 && &bytes[..3] == r"\\x");
+    }
+
+    #[test]
+    fn case_stays_beyond_ascii() {
+        for text in ["Émile Müller", "Łukasz", "Жанна Ёлкина", "Δανάη", "NGUYỄN"]
+        {
+            let [as_given, lower] = [text, &text.to_lowercase()].map(|it| hash(Form::Text, it));
+            assert_eq!(as_given.to_lowercase(), lower, "{text}");
+        }
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! Masks rows on their way from the source, so that Silt is never sent an original.
 
+mod alphabet;
 mod draft;
 mod hash;
 mod rules;
@@ -203,9 +204,10 @@ fn treat(column: &Column, rule: &Rule) -> Result<Treatment, String> {
             hash.ok_or(format!("is {type_name}; only text, integers, uuid and bytea can be hashed"))
         }
         Rule::Hide if !column.is_required => Ok(Treatment::Null),
-        Rule::Hide if column.is_unique => {
-            hash.ok_or(format!("cannot be hidden: it is a unique {type_name}, and never NULL"))
-        }
+        Rule::Hide if column.is_unique => hash.ok_or(format!(
+            "cannot be hidden: it is a unique {type_name}, and never NULL; keep it, or leave the \
+             table out"
+        )),
         Rule::Hide => (column.placeholder().map(|it| Treatment::Value(it.into())))
             .ok_or(format!("cannot be hidden: it is {type_name}, and never NULL; give it a value")),
         Rule::Value(_) if column.is_unique => {

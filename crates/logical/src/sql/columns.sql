@@ -13,7 +13,7 @@ attributes AS (
                 AND pg_get_constraintdef(oid) ~ 'IS NOT NULL') AS is_required,
         EXISTS (
             SELECT FROM pg_index WHERE indrelid = attrelid AND (indisunique OR indisexclusion)
-                AND (attnum = ANY (indkey) OR indexprs IS NOT NULL AND EXISTS (
+                AND (attnum = ANY (indkey[:indnkeyatts - 1]) OR indexprs IS NOT NULL AND EXISTS (
                     SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid
                         AND refobjid = attrelid AND refobjsubid = attnum))) AS is_unique,
         EXISTS (

@@ -109,3 +109,20 @@ async fn a_rule_that_does_not_fit_the_source_is_refused_with_its_line() {
     let forgetful = cluster.try_silt(&source.import("--refresh")).await.failure();
     assert!(forgetful.contains("--masking <FILE>|--unmasked"), "{forgetful}");
 }
+
+#[tokio::test]
+async fn no_key_makes_a_draft_keep_what_looks_personal() {
+    let schema = "create table people (id int, ssn numeric primary key, card uuid unique,
+            name text, birth_date date not null, profile jsonb not null,
+            unique (name, birth_date), unique (id) include (profile));
+        create table accounts (id uuid primary key, holder numeric references people);
+        create table payments (card uuid references accounts)";
+    let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(schema));
+    let rules = cluster.silt(&format!("masking draft --from {}", source.url())).await;
+    let kept = Vec::from_iter(rules.lines().filter(|line| line.contains("= \"keep\"")));
+    assert_eq!(kept, ["id = \"keep\"  # integer"]);
+    let refusal = import(&cluster, &source, &rules, "").await.failure();
+    assert!(refusal.contains("people.ssn cannot be hidden"), "{refusal}");
+    let chosen = "[public.people]\nssn = 'keep'\nbirth_date = 'keep'\nprofile = 'hide'";
+    import(&cluster, &source, chosen, "").await.success();
+}
