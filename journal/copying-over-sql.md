@@ -35,7 +35,9 @@ unoptimised build, on 32 cores with a load of 70 to 130, where a pipeline of man
 | Import into 15, hashing every text column (one run, earlier) | 34.8 |
 
 An earlier series met loads of up to 485, and ranged from 19 to 87 s for the dump and from 7 to 52 s for imports. One import into 18 failed
-there with a closed connection, while the host's links to page servers were timing out. Its cause was not found.
+there with a closed connection, while the host's links to page servers were timing out. Pausing the acceptors during an import gives the same
+words, since a compute gives up after ten seconds without a majority. That is the likely cause, but no log of that run proves it.
+Such an error now names the session that ended, and the server's reason if one arrived.
 
 Samples of `pg_stat_activity` in a run of 31 s showed two limits, and each got a change:
 

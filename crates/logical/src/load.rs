@@ -17,7 +17,7 @@ use tokio_postgres::error::SqlState;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::catalog::{Kind, Relation};
-use crate::connection::{Session, failure};
+use crate::connection::Session;
 use crate::plan::{Phase, Plan, Step};
 use crate::printable;
 use crate::rehearsal::{PIPELINE, Target};
@@ -60,7 +60,7 @@ impl Workers {
                 match worker.target.client.batch_execute(sql).await {
                     // Two foreign keys may lock the same tables in opposite orders. One gets through.
                     Err(error) if error.code() == Some(&SqlState::T_R_DEADLOCK_DETECTED) => {}
-                    outcome => return outcome.map_err(failure),
+                    outcome => return outcome.map_err(|it| worker.target.failure(it)),
                 }
             }
         });
@@ -172,9 +172,11 @@ impl Plan {
             last_value: i64,
             is_called: bool,
         }
-        let copy = async |Relation { name, .. }: &Relation| {
+        let source = &self.snapshot.session;
+        let copy = async |sequence @ Relation { name, .. }: &Relation| {
             let read = format!("SELECT last_value, is_called FROM {name}");
-            let State { last_value, is_called } = self.snapshot.session.row(&read).await?;
+            let State { last_value, is_called } = source.row(&read).await?;
+            sequence.check_name(source).await?;
             let name = escape_literal(name);
             target.run(&format!("SELECT setval({name}, {last_value}, {is_called})")).await
         };

@@ -7,7 +7,7 @@ use postgres_protocol::escape::escape_literal;
 use silt_base::{Context, Result};
 
 use crate::archive::Section;
-use crate::connection::{Server, Session, failure};
+use crate::connection::{Server, Session};
 use crate::plan::{Omission, Phase, Plan, Step};
 
 /// How many statements are sent ahead of their answers.
@@ -83,7 +83,7 @@ impl Plan {
 pub async fn refusal(session: &Session, sql: &str) -> Result<Option<String>> {
     let Err(error) = session.client.batch_execute(sql).await else { return Ok(None) };
     match error.code().is_some_and(|code| !MISHAPS.iter().any(|it| code.code().starts_with(it))) {
-        true => Ok(Some(failure(error).to_string())),
-        false => Err(failure(error)),
+        true => Ok(Some(session.failure(error).to_string())),
+        false => Err(session.failure(error)),
     }
 }

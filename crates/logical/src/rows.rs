@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use futures::{SinkExt, TryStreamExt};
+use futures::{SinkExt, TryFutureExt, TryStreamExt};
 use serde::Deserialize;
 use silt_base::{Error, Result};
 
 use crate::catalog::{Kind, Relation};
-use crate::connection::{Session, failure};
+use crate::connection::Session;
 use crate::masking::RowMask;
 use crate::plan::Plan;
 
@@ -25,6 +25,7 @@ const LARGE_OBJECT_CHUNK_BYTES: i32 = 4 << 20;
 
 /// Some pages of one table.
 pub struct Range {
+    table: Relation,
     begin: String,
     read: String,
     write: String,
@@ -88,6 +89,7 @@ impl Plan {
             let end = first + length;
             let bound = if end < pages { format!(" AND ctid < '({end},0)'") } else { "".into() };
             Range {
+                table: table.clone(),
                 begin: begin.clone(),
                 read: format!("COPY ({select} WHERE ctid >= '({first},0)'{bound}) TO STDOUT"),
                 write: write.clone(),
@@ -103,15 +105,15 @@ impl Range {
     /// Adds its [`Self::bytes`] to `done`, bit by bit.
     pub async fn copy(&self, source: &Session, target: &Session, done: &AtomicU64) -> Result<()> {
         source.run(&self.begin).await?;
-        let both = tokio::try_join!(
-            source.client.copy_out(&self.read),
-            target.client.copy_in(&self.write)
-        );
-        let (rows, sink) = both.map_err(failure)?;
+        let (reading, writing) = (|it| source.failure(it), |it| target.failure(it));
+        let (rows, sink) = tokio::try_join!(
+            source.client.copy_out(&self.read).map_err(reading),
+            target.client.copy_in(&self.write).map_err(writing)
+        )?;
         let (mut rows, mut sink) = (pin!(rows), pin!(sink));
         let (mut chunk, mut count, mut unreported) = (Vec::new(), 0, self.bytes);
         // Postgres sends each row as one message.
-        while let Some(row) = rows.try_next().await.map_err(failure)? {
+        while let Some(row) = rows.try_next().await.map_err(reading)? {
             match &self.mask {
                 Some(mask) => mask.apply(&row, &mut chunk)?,
                 None => chunk.extend_from_slice(&row),
@@ -122,18 +124,18 @@ impl Range {
                 done.fetch_add(share, Relaxed);
                 unreported -= share;
                 let full = std::mem::replace(&mut chunk, Vec::with_capacity(2 * CHUNK_BYTES));
-                sink.feed(Bytes::from(full)).await.map_err(failure)?;
+                sink.feed(Bytes::from(full)).await.map_err(writing)?;
             }
         }
-        sink.feed(Bytes::from(chunk)).await.map_err(failure)?;
-        let stored = sink.finish().await.map_err(failure)?;
+        sink.feed(Bytes::from(chunk)).await.map_err(writing)?;
+        let stored = sink.finish().await.map_err(writing)?;
         if stored != count {
             return Err(Error::invalid(format_args!(
                 "{count} rows were read, but {stored} stored"
             )));
         }
         done.fetch_add(unreported, Relaxed);
-        source.run("COMMIT").await
+        tokio::try_join!(self.table.check_name(source), source.run("COMMIT")).map(drop)
     }
 }
 
@@ -154,10 +156,10 @@ impl LargeObject {
         target.run(&format!("SELECT lo_create({oid})")).await?;
         for at in (0_i64..).step_by(length as usize) {
             let read = format!("SELECT lo_get({oid}, {at}, {length})");
-            let row = source.client.query_one(&read, &[]).await.map_err(failure)?;
-            let bytes: &[u8] = row.try_get(0).map_err(failure)?;
+            let row = source.client.query_one(&read, &[]).await.map_err(|it| source.failure(it))?;
+            let bytes: &[u8] = row.try_get(0).map_err(|it| source.failure(it))?;
             let write = format!("SELECT lo_put({oid}, {at}, $1)");
-            target.client.execute(&write, &[&bytes]).await.map_err(failure)?;
+            target.client.execute(&write, &[&bytes]).await.map_err(|it| target.failure(it))?;
             if bytes.len() < length as usize {
                 break;
             }

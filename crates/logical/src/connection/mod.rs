@@ -5,6 +5,7 @@ mod tls;
 
 use std::process::Stdio;
 use std::str::FromStr;
+use std::sync::{Arc, OnceLock};
 
 use serde::de::DeserializeOwned;
 use silt_base::{Context, Error, Result};
@@ -105,10 +106,19 @@ impl Server {
             Some(other) => return Err(Error::invalid(format_args!("{other:?} is no sslmode"))),
         });
         config.application_name("silt tenant import");
-        let (client, connection) =
+        let (client, mut connection) =
             config.connect(tls::connector(&self.0)?).await.map_err(failure)?;
-        let connection = tokio::spawn(async move { drop(connection.await) });
-        let session = Session { client, _connection: AbortOnDropHandle::new(connection) };
+        let ending = Arc::new(OnceLock::new());
+        let noted = ending.clone();
+        // The client hears of the end only when the connection is dropped, which is after this.
+        let connection = tokio::spawn(async move {
+            if let Err(error) = (&mut connection).await {
+                noted.get_or_init(|| failure(error));
+            }
+        });
+        let user = config.get_user().unwrap_or("the source's role").to_owned();
+        let session =
+            Session { client, user, ending, _connection: AbortOnDropHandle::new(connection) };
         session.run(&format!("{SESSION}; {setup}")).await?;
         Ok(session)
     }
@@ -116,18 +126,30 @@ impl Server {
 
 pub struct Session {
     pub client: Client,
+    user: String,
+    /// Why the connection ended.
+    ending: Arc<OnceLock<Error>>,
     _connection: AbortOnDropHandle<()>,
 }
 
 impl Session {
     pub async fn run(&self, sql: &str) -> Result<()> {
-        self.client.batch_execute(sql).await.map_err(failure)
+        self.client.batch_execute(sql).await.map_err(|it| self.failure(it))
+    }
+
+    /// Of a closed connection, `error` says neither whose it was nor what the server gave as the reason.
+    pub fn failure(&self, error: tokio_postgres::Error) -> Error {
+        if !error.is_closed() {
+            return failure(error);
+        }
+        let why = self.ending.get().cloned().unwrap_or_else(|| failure(error));
+        Error::unavailable(format_args!("the session of {} ended: {why}", self.user))
     }
 
     /// The rows of one query, by the names of its columns.
     pub async fn rows<T: DeserializeOwned>(&self, query: &str) -> Result<Vec<T>> {
         let query = format!("SELECT pg_catalog.to_json(answer) FROM (\n{query}\n) answer");
-        let messages = self.client.simple_query(&query).await.map_err(failure)?;
+        let messages = self.client.simple_query(&query).await.map_err(|it| self.failure(it))?;
         let rows = messages.iter().filter_map(|message| match message {
             SimpleQueryMessage::Row(row) => Some(row.try_get(0).map_err(failure)),
             _ => None,
@@ -142,7 +164,7 @@ impl Session {
 }
 
 /// Leaves out an error's detail and context, which quote rows.
-pub fn failure(error: tokio_postgres::Error) -> Error {
+fn failure(error: tokio_postgres::Error) -> Error {
     match (error.as_db_error(), std::error::Error::source(&error)) {
         (Some(refusal), _) => Error::invalid(printable(refusal.message())),
         (None, Some(cause)) => Error::unavailable(format_args!("{error}: {cause}")),

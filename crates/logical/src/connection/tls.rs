@@ -20,13 +20,13 @@ pub const SETTINGS: [&str; 4] = ["sslmode", "sslrootcert", "sslcert", "sslkey"];
 
 pub fn connector(settings: &Settings) -> Result<MakeRustlsConnect> {
     let [mode, authorities, certificate, key] = SETTINGS.map(|it| settings.get(it).map(|it| &**it));
+    let usual = std::env::home_dir().map(|home| home.join(".postgresql/root.crt"));
     let roots = match (mode, authorities) {
+        (Some("disable"), _) => None,
         (_, Some("system")) => Some(rustls_native_certs::load_native_certs().certs),
         (_, Some(file)) => Some(certificates(file.into())?),
-        (Some("verify-ca" | "verify-full"), None) => {
-            let home = std::env::home_dir().unwrap_or_default();
-            Some(certificates(home.join(".postgresql/root.crt"))?)
-        }
+        (Some("verify-ca" | "verify-full"), None) => Some(certificates(usual.unwrap_or_default())?),
+        (Some("require"), None) => usual.filter(|it| it.exists()).map(certificates).transpose()?,
         _ => None,
     };
     let roots = roots.map(|certificates| {

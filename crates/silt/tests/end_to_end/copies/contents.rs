@@ -107,6 +107,12 @@ async fn a_branch_moves_to_a_newer_version_over_tls_with_its_locale() {
     let import = format!("tenant import new --postgres 18 --from {old}&sslmode=verify-full");
     let refusal = cluster.try_silt(&format!("{import}&sslrootcert=system")).await.failure();
     assert!(refusal.contains("invalid peer certificate"), "{refusal}");
+    let home = cluster.dir().join("home");
+    std::fs::create_dir_all(home.join(".postgresql")).unwrap();
+    std::fs::write(home.join(".postgresql/root.crt"), "").unwrap();
+    let draft =
+        run(cluster.command(&format!("masking draft --from {old}")).env("HOME", home)).await;
+    assert!(draft.failure().contains("invalid peer certificate"));
     let authority = cluster.dir().join("secrets/authority.pem");
     cluster.silt(&format!("{import}&sslrootcert={}", authority.display())).await;
     let facts = "select current_setting('server_version_num')::int / 10000, min(name) from names";
@@ -116,4 +122,39 @@ async fn a_branch_moves_to_a_newer_version_over_tls_with_its_locale() {
     let back =
         cluster.try_silt(&format!("tenant import old --refresh --unmasked --from {new}")).await;
     assert!(back.failure().contains("cannot be copied into a tenant of 15"));
+}
+
+/// Runs `sql` on the source in the middle of a copy, and returns why that failed.
+async fn failure_after(sql: &str) -> String {
+    // With one session, `small` is read after `large`, whose load waits for the role `go`.
+    let schema = "create function waits() returns bool language plpgsql as $$ begin
+            while session_user = 'app' and not exists (select from pg_roles where rolname = 'go')
+            loop perform pg_sleep(0.05); end loop; return true; end $$;
+        create table large (id int check (waits())); insert into large select generate_series(1, 999);
+        create schema live; create table live.small as select 1 as id; analyze";
+    let (cluster, source) = tokio::join!(Cluster::start(), Hosted::with(schema));
+    let meanwhile = async {
+        let (_, loading) = super::sleeping_load(&cluster).await;
+        source.superuser.execute(sql).await;
+        // The import may fail, and end this session, before the answer is here.
+        loading.try_rows("create role go").await.ok();
+    };
+    let import = source.import("--sessions 1");
+    tokio::join!(cluster.try_silt(&import), meanwhile).0.failure()
+}
+
+#[tokio::test]
+async fn a_schema_that_is_swapped_meanwhile_fails_the_copy_and_never_empties_a_table() {
+    let swap = "alter schema live rename to old;
+        create schema live; create table live.small as table old.small";
+    let refusal = failure_after(swap).await;
+    assert!(refusal.contains("live.small was renamed"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_session_that_is_ended_between_statements_says_why() {
+    let end =
+        "select pg_terminate_backend(pid, 60000) from pg_stat_activity where usename = 'reader'";
+    let refusal = failure_after(end).await;
+    assert!(refusal.contains("due to administrator command"), "{refusal}");
 }

@@ -5,7 +5,7 @@ mod masking;
 mod refreshing;
 
 use silt_postgres::Stock;
-use silt_testkit::{Session, run};
+use silt_testkit::{Cluster, Session, eventually, run};
 use tokio::process::Command;
 
 /// A stock Postgres with a role, `reader`, that can only read.
@@ -38,4 +38,18 @@ impl Hosted {
 
 fn url(server: &Stock, role: &str) -> String {
     format!("postgresql:///postgres?user={role}&host={}", server.root().display())
+}
+
+/// Waits until a load is in `pg_sleep`. Returns its branch, and a session with another database there.
+async fn sleeping_load(cluster: &Cluster) -> (String, Session) {
+    let api = cluster.api().await;
+    let found = eventually("rows are being loaded", async || {
+        let branch = api.all_branches("shop", "import-").await.ok()?.pop()?.name;
+        let url = api.url("shop", &branch, Default::default()).await.ok()?.url;
+        let url = silt_api::PostgresUrl::parse(&url).unwrap().with_database("postgres");
+        let session = Session::try_connect(&url).await.ok()?;
+        let sleepers = "select 1 from pg_stat_activity where wait_event = 'PgSleep'";
+        session.try_rows(sleepers).await.ok()?.pop().and(Some((branch, session)))
+    });
+    found.await
 }

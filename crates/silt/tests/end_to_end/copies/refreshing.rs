@@ -2,7 +2,7 @@
 
 use std::process::Stdio;
 
-use silt_testkit::{Cluster, Session, Signal, eventually, send_signal};
+use silt_testkit::{Cluster, Session, Signal, send_signal};
 
 use super::Hosted;
 
@@ -89,15 +89,7 @@ async fn a_refresh_that_fails_or_is_stopped_leaves_main_as_it_was() {
     for kills_compute in [false, true] {
         let mut command = cluster.command(&refresh);
         let mut import = command.stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap();
-        let loading = eventually("rows are being loaded", async || {
-            let branch = api.all_branches("shop", "import-").await.unwrap().pop()?.name;
-            let url = api.url("shop", &branch, Default::default()).await.ok()?.url;
-            let url = silt_api::PostgresUrl::parse(&url).unwrap().with_database("postgres");
-            let session = Session::try_connect(&url).await.ok()?;
-            let sleepers = "select 1 from pg_stat_activity where wait_event = 'PgSleep'";
-            session.try_rows(sleepers).await.ok()?.pop().and(Some(branch))
-        })
-        .await;
+        let (loading, _) = super::sleeping_load(&cluster).await;
         match kills_compute {
             true => drop(cluster.silt(&format!("compute stop shop/{loading} --kill")).await),
             false => send_signal(import.id().unwrap(), Signal::TERM),
