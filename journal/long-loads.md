@@ -14,14 +14,14 @@ was 6.8 GB behind, and forks of the head failed for three minutes. With S3 at 0 
 
 200 MB/s of WAL is about 800,000 records and 100 MB/s of layers. That is six puts a second, so S3's latency matters only
 if requests follow one another. A merge is LZ4 both ways, which a core should do at 100 to 200 MB/s of stored bytes.
-Ingest of one timeline is two threads, one decoding and one appending, and that is the limit that remains.
+Ingest of one timeline is two threads, one decoding and one appending.
 
 ## What changed
 
 | Change | Gain by itself |
 |---|---|
 | Merges read the disk cache, and verify it | no GET in a merge of recent runs |
-| Key ranges side by side, each with reads in flight | 120 layers in at most 25 round trips, or 50 with no local copy; one request after another takes 360 |
+| Key ranges side by side, each with reads in flight | 120 layers in at most 25 round trips, or 50 with no local copy; one range at a time took 72 and 110 |
 | Uploads overlap | 20 layers in at most 10 round trips |
 | Layers that overlap nothing are relinked | at most 8 of 95 layers of a growing table are rewritten |
 | A page server delays appends from 40 runs on, by the cube of its nearness to the limit | ingest that outruns S3 settles below the limit, so readers see progress and stay |
@@ -29,6 +29,15 @@ Ingest of one timeline is two threads, one decoding and one appending, and that 
 | [Eviction by digest](eviction-by-digest.md) | 10 pages read back for 52,352 evicted |
 
 `tests/store/merges.rs` and `storage/pace.rs` hold these counts.
+
+## At size
+
+One run of each, with a release build on an idle machine of 32 cores:
+
+- `examples/measure.rs` on 8 cores merged 1,734 MB from the disk cache at **785 MB/s**, into a store in memory that answers after 20 ms.
+- `far.sh bench bulk --bytes 19GiB --writers 6` **missed the goal of 200 MB/s**. It was stopped after 200 s, the cluster's start included, with
+  the load unfinished, so it ran at less than about 115 MB/s. No fork had failed, and no storage or compute node had logged a warning.
+  Twelve cores were busy on average. There is no report, so neither the forks' times nor the cause is known.
 
 ## Options that lost, and wrong guesses
 
