@@ -23,6 +23,7 @@
 #   --network-device NAME    whose bytes are counted [all]
 #
 # SILT is the binary that runs the nodes, and BENCH the one that measures them, if that is another.
+# Each machine is a zone of its own, unless SILT_ZONE names one.
 # Nodes take their settings from SILT_* variables. Bytes over the network and processor time are
 # reported if every machine has prometheus-node-exporter.
 # With STANDBYS=1, as `bench commit` needs, stock Postgres waits for one of two standbys on the first
@@ -69,7 +70,7 @@ launch() {
 serve() {
   local role=$1 port=$2
   launch "$role" "$SILT" serve "$role" --name "$role-${self%%.*}" --dir "$data/$role" \
-    --secrets "$secrets" --advertise "$self" --zone "$self" --controllers "$(each @:7400 control)" \
+    --secrets "$secrets" --advertise "$self" --zone "${SILT_ZONE:-$self}" --controllers "$(each @:7400 control)" \
     --object-store s3://silt/bench --listen "0.0.0.0:$port" \
     --monitor-listen "0.0.0.0:$((port + 90))" "${@:3}"
 }

@@ -96,10 +96,10 @@ impl History {
         self.times.write().push(began..Instant::now());
     }
 
-    /// Of the timed steps that ended within `period`. Reconnections are included.
-    pub fn slowest_step(&self, period: &Range<Instant>) -> Option<Duration> {
+    /// How long each timed step took that ended within `period`. Reconnections are included.
+    pub fn step_times(&self, period: &Range<Instant>) -> Vec<Duration> {
         let times = self.times.read();
-        times.iter().filter(|it| period.contains(&it.end)).map(|it| it.end - it.start).max()
+        times.iter().filter(|it| period.contains(&it.end)).map(|it| it.end - it.start).collect()
     }
 
     /// Visits the steps that `moment` holds, each with its writer and its number.

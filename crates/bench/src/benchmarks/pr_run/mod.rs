@@ -90,6 +90,9 @@ pub struct Options {
     /// Log records a second on the busiest primary
     #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(1..))]
     records: u32,
+    /// How many primaries write at that rate; the others write less and less
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    busiest: u16,
     /// Tests in each run's suite
     #[arg(long, default_value_t = 40)]
     tests: usize,

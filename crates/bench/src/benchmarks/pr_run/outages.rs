@@ -68,7 +68,9 @@ pub async fn run(cluster: &Cluster, options: Options, mut job: super::Options) -
     let mut tenants = Tenants::set_up(cluster, &plan).await?;
     let runs = tenants.prepare(&plan.runs).await?;
     tenants.expect_faults();
+    tenants.records_per_second().await;
     tokio::time::sleep(job.quiet).await;
+    let records_per_second = tenants.records_per_second().await;
 
     let start = Instant::now();
     let (finished, periods) =
@@ -83,8 +85,13 @@ pub async fn run(cluster: &Cluster, options: Options, mut job: super::Options) -
         Checked { run, due: start + run.planned.due, outcome }
     }));
     summarize(&mut report, &periods, &checked);
+    report.figure("all_records_per_second_without_runs", records_per_second);
     for period in &periods {
-        let pauses = tenants.slowest_steps(period.began..period.ended);
+        let steps = tenants.step_times(period.began..period.ended);
+        let seconds = (period.ended - period.began).as_secs_f64();
+        let rates: Samples = steps.iter().map(|times| times.len() as f64 / seconds).collect();
+        report.distribution("primary_commits_per_second", &period.name, rates);
+        let pauses = steps.iter().filter_map(|times| times.iter().copied().max());
         report.distribution("primary_pause_ms", &period.name, Samples::of_durations(pauses));
     }
     Ok(report)

@@ -274,6 +274,7 @@ fn draw_tenant(options: &Options, rank: usize, random: &mut impl Rng) -> Planned
     let stack_depth = if state == State::Busy { STACK_DEPTH } else { 0 };
     let stack_seeds: Vec<u64> = (0..stack_depth).map(|_| random.random()).collect();
     let primary_seed = random.random();
+    let places_behind = (rank + 1).saturating_sub(options.busiest.into());
     let tenant = |dataset: Dataset, bytes| {
         let script = |(version, &seed)| {
             Script::generate(
@@ -292,7 +293,7 @@ fn draw_tenant(options: &Options, rank: usize, random: &mut impl Rng) -> Planned
             extra_tables: options.extra_tables,
             ancestors: options.ancestors,
             shards: usize::from(options.shards).div_ceil(rank + 1) as u8,
-            records_per_second: f64::from(options.records) / ((rank + 1) as f64).powi(2),
+            records_per_second: f64::from(options.records) / ((places_behind + 1) as f64).powi(2),
             primary_seed,
             stand_in: None,
         }

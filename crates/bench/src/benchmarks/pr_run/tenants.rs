@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use silt_api::CreateTenant;
@@ -209,9 +209,15 @@ impl Tenants {
         self.primaries.iter().for_each(Primary::expect_faults);
     }
 
-    /// For each primary, the slowest transaction that ended within `period`.
-    pub fn slowest_steps(&self, period: Range<Instant>) -> impl Iterator<Item = Duration> {
-        self.busy().filter_map(move |tenant| tenant.history.slowest_step(&period))
+    /// For each primary, how long each transaction took that ended within `period`.
+    pub fn step_times(&self, period: Range<Instant>) -> Vec<Vec<Duration>> {
+        self.busy().map(|tenant| tenant.history.step_times(&period)).collect()
+    }
+
+    /// What all primaries together have written since they were last measured.
+    pub async fn records_per_second(&mut self) -> f64 {
+        let traffic = join_all(self.primaries.iter_mut().map(Primary::measure)).await;
+        traffic.iter().map(|it| it.records_per_second).sum()
     }
 
     pub async fn stop_primaries(&mut self) -> Result<()> {
