@@ -12,6 +12,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use silt_base::{Error, ErrorKind, KeyRange, Result, Retention, planted};
+use tokio::task::AbortHandle;
 
 use super::fold::Fold;
 use super::rewrite::Claimed;
@@ -35,7 +36,11 @@ pub struct CleanupProgress {
     pub total_bytes: u64,
 }
 
-type Outcome = Shared<BoxFuture<'static, Result<Cleaned>>>;
+struct Cleanup {
+    retention: Retention,
+    task: AbortHandle,
+    outcome: Shared<BoxFuture<'static, Result<Cleaned>>>,
+}
 
 /// One owner's cleanups.
 #[derive(Default)]
@@ -43,8 +48,8 @@ pub struct Cleanups {
     /// Held from a plan to its end, since a plan moves the bounds of sections.
     running: tokio::sync::Mutex<()>,
     progress: Mutex<CleanupProgress>,
-    /// The last that [`Owner::clean_within`] began, until a caller has learnt how it ended.
-    awaited: Mutex<Option<(Retention, Outcome)>>,
+    /// Those that [`Owner::clean_within`] began, one for each retention.
+    begun: Mutex<Vec<Cleanup>>,
 }
 
 impl Cleanups {
@@ -62,28 +67,26 @@ impl Owner {
     /// A position that an earlier cleanup gave up stays given up, whatever `retention` says. If a
     /// layer is `Damaged`, this says so after it has freed what it can.
     pub async fn clean(&self, retention: &Retention) -> Result<Cleaned> {
-        self.start_cleanup(retention.clone()).await
+        self.start_cleanup(retention).outcome.await
     }
 
     /// As [`Self::clean`], but returns `None` after `patience`. Another call with the same
-    /// `retention` then waits for the same cleanup.
+    /// `retention` then waits for the same cleanup, unless that has ended.
     pub async fn clean_within(
         &self,
         retention: &Retention,
         patience: Duration,
     ) -> Result<Option<Cleaned>> {
-        let awaited = &self.ownership.cleanups.awaited;
         let outcome = {
-            let mut awaited = awaited.lock();
-            awaited.take_if(|(other, _)| other != retention);
-            let start = || (retention.clone(), self.start_cleanup(retention.clone()));
-            awaited.get_or_insert_with(start).1.clone()
+            let mut begun = self.ownership.cleanups.begun.lock();
+            begun.retain(|cleanup| !cleanup.task.is_finished());
+            let place = begun.iter().take_while(|it| it.retention != *retention).count();
+            if place == begun.len() {
+                begun.push(self.start_cleanup(retention));
+            }
+            begun[place].outcome.clone()
         };
-        let Ok(ended) = tokio::time::timeout(patience, outcome.clone()).await else {
-            return Ok(None);
-        };
-        awaited.lock().take_if(|(_, other)| other.ptr_eq(&outcome));
-        ended.map(Some)
+        tokio::time::timeout(patience, outcome).await.ok().transpose()
     }
 
     /// All zero unless a cleanup is under way.
@@ -91,7 +94,8 @@ impl Owner {
         *self.ownership.cleanups.progress.lock()
     }
 
-    fn start_cleanup(&self, retention: Retention) -> Outcome {
+    fn start_cleanup(&self, wanted: &Retention) -> Cleanup {
+        let retention = wanted.clone();
         let (owner, skips_a_point) = (self.clone(), planted::is_on("ignore-one-branch-point"));
         let task = self.core.shared.threads.spawn(async move {
             if !retention.points.is_sorted() {
@@ -110,7 +114,11 @@ impl Owner {
             damage.map_or(Ok(()), Err)?;
             Ok(Cleaned { stored_bytes_before, stored_bytes_after: owner.stored_bytes()? })
         });
-        async move { task.await.map_err(Error::internal)? }.boxed().shared()
+        Cleanup {
+            retention: wanted.clone(),
+            task: task.abort_handle(),
+            outcome: async move { task.await.map_err(Error::internal)? }.boxed().shared(),
+        }
     }
 
     fn stored_bytes(&self) -> Result<u64> {

@@ -68,6 +68,32 @@ async fn a_new_owner_resumes_a_cleanup_which_never_needs_much_room() {
     assert_pages(&world.node().root(name(1)).await, 0..PAGES, 1, head).await;
 }
 
+/// As when an operator asks for a cleanup while one that fell due is under way.
+#[tokio::test(start_paused = true)]
+async fn callers_with_different_retentions_each_see_their_cleanup_end() {
+    let node = far_node(&World::new().await, 8);
+    let (owner, head) = write_twice(&node, 0..PAGES).await;
+    let follow = async |points| {
+        let (retention, patience) = (Retention { horizon: head, points }, Duration::from_millis(5));
+        while owner.clean_within(&retention, patience).await.unwrap().is_none() {}
+    };
+    let both = async { tokio::join!(follow(vec![START]), follow(vec![])) };
+    tokio::time::timeout(Duration::from_secs(30), both).await.expect("they never ended");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cleanup_that_has_ended_does_not_answer_for_a_later_one() {
+    let node = far_node(&World::new().await, 8);
+    let (timeline, owner) = own(&node).await;
+    let retention = only(write_pages(&timeline, 0..10, 0).await);
+    assert_eq!(owner.clean_within(&retention, Duration::ZERO).await, Ok(None));
+    let first = owner.clean(&retention).await.unwrap();
+    quiesce().await;
+    write_pages(&timeline, 10..20, 0).await;
+    let second = owner.clean_within(&retention, Duration::from_secs(30)).await.unwrap().unwrap();
+    assert!(second.stored_bytes_before > first.stored_bytes_after);
+}
+
 #[tokio::test(start_paused = true)]
 async fn only_the_keys_with_garbage_are_rewritten_however_few_they_are() {
     let world = World::new().await;
