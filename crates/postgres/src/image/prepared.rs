@@ -1,16 +1,21 @@
 //! A source that has been copied, recovered and sanitized, and that a later process can read again.
 
+use std::fs::Permissions;
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use silt_base::{Error, PostgresVersion, Result};
+use silt_base::{Error, ErrorKind, PostgresVersion, Result};
 
 use super::contents::Values;
 use super::copy::FileVersion;
 use super::placeholders::{Originals, Placeholders};
 use super::staging::StagingDirectory;
+use super::tree::Tree;
 use super::{DirectoryImage, Progress, Sanitizer, Source, adoption, side_by_side, tablespaces};
+use crate::directory::path::{PREPARED, TABLESPACES};
+use crate::slru::Slru;
 
 /// A private copy of a source, with Silt's roles and without the source's privileges and secrets.
 #[derive(Clone, Serialize, Deserialize)]
@@ -53,6 +58,7 @@ impl PreparedCopy {
         };
 
         let image = DirectoryImage::with_originals(&staging.data(), &staging.originals)?;
+        delete_what_is_not_read(&image.tree, work_directory)?;
         let copy = Self {
             postgres,
             database: adoption::choose_database(databases, database, landed.as_deref())?,
@@ -68,12 +74,17 @@ impl PreparedCopy {
     }
 
     /// Gives the very image that [`Self::make`] gave, if that was for the same arguments. Otherwise
-    /// it fails with a conflict that says what has changed.
+    /// it fails with a conflict that says what has changed, or as unavailable if the source is away.
     pub fn reopen(&self, source: &Source, database: Option<&str>) -> Result<DirectoryImage> {
         if database != self.wanted_database.as_deref() {
             return Err(Error::conflict("another database was asked for"));
         }
-        if source.fingerprint(source.version()?)? != self.source_fingerprint {
+        let now = source.version().and_then(|version| source.fingerprint(version));
+        let now = now.map_err(|error| match error.kind() {
+            ErrorKind::Conflict => error,
+            _ => Error::unavailable(format_args!("cannot tell if the source has changed: {error}")),
+        })?;
+        if now != self.source_fingerprint {
             return Err(Error::conflict("the source has changed"));
         }
         let image = DirectoryImage::with_originals(&self.data, &self.originals).ok();
@@ -81,6 +92,22 @@ impl PreparedCopy {
             .filter(|image| fingerprint(image) == Ok(self.fingerprint))
             .ok_or_else(|| Error::conflict("the copy or this program has changed"))
     }
+}
+
+/// The copy may stay for long, and nothing has sanitized its WAL or the texts of statements that
+/// `pg_stat_statements` saved.
+fn delete_what_is_not_read(tree: &Tree, work_directory: &Path) -> Result<()> {
+    let read = ["base", "global", TABLESPACES, PREPARED].into_iter();
+    let read = read.chain(Slru::ALL.map(Slru::directory));
+    // The source's code cannot replace a part of this path with a link.
+    let private = Permissions::from_mode(0o700);
+    let trash = tempfile::Builder::new().permissions(private).tempdir_in(work_directory)?;
+    for name in tree.names(".")? {
+        if !read.clone().any(|path| Path::new(path).starts_with(&name)) {
+            tree.rename(&name, trash.path().join(&name))?;
+        }
+    }
+    Ok(trash.close()?)
 }
 
 /// Differs if any piece would have other keys or values.

@@ -68,8 +68,9 @@ impl Tree {
         Ok(names)
     }
 
-    /// Renames within the top directory, where `to` may be an empty directory.
-    pub fn rename(&self, from: &str, to: &str) -> Result<()> {
+    /// Renames within the top directory, or to an absolute path. `to` may be an empty directory.
+    pub fn rename(&self, from: &str, to: impl AsRef<Path>) -> Result<()> {
+        let to = to.as_ref();
         renameat(&self.root, from, &self.root, to).map_err(std::io::Error::from).context(from)
     }
 

@@ -35,8 +35,7 @@ impl WorkDirectory {
     pub fn open(parent: &Path, tenant: &str, source: &Source) -> Result<Self> {
         let parent = std::path::absolute(parent)?;
         delete_abandoned(&parent);
-        let (user, source) = (geteuid().as_raw(), checksum(source.location()?.as_bytes()));
-        let path = parent.join(format!("{PREFIX}{tenant}.{user}.{source:08x}"));
+        let path = parent.join(name_for(tenant, checksum(source.location()?.as_bytes())));
         match DirBuilder::new().mode(0o700).create(&path) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
             outcome => outcome.context(parent.display())?,
@@ -102,6 +101,16 @@ impl Drop for WorkDirectory {
     }
 }
 
+fn name_for(tenant: &str, source: u32) -> String {
+    format!("{PREFIX}{tenant}.{}.{source:08x}", geteuid().as_raw())
+}
+
+/// A user's own directory may well begin with the same words.
+fn is_our_name(name: &str) -> bool {
+    let [_, tenant, _, source] = Vec::from_iter(name.split('.'))[..] else { return false };
+    u32::from_str_radix(source, 16).is_ok_and(|source| name == name_for(tenant, source))
+}
+
 /// The name can be guessed, and the parent may be everybody's.
 fn lock(path: &Path) -> Result<File> {
     let flags = libc::O_NOFOLLOW | libc::O_DIRECTORY;
@@ -120,7 +129,7 @@ fn lock(path: &Path) -> Result<File> {
 fn delete_abandoned(parent: &Path) {
     for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
         let idle = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
-        if entry.file_name().as_encoded_bytes().starts_with(PREFIX.as_bytes())
+        if entry.file_name().to_str().is_some_and(is_our_name)
             && idle() > Some(IMPORT_KEPT_FOR)
             && let Ok(_lock) = lock(&entry.path())
             && fs::remove_dir_all(entry.path()).is_ok()
@@ -151,6 +160,19 @@ mod tests {
         drop((old, recent));
         assert!(open(parent.path(), "running").is_err());
         assert_eq!(paths.map(|path| path.exists()), [false, true, true]);
+    }
+
+    #[test]
+    fn a_directory_that_the_user_named_alike_stays() {
+        let parent = tempfile::tempdir().unwrap();
+        let user = geteuid().as_raw();
+        for name in ["Xq3kZp", "shop", "shop.backup.20270108", &format!("shop.{user}.old")] {
+            let path = parent.path().join(format!("{PREFIX}{name}"));
+            DirBuilder::new().mode(0o700).create(&path).unwrap();
+            File::open(&path).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+            open(parent.path(), "shop").unwrap();
+            assert!(path.exists(), "{name}");
+        }
     }
 
     #[test]

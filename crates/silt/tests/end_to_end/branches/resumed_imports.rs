@@ -144,6 +144,31 @@ async fn an_import_starts_afresh_if_its_url_leads_to_another_server() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_kept_copy_has_no_password_and_outlasts_a_source_that_is_away() {
+    const PASSWORD: &str = "only the source knows";
+    let (cluster, (mut source, session)) = tokio::join!(Cluster::start_embedded(), primary(1));
+    let mapping = format!(
+        "CREATE FOREIGN DATA WRAPPER far; CREATE SERVER billing FOREIGN DATA WRAPPER far;
+        CREATE USER MAPPING FOR PUBLIC SERVER billing OPTIONS (password '{PASSWORD}')"
+    );
+    session.execute(&mapping).await;
+    let import = Import::new(&cluster, url_of(&source));
+    let stored = import.kill_halfway().await;
+    source.stop().unwrap();
+    let refused = cluster.try_silt(&import.line).await;
+    assert!(refused.stderr.contains("to resume") && stored.exists(), "{refused:?}");
+    for path in files_under(&import.work.data()) {
+        let bytes = fs::read(&path).unwrap();
+        assert!(!String::from_utf8_lossy(&bytes).contains(PASSWORD), "{}", path.display());
+    }
+
+    let _running = start(source).await;
+    let resumed = cluster.try_silt(&import.line).await;
+    assert!(resumed.stderr.contains("Resuming"), "{resumed:?}");
+    resumed.success();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_import_outlasts_its_controller_and_a_page_server() {
     let (cluster, (mut source, session)) = tokio::join!(Cluster::start_embedded(), primary(1));
     session.execute(&format!("{ACCOUNTS}; {TRANSFER}")).await;
