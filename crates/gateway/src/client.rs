@@ -17,7 +17,7 @@ use crate::messages::{self, CancelKey, Message, Opening, SaslStep, Startup, malf
 use crate::routing::Credential;
 use crate::session::Attached;
 use crate::tls::{Client, ClientStream, Negotiation, begins_with_handshake};
-use crate::{Gateway, METRICS, scram};
+use crate::{Gateway, METRICS, addressing, scram};
 
 /// A client has this long to prove its password.
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -27,6 +27,12 @@ const LOGGED_NAME_LENGTH_MAX: usize = 300;
 /// ones in an operator's session. This outranks that, and the operator's own options outrank this.
 const ADMIN_OPTIONS: &str = r#"-c search_path="$user",\ public"#;
 
+/// A client that has proven a password.
+pub struct Authenticated {
+    pub credential: Credential,
+    pub address: SocketAddr,
+}
+
 pub async fn serve(
     gateway: Arc<Gateway>,
     socket: TcpStream,
@@ -34,10 +40,9 @@ pub async fn serve(
     counted: TaskTrackerToken,
 ) {
     let open = async {
-        let (client, credential, startup) =
-            stranger.during(log_in(&gateway, socket)).await.ok()??;
-        let attached = Attached::start(&gateway, &client, &credential, &startup).await;
-        Some((client, credential, attached))
+        let (client, who, startup) = stranger.during(log_in(&gateway, socket)).await.ok()??;
+        let attached = Attached::start(&gateway, &client, &who, &startup).await;
+        Some((client, who.credential, attached))
     };
     let Some((client, credential, attached)) = waits::operation("login", open).await else {
         return;
@@ -53,7 +58,7 @@ pub async fn serve(
 }
 
 /// `None` if the client was refused, or only came to cancel a query.
-async fn log_in(gateway: &Gateway, socket: TcpStream) -> Option<(Client, Credential, Startup)> {
+async fn log_in(gateway: &Gateway, socket: TcpStream) -> Option<(Client, Authenticated, Startup)> {
     let (peer, deadline) = (socket.peer_addr().ok()?, Instant::now() + LOGIN_TIMEOUT);
     let identity = gateway.tls.current();
     let (mut client, opening) =
@@ -61,9 +66,9 @@ async fn log_in(gateway: &Gateway, socket: TcpStream) -> Option<(Client, Credent
     let error = match opening {
         Ok(Opening::Startup(mut startup)) => {
             let binding = identity.as_deref().map(Identity::channel_binding);
-            let login = authenticate(gateway, peer, binding, &mut client.stream, &mut startup);
+            let login = authenticate(gateway, peer, binding, &mut client, &mut startup);
             match timeout_at(deadline, login).await {
-                Ok(Ok(credential)) => return Some((client, credential, startup)),
+                Ok(Ok(who)) => return Some((client, who, startup)),
                 Ok(Err(error)) => error,
                 Err(_) => Error::denied("the login took too long"),
             }
@@ -140,10 +145,12 @@ async fn authenticate(
     gateway: &Gateway,
     peer: SocketAddr,
     binding: Option<&[u8]>,
-    client: &mut ClientStream,
+    client: &mut Client,
     startup: &mut Startup,
-) -> Result<Credential> {
-    let login: Login = startup.get("user")?.parse()?;
+) -> Result<Authenticated> {
+    let options = String::from_utf8_lossy(startup.bytes("options"));
+    let login = addressing::login(startup.get("user")?, &options, client.server_name())?;
+    let client = &mut client.stream;
     startup.set("user", &login.role);
     // A URL can have these settings of libpq's. asyncpg sends them on, as it does any that it does
     // not know, and Postgres would refuse them.
@@ -184,7 +191,8 @@ async fn authenticate(
         )));
     };
     send(client, &Message::sasl(SaslStep::Outcome, &outcome).encode()).await?;
-    Ok(credential)
+    let address = SocketAddr::new(peer.ip().to_canonical(), peer.port());
+    Ok(Authenticated { credential, address })
 }
 
 async fn challenge(

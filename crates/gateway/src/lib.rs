@@ -1,9 +1,10 @@
 //! The gateway: one stable Postgres URL for each branch.
 //!
-//! It reads the branch from the user name, checks the password, has a controller wake the compute,
+//! It reads the branch from the login, checks the password, has a controller wake the compute,
 //! and hands the client's socket and the session's TLS keys to the compute's host. Where it cannot,
 //! as for a host on another machine, it relays the session.
 
+mod addressing;
 mod backend;
 mod cancel;
 mod client;

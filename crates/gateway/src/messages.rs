@@ -71,8 +71,11 @@ fn parse_parameters(body: &[u8]) -> Option<Vec<(String, Vec<u8>)>> {
 impl Startup {
     /// Empty if there is no such parameter.
     pub fn get(&self, name: &str) -> Result<&str> {
-        let last = self.parameters.iter().rfind(|(key, _)| key == name);
-        last.map_or(Ok(""), |(_, value)| str::from_utf8(value).map_err(|_| malformed()))
+        str::from_utf8(self.bytes(name)).map_err(|_| malformed())
+    }
+
+    pub fn bytes(&self, name: &str) -> &[u8] {
+        self.parameters.iter().rfind(|(key, _)| key == name).map_or(&[], |(_, value)| value)
     }
 
     /// Replaces every value of `name`, so that a repeated `user` cannot slip past the gateway.

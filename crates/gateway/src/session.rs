@@ -9,15 +9,15 @@ use silt_base::{Error, Place, Result, planted};
 use silt_tls_records::Keys;
 use silt_wire::Stream;
 use silt_wire::health::{Check, Health};
-use silt_wire::protocol::compute::{Session, SessionRequest};
+use silt_wire::protocol::compute::{ClientInfo, Session, SessionRequest};
 use silt_wire::protocol::control::{Login, Placement};
 use silt_wire::transport::handover::{Courier, Ticket};
 use silt_wire::transport::{lanes, read_message};
 use tokio::io::AsyncReadExt;
 
 use crate::backend::{self, Greeting};
+use crate::client::Authenticated;
 use crate::messages::Startup;
-use crate::routing::Credential;
 use crate::tls::Client;
 use crate::{Gateway, METRICS};
 
@@ -52,7 +52,7 @@ impl<'a> Attached<'a> {
     pub async fn start(
         gateway: &'a Gateway,
         client: &Client,
-        credential: &Credential,
+        Authenticated { credential, address }: &Authenticated,
         startup: &Startup,
     ) -> Result<Self> {
         let _slot = take_place(gateway, &credential.login)?;
@@ -65,6 +65,7 @@ impl<'a> Attached<'a> {
             ordinary_role,
             is_tenants: role != Login::ADMIN_ROLE,
             wants_ticket: true,
+            client: Some(ClientInfo { address: *address }),
         };
         let (placement, host, path) = loop {
             let (placement, Session { stream: mut host, ticket }) =

@@ -64,6 +64,11 @@ impl Client {
         }
     }
 
+    pub fn server_name(&self) -> Option<&str> {
+        let Either::Right(encrypted) = &self.stream else { return None };
+        encrypted.get_ref().1.server_name()
+    }
+
     /// Not with TLS 1.2, nor if the gateway has read anything that the client sent after its login.
     pub fn can_be_handed_over(&self) -> bool {
         let Either::Right(encrypted) = &self.stream else { return true };

@@ -1,5 +1,6 @@
 //! The messages on a process's channel, and on the sockets for sessions and evictions.
 
+use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
 use serde::de::DeserializeOwned;
@@ -125,6 +126,8 @@ pub struct NewSession {
     pub has_tls: bool,
     /// Neither an operator's nor the host's, so the tenant may read what its backend logs.
     pub is_tenants: bool,
+    /// Where the client is, as its gateway sees it. The host's own sessions are local.
+    pub address: Option<SocketAddr>,
 }
 
 /// A page in the scratch file that the library would like to evict.

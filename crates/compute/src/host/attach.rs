@@ -38,7 +38,7 @@ pub async fn attach(
     let session = admitted?;
 
     let Some(inbox) = inbox else {
-        let mut backend = session.connect(request.is_tenants)?;
+        let mut backend = session.connect(request.is_tenants, request.client)?;
         backend.write_all(&request.packet).await?;
         return lanes.run(relay(gateway, backend.into_std()?)).await;
     };
@@ -55,8 +55,8 @@ pub async fn attach(
         drop(key.first_chunk().map(|key| keys.send(&CancelKey::from_be_bytes(*key))));
     };
     let abandoned = async move { drop(silence.receive().await) };
-    let SessionRequest { packet: startup_packet, is_tenants, .. } = request;
-    session.start(Client { socket, tls, startup_packet, is_tenants }, report_key, abandoned);
+    let SessionRequest { packet: startup_packet, is_tenants, client: info, .. } = request;
+    session.start(Client { socket, tls, startup_packet, is_tenants, info }, report_key, abandoned);
     Ok(())
 }
 

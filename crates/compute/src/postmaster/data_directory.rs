@@ -9,7 +9,7 @@ use silt_sandbox::Entry;
 pub const STATISTICS: &str = "pg_stat/pgstat.stat";
 
 /// Every session comes through the host, and the gateway has checked the client's password.
-const AUTHENTICATION: &str = "local all all trust\n";
+const AUTHENTICATION: &str = "local all all trust\nhost all all all trust\n";
 
 /// What Postgres needs to get as far as its first look at the WAL.
 pub fn blank(postmaster_config: &PostmasterConfig, configuration: String) -> Vec<Entry> {

@@ -14,6 +14,7 @@ use rustix::net::{SendFlags, Shutdown};
 use silt_base::{Error, Result, waits};
 use silt_preload_protocol::{NewSession, SESSIONS_MAX, monotonic_nanos};
 use silt_tls_records::{Keys, Writer};
+use silt_wire::protocol::compute::ClientInfo;
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::sync::watch;
@@ -56,6 +57,7 @@ pub struct Client {
     pub startup_packet: Vec<u8>,
     /// Neither an operator's nor the host's.
     pub is_tenants: bool,
+    pub info: Option<ClientInfo>,
 }
 
 /// A place for one session. It counts as open until it is dropped.
@@ -107,7 +109,7 @@ impl Sessions {
     /// A new backend, for the host's own questions.
     pub fn connect_host(self: &Arc<Self>) -> Result<Backend> {
         Ok(Backend {
-            socket: self.admit(Owner::Host)?.connect(false)?,
+            socket: self.admit(Owner::Host)?.connect(false, None)?,
             version: self.postmaster.version,
         })
     }
@@ -135,9 +137,10 @@ impl Sessions {
 
 impl Session {
     /// Starts a backend on one end of a new pair of sockets, and returns the other.
-    pub fn connect(self, is_tenants: bool) -> Result<UnixStream> {
+    pub fn connect(self, is_tenants: bool, info: Option<ClientInfo>) -> Result<UnixStream> {
         let (ours, theirs) = requests::channel()?;
-        let client = Client { socket: theirs, tls: None, startup_packet: Vec::new(), is_tenants };
+        let client =
+            Client { socket: theirs, tls: None, startup_packet: Vec::new(), is_tenants, info };
         self.start(client, drop, std::future::pending());
         Ok(ours)
     }
@@ -164,7 +167,7 @@ impl Session {
     ) {
         let Sessions { closing, postmaster, requests, .. } = &*self.sessions;
         let slot = &postmaster.control.sessions[self.slot];
-        let Client { socket, tls, startup_packet, is_tenants } = client;
+        let Client { socket, tls, startup_packet, is_tenants, info } = client;
         slot.reset();
         if let Some(keys) = &tls {
             slot.tls_position.store(Writer::new(keys).position().0, Relaxed);
@@ -179,6 +182,7 @@ impl Session {
                 startup_packet,
                 has_tls: tls.is_some(),
                 is_tenants,
+                address: info.as_ref().map(|it| it.address),
             };
             postmaster.hand_over(&session, socket.as_fd(), theirs.as_fd()).await?;
             drop(theirs);

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use libc::{off_t, sockaddr, socklen_t};
 use rustix::io::{FdFlags, fcntl_setfd};
-use rustix::net::{RecvFlags, SendFlags};
+use rustix::net::{RecvFlags, SendFlags, SocketAddrAny};
 use silt_preload_protocol::{ENABLING_VARIABLE, Inherited};
 
 use super::COMPUTE;
@@ -104,14 +104,19 @@ interpose! { compute;
         Some(Ok(libc::dup3(compute.sessions.arrivals.as_raw_fd(), socket, libc::O_CLOEXEC).min(0)))
     }
 
-    /// Every client is said to be local, whatever its socket is.
+    /// A client has the address that the host names, whatever its socket is.
     fn [accept](socket: c_int, address: *mut sockaddr, length: *mut socklen_t) -> c_int {
         (socket == LISTENER.load(Relaxed)).then(|| {
-            let client = compute.sessions.accept()?;
+            let (client, peer) = compute.sessions.accept()?;
             if !address.is_null() {
                 address.cast::<u8>().write_bytes(0, *length as usize);
-                (*address).sa_family = libc::AF_UNIX as _;
-                *length = size_of::<libc::sa_family_t>() as socklen_t;
+                if let Some(peer) = peer.map(SocketAddrAny::from) {
+                    *length = peer.addr_len().min(*length);
+                    address.cast::<u8>().copy_from(peer.as_ptr().cast(), *length as usize);
+                } else {
+                    (*address).sa_family = libc::AF_UNIX as _;
+                    *length = size_of::<libc::sa_family_t>() as socklen_t;
+                }
             }
             Ok(client.into_raw_fd())
         })

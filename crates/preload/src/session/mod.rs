@@ -9,6 +9,7 @@ mod term;
 mod tls;
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::sync::Mutex;
 use std::sync::atomic::AtomicI32;
@@ -97,15 +98,15 @@ impl Sessions {
         self.client() == Some(descriptor)
     }
 
-    /// For the postmaster: takes the next session, and returns its client's socket.
-    pub fn accept(&self) -> Result<OwnedFd> {
+    /// For the postmaster: takes the next session, and returns its client's socket and address.
+    pub fn accept(&self) -> Result<(OwnedFd, Option<SocketAddr>)> {
         let mut message = vec![0; MESSAGE_BYTES_MAX];
         let (length, descriptors) = match descriptors::receive(self.arrivals.as_fd(), &mut message)
         {
             Ok((0, _)) | Err(_) => exit(),
             Ok(received) => received,
         };
-        let NewSession { slot, startup_packet, has_tls, is_tenants } =
+        let NewSession { slot, startup_packet, has_tls, is_tenants, address } =
             decode(&message[..length]).ok_or(Errno::PROTO)?;
         let [client, channel] = <[OwnedFd; 2]>::try_from(descriptors).map_err(|_| Errno::MFILE)?;
         let slot = &self.control.sessions[slot as usize];
@@ -121,7 +122,7 @@ impl Sessions {
             worker_wakes: 0,
         });
         self.client.store(client.as_raw_fd(), Relaxed);
-        Ok(client)
+        Ok((client, address))
     }
 
     /// For a process that has just been forked: its session's channel, if it is a backend.

@@ -1,5 +1,6 @@
 //! What a compute host can be asked.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -162,6 +163,14 @@ pub struct SessionRequest {
     pub is_tenants: bool,
     /// Asks for a ticket. [`open_session`] clears it unless the host is on this machine.
     pub wants_ticket: bool,
+    /// `None` for a cancel request.
+    pub client: Option<ClientInfo>,
+}
+
+/// What a gateway knows of a client.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClientInfo {
+    pub address: SocketAddr,
 }
 
 /// A session that a host has admitted.

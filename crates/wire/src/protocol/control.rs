@@ -190,7 +190,10 @@ impl FromStr for Login {
             Some(Self { role: names.next()?, tenant: names.next()?, branch: names.next()?, at })
         };
         parsed().ok_or_else(|| {
-            Error::invalid("the user name must be role.tenant.branch, as `silt url` prints it")
+            Error::invalid(
+                "the user name must be role.tenant.branch, as `silt url` prints it, unless \
+                 `options` has -c silt.branch=tenant/branch",
+            )
         })
     }
 }

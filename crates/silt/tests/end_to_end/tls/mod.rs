@@ -2,6 +2,7 @@
 
 mod certificates;
 mod drivers;
+mod plain_roles;
 mod sessions;
 
 use std::path::PathBuf;

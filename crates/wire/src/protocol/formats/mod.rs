@@ -27,6 +27,7 @@ fn trace_nested_enums(tracer: &mut Tracer) {
     trace!(
         ErrorKind,
         Sequel,
+        std::net::SocketAddr,
         crate::Access,
         crate::Role,
         crate::drain::Drain,

@@ -1,0 +1,47 @@
+//! Finds the branch that a client asks for: in `options`, else its user name, else the TLS server name.
+
+use silt_base::{Error, Result};
+use silt_wire::protocol::control::Login;
+
+/// Postgres accepts any setting with a dot in its name, so this one is passed on with the others.
+const SETTING: &str = "silt.branch=";
+
+pub fn login(user: &str, options: &str, server_name: Option<&str>) -> Result<Login> {
+    let to = |(tenant, branch): (&str, &str)| Login {
+        role: user.into(),
+        tenant: tenant.into(),
+        branch: branch.into(),
+        at: None,
+    };
+    if let Some(path) = options.split_ascii_whitespace().rev().find_map(branch_setting) {
+        let malformed = || Error::invalid("silt.branch must be tenant/branch");
+        return path.split_once('/').map(to).ok_or_else(malformed);
+    }
+    // Both are in one label, because a wildcard certificate covers no more.
+    let named = server_name.and_then(|name| name.split('.').next()?.split_once("--"));
+    user.parse().or_else(|error| named.map(to).ok_or(error))
+}
+
+fn branch_setting(word: &str) -> Option<&str> {
+    ["", "-c", "--"].iter().find_map(|flag| word.strip_prefix(flag)?.strip_prefix(SETTING))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn options_outrank_the_user_name_which_outranks_the_server_name() {
+        let find = |user, options, host| {
+            login(user, options, host).ok().map(|it| [it.role, it.tenant, it.branch].join(" "))
+        };
+        let host = Some("shop--pr--1.db.example");
+        assert_eq!(find("web", "-c work_mem=1GB", host).unwrap(), "web shop pr--1");
+        assert_eq!(find("web.a.b", "", host).unwrap(), "web a b");
+        for options in ["-c silt.branch=x/y", "-csilt.branch=x/y -e", "--silt.branch=x/y"] {
+            assert_eq!(find("web.a.b", options, host).unwrap(), "web.a.b x y");
+        }
+        assert_eq!(find("web", "-c silt.branch=x", host), None);
+        assert_eq!(find("web", "", Some("db.a--b.example")), None);
+    }
+}
