@@ -10,9 +10,12 @@ pub fn judge(events: &[Event], faults: &[Fault], verdict: &mut Verdict) {
         let Operation::Nap(nap @ Nap { was_killed, before, after }) = *operation else { continue };
         let is_kept = after == Unlogged { next_value: before.next_value + 1, ..before };
         let has_crashed = (after.rows, after.sum) == (0, 0) && after.next_value > before.next_value;
-        // A fault can turn a stop into a crash, and a drain can come before a kill.
-        let holds = match faults.iter().any(|fault| is_near(span, fault.span)) {
+        let near = || faults.iter().filter(|fault| is_near(span, fault.span));
+        let holds = match near().any(|fault| fault.kind != FaultKind::RollingRestart) {
+            // A fault can turn a stop into a crash.
             true => is_kept || has_crashed,
+            // A drain can come before a kill.
+            false if was_killed && near().next().is_some() => is_kept || has_crashed,
             false if was_killed => has_crashed,
             false => is_kept,
         };

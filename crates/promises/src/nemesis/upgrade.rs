@@ -18,7 +18,7 @@ use crate::record::{Fault, FaultKind, Recorder, Span, now};
 
 /// Far longer than any run of the workload.
 const STOP_PATIENCE: Duration = Duration::from_secs(120);
-/// No run lives on these, so none may fail when one is killed.
+/// No run lives on these, so a kill of one excuses nothing, and is recorded as a plain restart.
 const REDUNDANT: [Kind; 3] = [Kind::Controller, Kind::Acceptor, Kind::Pageserver];
 
 struct Upgrader<'a> {
@@ -63,7 +63,7 @@ impl Upgrader<'_> {
             let start = now();
             let restarts = nodes.iter().map(|node| self.restart(node, program, is_killed(node)));
             let outcome = try_join_all(restarts).and_then(|_| self.until_ready()).await;
-            self.record(start, FaultKind::RollingRestart, nodes);
+            self.record(start, nodes);
             outcome?;
         }
         Ok(())
@@ -73,7 +73,6 @@ impl Upgrader<'_> {
         let start = now();
         if is_killed {
             node.kill().await;
-            self.record(start, FaultKind::Kill, &[node]);
         } else {
             let ended = timeout(STOP_PATIENCE, node.until_ended(Some(Signal::TERM))).await;
             let is_orderly = matches!(ended, Ok(Ok(status)) if status.success());
@@ -82,7 +81,8 @@ impl Upgrader<'_> {
         // A new release often comes in a new container.
         node.forget_the_boot();
         let (name, took) = (&node.name, Duration::from_micros(now() - start));
-        eprintln!("{name} took {took:.1?} to end, and now runs {}", program.display());
+        let how = if is_killed { "be killed" } else { "stop" };
+        eprintln!("{name} took {took:.1?} to {how}, and now runs {}", program.display());
         node.start_program(program, &[])
     }
 
@@ -90,15 +90,14 @@ impl Upgrader<'_> {
     async fn try_to_go_back(&self, nodes: &[&Node], older: &Path, newer: &Path) -> Result<()> {
         let start = now();
         let attempts = nodes.iter().map(async |node| {
-            node.kill().await;
-            node.start_program(older, &[])?;
+            self.restart(node, older, REDUNDANT.contains(&node.kind)).await?;
             let ended = timeout(STOP_PATIENCE, node.until_ended(None)).await;
             let says_why = std::fs::read_to_string(&node.log)?.contains("run the newer release");
             expect(ended.is_ok() && says_why, &format!("{} has gone back", node.name))?;
             node.start_program(newer, &[])
         });
         let outcome = try_join_all(attempts).and_then(|_| self.until_ready()).await;
-        self.record(start, FaultKind::Kill, nodes);
+        self.record(start, nodes);
         outcome
     }
 
@@ -106,9 +105,13 @@ impl Upgrader<'_> {
         operator::silt(self.cluster, "upgrade wait --timeout 1m").await.map(drop)
     }
 
-    fn record(&self, start: u64, kind: FaultKind, nodes: &[&Node]) {
+    fn record(&self, start: u64, nodes: &[&Node]) {
         let nodes = nodes.iter().map(|node| node.name.clone()).collect();
-        self.recorder.append(&Fault { span: Span::since(start), kind, nodes });
+        self.recorder.append(&Fault {
+            span: Span::since(start),
+            kind: FaultKind::RollingRestart,
+            nodes,
+        });
     }
 }
 
