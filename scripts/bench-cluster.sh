@@ -62,8 +62,9 @@ hosts() { for name; do tr , '\n' <<<"${option[$name]}"; done | sort -uV; }
 each() { hosts "${@:2}" | while read -r host; do echo "${1//@/$host}"; done | paste -sd,; }
 has_role() { [[ ,${option[$1]}, == *,$self,* ]]; }
 
+# A drain would only delay `stop`, which ends the whole cluster.
 launch() {
-  setsid "${@:2}" >>"$logs/$1.log" 2>&1 </dev/null &
+  SILT_DRAIN_TIMEOUT=${SILT_DRAIN_TIMEOUT:-0s} setsid "${@:2}" >>"$logs/$1.log" 2>&1 </dev/null &
   echo $! >>"$data/processes"
 }
 
