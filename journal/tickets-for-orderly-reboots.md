@@ -13,13 +13,13 @@ a planned reboot of a second stopped their branches until an operator vouched fo
 | compare the disk with the catalog's mark | the mark lags a running disk by up to a second, so a copy from the stop passes after a short run |
 | five members | 5/3 of the traffic, to cover a planned event |
 | peers hold the ticket | the original could spend it at one peer, and the copy at the other |
-| **the catalog holds a ticket that one start can spend** | chosen |
+| **the catalog holds a ticket that one start can spend, and peers can void it** | chosen |
 
 ## What the simple version missed
 
 - **A start without the catalog.** Acceptors start on a peer's word while no controller answers. Such a start would count and leave the ticket valid, so a copy from the
-  stop could spend it later. So a disk with a ticket waits for the catalog. The simulation plants `unspent-ticket-counts` and `ticket-is-spent-twice`.
-- **Turning to the peers instead was built, and dropped.** With the catalog silent and all peers up, the start gave the ticket up and heard them in a later epoch. They were then to void
+  stop could spend it later. The first answer was to wait for the catalog, which [made commits depend on a controller](bugs/tickets-without-the-catalog.md). Now such a start leaves a durable mark on its peers.
+- **Voiding it by epochs was built, and dropped.** With the catalog silent and all peers up, the start gave the ticket up and heard them in a later epoch. They were then to void
   every status of a copy in the ticket's epoch. But peers keep epochs only in memory. One that crashes, and hears the copy before a last commit of the original has
   reached the third member, would then vote with the copy. The simulation failed that design too, but the seed was not traced, and its oracle did not yet know of tickets.
 - **Doubts must come along.** A suspect acceptor that stops in order is still suspect, and must remember its peers' epochs. The file holds the whole `Recovery`.
@@ -28,8 +28,16 @@ a planned reboot of a second stopped their branches until an operator vouched fo
 
 ## Cost
 
-Two catalog writes for each restart, and nothing on a commit. One case is worse than before: an acceptor that stopped in order, and starts after all controllers
-have gone, does not count until one is back. Its branches go on with the other two, but could not lose one of those meanwhile.
+Two catalog writes and one confirmation for each restart, one sync on each peer, and nothing on a commit. A frozen peer delays a stop by a second.
 
-Accepting an old catalog voids all tickets. A catalog that goes back unnoticed, together with a disk from the same stop, is not caught by the ticket.
-Nor is a copy from before the stop that runs with no controller, and is then replaced by the one with the ticket; only marks and epochs expose that.
+## What cannot be had
+
+Acceptor A stops while B and C run. Suppose that it could then count with B alone, while C and the catalog are silent. Put back its disk from that stop, and let it
+meet only C and the catalog. Nothing that those three hold differs from an honest reboot during which B died. So one of the two must wait:
+
+| What fails while A is stopped | If this one waits, it waits for |
+|---|---|
+| one peer, and A reboots | that peer, or an operator |
+| one peer and all controllers | either of them, with no operator. Chosen |
+
+A peer that was dead before the stop is no witness, so then both cases go on.

@@ -107,7 +107,6 @@ async fn live(node: &Node, options: &Options, server: &Server) -> Result<()> {
             tasks.prove_disk_is_current(),
             tasks.try_to_register(directory.as_ref())
         )?;
-        tasks.try_to_spend_ticket().await?;
         let member = engine.store.member();
         server.answer_from(&engine);
         let voting = async { tasks.hear_catalog().await.map(|()| server.vote_from(&engine)) };
@@ -134,7 +133,7 @@ async fn live(node: &Node, options: &Options, server: &Server) -> Result<()> {
             };
             tokio::try_join!(joining, tasks.run()).map(drop)
         };
-        tokio::try_join!(voting, working).map(drop)
+        tokio::try_join!(voting, tasks.use_up_ticket(), working).map(drop)
     };
     tokio::select! {
         Err(error) = serving => engine.fail(error),

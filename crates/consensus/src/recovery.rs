@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use silt_base::{Generation, Lsn, Member, Membership, NodeName, Term, planted};
 
 pub use self::ticket::Ticket;
+use self::ticket::TimelineTicket;
 use crate::{Acceptor, Action, LastLogPosition, Request, Status, TimelineState, Uptime, Uptimes};
 
 /// Numbers an acceptor's suspect starts. It is zero until the first.
@@ -129,15 +130,15 @@ pub struct Recovery<K: Ord> {
     /// To be stored after the rest, so that what earlier releases stored stays readable.
     #[serde(skip)]
     pub uptimes: Uptimes,
-    /// Likewise. No status counts while there is one.
-    #[serde(skip)]
-    pub ticket: Option<Ticket>,
+    /// Likewise.
+    #[serde(skip, default = "Ticket::default")]
+    pub ticket: Ticket<K>,
 }
 
 impl<K: Ord> Default for Recovery<K> {
     fn default() -> Self {
-        let (epoch, heard, debts, epochs, uptimes) = Default::default();
-        Self { epoch, heard, debts, epochs, uptimes, ticket: None }
+        let (epoch, heard, debts, epochs, uptimes, ticket) = Default::default();
+        Self { epoch, heard, debts, epochs, uptimes, ticket }
     }
 }
 
@@ -202,7 +203,8 @@ impl<K: Ord + Copy> Recovery<K> {
     }
 
     fn begin_after(&mut self, last: Epoch) {
-        let Self { epochs, uptimes, ticket, .. } = std::mem::take(self);
+        let Self { epochs, uptimes, mut ticket, .. } = std::mem::take(self);
+        ticket.disprove();
         *self = Self { epochs, uptimes, ticket, ..Self::suspect(Epoch(last.0.saturating_add(1))) };
     }
 
@@ -297,14 +299,13 @@ impl<K: Ord + Copy> Recovery<K> {
     /// An operator knows that the disk is no old copy.
     pub fn vouch(&mut self) {
         (self.heard, self.debts) = (None, BTreeMap::new());
-        self.ticket.iter_mut().for_each(|ticket| ticket.is_disk_proven = true);
     }
 
     /// The doubts about one timeline as they are now, for judging a state that is read now.
     pub fn timeline_recovery(&self, timeline: K) -> TimelineRecovery {
         let debts = self.debts.get(&timeline).cloned().unwrap_or_default();
-        let awaits_catalog = self.ticket.is_some() && !planted::is_on("unspent-ticket-counts");
-        TimelineRecovery { epoch: self.epoch, heard: self.heard.clone(), debts, awaits_catalog }
+        let ticket = self.ticket.for_timeline(&timeline);
+        TimelineRecovery { epoch: self.epoch, heard: self.heard.clone(), debts, ticket }
     }
 }
 
@@ -314,7 +315,7 @@ pub struct TimelineRecovery {
     epoch: Epoch,
     heard: Option<Arc<BTreeSet<Member>>>,
     debts: BTreeMap<Member, RecoveryResponse>,
-    awaits_catalog: bool,
+    ticket: TimelineTicket,
 }
 
 impl TimelineRecovery {
@@ -324,7 +325,11 @@ impl TimelineRecovery {
         let membership = if asked.generation > own.generation { asked } else { own };
         let is_heard = |peer| peer == me || self.heard.as_ref().is_none_or(|it| it.contains(&peer));
         let lacks_news = self.debts.iter().any(|(&peer, it)| it.news(me, peer, state).is_some());
-        let trust = if !membership.everyone().all(is_heard) || lacks_news || self.awaits_catalog {
+        let trust = if self.ticket.is_open_to_copies(membership) {
+            Trust::Recovering
+        } else if self.ticket.proves_current(me, membership, is_heard) {
+            Trust::Current
+        } else if !membership.everyone().all(is_heard) || lacks_news {
             Trust::Recovering
         } else if !self.debts.iter().all(|(&peer, it)| it.is_met(me, peer, state, membership)) {
             Trust::Behind

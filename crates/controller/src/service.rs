@@ -68,7 +68,9 @@ impl Service for Controller {
         boot: BootId,
     ) -> Result<bool> {
         caller.require(&[Role::Acceptor])?;
-        self.marks.spend_ticket(member, number, boot).await
+        let is_ours = self.marks.spend_ticket(member, number, boot).await?;
+        // Or an old catalog could bring the ticket back unnoticed.
+        self.bootstrap.rollback_guard.confirm().await.map(|()| is_ours)
     }
 
     async fn register_disk(

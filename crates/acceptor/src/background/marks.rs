@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
-use silt_base::{Error, MountedPath, NodeName, Result};
+use silt_base::{Error, Member, MountedPath, NodeName, Result};
 use silt_wire::Role;
 use silt_wire::protocol::log;
 use tokio::time::{sleep, timeout};
@@ -20,6 +20,8 @@ const CATALOG_INTERVAL: Duration = Duration::from_secs(1);
 const CATALOG_BURST: u32 = 40;
 pub(super) const CATALOG_TIMEOUT: Duration = Duration::from_secs(1);
 const PEER_TIMEOUT: Duration = Duration::from_millis(250);
+/// For a call that waits for a peer's disk, or for object storage.
+pub(super) const STORE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often a running acceptor asks whether anyone has seen its disk further on.
 const WITNESS_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a start waits for a controller before the word of peers will do.
@@ -207,8 +209,19 @@ impl BackgroundTasks {
         Ok(answers.contains(&true))
     }
 
+    /// Leaves a mark of this start on `peer`, which exposes any earlier copy that has a ticket. Takes
+    /// the peer's in turn, since this disk may have lost one that it was left.
+    pub(super) async fn exchange_marks(&self, peer: Member) -> Result<()> {
+        // Our new marks may replace any that expose this disk.
+        if !self.engine.check(self.compare_marks(peer.node).await)? {
+            return Err(Error::unavailable("it has not compared marks"));
+        }
+        let client = log::Client::new(self.node.dialer(), peer.node).with_timeout(STORE_TIMEOUT);
+        self.engine.witness(client.exchange_marks(peer, self.engine.store.mark()).await?).await
+    }
+
     /// Each side learns what the other has seen of its disk. Says whether `peer` answered.
-    pub(super) async fn compare_marks(&self, peer: NodeName) -> Result<bool> {
+    async fn compare_marks(&self, peer: NodeName) -> Result<bool> {
         let client = log::Client::new(self.node.dialer(), peer).with_timeout(PEER_TIMEOUT);
         let store = &self.engine.store;
         let show = async {

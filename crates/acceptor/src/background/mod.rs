@@ -50,7 +50,6 @@ impl BackgroundTasks {
             result = self.report_marks() => result,
             result = self.keep_asking_peers() => result,
             result = self.keep_asking_catalog() => result,
-            result = self.spend_ticket() => result,
             result = self.check_stops() => result,
             result = self.repair_damage() => result,
             result = self.catch_up_with_peers() => result,

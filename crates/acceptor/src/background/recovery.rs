@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use silt_base::{Error, ErrorKind, Member, NodeName, Result, TenantId, TimelineId, TimelineSpec};
+use silt_base::{ErrorKind, Member, NodeName, Result, TenantId, TimelineId, TimelineSpec};
 use silt_consensus::{Action, Epoch, RecoveryResponse, Request};
 use silt_log_client::Acceptors;
 use silt_wire::Role;
@@ -82,10 +82,7 @@ impl BackgroundTasks {
         if store.has_heard(peer) {
             return Ok(());
         }
-        // Catching up would show the peer our new marks, which may replace any that expose this disk.
-        if !engine.check(self.compare_marks(node).await)? {
-            return Err(Error::unavailable("it has not compared marks"));
-        }
+        self.exchange_marks(peer).await?;
         let mut from = Some((TenantId(0), TimelineId(0)));
         while let Some((tenant, timeline)) = from {
             let page = client(PAGE_TIMEOUT).testify(peer, self.me(), tenant, timeline).await?;

@@ -1,58 +1,72 @@
-//! Leaves a [ticket](silt_consensus::Ticket) at an orderly stop, and spends it at the next start.
+//! Leaves a [ticket](silt_consensus::Ticket) at an orderly stop, and uses it up at the next start.
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use silt_base::Result;
+use std::collections::BTreeSet;
+
+use futures::future::{join_all, try_join_all};
+use silt_base::{Member, Result};
 use silt_wire::Role;
 use tokio::time::sleep;
 
 use super::BackgroundTasks;
-use super::marks::{CATALOG_TIMEOUT, MARK_INTERVAL, ONLY_ASK};
+use super::marks::{CATALOG_TIMEOUT, MARK_INTERVAL, ONLY_ASK, STORE_TIMEOUT};
 use crate::engine::blocking;
 
 impl BackgroundTasks {
-    /// The engine must have stopped. Without a ticket, a start after a reboot must hear its peers.
+    /// The engine must have stopped. Without a ticket, a start after a reboot must hear all peers.
     pub async fn leave_ticket(&self) -> Result<()> {
         let store = self.engine.store.clone();
         let number = store.mark().sequence;
         let control = self.node.control().with_timeout(CATALOG_TIMEOUT);
-        if self.report_last_mark().await
-            && store.ticket().is_none()
-            && self.is_uptime_checked().await
+        let (is_reported, witnesses) = tokio::join!(self.report_last_mark(), self.running_peers());
+        if is_reported
+            && !witnesses.is_empty()
             && control.leave_ticket(self.me(), number).await.is_ok()
         {
-            store.hold_ticket(number)?;
+            blocking(move || store.hold_ticket(number, witnesses)).await?;
         }
-        blocking(move || store.write_ticket_file()).await
+        Ok(())
     }
 
-    /// Says whether no ticket is left.
-    pub async fn try_to_spend_ticket(&self) -> Result<bool> {
-        let Some(number) = self.engine.store.ticket() else { return Ok(true) };
-        // A copy that abandoned this ticket may have reported since.
-        if !self.mark_catalog(ONLY_ASK).await? {
-            return Ok(false);
-        }
-        let control = self.node.control().with_timeout(CATALOG_TIMEOUT);
-        let Ok(is_valid) = control.spend_ticket(self.me(), number, self.node.boot()).await else {
-            return Ok(false);
-        };
-        tracing::info!(is_valid, "has shown the ticket of its last stop");
-        self.engine.store.note_ticket_spent(is_valid).map(|()| true)
+    /// Turns to the catalog and the witnesses at once, since either will do and either may be silent.
+    pub async fn use_up_ticket(&self) -> Result<()> {
+        let witnesses = self.engine.store.untold_witnesses();
+        let telling = try_join_all(witnesses.into_iter().map(|it| self.tell_witness(it)));
+        tokio::try_join!(self.spend_ticket(), telling).map(drop)
     }
 
-    pub(super) async fn spend_ticket(&self) -> Result<()> {
-        while !self.try_to_spend_ticket().await? {
+    async fn spend_ticket(&self) -> Result<()> {
+        let store = &self.engine.store;
+        let Some(number) = store.unspent_ticket() else { return Ok(()) };
+        loop {
+            let control = self.node.control().with_timeout(STORE_TIMEOUT);
+            // A copy that knew nothing of this ticket may have reported since.
+            if self.mark_catalog(ONLY_ASK).await?
+                && let Ok(is_valid) =
+                    control.spend_ticket(self.me(), number, self.node.boot()).await
+            {
+                tracing::info!(is_valid, "has shown the ticket of its last stop");
+                return store.note_ticket_spent(is_valid);
+            }
             sleep(MARK_INTERVAL).await;
         }
-        std::future::pending().await
     }
 
-    /// A ticket begins a new epoch, in which nobody could tell that this machine had been resumed.
-    async fn is_uptime_checked(&self) -> bool {
+    async fn tell_witness(&self, witness: Member) -> Result<()> {
+        let store = &self.engine.store;
+        while store.untold_witnesses().contains(&witness) {
+            match self.exchange_marks(witness).await {
+                Ok(()) => store.note_witness_told(witness)?,
+                Err(_) => sleep(MARK_INTERVAL).await,
+            }
+        }
+        Ok(())
+    }
+
+    /// They also check our uptime, since after a reboot nobody could tell that this machine had been resumed.
+    async fn running_peers(&self) -> BTreeSet<Member> {
         let mut peers = self.node.dialer().directory().nodes_of(Role::Acceptor);
         peers.retain(|&peer| peer != self.me().node);
-        let greetings = peers.into_iter().map(|peer| self.greet(peer));
-        FuturesUnordered::from_iter(greetings).any(|it| std::future::ready(it.is_ok())).await
+        let greetings = join_all(peers.into_iter().map(|peer| self.greet(peer))).await;
+        greetings.into_iter().flatten().map(|(peer, _)| peer).collect()
     }
 }

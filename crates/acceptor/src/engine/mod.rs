@@ -33,6 +33,7 @@ const RECLAIM_INTERVAL: Duration = Duration::from_millis(50);
 const HOLD_INTERVAL: Duration = Duration::from_millis(10);
 /// Reads that may go to the disk at once. More would only delay commits.
 const SLOW_READS_MAX: usize = 8;
+const NO_TIMELINE: LogId = LogId { tenant: TenantId(0), timeline: TimelineId(0) };
 
 struct Job {
     task: Task,
@@ -144,11 +145,15 @@ impl Engine {
         try_join_all(tasks.into_iter().map(perform)).await.map(drop)
     }
 
+    /// Durably stores a peer's mark.
+    pub async fn witness(&self, mark: silt_consensus::DiskWatermark) -> Result<()> {
+        self.perform(vec![(NO_TIMELINE, Task::Witness(mark))]).await
+    }
+
     /// Keeps a task that does nothing going through the queue, so that a stuck committer is a symptom.
     pub async fn watch_committer(&self, health: &Health) {
-        let nobody = LogId { tenant: TenantId(0), timeline: TimelineId(0) };
         // Any answer will do. A full disk has a check of its own.
-        let probe = || self.perform(vec![(nobody, Task::Probe)]).map(|_| Ok(()));
+        let probe = || self.perform(vec![(NO_TIMELINE, Task::Probe)]).map(|_| Ok(()));
         health.watch(Check::Journal, probe).await;
     }
 

@@ -273,6 +273,18 @@ impl log::Service for Calls {
         Ok(marks.into_iter().filter(|mark| mark.member == member).collect())
     }
 
+    async fn exchange_marks(
+        &self,
+        caller: &Principal,
+        member: Member,
+        mark: DiskWatermark,
+    ) -> Result<DiskWatermark> {
+        caller.require(&[Role::Acceptor])?;
+        let engine = running_as(&self.server.trusted, member).await?;
+        engine.witness(mark).await?;
+        Ok(engine.store.mark())
+    }
+
     async fn show_marks(&self, caller: &Principal, marks: Vec<DiskWatermark>) -> Result<()> {
         caller.require(&[Role::Acceptor])?;
         let engine = running(&self.server.witness).await?;

@@ -76,7 +76,7 @@ impl BootWitness {
             let mut file =
                 File::options().write(true).create_new(true).mode(0o600).open(&unfinished)?;
             let doubts =
-                encode(&(FORMAT, recovery, &recovery.uptimes, vm_generation, recovery.ticket));
+                encode(&(FORMAT, recovery, &recovery.uptimes, vm_generation, &recovery.ticket));
             file.write_all(&[&sequence.to_le_bytes()[..], &doubts].concat())?;
             fs::rename(&unfinished, &self.path).map(|()| file)
         };

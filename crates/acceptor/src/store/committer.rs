@@ -42,6 +42,8 @@ pub enum Task {
         bytes: Bytes,
         stamps: Vec<Stamp>,
     },
+    /// Stores a peer's mark at once, whatever timeline it names.
+    Witness(DiskWatermark),
     /// Does nothing but wait its turn, whatever timeline it names.
     Probe,
 }
@@ -55,8 +57,10 @@ impl Task {
         }
     }
 
-    fn may_free_space(&self) -> bool {
+    fn may_use_reserve(&self) -> bool {
         match self {
+            // A peer that has started does not count without it.
+            Self::Witness(_) => true,
             Self::Request(Request { action, .. }) => {
                 matches!(action, Action::Adopt { .. } | Action::Skip { .. } | Action::Delete)
             }
@@ -138,14 +142,15 @@ impl Committer {
 
     /// Carries out `tasks` and returns an answer for each, in order.
     ///
-    /// On a full disk, only those that free space are carried out. The others take no effect, and
+    /// On a full disk, only those that free space or store a mark are carried out. The others take no effect, and
     /// their answer is `Busy`. After an error of the whole call, the store must not be used.
     pub fn commit(
         &mut self,
         tasks: Vec<(LogId, Task)>,
         now: Instant,
     ) -> Result<Vec<Result<Answer>>> {
-        let spare = |(id, task): &(LogId, Task)| task.may_free_space().then(|| (*id, task.clone()));
+        let spare =
+            |(id, task): &(LogId, Task)| task.may_use_reserve().then(|| (*id, task.clone()));
         let spared = Vec::from_iter(tasks.iter().map(spare));
         let full = match self.commit_all(tasks, Priority::Ordinary, now) {
             Err(error) if error.kind() == ErrorKind::Busy => error,
@@ -223,6 +228,10 @@ impl Committer {
         if matches!(task, Task::Probe) {
             return Ok(None);
         }
+        if let Task::Witness(mark) = task {
+            self.push(&Entry::Witness(mark));
+            return Ok(None);
+        }
         let mut draft = match self.drafts.remove(&id) {
             Some(draft) => draft,
             None => self.store.draft(id, now)?,
@@ -252,7 +261,7 @@ impl Committer {
             {
                 self.push(&Entry::Rewrite { id, start, stamps, bytes });
             }
-            Task::ForgetOffloaded(_) | Task::Rewrite { .. } | Task::Probe => {}
+            Task::ForgetOffloaded(_) | Task::Rewrite { .. } | Task::Witness(_) | Task::Probe => {}
         }
         self.drafts.insert(id, draft);
         Ok(staged)

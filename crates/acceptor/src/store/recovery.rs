@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, UNIX_EPOCH};
 
-use silt_base::{Member, Membership, NodeName, Result, planted};
+use silt_base::{Error, Member, Membership, NodeName, Result, planted};
 use silt_consensus::{Epoch, Recovery, RecoveryResponse, Request, Status, Trust, Uptime};
 
 use super::boot_witness::BootWitness;
@@ -200,6 +200,10 @@ impl Store {
     pub fn testify(&self, suspect: Member, from: LogId) -> Result<Page> {
         // Under the lock no timeline leaves memory, so one that is not there is right in the index.
         let tables = self.tables.lock();
+        if !tables.recovery.ticket.allows_testimony() {
+            // Any other kind of error would count as a failure of the store.
+            return Err(Error::busy("the ticket of its last stop is not used up yet"));
+        }
         let mut stored = self.index.timelines_from(from, ROWS_AT_ONCE + 1)?;
         let next = stored.split_off(ROWS_AT_ONCE.min(stored.len())).pop().map(|(id, _)| id);
         let mut timelines = BTreeMap::from_iter(stored.iter().map(|(id, stored)| (*id, stored)));

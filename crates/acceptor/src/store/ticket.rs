@@ -1,33 +1,48 @@
 //! The file in which an orderly stop leaves its [ticket](silt_consensus::Ticket) and its doubts.
 
-use silt_base::Result;
-use silt_consensus::{Epoch, Recovery};
+use std::collections::BTreeSet;
+
+use silt_base::{Member, Result};
+use silt_consensus::{Recovery, Ticket};
 
 use super::index::{decode, encode};
 use super::tables::Tables;
 use super::{LogId, Store};
 
 const NAME: &str = "ticket";
-/// Its name from the next start until the ticket is spent. Only the number is then of use, since the
-/// rest misses the epochs that peers have told that process.
+/// Its name from the next start until the ticket is spent. It then proves nothing to a further start.
 const OPENED: &str = "ticket-opened";
-/// The file holds this number, the ticket's and the [`Recovery`], under a checksum.
-const FORMAT: u32 = 1;
+/// The file holds this number, the [`Recovery`] and its ticket, under a checksum.
+const FORMAT: u32 = 2;
 
 impl Store {
     /// The number of a ticket that is not known to be spent.
-    pub fn ticket(&self) -> Option<u64> {
-        self.tables.lock().recovery.ticket.map(|ticket| ticket.number)
+    pub fn unspent_ticket(&self) -> Option<u64> {
+        self.tables.lock().recovery.ticket.unspent()
     }
 
-    /// See [`Recovery::hold_ticket`].
-    pub fn hold_ticket(&self, number: u64) -> Result<()> {
-        self.change_ticket(|recovery, _| recovery.hold_ticket(number))
+    pub fn untold_witnesses(&self) -> BTreeSet<Member> {
+        self.tables.lock().recovery.ticket.untold().clone()
     }
 
-    /// See [`Recovery::note_ticket_spent`].
+    /// See [`Recovery::hold_ticket`]. For a store that gives no more replies.
+    pub fn hold_ticket(&self, number: u64, witnesses: BTreeSet<Member>) -> Result<()> {
+        self.change_ticket(|recovery| recovery.hold_ticket(number, witnesses))?;
+        let recovery = self.tables.lock().recovery.clone();
+        let file = self.disk.create(NAME)?;
+        file.write(0, &encode(&(FORMAT, &recovery, &recovery.ticket)))?;
+        file.sync()?;
+        Ok(self.disk.sync_names()?)
+    }
+
+    /// See [`Ticket::note_told`].
+    pub fn note_witness_told(&self, witness: Member) -> Result<()> {
+        self.change_ticket(|recovery| recovery.ticket.note_told(witness))
+    }
+
+    /// See [`Ticket::note_spent`].
     pub fn note_ticket_spent(&self, is_by_us: bool) -> Result<()> {
-        self.change_ticket(|recovery, now| recovery.note_ticket_spent(is_by_us, now))?;
+        self.change_ticket(|recovery| recovery.ticket.note_spent(is_by_us))?;
         if self.has_file(OPENED)? {
             self.disk.remove(OPENED)?;
             self.disk.sync_names()?;
@@ -35,26 +50,15 @@ impl Store {
         Ok(())
     }
 
-    fn change_ticket(&self, change: impl FnOnce(&mut Recovery<LogId>, Epoch)) -> Result<()> {
-        // The sequence has jumped to the clock at this start.
-        let now = Epoch(self.mark().sequence);
+    fn change_ticket(&self, change: impl FnOnce(&mut Recovery<LogId>)) -> Result<()> {
         let changed = self.change_recovery(|recovery| {
-            change(recovery, now);
+            change(recovery);
             true
         });
         changed.map(drop)
     }
 
-    /// For a store that gives no more replies. Does nothing unless it holds a ticket.
-    pub fn write_ticket_file(&self) -> Result<()> {
-        let Some(number) = self.ticket() else { return Ok(()) };
-        let file = self.disk.create(NAME)?;
-        file.write(0, &encode(&(FORMAT, number, &self.tables.lock().recovery)))?;
-        file.sync()?;
-        Ok(self.disk.sync_names()?)
-    }
-
-    /// Takes in the file, if there is one. `tables` must be suspect. They stay so if the file is torn,
+    /// Takes in the file, if there is one. `tables` must be suspect. The file proves nothing if it is torn,
     /// or ahead of a journal that was copied before it.
     pub(super) fn open_ticket_file(&self, tables: &mut Tables) -> Result<()> {
         let is_first_start = self.has_file(NAME)?;
@@ -67,10 +71,12 @@ impl Store {
         let file = self.disk.open(OPENED)?;
         let mut bytes = vec![0; file.size()? as usize];
         file.read(0, &mut bytes)?;
-        if let Ok((FORMAT, number, left)) = decode::<(u32, u64, Recovery<LogId>)>(&bytes) {
-            let is_whole = is_first_start && tables.summary.identity.started_with(number);
-            let recovery = if is_whole { left } else { tables.recovery.clone() };
-            tables.recovery = recovery.after_reboot(number);
+        if let Ok((FORMAT, left, mut ticket)) = decode::<(u32, _, Ticket<LogId>)>(&bytes) {
+            let is_in_journal = |number| tables.summary.identity.started_with(number);
+            if !(is_first_start && ticket.unspent().is_some_and(is_in_journal)) {
+                ticket.disprove();
+            }
+            tables.recovery.inherit(left, ticket);
         }
         Ok(())
     }

@@ -275,3 +275,24 @@ async fn a_ticket_is_good_for_one_start() {
         assert!(!spend(late, 2).await);
     }
 }
+
+#[tokio::test]
+async fn an_old_catalog_brings_back_no_spent_ticket() {
+    let fixture = Fixture::new().await;
+    let caller = Principal::Node(Role::Acceptor);
+    let member = Member { node: name("a"), incarnation: Incarnation(1) };
+    let spend = async |controller: &Controller, boot| {
+        controller.spend_ticket(&caller, member, 7, silt_base::BootId(boot)).await.unwrap()
+    };
+    fixture.controller.leave_ticket(&caller, member, 7).await.unwrap();
+    fixture.controller.bootstrap.rollback_guard.record().await.unwrap();
+    let backup = fixture.back_up().await;
+    assert!(spend(&fixture.controller, 1).await);
+
+    let current = fixture.back_up().await;
+    fixture.restore(&backup).await;
+    let check = fixture.another_controller().bootstrap.check_catalog().await;
+    assert_eq!(kind(check), Some(ErrorKind::Damaged));
+    fixture.restore(&current).await;
+    assert!(!spend(&fixture.accept(&backup).await, 2).await);
+}

@@ -92,6 +92,9 @@ crate::service! {
     /// From an acceptor: the like marks of this one that clients have shown to it.
     fn show_marks(marks: Vec<DiskWatermark>) -> ();
 
+    /// From an acceptor that has started: has `member` durably store its `mark`, and give its own.
+    fn exchange_marks(member: Member, mark: DiskWatermark) -> DiskWatermark;
+
     /// From each acceptor to each other, again and again. See [`silt_consensus::Recovery`].
     fn greet(peer: Member, epoch: Epoch, uptimes: Vec<Uptime>) -> Greeting;
 

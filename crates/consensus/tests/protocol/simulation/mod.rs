@@ -150,7 +150,7 @@ fn stormy_tickets(seed: u64) -> OldDisks {
 fn orderly_reboots_among_old_disks_lose_nothing() {
     check_every_seed(|seed| {
         let mut run = stormy_tickets(seed);
-        run.spend_all_tickets();
+        run.tell_all_witnesses();
         run.demand_progress();
         run.storm.world.digest()
     });
@@ -158,7 +158,12 @@ fn orderly_reboots_among_old_disks_lose_nothing() {
 
 #[test]
 fn each_planted_bug_of_a_ticket_is_caught() {
-    for bug in ["ticket-is-spent-twice", "unspent-ticket-counts"] {
+    for bug in [
+        "ticket-is-spent-twice",
+        "unspent-ticket-counts",
+        "ticket-needs-no-witness",
+        "old-catalog-keeps-tickets",
+    ] {
         let run = |seed| planted::with(bug, || drop(stormy_tickets(seed)));
         let seed = first_failure(0..SEEDS, run);
         println!("{bug} is caught by seed {}", seed.unwrap_or_else(|| panic!("{bug} was missed")));

@@ -54,9 +54,11 @@ const MOVES: [(Move, u32); 20] = [
 const SNAPSHOT_MOVES: [(Move, u32); 3] =
     [(OldDisks::greet, 30), (OldDisks::take_snapshot, 30), (OldDisks::resume, 30)];
 
-const TICKET_MOVES: [(Move, u32); 4] = [
-    (OldDisks::tell_epoch, 20),
-    (|run| run.tickets.reboot_in_order(&mut run.storm), 30),
+const TICKET_MOVES: [(Move, u32); 6] = [
+    (OldDisks::tell_witness, 30),
+    (|run| run.tickets.void_all(), 4),
+    (OldDisks::reboot_in_order, 30),
+    (OldDisks::take_back_a_commit, 15),
     (|run| run.tickets.spend_one(&mut run.storm), 30),
     (OldDisks::restore_stopped_disk, 30),
 ];
@@ -140,9 +142,9 @@ impl OldDisks {
         self.storm.world.greet(from, to);
     }
 
-    fn tell_epoch(&mut self) {
+    fn tell_witness(&mut self) {
         let (from, to) = (self.storm.server(), self.storm.server());
-        self.storm.world.tell_epoch(from, to);
+        self.storm.world.tell_witness(from, to);
     }
 
     fn greet_all(&mut self) {
@@ -182,16 +184,50 @@ impl OldDisks {
 
     fn restore_disk(&mut self) {
         let index = self.storm.server();
+        self.restore_disk_of(index);
+    }
+
+    fn restore_disk_of(&mut self, index: usize) {
         if self.may_go_back(index) {
             self.storm.crash(index);
             let (world, copies) = (&mut self.storm.world, &self.copies[index]);
             let oldest = if world.dice.random() { copies.len() - 1 } else { 0 };
             world.servers[index].disk = copies[oldest..].choose(&mut world.dice).unwrap().clone();
             world.oracle.old_disk = Some(world.servers[index].me());
+            // The copy knows nothing of a ticket that the catalog may still hold.
+            world.servers[index].recovery.ticket = Default::default();
             world.reboot(index);
-            self.tickets.spend(world, index);
             self.restored = index;
         }
+    }
+
+    fn reboot_in_order(&mut self) {
+        let index = self.storm.server();
+        self.tickets.reboot_in_order(&mut self.storm, index);
+    }
+
+    /// Chance alone seldom finds this order. After a stop, a member or an earlier copy of it commits
+    /// with one fellow. Then the copy from that stop meets the other.
+    fn take_back_a_commit(&mut self) {
+        let members = self.storm.world.membership().members.clone();
+        let chosen = members.choose_multiple_array(&mut self.storm.world.dice);
+        let Some([index, first, second]) = chosen.map(|it| it.map(crate::index_of)) else { return };
+        self.tickets.reboot_in_order(&mut self.storm, index);
+        if self.storm.world.dice.random_bool(0.3) {
+            self.restore_disk_of(index);
+            self.storm.world.run_for(RECOVERY);
+        }
+        self.storm.crash(second);
+        self.storm.append();
+        self.storm.world.run_for(RECOVERY / 10);
+        self.storm.crash(first);
+        self.storm.kill_client();
+        self.storm.restart(second);
+        if self.may_go_back(index) && self.tickets.restore(&mut self.storm, index) {
+            self.restored = index;
+        }
+        self.storm.world.run_for(RECOVERY / 10);
+        self.storm.restart(first);
     }
 
     fn restore_stopped_disk(&mut self) {
@@ -201,12 +237,11 @@ impl OldDisks {
         }
     }
 
-    /// The catalog returns. The second round of greetings spreads the epochs that the first has begun.
-    pub fn spend_all_tickets(&mut self) {
+    /// The catalog stays silent, since no commit may wait for it.
+    pub fn tell_all_witnesses(&mut self) {
         calm::end_faults(&mut self.storm);
-        (0..SERVERS).for_each(|index| self.tickets.spend(&mut self.storm.world, index));
-        for pair in 0..2 * SERVERS * SERVERS {
-            self.storm.world.tell_epoch(pair / SERVERS % SERVERS, pair % SERVERS);
+        for pair in 0..SERVERS * SERVERS {
+            self.storm.world.tell_witness(pair / SERVERS, pair % SERVERS);
         }
     }
 

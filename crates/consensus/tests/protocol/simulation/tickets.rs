@@ -1,10 +1,10 @@
 //! Machines that reboot in order, a catalog that holds their tickets and is often silent, and copies of
-//! the disks as each stop left them.
+//! the disks as each stop left them. The catalog's marks expose no copy here.
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use silt_base::planted;
-use silt_consensus::{Epoch, Recovery};
+use silt_consensus::Recovery;
 
 use super::storm::{SERVERS, Storm};
 use crate::world::World;
@@ -18,46 +18,50 @@ pub struct Tickets {
 
 impl Tickets {
     /// Half of the time only the process restarts, and keeps its boot witness.
-    pub fn reboot_in_order(&mut self, storm: &mut Storm) {
-        let index = storm.server();
+    pub fn reboot_in_order(&mut self, storm: &mut Storm, index: usize) {
         storm.crash(index);
         let world = &mut storm.world;
-        let had_recovered = world.has_recovered(index);
-        let recovery = &mut world.servers[index].recovery;
-        let number = recovery.ticket.map_or_else(|| world.dice.random(), |it| it.number);
-        if recovery.ticket.is_none() {
-            self.unspent[index] = Some(number);
-            recovery.hold_ticket(number);
-        }
-        let on_disk = recovery.clone().after_reboot(number);
+        let running = world.servers.iter().filter(|it| it.is_up && world.dice.random_bool(0.8));
+        let (witnesses, number) = (running.map(|it| it.me()).collect(), world.run_of(index));
+        self.unspent[index] = Some(number);
+        let server = &mut world.servers[index];
+        server.recovery.hold_ticket(number, witnesses);
+        let left = server.recovery.clone();
+        self.copies[index].push((server.disk.clone(), left.clone()));
         if world.dice.random() {
-            *recovery = on_disk.clone();
+            world.reboot_with_ticket(index, left);
+        } else {
+            world.begin_run(index);
+            world.restart(index, None);
+            world.begin_hearing(index);
         }
-        self.copies[index].push((world.servers[index].disk.clone(), on_disk));
-        world.restart(index, None);
-        world.begin_hearing(index);
-        if world.dice.random() {
-            self.spend(world, index);
-            assert!(!had_recovered || world.has_recovered(index), "an orderly reboot needs a peer");
-        }
+        self.begin_to_use_up(world, index);
     }
 
     /// Returns whether there was a copy to put back.
     pub fn restore(&mut self, storm: &mut Storm, index: usize) -> bool {
         let (copies, dice) = (&self.copies[index], &mut storm.world.dice);
         let chosen = if dice.random() { copies.last() } else { copies.choose(dice) };
-        let Some(copy) = chosen.cloned() else { return false };
+        let Some((disk, left)) = chosen.cloned() else { return false };
         storm.crash(index);
         let world = &mut storm.world;
-        (world.servers[index].disk, world.servers[index].recovery) = copy;
-        world.has_old_epochs = true;
+        world.servers[index].disk = disk;
         world.oracle.old_disk = Some(world.servers[index].me());
-        world.restart(index, None);
-        world.begin_hearing(index);
-        if world.dice.random_bool(0.7) {
+        world.reboot_with_ticket(index, left);
+        self.begin_to_use_up(world, index);
+        true
+    }
+
+    fn begin_to_use_up(&mut self, world: &mut World, index: usize) {
+        if world.dice.random() {
             self.spend(world, index);
         }
-        true
+        let chance = *[0.0, 0.5, 1.0].choose(&mut world.dice).unwrap();
+        for witness in 0..SERVERS {
+            if world.dice.random_bool(chance) {
+                world.tell_witness(index, witness);
+            }
+        }
     }
 
     pub fn spend_one(&mut self, storm: &mut Storm) {
@@ -65,16 +69,18 @@ impl Tickets {
         self.spend(&mut storm.world, index);
     }
 
-    /// An earlier ticket voids the present one too, since the catalog's mark exposes its disk.
-    pub fn spend(&mut self, world: &mut World, index: usize) {
-        let Some(ticket) = world.servers[index].recovery.ticket else { return };
-        let is_valid = self.unspent[index].take() == Some(ticket.number);
-        let (is_by_us, now) = (is_valid || planted::is_on("ticket-is-spent-twice"), clock(world));
-        world.servers[index].recovery.note_ticket_spent(is_by_us, now);
-        world.begin_hearing(index);
+    /// An old catalog is accepted, which voids the tickets that it has brought back.
+    pub fn void_all(&mut self) {
+        for (unspent, copies) in self.unspent.iter_mut().zip(&self.copies) {
+            let brought_back = copies.last().and_then(|(_, left)| left.ticket.unspent());
+            *unspent = brought_back.filter(|_| planted::is_on("old-catalog-keeps-tickets"));
+        }
     }
-}
 
-fn clock(world: &World) -> Epoch {
-    Epoch(world.now.as_nanos() as u64)
+    fn spend(&mut self, world: &mut World, index: usize) {
+        let ticket = &mut world.servers[index].recovery.ticket;
+        let Some(number) = ticket.unspent() else { return };
+        let is_valid = self.unspent[index].take_if(|it| *it == number).is_some();
+        ticket.note_spent(is_valid || planted::is_on("ticket-is-spent-twice"));
+    }
 }

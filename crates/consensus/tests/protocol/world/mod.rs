@@ -101,8 +101,10 @@ pub struct World {
     pub has_witnesses: bool,
     /// Whether servers tell each other their uptimes.
     pub has_uptimes: bool,
-    /// Whether a disk has been put back with a ticket, and so with its epoch.
-    pub has_old_epochs: bool,
+    /// Counts each server's reboots and orderly restarts.
+    runs: BTreeMap<usize, u64>,
+    /// For a server that has rebooted with a ticket, the runs between that stop and this boot.
+    skipped_runs: BTreeMap<usize, std::ops::Range<u64>>,
     /// Whether disks are at times too full to record a deletion or a move that they hear of.
     pub refuses_news: bool,
     /// The time that restores have taken, which only epochs show. Clients need not sit it out.
@@ -137,7 +139,8 @@ impl World {
             oracle: Oracle::default(),
             has_witnesses: true,
             has_uptimes: false,
-            has_old_epochs: false,
+            runs: BTreeMap::new(),
+            skipped_runs: BTreeMap::new(),
             refuses_news: false,
             skipped: Duration::ZERO,
             claims: Claims::Released(Term(0)),

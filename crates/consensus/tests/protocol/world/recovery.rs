@@ -25,10 +25,13 @@ enum Step {
     Round,
     Question {
         peer: usize,
+        run: u64,
         uptimes: Vec<Uptime>,
     },
     Answer {
         peer: Member,
+        its_run: u64,
+        knows_skipped_run: bool,
         its_epoch: Epoch,
         our_epoch: Epoch,
         uptimes: Vec<Uptime>,
@@ -49,13 +52,55 @@ impl Hearing {
 impl World {
     /// Starts a server that has crashed, with nothing to say whether its disk is old.
     pub fn reboot(&mut self, index: usize) {
+        let mut ticket = self.servers[index].recovery.ticket.clone();
+        ticket.disprove();
+        self.begin_run(index);
+        self.skipped_runs.remove(&index);
+        self.restart_as_suspect(index);
+        self.servers[index].recovery.ticket = ticket;
+        self.begin_hearing(index);
+    }
+
+    /// Likewise, on a disk where an orderly stop has `left` its doubts.
+    pub fn reboot_with_ticket(&mut self, index: usize, left: Recovery<()>) {
+        let ticket = left.ticket.clone();
+        self.begin_run(index);
+        self.skipped_runs.insert(index, ticket.unspent().unwrap() + 1..self.run_of(index));
+        self.restart_as_suspect(index);
+        self.servers[index].recovery.inherit(left, ticket);
+        self.begin_hearing(index);
+    }
+
+    pub fn run_of(&self, index: usize) -> u64 {
+        self.runs.get(&index).copied().unwrap_or_default()
+    }
+
+    pub fn begin_run(&mut self, index: usize) {
+        *self.runs.entry(index).or_default() += 1;
+    }
+
+    /// A real disk would then give itself up. Here only its ticket fails, which is the harder case.
+    fn knows_skipped_run(&self, peer: usize, index: usize) -> bool {
+        let mut runs = self.skipped_runs.get(&index).cloned().unwrap_or_default();
+        runs.any(|run| self.servers[peer].disk.peer_runs.contains(&(self.servers[index].me(), run)))
+    }
+
+    pub fn tell_witness(&mut self, index: usize, witness: usize) {
+        let (server, member) = (&self.servers[index], self.servers[witness].me());
+        let are_up = server.is_up && self.servers[witness].is_up;
+        if are_up && server.recovery.ticket.untold().contains(&member) {
+            let mark = (server.me(), self.run_of(index));
+            self.servers[witness].disk.peer_runs.insert(mark);
+            self.servers[index].recovery.ticket.note_told(member);
+        }
+    }
+
+    fn restart_as_suspect(&mut self, index: usize) {
         // Two starts at one instant would share a reading of the clock, as real ones cannot.
         let last = self.servers[index].recovery.epoch();
         let epoch = Epoch(((self.now + self.skipped).as_nanos() as u64).max(last.0 + 1));
         self.restart(index, None);
-        let before = std::mem::replace(&mut self.servers[index].recovery, Recovery::suspect(epoch));
-        self.servers[index].recovery.ticket = before.ticket;
-        self.begin_hearing(index);
+        self.servers[index].recovery = Recovery::suspect(epoch);
     }
 
     pub fn begin_hearing(&mut self, suspect: usize) {
@@ -75,18 +120,6 @@ impl World {
         self.oracle.old_disk = Some(self.servers[index].me());
         self.begin_hearing(index);
         self.serve_server(index);
-    }
-
-    /// The part of a greeting that spreads the epoch of a ticket, in which nobody is heard.
-    pub fn tell_epoch(&mut self, from: usize, to: usize) {
-        if from != to && self.servers[from].is_up && self.servers[to].is_up {
-            let (me, epoch) = (self.servers[from].me(), self.servers[from].recovery.epoch());
-            self.servers[to].recovery.note_epoch(me, epoch);
-            let known = self.servers[to].recovery.epoch_of(me);
-            if self.servers[from].recovery.note_own_epoch(known) {
-                self.begin_hearing(from);
-            }
-        }
     }
 
     pub fn greet(&mut self, from: usize, to: usize) {
@@ -116,9 +149,7 @@ impl World {
     /// Whether a server has heard all others, and caught up with them.
     pub fn has_recovered(&self, index: usize) -> bool {
         let recovery = &self.servers[index].recovery;
-        self.unheard_by(index).is_empty()
-            && recovery.debts().next().is_none()
-            && recovery.ticket.is_none()
+        self.unheard_by(index).is_empty() && recovery.debts().next().is_none()
     }
 
     /// A rule that Silt does not have, since it loses commits: a suspect server does without one
@@ -153,13 +184,21 @@ impl World {
         let next = |step| Event::Hearing(Hearing { suspect, epoch, step });
         let me = self.servers[suspect].me();
         match step {
-            Step::Question { peer, uptimes } if self.servers[peer].is_up => {
+            Step::Question { peer, run, uptimes }
+                if self.servers[peer].is_up
+                    && self.servers[peer].recovery.ticket.allows_testimony() =>
+            {
+                let (its_run, knows_skipped_run) =
+                    (self.run_of(peer), self.knows_skipped_run(peer, suspect));
+                self.servers[peer].disk.peer_runs.insert((me, run));
                 self.take_uptimes(peer, &uptimes);
                 let uptimes = self.tell_uptimes(peer);
                 let server = &mut self.servers[peer];
                 server.recovery.note_epoch(me, epoch);
                 let answer = Step::Answer {
                     peer: server.me(),
+                    its_run,
+                    knows_skipped_run,
                     its_epoch: server.recovery.epoch(),
                     our_epoch: server.recovery.epoch_of(me),
                     uptimes,
@@ -177,20 +216,33 @@ impl World {
                 }
                 for peer in self.unheard_by(suspect) {
                     let uptimes = self.tell_uptimes(suspect);
-                    self.transmit(next(Step::Question { peer, uptimes }));
+                    self.transmit(next(Step::Question {
+                        peer,
+                        run: self.run_of(suspect),
+                        uptimes,
+                    }));
                 }
                 if !self.has_recovered(suspect) {
                     self.schedule(self.now + ROUND, Box::new(next(Step::Round)));
                 }
             }
-            Step::Answer { peer, its_epoch, our_epoch, uptimes, recovery_response }
-                if self.servers[suspect].is_up =>
-            {
+            Step::Answer {
+                peer,
+                its_run,
+                knows_skipped_run,
+                its_epoch,
+                our_epoch,
+                uptimes,
+                recovery_response,
+            } if self.servers[suspect].is_up => {
                 assert!(our_epoch >= epoch, "a peer testifies without having taken the epoch");
                 if self.servers[suspect].recovery.note_own_epoch(our_epoch) {
-                    let is_resumed = !self.servers[suspect].lost_time.is_zero();
-                    assert!(is_resumed || self.has_old_epochs, "an epoch has gone back");
+                    assert!(!self.servers[suspect].lost_time.is_zero(), "an epoch has gone back");
                     self.begin_hearing(suspect);
+                }
+                self.servers[suspect].disk.peer_runs.insert((peer, its_run));
+                if knows_skipped_run {
+                    self.servers[suspect].recovery.ticket.disprove();
                 }
                 self.take_uptimes(suspect, &uptimes);
                 if self.servers[suspect].recovery.epoch() == epoch {

@@ -1,5 +1,6 @@
 //! An acceptor's server and disk, reduced to what the protocol can observe.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -57,6 +58,8 @@ pub struct Disk {
     pub replica: Replica,
     pub sequence: u64,
     pub marks: Marks,
+    /// Stands for the marks that servers exchange after a start: the runs of peers that have left one.
+    pub peer_runs: BTreeSet<(Member, u64)>,
 }
 
 /// WAL that a former member has dropped.
@@ -93,8 +96,13 @@ pub struct Server {
 
 impl Server {
     pub fn new(owner: Member, now: Duration) -> Self {
-        let disk =
-            Disk { owner, replica: Replica::default(), sequence: 0, marks: Marks::default() };
+        let disk = Disk {
+            owner,
+            replica: Replica::default(),
+            sequence: 0,
+            marks: Marks::default(),
+            peer_runs: BTreeSet::new(),
+        };
         Self::boot(disk, now)
     }
 

@@ -1,6 +1,6 @@
-//! An acceptor that has stopped in order needs no peer after a reboot, unless its disk is a copy.
+//! An acceptor that has stopped in order needs one peer and the catalog, or else its peers alone.
 
-use silt_testkit::{Cluster, run};
+use silt_testkit::{Cluster, run, until};
 use tokio::process::Command;
 
 #[tokio::test]
@@ -42,4 +42,61 @@ async fn a_copy_from_an_orderly_stop_does_not_pass_for_the_disk_that_has_run_sin
     cluster.start_node("acceptor-2").await;
     cluster.silt("upgrade wait").await;
     assert_eq!(cluster.connect("shop/main").await.number("select count(*) from steps").await, 1);
+}
+
+#[tokio::test]
+async fn acceptors_that_stopped_in_order_take_commits_before_any_controller_is_back() {
+    let cluster = Cluster::start_embedded().await;
+    let session = cluster.create_tenant("shop").await;
+    session.execute("create table steps (step int)").await;
+    let acceptors = ["acceptor-1", "acceptor-2", "acceptor-3"];
+    for node in acceptors {
+        cluster.shut_down(node).await;
+    }
+    cluster.kill_node("controller-1").await;
+    futures::future::join_all(acceptors.map(|node| cluster.start_node(node))).await;
+    session.execute("insert into steps values (1)").await;
+    // It needs the acceptors as witnesses, while they still hold their tickets.
+    cluster.start_node("controller-1").await;
+    cluster.silt("branch create shop/fork --from main").await;
+    assert_eq!(cluster.connect("shop/fork").await.number("select count(*) from steps").await, 1);
+}
+
+#[tokio::test]
+async fn a_restart_beside_a_dead_acceptor_needs_no_controller() {
+    let cluster = Cluster::start_embedded().await;
+    let session = cluster.create_tenant("shop").await;
+    session.execute("create table steps (step int)").await;
+    cluster.kill_node("acceptor-3").await;
+    cluster.silt("node stop acceptor-1").await;
+    cluster.kill_node("controller-1").await;
+    cluster.start_node("acceptor-1").await;
+    session.execute("insert into steps values (1)").await;
+    assert_eq!(session.number("select count(*) from steps").await, 1);
+}
+
+/// There is no tenant, so no client carries a mark.
+#[tokio::test]
+async fn a_ticket_is_of_no_use_once_an_earlier_copy_has_run_without_the_catalog() {
+    let cluster = Cluster::start_embedded().await;
+    let disk = cluster.dir_of("acceptor-1");
+    let [earlier, stopped] = ["earlier", "stopped"].map(|name| disk.with_extension(name));
+    cluster.kill_node("acceptor-1").await;
+    run(Command::new("cp").arg("-a").args([&disk, &earlier])).await.success();
+    cluster.start_node("acceptor-1").await;
+    cluster.shut_down("acceptor-1").await;
+    cluster.kill_node("controller-1").await;
+
+    let log_has = |words| cluster.log_of("acceptor-1").matches(words).count();
+    std::fs::rename(&disk, &stopped).unwrap();
+    std::fs::rename(&earlier, &disk).unwrap();
+    cluster.start_node("acceptor-1").await;
+    until("it counts", async || log_has("has heard what a peer holds") == 2).await;
+    cluster.switch_off("acceptor-1").await;
+
+    std::fs::remove_dir_all(&disk).unwrap();
+    std::fs::rename(&stopped, &disk).unwrap();
+    cluster.start_node("controller-1").await;
+    cluster.start_node("acceptor-1").await;
+    until("it is exposed", async || log_has("it is an old copy") > 0).await;
 }
