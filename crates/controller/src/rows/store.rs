@@ -226,7 +226,9 @@ impl Rows {
         if self.is_guarded {
             let mut own = self.trust.own_marks.lock();
             let count = self.trust.commits.fetch_add(1, Ordering::SeqCst) + 1;
-            if outcome != Ok(false) {
+            // One with no answer may land after the raise that covers its count. Its marks must be
+            // seen first, as leftovers.
+            if outcome == Ok(true) {
                 own.extend(transaction.marks.lock().drain(..).map(|mark| (count, mark)));
                 let excess = own.len().saturating_sub(OWN_MARKS_MAX);
                 own.drain(..excess);

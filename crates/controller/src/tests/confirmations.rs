@@ -292,3 +292,19 @@ async fn controllers_that_confirm_side_by_side_never_take_the_catalog_for_old() 
         () = tidy => {}
     }
 }
+
+/// Such a commit may land after the raise that seems to cover it.
+#[tokio::test]
+async fn the_mark_of_a_commit_with_no_answer_is_not_cleared_unseen() {
+    let mut etcd = Etcd::start();
+    etcd.until_it_listens().await;
+    let fixture = Fixture::on(vec![etcd.url().into()], Arc::new(InMemory::new())).await;
+    let rows = &fixture.controller.rows;
+    assert_ne!(rows.take_own_marks(rows.commits()), []);
+
+    etcd.kill();
+    let before = rows.commits();
+    assert_eq!(kind(rows.write(|it| it.put(&fixture.tenant)).await), Some(ErrorKind::Unavailable));
+    assert_eq!(rows.commits(), before + 1);
+    assert_eq!(rows.take_own_marks(rows.commits()), []);
+}

@@ -170,3 +170,33 @@ async fn a_fork_that_goes_to_sleep_is_ingested_before_it_is_woken() {
     cluster.silt("compute stop shop/idle").await;
     until("its WAL is ingested", async || ingested().await > 0).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_marks_of_a_controller_that_dies_are_cleared_by_another() {
+    let mut cluster = Cluster::builder().distributed().start().await;
+    for controller in ["controller-1", "controller-2"] {
+        let witnesses = async || cluster.try_figure(controller, "catalog_witnesses").await;
+        until("it has witnesses", async || witnesses().await == Some(3)).await;
+    }
+    let has_marks = |cluster: &mut Cluster| {
+        cluster.etcd().control(&["get", "", "--prefix", "--keys-only"]).contains("unconfirmed/")
+    };
+    let (urls, token) = (cluster.api_urls().await, Some(cluster.secret("operator.token")));
+    let options = ClientOptions::new(urls.split_once(',').unwrap().0);
+    let first = Client::new(ClientOptions { token, ..options }).unwrap();
+    let changes = tokio::spawn(async move {
+        loop {
+            first.create_token(&Default::default()).await.unwrap();
+        }
+    });
+    until("it is caught between a change and the clearing of its mark", async || {
+        cluster.resume_node("controller-1");
+        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        cluster.pause_node("controller-1");
+        has_marks(&mut cluster)
+    })
+    .await;
+    changes.abort();
+    cluster.kill_node("controller-1").await;
+    until("they are cleared", async || !has_marks(&mut cluster)).await;
+}
