@@ -23,6 +23,7 @@
 //! | `limits` | tells the library at which sizes to fail a statement |
 //! | `postmaster` | starts Postgres in a sandbox, ahead of need |
 //! | `scratch_disk` | shares the disk among the computes' scratch files |
+//! | `memory` | tells how much of the machine's memory is free |
 //! | `termination` | ends all parts of a compute together |
 
 mod compute;
@@ -31,6 +32,7 @@ mod identity;
 mod legacy;
 mod limits;
 mod mailboxes;
+mod memory;
 mod metrics;
 mod options;
 mod postmaster;

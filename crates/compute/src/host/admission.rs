@@ -3,7 +3,6 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
-use std::fs;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -17,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::displacement::{self, Holding, Need, Rank, Suspects, is_excessive};
 use super::line::{Line, Ticket};
 use crate::compute::Compute;
+use crate::memory::Memory;
 
 /// A host that is short of room stops a compute that has been idle for this long.
 pub const IDLE_ENOUGH_TO_YIELD: Duration = Duration::from_secs(10);
@@ -43,8 +43,6 @@ const RIVALS_PER_CORE_MAX: usize = IN_USE_PER_CORE / 2;
 const YOUTH: Duration = Duration::from_secs(2);
 /// Lets a small host take up many long jobs before their wait in line runs out.
 const YOUNG_ALLOWED_MIN: usize = 8;
-/// Memory is short when less than this part of it is available.
-const MEMORY_RESERVE: u64 = 10;
 /// Where computes have less than this part of the memory, it is other programs that have taken it.
 const PRODUCTION_POOL_PART: u64 = 4;
 /// What a compute is expected to take, when shares of memory are compared.
@@ -85,41 +83,30 @@ struct Load {
     in_use: usize,
     young_in_use: usize,
     runnable_threads: usize,
-    memory_total: u64,
-    memory_available: u64,
+    memory: Memory,
 }
 
 impl Load {
     fn of_machine() -> Self {
-        let memory = fs::read_to_string("/proc/meminfo").unwrap_or_default();
-        let bytes = |name| {
-            let line = memory.lines().find_map(|line| line.strip_prefix(name))?;
-            Some(line.split_whitespace().next()?.parse::<u64>().ok()? << 10)
-        };
         Self {
             runnable_threads: RunQueue::open().threads().unwrap_or(0),
-            memory_total: bytes("MemTotal:").unwrap_or(0),
-            memory_available: bytes("MemAvailable:").unwrap_or(u64::MAX),
+            memory: Memory::of_machine(),
             ..Self::default()
         }
     }
 
     /// For tests: as if the machine had little memory, and only these computes used it.
     fn with_little_memory(self, running: &[Arc<Compute>]) -> Self {
-        let memory_total = 512_u64 << 20;
+        let total = 512_u64 << 20;
         let used = running.iter().map(|compute| compute.memory_bytes()).sum();
-        Self { memory_total, memory_available: memory_total.saturating_sub(used), ..self }
-    }
-
-    fn memory_deficit(self) -> u64 {
-        (self.memory_total / MEMORY_RESERVE).saturating_sub(self.memory_available)
+        Self { memory: Memory { total, available: total.saturating_sub(used) }, ..self }
     }
 
     /// Other programs' load alone never keeps out a compute, since waiting would not help it.
     fn shortage(self, cores: usize) -> Option<Shortage> {
         if self.free_places == 0 {
             Some(Shortage::Places)
-        } else if self.memory_deficit() > 0 && self.is_hosting {
+        } else if self.memory.deficit() > 0 && self.is_hosting {
             Some(Shortage::Memory)
         } else {
             let is_crowded = self.runnable_threads >= RUNNABLE_PER_CORE * cores
@@ -240,8 +227,8 @@ impl Admission {
                 true => Need {
                     tenant,
                     coming: starts * NEW_COMPUTE_BYTES,
-                    deficit: load.memory_deficit(),
-                    production_pool_min: load.memory_total / PRODUCTION_POOL_PART,
+                    deficit: load.memory.deficit(),
+                    production_pool_min: load.memory.total / PRODUCTION_POOL_PART,
                 },
                 false => Need { tenant, coming: starts, deficit: 1, production_pool_min: 0 },
             }
@@ -373,8 +360,11 @@ mod tests {
 
     #[test]
     fn a_host_is_short_only_of_what_its_own_computes_use() {
-        let calm =
-            Load { free_places: 1, memory_total: 100, memory_available: 50, ..Load::default() };
+        let calm = Load {
+            free_places: 1,
+            memory: Memory { total: 100, available: 50 },
+            ..Load::default()
+        };
         let shortage = |load: Load| load.shortage(2);
         assert_eq!(shortage(Load { in_use: 400, ..calm }), None);
         assert_eq!(shortage(Load { free_places: 0, ..calm }), Some(Shortage::Places));
@@ -385,7 +375,7 @@ mod tests {
         let rushed = Load { young_in_use: 8, runnable_threads: 3, ..calm };
         assert_eq!(shortage(rushed), Some(Shortage::Processors));
         assert_eq!(shortage(Load { young_in_use: 7, ..rushed }), None);
-        let cramped = Load { memory_available: 9, ..calm };
+        let cramped = Load { memory: Memory { available: 9, ..calm.memory }, ..calm };
         assert_eq!(shortage(cramped), None);
         assert_eq!(shortage(Load { is_hosting: true, ..cramped }), Some(Shortage::Memory));
     }

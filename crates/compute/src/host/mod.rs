@@ -68,7 +68,7 @@ pub async fn run(node: Node, options: Options) -> Result<()> {
     tracing::info!(%protection, "computes are sandboxed");
     node.update_status(|status| status.protection = Some(protection));
     node.update_status(|status| status.postgres_versions = launcher.versions());
-    let spares = Spares::new(launcher, options.spare_computes);
+    let spares = Spares::new(launcher, &options);
     let statistics =
         Statistics::open(node.dir().join(STATISTICS_DIRECTORY), options.statistics_disk)?;
     let ample = Bounds { limit: options.scratch_limit, target: options.scratch_target };
