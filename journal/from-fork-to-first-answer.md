@@ -48,7 +48,7 @@ They were timed together, so each gain is read from the step that the change act
 
 ## What is left
 
-- **A fork of the past takes about 55 ms longer** before its commit than a fork of the head. That is most of the p90. To give the branch its moment, `History::moment` lists the dates in S3; that was not timed apart.
+- **A fork of the past takes about 55 ms longer** before its commit than a fork of the head. That is most of the p90. To give the branch its moment, `History::moment` lists the dates in S3; that was not timed apart. [A later change](forks-at-an-lsn.md) removed it.
 - The opening's long tail is tenants that are only in S3, at 80 to 200 ms. The others' worst was 21.
 - The start's worst cases are a missing spare (55 to 85 ms), and misses that wait for the cache to be brought up to date (60 to 70 ms).
 - Postgres's end-of-recovery checkpoint waits for a quorum. Skipping that wait would call WAL flushed that is not.

@@ -7,6 +7,7 @@ mod census;
 mod dates;
 mod log;
 mod reader;
+mod runs;
 mod writer;
 
 use std::sync::LazyLock;
@@ -16,6 +17,7 @@ pub use census::Census;
 pub use dates::{Dates, Witnesses};
 pub use log::{Acceptors, Head, Log};
 pub use reader::Reader;
+pub use runs::RunPrefix;
 use tokio::time::Instant;
 pub use writer::{Writer, WriterOptions};
 

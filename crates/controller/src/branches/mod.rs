@@ -16,7 +16,7 @@ mod wake;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use silt_api::{CreateBranch, FIRST_BRANCH, Timestamp, check_branch_name};
+use silt_api::{At, CreateBranch, FIRST_BRANCH, Timestamp, check_branch_name};
 use silt_base::{Error, Result, TimelineId};
 
 pub use self::change::record_rescue;
@@ -161,7 +161,9 @@ impl Branches {
                 transaction.prefetch(from.key()),
             )?;
             match (receipt, existing) {
-                (Some(_), made) => return Ok((made.ok_or_else(|| path.not_found())?, None, None)),
+                (Some(_), made) => {
+                    return Ok((made.ok_or_else(|| path.not_found())?, None, None, None));
+                }
                 (None, Some(_)) => return Err(taken(path)),
                 (None, None) => {}
             }
@@ -170,10 +172,14 @@ impl Branches {
             let (parent, timeline) = Box::pin(self.open_at(&transaction, from, wanted.at)).await?;
             let fork = self.fork_point(&transaction, request.caller, &parent, &timeline, wanted.at);
             let (point, mut eras) = Box::pin(fork).await?;
-            let moment = self.history.moment(&point, wanted.at).await;
             let now = Box::pin(self.history.clocks.now()).await?;
             // A reset refuses the times from here on, so this must not be too late.
             let created_at = now.earliest();
+            let moment = match wanted.at {
+                None => Some(created_at),
+                Some(At::Time(time)) => Some(time),
+                Some(At::Position(_)) => point.saved_at.map(|time| time.min(created_at)),
+            };
             // A fork of the past leaves out what its parent has done since.
             if wanted.at.is_some() {
                 let previous_history = PreviousHistory::of(&parent, &timeline);
@@ -202,9 +208,14 @@ impl Branches {
             path.audit(request, "branch.create").with_detail(detail).record(&transaction);
             // Has the row remembered, for the wake or the deletion that follows.
             transaction.expect_absent(child.key());
-            Ok((branch, also(&transaction, child), Some(grant)))
+            let undated = moment.is_none().then_some(point);
+            Ok((branch, also(&transaction, child), undated, Some(grant)))
         });
-        let (branch, added, _grant) = create.await?;
+        let (branch, added, undated, _grant) = create.await?;
+        // A disposable fork is soon dropped, and that is slower once its row has changed.
+        if let Some(point) = undated.filter(|_| !wanted.disposable) {
+            self.fill_in_moment(&branch, point);
+        }
         METRICS.fork_seconds.observe(began.elapsed().as_secs_f64());
         Ok((branch, added))
     }

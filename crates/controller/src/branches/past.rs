@@ -1,11 +1,15 @@
 //! The points of a branch's past that a user may name.
 
+use std::time::Duration;
+
 use silt_api::At;
 use silt_base::{Error, Result, planted};
 
 use super::{BranchPath, Branches};
 use crate::history::{self, Point};
-use crate::rows::{Branch, Caller, Eras, Timeline, Transaction};
+use crate::rows::{Branch, Caller, Eras, Row, Timeline, Transaction};
+
+const MOMENT_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Branches {
     /// The point that `at` names, or the head. The past needs no majority of acceptors, even while
@@ -91,6 +95,29 @@ impl Branches {
         let point = point.check_depth()?;
         Box::pin(self.history.secure(&point)).await?;
         Ok((point, eras))
+    }
+
+    /// Looks up the time of a new fork's `point` in the background, since that takes object storage.
+    /// If it fails, the branch goes on showing the time at which it was made.
+    pub(super) fn fill_in_moment(&self, branch: &Branch, point: Point) {
+        let (rows, history) = (self.rows.clone(), self.history.clone());
+        let (key, timeline) = (branch.key(), branch.timeline);
+        tokio::spawn(tokio::time::timeout(MOMENT_PATIENCE, async move {
+            let (key, time) = (&key, history.time_of(&point.timeline, point.position).await?);
+            let Some(tenant) = rows.tenant_until_purged(&point.timeline.tenant).await? else {
+                return Ok(());
+            };
+            let time = time.max(tenant.created_at);
+            let fill_in = rows.transact(|transaction| async move {
+                if let Some(branch) =
+                    transaction.get(key).await?.filter(|it| it.timeline == timeline)
+                {
+                    transaction.touch(&Branch { moment: time.min(branch.moment), ..branch });
+                }
+                Ok(())
+            });
+            fill_in.await
+        }));
     }
 
     /// Like [`Branches::open`], but leaves a change unfinished, since finishing needs a majority of

@@ -4,12 +4,12 @@ mod ancestry;
 mod dates;
 mod gaps;
 mod legacy;
+mod lsns;
 mod pages;
 mod pins;
 mod times;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 pub use ancestry::Ancestry;
@@ -32,10 +32,6 @@ use crate::rows::{Holder, Pin, Row, Rows, Timeline, TimelineRef, Transaction, Up
 
 /// How long to wait for a majority of acceptors. Longer than settling a log takes.
 const LOG_PATIENCE: Duration = Duration::from_secs(5);
-/// How long a fork waits to learn a time that is only shown to people.
-const MOMENT_PATIENCE: Duration = Duration::from_millis(20);
-/// How long acceptors have to show that a position is saved, before page servers are asked too.
-const ACCEPTORS_HEAD_START: Duration = Duration::from_millis(250);
 /// How long a fork waits for an upload. The page server goes on with it after that.
 const UPLOAD_PATIENCE: Duration = Duration::from_secs(8);
 /// A lineage travels in a compute's credentials, which must fit in a greeting.
@@ -51,6 +47,8 @@ pub struct Point {
     pub position: Lsn,
     /// As in a [`Pin`].
     pub author: Term,
+    /// About when it was saved, if finding it has told that. Only for people.
+    pub saved_at: Option<Timestamp>,
 }
 
 impl Point {
@@ -137,17 +135,6 @@ impl History {
         Ok(Pages(PageClient::for_node(self.servers.clone(), ancestry.lineage(), routes)))
     }
 
-    /// The time that `at` stands for, if it is a past one and can be told quickly.
-    pub async fn moment(&self, point: &Point, at: Option<At>) -> Option<Timestamp> {
-        match at? {
-            At::Time(time) => Some(time),
-            At::Position(_) => {
-                let time = Box::pin(self.time_of(&point.timeline, point.position));
-                tokio::time::timeout(MOMENT_PATIENCE, time).await.ok()?.ok()
-            }
-        }
-    }
-
     /// The timeline with all its ancestors.
     pub async fn ancestry(&self, timeline: &Timeline) -> Result<Ancestry> {
         self.ancestry_down_to(timeline, Lsn::ZERO).await
@@ -208,9 +195,8 @@ impl History {
                 let point = self.kept_point(transaction, timeline, position).await?;
                 return Ok(Point { author: author.max(point.author), ..point });
             }
-            Some(At::Position(position)) => {
-                let position = self.record_end(transaction, timeline, position).await?;
-                self.kept_point(transaction, timeline, position).await?
+            Some(At::Position(lsn)) => {
+                Box::pin(self.point_at_lsn(transaction, timeline, lsn)).await?
             }
             Some(At::Time(time)) => self.point_at(transaction, timeline, time).await?,
         };
@@ -267,7 +253,8 @@ impl History {
             Some(pin) => self.rows.get(&pin.key()).await?,
             None => None,
         };
-        Ok(Point { timeline: holder, position, author: own.map_or(Term(0), |pin| pin.author) })
+        let author = own.map_or(Term(0), |pin| pin.author);
+        Ok(Point { timeline: holder, position, author, saved_at: None })
     }
 
     /// If so, `transaction` has read one of the pins, and conflicts with its release.
@@ -291,73 +278,8 @@ impl History {
         }
     }
 
-    /// The end of the last whole record at or before `position`.
-    async fn record_end(
-        &self,
-        transaction: &Transaction,
-        timeline: &Timeline,
-        position: Lsn,
-    ) -> Result<Lsn> {
-        let holder = self.kept_point(transaction, timeline, position).await?.timeline;
-        // Below the horizon it is pinned, and pins are at the ends of records.
-        if position <= holder.horizon || position == timeline.start {
-            return Ok(position);
-        }
-        let saved = match position < timeline.start {
-            true => timeline.start,
-            false => self.saved_through(timeline, position).await?,
-        };
-        if position == saved {
-            return Ok(position);
-        }
-        self.locate(timeline, Moment::Position(position), saved).await
-    }
-
-    /// A saved record's end at or after `position`. It needs no majority if any node knows one.
-    async fn saved_through(&self, timeline: &Timeline, position: Lsn) -> Result<Lsn> {
-        let uploaded = self.uploads(timeline).await?.shards.into_iter().max();
-        if let Some(uploaded) = uploaded.filter(|uploaded| *uploaded >= position) {
-            return Ok(uploaded);
-        }
-        let log = self.log(timeline);
-        let known =
-            async { log.last_known_saved(position).await.ok().filter(|at| *at >= position) };
-        let ingested = async {
-            tokio::time::sleep(ACCEPTORS_HEAD_START).await;
-            self.ingested(timeline, position).await.ok().filter(|at| *at >= position)
-        };
-        let head = tokio::select! {
-            Some(saved) = known => return Ok(saved),
-            Some(saved) = ingested => return Ok(saved),
-            head = self.head(timeline) => head?.position,
-        };
-        if head < position {
-            return Err(Error::invalid(format_args!(
-                "{position} is beyond the saved log, which goes to {head}"
-            )));
-        }
-        Ok(head)
-    }
-
-    /// How far a page server has ingested, preferring one that has reached `wanted`. Page servers
-    /// ingest only whole records that are saved.
-    async fn ingested(&self, timeline: &Timeline, wanted: Lsn) -> Result<Lsn> {
-        let first = Shard { number: 0, count: timeline.tenant.shard_count };
-        let ancestry = &self.ancestry(timeline).await?;
-        let furthest = &AtomicU64::new(0);
-        let ask = self.shards.ask_any(timeline.tenant.id, first, |server| async move {
-            let reached = server.ingest(ancestry.subject(first), wanted, Duration::ZERO).await?;
-            furthest.fetch_max(reached.0, Relaxed);
-            if reached < wanted { Err(Error::unavailable("it is not ingested")) } else { Ok(()) }
-        });
-        match (ask.await, Lsn(furthest.load(Relaxed))) {
-            (Err(error), Lsn::ZERO) => Err(error),
-            (_, furthest) => Ok(furthest),
-        }
-    }
-
-    /// The record's end that `moment` names, at or before `saved`. Only ingest knows where records
-    /// end, and which are commits.
+    /// The record's end that `moment` names, at or before `saved`. Only ingest knows which records
+    /// are commits, and where those of trimmed WAL end.
     pub async fn locate(&self, timeline: &Timeline, moment: Moment, saved: Lsn) -> Result<Lsn> {
         let first = Shard { number: 0, count: timeline.tenant.shard_count };
         let ancestry = &self.ancestry(timeline).await?;

@@ -109,6 +109,18 @@ impl Framer {
     }
 }
 
+/// The end of the last whole record in `log`, which begins at the record's end `after`.
+pub fn last_record_end(version: PostgresVersion, log: &[u8], after: Lsn) -> Result<Lsn, Error> {
+    let (mut framer, mut end) = (Framer::new(version), after);
+    loop {
+        let rest = &log[end.since(after) as usize..];
+        match framer.frame(rest, end, None).map_err(|flaw| flaw.error)? {
+            Some(frame) => end = frame.boundary.end,
+            None => return Ok(end),
+        }
+    }
+}
+
 fn too_long(length: u32) -> Error {
     Error::invalid(format_args!(
         "a log record of {length} bytes is over the limit of {} MiB",

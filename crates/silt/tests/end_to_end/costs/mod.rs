@@ -1,9 +1,10 @@
 //! What each step of a run waits for, counted on a cluster with TLS, S3 and three members of etcd.
 
+mod frozen_objects;
 mod meter;
 mod psql;
 
-use silt_api::{CreateBranch, CreateTenant};
+use silt_api::{At, CreateBranch, CreateTenant};
 use silt_testkit::until;
 
 use self::meter::{Meter, Row};
@@ -25,6 +26,8 @@ const COSTS: &[Row] = &[
     ("a tenant's first fork",               [     1,      8,      0,   0,   0,      0]),
 
     ("a fork",                              [     2,      4,      0,   0,   0,      0]),
+
+    ("a fork at an LSN",                    [     1,      4,      0,   1,   0,      0]),
 
     ("a first connection",                  [     6,      7,      0,   6,  11,     56]),
 
@@ -58,11 +61,17 @@ async fn each_step_of_a_run_waits_for_just_what_the_table_says() {
     let mut meter = Meter::start(COSTS).await;
     meter.cluster.silt("tenant create shop").await;
     let mut main = Psql::connect(&meter.cluster.url("shop/main").await).await;
+    main.run("CREATE TABLE early ();").await;
+    let past = At::Position(meter.cluster.lsn("shop/main").await);
     main.run(SCHEMA).await;
     for run in 0.. {
         first_fork(&mut meter, &format!("new-{run}")).await;
         ordinary_fork(&mut meter, &format!("ordinary-{run}")).await;
         started_fork(&mut meter, &format!("started-{run}")).await;
+        let wanted =
+            CreateBranch { at: Some(past), ..CreateBranch::fork(format!("past-{run}"), "main") };
+        let api = meter.cluster.api().await;
+        meter.count("a fork at an LSN", api.create_branch("shop", &wanted)).await.unwrap();
         if meter.is_settled() {
             break;
         }
