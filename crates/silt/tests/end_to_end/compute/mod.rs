@@ -20,6 +20,7 @@ mod restored_cluster;
 mod scans;
 mod scratch;
 mod slow_stops;
+mod stale_pages;
 mod stopped_branches;
 mod thaws;
 mod warm_starts;

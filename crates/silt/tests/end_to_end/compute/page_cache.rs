@@ -218,8 +218,9 @@ async fn no_file_with_holes_outlives_a_compute_that_mapped_it() {
 
 #[tokio::test]
 async fn a_fill_keeps_no_run_of_pages_that_were_never_written() {
-    const HOLE_PAGES: i64 = 25_000;
-    let cluster = Cluster::start().await;
+    const HOLE_PAGES: i64 = 3500;
+    // A fill's share of a larger cache would depend on how much disk is free.
+    let cluster = Cluster::builder().setting("SILT_PAGE_CACHE", "256MiB").start().await;
     cluster.create_tenant("shop").await.execute("CREATE TABLE hollow (n int)").await;
     // As one forged record would: the WAL has only the last page of a long relation.
     let admin = cluster.connect("shop/main --admin").await;
@@ -233,14 +234,15 @@ async fn a_fill_keeps_no_run_of_pages_that_were_never_written() {
     cluster.api().await.evict("shop").await.unwrap();
 
     let before = pages_fetched(&cluster).await;
-    let session = cluster.connect("shop/main").await;
+    cluster.silt("branch create shop/fork --from main").await;
+    let session = cluster.connect("shop/fork").await;
     assert_eq!(session.number("SELECT pg_relation_size('hollow') / 8192").await, HOLE_PAGES);
     until("the fill has come to the hole and ended", async || {
         let fetched = pages_fetched(&cluster).await;
         tokio::time::sleep(std::time::Duration::from_secs(1)).await;
-        fetched > before + 4096 && fetched == pages_fetched(&cluster).await
+        fetched > before + HOLE_PAGES && fetched == pages_fetched(&cluster).await
     })
     .await;
-    assert!(cached_pages(&cluster) < 4096, "{} pages are cached", cached_pages(&cluster));
+    assert!(cached_pages(&cluster) < HOLE_PAGES / 3, "{} pages are cached", cached_pages(&cluster));
     assert_eq!(session.number("TABLE hollow").await, 7);
 }

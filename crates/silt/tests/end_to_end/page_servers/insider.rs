@@ -3,7 +3,7 @@
 use silt_base::{ErrorKind, Key, Lsn};
 use silt_log_client::{Acceptors, WriterOptions};
 use silt_testkit::Credentials;
-use silt_wire::protocol::pages::Subject;
+use silt_wire::protocol::pages::{PROFILE_BYTES_MAX, Subject};
 
 use super::support::*;
 
@@ -25,7 +25,15 @@ async fn a_compute_reaches_no_other_tenant_and_no_position_that_is_not_saved() {
     .await;
 
     let theirs = Subject { lineage: Some(victim.lineage.clone()), shard: 0 };
+    let (own_id, their_id) = (insider.lineage.timeline.id, victim.lineage.timeline.id);
+    let profile = |bytes| vec![1; bytes].into();
+    let too_long = profile(PROFILE_BYTES_MAX + 1);
+    server.store_profile(OWN, own_id, profile(PROFILE_BYTES_MAX)).await.unwrap();
     let refusals = [
+        (server.store_profile(OWN, own_id, too_long).await.err(), ErrorKind::Invalid),
+        (server.store_profile(OWN, their_id, profile(1)).await.err(), ErrorKind::Denied),
+        (server.load_profile(OWN, their_id).await.err(), ErrorKind::Denied),
+        (server.load_profile(theirs.clone(), their_id).await.err(), ErrorKind::Denied),
         (server.read(theirs, head, vec![Key::MIN], false).await.err(), ErrorKind::Denied),
         (server.upload(OWN, head).await.err(), ErrorKind::Denied),
         (server.clean(OWN, Default::default(), false).await.err(), ErrorKind::Denied),
@@ -38,6 +46,7 @@ async fn a_compute_reaches_no_other_tenant_and_no_position_that_is_not_saved() {
     for (number, (refusal, kind)) in refusals.into_iter().enumerate() {
         assert_eq!(refusal.map(|error| error.kind()), Some(kind), "call {number}");
     }
+    assert_eq!(server.load_profile(OWN, own_id).await.unwrap(), Some(profile(PROFILE_BYTES_MAX)));
     let backwards = server.scan(OWN, head, Key::MAX..=Key::MIN, 10).await;
     assert_eq!(backwards.unwrap().found.pages, []);
 }
