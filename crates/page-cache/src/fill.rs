@@ -16,7 +16,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use silt_base::{Error, Key, Result};
 use silt_postgres::directory::{StoredFork, is_index, is_system, written_blocks};
 use tokio::task::{consume_budget, spawn_blocking};
@@ -26,7 +26,7 @@ use crate::levels::Levels;
 use crate::metrics::METRICS;
 use crate::page::Fetched;
 use crate::plan::{Limits, Plan};
-use crate::profile::first_of;
+use crate::profile::{Forecast, first_of};
 use crate::recorder::Recorder;
 use crate::usage::{Access, Class, PROTECTED_PERCENT, Time};
 
@@ -43,8 +43,8 @@ const CATALOG_PAGES: u64 = 512;
 const WRITTEN_PAGES_MAX: usize = 2048;
 /// Hot relations may run this many pages into debt, and listed pages twice as many.
 const DEBT_PAGES: usize = 2048;
-/// A fill goes on without the stored profile if that takes longer to load.
-const PROFILE_PATIENCE: Duration = Duration::from_millis(500);
+/// About as long as Postgres takes to start. After that a fill plans without the stored profile.
+const PROFILE_PATIENCE: Duration = Duration::from_millis(50);
 const PAGES_PER_BATCH: usize = 128;
 const BATCHES_AT_ONCE: usize = 4;
 /// A fill's first 32 MiB prevent more misses than they delay, and so do not yield to them.
@@ -107,24 +107,48 @@ impl Fill {
         if !base.is_wanted.swap(true, Relaxed) || base.cache.versions().counts().all == 0 {
             base.credit.set(small_pages + CATALOG_PAGES);
         }
-        let mut forecast = self.recorder.forecast();
+        let forecast = self.recorder.forecast();
         let from_memory = async {
             let listed = self.fetch_lacking(self.with_written(&forecast.likely), Step::Listed);
             let ((), forks) = tokio::try_join!(listed, async { Ok(self.forks().await?) })?;
             self.fetch_lacking(self.common_catalog_pages(&forks), Step::Listed).await?;
             Ok::<_, Halt>(forks)
         };
-        let (forks, is_loaded) =
-            tokio::join!(from_memory, timeout(PROFILE_PATIENCE, self.recorder.load()));
-        let forks = forks?;
-        if is_loaded == Ok(true) {
-            forecast = self.recorder.forecast();
-            self.fetch_lacking(forecast.likely.clone().into_iter(), Step::Listed).await?;
-        }
+        let load = self.recorder.load().shared();
+        let (forks, is_loaded) = tokio::join!(from_memory, timeout(PROFILE_PATIENCE, load.clone()));
+        let planned = async {
+            let forks = forks?;
+            let forecast =
+                if is_loaded == Ok(true) { self.fetch_likely().await? } else { forecast };
+            self.fetch_relations(forks, forecast, small_pages, is_fork).await
+        };
+        let late = async {
+            if is_loaded.is_err() && load.await {
+                self.fetch_likely().await?;
+            }
+            Ok(())
+        };
+        let (planned, late) = tokio::join!(planned, late);
+        planned.and(late)
+    }
 
+    /// Returns the new forecast that it went by.
+    async fn fetch_likely(&self) -> Result<Forecast, Halt> {
+        let forecast = self.recorder.forecast();
+        self.fetch_lacking(forecast.likely.clone().into_iter(), Step::Listed).await?;
+        Ok(forecast)
+    }
+
+    async fn fetch_relations(
+        &self,
+        forks: Vec<StoredFork>,
+        forecast: Forecast,
+        small_pages: u64,
+        is_fork: bool,
+    ) -> Result<(), Halt> {
         let limits = Limits {
             small_pages,
-            index_pages: limit * PROTECTED_PERCENT / 100,
+            index_pages: self.levels.caches.pages_max() * PROTECTED_PERCENT / 100,
             has_room: self.levels.caches.has_room_for(small_pages),
         };
         let plan = Plan::new(forks, &forecast, limits);
@@ -132,7 +156,7 @@ impl Fill {
         if !plan.is_small && !is_fork {
             return Ok(());
         }
-        let turn = base.small_relations.lock().await;
+        let turn = self.levels.base().small_relations.lock().await;
         self.fetch_lacking(keys_from(plan.hot, Key::MIN), Step::Hot).await?;
         self.fetch_lacking(forecast.possible.into_iter(), Step::Used).await?;
         self.fetch_lacking(keys_from(plan.used, Key::MIN), Step::Used).await?;

@@ -16,6 +16,9 @@ use crate::profile::{Forecast, ReadProfile, Reader, ScanDetector};
 
 /// A profile is stored after its first, second, fourth compute and so on, and when this has passed.
 const STORE_INTERVAL: Duration = Duration::from_secs(600);
+/// No catalog of a new database is this long. Later blocks hold one tenant's own rows, such as its
+/// large objects, and say nothing about what another will read.
+const COMMON_BLOCKS_MAX: u32 = 256;
 
 pub struct Recorder {
     levels: Arc<Levels>,
@@ -47,7 +50,7 @@ impl Recorder {
         };
         let (own, common) = *state.readers.get_or_insert_with(add);
         profile.lock().note_read(own, key, is_index);
-        if is_system(key) {
+        if is_system(key) && key.block < COMMON_BLOCKS_MAX {
             self.catalog_profile().note_read(common, key, is_index);
         }
     }

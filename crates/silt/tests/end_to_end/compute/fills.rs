@@ -1,6 +1,7 @@
 //! What the host's page cache fetches in the background, and what it keeps when not all fits.
 
-use silt_testkit::{Cluster, Session, files_under, until};
+use rustix::fs::{CWD, Mode, mkfifoat};
+use silt_testkit::{Cluster, Credentials, Session, files_under, until};
 
 use super::page_cache::{HOST, cached_pages, host_counter, warm_cluster};
 
@@ -170,4 +171,65 @@ async fn a_large_index_in_use_is_filled_and_outlasts_pages_that_are_read_once() 
     let misses = look_up(3, LEAVES).await;
     let refilled = host_counter(&cluster, "pages_filled").await - before;
     assert!(misses + refilled < LEAVES / 2, "{misses} missed, and {refilled} filled again");
+}
+
+/// Opening a named pipe waits for its other end, as a request to a slow store would.
+#[tokio::test]
+async fn a_profile_that_is_slow_to_load_holds_up_no_run_and_is_still_waited_for() {
+    const PAGES: i64 = 1000;
+    let cluster = Cluster::builder().embedded().setting("SILT_PAGE_CACHE", "80MiB").start().await;
+    create_tenant(&cluster, "shop", PAGES).await;
+    let lineage = Credentials::of_controller(&cluster, "shop").await.lineage;
+    let prefix = silt_objects::read_profile_prefix(lineage.tenant, lineage.timeline.id);
+    let profile = cluster.dir().join(format!("objects/{prefix}/keys"));
+    std::fs::create_dir_all(profile.parent().unwrap()).unwrap();
+    mkfifoat(CWD, &profile, Mode::from_raw_mode(0o666)).unwrap();
+    cluster.silt("compute stop shop/main").await;
+    cluster.api().await.evict("shop").await.unwrap();
+
+    cluster.silt("branch create shop/fork --from main").await;
+    let fork = cluster.connect("shop/fork").await;
+    until("the table is filled", async || cached_pages(&cluster) > PAGES).await;
+    assert_eq!(fork.number("SELECT sum(n) FROM t").await, PAGES);
+    let _other_end = std::fs::File::options().read(true).write(true).open(&profile).unwrap();
+    until("the host has the empty profile", async || {
+        cluster.log_of(HOST).contains("a stored read profile will be replaced")
+    })
+    .await;
+}
+
+/// Large objects are kept in a catalog. Both tenants' are too many to be filled.
+#[tokio::test]
+async fn one_tenants_large_objects_do_not_steer_the_fills_of_another() {
+    const PAGES: i64 = 2500;
+    let cluster = Cluster::builder().setting("SILT_PAGE_CACHE", "32MiB").start().await;
+    let create = format!(
+        "ALTER TABLE pg_largeobject SET (fillfactor = 10);
+        SELECT count(lo_from_bytea(0, repeat('x', 500)::bytea)) FROM generate_series(1, {PAGES})"
+    );
+    for tenant in ["other", "shop"] {
+        cluster.silt(&format!("tenant create {tenant}")).await;
+        let admin = cluster.connect(&format!("{tenant}/main --admin")).await;
+        admin.execute(&format!("SET allow_system_table_mods = on; {create}")).await;
+        cluster.silt(&format!("branch create {tenant}/fork --from main")).await;
+        cluster.silt(&format!("compute stop {tenant}/main")).await;
+    }
+    let look_up = format!(
+        "SELECT count((SELECT loid FROM pg_largeobject
+            WHERE ctid = format('(%s,1)', step * 617 % {PAGES})::tid))
+        FROM generate_series(1, {PAGES}) step"
+    );
+    assert_eq!(cluster.connect("other/fork --admin").await.number(&look_up).await, PAGES);
+
+    let filled = async || host_counter(&cluster, "pages_filled").await;
+    let before = filled().await;
+    let _fork = cluster.connect("shop/fork").await;
+    until("the fill has begun and ended", async || {
+        let earlier = filled().await;
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        earlier > before && earlier == filled().await
+    })
+    .await;
+    let filled = filled().await - before;
+    assert!(filled < PAGES / 2, "{filled} pages were filled");
 }
