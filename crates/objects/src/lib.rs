@@ -194,8 +194,16 @@ pub fn server_logs_prefix(tenant: TenantId) -> Path {
     Path::from(format!("server-logs/{tenant}"))
 }
 
+pub const READ_PROFILES: &str = "read-profiles";
+
 pub fn read_profiles_of_tenant(tenant: TenantId) -> Path {
-    Path::from(format!("read-profiles/{tenant}"))
+    Path::from(format!("{READ_PROFILES}/{tenant}"))
+}
+
+/// The inverse of [`read_profile_prefix`], for an object under one.
+pub fn owner_of_read_profile(path: &Path) -> Option<(TenantId, TimelineId)> {
+    let mut parts = path.prefix_match(&READ_PROFILES.into())?;
+    Some((parts.next()?.as_ref().parse().ok()?, parts.next()?.as_ref().parse().ok()?))
 }
 
 /// Has one object, which says what forks of the timeline tend to read.

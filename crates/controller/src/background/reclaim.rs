@@ -12,9 +12,9 @@ use silt_api::Timestamp;
 use silt_base::{Error, ErrorKind, Result, Shard, TenantId};
 use silt_layers::TimelineName;
 use silt_objects::{
-    Objects, StagingFiles, classify, first_members_path, first_members_prefix,
-    later_members_of_tenant, later_members_prefix, read_profile_prefix, read_profiles_of_tenant,
-    server_logs_prefix, tenant_prefix, timeline_prefix,
+    Objects, READ_PROFILES, StagingFiles, classify, first_members_path, first_members_prefix,
+    later_members_of_tenant, later_members_prefix, owner_of_read_profile, read_profile_prefix,
+    read_profiles_of_tenant, server_logs_prefix, tenant_prefix, timeline_prefix,
 };
 
 use super::GcSchedule;
@@ -138,14 +138,31 @@ impl Reclaimer {
 
     async fn sweep_overflow_of(&self, tenant: TenantId) -> Result<()> {
         for (id, path) in silt_layers::overflow_of(&self.objects, tenant).await? {
-            if self.rows.get(&Timeline::at(TimelineRef { tenant, id })).await?.is_none() {
-                match self.objects.delete(&path).await.map_err(classify) {
-                    Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
-                    _ => {}
-                }
+            self.delete_if_orphaned(TimelineRef { tenant, id }, &path).await?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the read profiles of timelines that are gone. A purge ends forks, and a fork stores
+    /// its profile as it ends, so the put may land after the reclaim. A mistake would lose a hint.
+    pub async fn sweep_profiles(&self) -> Result<()> {
+        let mut profiles = self.objects.list(Some(&READ_PROFILES.into())).map_err(classify);
+        while let Some(profile) = profiles.try_next().await? {
+            if let Some((tenant, id)) = owner_of_read_profile(&profile.location) {
+                self.delete_if_orphaned(TimelineRef { tenant, id }, &profile.location).await?;
             }
         }
         Ok(())
+    }
+
+    async fn delete_if_orphaned(&self, owner: TimelineRef, path: &Path) -> Result<()> {
+        if self.rows.get(&Timeline::at(owner)).await?.is_some() {
+            return Ok(());
+        }
+        match self.objects.delete(path).await.map_err(classify) {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// Manifests must go before their layers, or work that is still under way would report damage.

@@ -26,7 +26,7 @@ const SLOW_TASKS_AT_ONCE: usize = 16;
 const SLOW_TASKS_PER_TENANT: usize = SLOW_TASKS_AT_ONCE / 2;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 /// Each sweep lists the objects of all tenants.
-const OVERFLOW_SWEEP_INTERVAL: Duration = Duration::from_hours(6);
+const ORPHAN_SWEEP_INTERVAL: Duration = Duration::from_hours(6);
 const RECEIPTS_PER_TRANSACTION: usize = 100;
 
 pub struct Worker {
@@ -50,7 +50,7 @@ impl Worker {
             self.run_lane(Lane::Slow, Running::new(SLOW_TASKS_AT_ONCE, SLOW_TASKS_PER_TENANT)),
             self.sweep_catalog(),
             self.reclaimer.collect_staging_files(),
-            self.sweep_overflow(),
+            self.sweep_orphans(),
         );
     }
 
@@ -134,13 +134,16 @@ impl Worker {
         }
     }
 
-    async fn sweep_overflow(&self) {
+    async fn sweep_orphans(&self) {
         loop {
             let mut pause = POLL_INTERVAL;
             if self.nodes.is_leader() && self.bootstrap.is_laid() {
-                pause = OVERFLOW_SWEEP_INTERVAL;
+                pause = ORPHAN_SWEEP_INTERVAL;
                 if let Err(error) = self.reclaimer.sweep_overflow().await {
                     tracing::warn!(%error, "cannot look for overflow that was left behind");
+                }
+                if let Err(error) = self.reclaimer.sweep_profiles().await {
+                    tracing::warn!(%error, "cannot look for read profiles that were left behind");
                 }
             }
             tokio::time::sleep(pause).await;

@@ -260,6 +260,19 @@ async fn first_members_that_are_put_after_a_reclaim_are_deleted() {
 }
 
 #[tokio::test]
+async fn a_read_profile_that_is_put_after_a_reclaim_is_deleted() {
+    let objects: Objects = Arc::new(InMemory::new());
+    let Fixture { controller, main, .. } = &Fixture::with_objects(objects.clone()).await;
+    let [live, orphan] = [main.id, main.child(START).id]
+        .map(|id| silt_objects::read_profile_prefix(main.tenant.id, id).join("keys"));
+    for path in [&live, &orphan] {
+        objects.put(path, "keys".into()).await.unwrap();
+    }
+    controller.worker.reclaimer.sweep_profiles().await.unwrap();
+    assert!(objects.head(&live).await.is_ok() && objects.head(&orphan).await.is_err());
+}
+
+#[tokio::test]
 async fn a_ticket_is_good_for_one_start() {
     use silt_base::{BootId, Incarnation, Member};
 
