@@ -117,17 +117,21 @@ impl Core {
     }
 
     /// Checks a position that [`Self::lineage`] gave against the `snapshot` that will be read.
-    fn check_entry(self: &Arc<Self>, core: &Self, snapshot: &Snapshot, at: Lsn) -> Result<()> {
+    fn check_entry(
+        self: &Arc<Self>,
+        core: &Self,
+        snapshot: &Snapshot,
+        at: Lsn,
+    ) -> Result<(), Stop> {
         if core.parent.is_none() && !snapshot.kept.keeps(at) {
             let mut line = std::iter::successors(Some(self), |core| core.parent.as_ref());
             if let Some(root) = line.find(|core| core.forks_from_image()) {
                 root.snapshot().check_readable(root, at)?;
                 // Its ingest may be what reads, and can get past this only with a newer manifest.
-                root.refresh_in_background();
-                return Err(Error::unavailable(format_args!("{} is out of date here", root.home)));
+                return Err(Stop::Outdated(root.clone()));
             }
         }
-        snapshot.check_readable(core, at)
+        Ok(snapshot.check_readable(core, at)?)
     }
 
     /// This timeline and its ancestors, each with the position at which a read at `at` sees it.

@@ -22,6 +22,8 @@ const RECOVERIES_MAX: usize = 16;
 pub enum Stop {
     /// [`Parts`] knows what to load.
     Lacking,
+    /// This timeline's snapshot keeps a position that its image has given up.
+    Outdated(Arc<Core>),
     Failed(Error),
 }
 
@@ -59,12 +61,20 @@ impl<'a> Parts<'a> {
         mut self,
         mut attempt: impl FnMut(&mut Self) -> Result<T, Stop>,
     ) -> Result<T> {
-        let mut recoveries = 0;
+        let (mut recoveries, mut has_refreshed) = (0, false);
         while recoveries <= RECOVERIES_MAX {
             match attempt(&mut self) {
                 Ok(answer) => return Ok(answer),
                 Err(Stop::Failed(error)) => return Err(error),
                 Err(Stop::Lacking) => {}
+                Err(Stop::Outdated(core)) if !has_refreshed => {
+                    Box::pin(core.refresh()).await?;
+                    has_refreshed = true;
+                }
+                Err(Stop::Outdated(core)) => {
+                    let home = core.home;
+                    return Err(Error::unavailable(format_args!("{home} is out of date here")));
+                }
             }
             // Boxed so that the futures of cached reads stay small.
             if let Err((want, error)) = Box::pin(self.load_wanted()).await {

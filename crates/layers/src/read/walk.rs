@@ -36,7 +36,7 @@ impl Core {
         walks: &mut [Walk],
         at: Lsn,
         parts: &mut Parts,
-    ) -> Result<()> {
+    ) -> Result<(), Stop> {
         for (core, at) in self.lineage(at) {
             if going(walks).next().is_none() {
                 break;

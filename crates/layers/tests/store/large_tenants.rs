@@ -175,6 +175,19 @@ async fn an_image_loses_the_layers_that_are_erased_at_every_kept_position() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_reader_that_is_older_than_its_image_reloads_before_it_answers() {
+    let pages = (0..2000).map(|block| (key(block), noise(block.into(), PAGE_BYTES)));
+    let world = World::with_image(pages).await;
+    let (node, other) = (world.node(), far_node(&world, 8));
+    let ((timeline, owner), stale) = (own(&node).await, other.root(name(1)).await);
+    let head = append(&timeline, [Change::Erase(key(10)..=key(1899))]).await;
+    owner.clean(&only(head)).await.unwrap();
+    owner.free_image().await.unwrap();
+    assert_eq!(stale.get(key(500), START).await.unwrap_err().kind(), ErrorKind::NotKept);
+    assert_eq!(stale.ingested(), head);
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_erasure_outlives_the_freed_layers_that_another_server_has_cached() {
     let pages = (0..2000).map(|block| (key(block), noise(block.into(), PAGE_BYTES)));
     let world = World::with_image(pages).await;
