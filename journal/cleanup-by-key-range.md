@@ -61,4 +61,4 @@ would still not fit a large tenant's into 1 GiB, so it was not done. On a shard 
 
 A list of changes used to be "everything" beyond 512 layers. It now uses the bounds of the narrowest layers in place of their directories.
 A bulk write's layers are dense, so little is added: in the test with over 1,000 layers, no key at all.
-My first version loaded directories ahead in a stream that nothing polled while blocks were sifted. The model test hung on two seeds in about 200, so they are loaded in batches.
+The first version loaded directories ahead in a stream that nothing polled while blocks were sifted. The model test hung on two seeds in about 200, so they are loaded in batches.

@@ -1,6 +1,6 @@
 # An import deleted the wrong directories, and kept passwords
 
-Three faults came with [resuming](../import-in-pieces.md), and were found in review.
+Three faults came with [resuming](../import-in-pieces.md).
 
 | Fault | Fix | Not chosen |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A review of [tickets](../tickets-for-orderly-reboots.md) found three faults. In each, only the catalog knew whether a ticket was used.
+The first form of [tickets](../tickets-for-orderly-reboots.md) had three faults. In each, only the catalog knew whether a ticket was used.
 
 - An acceptor that had stopped in order did not count until a controller answered. With a second one dead or restarted, running computes could not commit.
 - A copy from before the stop has no ticket. With the catalog silent, it heard its peers and counted. The copy from the stop could then spend the ticket, and
