@@ -130,7 +130,8 @@ impl<'a> PostgresUrl<'a> {
 
     /// The variables that lead libpq, and `driver` if it reads them, to the same place.
     pub fn variables(&self, driver: Driver) -> Vec<(&'static str, String)> {
-        let (hosts, ports) = self.seen_by(driver).hosts_and_ports();
+        let seen = self.seen_by(driver);
+        let (hosts, ports) = seen.hosts_and_ports();
         let decoded = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
         let place = [
             ("PGHOST", hosts),
@@ -144,7 +145,7 @@ impl<'a> PostgresUrl<'a> {
             ("PGCHANNELBINDING", "channel_binding"),
             ("PGCONNECT_TIMEOUT", "connect_timeout"),
         ]
-        .map(|(variable, name)| Some((variable, self.setting(name)?.to_owned())));
+        .map(|(variable, name)| Some((variable, seen.setting(name)?.to_owned())));
         place.into_iter().chain(settings.into_iter().flatten()).collect()
     }
 
@@ -196,7 +197,10 @@ mod tests {
     #[test]
     fn a_url_with_one_gateway_has_no_timeout() {
         let url = "postgresql://u:p@a:1,b:1,a:1/db?sslmode=require&connect_timeout=2";
-        let url = PostgresUrl::parse(url).unwrap().for_driver(Driver::Rails, None);
-        assert_eq!(url, "postgresql://u:p@a:1/db?sslmode=require");
+        let url = PostgresUrl::parse(url).unwrap();
+        assert_eq!(url.for_driver(Driver::Rails, None), "postgresql://u:p@a:1/db?sslmode=require");
+        let has_timeout = |it| url.variables(it).iter().any(|it| it.0 == "PGCONNECT_TIMEOUT");
+        let drivers = [Driver::Libpq, Driver::Rails, Driver::NodePostgres];
+        assert_eq!(drivers.map(has_timeout), [true, false, false]);
     }
 }

@@ -1,6 +1,7 @@
 //! One client's connection, up to the start of its session.
 
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +23,8 @@ use crate::{Gateway, METRICS, addressing, scram};
 /// A client has this long to prove its password.
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
+/// Well within the `connect_timeout` of a URL.
+const SIGN_OF_LIFE_INTERVAL: Duration = Duration::from_millis(500);
 const LOGGED_NAME_LENGTH_MAX: usize = 300;
 /// A database's owner can set its search path, and so put functions of its own before the built-in
 /// ones in an operator's session. This outranks that, and the operator's own options outrank this.
@@ -31,6 +34,8 @@ const ADMIN_OPTIONS: &str = r#"-c search_path="$user",\ public"#;
 pub struct Authenticated {
     pub credential: Credential,
     pub address: SocketAddr,
+    /// SCRAM's last message, which has not been sent yet.
+    reply: Vec<u8>,
 }
 
 pub async fn serve(
@@ -40,8 +45,12 @@ pub async fn serve(
     counted: TaskTrackerToken,
 ) {
     let open = async {
-        let (client, who, startup) = stranger.during(log_in(&gateway, socket)).await.ok()??;
-        let attached = Attached::start(&gateway, &client, &who, &startup).await;
+        let (mut client, who, startup) = stranger.during(log_in(&gateway, socket)).await.ok()??;
+        let attached = {
+            let can_hand_over = client.can_be_handed_over();
+            let attach = pin!(Attached::start(&gateway, can_hand_over, &who, &startup));
+            send_during(&mut client.stream, &who.reply, attach).await.ok()?
+        };
         Some((client, who.credential, attached))
     };
     let Some((client, credential, attached)) = waits::operation("login", open).await else {
@@ -55,6 +64,31 @@ pub async fn serve(
         },
         Err(error) => refuse(client, &error).await,
     }
+}
+
+/// Sends `bytes` one by one while `work` is slow, and the rest once it is done.
+///
+/// Ruby's pg and older releases of psycopg 3 fail for good after a silence of `connect_timeout`, and
+/// libpq accepts no other message at this point. `work` goes on if the client leaves, since its next
+/// attempt needs the same wake.
+async fn send_during<T>(
+    client: &mut ClientStream,
+    mut bytes: &[u8],
+    mut work: impl Future<Output = T> + Unpin,
+) -> Result<T> {
+    let mut sent = Ok(());
+    let done = loop {
+        if let Ok(done) = timeout(SIGN_OF_LIFE_INTERVAL, &mut work).await {
+            break done;
+        }
+        if sent.is_ok()
+            && let Some(byte) = bytes.split_off(..1)
+        {
+            sent = send(client, byte).await;
+        }
+    };
+    sent?;
+    send(client, bytes).await.map(|()| done)
 }
 
 /// `None` if the client was refused, or only came to cancel a query.
@@ -190,9 +224,9 @@ async fn authenticate(
             "password authentication failed for {tenant}/{branch}, or there is no such branch"
         )));
     };
-    send(client, &Message::sasl(SaslStep::Outcome, &outcome).encode()).await?;
+    let reply = Message::sasl(SaslStep::Outcome, &outcome).encode();
     let address = SocketAddr::new(peer.ip().to_canonical(), peer.port());
-    Ok(Authenticated { credential, address })
+    Ok(Authenticated { credential, reply, address })
 }
 
 async fn challenge(

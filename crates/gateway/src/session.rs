@@ -51,8 +51,8 @@ enum Path {
 impl<'a> Attached<'a> {
     pub async fn start(
         gateway: &'a Gateway,
-        client: &Client,
-        Authenticated { credential, address }: &Authenticated,
+        can_hand_over: bool,
+        Authenticated { credential, address, .. }: &Authenticated,
         startup: &Startup,
     ) -> Result<Self> {
         let _slot = take_place(gateway, &credential.login)?;
@@ -71,7 +71,7 @@ impl<'a> Attached<'a> {
             let (placement, Session { stream: mut host, ticket }) =
                 gateway.router.attach(credential, &request).await?;
             let path = match ticket.filter(|_| request.wants_ticket) {
-                Some(ticket) => local_path(ticket, client).ok(),
+                Some(ticket) => local_path(ticket, can_hand_over).ok(),
                 None => tokio::select! {
                     greeting = backend::read_greeting(&mut host) => Some(Path::RelayedTwice(greeting?)),
                     () = until_host_is_lost(gateway.node.health(), placement) => {
@@ -156,9 +156,9 @@ async fn until_host_is_lost(health: &Health, Placement { host, is_disposable, ..
 }
 
 /// Fails if the host only seemed to be on this machine.
-fn local_path(ticket: Ticket, client: &Client) -> std::io::Result<Path> {
+fn local_path(ticket: Ticket, can_hand_over: bool) -> std::io::Result<Path> {
     let courier = ticket.connect()?;
-    if client.can_be_handed_over() {
+    if can_hand_over {
         return Ok(Path::Direct(courier));
     }
     let (ours, theirs) = UnixStream::pair()?;

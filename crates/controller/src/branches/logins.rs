@@ -15,8 +15,9 @@ const PASSWORD_BYTES: usize = 16;
 /// is frozen. Before version 17, libpq takes no shorter time.
 const FAILOVER_SETTING: &str = "connect_timeout=2";
 /// That timeout bounds the wait for a wake too. So a URL names its gateways in turn, for this many
-/// attempts, each of which joins the same wake.
-const ATTEMPTS: usize = 5;
+/// attempts, each of which joins the same wake. Some drivers report only the last attempt's error,
+/// so that one does not go to the first gateway, which fails together with the branch's host.
+const ATTEMPTS: usize = 6;
 /// Channel binding ties the login to the certificate that the client sees, so only a server that
 /// knows the password passes. Unlike `verify-full` it needs no file, so the URL works anywhere.
 const TLS_SETTINGS: &str = "sslmode=require&channel_binding=require";
@@ -106,6 +107,6 @@ mod tests {
     #[test]
     fn every_gateway_is_listed_with_its_port() {
         assert_eq!(host_list(&["a:5432"]), "a:5432");
-        assert_eq!(host_list(&["a:5432", "b:5432"]), "a:5432,b:5432,a:5432,b:5432,a:5432");
+        assert_eq!(host_list(&["a:5432", "b:5432"]), "a:5432,b:5432,a:5432,b:5432,a:5432,b:5432");
     }
 }

@@ -97,6 +97,32 @@ async fn every_driver_connects(cluster: Cluster) {
 }
 
 #[tokio::test]
+async fn drivers_that_try_no_other_gateway_after_a_timeout_outlast_a_slow_wake() {
+    let cluster = cluster_with_tls("--gateways 2 --pageservers 1").await;
+    // Each thaws the page server itself, so that its own start takes nothing off the wait.
+    let server = cluster.pid_of("pageserver-1");
+    let python = format!(
+        "import os, psycopg, signal, sys, threading; \
+         threading.Timer(2.5, os.kill, ({server}, signal.SIGCONT)).start(); \
+         print(psycopg.connect(sys.argv[1]).execute('select 6 * 7').fetchone()[0])"
+    );
+    let ruby = format!(
+        "require 'pg'; Thread.new {{ sleep 2.5; Process.kill('CONT', {server}) }}; \
+         puts PG.connect(ARGV[0]).exec('select 6 * 7').values"
+    );
+    for (tenant, program, flag, script) in
+        [("python", "/usr/bin/python3", "-c", python), ("ruby", "ruby", "-e", ruby)]
+    {
+        cluster.silt(&format!("tenant create {tenant}")).await;
+        let url = cluster.url(&format!("{tenant}/main")).await;
+        cluster.pause_node("pageserver-1");
+        let outcome = run(Command::new(program).args([flag, &script, &url])).await;
+        cluster.resume_node("pageserver-1");
+        assert_eq!(outcome.success(), "42");
+    }
+}
+
+#[tokio::test]
 async fn run_passes_the_authority_to_drivers_that_get_the_default_url() {
     let cluster = cluster_with_tls("").await;
     install_node_postgres(&cluster).await;
