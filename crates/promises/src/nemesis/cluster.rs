@@ -174,6 +174,11 @@ fn configure(nodes: &mut [Node], target: &Target, layout: Layout) {
     let peers = etcd::peers(nodes);
     let controllers = join(nodes, Kind::Controller, |it| format!("{}:{PEER_PORT}", it.address));
     let plaintext = (!target.has_tls()).to_string();
+    let mut bugs = std::env::var("SILT_PLANTED_BUG").unwrap_or_default();
+    if layout.plaintext {
+        // Gateways would end a paused host's sessions before it is replaced, and no fence would be tried.
+        bugs += ",frozen-hosts-keep-sessions";
+    }
     for node in nodes {
         let (name, dir) = (&node.name, node.dir().display().to_string());
         let [peer, public] =
@@ -199,6 +204,7 @@ fn configure(nodes: &mut [Node], target: &Target, layout: Layout) {
         let own = [("SILT_HTTP_LISTEN", &*public), ("SILT_POSTGRES_LISTEN", &*public)];
         let all = settings.chain(silt_test_s3::client_settings(&store)).chain(own);
         let all = all.chain([("SILT_ETCD", &*etcd), ("SILT_PLAINTEXT", &*plaintext)]);
+        let all = all.chain([("SILT_PLANTED_BUG", &*bugs)]);
         node.variables = all.map(|(name, value)| (name.to_owned(), value.to_owned())).collect();
     }
 }
