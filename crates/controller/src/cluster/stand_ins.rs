@@ -1,4 +1,4 @@
-//! Lets a page server read for a busy owner only once it follows the WAL and has the shard on its disk.
+//! Lets a page server read for a busy owner only once it has the shard open and on its disk.
 //!
 //! A miss that waits for object storage takes far longer than one at a busy owner.
 
@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quick_cache::sync::Cache;
-use silt_base::{Lineage, NodeName, Result, TenantId};
+use silt_base::{Lineage, NodeName, Result, TimelineId};
 use silt_wire::protocol::pages::{Routes, ShardResidency};
 use tokio::time::Instant;
 
@@ -18,8 +18,14 @@ const COPIES_REMEMBERED: usize = 4096;
 /// A busy primary's latest upload is often still on its way, so a copy may lack one part in this many.
 const MISSING_DIVISOR: u64 = 100;
 
-/// A tenant, the number of one of its shards, and a server.
-type CopyId = (TenantId, u8, NodeName);
+/// The timeline that a fork reads, the number of a shard, and a server.
+type CopyId = (TimelineId, u8, NodeName);
+
+/// A server downloads branch by branch, so its word on one says nothing of the tenant's others.
+fn copy_for(fork: &Lineage, shard: u8, node: NodeName) -> CopyId {
+    let source = fork.writer_before(fork.timeline.start).or(fork.ancestors.last());
+    (source.unwrap_or(&fork.timeline).id, shard, node)
+}
 
 /// When each copy was last found complete.
 pub struct ReadyCopies(Arc<Cache<CopyId, Instant>>);
@@ -61,7 +67,7 @@ impl Shards {
             let (residency, fork) = (self.residency.clone(), lineage.clone());
             let warm =
                 async move { residency.warm_on(node, &fork, shard, fork.timeline.start).await };
-            self.ready_copies.check((lineage.tenant, shard, node), warm).then_some(node)
+            self.ready_copies.check(copy_for(lineage, shard, node), warm).then_some(node)
         };
         routes.iter().zip(0..).map(choose).collect()
     }
@@ -69,16 +75,35 @@ impl Shards {
 
 #[cfg(test)]
 mod tests {
-    use silt_base::Error;
+    use silt_base::{Error, ImageId, Lsn, PostgresVersion, TenantId, TimelineSpec};
 
     use super::*;
     use crate::cluster::roster::tests::name;
+
+    #[test]
+    fn only_forks_of_one_branch_share_a_copy() {
+        let spec =
+            |id, start| TimelineSpec { id: TimelineId(id), start: Lsn(start), membership: None };
+        let copy = |fork, parent| {
+            let lineage = Lineage {
+                tenant: TenantId(1),
+                shard_count: 1,
+                timeline: spec(fork, 30),
+                ancestors: vec![spec(parent, 20), spec(1, 10)],
+                image: ImageId(1),
+                postgres: PostgresVersion::V15,
+            };
+            copy_for(&lineage, 0, name("b"))
+        };
+        assert_eq!(copy(4, 2), copy(5, 2));
+        assert_ne!(copy(4, 2), copy(6, 3));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_server_stands_in_only_while_it_is_known_to_hold_the_shard() {
         let copies = ReadyCopies::default();
         let check = async |answer: Result<ShardResidency>| {
-            let is_ready = copies.check((TenantId(1), 0, name("b")), async { answer });
+            let is_ready = copies.check((TimelineId(1), 0, name("b")), async { answer });
             tokio::task::yield_now().await;
             is_ready
         };
