@@ -41,7 +41,9 @@ All faults then ran once more with every change below, at `--rate 20000` and a l
 | S3 | 1.4 | **5.8** | 0.4 |
 
 The failed run was due before the cut and got its URL after it, and its login timed out. Probably its compute had started on that host, which ties the fork to it.
-Beside the frozen S3, a fork waited for the thaw. Neither was traced. Both tables are of new forks; reopened branches are covered below.
+Beside the frozen S3, a fork waited for the thaw. That has [two causes](bugs/forks-wait-for-s3-after-a-failover.md), each of which needs an earlier failure.
+The timeout says nothing of the failed run: tokio-postgres reports only its last attempt, which went to the gateway that was cut off.
+[The last one now goes to the other](bugs/short-timeout-fails-slow-wakes.md). Both tables are of new forks; reopened branches are covered below.
 
 ## The rule
 
@@ -71,6 +73,6 @@ frozen. What did wait was the controller's call to a frozen page server.
 - A URL from before the failure, as of a reopened branch, pays the 2 s timeout and then wakes: 2.5 s. So does a fork whose machine fails between the ping and the answer, which is probably the 2.5 s above.
 - tokio-postgres, which the benchmark uses, applies that timeout only to TCP's handshake. With an older URL it waits for as long as a gateway's process is frozen.
 - One reopened branch waited 4 s, until S3 was back. The cause was not traced. A page server that opens its timeline does need S3.
-- A fork can still wait for a frozen S3, as above.
+- A fork of a branch that was never started can wait for a frozen S3, as above.
 - A zone that is only slow, by 100 ms a round trip, is not left: a fork took 4 s.
 - A primary on a failed host takes no commit for 1.9 s after a kill. If its gateway vanishes too, that lasts until its client gives up: 5.7 to 7.7 s with the benchmark's 3 s.

@@ -39,6 +39,12 @@ impl S3 {
         }
     }
 
+    /// Like [`Self::stop`], but new connections get no answer for as long as the result is kept.
+    pub fn hang(&mut self) -> TcpListener {
+        self.stop();
+        TcpListener::bind(self.address).unwrap()
+    }
+
     pub fn resume(&mut self) {
         let listener = TcpListener::bind(self.address).unwrap();
         listener.set_nonblocking(true).unwrap();

@@ -10,7 +10,7 @@ use silt_objects::{Objects, classify, image_prefix, tenant_prefix};
 use silt_wire::protocol::pages::ScrubReport;
 
 use super::LONG_CALL;
-use crate::cluster::Shards;
+use crate::cluster::{READ_HEAD_START, Shards};
 use crate::history::{History, Point};
 use crate::rows::{Row, Rows, Tenant, Timeline};
 
@@ -29,7 +29,7 @@ impl Inspector {
         let (tenant, lsn) = (&point.timeline.tenant, point.position);
         let shard = Shard::of(key, tenant.shard_count);
         let ancestry = &self.history.ancestry(&point.timeline).await?;
-        let read = self.shards.ask_any(tenant.id, shard, |server| async move {
+        let read = self.shards.ask_any(tenant.id, shard, READ_HEAD_START, |server| async move {
             server.read(ancestry.subject(shard), lsn, vec![key], false).await
         });
         let page = read.await?.pages.pop().ok_or_else(|| Error::internal("an empty answer"))?;
@@ -106,9 +106,10 @@ impl Inspector {
         confirmed: Lsn,
     ) -> Result<ScrubReport> {
         let ancestry = &self.history.ancestry(timeline).await?;
-        let scrub = self.shards.ask_any(timeline.tenant.id, shard, |server| async move {
-            server.with_timeout(LONG_CALL).scrub(ancestry.subject(shard)).await
-        });
+        let scrub =
+            self.shards.ask_any(timeline.tenant.id, shard, LONG_CALL, |server| async move {
+                server.with_timeout(LONG_CALL).scrub(ancestry.subject(shard)).await
+            });
         let mut report = scrub.await?;
         if confirmed > report.reaches.max(timeline.start) {
             report.problems.push(format!("the manifest that reaches {confirmed} is missing"));

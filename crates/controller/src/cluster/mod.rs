@@ -29,6 +29,6 @@ pub use clocks::Clocks;
 pub use marks::Marks;
 pub use memberships::{Memberships, crowding, set_membership, unindex};
 pub use nodes::Nodes;
-pub use shards::{Shards, set_owners};
+pub use shards::{READ_HEAD_START, Shards, set_owners};
 pub use skew::SETBACK_TOLERANCE;
 pub use wal_search::WalSearch;

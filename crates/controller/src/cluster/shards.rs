@@ -25,6 +25,9 @@ use crate::metrics::METRICS;
 use crate::rows::{Owned, Owner, Owners, Row, Rows, Transaction};
 
 const FORGET_TIMEOUT: Duration = Duration::from_secs(5);
+/// An owner that takes longer over a read may be waiting for object storage, while another server
+/// holds the shard.
+pub const READ_HEAD_START: Duration = Duration::from_secs(1);
 
 /// Picks a new owner for a shard, given its number, its owner and those of its siblings.
 pub(super) trait Mover:
@@ -219,10 +222,13 @@ impl Shards {
 
     /// Makes a call that any page server can answer, trying the owner first. An objection to the
     /// request itself stands once a second server makes one, or no other that is up may yet answer.
+    ///
+    /// A server has the call to itself for `head_start`, or until it misses a ping.
     pub async fn ask_any<T, F>(
         &self,
         tenant: TenantId,
         shard: Shard,
+        head_start: Duration,
         call: impl Fn(pages::Client) -> F,
     ) -> Result<T>
     where
@@ -240,10 +246,13 @@ impl Shards {
                 }));
             }
             // A server that is overdue is not given up, but the next is asked too.
-            let overdue = OptionFuture::from(awaited.map(|node| self.nodes.until_overdue(node)));
+            let overdue = OptionFuture::from(
+                awaited
+                    .map(|node| tokio::time::timeout(head_start, self.nodes.until_overdue(node))),
+            );
             let (node, answer) = tokio::select! {
                 Some(ended) = calls.next() => ended,
-                Some(()) = overdue => {
+                Some(_) = overdue => {
                     awaited = None;
                     continue;
                 }

@@ -14,6 +14,7 @@ use silt_wire::protocol::pages::Moment;
 use tokio::time::timeout;
 
 use super::{History, Point};
+use crate::cluster::READ_HEAD_START;
 use crate::rows::{Timeline, Transaction};
 
 /// How long acceptors have to answer, before page servers are asked too.
@@ -98,11 +99,17 @@ impl History {
         let first = Shard { number: 0, count: timeline.tenant.shard_count };
         let ancestry = &self.ancestry(timeline).await?;
         let furthest = &AtomicU64::new(0);
-        let ask = self.shards.ask_any(timeline.tenant.id, first, |server| async move {
-            let reached = server.ingest(ancestry.subject(first), wanted, Duration::ZERO).await?;
-            furthest.fetch_max(reached.0, Relaxed);
-            if reached < wanted { Err(Error::unavailable("it is not ingested")) } else { Ok(()) }
-        });
+        let ask =
+            self.shards.ask_any(timeline.tenant.id, first, READ_HEAD_START, |server| async move {
+                let reached =
+                    server.ingest(ancestry.subject(first), wanted, Duration::ZERO).await?;
+                furthest.fetch_max(reached.0, Relaxed);
+                if reached < wanted {
+                    Err(Error::unavailable("it is not ingested"))
+                } else {
+                    Ok(())
+                }
+            });
         match (ask.await, Lsn(furthest.load(Relaxed))) {
             (Err(error), Lsn::ZERO) => Err(error),
             (_, furthest) => Ok(furthest),

@@ -26,7 +26,7 @@ use silt_page_client::{PageClient, Servers};
 use silt_wire::protocol::pages::Moment;
 pub use times::window;
 
-use crate::cluster::{Clocks, Shards, WalSearch};
+use crate::cluster::{Clocks, READ_HEAD_START, Shards, WalSearch};
 use crate::computes::Computes;
 use crate::rows::{Holder, Pin, Row, Rows, Timeline, TimelineRef, Transaction, Uploads, WriteOff};
 
@@ -283,9 +283,10 @@ impl History {
     pub async fn locate(&self, timeline: &Timeline, moment: Moment, saved: Lsn) -> Result<Lsn> {
         let first = Shard { number: 0, count: timeline.tenant.shard_count };
         let ancestry = &self.ancestry(timeline).await?;
-        let resolve = self.shards.ask_any(timeline.tenant.id, first, |server| async move {
-            server.resolve(ancestry.subject(first), moment, saved).await
-        });
+        let resolve =
+            self.shards.ask_any(timeline.tenant.id, first, READ_HEAD_START, |server| async move {
+                server.resolve(ancestry.subject(first), moment, saved).await
+            });
         resolve.await.map_err(|error| match error.kind() {
             ErrorKind::NotKept => ancestry.not_kept(error),
             _ => error,

@@ -7,6 +7,7 @@ use silt_base::{Error, Shard};
 use silt_wire::Role;
 
 use super::fixture::{Fixture, heartbeat, kind};
+use crate::cluster::READ_HEAD_START;
 
 #[tokio::test]
 async fn a_refusal_stands_only_if_it_is_seconded_or_no_other_server_may_answer() {
@@ -18,7 +19,8 @@ async fn a_refusal_stands_only_if_it_is_seconded_or_no_other_server_may_answer()
             let failure = failures.get(asked.fetch_add(1, Relaxed));
             std::future::ready(failure.map_or(Ok(()), |kind| Err(Error::new(*kind, "scripted"))))
         };
-        kind(controller.shards.ask_any(tenant.facts.id, Shard { number: 0, count: 1 }, call).await)
+        let shard = Shard { number: 0, count: 1 };
+        kind(controller.shards.ask_any(tenant.facts.id, shard, READ_HEAD_START, call).await)
     };
     assert_eq!(outcome(&[NotKept]).await, Some(NotKept));
     for node in ["second", "third"] {

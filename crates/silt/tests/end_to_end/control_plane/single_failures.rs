@@ -1,12 +1,16 @@
 //! Work gets past a node that has just frozen, long before controllers count it as down.
 
 use std::fs;
+use std::time::Duration;
 
 use silt_api::{CreateBranch, CreateTenant};
 use silt_testkit::{Builder, Cluster, PATIENCE, Session, run, until};
 use tokio::time::timeout;
 
 use super::Shop;
+
+/// A call that gets no answer takes 30 s to fail.
+const BEFORE_A_CALL_FAILS: Duration = Duration::from_secs(25);
 
 /// Its nodes never count as down, so whatever waits for that fails.
 fn patient_cluster(arguments: &str) -> Builder {
@@ -41,8 +45,7 @@ async fn a_saved_position_is_forked_and_read_past_frozen_nodes() {
     for node in ["pageserver-1", "pageserver-2"] {
         cluster.pause_node(node);
         let fork = format!("branch create shop/{node} --at {saved}");
-        // A call to a frozen node takes 30 s to fail.
-        timeout(std::time::Duration::from_secs(25), cluster.silt(&fork)).await.expect(node);
+        timeout(BEFORE_A_CALL_FAILS, cluster.silt(&fork)).await.expect(node);
         cluster.resume_node(node);
     }
     let acceptors = ["acceptor-1", "acceptor-2"];
@@ -51,6 +54,23 @@ async fn a_saved_position_is_forked_and_read_past_frozen_nodes() {
         Session::connect(&cluster.silt(&format!("url shop/main --at {saved}")).await).await;
     assert_eq!(super::steps(&reader).await, "1");
     acceptors.iter().for_each(|node| cluster.resume_node(node));
+}
+
+#[tokio::test]
+async fn a_fork_of_the_past_gets_past_a_new_owner_that_waits_for_object_storage() {
+    let builder = Cluster::builder().distributed();
+    let mut shop = Shop::start_with(builder, CreateTenant::named("shop")).await;
+    let saved = shop.write("main", 1).await;
+    shop.write("main", 2).await;
+    shop.fork("before", "main", Some(saved)).await.unwrap();
+    let owner = async || shop.api.residency("shop").await.unwrap().copies[0].node;
+    let former = owner().await;
+    shop.cluster.pause_node(former.as_str());
+    until("the shard has moved", async || owner().await != former).await;
+    let _hanging = shop.cluster.s3().hang();
+    shop.cluster.resume_node(former.as_str());
+    let fork = timeout(BEFORE_A_CALL_FAILS, shop.fork("during", "main", Some(saved)));
+    fork.await.expect("it waits for object storage").unwrap();
 }
 
 #[tokio::test]
