@@ -26,9 +26,7 @@ pub struct Witnesses {
 impl Witnesses {
     /// Acceptors in as many zones as there are, if enough of them are well.
     pub fn candidates(&self) -> Option<Vec<Member>> {
-        let roster = self.nodes.roster();
-        let chosen = placement::witnesses(&roster).filter(|_| !planted::is_on("no-witnesses"))?;
-        placement::are_all_well(&roster, &chosen).then_some(chosen)
+        placement::witnesses(&self.nodes.roster()).filter(|_| !planted::is_on("no-witnesses"))
     }
 
     pub async fn do_most_answer(&self, members: &[Member]) -> bool {
@@ -38,10 +36,8 @@ impl Witnesses {
         2 * join_all(calls).await.iter().flatten().count() > members.len()
     }
 
-    /// Whether one is lost or leaving, and others could take over.
     pub fn should_be_replaced(&self, appointment: &Appointment) -> bool {
-        let is_retired = |it: &Member| placement::is_retired(&self.nodes.roster(), *it);
-        appointment.members.iter().any(is_retired) && self.candidates().is_some()
+        placement::has_better_witnesses(&self.nodes.roster(), &appointment.members)
     }
 
     /// Whether most are on other disks or have been removed, so that no waiting would bring their word.

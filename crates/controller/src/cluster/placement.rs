@@ -36,13 +36,23 @@ pub fn members(roster: &Roster) -> Result<Vec<Member>> {
     Ok(chosen)
 }
 
-/// The acceptors that are to witness the catalog's edition.
+/// The acceptors that are to witness the catalog's edition. One that is down is taken if there is
+/// no other, or every change would wait for object storage until it is back.
 pub fn witnesses(roster: &Roster) -> Option<Vec<Member>> {
     let mut chosen = Vec::new();
     while chosen.len() < MEMBERS {
         chosen.push(best_acceptor(roster, &chosen, |_| true)?.row.member()?);
     }
-    Some(chosen)
+    let well = chosen.iter().filter(|it| are_all_well(roster, &[**it])).count();
+    (2 * well > MEMBERS && !chosen.iter().any(|it| is_retired(roster, *it))).then_some(chosen)
+}
+
+/// Whether well acceptors could take over from a retired witness, or would be in more zones.
+pub fn has_better_witnesses(roster: &Roster, current: &[Member]) -> bool {
+    let zones = |members: &[Member]| zone_count(roster, members.iter().map(|it| it.node));
+    witnesses(roster).filter(|others| are_all_well(roster, others)).is_some_and(|others| {
+        current.iter().any(|it| is_retired(roster, *it)) || zones(&others) > zones(current)
+    })
 }
 
 fn too_few(roster: &Roster) -> Error {

@@ -34,6 +34,18 @@ fn a_new_log_may_have_one_member_that_is_down_but_not_two() {
 }
 
 #[test]
+fn witnesses_that_shared_a_zone_during_an_outage_give_way_after_it() {
+    let mut roster = roster_of(Role::Acceptor, &[("a1", 0), ("a2", 1), ("b1", 0), ("c1", 0)]);
+    hear(&mut roster, Role::Acceptor, "c1", |node| node.health = Health::Down);
+    let crowded = witnesses(&roster).unwrap();
+    assert_eq!(names(&crowded), ["a1", "b1", "a2"]);
+    assert!(!has_better_witnesses(&roster, &crowded));
+    hear(&mut roster, Role::Acceptor, "c1", |node| node.health = Health::Up);
+    assert!(has_better_witnesses(&roster, &crowded));
+    assert!(!has_better_witnesses(&roster, &witnesses(&roster).unwrap()));
+}
+
+#[test]
 fn a_new_log_may_have_one_doubtful_disk_but_not_two() {
     let mut roster = roster_of(Role::Acceptor, &[("a", 0), ("b", 0), ("c", 0)]);
     hear(&mut roster, Role::Acceptor, "a", |node| node.row.incarnation = Some(Incarnation(2)));

@@ -170,6 +170,18 @@ async fn runs_go_on_without_s3_also_after_a_controller_has_lost_sight_of_the_cat
 
 /// Only they could tell that etcd has gone back since the paused controller's last change.
 #[tokio::test]
+async fn witnesses_are_appointed_again_while_a_controller_and_one_of_three_acceptors_are_down() {
+    let shop = Shop::with_two_holders().await;
+    shop.cluster.kill_node("acceptor-3").await;
+    until("it counts as down", async || shop.nodes_down().await == 1).await;
+    let log = || fs::read_to_string(shop.cluster.dir().join("logs/controller-1.log")).unwrap();
+    let earlier = log().len();
+    shop.cluster.kill_node("controller-2").await;
+    until("there are new ones", async || log()[earlier..].contains("appointed witnesses")).await;
+    shop.until_witnessed_by(&ACCEPTORS[..2]).await;
+}
+
+#[tokio::test]
 async fn silent_witnesses_are_not_dismissed_behind_the_back_of_a_paused_controller() {
     let shop = Shop::with_two_holders().await;
     shop.cluster.pause_node("controller-2");
