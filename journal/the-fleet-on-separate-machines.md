@@ -15,3 +15,38 @@ second of those is a standby. The logs do not say which server answered, so this
 
 A server now stands in only after it has said that it holds the shard. Until then the fork goes to the owner, and makes the other download.
 Allowing only the standby would have been shorter, but a shard under 1 GiB has none, and a tenant could then use two servers and not three.
+
+## A burst and a lost zone
+
+[Capacity](../docs/capacity.md) has the figures. The clusters had 136 and 232 cores, and were held for twelve minutes in all. One machine had run the same faults at 20,000 runs an hour, [in a development build](single-failures.md).
+Controllers do not grow with the cluster, so they got the whole rate and all the tenants. Primaries do, so we ran 8 and then 20: each 20,000 records a second cost 3.1 and 3.3 cores.
+
+- **Forks waited for S3 throughout the outage** on the smaller cluster. That is [mended](bugs/witnesses-and-a-lost-zone.md), and was not timed again.
+- **A page server that is down for seconds loses all its shards**, sleeping ones too. While 330 moved a second, a commit to the catalog took 51 ms. A sleeping tenant's shard could wait until it is used.
+- **Primaries reached 73% and 62% of their rate**, and single transactions took seconds before any fault. The twentieth tenant has 1,500 hot rows for 32 writers, so row locks that are held
+  across slow round trips are our guess. Stock Postgres was not run beside them, which would tell.
+- **One transaction took 29 s**, longer than the outage. Its client may have waited for a gateway in the lost zone, as tokio-postgres does. It was not traced.
+- In the largest turn a fork took 408 ms before the fault. The machine of the controller that took all requests had 3.3 of its 8 cores stolen.
+
+### A hundred storage nodes, on an earlier build
+
+`scripts/hundred-nodes.sh` runs 50 acceptors, 50 page servers, two controllers and one etcd on one
+machine. [This run](../docs/results/hundred-nodes.tsv) was of `6dea593`, on 8 cores of a busy Intel machine.
+Each row is one minute. An earlier build on another machine gave the same within 0.1 cores a cell.
+With three members of etcd, a second one [confirms](a-second-opinion.md) reads and commits;
+that further load was not measured.
+
+| Load | Controllers, cores | etcd, cores | Catalog reads a second | Commits a second | etcd grows by |
+|---|---|---|---|---|---|
+| None | 0.06 | 0.02 | 20 | 0 | |
+| 200 computes awake | 0.14 | 0.13 | 289 | 5 | 1 KB/s |
+| And 50 of them committing 40 times a second | 0.58 | 0.61 | 1,252 | 976 | 168 KB/s |
+| 200 awake, and the main job | 0.42 | 0.48 | 1,038 | 402 | 78 KB/s |
+
+The two controllers held 80 to 91 MB together.
+
+Nearly all those commits were acceptors recording how far their disks had come, which exposes an old
+copy of a disk. In that build a busy one did so 20 times a second. Now it does so **once a second**,
+after a burst of up to 40; [its other reports](../docs/internals/acceptor.md#old-copies-of-the-disk) stay in a
+controller's memory. So 50 busy acceptors should make about 50 commits a second, which was not
+measured again. Without compaction, that fills etcd's default 2 GB in about three days.
