@@ -11,6 +11,7 @@ use silt_preload_protocol::{ControlBlock, Inherited, LEFTOVERS_MAX, Request};
 
 use crate::descriptors::{self, Descriptor, Target};
 use crate::files::Files;
+use crate::init_forks::{InitForks, Locator};
 use crate::limits::{DROP_BYTES, Limits};
 use crate::link::{Channel, Link};
 use crate::path::{
@@ -29,6 +30,7 @@ pub struct Compute {
     pub files: Files<Link>,
     pub sessions: Sessions,
     pub limits: Limits,
+    pub init_forks: InitForks,
     wal: Wal,
     readiness: Readiness,
     pub control: &'static ControlBlock,
@@ -62,6 +64,7 @@ impl Compute {
                 control,
             ),
             limits: Limits::new(control),
+            init_forks: InitForks::default(),
             wal: Wal::new(inherit(Inherited::Wal)?, control),
             readiness: Readiness::new(),
             control,
@@ -111,11 +114,11 @@ impl Compute {
                 let is_queueing =
                     path.directory == NOTIFICATIONS && postgres::is_queueing_notifications();
                 let kind = if is_queueing { Kind::Temporary } else { path.kind };
-                Target::Paged(self.files.open(
-                    &PagedPath { kind, ..*path },
-                    flags,
-                    has_directory,
-                )?)
+                let file = self.files.open(&PagedPath { kind, ..*path }, flags, has_directory)?;
+                if flags.contains(OFlags::CREATE | OFlags::EXCL) {
+                    self.init_forks.note_new_file(path);
+                }
+                Target::Paged(file)
             }
         };
         descriptors::insert(stand_in, Descriptor { target, position: 0, is_writable })
@@ -127,6 +130,14 @@ impl Compute {
             Name::WalSegment(_) => Ok(WAL_SEGMENT_BYTES),
             Name::Discarded => Err(Errno::NOENT),
         }
+    }
+
+    /// Takes an init fork that this transaction has made, with its length. Those of aborted
+    /// subtransactions are gone.
+    pub fn next_init_fork(&self) -> Option<(Locator, u64)> {
+        std::iter::from_fn(|| self.init_forks.pop()).find_map(|(relation, path)| {
+            Some((relation, self.length_of_name(&Name::parse(&path)?).ok()?))
+        })
     }
 
     pub fn remove(&self, name: &Name) -> Result<()> {

@@ -12,6 +12,7 @@
 //! | `wal` | writes and flushes of the WAL |
 //! | `session` | a client's socket, which comes from the host instead of a listener, and when a reply may leave |
 //! | `limits` | fails a statement whose WAL the host would refuse |
+//! | `init_forks` | a transaction's new init forks, whose pages must all be in the WAL |
 //! | `extensions` | which extensions the operator trusts |
 //! | `postgres` | the few symbols of Postgres's that the library uses |
 //! | `readiness` | tells the host when Postgres accepts connections |
@@ -36,6 +37,7 @@ mod descriptors;
 mod extensions;
 mod files;
 mod host;
+mod init_forks;
 mod limits;
 mod link;
 mod path;

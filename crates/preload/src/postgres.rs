@@ -1,9 +1,19 @@
 //! The little that the library asks of Postgres itself, through the symbols that extensions use.
 //!
-//! It only decides whether a call or a statement fails, and what a fork waits for. So a
+//! Where it only decides whether a call or a statement fails, or what a fork waits for, a
 //! symbol that is missing counts as "no".
 
+/// Calls a function that every version exports, and looks it up only once.
+macro_rules! call {
+    ($name:literal($($argument:expr => $kind:ty),*) -> $result:ty) => {{
+        static FOUND: std::sync::OnceLock<extern "C" fn($($kind),*) -> $result> =
+            std::sync::OnceLock::new();
+        FOUND.get_or_init(|| function($name).expect("Postgres exports it"))($($argument),*)
+    }};
+}
+
 pub mod extensions;
+pub mod init_forks;
 pub mod interrupts;
 pub mod logins;
 pub mod parameters;
@@ -234,6 +244,10 @@ fn is_set(name: &CStr) -> bool {
 fn value(name: &CStr) -> Option<c_int> {
     // SAFETY: all that are asked for are integers of this size in `miscadmin.h` or `xact.h`.
     symbol(name).map(|it| unsafe { it.cast::<c_int>().read_volatile() })
+}
+
+fn variable<T>(name: &CStr) -> *mut T {
+    symbol(name).expect("Postgres exports it").cast()
 }
 
 fn symbol(name: &CStr) -> Option<*mut c_void> {

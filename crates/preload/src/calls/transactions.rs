@@ -32,11 +32,17 @@ pub unsafe fn follow() {
 
 unsafe extern "C" fn on_transaction(event: c_int, _: *mut c_void) {
     let Some(compute) = COMPUTE.get() else { return };
+    if matches!(event, PRE_COMMIT | PRE_PREPARE) {
+        while let Some((relation, bytes)) = compute.next_init_fork() {
+            unsafe { postgres::init_forks::log_missing_pages(relation, bytes) };
+        }
+    }
     if event <= PREPARE {
         let has_commit_record = event == COMMIT && postgres::has_transaction_id();
         let end = if has_commit_record { note_commit(compute) } else { Event::TransactionEnd };
         compute.sessions.note(end);
         compute.limits.end_transaction();
+        compute.init_forks.end_transaction();
     } else if event == PRE_COMMIT
         && postgres::has_transaction_id()
         && !compute.limits.fits_record(unsafe { postgres::commit_list_bytes() })

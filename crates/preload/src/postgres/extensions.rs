@@ -2,7 +2,7 @@
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 
-use super::{function, raise, symbol};
+use super::{function, raise, variable};
 
 type Pointer = *mut c_void;
 pub type UtilityHook =
@@ -24,19 +24,6 @@ pub struct Callee {
 /// SQLSTATEs 42501 and 0A000, at six bits a character.
 const INSUFFICIENT_PRIVILEGE: c_int = 4 | 2 << 6 | 5 << 12 | 1 << 24;
 const NOT_SUPPORTED: c_int = ((b'A' - b'0') as c_int) << 6;
-
-/// Calls a function that every version exports, and looks it up only once.
-macro_rules! call {
-    ($name:literal($($argument:expr => $kind:ty),*) -> $result:ty) => {{
-        static FOUND: std::sync::OnceLock<extern "C" fn($($kind),*) -> $result> =
-            std::sync::OnceLock::new();
-        FOUND.get_or_init(|| function($name).expect("Postgres exports it"))($($argument),*)
-    }};
-}
-
-fn variable<T>(name: &CStr) -> *mut T {
-    symbol(name).expect("Postgres exports it").cast()
-}
 
 /// Has Postgres call `utility` to run a utility statement, and `lookup` before it calls or inlines
 /// a function that is not built in. For one that has settings it skips `lookup`, and calls `call`

@@ -53,3 +53,43 @@ async fn bloom() {
         insert into items select n, 7 from generate_series(50001, 59000) n";
     diverge(&cluster, change, query, "by_signature", ["500", "9250"]).await;
 }
+
+/// From Postgres 16 on, bloom does not log its init fork.
+#[tokio::test]
+async fn an_unlogged_bloom_index_works_after_a_fork_and_a_crash() {
+    let cluster = Cluster::start().await;
+    cluster.create_tenant("shop").await;
+    let session = cluster.connect("shop/main --admin").await;
+    session.execute("create extension bloom; set allow_in_place_tablespaces = on").await;
+    session.execute("create tablespace other location ''").await;
+    let changes = [
+        ("created", "select"),
+        ("truncated", "truncate truncated"),
+        ("reindexed", "reindex table reindexed"),
+        ("concurrent", "reindex table concurrently concurrent"),
+        ("moved", "reindex (tablespace other) table moved"),
+        ("altered", "alter table altered set logged; alter table altered set unlogged"),
+        ("aborted", "begin; truncate aborted; rollback"),
+        ("nested", "begin; truncate nested; savepoint s; truncate nested; rollback to s; commit"),
+        ("staged", "begin; truncate staged; prepare transaction 'staged'"),
+    ];
+    for (table, change) in changes {
+        session.execute(&format!("create unlogged table {table} as select 1 x")).await;
+        session.execute(&format!("create index on {table} using bloom (x)")).await;
+        session.execute(change).await;
+    }
+    cluster.silt("branch create shop/fork --from main").await;
+    cluster.silt("compute stop shop/main --kill").await;
+
+    for branch in ["shop/main", "shop/fork"] {
+        let session = cluster.connect(&format!("{branch} --admin")).await;
+        session.execute("commit prepared 'staged'").await;
+        session.execute("set enable_seqscan = off").await;
+        for (table, _) in changes {
+            session.execute(&format!("insert into {table} values (1), (2)")).await;
+            let query = format!("select x from {table} where x = 1");
+            assert!(session.rows(&format!("explain {query}")).await.concat().contains("_x_idx"));
+            assert_eq!(session.rows(&query).await, ["1"], "{table} of {branch}");
+        }
+    }
+}

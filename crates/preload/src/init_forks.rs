@@ -1,0 +1,55 @@
+//! The init forks that this process's transaction has made.
+//!
+//! An index may fill its init fork without logging it, as bloom does from Postgres 16 on, and count
+//! on a checkpoint. Storage learns of pages only through the WAL, so the library logs those itself.
+
+use std::sync::Mutex;
+
+use crate::link::lock;
+use crate::path::{self, PagedPath, TABLESPACES};
+
+/// `DEFAULTTABLESPACE_OID`.
+const DEFAULT_TABLESPACE: u32 = 1663;
+
+/// `RelFileLocator`, which Postgres 15 calls `RelFileNode`.
+#[repr(C)]
+#[derive(Clone, Copy)]
+pub struct Locator {
+    tablespace: u32,
+    database: u32,
+    relation: u32,
+}
+
+impl Locator {
+    fn of(path: &PagedPath) -> Option<Self> {
+        let (tablespace, database) = match path.directory.split('/').collect::<Vec<_>>()[..] {
+            ["base", database] => (DEFAULT_TABLESPACE, database),
+            [TABLESPACES, tablespace, _, database] => (tablespace.parse().ok()?, database),
+            _ => return None,
+        };
+        Some(Self { tablespace, database: database.parse().ok()?, relation: path.number? })
+    }
+}
+
+#[derive(Default)]
+pub struct InitForks(Mutex<Vec<(Locator, String)>>);
+
+impl InitForks {
+    /// Postgres has made this file, which may be of any kind.
+    pub fn note_new_file(&self, path: &PagedPath) {
+        if path::is_init_fork(path.whole)
+            && let Some(locator) = Locator::of(path)
+        {
+            lock(&self.0).push((locator, path.whole.to_owned()));
+        }
+    }
+
+    /// Takes one of them, with its path.
+    pub fn pop(&self) -> Option<(Locator, String)> {
+        lock(&self.0).pop()
+    }
+
+    pub fn end_transaction(&self) {
+        lock(&self.0).clear();
+    }
+}
