@@ -18,7 +18,7 @@ Allowing only the standby would have been shorter, but a shard under 1 GiB has n
 
 ## A burst and a lost zone
 
-[Capacity](../docs/capacity.md) has the figures. The clusters had 136 and 232 cores, and were held for twelve minutes in all. One machine had run the same faults at 20,000 runs an hour, [in a development build](single-failures.md).
+[Capacity](../docs/capacity.md) has the figures. The clusters had 136 and 232 cores. One machine had run the same faults at 20,000 runs an hour, [in a development build](single-failures.md).
 Controllers do not grow with the cluster, so they got the whole rate and all the tenants. Primaries do, so we ran 8 and then 20: each 20,000 records a second cost 3.1 and 3.3 cores.
 
 - **Forks waited for S3 throughout the outage** on the smaller cluster. That is [mended](bugs/witnesses-and-a-lost-zone.md), and was not timed again.
