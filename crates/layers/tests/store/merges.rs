@@ -2,10 +2,14 @@
 
 use std::ops::Range;
 
+use object_store::ObjectStoreExt;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 use silt_base::{Change, Lsn};
 use silt_layers::{Options, Owner, Timeline};
 use tokio::time::{Duration, Instant, sleep};
 
+use crate::damage::scribble;
 use crate::support::*;
 
 const ROUND_TRIP_MS: u64 = 20;
@@ -70,6 +74,41 @@ async fn a_merge_reads_local_copies_and_puts_its_layers_side_by_side() {
 async fn a_merge_without_local_copies_overlaps_its_reads() {
     let [_, merge] = Load::new(without_caches).await.overwrite().await;
     assert!(merge <= 50, "{merge} round trips");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_needs_only_one_good_copy_of_each_layer() {
+    enum Loss {
+        ObjectsGone,
+        ObjectsDamaged,
+        CacheDamaged,
+    }
+    for loss in [Loss::ObjectsGone, Loss::ObjectsDamaged, Loss::CacheDamaged] {
+        let (load, mut ends) = (Load::new(|_| ()).await, Vec::new());
+        for seed in 0..5 {
+            ends.push(load.add_run(0..PAGES, seed).await);
+        }
+        let objects = &load.world.objects;
+        for layer in load.world.layers(name(1)).await {
+            let (path, wrong) = (&layer.location, noise(0, layer.size as usize));
+            match loss {
+                Loss::ObjectsGone => objects.delete(path).await.unwrap(),
+                Loss::ObjectsDamaged => drop(objects.put(path, wrong.into()).await.unwrap()),
+                Loss::CacheDamaged => {}
+            }
+        }
+        if let Loss::CacheDamaged = loss {
+            scribble(load.node.directory.path(), &mut ChaCha8Rng::seed_from_u64(0));
+        }
+        ends.push(load.add_run(0..PAGES + 100, 5).await);
+        quiesce().await;
+
+        assert_eq!(load.timeline.backlog().runs, 1);
+        let reader = load.world.node().root(name(1)).await;
+        for (seed, end) in (0..).zip(ends) {
+            assert_pages(&reader, 0..PAGES, seed, end).await;
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -35,9 +35,16 @@ async fn a_failed_flush_does_not_advance_the_uploaded_position() {
 
 #[tokio::test(start_paused = true)]
 async fn a_crash_at_any_step_of_upload_and_cleanup_loses_nothing_and_leaks_nothing() {
-    for steps in 0.. {
+    let (cold, warm) = (crash_at_each_step(without_caches).await, crash_at_each_step(|_| ()).await);
+    assert!(cold > 40 && warm > 20, "the sweeps covered only {cold} and {warm} steps");
+}
+
+/// Returns how many steps there were.
+async fn crash_at_each_step(adjust: fn(&mut silt_layers::Options)) -> u64 {
+    let mut steps = 0;
+    loop {
         let world = World::new().await;
-        let node = world.node_with(0, without_caches);
+        let node = world.node_with(0, adjust);
         let timeline = node.root(name(1)).await;
         let owner = node.own(&timeline).await;
         let point = write_pages(&timeline, 0..150, 1).await;
@@ -65,9 +72,9 @@ async fn a_crash_at_any_step_of_upload_and_cleanup_loses_nothing_and_leaks_nothi
         assert_pages(&reopened, 0..150, 1, point).await;
         assert_pages(&reopened, 0..150, 3, head).await;
         if survived {
-            assert!(steps > 40, "the sweep covered only {steps} steps");
-            return;
+            return steps;
         }
+        steps += 1;
     }
 }
 
