@@ -34,7 +34,7 @@ after 20 ms, with no limit on bandwidth and no cost for HTTP. Release builds too
 
 "Before" also lacks the merges' read-ahead, so the first row is the gain of both. It missed the goal of 500 MB/s, and not for lack of processors: a whole run,
 loading included, used 26 core-seconds in 23 s. A piece divided its 12 requests among all runs, though few had its keys, so each had one in flight.
-They are now divided among those few. That was not timed in a release build. On a simulated clock, which counts only waits, it took 1.5 GB from 326 to 924 MB/s.
+They are now divided among those few. One run of a release build on 8 cores then gave **804 MB/s**, and 3,292 for a scrub. On a simulated clock, which counts only waits, it took 1.5 GB from 326 to 924 MB/s.
 
 The roofline for waits is 8 pieces with 4 to 12 requests of 1 MiB each 20 ms, or 1.6 to 5 GB/s. Puts and directories are awaited in line, and a piece is read until
 a fifth of it has proved garbage and then read again, 1.6 times in all here. Holding the survivors in memory would save that, at up to 1 GB for a tenant.
@@ -48,7 +48,7 @@ The first two rows are medians of those runs, on made-up manifests. The others a
 |---|---|---|---|
 | Opening a shard | 43 ms | 46 ms | 80 ms; at worst 199 |
 | An upload with its manifest, as once for each section | 44 ms | 52 ms | 146 ms; at worst 405 |
-| A cleanup of everything, at 264 MB/s | 81 s | 14 min | 2.3 h |
+| A cleanup of everything, at 804 MB/s | 27 s | 4.5 min | 45 min |
 | Work lost by a failure, and extra room | at most 4 GiB | the same | the same |
 | A scrub, at 10 Gbit/s | 17 s | 3 min | 29 min |
 | All directories if decoded, at 26 bytes a page | 130 MiB | 1.3 GiB | 13 GiB |

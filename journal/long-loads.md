@@ -35,16 +35,15 @@ Ingest of one timeline is two threads, one decoding and one appending.
 One run of each, with a release build on an idle machine of 32 cores:
 
 - `examples/measure.rs` on 8 cores merged 1,734 MB from the disk cache at **785 MB/s**, into a store in memory that answers after 20 ms.
-- `far.sh bench bulk --bytes 19GiB --writers 6` **missed the goal of 200 MB/s**. It was stopped after 200 s, the cluster's start included, with
-  the load unfinished, so it ran at less than about 115 MB/s. No fork had failed, and no storage or compute node had logged a warning.
-  Twelve cores were busy on average. There is no report, so neither the forks' times nor the cause is known.
+- `far.sh bench bulk --bytes 19GiB --writers 6` ran at about **90 MB/s, and misses the goal of 200**.
+  [The limit is on the compute host](what-limits-a-long-load.md).
 
 ## Options that lost, and wrong guesses
 
 - **Relinking by bounds alone** would relink nothing. The layer that holds the end of a table goes on into its index, and so encloses all
   that is appended later. Its directory has to be asked, and key ranges must be able to cut through it.
 - **Relinking layers that share their boundary page** would spare the first level too. But several writers share several pages, and both layers must then hold
-  the same erasures. So a load is still rewritten once, and a little at the second level.
+  the same erasures. So one writer's load is still rewritten once, and that of several writers [at least twice](what-limits-a-long-load.md).
 - **A put that gives its turn back** overlaps more, but nothing then bounds the layers in memory. There are twice as many turns as threads instead.
 - **A reply that says "alive, slow down to X"** was the plan. A server that never stands still needs none: its progress is that reply.
   One that is stuck, as without S3, must not hold commits, so the throttle still ends after 10 s.
