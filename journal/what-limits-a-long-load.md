@@ -1,7 +1,7 @@
 # What holds a long load to 90 MB/s
 
 `far.sh bench bulk --writers 6` should write 200 MB/s of WAL. After [the merges were mended](long-loads.md), it had not loaded 19 GiB in 200 s.
-**The goal is still missed, and nothing that was tried here was kept.**
+**The goal is still missed, and no change in the table was kept.**
 
 ## Measurements
 
@@ -41,4 +41,5 @@ To try next: send bulk appends from each acceptor's own task, and copy them less
 - **The throttle, or the shared disk.** Without either, the rate rose by a tenth.
 - **Small appends.** With full WAL buffers Postgres writes a page at a time. Gathering those cut the acceptors' requests from about 3,800 to 1,000 a second, and gained nothing.
 - **That relinking spares a load most of its merges.** In 13 GB of WAL no layer was relinked, and merges wrote 14.9 GB for 6.5 GB that were flushed.
-  With six tables, a young run has about a layer of each, so every layer holds a table's end. That explains two levels of merges, and not the third.
+  With six tables, a young run has about a layer of each, so every layer holds a table's end. That explains two levels of merges. The third was
+  [a fault](bugs/no-layer-was-relinked.md), which was mended after these runs.

@@ -67,7 +67,10 @@ impl RunWriter {
     pub fn cut_before<B>(&mut self, next: &Entry<B>) -> Option<NewLayer> {
         // A layer repeats the erasures that span it, so it is worth as many keys at least.
         let keys_max = LAYER_KEYS_MAX.max(self.begun.len());
-        let is_full = self.layer.bytes.len() >= self.tuning.layer_bytes
+        // A merge cannot keep a layer that shares a key with the next, so a key gets room to end.
+        let is_same_key = self.layer.last_key == Some(next.key);
+        let slack = if is_same_key { self.tuning.layer_bytes / 4 } else { 0 };
+        let is_full = self.layer.bytes.len() >= self.tuning.layer_bytes + slack
             || self.layer.directory.key_count() as usize >= keys_max
             || self.layer.directory.blocks.len() >= LAYER_BLOCKS_MAX;
         match self.layer.last_key.filter(|_| is_full) {

@@ -144,6 +144,29 @@ async fn a_merge_of_a_growing_table_keeps_the_layers_that_no_later_run_touches()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_merge_keeps_the_layers_of_a_table_that_grows_row_by_row() {
+    const ROWS: u64 = 19;
+    const BLOCKS: u32 = PAGES / ROWS as u32;
+    let (load, mut before) = (Load::new(|_| ()).await, Vec::new());
+    for number in 0..6 {
+        before = load.world.layers(name(1)).await;
+        let first = 2 * number * BLOCKS;
+        for seed in 1..=ROWS {
+            write_pages(&load.timeline, first..first + BLOCKS + number, seed).await;
+        }
+        load.owner.upload().await.unwrap();
+    }
+    quiesce().await;
+
+    assert_eq!(load.timeline.backlog().runs, 1);
+    let after = load.world.layers(name(1)).await;
+    let kept = before.iter().filter(|layer| after.contains(layer)).count();
+    assert!(before.len() >= 50 && kept + 5 >= before.len(), "{kept} of {}", before.len());
+    let reader = load.world.node().root(name(1)).await;
+    assert_pages(&reader, 0..BLOCKS, ROWS, load.timeline.ingested()).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn ingest_that_outruns_object_storage_is_slowed_and_never_stands_still() {
     let load = Load::new(|options| options.tuning.memtable_bytes = 256 << 10).await;
     load.node.link.faults.lock().delay_min_ms = 4;
