@@ -18,4 +18,4 @@ It works with S3 stopped and all page servers paused. It was not timed.
 
 - For WAL that is trimmed, only layers know where records end. Such a fork spends a round trip to learn that, and then asks a page server as before. It waits for S3 if the timeline is not open there or the layer is not on its disk.
 - Its `moment` is filled in afterwards, with one more commit. Disposable forks go without, since a changed row spoils the guess of the drop that follows.
-- The time is one acceptor's stamp, and not the median of three.
+- The time was one acceptor's stamp, [which could be late](bugs/a-laggard-dated-a-fork.md). It is now the earliest of a majority's.

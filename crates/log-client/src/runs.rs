@@ -19,6 +19,7 @@ pub struct RunPrefix {
     pub start: Lsn,
     pub bytes: Bytes,
     report: StampReport,
+    rest_of_quorum: Option<Vec<StampReport>>,
 }
 
 impl RunPrefix {
@@ -27,13 +28,17 @@ impl RunPrefix {
         self.report.status.history.term_lsn(end).author
     }
 
-    /// When the WAL up to such an `end` reached that acceptor, if another's clock agreed with its own.
+    /// When the WAL up to such an `end` first reached one of a quorum, by clocks that another had
+    /// agreed with. One acceptor alone cannot tell, since it may have lagged.
     pub fn arrival_of(&self, end: Lsn) -> Option<WallTime> {
-        let StampReport { stamps, status, .. } = &self.report;
-        match stamps.iter().find(|stamp| stamp.end >= end)?.arrival {
-            Arrival::At { time, is_confirmed: true } if end > status.trimmed => Some(time),
-            _ => None,
-        }
+        let reports = self.rest_of_quorum.as_ref()?.iter().chain([&self.report]);
+        let times = reports.filter_map(|StampReport { stamps, status, .. }| {
+            match stamps.iter().find(|stamp| stamp.end >= end)?.arrival {
+                Arrival::At { time, is_confirmed: true } if end > status.trimmed => Some(time),
+                _ => None,
+            }
+        });
+        times.min()
     }
 }
 
@@ -44,13 +49,21 @@ impl Log {
         let ask = async |member| (member, self.find_run(member, lsn).await);
         let (mut asked, mut failed) =
             (FuturesUnordered::from_iter(membership.everyone().map(ask)), Vec::new());
-        while !membership.is_quorum(|member| failed.contains(member)) {
-            match asked.next().await? {
-                (_, Ok(Some(run))) => return Some(run),
-                (member, _) => failed.push(member),
+        let (mut told, mut runs) = (Vec::new(), Vec::new());
+        let is_quorum = |members: &[Member]| membership.is_quorum(|it| members.contains(it));
+        while !is_quorum(&told) && !is_quorum(&failed) {
+            match asked.next().await {
+                Some((member, Ok(Some(run)))) => {
+                    told.push(member);
+                    runs.push(run);
+                }
+                Some((member, _)) => failed.push(member),
+                None => break,
             }
         }
-        None
+        let run = runs.pop()?;
+        let rest = is_quorum(&told).then(|| runs.into_iter().map(|it| it.report).collect());
+        Some(RunPrefix { rest_of_quorum: rest, ..run })
     }
 
     async fn find_run(&self, member: Member, lsn: Lsn) -> Result<Option<RunPrefix>> {
@@ -72,6 +85,7 @@ impl Log {
                 start,
                 bytes: bytes.slice(..length),
                 report,
+                rest_of_quorum: None,
             }));
         }
         Ok(None)

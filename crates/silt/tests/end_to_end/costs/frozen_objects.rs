@@ -54,3 +54,23 @@ async fn acceptors_alone_place_a_fork_at_an_lsn_where_page_servers_would() {
     let moment = async || api.branch("shop", "b0").await.unwrap().moment;
     until("its moment is filled in", async || moment().await <= after_early).await;
 }
+
+#[tokio::test]
+async fn an_acceptor_that_lagged_does_not_date_a_fork() {
+    let cluster = Cluster::builder().setting("SILT_LOG_UPLOAD_AGE", "1h").start().await;
+    let (api, main) = (cluster.api().await, cluster.create_tenant("shop").await);
+    main.execute("CREATE TABLE t (n int)").await;
+    for acceptor in ["acceptor-1", "acceptor-2", "acceptor-3"] {
+        cluster.pause_node(acceptor);
+        main.execute("INSERT INTO t VALUES (1)").await;
+        let (lsn, saved_by) = (cluster.lsn("shop/main").await, Timestamp::now());
+        cluster.resume_node(acceptor);
+        // Any of the three may answer first.
+        for number in 0..10 {
+            let name = format!("{acceptor}-{number}");
+            api.create_branch("shop", &fork_at(&name, lsn)).await.unwrap();
+            let moment = async || api.branch("shop", &name).await.unwrap().moment;
+            until("it shows when that was saved", async || moment().await <= saved_by).await;
+        }
+    }
+}
